@@ -1,0 +1,132 @@
+//! One canonical encoding (Borsh) for wires, disks and hashes.
+//!
+//! A value has exactly one encoding, and a decoder allocates only in proportion to the bytes that it was given.
+
+use std::io::{self, Read, Write};
+use std::ops::Deref;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("malformed bytes: {0}")]
+pub struct Malformed(pub String);
+
+pub fn encode(value: &(impl BorshSerialize + ?Sized)) -> Vec<u8> {
+    borsh::to_vec(value).expect("a vector takes any bytes")
+}
+
+/// Decodes all of `bytes`; anything left over is an error.
+pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, Malformed> {
+    borsh::from_slice(bytes).map_err(|error| Malformed(error.to_string()))
+}
+
+pub fn encoded_len(value: &(impl BorshSerialize + ?Sized)) -> usize {
+    borsh::object_length(value).expect("lengths fit in memory")
+}
+
+/// The error that a hand-written decoder returns.
+pub fn invalid(why: impl ToString) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, why.to_string())
+}
+
+/// A vector of at most `MAX` items. Its length is encoded in as few bytes as `MAX` needs.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct List<T, const MAX: usize>(Vec<T>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{len} items, where at most {max} are allowed")]
+pub struct TooMany {
+    pub len: usize,
+    pub max: usize,
+}
+
+impl<T, const MAX: usize> List<T, MAX> {
+    const LEN_BYTES: usize = MAX.ilog2() as usize / 8 + 1;
+
+    pub fn new(items: Vec<T>) -> Result<Self, TooMany> {
+        if items.len() <= MAX { Ok(Self(items)) } else { Err(TooMany { len: items.len(), max: MAX }) }
+    }
+
+    /// The first `MAX` of `items`.
+    pub fn first_of(items: impl IntoIterator<Item = T>) -> Self {
+        Self(items.into_iter().take(MAX).collect())
+    }
+
+    pub fn into_vec(self) -> Vec<T> {
+        self.0
+    }
+}
+
+impl<T, const MAX: usize> Default for List<T, MAX> {
+    fn default() -> Self {
+        Self(Vec::new())
+    }
+}
+
+impl<T, const MAX: usize> Deref for List<T, MAX> {
+    type Target = [T];
+
+    fn deref(&self) -> &[T] {
+        &self.0
+    }
+}
+
+impl<T, const MAX: usize> IntoIterator for List<T, MAX> {
+    type Item = T;
+    type IntoIter = std::vec::IntoIter<T>;
+
+    fn into_iter(self) -> Self::IntoIter {
+        self.0.into_iter()
+    }
+}
+
+impl<'a, T, const MAX: usize> IntoIterator for &'a List<T, MAX> {
+    type Item = &'a T;
+    type IntoIter = std::slice::Iter<'a, T>;
+
+    fn into_iter(self) -> Self::IntoIter {
+        self.0.iter()
+    }
+}
+
+impl<T: BorshSerialize, const MAX: usize> BorshSerialize for List<T, MAX> {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        writer.write_all(&(self.0.len() as u64).to_le_bytes()[..Self::LEN_BYTES])?;
+        self.0.iter().try_for_each(|item| item.serialize(writer))
+    }
+}
+
+impl<T: BorshDeserialize, const MAX: usize> BorshDeserialize for List<T, MAX> {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let mut len = [0; 8];
+        reader.read_exact(&mut len[..Self::LEN_BYTES])?;
+        let len = u64::from_le_bytes(len) as usize;
+        if len > MAX {
+            return Err(invalid(TooMany { len, max: MAX }));
+        }
+        // The length is only a claim until that many items have been read.
+        let mut items = Vec::with_capacity(len.min(64));
+        for _ in 0..len {
+            items.push(T::deserialize_reader(reader)?);
+        }
+        Ok(Self(items))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_list_longer_than_its_bound_is_not_decoded() {
+        assert_eq!(*decode::<List<u8, 2>>(&[2, 7, 8]).unwrap(), [7, 8]);
+        assert!(decode::<List<u8, 2>>(&[3, 7, 8, 9]).is_err());
+    }
+
+    #[test]
+    fn a_length_takes_the_bytes_that_its_bound_needs() {
+        assert_eq!(encode(&List::<u8, 255>::default()).len(), 1);
+        assert_eq!(encode(&List::<u8, 256>::default()).len(), 2);
+        assert_eq!(encode(&List::<u8, 65536>::default()).len(), 3);
+    }
+}

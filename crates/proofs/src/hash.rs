@@ -1,0 +1,45 @@
+//! The 32-byte digest that every commitment is made of.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Hash(pub [u8; 32]);
+
+impl Hash {
+    pub const ZERO: Self = Self([0; 32]);
+
+    /// Hashes the encoding of `value`. Each use has its own `purpose`, so no digest can stand in for another.
+    pub fn of(purpose: &'static str, value: &(impl BorshSerialize + ?Sized)) -> Self {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&[purpose.len() as u8]).update(purpose.as_bytes());
+        value.serialize(&mut hasher).expect("a hasher takes any bytes");
+        Self(hasher.finalize().into())
+    }
+
+    /// The first eight bytes, for drawing lots.
+    pub fn number(&self) -> u64 {
+        u64::from_be_bytes(std::array::from_fn(|i| self.0[i]))
+    }
+}
+
+impl fmt::Display for Hash {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&hex::encode(self.0))
+    }
+}
+
+impl fmt::Debug for Hash {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&hex::encode(&self.0[..4]))
+    }
+}
+
+impl std::str::FromStr for Hash {
+    type Err = hex::FromHexError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        hex::FromHex::from_hex(text).map(Self)
+    }
+}

@@ -1,0 +1,249 @@
+//! Keys, folders and values. Each can only be made within its limits.
+
+use std::io::{self, Read, Write};
+use std::sync::Arc;
+use std::{fmt, str};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::codec::invalid;
+use crate::{Hash, Shard};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadKey {
+    #[error("a key or folder has at most {max} bytes, and this one has {0}: shorten it", max = Key::BYTES_MAX)]
+    TooLong(usize),
+    #[error("a key needs a folder and a name, as in dock/ORD-17/2027-01-04/0800")]
+    NotAKey,
+    #[error("a folder ends in a slash, as in dock/ORD-17/2027-01-04/")]
+    NotAFolder,
+    #[error("a key or folder cannot hold control characters: remove them")]
+    ControlCharacter,
+    #[error("a value has at most {max} bytes, and this one has {0}: split it", max = Value::BYTES_MAX)]
+    ValueTooLong(usize),
+}
+
+/// A UTF-8 path. It holds no zero byte, which leaves that free to end a name in the trie.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Key(Arc<str>);
+
+/// A key up to and including its last `/`.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Folder(Arc<str>);
+
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Value(Bytes);
+
+fn check_path(text: &str) -> Result<(), BadKey> {
+    if text.len() > Key::BYTES_MAX {
+        return Err(BadKey::TooLong(text.len()));
+    }
+    if text.bytes().any(|byte| byte.is_ascii_control()) { Err(BadKey::ControlCharacter) } else { Ok(()) }
+}
+
+fn hash_folder(folder: &str) -> Hash {
+    Hash(blake3::hash(folder.as_bytes()).into())
+}
+
+impl Key {
+    pub const BYTES_MAX: usize = 200;
+
+    pub fn new(text: &str) -> Result<Self, BadKey> {
+        check_path(text)?;
+        if text.contains('/') && !text.ends_with('/') { Ok(Self(text.into())) } else { Err(BadKey::NotAKey) }
+    }
+
+    fn split(&self) -> (&str, &str) {
+        self.0.split_at(self.0.rfind('/').map_or(0, |slash| slash + 1))
+    }
+
+    pub fn folder(&self) -> Folder {
+        Folder(self.split().0.into())
+    }
+
+    pub fn folder_hash(&self) -> Hash {
+        hash_folder(self.split().0)
+    }
+
+    /// What follows the folder.
+    pub fn name(&self) -> &str {
+        self.split().1
+    }
+
+    /// What precedes the first `/`, which decides who may write the key.
+    pub fn namespace(&self) -> &str {
+        self.0.split('/').next().unwrap_or_default()
+    }
+}
+
+impl Folder {
+    pub fn new(text: &str) -> Result<Self, BadKey> {
+        check_path(text)?;
+        if text.ends_with('/') { Ok(Self(text.into())) } else { Err(BadKey::NotAFolder) }
+    }
+
+    pub fn hash(&self) -> Hash {
+        hash_folder(&self.0)
+    }
+
+    /// Whether `key` lies directly in this folder.
+    pub fn holds(&self, key: &Key) -> bool {
+        key.split().0 == &*self.0
+    }
+}
+
+/// How many shards a federation has: a power of two.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
+pub struct Shards {
+    bits: u8,
+}
+
+impl Shards {
+    pub const COUNT_MAX: usize = 4096;
+
+    pub fn new(count: usize) -> Option<Self> {
+        (count.is_power_of_two() && count <= Self::COUNT_MAX).then(|| Self { bits: count.ilog2() as u8 })
+    }
+
+    pub fn count(self) -> usize {
+        1 << self.bits
+    }
+
+    pub fn all(self) -> impl Iterator<Item = Shard> {
+        (0..1 << self.bits).map(Shard)
+    }
+
+    pub fn of(self, folder_hash: &Hash) -> Shard {
+        Shard((folder_hash.number() >> 48 >> (16 - self.bits)) as u16)
+    }
+}
+
+impl BorshDeserialize for Shards {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let count = 1usize.checked_shl(u8::deserialize_reader(reader)?.into());
+        count.and_then(Self::new).ok_or_else(|| invalid("too many shards"))
+    }
+}
+
+macro_rules! path {
+    ($name:ident) => {
+        impl $name {
+            pub fn as_str(&self) -> &str {
+                &self.0
+            }
+        }
+
+        impl str::FromStr for $name {
+            type Err = BadKey;
+
+            fn from_str(text: &str) -> Result<Self, BadKey> {
+                Self::new(text)
+            }
+        }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(f)
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(f)
+            }
+        }
+
+        impl BorshSerialize for $name {
+            fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+                writer.write_all(&[self.0.len() as u8])?;
+                writer.write_all(self.0.as_bytes())
+            }
+        }
+
+        impl BorshDeserialize for $name {
+            fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+                let mut buffer = [0; u8::MAX as usize];
+                let text = &mut buffer[..u8::deserialize_reader(reader)?.into()];
+                reader.read_exact(text)?;
+                Self::new(str::from_utf8(text).map_err(invalid)?).map_err(invalid)
+            }
+        }
+    };
+}
+
+path!(Key);
+path!(Folder);
+
+impl Value {
+    pub const BYTES_MAX: usize = 16 << 10;
+
+    pub fn new(bytes: impl Into<Bytes>) -> Result<Self, BadKey> {
+        let bytes = bytes.into();
+        if bytes.len() <= Self::BYTES_MAX { Ok(Self(bytes)) } else { Err(BadKey::ValueTooLong(bytes.len())) }
+    }
+
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl str::FromStr for Value {
+    type Err = BadKey;
+
+    fn from_str(text: &str) -> Result<Self, BadKey> {
+        Self::new(text.to_owned())
+    }
+}
+
+/// Shows the value as text, replacing whatever is not UTF-8.
+impl fmt::Display for Value {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        String::from_utf8_lossy(&self.0).fmt(f)
+    }
+}
+
+impl fmt::Debug for Value {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl BorshSerialize for Value {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.0.len() as u16).serialize(writer)?;
+        writer.write_all(&self.0)
+    }
+}
+
+impl BorshDeserialize for Value {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let mut bytes = vec![0; u16::deserialize_reader(reader)?.into()];
+        reader.read_exact(&mut bytes)?;
+        Self::new(bytes).map_err(invalid)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_splits_at_its_last_slash() {
+        let key = Key::new("dock/ORD-17/2027-01-04/0800").unwrap();
+        assert_eq!((key.namespace(), key.name()), ("dock", "0800"));
+        assert_eq!(key.folder(), Folder::new("dock/ORD-17/2027-01-04/").unwrap());
+        assert_eq!(key.folder_hash(), key.folder().hash());
+        assert!(!Folder::new("dock/").unwrap().holds(&key));
+    }
+
+    #[test]
+    fn limits_are_exact() {
+        assert!(Key::new(&format!("a/{}", "x".repeat(198))).is_ok());
+        assert_eq!(Key::new(&format!("a/{}", "x".repeat(199))), Err(BadKey::TooLong(201)));
+        assert_eq!(Key::new("dock/"), Err(BadKey::NotAKey));
+        assert_eq!(Key::new("dock/a\0"), Err(BadKey::ControlCharacter));
+        assert!(Value::new(vec![0; 16384]).is_ok());
+        assert_eq!(Value::new(vec![0; 16385]), Err(BadKey::ValueTooLong(16385)));
+    }
+}

@@ -1,0 +1,26 @@
+//! All that a verifier of Harborline needs, and no I/O.
+//!
+//! What arrives from the network is a claim. Checking a claim yields a different type, whose fields are
+//! private, so that code which forgets to verify does not compile.
+
+pub mod codec;
+mod hash;
+mod key;
+pub mod log;
+mod numbers;
+
+pub use hash::Hash;
+pub use key::{BadKey, Folder, Key, Shards, Value};
+pub use numbers::{BrokerId, Epoch, Height, PeerId, Position, Round, Shard, Time, Writer};
+
+/// Why a proof was rejected. Whoever sent it is lying, or belongs to another federation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the proof is wrong: {0}")]
+pub struct BadProof(pub &'static str);
+
+impl BadProof {
+    /// Rejects with `otherwise` unless `holds`.
+    pub fn unless(holds: bool, otherwise: &'static str) -> Result<(), Self> {
+        if holds { Ok(()) } else { Err(Self(otherwise)) }
+    }
+}
