@@ -4,6 +4,7 @@
 
 use std::io::{self, Read, Write};
 use std::ops::Deref;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -110,6 +111,53 @@ impl<T: BorshDeserialize, const MAX: usize> BorshDeserialize for List<T, MAX> {
             items.push(T::deserialize_reader(reader)?);
         }
         Ok(Self(items))
+    }
+}
+
+/// A string of at most `MAX` bytes, with no control characters, so that it is safe to show.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Text<const MAX: usize>(Arc<str>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("this text may have at most {0} bytes, and no control characters")]
+pub struct BadText(usize);
+
+impl<const MAX: usize> std::str::FromStr for Text<MAX> {
+    type Err = BadText;
+
+    fn from_str(text: &str) -> Result<Self, BadText> {
+        if text.len() > MAX || text.contains(char::is_control) {
+            Err(BadText(MAX))
+        } else {
+            Ok(Self(text.into()))
+        }
+    }
+}
+
+impl<const MAX: usize> Deref for Text<MAX> {
+    type Target = str;
+
+    fn deref(&self) -> &str {
+        &self.0
+    }
+}
+
+impl<const MAX: usize> std::fmt::Display for Text<MAX> {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl<const MAX: usize> BorshSerialize for Text<MAX> {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        List::<u8, MAX>::first_of(self.0.bytes()).serialize(writer)
+    }
+}
+
+impl<const MAX: usize> BorshDeserialize for Text<MAX> {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let bytes = List::<u8, MAX>::deserialize_reader(reader)?;
+        std::str::from_utf8(&bytes).map_err(invalid)?.parse().map_err(invalid)
     }
 }
 

@@ -43,3 +43,13 @@ impl std::str::FromStr for Hash {
         hex::FromHex::from_hex(text).map(Self)
     }
 }
+
+/// The digest of a federation's genesis. Everything that is signed names it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct FederationId(pub Hash);
+
+impl fmt::Display for FederationId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(&self.0, f)
+    }
+}

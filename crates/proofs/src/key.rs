@@ -54,7 +54,8 @@ impl Key {
         if text.contains('/') && !text.ends_with('/') { Ok(Self(text.into())) } else { Err(BadKey::NotAKey) }
     }
 
-    fn split(&self) -> (&str, &str) {
+    /// The folder, and the name within it.
+    pub fn split(&self) -> (&str, &str) {
         self.0.split_at(self.0.rfind('/').map_or(0, |slash| slash + 1))
     }
 

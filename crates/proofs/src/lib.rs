@@ -5,11 +5,13 @@
 
 pub mod codec;
 mod hash;
+pub mod identity;
 mod key;
 pub mod log;
 mod numbers;
 
-pub use hash::Hash;
+pub use hash::{FederationId, Hash};
+pub use identity::{Address, Contact, PeerKey, SecretKey};
 pub use key::{BadKey, Folder, Key, Shards, Value};
 pub use numbers::{BrokerId, Epoch, Height, PeerId, Position, Round, Shard, Time, Writer};
 
