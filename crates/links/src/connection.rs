@@ -1,0 +1,212 @@
+//! Carries both lanes, both ways, over any authenticated stream.
+//!
+//! Reading and writing go on independently, so two peers that are slow to listen cannot block each other. A
+//! connection at rest holds no buffer of its own, and one timer that is minutes away.
+
+use std::future::poll_fn;
+use std::mem::MaybeUninit;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use proofs::PeerKey;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+use crate::frame::{Incoming, Outgoing, PROBE};
+use crate::links::Shared;
+use crate::queue::Charge;
+use crate::table::Line;
+use crate::{Event, Fault, Lane, MESSAGE_BYTES_MAX, STRANGER_MESSAGE_BYTES_MAX};
+
+/// Longer than an epoch, so that a link dialled early for the next pool is still there when it is wanted.
+const IDLE_MAX: Duration = Duration::from_secs(600);
+/// How long a write, a goodbye, or the rest of a message may take.
+const STALL_MAX: Duration = Duration::from_secs(20);
+const DELIVERY_BYTES_MAX: usize = 256 << 10;
+
+/// Whatever has proved who is at its other end. Closing it must read there as an end, and losing it as an error.
+pub type Stream = Box<dyn Duplex>;
+
+pub trait Duplex: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Duplex for T {}
+
+pub struct Connection {
+    shared: Arc<Shared>,
+    key: PeerKey,
+    line: Arc<Line>,
+    used: Mutex<Instant>,
+}
+
+impl Connection {
+    pub fn attach(shared: Arc<Shared>, key: PeerKey, dialled: bool) -> Self {
+        let line = Line::new(dialled);
+        shared.table.lock().attach(key, &line);
+        Self { shared, key, line, used: Mutex::new(Instant::now()) }
+    }
+
+    pub async fn run(self, mut stream: Stream) {
+        let carry = async {
+            // The dialler attaches on hearing this, so this end has always attached first.
+            if !self.line.dialled {
+                self.shared.greeting.say(&mut stream).await?;
+            }
+            let (reader, writer) = tokio::io::split(stream);
+            let (mut read, mut write) = (pin!(self.read(reader)), pin!(self.write(writer)));
+            tokio::select! {
+                biased;
+                said = &mut write => {
+                    said?;
+                    timeout_at(Instant::now() + STALL_MAX, read).await.unwrap_or(Ok(()))
+                }
+                heard = &mut read => {
+                    heard?;
+                    self.release(Fault::Idle);
+                    write.await
+                }
+            }
+        };
+        let ended = tokio::select! {
+            biased;
+            () = self.line.cut.cancelled() => Ok(()),
+            ended = carry => ended,
+            never = self.retire_when_idle() => never,
+        };
+        self.release(ended.err().unwrap_or(Fault::Idle));
+        self.shared.table.lock().counters.connections -= 1;
+    }
+
+    fn release(&self, fault: Fault) {
+        if self.shared.table.lock().release(&self.key, &self.line, fault) {
+            self.shared.start_dialling(self.key, true);
+        }
+    }
+
+    async fn retire_when_idle(&self) -> Result<(), Fault> {
+        loop {
+            let used = *self.used.lock();
+            sleep_until(used + IDLE_MAX).await;
+            if used == *self.used.lock() {
+                self.release(Fault::Idle);
+                return std::future::pending().await;
+            }
+        }
+    }
+
+    /// Writes until the connection is retired, and then says goodbye.
+    async fn write(&self, mut writer: impl AsyncWrite + Unpin) -> Result<(), Fault> {
+        let mut outgoing = Outgoing::default();
+        let mut charges: [Vec<Charge>; 2] = Default::default();
+        let mut written_bytes = 0;
+        loop {
+            let current = self.refill(&mut outgoing, &mut charges, written_bytes);
+            let mut write = outgoing.next_write();
+            if self.line.doubted.swap(false, Ordering::Relaxed) {
+                write.extend(PROBE);
+            }
+            written_bytes = write.len();
+            if write.is_empty() && current {
+                self.line.wake.notified().await;
+                continue;
+            }
+            let now = Instant::now();
+            *self.used.lock() = now;
+            let written = timeout_at(now + STALL_MAX, async {
+                writer.write_all(&write).await?;
+                if write.is_empty() { writer.shutdown().await } else { writer.flush().await }
+            });
+            written.await.map_err(|_| Fault::Misbehaved("it stopped reading"))??;
+            if write.is_empty() {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Takes more for each lane that has nothing in hand. Says whether the connection is still the current one.
+    fn refill(&self, outgoing: &mut Outgoing, charges: &mut [Vec<Charge>; 2], written_bytes: usize) -> bool {
+        let mut table = self.shared.table.lock();
+        table.counters.sent_bytes += written_bytes as u64;
+        let Some(queues) = table.queues(&self.key, &self.line) else { return false };
+        let mut taken = 0;
+        for lane in [Lane::Urgent, Lane::Bulk] {
+            let hand = outgoing.lane(lane);
+            if hand.is_empty() {
+                charges[lane as usize] = queues[lane as usize].take_turn(hand);
+                taken += hand.len();
+            }
+        }
+        table.counters.sent_messages += taken as u64;
+        true
+    }
+
+    /// Reads until the other end says goodbye.
+    async fn read(&self, mut reader: impl AsyncRead + Unpin) -> Result<(), Fault> {
+        let mut incoming = Incoming::default();
+        let mut budget = self.shared.table.lock().budget_of(&self.key);
+        let mut _charge = None;
+        let mut deadline = None;
+        loop {
+            let mut messages = Vec::new();
+            let read = poll_fn(|cx| {
+                // A stranger may have been entered in the address book since the last read.
+                budget = budget.take().and_then(|_| self.shared.table.lock().budget_of(&self.key));
+                let bytes_max = if budget.is_some() { STRANGER_MESSAGE_BYTES_MAX } else { MESSAGE_BYTES_MAX };
+                read_arrived(Pin::new(&mut reader), cx, &mut incoming, bytes_max, &mut messages)
+            });
+            let (bytes, ended) = match deadline {
+                Some(deadline) => (timeout_at(deadline, read).await)
+                    .map_err(|_| Fault::Misbehaved("it stopped in the middle of a message"))?,
+                None => read.await,
+            };
+            self.shared.table.lock().heard(&self.key, bytes, messages.len());
+            // A stranger cannot keep its memory by sending a byte now and then.
+            let progressed = budget.is_none() || !messages.is_empty();
+            if !messages.is_empty() {
+                (self.shared.handler)(Event::Heard { from: self.key, messages }).await;
+            }
+            if let Some(ended) = ended {
+                return ended;
+            }
+            let (now, held) = (Instant::now(), incoming.unfinished_bytes());
+            *self.used.lock() = now;
+            deadline = (held > 0).then(|| deadline.filter(|_| !progressed).unwrap_or(now + STALL_MAX));
+            _charge = None;
+            if let Some(budget) = &budget {
+                _charge =
+                    Some(budget.charge(0, held).ok_or(Fault::Broken("too many clients at once".into()))?);
+            }
+        }
+    }
+}
+
+/// Feeds `incoming` with what has arrived. Returns how many bytes that was, and how the stream ended if it did.
+fn read_arrived(
+    mut reader: Pin<&mut impl AsyncRead>,
+    cx: &mut Context<'_>,
+    incoming: &mut Incoming,
+    bytes_max: usize,
+    messages: &mut Vec<Bytes>,
+) -> Poll<(usize, Option<Result<(), Fault>>)> {
+    let mut space = [const { MaybeUninit::uninit() }; 16 << 10];
+    let mut bytes = 0;
+    while bytes < DELIVERY_BYTES_MAX {
+        let mut read = ReadBuf::uninit(&mut space);
+        let ended = match reader.as_mut().poll_read(cx, &mut read) {
+            Poll::Pending if bytes == 0 => return Poll::Pending,
+            Poll::Pending => break,
+            Poll::Ready(Err(error)) => Some(Err(error.into())),
+            Poll::Ready(Ok(())) if read.filled().is_empty() => Some(Ok(())),
+            Poll::Ready(Ok(())) => incoming.feed(read.filled(), bytes_max, messages).err().map(Err),
+        };
+        bytes += read.filled().len();
+        if ended.is_some() {
+            return Poll::Ready((bytes, ended));
+        }
+    }
+    Poll::Ready((bytes, None))
+}

@@ -1,0 +1,162 @@
+//! Two lanes of messages on one stream of bytes.
+//!
+//! A message travels as fragments, so an urgent one waits for at most one write of bulk. A fragment's header is
+//! a byte of flags and a two-byte length. Nothing announces a message's size, so a receiver never holds memory
+//! on a sender's word.
+
+use std::collections::VecDeque;
+use std::mem;
+
+use bytes::{Buf, Bytes};
+
+use crate::{Fault, Lane};
+
+const HEADER_BYTES: usize = 3;
+const BULK: u8 = 1;
+const LAST: u8 = 2;
+
+/// What each lane may put into one write. Equal shares mean that neither lane can starve the other.
+pub const TURN_BYTES: usize = u16::MAX as usize;
+
+/// A fragment that adds nothing to any message.
+pub const PROBE: [u8; HEADER_BYTES] = [0; HEADER_BYTES];
+
+/// The messages that a connection has taken from its queues and not yet written in full.
+#[derive(Default)]
+pub struct Outgoing([VecDeque<Bytes>; 2]);
+
+impl Outgoing {
+    pub fn lane(&mut self, lane: Lane) -> &mut VecDeque<Bytes> {
+        &mut self.0[lane as usize]
+    }
+
+    /// The bytes of the next write, which are none if nothing is in hand.
+    pub fn next_write(&mut self) -> Vec<u8> {
+        let bytes = self.0.iter().flatten().map(|message| HEADER_BYTES + message.len().min(TURN_BYTES));
+        let mut write = Vec::with_capacity(bytes.sum());
+        for (messages, lane_flag) in self.0.iter_mut().zip([0, BULK]) {
+            let mut room = TURN_BYTES;
+            while let Some(message) = messages.front_mut().filter(|_| room > 0) {
+                let len = message.len().min(room);
+                let last = len == message.len();
+                write.push(lane_flag | if last { LAST } else { 0 });
+                write.extend((len as u16).to_le_bytes());
+                write.extend_from_slice(&message[..len]);
+                message.advance(len);
+                room -= len;
+                if last {
+                    messages.pop_front();
+                }
+            }
+            messages.shrink_to(16);
+        }
+        write
+    }
+}
+
+/// Puts messages together again, however the stream was cut.
+#[derive(Default)]
+pub struct Incoming {
+    header: [u8; HEADER_BYTES],
+    header_len: usize,
+    fragment_bytes_left: usize,
+    unfinished: [Vec<u8>; 2],
+}
+
+impl Incoming {
+    /// Adds to `messages` those that `bytes` complete.
+    pub fn feed(
+        &mut self,
+        mut bytes: &[u8],
+        bytes_max: usize,
+        messages: &mut Vec<Bytes>,
+    ) -> Result<(), Fault> {
+        loop {
+            while self.header_len < HEADER_BYTES {
+                let Some(byte) = bytes.split_off_first() else { return Ok(()) };
+                self.header[self.header_len] = *byte;
+                self.header_len += 1;
+                self.fragment_bytes_left = u16::from_le_bytes([self.header[1], self.header[2]]).into();
+            }
+            let flags = self.header[0];
+            if flags & !(BULK | LAST) != 0 {
+                return Err(Fault::Misbehaved("it sent a malformed fragment"));
+            }
+            let message = &mut self.unfinished[usize::from(flags & BULK)];
+            if message.len() + self.fragment_bytes_left > bytes_max {
+                return Err(Fault::Misbehaved("it sent a message that is too long"));
+            }
+            let arrived;
+            (arrived, bytes) = bytes.split_at(self.fragment_bytes_left.min(bytes.len()));
+            message.extend_from_slice(arrived);
+            self.fragment_bytes_left -= arrived.len();
+            if self.fragment_bytes_left > 0 {
+                return Ok(());
+            }
+            self.header_len = 0;
+            if flags & LAST != 0 {
+                messages.push(mem::take(message).into());
+            }
+        }
+    }
+
+    pub fn unfinished_bytes(&self) -> usize {
+        self.unfinished.iter().map(Vec::len).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn an_urgent_message_overtakes_bulk_that_has_begun() {
+        let (mut outgoing, mut incoming, mut heard) = (Outgoing::default(), Incoming::default(), Vec::new());
+        outgoing.lane(Lane::Bulk).push_back(vec![0; 10 * TURN_BYTES].into());
+        incoming.feed(&outgoing.next_write(), usize::MAX, &mut heard).unwrap();
+        outgoing.lane(Lane::Urgent).push_back("vote".into());
+        incoming.feed(&outgoing.next_write(), usize::MAX, &mut heard).unwrap();
+        assert_eq!(heard, ["vote"]);
+    }
+
+    #[test]
+    fn the_limit_on_a_message_is_exact() {
+        let feed =
+            |bytes_max| Incoming::default().feed(&[0, 1, 0, 7, LAST, 1, 0, 8], bytes_max, &mut Vec::new());
+        assert!(feed(2).is_ok());
+        assert!(feed(1).is_err());
+    }
+
+    proptest! {
+        #[test]
+        fn each_lane_arrives_whole_and_in_order(
+            lens in vec((any::<bool>(), prop_oneof![1..9usize, 1..200_000usize]), 0..12),
+            cut in prop_oneof![1..9usize, 1..100_000usize],
+        ) {
+            let mut outgoing = Outgoing::default();
+            for (number, &(bulk, len)) in lens.iter().enumerate() {
+                let message = vec![2 * number as u8 + u8::from(bulk); len];
+                outgoing.lane(if bulk { Lane::Bulk } else { Lane::Urgent }).push_back(message.into());
+            }
+            let sent: Vec<Bytes> = outgoing.0.iter().flatten().cloned().collect();
+            let mut stream = PROBE.to_vec();
+            while let write @ [_, ..] = &outgoing.next_write()[..] {
+                stream.extend(write);
+            }
+            let (mut incoming, mut heard) = (Incoming::default(), Vec::new());
+            stream.chunks(cut).for_each(|bytes| incoming.feed(bytes, 200_000, &mut heard).unwrap());
+            heard.sort_by_key(|message| message[0] % 2);
+            prop_assert!(heard == sent);
+        }
+
+        #[test]
+        fn junk_takes_no_more_memory_than_its_own_size(junk in vec(prop_oneof![0..4u8, any::<u8>()], 0..99)) {
+            let mut incoming = Incoming::default();
+            let _ = incoming.feed(&junk, usize::MAX, &mut Vec::new());
+            prop_assert!(incoming.unfinished.iter().map(Vec::capacity).sum::<usize>() <= 16 + 2 * junk.len());
+        }
+    }
+}

@@ -1,0 +1,49 @@
+//! Messages between keys, over mutually authenticated TLS 1.3.
+//!
+//! A message arrives whole, at most once and from the key that it claims, or not at all. Sending never waits:
+//! what does not fit a queue, or outlives its link, is dropped and counted, and the protocol asks again.
+//! Within a lane, messages keep their order for as long as one connection lasts.
+//!
+//! One key is one process. A second process with the same key displaces the first, so a client that may run
+//! beside others makes a key of its own for its links.
+
+mod connection;
+mod fault;
+mod frame;
+mod greeting;
+mod links;
+mod queue;
+mod table;
+mod tcp;
+mod tls;
+
+use bytes::Bytes;
+use proofs::PeerKey;
+
+pub use fault::Fault;
+pub use links::{Config, Links};
+pub use table::Counters;
+pub use tcp::{CannotListen, Listener};
+
+/// The most that a message from a key in the address book may hold.
+pub const MESSAGE_BYTES_MAX: usize = 64 << 20;
+/// The most that a message from any other key may hold.
+pub const STRANGER_MESSAGE_BYTES_MAX: usize = 1 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    /// Votes, requests and replies. They overtake whatever is in the other lane.
+    Urgent,
+    /// Batches, folds and chunks.
+    Bulk,
+}
+
+#[derive(Clone, Debug)]
+pub enum Event {
+    /// All the messages that one read completed. That link reads no more until the handler is done.
+    Heard { from: PeerKey, messages: Vec<Bytes> },
+    /// There is a new connection. What was sent over an earlier one may have been lost.
+    Up(PeerKey),
+    /// The connection ended, or an attempt to make one failed. The next message sent tries again.
+    Down(PeerKey, Fault),
+}

@@ -1,0 +1,261 @@
+//! Who is linked, by which connection, and what waits to be sent to them.
+//!
+//! Each key has at most one current connection, and only that one takes messages from its queues. When two
+//! peers dial each other at once, both keep the connection that the lower key dialled. The other is retired:
+//! it finishes what it has begun and reads to its end, so nothing is lost.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
+
+use bytes::Bytes;
+use proofs::{Address, Contact, PeerKey};
+use tokio::sync::{Notify, mpsc};
+use tokio_util::sync::CancellationToken;
+
+use crate::links::HANDSHAKE_TIME_MAX;
+use crate::queue::{Budget, Queue};
+use crate::{Event, Fault, Lane, MESSAGE_BYTES_MAX};
+
+/// Totals since the links were started, and how many connections are open now.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Counters {
+    pub sent_bytes: u64,
+    pub sent_messages: u64,
+    pub received_bytes: u64,
+    pub received_messages: u64,
+    /// Never written, because a queue was full or their peer could not be reached.
+    pub dropped_messages: u64,
+    pub handshakes: u64,
+    pub connections: u64,
+}
+
+/// The table's hold on one connection.
+pub struct Line {
+    pub dialled: bool,
+    pub opened: Instant,
+    /// Wakes its writer.
+    pub wake: Notify,
+    /// Asks its writer to send something, which will show whether the other end still knows the connection.
+    pub doubted: AtomicBool,
+    pub cut: CancellationToken,
+}
+
+impl Line {
+    pub fn new(dialled: bool) -> Arc<Self> {
+        let (wake, doubted, cut) = Default::default();
+        Arc::new(Self { dialled, opened: Instant::now(), wake, doubted, cut })
+    }
+}
+
+#[derive(Default)]
+struct Link {
+    queues: [Queue; 2],
+    current: Option<Arc<Line>>,
+    retired: Option<Arc<Line>>,
+    dialling: bool,
+    /// When it last carried a message, if its key was a stranger's when it connected.
+    stranger_used: Option<Instant>,
+}
+
+impl Link {
+    fn is_current(&self, line: &Arc<Line>) -> bool {
+        self.current.as_ref().is_some_and(|current| Arc::ptr_eq(current, line))
+    }
+
+    fn has_mail(&self) -> bool {
+        self.queues.iter().any(|queue| !queue.is_empty())
+    }
+
+    fn retire(&mut self, line: Arc<Line>) {
+        line.wake.notify_one();
+        if let Some(earlier) = self.retired.replace(line) {
+            earlier.cut.cancel();
+        }
+    }
+}
+
+pub struct Table {
+    own: PeerKey,
+    book: HashMap<PeerKey, Address>,
+    links: HashMap<PeerKey, Link>,
+    strangers: usize,
+    strangers_max: usize,
+    budget: Budget,
+    /// Ups and downs are queued under the table's lock, so the handler sees them in the order that they happened.
+    news: mpsc::Sender<Event>,
+    pub counters: Counters,
+}
+
+impl Table {
+    /// `local` stands for the connection that carries messages to `own`.
+    pub fn new(own: PeerKey, local: Arc<Line>, strangers_max: usize, news: mpsc::Sender<Event>) -> Self {
+        Self {
+            own,
+            book: HashMap::new(),
+            links: HashMap::from([(own, Link { current: Some(local), ..Link::default() })]),
+            strangers: 0,
+            strangers_max,
+            budget: Budget::new(128 << 20),
+            news,
+            counters: Counters::default(),
+        }
+    }
+
+    fn tell(&self, event: Event) {
+        // A handler that is thousands of these behind has its timeouts to rely on.
+        let _ = self.news.try_send(event);
+    }
+
+    pub fn learn(&mut self, contact: Contact) {
+        if self.links.get_mut(&contact.key).and_then(|link| link.stranger_used.take()).is_some() {
+            self.strangers -= 1;
+        }
+        self.book.insert(contact.key, contact.address);
+    }
+
+    pub fn is_up(&self, key: &PeerKey) -> bool {
+        self.links.get(key).is_some_and(|link| link.current.is_some())
+    }
+
+    /// The budget that `key` draws on, if it is a stranger's.
+    pub fn budget_of(&self, key: &PeerKey) -> Option<Budget> {
+        (!self.book.contains_key(key)).then(|| self.budget.clone())
+    }
+
+    /// Says whether the caller must start dialling.
+    #[must_use]
+    pub fn push(&mut self, to: &PeerKey, lane: Lane, message: Bytes) -> bool {
+        let dial = self.want(to);
+        let queued =
+            self.links.get_mut(to).filter(|_| message.len() <= MESSAGE_BYTES_MAX).is_some_and(|link| {
+                let queue = &mut link.queues[lane as usize];
+                if let Some(line) = link.current.as_ref().filter(|_| queue.is_empty()) {
+                    line.wake.notify_one();
+                }
+                queue.push(message, Instant::now(), link.stranger_used.map(|_| &self.budget))
+            });
+        self.counters.dropped_messages += u64::from(!queued);
+        dial
+    }
+
+    /// Says whether the caller must start dialling.
+    #[must_use]
+    pub fn want(&mut self, key: &PeerKey) -> bool {
+        if self.links.get(key).is_some_and(|link| link.current.is_some() || link.dialling) {
+            return false;
+        }
+        let known = self.book.contains_key(key);
+        if known {
+            self.links.entry(*key).or_default().dialling = true;
+        } else {
+            self.tell(Event::Down(*key, Fault::NoAddress));
+        }
+        known
+    }
+
+    /// Where to dial `key` now, or `None` if the caller must stop dialling.
+    pub fn next_dial(&mut self, key: &PeerKey, only_for_mail: bool) -> Option<Address> {
+        let link = self.links.get_mut(key)?;
+        let now = Instant::now();
+        if link.current.is_none() {
+            let stale: usize = link.queues.iter_mut().map(|queue| queue.drop_stale(now)).sum();
+            self.counters.dropped_messages += stale as u64;
+            if link.has_mail() || !only_for_mail {
+                return self.book.get(key).cloned();
+            }
+        }
+        link.dialling = false;
+        self.forget_if_unused(key);
+        None
+    }
+
+    pub fn dial_failed(&mut self, key: &PeerKey, fault: Fault) {
+        if !self.is_up(key) {
+            self.tell(Event::Down(*key, fault));
+        }
+    }
+
+    pub fn attach(&mut self, key: PeerKey, line: &Arc<Line>) {
+        self.counters.handshakes += 1;
+        self.counters.connections += 1;
+        let stranger = !self.book.contains_key(&key);
+        if stranger && !self.links.contains_key(&key) {
+            self.make_room_for_a_stranger();
+            self.strangers += 1;
+        }
+        let link = self.links.entry(key).or_default();
+        link.stranger_used = stranger.then_some(line.opened);
+        link.dialling &= !line.dialled;
+        match link.current.replace(line.clone()) {
+            Some(old) if old.dialled != line.dialled && line.opened - old.opened < HANDSHAKE_TIME_MAX => {
+                if line.dialled == (self.own < key) {
+                    link.retire(old);
+                } else {
+                    old.doubted.store(true, Ordering::Relaxed);
+                    old.wake.notify_one();
+                    link.current = Some(old);
+                    link.retire(line.clone());
+                }
+            }
+            old => {
+                // No one dials while it has a connection, so the other end has lost the old one.
+                old.inspect(|old| old.cut.cancel());
+                self.tell(Event::Up(key));
+            }
+        }
+    }
+
+    /// Refusing newcomers instead would let idle sockets lock every client out.
+    fn make_room_for_a_stranger(&mut self) {
+        if self.strangers < self.strangers_max {
+            return;
+        }
+        let strangers = self.links.iter().filter_map(|(key, link)| Some((link.stranger_used?, *key)));
+        if let Some((_, key)) = strangers.min()
+            && let Some(line) = self.links[&key].current.clone()
+        {
+            line.cut.cancel();
+            let _ = self.release(&key, &line, Fault::Idle);
+        }
+    }
+
+    /// Stops `line` from being the current connection. Says whether the caller must start dialling.
+    #[must_use]
+    pub fn release(&mut self, key: &PeerKey, line: &Arc<Line>, fault: Fault) -> bool {
+        let Some(link) = self.links.get_mut(key).filter(|link| link.is_current(line)) else { return false };
+        link.current = None;
+        link.retire(line.clone());
+        // The other end retires a crossed connection as soon as it has both, which may be before this end does.
+        let crossed = link.dialling && fault == Fault::Idle;
+        let dial = link.has_mail() && link.stranger_used.is_none() && self.want(key);
+        if !crossed {
+            self.tell(Event::Down(*key, fault));
+        }
+        self.forget_if_unused(key);
+        dial
+    }
+
+    fn forget_if_unused(&mut self, key: &PeerKey) {
+        if self.links.get(key).is_some_and(|link| link.current.is_none() && !link.dialling)
+            && let Some(link) = self.links.remove(key)
+        {
+            self.strangers -= usize::from(link.stranger_used.is_some());
+            self.counters.dropped_messages += link.queues.iter().map(Queue::len).sum::<usize>() as u64;
+        }
+    }
+
+    /// The queues that `line` serves, unless it has been retired.
+    pub fn queues(&mut self, key: &PeerKey, line: &Arc<Line>) -> Option<&mut [Queue; 2]> {
+        self.links.get_mut(key).filter(|link| link.is_current(line)).map(|link| &mut link.queues)
+    }
+
+    pub fn heard(&mut self, key: &PeerKey, bytes: usize, messages: usize) {
+        self.counters.received_bytes += bytes as u64;
+        self.counters.received_messages += messages as u64;
+        if let Some(used) = self.links.get_mut(key).and_then(|link| link.stranger_used.as_mut()) {
+            *used = Instant::now();
+        }
+    }
+}

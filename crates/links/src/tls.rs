@@ -1,0 +1,165 @@
+//! TLS 1.3 in which each end shows a bare Ed25519 key (RFC 7250) and proves that it holds the secret.
+//!
+//! Any key is let in. What a key may do is for the protocol to decide.
+
+use std::sync::Arc;
+
+use proofs::{PeerKey, SecretKey};
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
+use rustls::crypto::{WebPkiSupportedAlgorithms, ring, verify_tls13_signature_with_raw_key};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
+use rustls::sign::CertifiedKey;
+use rustls::{
+    ClientConfig, CommonState, DigitallySignedStruct, DistinguishedName, Error, ServerConfig, SignatureScheme,
+};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::connection::Stream;
+use crate::{Fault, frame};
+
+/// What precedes an Ed25519 public key, and a secret one, in DER (RFC 8410).
+const PUBLIC_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
+const SECRET_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+
+/// Room for both lanes' turns, so that a write is one system call.
+const BUFFER_BYTES: usize = 3 * frame::TURN_BYTES;
+
+pub struct Tls {
+    connector: TlsConnector,
+    acceptor: TlsAcceptor,
+}
+
+impl Tls {
+    pub fn new(secret: &SecretKey) -> Self {
+        #[allow(
+            deprecated,
+            reason = "it has no post-quantum exchange, but nor do the signatures that it carries"
+        )]
+        let mut provider = ring::default_provider();
+        provider.cipher_suites = vec![
+            ring::cipher_suite::TLS13_AES_128_GCM_SHA256,
+            ring::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
+        ];
+        let provider = Arc::new(provider);
+        let any_key = Arc::new(AnyKey(provider.signature_verification_algorithms));
+        let signer = ring::sign::any_eddsa_type(&[SECRET_PREFIX, &secret.seed()[..]].concat().into());
+        let public = [PUBLIC_PREFIX, &secret.peer_key().0].concat().into();
+        let own = Arc::new(CertifiedKey::new(vec![public], signer.expect("any seed is a key")));
+
+        let mut client = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .expect("the ciphers are those of TLS 1.3")
+            .dangerous()
+            .with_custom_certificate_verifier(any_key.clone())
+            .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(own.clone())));
+        client.resumption = Resumption::disabled();
+        client.enable_sni = false;
+
+        let mut server = ServerConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .expect("the ciphers are those of TLS 1.3")
+            .with_client_cert_verifier(any_key)
+            .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(own)));
+        server.session_storage = Arc::new(NoServerSessionStorage {});
+        server.send_tls13_tickets = 0;
+
+        Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() }
+    }
+
+    pub async fn connect<S>(&self, socket: S) -> Result<(PeerKey, Stream), Fault>
+    where
+        S: AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    {
+        let unused = ServerName::try_from("peer").expect("a valid name");
+        let mut stream = self.connector.connect(unused, socket).await?;
+        let state = stream.get_mut().1;
+        state.set_buffer_limit(Some(BUFFER_BYTES));
+        Ok((proven_key(state)?, Box::new(stream)))
+    }
+
+    pub async fn accept<S>(&self, socket: S) -> Result<(PeerKey, Stream), Fault>
+    where
+        S: AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    {
+        let mut stream = self.acceptor.accept(socket).await?;
+        let state = stream.get_mut().1;
+        state.set_buffer_limit(Some(BUFFER_BYTES));
+        Ok((proven_key(state)?, Box::new(stream)))
+    }
+}
+
+fn proven_key(state: &CommonState) -> Result<PeerKey, Fault> {
+    let shown = state.peer_certificates().and_then(<[_]>::first);
+    let key = shown.and_then(|der| der.strip_prefix(PUBLIC_PREFIX)?.try_into().ok());
+    key.map(PeerKey).ok_or(Fault::Misbehaved("it showed no Ed25519 key"))
+}
+
+/// Accepts whoever can sign the handshake with the key that it shows.
+#[derive(Debug)]
+struct AnyKey(WebPkiSupportedAlgorithms);
+
+macro_rules! check_signatures {
+    () => {
+        fn verify_tls13_signature(
+            &self,
+            message: &[u8],
+            key: &CertificateDer<'_>,
+            signed: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            verify_tls13_signature_with_raw_key(message, &key[..].into(), signed, &self.0)
+        }
+
+        fn verify_tls12_signature(
+            &self,
+            _: &[u8],
+            _: &CertificateDer<'_>,
+            _: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            Err(rustls::PeerIncompatible::Tls12NotOffered.into())
+        }
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            vec![SignatureScheme::ED25519]
+        }
+
+        fn requires_raw_public_keys(&self) -> bool {
+            true
+        }
+    };
+}
+
+impl ServerCertVerifier for AnyKey {
+    fn verify_server_cert(
+        &self,
+        _: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: &ServerName<'_>,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        Ok(ServerCertVerified::assertion())
+    }
+
+    check_signatures!();
+}
+
+impl ClientCertVerifier for AnyKey {
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        _: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        Ok(ClientCertVerified::assertion())
+    }
+
+    check_signatures!();
+}

@@ -1,0 +1,291 @@
+//! Links over real sockets on loopback.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use harborline_links::*;
+use proofs::{Contact, FederationId, Hash, PeerKey, SecretKey};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
+
+const PATIENCE: Duration = Duration::from_secs(60);
+
+struct End {
+    links: Links,
+    key: PeerKey,
+    address: Option<String>,
+    events: mpsc::Receiver<Event>,
+    unread: VecDeque<Bytes>,
+    downs: usize,
+}
+
+fn config(seed: u8) -> Config {
+    Config::new(SecretKey::from_seed([seed; 32]), FederationId(Hash::ZERO))
+}
+
+fn listening(seed: u8) -> Config {
+    Config { listener: Some(Listener::bind("127.0.0.1:0").unwrap()), ..config(seed) }
+}
+
+async fn until(mut holds: impl FnMut() -> bool) {
+    let wait = async {
+        while !holds() {
+            sleep(Duration::from_millis(2)).await;
+        }
+    };
+    timeout(PATIENCE, wait).await.unwrap();
+}
+
+impl End {
+    fn start(config: Config) -> Self {
+        let address = config.listener.as_ref().map(|listener| listener.address().to_string());
+        let (heard, events) = mpsc::channel(8);
+        let links = Links::start(config, move |event| {
+            let heard = heard.clone();
+            async move { drop(heard.send(event).await) }
+        });
+        Self { key: links.key(), links, address, events, unread: VecDeque::new(), downs: 0 }
+    }
+
+    fn contact(&self) -> Contact {
+        Contact { key: self.key, address: self.address.as_ref().unwrap().parse().unwrap() }
+    }
+
+    fn knowing(self, other: &End) -> Self {
+        self.links.learn(other.contact());
+        self
+    }
+
+    fn send(&self, to: &End, message: impl Into<Bytes>) {
+        self.links.send(&to.key, Lane::Urgent, message.into());
+    }
+
+    async fn event(&mut self) -> Event {
+        timeout(PATIENCE, self.events.recv()).await.unwrap().unwrap()
+    }
+
+    async fn hear(&mut self, sender: PeerKey) -> Bytes {
+        while self.unread.is_empty() {
+            match self.event().await {
+                Event::Heard { from, messages } => {
+                    assert_eq!(from, sender);
+                    self.unread.extend(messages);
+                }
+                Event::Down(..) => self.downs += 1,
+                Event::Up(_) => {}
+            }
+        }
+        self.unread.pop_front().unwrap()
+    }
+
+    /// The next fault, before which nothing may be heard.
+    async fn down(&mut self) -> (PeerKey, Fault) {
+        loop {
+            match self.event().await {
+                Event::Down(key, fault) => return (key, fault),
+                Event::Up(_) => {}
+                Event::Heard { .. } => panic!("a message got through"),
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_client_is_answered_over_its_own_connection_and_in_order() {
+    let mut peer = End::start(listening(1));
+    let mut client = End::start(config(2)).knowing(&peer);
+    (0..30_000).for_each(|number| client.send(&peer, format!("{number}")));
+    for number in 0..30_000 {
+        assert_eq!(peer.hear(client.key).await, format!("{number}"));
+    }
+    peer.send(&client, "");
+    assert_eq!(client.hear(peer.key).await, "");
+    let (sent, received) = (client.links.counters(), peer.links.counters());
+    assert_eq!((sent.sent_messages, sent.handshakes), (30_000, 1));
+    assert_eq!(sent.sent_bytes, received.received_bytes);
+}
+
+#[tokio::test]
+async fn a_message_to_oneself_needs_no_socket() {
+    let mut end = End::start(config(1));
+    end.send(&end, "note");
+    assert_eq!(end.hear(end.key).await, "note");
+}
+
+#[tokio::test]
+async fn urgent_overtakes_the_largest_bulk() {
+    let (a, b) = (End::start(listening(1)), End::start(listening(2)));
+    let mut b = b.knowing(&a);
+    let a = a.knowing(&b);
+    let fold = Bytes::from_iter((0..MESSAGE_BYTES_MAX).map(|i| (i % 251) as u8));
+    a.links.send(&b.key, Lane::Bulk, fold.clone());
+    // One thread runs both ends, and they yield long before 64 MiB have passed.
+    while b.links.counters().received_bytes == 0 {
+        tokio::task::yield_now().await;
+    }
+    a.send(&b, "vote");
+    assert!(b.hear(a.key).await == "vote");
+    assert!(b.hear(a.key).await == fold);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn dialling_each_other_at_once_loses_nothing_and_leaves_one_connection() {
+    let mut crossings = 0;
+    for _ in 0..100 {
+        let (a, b) = (End::start(listening(1)), End::start(listening(2)));
+        let mut b = b.knowing(&a);
+        let mut a = a.knowing(&b);
+        for number in 0..50 {
+            a.send(&b, vec![number; 20_000]);
+            b.send(&a, vec![number; 20_000]);
+        }
+        let (a_key, b_key) = (a.key, b.key);
+        for (end, other) in [(&mut a, b_key), (&mut b, a_key)] {
+            let mut heard = Vec::new();
+            for _ in 0..50 {
+                heard.push(end.hear(other).await[0]);
+            }
+            heard.sort();
+            assert_eq!(heard, Vec::from_iter(0..50));
+        }
+        until(|| [&a, &b].iter().all(|end| end.links.counters().connections == 1)).await;
+        a.send(&b, "still");
+        b.send(&a, "here");
+        assert_eq!((b.hear(a_key).await, a.hear(b_key).await), ("still".into(), "here".into()));
+        assert_eq!(a.downs + b.downs, 0);
+        crossings += usize::from(a.links.counters().handshakes == 2);
+    }
+    assert!(crossings > 0);
+}
+
+#[tokio::test]
+async fn a_dead_peer_is_reported_and_reached_again_when_it_is_back() {
+    let mut peer = End::start(listening(1));
+    let mut client = End::start(config(2)).knowing(&peer);
+    client.send(&peer, "first");
+    peer.hear(client.key).await;
+    peer.links.close();
+    assert!(matches!(client.down().await, (key, Fault::Broken(_)) if key == peer.key));
+    client.send(&peer, "anyone?");
+    assert!(matches!(client.down().await.1, Fault::Unreachable(_)));
+
+    let mut peer = End::start(listening(1));
+    client.links.learn(peer.contact());
+    client.send(&peer, "second");
+    while peer.hear(client.key).await != "second" {}
+}
+
+#[tokio::test]
+async fn a_new_connection_replaces_one_that_seems_alive() {
+    let mut peer = End::start(listening(1));
+    let before = End::start(config(2)).knowing(&peer);
+    before.send(&peer, "hello");
+    peer.hear(before.key).await;
+    let mut after = End::start(config(2)).knowing(&peer);
+    after.send(&peer, "hello again");
+    peer.hear(after.key).await;
+    peer.send(&after, "welcome back");
+    assert_eq!(after.hear(peer.key).await, "welcome back");
+    until(|| peer.links.counters().connections == 1).await;
+}
+
+#[tokio::test]
+async fn the_wrong_federation_or_key_is_named() {
+    let peer = End::start(listening(1));
+    let mut foreigner =
+        End::start(Config { federation: FederationId(Hash([1; 32])), ..config(2) }).knowing(&peer);
+    foreigner.send(&peer, "hello");
+    assert_eq!(foreigner.down().await, (peer.key, Fault::OtherFederation));
+
+    let mut misled = End::start(config(3));
+    misled.links.dial(&foreigner.key);
+    assert_eq!(misled.down().await, (foreigner.key, Fault::NoAddress));
+    misled.links.learn(Contact { key: foreigner.key, ..peer.contact() });
+    misled.send(&foreigner, "secret");
+    assert_eq!(misled.down().await, (foreigner.key, Fault::WrongKey));
+    assert_eq!(peer.links.counters().received_bytes, 0);
+}
+
+#[tokio::test]
+async fn a_stranger_may_send_only_small_messages() {
+    let mut peer = End::start(listening(1));
+    let stranger = End::start(config(2)).knowing(&peer);
+    stranger.send(&peer, vec![0; STRANGER_MESSAGE_BYTES_MAX]);
+    assert_eq!(peer.hear(stranger.key).await.len(), STRANGER_MESSAGE_BYTES_MAX);
+    stranger.send(&peer, vec![0; STRANGER_MESSAGE_BYTES_MAX + 1]);
+    assert!(matches!(peer.down().await.1, Fault::Misbehaved(_)));
+}
+
+#[tokio::test]
+async fn one_stranger_too_many_displaces_the_quietest() {
+    let mut peer = End::start(Config { strangers_max: 2, ..listening(1) });
+    let strangers = [2, 3, 4].map(|seed| End::start(config(seed)).knowing(&peer));
+    for stranger in [0, 1, 0, 2].map(|number| &strangers[number]) {
+        stranger.send(&peer, "hello");
+        peer.hear(stranger.key).await;
+    }
+    assert_eq!(strangers.each_ref().map(|stranger| peer.links.is_up(&stranger.key)), [true, false, true]);
+    until(|| peer.links.counters().connections == 2).await;
+}
+
+#[tokio::test]
+async fn a_peer_that_does_not_listen_fills_a_queue_and_no_more() {
+    let deaf = End::start(listening(1));
+    let sender = End::start(config(2)).knowing(&deaf);
+    let batch = Bytes::from(vec![0; 1 << 19]);
+    for _ in 0..400 {
+        sender.links.send(&deaf.key, Lane::Bulk, batch.clone());
+        sleep(Duration::from_millis(1)).await;
+    }
+    assert!(sender.links.counters().dropped_messages > 200);
+}
+
+#[tokio::test]
+async fn mail_for_an_unreachable_peer_is_given_up() {
+    let gone = End::start(config(1));
+    let sender = End::start(config(2));
+    sender.links.learn(Contact { key: gone.key, address: "127.0.0.1:1".parse().unwrap() });
+    sender.send(&gone, "vote");
+    until(|| sender.links.counters().dropped_messages == 1).await;
+}
+
+#[tokio::test]
+async fn junk_and_silence_on_the_port_change_nothing() {
+    let mut peer = End::start(listening(1));
+    let address = peer.address.clone().unwrap();
+    let _silent = TcpStream::connect(&address).await.unwrap();
+    for junk in [&b"GET / HTTP/1.1\r\n\r\n"[..], &[0x16, 3, 1, 0, 4, 1, 0, 0, 0], &[0xff; 999]] {
+        let mut socket = TcpStream::connect(&address).await.unwrap();
+        socket.write_all(junk).await.unwrap();
+        let _closed = timeout(PATIENCE, socket.read_to_end(&mut Vec::new())).await.unwrap();
+    }
+    assert_eq!(peer.links.counters(), Counters::default());
+    let client = End::start(config(2)).knowing(&peer);
+    client.send(&peer, "hello");
+    assert_eq!(peer.hear(client.key).await, "hello");
+}
+
+#[tokio::test]
+async fn an_idle_connection_is_closed_and_made_again_when_wanted() {
+    let mut peer = End::start(listening(1));
+    let mut client = End::start(config(2)).knowing(&peer);
+    client.send(&peer, "morning");
+    peer.hear(client.key).await;
+    tokio::time::pause();
+    tokio::time::advance(Duration::from_secs(601)).await;
+    tokio::time::resume();
+    assert_eq!(client.down().await, (peer.key, Fault::Idle));
+    until(|| client.links.counters().connections == 0).await;
+    client.send(&peer, "evening");
+    assert_eq!(peer.hear(client.key).await, "evening");
+}
+
+#[test]
+fn a_port_in_use_is_a_clear_error() {
+    let first = Listener::bind("127.0.0.1:0").unwrap();
+    assert!(matches!(Listener::bind(&first.address().to_string()), Err(CannotListen::InUse(_))));
+    assert!(matches!(Listener::bind("no port"), Err(CannotListen::Other(..))));
+}
