@@ -3,12 +3,20 @@
 //! What arrives from the network is a claim. Checking a claim yields a different type, whose fields are
 //! private, so that code which forgets to verify does not compile.
 
+pub mod chunk;
 pub mod codec;
+pub mod fold;
 mod hash;
 pub mod identity;
 mod key;
 pub mod log;
 mod numbers;
+pub mod read;
+pub mod row;
+pub mod run;
+pub mod table;
+pub mod tree;
+pub mod trie;
 
 pub use hash::{FederationId, Hash};
 pub use identity::{Address, Contact, PeerKey, SecretKey};

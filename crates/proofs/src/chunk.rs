@@ -1,0 +1,81 @@
+//! A stretch of a shard's tree, for copying it from keepers who may lie.
+//!
+//! A chunk that passes holds every row of that tree from the place that was asked for up to its last row.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::row::{Kept, Leaf, Past, Path, Row};
+use crate::tree::{Damaged, Rows, Tree};
+use crate::trie::{EMPTY, PartialTree, Prefix, Span, leaf_hash, root_builder};
+use crate::{BadProof, Hash, Key};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Chunk {
+    rows: Vec<(Row, Past)>,
+    more: bool,
+    /// The tree, open only at the stretch's two ends. The rows supply all that lies between.
+    ends: PartialTree<Leaf>,
+}
+
+/// The rows of a checked chunk.
+#[derive(Clone, Debug)]
+pub struct ProvenChunk {
+    pub rows: Vec<Kept>,
+    /// What to ask for next, unless the tree ends here.
+    pub next: Option<Key>,
+}
+
+fn stretch<'a>(start: &'a Option<Path>, rows: &'a [Kept], more: bool) -> Span<'a> {
+    let last = rows.last().filter(|_| more).map_or(Span::ALL.last, |kept| &kept.path);
+    Span { first: start.as_deref().unwrap_or_default(), last }
+}
+
+impl Chunk {
+    /// The rows that follow `after`, stopping once they pass `bytes`.
+    pub fn prove(tree: &Tree, rows: &dyn Rows, after: Option<&Key>, bytes: usize) -> Result<Self, Damaged> {
+        let (start, mut taken, mut filled) = (after.map(Path::after), Vec::new(), 0);
+        rows.scan(stretch(&start, &[], false), &mut |kept| {
+            filled += kept.bytes();
+            taken.push(kept);
+            filled <= bytes
+        })?;
+        let more = filled > bytes;
+        let Span { first, last } = stretch(&start, &taken, more);
+        let ends = tree.prove(&[Span::only(first), Span::only(last)], rows, |_| ())?;
+        Ok(Self { rows: taken.iter().map(|kept| (kept.row.clone(), kept.past())).collect(), more, ends })
+    }
+
+    pub fn check(self, tree: Hash, after: Option<&Key>) -> Result<ProvenChunk, BadProof> {
+        BadProof::unless(
+            self.rows.iter().all(|(_, past)| past.is_well_formed()),
+            "a row's past is cut short",
+        )?;
+        BadProof::unless(!(self.more && self.rows.is_empty()), "the chunk gets nowhere")?;
+        let rows: Vec<_> = self.rows.into_iter().map(|(row, past)| Kept::new(row, past)).collect();
+        let start = after.map(Path::after);
+        let span = stretch(&start, &rows, self.more);
+        let in_order = rows.is_sorted_by(|a, b| a.path < b.path);
+        let in_span = rows.first().is_none_or(|first| &first.path[..] >= span.first);
+        BadProof::unless(in_order && in_span, "the rows are out of order")?;
+
+        // Build the tree again, from what lies wholly outside the stretch and from the rows alone within it.
+        let mut whole = root_builder();
+        let mut inside =
+            rows.iter().map(|kept| (Prefix::whole(&kept.path), leaf_hash(&kept.path, &kept.leaf())));
+        let root = self.ends.walk(|prefix, hash, _| {
+            if prefix.compare(span.first).is_lt() {
+                whole.push(prefix, hash);
+            } else if prefix.compare(span.last).is_gt() {
+                inside.by_ref().for_each(|(path, hash)| whole.push(path, hash));
+                whole.push(prefix, hash);
+            }
+            Ok(())
+        })?;
+        inside.for_each(|(path, hash)| whole.push(path, hash));
+        BadProof::unless(
+            root == tree && whole.finish().unwrap_or(EMPTY) == tree,
+            "the rows are not that tree's",
+        )?;
+        Ok(ProvenChunk { next: rows.last().filter(|_| self.more).map(|kept| kept.row.key.clone()), rows })
+    }
+}

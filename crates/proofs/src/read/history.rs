@@ -1,0 +1,69 @@
+//! The heights at which a key was written, with none left out. The blocks at those heights hold the writes.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::{Chain, View};
+use crate::row::{Leaf, Past, Path};
+use crate::tree::Damaged;
+use crate::trie::PartialTree;
+use crate::{BadProof, Hash, Height, Key};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HistoryProof {
+    chain: Chain,
+    tree: PartialTree<Leaf>,
+    past: Past,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ProvenHistory {
+    heights: Vec<Height>,
+    whole: bool,
+    height: Height,
+}
+
+impl ProvenHistory {
+    /// Oldest first. Height 0 is a row that the federation was founded with.
+    pub fn heights(&self) -> &[Height] {
+        &self.heights
+    }
+
+    /// False if the key was also written before the first of `heights`, which are then over `Past::HEIGHTS_MAX`.
+    pub fn is_whole(&self) -> bool {
+        self.whole
+    }
+
+    /// The height that was read.
+    pub fn height(&self) -> Height {
+        self.height
+    }
+}
+
+impl HistoryProof {
+    pub fn prove(view: View, key: &Key) -> Result<Self, Damaged> {
+        let (path, mut past) = (Path::of(key), Past::default());
+        let chain =
+            Chain::prove(view.entry, view.unfolded(), |run| Some(run.trie().prove_spans(&[path.span()])));
+        let tree = view.tree.prove(&[path.span()], view.rows, |kept| past = kept.past())?;
+        Ok(Self { chain, tree, past })
+    }
+
+    /// The height that it claims to be of.
+    pub fn height(&self) -> Height {
+        self.chain.entry.height
+    }
+
+    pub fn check(&self, table: Hash, key: &Key) -> Result<ProvenHistory, BadProof> {
+        self.chain.entry.check(table)?;
+        let path = Path::of(key);
+        let leaf = self.chain.tree(&self.tree)?.get(&path)?;
+        let matches = self.past.is_well_formed() && self.past.chain() == leaf.and_then(|leaf| leaf.past);
+        BadProof::unless(matches, "the earlier heights are wrong")?;
+        let mut heights: Vec<_> =
+            self.past.heights.iter().copied().chain(leaf.map(|leaf| leaf.height)).collect();
+        for (height, run) in self.chain.runs(&key.folder_hash())?.iter().rev() {
+            heights.extend(run.get(&path)?.map(|_| height));
+        }
+        Ok(ProvenHistory { heights, whole: self.past.forgotten.is_none(), height: self.height() })
+    }
+}

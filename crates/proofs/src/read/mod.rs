@@ -1,0 +1,92 @@
+//! Proofs of what a shard held at a height: some keys, a page of a folder, the changes to either, a key's history.
+//!
+//! That a value was once written proves too little, since an old value or a false "free" is how a liar causes a
+//! double booking. So each proof follows the shard's chain of runs back from its entry in the shard table, skipping
+//! none, and only then looks in its tree. Check each against the table root in a certified header.
+
+mod changes;
+mod history;
+mod keys;
+mod list;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+pub use changes::{ChangesProof, ProvenChanges, Watched};
+pub use history::{HistoryProof, ProvenHistory};
+pub use keys::{Implied, ProvenRow, ReadProof};
+pub use list::{ListProof, ProvenPage};
+
+use crate::codec::List;
+use crate::row::Leaf;
+use crate::run::{Link, Run};
+use crate::table::EntryProof;
+use crate::tree::{Rows, Tree};
+use crate::trie::{Checked, PartialTree};
+use crate::{BadProof, Hash, Height};
+
+/// How many runs a proof can pass through.
+pub const RUNS_MAX: usize = 1024;
+
+/// A shard at one height, as its keeper holds it.
+#[derive(Clone, Copy)]
+pub struct View<'a> {
+    pub entry: &'a EntryProof,
+    /// Runs up to the entry's head, oldest first, each after the link before it. None that is unfolded is missing.
+    pub runs: &'a [(Link, Run)],
+    /// The tree that the entry names, and its rows.
+    pub tree: &'a Tree,
+    pub rows: &'a dyn Rows,
+}
+
+impl<'a> View<'a> {
+    fn runs_after(&self, height: Height) -> &'a [(Link, Run)] {
+        &self.runs[self.runs.partition_point(|(_, run)| run.height() <= height)..]
+    }
+
+    fn unfolded(&self) -> &'a [(Link, Run)] {
+        self.runs_after(self.entry.entry.folded.height)
+    }
+}
+
+/// A shard's entry, and its newest runs with none left out.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Chain {
+    entry: EntryProof,
+    /// The link before the oldest of `runs`.
+    base: Link,
+    /// Newest first.
+    runs: List<(Height, PartialTree), RUNS_MAX>,
+}
+
+impl Chain {
+    /// Goes back through `runs` for as long as `show` has something to show of them.
+    fn prove(
+        entry: &EntryProof,
+        runs: &[(Link, Run)],
+        mut show: impl FnMut(&Run) -> Option<PartialTree>,
+    ) -> Self {
+        let mut base = entry.entry.head;
+        let runs = List::first_of(runs.iter().rev().map_while(|(before, run)| {
+            let shown = show(run)?;
+            base = *before;
+            Some((run.height(), shown))
+        }));
+        Self { entry: entry.clone(), base, runs }
+    }
+
+    /// The runs, newest first, if they are those of the entry and the entry is that of `folder`'s shard.
+    fn runs(&self, folder: &Hash) -> Result<Vec<(Height, Checked)>, BadProof> {
+        BadProof::unless(self.entry.shards.of(folder) == self.entry.shard, "it is about another shard")?;
+        let runs = self.runs.iter().map(|(height, run)| Ok((*height, run.check()?)));
+        let runs = runs.collect::<Result<Vec<_>, _>>()?;
+        let head = runs.iter().rev().fold(self.base, |link, (height, run)| link.then(*height, run.root()));
+        BadProof::unless(head == self.entry.entry.head, "the runs are not the shard's newest").map(|()| runs)
+    }
+
+    /// The tree, if it is the entry's and the runs reach back to it.
+    fn tree(&self, tree: &PartialTree<Leaf>) -> Result<Checked<Leaf>, BadProof> {
+        BadProof::unless(self.base == self.entry.entry.folded, "the runs do not reach back to the tree")?;
+        let tree = tree.check()?;
+        BadProof::unless(tree.root() == self.entry.entry.tree, "the tree is not the shard's").map(|()| tree)
+    }
+}

@@ -1,0 +1,233 @@
+//! The shard table: all that a seat knows of the rows, and what every read is proved against.
+//!
+//! A shard's rows are its tree plus the runs that have not been folded into it. A fold may end only at a *cut*,
+//! which the table makes by rule, so keepers need not agree on anything. The runs between two cuts always fit in
+//! one fold. While folds do not come, the shard's room falls to nothing, which bounds every read's proof.
+
+use std::io::{self, Read, Write};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::codec::{List, encode, invalid};
+use crate::fold::{Fold, FoldResult};
+use crate::log::{self, InclusionProof};
+use crate::run::{Link, RunSummary};
+use crate::{BadProof, Hash, Height, Shard, Shards, trie};
+
+/// The weight between two cuts. What is left of a fold's bytes is for its framing.
+pub const CUT_WEIGHT_MAX: u32 = Fold::BYTES_MAX as u32 - (1 << 16);
+pub const CUTS_MAX: usize = 8;
+pub const UNFOLDED_RUNS_MAX: usize = 192;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Cut {
+    pub link: Link,
+    /// How many runs lie between the cut before and this one.
+    runs: u8,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Entry {
+    /// The newest run.
+    pub head: Link,
+    /// The newest run that the tree holds.
+    pub folded: Link,
+    pub tree: Hash,
+    /// Where a fold may end, oldest first.
+    pub cuts: List<Cut, CUTS_MAX>,
+    uncut_runs: u8,
+    uncut_weight: u32,
+}
+
+impl Entry {
+    fn room(&self) -> u32 {
+        let cut_runs: usize = self.cuts.iter().map(|cut| usize::from(cut.runs)).sum();
+        if cut_runs + usize::from(self.uncut_runs) >= UNFOLDED_RUNS_MAX {
+            0
+        } else if self.cuts.len() < CUTS_MAX {
+            // A run that does not fit after the uncut ones gets a cut before it.
+            CUT_WEIGHT_MAX
+        } else {
+            CUT_WEIGHT_MAX.saturating_sub(self.uncut_weight)
+        }
+    }
+
+    fn can_cut(&self) -> bool {
+        self.uncut_runs > 0 && self.cuts.len() < CUTS_MAX
+    }
+
+    fn cut(&mut self) {
+        let cut = Cut { link: self.head, runs: self.uncut_runs };
+        self.cuts = List::first_of(self.cuts.iter().copied().chain([cut]));
+        (self.uncut_runs, self.uncut_weight) = (0, 0);
+    }
+
+    fn append(&mut self, height: Height, run: &RunSummary) {
+        if self.uncut_weight.saturating_add(run.weight) > CUT_WEIGHT_MAX && self.can_cut() {
+            self.cut();
+        }
+        self.head = self.head.then(height, run.root);
+        self.uncut_runs = self.uncut_runs.saturating_add(1);
+        self.uncut_weight = self.uncut_weight.saturating_add(run.weight);
+    }
+
+    /// How many cuts `fold` would clear, if it starts from this tree.
+    fn cleared_by(&self, fold: &FoldResult) -> Option<usize> {
+        let last = self.cuts.iter().position(|cut| cut.link == fold.to)?;
+        ((fold.from, fold.old_tree) == (self.folded, self.tree)).then_some(last + 1)
+    }
+
+    fn leaf(&self) -> Hash {
+        log::leaf_hash(&encode(self))
+    }
+}
+
+fn table_root(height: Height, shards: Shards, entries: Hash) -> Hash {
+    Hash::of("table", &(height, shards, entries))
+}
+
+/// Cheap to clone. Its root also covers its height and the number of shards.
+#[derive(Clone, Debug)]
+pub struct Table {
+    height: Height,
+    shards: Shards,
+    entries: Arc<[Arc<Entry>]>,
+    tree: Arc<log::Tree>,
+}
+
+impl Table {
+    /// The table at genesis, from each shard's tree root. Panics unless they are as many as `Shards` allows.
+    pub fn new(trees: impl IntoIterator<Item = Hash>) -> Self {
+        let entries = trees.into_iter().map(|tree| Arc::new(Entry { tree, ..Entry::default() })).collect();
+        Self::of(Height(0), entries).expect("one tree for each shard")
+    }
+
+    pub fn empty(shards: Shards) -> Self {
+        Self::new(shards.all().map(|_| trie::EMPTY))
+    }
+
+    fn of(height: Height, entries: Vec<Arc<Entry>>) -> Option<Self> {
+        let shards = Shards::new(entries.len())?;
+        let tree = Arc::new(log::Tree::new(entries.iter().map(|entry| entry.leaf()).collect()));
+        Some(Self { height, shards, entries: entries.into(), tree })
+    }
+
+    pub fn root(&self) -> Hash {
+        table_root(self.height, self.shards, self.tree.root())
+    }
+
+    pub fn height(&self) -> Height {
+        self.height
+    }
+
+    pub fn shards(&self) -> Shards {
+        self.shards
+    }
+
+    pub fn entry(&self, shard: Shard) -> Option<&Entry> {
+        self.entries.get(usize::from(shard.0)).map(|entry| &**entry)
+    }
+
+    pub fn prove(&self, shard: Shard) -> Option<EntryProof> {
+        let (entry, path) = (self.entry(shard)?.clone(), self.tree.prove(shard.0.into())?);
+        Some(EntryProof { height: self.height, shards: self.shards, shard, entry, path })
+    }
+
+    /// The weight that `shard` can take in the next block.
+    pub fn room(&self, shard: Shard) -> u32 {
+        self.entry(shard).map_or(0, Entry::room)
+    }
+
+    pub fn accepts(&self, fold: &FoldResult) -> bool {
+        self.entry(fold.shard).and_then(|entry| entry.cleared_by(fold)).is_some()
+    }
+
+    /// The table after the block at `height`. Call it for every block, in order.
+    ///
+    /// Each run must fit its shard's room. Folds that are not accepted, and a shard's second run, are left out.
+    pub fn advance(
+        &self,
+        height: Height,
+        fold_period: u64,
+        runs: &[RunSummary],
+        folds: &[FoldResult],
+    ) -> Self {
+        let mut entries = self.entries.to_vec();
+        for fold in folds {
+            if let Some(entry) = entries.get_mut(usize::from(fold.shard.0))
+                && let Some(cleared) = entry.cleared_by(fold)
+            {
+                let entry = Arc::make_mut(entry);
+                entry.cuts = List::first_of(entry.cuts[cleared..].iter().copied());
+                (entry.folded, entry.tree) = (fold.to, fold.tree);
+            }
+        }
+        for run in runs {
+            if let Some(entry) = entries.get_mut(usize::from(run.shard.0))
+                && entry.head.height < height
+            {
+                Arc::make_mut(entry).append(height, run);
+            }
+        }
+        let period = fold_period.max(1);
+        let mut leaves = self.tree.leaves().to_vec();
+        for (shard, entry) in entries.iter_mut().enumerate() {
+            if shard as u64 % period == height.0 % period && entry.can_cut() {
+                Arc::make_mut(entry).cut();
+            }
+            if !Arc::ptr_eq(entry, &self.entries[shard]) {
+                leaves[shard] = entry.leaf();
+            }
+        }
+        if leaves == self.tree.leaves() {
+            return Self { height, ..self.clone() };
+        }
+        Self { height, shards: self.shards, entries: entries.into(), tree: Arc::new(log::Tree::new(leaves)) }
+    }
+}
+
+impl PartialEq for Table {
+    fn eq(&self, other: &Self) -> bool {
+        self.root() == other.root()
+    }
+}
+
+impl Eq for Table {}
+
+impl BorshSerialize for Table {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.height, self.shards).serialize(writer)?;
+        self.entries.iter().try_for_each(|entry| entry.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for Table {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (height, shards) = <(Height, Shards)>::deserialize_reader(reader)?;
+        let entries = shards.all().map(|_| Arc::deserialize_reader(reader)).collect::<io::Result<_>>()?;
+        Self::of(height, entries).ok_or_else(|| invalid("not one entry for each shard"))
+    }
+}
+
+/// Claims that a shard had this entry at a height.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct EntryProof {
+    pub height: Height,
+    pub shards: Shards,
+    pub shard: Shard,
+    pub entry: Entry,
+    path: InclusionProof,
+}
+
+impl EntryProof {
+    /// The root of the table of which the claim is true.
+    pub fn table(&self) -> Result<Hash, BadProof> {
+        let entries = self.path.root(self.entry.leaf(), self.shard.0.into(), self.shards.count() as u64)?;
+        Ok(table_root(self.height, self.shards, entries))
+    }
+
+    pub fn check(&self, table: Hash) -> Result<&Entry, BadProof> {
+        BadProof::unless(self.table()? == table, "the entry is not in that shard table").map(|()| &self.entry)
+    }
+}

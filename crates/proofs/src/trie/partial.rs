@@ -1,0 +1,180 @@
+//! A trie with some subtrees replaced by their hashes.
+//!
+//! It speaks for every path that does not lead into a hidden subtree: what is there, or that nothing is. So this
+//! one type proves presence, absence, a complete range, a chunk and a fold.
+//!
+//! The nodes are written top down and left to right, each with only the bits that its parent has not given.
+
+use std::cmp::Ordering;
+use std::marker::PhantomData;
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::{EMPTY, PATH_BYTES_MAX, Prefix, Span, Trail, branch_hash, leaf_hash};
+use crate::{BadProof, Hash};
+
+// A node's first byte. Anything less is a branch, and counts the bits that its prefix adds.
+const LONG_BRANCH: u8 = 253;
+const LEAF: u8 = 254;
+const HIDDEN: u8 = 255;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PartialTree<Leaf = Hash> {
+    nodes: Vec<u8>,
+    leaf: PhantomData<Leaf>,
+}
+
+#[derive(Default)]
+pub(crate) struct Prover(Vec<u8>);
+
+impl Prover {
+    pub fn hidden(&mut self, hash: &Hash) {
+        self.0.push(HIDDEN);
+        self.0.extend_from_slice(&hash.0);
+    }
+
+    fn bits_after(&mut self, known: usize, prefix: Prefix) {
+        if prefix.bits > known {
+            self.0.extend_from_slice(&prefix.used_bytes()[known / 8..]);
+        }
+    }
+
+    /// Its left side and then its right must follow.
+    pub fn branch(&mut self, known: usize, prefix: Prefix) {
+        match (prefix.bits - known).to_le_bytes() {
+            [added @ ..LONG_BRANCH, 0, ..] => self.0.push(added),
+            [low, high, ..] => self.0.extend([LONG_BRANCH, low, high]),
+        }
+        self.bits_after(known, prefix);
+    }
+
+    pub fn leaf(&mut self, known: usize, path: &[u8], leaf: &impl BorshSerialize) {
+        self.0.extend([LEAF, path.len() as u8]);
+        self.bits_after(known, Prefix::whole(path));
+        leaf.serialize(&mut self.0).expect("a vector takes any bytes");
+    }
+
+    pub fn finish<Leaf>(self) -> PartialTree<Leaf> {
+        PartialTree { nodes: self.0, leaf: PhantomData }
+    }
+}
+
+struct Reader<'a>(&'a [u8]);
+
+impl Reader<'_> {
+    fn take<T: BorshDeserialize>(&mut self) -> Result<T, BadProof> {
+        T::deserialize(&mut self.0).map_err(|_| BadProof("a node is malformed"))
+    }
+
+    fn extend(&mut self, trail: &mut Trail, bits: usize) -> Result<(), BadProof> {
+        let known = trail.prefix().bits;
+        BadProof::unless((known..=PATH_BYTES_MAX * 8).contains(&bits), "a path has an impossible length")?;
+        if bits > known {
+            let bytes = self.0.split_off(..bits.div_ceil(8) - known / 8);
+            trail.extend(bits, bytes.ok_or(BadProof("a path is cut short"))?);
+        }
+        Ok(())
+    }
+}
+
+impl<Leaf: BorshSerialize + BorshDeserialize> PartialTree<Leaf> {
+    /// Returns the root, after showing `visit` each leaf and hidden subtree in order. What it saw means
+    /// nothing unless that root is the expected one.
+    pub(crate) fn walk(
+        &self,
+        mut visit: impl FnMut(Prefix, Hash, Option<Leaf>) -> Result<(), BadProof>,
+    ) -> Result<Hash, BadProof> {
+        if self.nodes.is_empty() {
+            return Ok(EMPTY);
+        }
+        let (mut reader, mut trail) = (Reader(&self.nodes), Trail::default());
+        // The branches above, each with its left side once that is done. Each is deeper than the last.
+        let mut above: Vec<(usize, Option<Hash>)> = Vec::with_capacity(32);
+        loop {
+            let (mut hash, leaf) = match reader.take()? {
+                HIDDEN => (reader.take()?, None),
+                LEAF => {
+                    let bits = usize::from(reader.take::<u8>()?) * 8;
+                    reader.extend(&mut trail, bits)?;
+                    let leaf = reader.take()?;
+                    (leaf_hash(trail.prefix().used_bytes(), &leaf), Some(leaf))
+                }
+                tag => {
+                    let added = if tag == LONG_BRANCH { reader.take::<u16>()? } else { tag.into() };
+                    let bits = trail.prefix().bits + usize::from(added);
+                    reader.extend(&mut trail, bits)?;
+                    trail.turn(bits, 0);
+                    above.push((bits, None));
+                    continue;
+                }
+            };
+            visit(trail.prefix(), hash, leaf)?;
+            while let Some(&(bits, Some(left))) = above.last() {
+                hash = branch_hash(trail.prefix().first(bits), &left, &hash);
+                above.pop();
+            }
+            let Some((bits, left)) = above.last_mut() else {
+                return BadProof::unless(reader.0.is_empty(), "bytes follow the trie").map(|()| hash);
+            };
+            *left = Some(hash);
+            trail.turn(*bits, 1);
+        }
+    }
+
+    /// Hashes every node, once. The caller must compare the root with one that it trusts.
+    pub fn check(&self) -> Result<Checked<Leaf>, BadProof> {
+        let (mut prefixes, mut ends) = (Vec::with_capacity(128), Vec::with_capacity(self.nodes.len() / 32));
+        let root = self.walk(|prefix, _, leaf| {
+            ends.push(End { start: prefixes.len(), bits: prefix.bits, leaf });
+            prefixes.extend_from_slice(prefix.used_bytes());
+            Ok(())
+        })?;
+        Ok(Checked { root, prefixes, ends })
+    }
+}
+
+/// A leaf, or without one a hidden subtree.
+#[derive(Clone, Debug)]
+struct End<Leaf> {
+    start: usize,
+    bits: usize,
+    leaf: Option<Leaf>,
+}
+
+/// What a partial tree says of the trie with its root.
+#[derive(Clone, Debug)]
+pub struct Checked<Leaf = Hash> {
+    root: Hash,
+    prefixes: Vec<u8>,
+    ends: Vec<End<Leaf>>,
+}
+
+impl<Leaf: Copy> Checked<Leaf> {
+    pub fn root(&self) -> Hash {
+        self.root
+    }
+
+    fn prefix(&self, end: &End<Leaf>) -> Prefix<'_> {
+        Prefix { bytes: &self.prefixes[end.start..], bits: end.bits }
+    }
+
+    fn reaching(&self, span: Span) -> Range<usize> {
+        let start = self.ends.partition_point(|end| self.prefix(end).compare(span.first) == Ordering::Less);
+        let rest = self.ends[start..].iter();
+        start..start + rest.take_while(|end| self.prefix(end).compare(span.last) != Ordering::Greater).count()
+    }
+
+    /// Every leaf in `span`, in order. Fails if any could be hidden.
+    pub fn range(&self, span: Span) -> Result<Vec<(&[u8], Leaf)>, BadProof> {
+        let shown = |end| Some((self.prefix(end).used_bytes(), end.leaf?));
+        let leaves: Option<_> = self.ends[self.reaching(span)].iter().map(shown).collect();
+        leaves.ok_or(BadProof("it hides part of what was asked for"))
+    }
+
+    /// The leaf at `path`, or `None` if there is certainly none. Fails if it could be hidden.
+    pub fn get(&self, path: &[u8]) -> Result<Option<Leaf>, BadProof> {
+        let leaves = self.range(Span::only(path))?;
+        Ok(leaves.first().filter(|(found, _)| *found == path).map(|(_, leaf)| *leaf))
+    }
+}

@@ -1,0 +1,145 @@
+//! Places in a trie: the bits that lead to a node, and the spans of paths that a proof speaks for.
+
+use std::cmp::Ordering;
+use std::io::{self, Write};
+
+use borsh::BorshSerialize;
+
+/// This bounds a trie's depth, and so every walk and stack here.
+pub const PATH_BYTES_MAX: usize = 232;
+
+fn byte_at(bytes: &[u8], index: usize) -> u8 {
+    bytes.get(index).copied().unwrap_or(0)
+}
+
+/// Keeps the first `bits % 8` bits of a byte.
+fn mask(bits: usize) -> u8 {
+    !(0xff >> (bits % 8))
+}
+
+/// The first `bits` bits of `bytes`. Whatever follows them means nothing.
+#[derive(Clone, Copy)]
+pub(crate) struct Prefix<'a> {
+    pub bytes: &'a [u8],
+    pub bits: usize,
+}
+
+impl<'a> Prefix<'a> {
+    pub fn whole(path: &'a [u8]) -> Self {
+        Self { bytes: path, bits: path.len() * 8 }
+    }
+
+    pub fn first(self, bits: usize) -> Self {
+        Self { bits, ..self }
+    }
+
+    pub fn used_bytes(self) -> &'a [u8] {
+        &self.bytes[..self.bits.div_ceil(8)]
+    }
+
+    pub fn shared_bits(self, other: Prefix) -> usize {
+        let bits = self.bits.min(other.bits);
+        let mut pairs = self.first(bits).used_bytes().iter().zip(other.bytes).enumerate();
+        let split = pairs.find(|(_, (a, b))| a != b);
+        split.map_or(bits, |(index, (a, b))| bits.min(index * 8 + (a ^ b).leading_zeros() as usize))
+    }
+
+    /// Whether all that starts with this prefix sorts before `path` or after it. `Equal` if `path` starts with it.
+    pub fn compare(self, path: &[u8]) -> Ordering {
+        let whole = self.bits / 8;
+        let differs = (0..whole).find(|&index| self.bytes[index] != byte_at(path, index));
+        let (index, mask) = differs.map_or((whole, mask(self.bits)), |index| (index, 0xff));
+        (byte_at(self.bytes, index) & mask).cmp(&(byte_at(path, index) & mask))
+    }
+
+    /// Those of `spans`, which are in order and apart, that reach into each side of the branch with this prefix.
+    pub fn sides<'s, 'p>(self, spans: &'s [Span<'p>]) -> [&'s [Span<'p>]; 2] {
+        let side_of = |path| match self.compare(path) {
+            Ordering::Greater => -1,
+            Ordering::Equal => i32::from(byte_at(path, self.bits / 8) >> (7 - self.bits % 8) & 1),
+            Ordering::Less => 2,
+        };
+        [0, 1].map(|side| {
+            let rest = &spans[spans.partition_point(|span| side_of(span.last) < side)..];
+            &rest[..rest.partition_point(|span| side_of(span.first) <= side)]
+        })
+    }
+}
+
+impl BorshSerialize for Prefix<'_> {
+    #[inline]
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let [low, high] = (self.bits as u16).to_le_bytes();
+        writer.write_all(&[low, high, byte_at(self.bytes, self.bits / 8) & mask(self.bits)])?;
+        writer.write_all(&self.bytes[..self.bits / 8])
+    }
+}
+
+/// A prefix that owns its bytes, for a walk to move about.
+#[derive(Clone)]
+pub(crate) struct Trail {
+    bytes: [u8; PATH_BYTES_MAX + 1],
+    bits: usize,
+}
+
+impl Default for Trail {
+    fn default() -> Self {
+        Self { bytes: [0; PATH_BYTES_MAX + 1], bits: 0 }
+    }
+}
+
+impl Trail {
+    pub fn prefix(&self) -> Prefix<'_> {
+        Prefix { bytes: &self.bytes, bits: self.bits }
+    }
+
+    pub fn set(&mut self, prefix: Prefix) {
+        let bytes = prefix.used_bytes();
+        self.bytes[..bytes.len()].copy_from_slice(bytes);
+        self.bits = prefix.bits;
+    }
+
+    /// Grows to `bits`. `bytes` starts with the byte that holds the next bit; the bits before that one stay.
+    pub fn extend(&mut self, bits: usize, bytes: &[u8]) {
+        let (index, mask) = (self.bits / 8, mask(self.bits));
+        let kept = self.bytes[index] & mask;
+        self.bytes[index..index + bytes.len()].copy_from_slice(bytes);
+        self.bytes[index] = kept | self.bytes[index] & !mask;
+        self.bits = bits;
+    }
+
+    /// Goes back to the branch after `bits` bits, and takes its left side (0) or its right (1).
+    pub fn turn(&mut self, bits: usize, side: u8) {
+        self.bits = bits;
+        self.extend(bits + 1, &[side << (7 - bits % 8)]);
+    }
+
+    /// Calls `with` on the span of every path that starts with this prefix.
+    pub fn span<T>(&self, with: impl FnOnce(Span) -> T) -> T {
+        let (mut first, mut last) = (self.clone(), self.clone());
+        first.extend(self.bits, &[0]);
+        last.extend(self.bits, &[0xff; PATH_BYTES_MAX + 1][self.bits / 8..]);
+        with(Span { first: first.prefix().used_bytes(), last: &last.bytes })
+    }
+}
+
+/// The paths from `first` to `last`, both included.
+#[derive(Clone, Copy, Debug)]
+pub struct Span<'a> {
+    pub first: &'a [u8],
+    pub last: &'a [u8],
+}
+
+impl<'a> Span<'a> {
+    pub const ALL: Self = Self { first: &[], last: &[0xff; PATH_BYTES_MAX] };
+
+    pub fn only(path: &'a [u8]) -> Self {
+        Self { first: path, last: path }
+    }
+
+    /// Those of `sorted` whose `path` lies in this span.
+    pub fn of<T>(self, sorted: &[T], path: impl Fn(&T) -> &[u8]) -> &[T] {
+        let rest = &sorted[sorted.partition_point(|item| path(item) < self.first)..];
+        &rest[..rest.iter().take_while(|item| path(item) <= self.last).count()]
+    }
+}
