@@ -1,0 +1,13 @@
+//! Loads a federation and judges its answers.
+//!
+//! A [`workload`] makes a [`trace`] of what brokers ask for. Running it leaves a [`history`] of what they
+//! sent and got back, in which [`check`] looks for a broken promise.
+
+pub mod check;
+pub mod history;
+mod lines;
+mod part;
+pub mod trace;
+pub mod workload;
+
+pub use part::Part;
