@@ -19,9 +19,8 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use crate::connection::{Connection, Stream};
 use crate::greeting::Greeting;
 use crate::table::{Line, Table};
-use crate::tcp::Socket;
 use crate::tls::Tls;
-use crate::{Counters, Event, Fault, Lane, Listener};
+use crate::{Counters, Event, Fault, Lane, Listener, tcp};
 
 pub const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(10);
 /// Enough for a whole pool to call at once.
@@ -173,7 +172,7 @@ impl Shared {
     }
 
     async fn call(&self, key: PeerKey, address: &Address) -> Result<Stream, Fault> {
-        let (answered, mut stream) = self.tls.connect(Socket::connect(&address.to_string()).await?).await?;
+        let (answered, mut stream) = self.tls.connect(tcp::connect(&address.to_string()).await?).await?;
         if answered != key {
             return Err(Fault::WrongKey);
         }
@@ -209,7 +208,7 @@ impl Shared {
     }
 
     async fn answer(&self, socket: TcpStream) -> Result<(PeerKey, Stream), Fault> {
-        let (key, mut stream) = self.tls.accept(Socket::new(socket)?).await?;
+        let (key, mut stream) = self.tls.accept(tcp::tuned(socket)?).await?;
         if key == self.own {
             return Err(Fault::Misbehaved("it has this peer's own key"));
         }

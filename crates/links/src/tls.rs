@@ -44,6 +44,8 @@ impl Tls {
             ring::cipher_suite::TLS13_AES_128_GCM_SHA256,
             ring::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
         ];
+        // Left to itself the library offers P-384 first, which costs several times the rest of a handshake.
+        provider.kx_groups = vec![ring::kx_group::X25519];
         let provider = Arc::new(provider);
         let any_key = Arc::new(AnyKey(provider.signature_verification_algorithms));
         let signer = ring::sign::any_eddsa_type(&[SECRET_PREFIX, &secret.seed()[..]].concat().into());
