@@ -3,22 +3,35 @@
 //! What arrives from the network is a claim. Checking a claim yields a different type, whose fields are
 //! private, so that code which forgets to verify does not compile.
 
+pub mod bls;
+pub mod body;
+pub mod certificate;
 pub mod chunk;
 pub mod codec;
+pub mod committee;
 pub mod fold;
+pub mod genesis;
 mod hash;
+mod header;
 pub mod identity;
 mod key;
 pub mod log;
 mod numbers;
+pub mod outcome;
+pub mod pieces;
+pub mod pool;
 pub mod read;
+pub mod registry;
 pub mod row;
 pub mod run;
 pub mod table;
+pub mod transaction;
 pub mod tree;
 pub mod trie;
 
+pub use genesis::{Federation, Genesis};
 pub use hash::{FederationId, Hash};
+pub use header::{CertifiedHeader, Descendant, Header, Leaf, SealedHeader};
 pub use identity::{Address, Contact, PeerKey, SecretKey};
 pub use key::{BadKey, Folder, Key, Shards, Value};
 pub use numbers::{BrokerId, Epoch, Height, PeerId, Position, Round, Shard, Time, Writer};

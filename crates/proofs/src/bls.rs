@@ -1,0 +1,128 @@
+//! BLS signatures, for votes and for the leader's lot.
+//!
+//! Many signatures of one digest add up to one, and a key has only one signature of any digest.
+
+use std::fmt;
+use std::io::{self, Read, Write};
+use std::sync::{Arc, OnceLock};
+
+use blst::{BLST_ERROR, min_sig};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::Hash;
+
+const SIGNING: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+const POSSESSION: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+
+#[derive(Clone)]
+pub struct VotingSecret(min_sig::SecretKey);
+
+/// A public key. Decoding the point is dear and most keys are never used, so it is done once, on first use.
+#[derive(Clone)]
+pub struct VotingKey(Arc<([u8; 96], LazyPoint)>);
+
+type LazyPoint = OnceLock<Option<Box<min_sig::PublicKey>>>;
+
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BlsSignature(pub [u8; 48]);
+
+impl VotingSecret {
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        Self(min_sig::SecretKey::key_gen(&seed, &[]).expect("32 bytes are enough to make a key"))
+    }
+
+    pub fn key(&self) -> VotingKey {
+        VotingKey::new(self.0.sk_to_pk().compress())
+    }
+
+    pub fn sign(&self, digest: &Hash) -> BlsSignature {
+        BlsSignature(self.0.sign(&digest.0, SIGNING, &[]).compress())
+    }
+
+    pub fn prove_possession(&self) -> BlsSignature {
+        BlsSignature(self.0.sign(self.key().bytes(), POSSESSION, &[]).compress())
+    }
+}
+
+impl VotingKey {
+    fn new(bytes: [u8; 96]) -> Self {
+        Self(Arc::new((bytes, OnceLock::new())))
+    }
+
+    pub fn bytes(&self) -> &[u8; 96] {
+        &self.0.0
+    }
+
+    fn point(&self) -> Option<&min_sig::PublicKey> {
+        self.0.1.get_or_init(|| min_sig::PublicKey::uncompress(self.bytes()).ok().map(Box::new)).as_deref()
+    }
+
+    /// No key may enter the registry without this: a key made from other keys could forge their aggregate.
+    pub fn is_possessed(&self, proof: &BlsSignature) -> bool {
+        self.point().zip(proof.point()).is_some_and(|(key, proof)| {
+            proof.verify(true, self.bytes(), POSSESSION, &[], key, true) == BLST_ERROR::BLST_SUCCESS
+        })
+    }
+}
+
+impl BlsSignature {
+    /// Stands where nothing was signed, as in genesis. It never verifies.
+    pub const NONE: Self = Self([0; 48]);
+
+    fn point(&self) -> Option<min_sig::Signature> {
+        min_sig::Signature::uncompress(&self.0).ok()
+    }
+
+    /// Adds signatures up without checking them. Returns nothing if one is not even a point.
+    pub fn aggregate<'a>(parts: impl IntoIterator<Item = &'a Self>) -> Option<Self> {
+        let points = parts.into_iter().map(Self::point).collect::<Option<Vec<_>>>()?;
+        let sum = min_sig::AggregateSignature::aggregate(&points.iter().collect::<Vec<_>>(), false).ok()?;
+        Some(Self(sum.to_signature().compress()))
+    }
+
+    /// Whether this is the sum of exactly these keys' signatures of `digest`.
+    pub fn is_by<'a>(&self, keys: impl IntoIterator<Item = &'a VotingKey>, digest: &Hash) -> bool {
+        let keys = keys.into_iter().map(VotingKey::point).collect::<Option<Vec<_>>>();
+        keys.zip(self.point()).is_some_and(|(keys, point)| {
+            point.fast_aggregate_verify(true, &digest.0, SIGNING, &keys) == BLST_ERROR::BLST_SUCCESS
+        })
+    }
+}
+
+impl PartialEq for VotingKey {
+    fn eq(&self, other: &Self) -> bool {
+        self.bytes() == other.bytes()
+    }
+}
+
+impl Eq for VotingKey {}
+
+impl BorshSerialize for VotingKey {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        writer.write_all(self.bytes())
+    }
+}
+
+impl BorshDeserialize for VotingKey {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        BorshDeserialize::deserialize_reader(reader).map(Self::new)
+    }
+}
+
+impl fmt::Debug for VotingKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&hex::encode(&self.bytes()[..4]))
+    }
+}
+
+impl fmt::Debug for BlsSignature {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&hex::encode(&self.0[..4]))
+    }
+}
+
+impl fmt::Debug for VotingSecret {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "the secret key of {:?}", self.key())
+    }
+}

@@ -1,0 +1,145 @@
+//! Votes, and the certificates that 134 seats' votes add up to.
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::bls::{BlsSignature, VotingSecret};
+use crate::committee::{Committee, Seats};
+use crate::pool::{MemberId, Pool};
+use crate::{BadProof, Epoch, FederationId, Hash, Height, PeerKey, Round};
+
+/// A block, named by the root of the log that ends with it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct BlockId {
+    pub height: Height,
+    pub root: Hash,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Motion {
+    /// The block is valid, and this seat's piece of it is on disk. It is not saved yet.
+    Notarize(BlockId),
+    /// The block is notarized, and this seat will never skip its round.
+    Certify(BlockId),
+    /// This seat will never certify in this round.
+    Skip,
+}
+
+/// What a seat signs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Statement {
+    pub epoch: Epoch,
+    pub round: Round,
+    pub motion: Motion,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Vote {
+    pub statement: Statement,
+    pub signature: BlsSignature,
+}
+
+/// A claim that `seats` voted for `statement`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Aggregate {
+    pub statement: Statement,
+    pub seats: Seats,
+    pub signature: BlsSignature,
+}
+
+/// An aggregate that a quorum of its round's committee really signed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Certificate(Aggregate);
+
+/// Two votes that no honest peer would both cast.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Evidence {
+    pub voter: PeerKey,
+    pub votes: [Vote; 2],
+}
+
+impl BlockId {
+    /// The log's size and root, as consistency proofs take them.
+    pub fn log(&self) -> (u64, Hash) {
+        (self.height.next().0, self.root)
+    }
+}
+
+impl Motion {
+    pub fn block(&self) -> Option<BlockId> {
+        match self {
+            Self::Notarize(block) | Self::Certify(block) => Some(*block),
+            Self::Skip => None,
+        }
+    }
+
+    /// Whether an honest seat cannot vote for both in one round.
+    pub fn contradicts(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Notarize(a), Self::Notarize(b)) | (Self::Certify(a), Self::Certify(b)) => a != b,
+            (Self::Certify(_), Self::Skip) | (Self::Skip, Self::Certify(_)) => true,
+            _ => false,
+        }
+    }
+}
+
+impl Statement {
+    pub fn digest(&self, federation: FederationId) -> Hash {
+        Hash::of("vote", &(federation, self))
+    }
+
+    pub fn sign(self, federation: FederationId, secret: &VotingSecret) -> Vote {
+        Vote { statement: self, signature: secret.sign(&self.digest(federation)) }
+    }
+}
+
+impl Vote {
+    pub fn is_by(&self, pool: &Pool, member: MemberId) -> bool {
+        self.signature.is_by([&pool.member(member).voting], &self.statement.digest(pool.federation().id))
+    }
+}
+
+impl Aggregate {
+    /// Adds up votes without checking them. Returns nothing if a signature is malformed.
+    pub fn of(
+        statement: Statement,
+        committee: &Committee,
+        votes: &[(MemberId, BlsSignature)],
+    ) -> Option<Self> {
+        let mut seats = Seats::default();
+        votes.iter().for_each(|(member, _)| seats |= committee.seats_of(*member));
+        let signature = BlsSignature::aggregate(votes.iter().map(|(_, signature)| signature))?;
+        Some(Self { statement, seats, signature })
+    }
+
+    pub fn verify(self, pool: &Arc<Pool>) -> Result<Certificate, BadProof> {
+        BadProof::unless(self.statement.epoch == pool.epoch(), "the certificate is of another epoch")?;
+        BadProof::unless(self.seats.is_quorum(), "fewer than 134 seats signed")?;
+        // A peer signs once, however many seats it holds.
+        let signers = pool.committee(self.statement.round).holders_of(self.seats.iter());
+        let keys = signers.iter().map(|signer| &pool.member(*signer).voting);
+        let signed = self.signature.is_by(keys, &self.statement.digest(pool.federation().id));
+        BadProof::unless(signed, "the seats named did not sign this")?;
+        Ok(Certificate(self))
+    }
+}
+
+impl Deref for Certificate {
+    type Target = Aggregate;
+
+    fn deref(&self) -> &Aggregate {
+        &self.0
+    }
+}
+
+impl Evidence {
+    pub fn check(&self, pool: &Pool) -> Result<(), BadProof> {
+        let [a, b] = self.votes.map(|vote| vote.statement);
+        let same_round = (a.epoch, a.round) == (b.epoch, b.round) && a.epoch == pool.epoch();
+        BadProof::unless(same_round && a.motion.contradicts(&b.motion), "the votes do not conflict")?;
+        let voter = pool.find(&self.voter).ok_or(BadProof("the voter is not in the pool"))?;
+        BadProof::unless(self.votes.iter().all(|vote| vote.is_by(pool, voter)), "the voter did not sign both")
+    }
+}

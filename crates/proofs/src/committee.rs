@@ -1,0 +1,143 @@
+//! One round's 200 seats, its leader and its collectors. Anyone who has the pool can draw them.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::pool::{MemberId, Pool};
+use crate::{Hash, Round};
+
+pub const SEATS: usize = 200;
+
+/// Any two quorums share 68 seats, which is more than may be faulty.
+pub const QUORUM: usize = 134;
+
+/// The `turn`th seat in an order that visits all 200, and leaps far along the line of stake at each step.
+pub(crate) fn spread(turn: usize) -> usize {
+    turn % SEATS * 77 % SEATS
+}
+
+/// A set of seats.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Seats([u8; SEATS / 8]);
+
+impl Seats {
+    pub fn contains(&self, seat: usize) -> bool {
+        self.0[seat / 8] >> (seat % 8) & 1 == 1
+    }
+
+    pub fn count(&self) -> usize {
+        self.0.iter().map(|byte| byte.count_ones() as usize).sum()
+    }
+
+    pub fn is_quorum(&self) -> bool {
+        self.count() >= QUORUM
+    }
+
+    pub fn iter(self) -> impl Iterator<Item = usize> {
+        (0..SEATS).filter(move |seat| self.contains(*seat))
+    }
+}
+
+impl FromIterator<usize> for Seats {
+    fn from_iter<I: IntoIterator<Item = usize>>(seats: I) -> Self {
+        let mut set = Self::default();
+        seats.into_iter().for_each(|seat| set.0[seat / 8] |= 1 << (seat % 8));
+        set
+    }
+}
+
+impl std::ops::BitOrAssign for Seats {
+    fn bitor_assign(&mut self, other: Self) {
+        self.0.iter_mut().zip(other.0).for_each(|(ours, theirs)| *ours |= theirs);
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Committee {
+    pool: Arc<Pool>,
+    round: Round,
+    holders: [MemberId; SEATS],
+}
+
+impl Committee {
+    pub(crate) fn draw(pool: Arc<Pool>, round: Round) -> Self {
+        let mut lots = [0; 2 * SEATS];
+        let seed = Hash::of("committee", &(pool.roster().seed, round));
+        blake3::Hasher::new_keyed(&seed.0).finalize_xof().fill(&mut lots);
+        let holders = std::array::from_fn(|seat| {
+            let lot = usize::from(u16::from_le_bytes([lots[2 * seat], lots[2 * seat + 1]]));
+            let mut crew = pool.crew(seat);
+            crew.nth(lot % crew.len()).expect("a crew is not empty")
+        });
+        Self { pool, round, holders }
+    }
+
+    pub fn pool(&self) -> &Arc<Pool> {
+        &self.pool
+    }
+
+    pub fn round(&self) -> Round {
+        self.round
+    }
+
+    /// Who holds each seat.
+    pub fn holders(&self) -> &[MemberId; SEATS] {
+        &self.holders
+    }
+
+    pub fn seats_of(&self, member: MemberId) -> Seats {
+        (0..SEATS).filter(|seat| self.holders[*seat] == member).collect()
+    }
+
+    pub fn has(&self, member: MemberId) -> bool {
+        self.holders.contains(&member)
+    }
+
+    /// The members that hold `seats`, each once.
+    pub fn holders_of(&self, seats: impl IntoIterator<Item = usize>) -> Vec<MemberId> {
+        let mut members: Vec<_> = seats.into_iter().map(|seat| self.holders[seat]).collect();
+        members.sort_unstable();
+        members.dedup();
+        members
+    }
+
+    pub fn members(&self) -> Vec<MemberId> {
+        self.holders_of(0..SEATS)
+    }
+
+    /// The holders in this round's order of precedence, with those who may not lead left out.
+    fn precedence(&self, from: usize) -> impl Iterator<Item = MemberId> {
+        let start = self.pool.roster().seed.0[0] as usize + self.round.0 as usize + from;
+        (start..start + SEATS)
+            .map(|turn| self.holders[spread(turn)])
+            .filter(|id| self.pool.member(*id).may_lead)
+    }
+
+    /// Each seat leads once in 200 rounds, and one broker rarely leads twice running, so that a dead peer
+    /// does not cost several timeouts in a row.
+    pub fn leader(&self) -> MemberId {
+        self.precedence(0).next().unwrap_or(self.holders[0])
+    }
+
+    /// Up to `count` different members who turn this round's votes into certificates.
+    pub fn collectors(&self, count: usize) -> Vec<MemberId> {
+        let mut collectors = Vec::with_capacity(count);
+        // The leader is busy, so collectors are taken from well after it.
+        for member in self.precedence(SEATS / 2).chain(self.holders) {
+            if collectors.len() == count {
+                break;
+            }
+            if !collectors.contains(&member) {
+                collectors.push(member);
+            }
+        }
+        collectors
+    }
+
+    /// What the leader signs to make its lot. Only one signature is valid, so it cannot choose its luck.
+    pub fn lot_digest(&self) -> Hash {
+        let roster = self.pool.roster();
+        Hash::of("lot", &(self.pool.federation().id, roster.epoch, self.round, roster.seed))
+    }
+}

@@ -1,0 +1,174 @@
+//! Block headers, which are the log's leaves, and the proof that one is saved.
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::bls::BlsSignature;
+use crate::certificate::{Aggregate, BlockId, Certificate, Motion, Statement};
+use crate::log::{ConsistencyProof, Frontier, Subtree, leaf_hash};
+use crate::pieces::Coding;
+use crate::pool::Pool;
+use crate::{BadProof, Epoch, Genesis, Hash, Height, Round, Time, codec};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Header {
+    pub height: Height,
+    pub epoch: Epoch,
+    /// The round in which the block was first proposed, whose committee holds its pieces.
+    pub round: Round,
+    pub time: Time,
+    /// The leader's verifiable random output.
+    pub lot: BlsSignature,
+    /// The root of the shard table, which every read is proved against.
+    pub table: Hash,
+    /// The root of this block's outcomes, by transaction id.
+    pub outcomes: Hash,
+    pub window: Hash,
+    pub registry: Hash,
+    /// What has been gathered towards the next draw.
+    pub draw: Hash,
+    /// The next epoch's pool, once it is drawn. A closing header always has one.
+    pub next_pool: Option<Hash>,
+    pub body: Coding,
+    pub transactions: u32,
+    /// A moving average of the bytes in a block.
+    pub load: u32,
+}
+
+/// A header with the log before it, which together give the log's root.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Leaf {
+    pub header: Header,
+    pub before: Frontier,
+}
+
+/// A claim that a block is saved, with all that it takes to check that against the epoch's pool.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SealedHeader {
+    pub leaf: Leaf,
+    /// The block's own certify votes or, if it has a `descendant`, its notarize votes.
+    pub votes: Aggregate,
+    pub descendant: Option<Box<Descendant>>,
+}
+
+/// Certify votes for a later block of the same epoch, and the proof that it extends this one.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Descendant {
+    pub votes: Aggregate,
+    pub extends: ConsistencyProof,
+}
+
+/// A header that is saved: it will never be lost or reversed.
+#[derive(Clone, Debug)]
+pub struct CertifiedHeader(Arc<(SealedHeader, BlockId)>);
+
+impl Header {
+    pub fn leaf_hash(&self) -> Hash {
+        leaf_hash(&codec::encode(self))
+    }
+}
+
+impl Leaf {
+    pub fn after(&self) -> Frontier {
+        self.before.with(self.header.leaf_hash())
+    }
+
+    pub fn id(&self) -> BlockId {
+        BlockId { height: self.header.height, root: self.after().root() }
+    }
+
+    pub fn parent(&self) -> BlockId {
+        BlockId { height: self.header.height.previous(), root: self.before.root() }
+    }
+
+    pub fn is_well_formed(&self) -> bool {
+        self.before.is_well_formed() && self.before.size() == self.header.height.0
+    }
+
+    /// A subtree that ends with this leaf, or that lies on the edge of the log before it.
+    pub fn subtree(&self, subtree: Subtree) -> Option<Hash> {
+        self.before.subtree(self.header.leaf_hash(), subtree)
+    }
+}
+
+impl SealedHeader {
+    pub fn verify(self, pool: &Arc<Pool>) -> Result<CertifiedHeader, BadProof> {
+        let own = self.votes.verify(pool)?;
+        let descendant = match self.descendant {
+            Some(descendant) => Some((descendant.votes.verify(pool)?, descendant.extends)),
+            None => None,
+        };
+        CertifiedHeader::seal(self.leaf, own, descendant)
+    }
+}
+
+impl CertifiedHeader {
+    pub fn genesis(genesis: &Genesis) -> Self {
+        let leaf = Leaf { header: genesis.header(), before: Frontier::default() };
+        let statement = Statement { epoch: Epoch(0), round: Round(0), motion: Motion::Certify(leaf.id()) };
+        let votes = Aggregate { statement, seats: Default::default(), signature: BlsSignature::NONE };
+        Self::trust(SealedHeader { leaf, votes, descendant: None })
+    }
+
+    /// Joins a leaf to certificates that were checked already.
+    pub fn seal(
+        leaf: Leaf,
+        own: Certificate,
+        descendant: Option<(Certificate, ConsistencyProof)>,
+    ) -> Result<Self, BadProof> {
+        BadProof::unless(leaf.is_well_formed(), "the header is not at its own height")?;
+        BadProof::unless(leaf.header.epoch == own.statement.epoch, "the header is of another epoch")?;
+        let id = leaf.id();
+        match &descendant {
+            None => {
+                BadProof::unless(own.statement.motion == Motion::Certify(id), "the block is not certified")?
+            }
+            Some((later, extends)) => {
+                BadProof::unless(own.statement.motion == Motion::Notarize(id), "the block is not notarized")?;
+                let Motion::Certify(later) = later.statement.motion else {
+                    return Err(BadProof("the descendant is not certified"));
+                };
+                extends.check(id.log(), later.log())?;
+            }
+        }
+        let descendant = descendant.map(|(votes, extends)| Box::new(Descendant { votes: *votes, extends }));
+        Ok(Self(Arc::new((SealedHeader { leaf, votes: *own, descendant }, id))))
+    }
+
+    /// Takes back a header that this same program verified and then stored on its own disk.
+    pub fn trust(stored: SealedHeader) -> Self {
+        let id = stored.leaf.id();
+        Self(Arc::new((stored, id)))
+    }
+
+    pub fn id(&self) -> BlockId {
+        self.0.1
+    }
+
+    pub fn header(&self) -> &Header {
+        &self.leaf().header
+    }
+
+    pub fn leaf(&self) -> &Leaf {
+        &self.sealed().leaf
+    }
+
+    pub fn sealed(&self) -> &SealedHeader {
+        &self.0.0
+    }
+
+    /// The certify votes that saved this block.
+    pub fn certified_by(&self) -> &Aggregate {
+        self.sealed().descendant.as_ref().map_or(&self.sealed().votes, |descendant| &descendant.votes)
+    }
+}
+
+impl Deref for CertifiedHeader {
+    type Target = Header;
+
+    fn deref(&self) -> &Header {
+        self.header()
+    }
+}

@@ -1,0 +1,150 @@
+//! Bytes cut into 200 pieces, any 50 of which rebuild them.
+//!
+//! A quorum of 134 seats less 66 liars leaves 68 pieces of a block on honest disks.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::codec::List;
+use crate::committee::{SEATS, Seats};
+use crate::log::{Subtree, Tree, node_hash};
+use crate::{BadProof, Hash};
+
+pub const PIECES_NEEDED: usize = 50;
+
+/// The tree over the pieces is padded to be complete.
+const LEVELS: u32 = SEATS.next_power_of_two().ilog2();
+
+/// A commitment to all 200 pieces.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Coding {
+    pub root: Hash,
+    pub len: u32,
+}
+
+pub struct Coded {
+    pieces: Vec<Bytes>,
+    tree: Tree,
+    len: u32,
+}
+
+/// One peer's pieces, with the hashes that tie them to the root.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Share {
+    seats: Seats,
+    pieces: List<Bytes, PIECES_NEEDED>,
+    siblings: List<Hash, 255>,
+}
+
+/// Checked pieces, on their way to being enough.
+#[derive(Clone, Debug)]
+pub struct Gathered {
+    coding: Coding,
+    pieces: BTreeMap<usize, Bytes>,
+}
+
+fn piece_len(len: usize) -> usize {
+    len.div_ceil(PIECES_NEEDED).max(1).next_multiple_of(2)
+}
+
+fn piece_hash(piece: &[u8]) -> Hash {
+    Hash(blake3::hash(piece).into())
+}
+
+/// Folds the subtree that ends at `end`, asking `known` for each piece in `seats` and each subtree without one.
+fn walk(seats: &Seats, at: Subtree, known: &mut impl FnMut(Subtree, bool) -> Option<Hash>) -> Option<Hash> {
+    let leaves = (at.end - (1 << at.level)) as usize..SEATS.min(at.end as usize);
+    let held = leaves.into_iter().any(|seat| seats.contains(seat));
+    let Some(level) = at.level.checked_sub(1).filter(|_| held) else { return known(at, held) };
+    let left = walk(seats, Subtree { level, end: at.end - (1 << level) }, known)?;
+    Some(node_hash(&left, &walk(seats, Subtree { level, end: at.end }, known)?))
+}
+
+const WHOLE: Subtree = Subtree { level: LEVELS, end: 1 << LEVELS };
+
+impl Coded {
+    pub fn new(mut bytes: Vec<u8>) -> Self {
+        let len = bytes.len();
+        let each = piece_len(len);
+        bytes.resize(each * PIECES_NEEDED, 0);
+        let bytes = Bytes::from(bytes);
+        let mut pieces: Vec<_> = bytes.chunks(each).map(|piece| bytes.slice_ref(piece)).collect();
+        let recovery = reed_solomon_simd::encode(PIECES_NEEDED, SEATS - PIECES_NEEDED, &pieces);
+        pieces.extend(recovery.expect("the pieces are even and equal").into_iter().map(Bytes::from));
+        let mut leaves: Vec<_> = pieces.iter().map(|piece| piece_hash(piece)).collect();
+        leaves.resize(1 << LEVELS, Hash::ZERO);
+        Self { pieces, tree: Tree::new(leaves), len: len as u32 }
+    }
+
+    pub fn coding(&self) -> Coding {
+        Coding { root: self.tree.root(), len: self.len }
+    }
+
+    /// The pieces of `seats`. A peer with more than 50 seats keeps 50, which is already the whole.
+    pub fn share(&self, seats: Seats) -> Share {
+        let seats: Seats = seats.iter().take(PIECES_NEEDED).collect();
+        let mut siblings = Vec::new();
+        walk(&seats, WHOLE, &mut |subtree, held| {
+            self.tree.subtree(subtree).inspect(|hash| siblings.extend((!held).then_some(*hash)))
+        });
+        let pieces = List::first_of(seats.iter().map(|seat| self.pieces[seat].clone()));
+        Share { seats, pieces, siblings: List::first_of(siblings) }
+    }
+}
+
+impl Share {
+    pub fn seats(&self) -> Seats {
+        self.seats
+    }
+
+    pub fn check(&self, coding: Coding) -> Result<(), BadProof> {
+        let each = piece_len(coding.len as usize);
+        BadProof::unless(
+            self.pieces.iter().all(|piece| piece.len() == each),
+            "a piece has the wrong length",
+        )?;
+        let (mut pieces, mut siblings) = (self.pieces.iter(), self.siblings.iter());
+        let root = walk(&self.seats, WHOLE, &mut |_, held| {
+            if held { pieces.next().map(|piece| piece_hash(piece)) } else { siblings.next().copied() }
+        });
+        let all_used = pieces.next().is_none() && siblings.next().is_none();
+        BadProof::unless(all_used && root == Some(coding.root), "these are not that block's pieces")
+    }
+}
+
+impl Gathered {
+    pub fn new(coding: Coding) -> Self {
+        Self { coding, pieces: BTreeMap::new() }
+    }
+
+    pub fn add(&mut self, share: Share) -> Result<(), BadProof> {
+        share.check(self.coding)?;
+        self.pieces.extend(share.seats.iter().zip(share.pieces));
+        Ok(())
+    }
+
+    pub fn missing(&self) -> usize {
+        PIECES_NEEDED.saturating_sub(self.pieces.len())
+    }
+
+    /// The original bytes, once no piece is missing.
+    pub fn rebuild(&self) -> Option<Vec<u8>> {
+        let original = self.pieces.range(..PIECES_NEEDED).map(|(seat, piece)| (*seat, piece));
+        let recovery = self.pieces.range(PIECES_NEEDED..).map(|(seat, piece)| (seat - PIECES_NEEDED, piece));
+        let restored =
+            reed_solomon_simd::decode(PIECES_NEEDED, SEATS - PIECES_NEEDED, original, recovery).ok()?;
+        let mut bytes = Vec::new();
+        for seat in 0..PIECES_NEEDED {
+            bytes.extend_from_slice(
+                self.pieces
+                    .get(&seat)
+                    .map(|piece| &piece[..])
+                    .or(restored.get(&seat).map(|piece| &piece[..]))?,
+            );
+        }
+        bytes.truncate(self.coding.len as usize);
+        Some(bytes)
+    }
+}

@@ -1,0 +1,171 @@
+//! An epoch's pool: a crew for each seat, drawn by stake.
+//!
+//! The stake is laid on a line and cut into 200 equal parts, and each seat's crew is drawn from its own part.
+//! So a broker's share of the seats barely varies, which gives better odds than 200 draws from the whole line.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::bls::VotingKey;
+use crate::codec::List;
+use crate::committee::{Committee, SEATS, spread};
+use crate::registry::{Name, Registry};
+use crate::{BadProof, BrokerId, CertifiedHeader, Contact, Epoch, Federation, Hash, Header, PeerKey, Round};
+
+/// A peer's place in a roster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct MemberId(pub u16);
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Member {
+    pub name: Name,
+    pub contact: Contact,
+    pub broker: BrokerId,
+    pub voting: VotingKey,
+    pub may_lead: bool,
+}
+
+/// A pool as it is sent and stored.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Roster {
+    pub epoch: Epoch,
+    pub seed: Hash,
+    /// Neighbours here are far apart on the line of stake, so the first few belong to different brokers.
+    pub members: List<Member, { SEATS * Self::CREW_MAX }>,
+    /// Every seat's first candidate, then every seat's second, and so on.
+    pub crews: List<MemberId, { SEATS * Self::CREW_MAX }>,
+}
+
+/// A roster that was drawn here, or that a certified header names.
+#[derive(Debug)]
+pub struct Pool {
+    federation: Federation,
+    roster: Roster,
+    digest: Hash,
+    ids: HashMap<PeerKey, MemberId>,
+}
+
+impl Roster {
+    pub const CREW_MAX: usize = 5;
+}
+
+impl Pool {
+    /// Draws `epoch`'s pool. Brokers lose the right to lead in the order of `benched`, up to a third of the stake.
+    pub fn draw(
+        federation: Federation,
+        epoch: Epoch,
+        seed: Hash,
+        registry: &Registry,
+        benched: &[BrokerId],
+    ) -> Arc<Self> {
+        let mut line = registry.voters();
+        line.sort_by_cached_key(|(broker, ..)| Hash::of("line", &(seed, broker)));
+        let stakes: HashMap<_, _> =
+            line.iter().map(|(broker, stake, _)| (*broker, u64::from(*stake))).collect();
+        let total: u64 = stakes.values().sum();
+        let mut room = total / 3;
+        let mut fits = |broker: &BrokerId| {
+            stakes.get(broker).and_then(|stake| room.checked_sub(*stake)).map(|left| room = left).is_some()
+        };
+        let benched: Vec<_> = benched.iter().copied().filter(|broker| fits(broker)).collect();
+
+        // The line is stretched 200 times, so that each seat's part is exactly `total` long.
+        let mut end = 0;
+        let ends: Vec<u64> = (line.iter())
+            .map(|(_, stake, _)| {
+                end += u64::from(*stake) * SEATS as u64;
+                end
+            })
+            .collect();
+        let mut members = Vec::new();
+        let mut ids = HashMap::new();
+        let mut crews = vec![MemberId(0); SEATS * usize::from(federation.settings.crew)];
+        for place in 0..crews.len() {
+            let (layer, seat) = (place / SEATS, spread(place));
+            let lot = |what| Hash::of(what, &(seed, layer as u8, seat as u8)).number();
+            let point = seat as u64 * total + lot("stake") % total;
+            let (broker, _, peers) = &line[ends.partition_point(|end| *end <= point)];
+            let peer = peers[(lot("peer") % peers.len() as u64) as usize];
+            crews[layer * SEATS + seat] = *ids.entry(peer.key).or_insert_with(|| {
+                members.push(Member {
+                    name: peer.name.clone(),
+                    contact: peer.contact().expect("voters can be reached"),
+                    broker: *broker,
+                    voting: peer.voter.as_ref().expect("voters have keys").key.clone(),
+                    may_lead: !benched.contains(broker),
+                });
+                MemberId(members.len() as u16 - 1)
+            });
+        }
+        let roster = Roster { epoch, seed, members: List::first_of(members), crews: List::first_of(crews) };
+        Self::new(federation, roster)
+    }
+
+    /// Accepts the roster that `header` names as the next.
+    pub fn verify(
+        federation: Federation,
+        roster: Roster,
+        header: &CertifiedHeader,
+    ) -> Result<Arc<Self>, BadProof> {
+        let pool = Self::new(federation, roster);
+        BadProof::unless(header.next_pool == Some(pool.digest), "the log names another pool")?;
+        Ok(pool)
+    }
+
+    fn new(federation: Federation, roster: Roster) -> Arc<Self> {
+        let ids = roster.members.iter().map(|member| member.contact.key).zip((0..).map(MemberId)).collect();
+        Arc::new(Self { federation, digest: Hash::of("pool", &roster), roster, ids })
+    }
+
+    pub fn federation(&self) -> Federation {
+        self.federation
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.roster.epoch
+    }
+
+    pub fn roster(&self) -> &Roster {
+        &self.roster
+    }
+
+    pub fn digest(&self) -> Hash {
+        self.digest
+    }
+
+    pub fn members(&self) -> impl ExactSizeIterator<Item = (MemberId, &Member)> + Clone {
+        self.roster.members.iter().enumerate().map(|(id, member)| (MemberId(id as u16), member))
+    }
+
+    pub fn find(&self, key: &PeerKey) -> Option<MemberId> {
+        self.ids.get(key).copied()
+    }
+
+    /// `id` must be one that this pool gave out.
+    pub fn member(&self, id: MemberId) -> &Member {
+        &self.roster.members[usize::from(id.0)]
+    }
+
+    pub fn key(&self, id: MemberId) -> PeerKey {
+        self.member(id).contact.key
+    }
+
+    pub fn crew(&self, seat: usize) -> impl ExactSizeIterator<Item = MemberId> {
+        self.roster.crews[seat..].iter().step_by(SEATS).copied()
+    }
+
+    pub fn committee(self: &Arc<Self>, round: Round) -> Committee {
+        Committee::draw(self.clone(), round)
+    }
+
+    /// The members that clients should hand transactions to, at the load that `latest` shows.
+    ///
+    /// Each gatherer sends every seat a message a block, and one costs as much as many kilobytes do. So there
+    /// are few while the load is light, and more as it grows, since each carries its share to 200 seats.
+    pub fn gatherers(&self, latest: &Header) -> &[Member] {
+        let wanted = (latest.load as usize / (24 << 10)).next_power_of_two().clamp(4, 256);
+        &self.roster.members[..wanted.min(self.roster.members.len())]
+    }
+}
