@@ -183,27 +183,28 @@ impl SignedTransaction {
     /// Accepts all of `transactions`, or none.
     pub fn verify_all(federation: FederationId, transactions: Vec<Arc<Transaction>>) -> Option<Vec<Self>> {
         let limited = transactions.into_iter().map(|transaction| transaction.unchecked(federation).ok());
-        limited.collect::<Option<Vec<_>>>().filter(|all| Self::all_signed(all))
+        limited.collect::<Option<Vec<_>>>().filter(|all| Self::all_signed(all.iter()))
     }
 
-    /// Parts the good from the bad.
-    pub fn sift(federation: FederationId, transactions: Vec<Arc<Transaction>>) -> (Vec<Self>, Vec<Rejected>) {
-        let (mut good, mut bad) = (Vec::new(), Vec::new());
-        for transaction in transactions {
-            transaction.unchecked(federation).map_or_else(|why| bad.push(why), |limited| good.push(limited));
+    /// Accepts or rejects each of `transactions`.
+    pub fn sift(
+        federation: FederationId,
+        transactions: Vec<Arc<Transaction>>,
+    ) -> Vec<Result<Self, Rejected>> {
+        let limited: Vec<_> = transactions.into_iter().map(|each| each.unchecked(federation)).collect();
+        if Self::all_signed(limited.iter().flatten()) {
+            return limited;
         }
-        if !Self::all_signed(&good) {
-            let forged = good.extract_if(.., |each| !each.signer.signed(&each.id.0, &each.signature));
-            bad.extend(forged.map(|each| (each.id, BadTransaction::BadSignature)));
-        }
-        (good, bad)
+        let check = |each: Self| match each.signer.signed(&each.id.0, &each.signature) {
+            true => Ok(each),
+            false => Err((each.id, BadTransaction::BadSignature)),
+        };
+        limited.into_iter().map(|each| each.and_then(check)).collect()
     }
 
-    fn all_signed(all: &[Self]) -> bool {
-        all.is_empty()
-            || all_signed(
-                &all.iter().map(|each| (each.signer, each.id.0, each.signature)).collect::<Vec<_>>(),
-            )
+    fn all_signed<'a>(all: impl Iterator<Item = &'a Self>) -> bool {
+        let claims: Vec<_> = all.map(|each| (each.signer, each.id.0, each.signature)).collect();
+        claims.is_empty() || all_signed(&claims)
     }
 
     pub fn id(&self) -> TransactionId {

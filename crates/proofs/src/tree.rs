@@ -34,6 +34,12 @@ impl Rows for BTreeMap<Path, Kept> {
     }
 }
 
+impl<T: Rows> Rows for Arc<T> {
+    fn scan(&self, span: Span, visit: &mut dyn FnMut(Kept) -> bool) -> Result<(), Damaged> {
+        T::scan(self, span, visit)
+    }
+}
+
 /// Without a branch, it is a page.
 #[derive(Clone, Debug)]
 struct Node {

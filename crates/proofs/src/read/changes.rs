@@ -2,8 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{Chain, RUNS_MAX, View};
+use super::{Chain, View};
 use crate::row::{Path, Row};
+use crate::run::Run;
 use crate::trie::Span;
 use crate::{BadProof, Folder, Hash, Height, Key};
 
@@ -28,10 +29,11 @@ impl Watched {
         }
     }
 
-    /// Whether any of `runs` changes it.
-    pub fn is_changed_by<'a>(&self, runs: impl IntoIterator<Item = &'a crate::run::Run>) -> bool {
+    /// Whether `view` can show that nothing has changed it after `from`.
+    pub fn is_unchanged(&self, view: View, from: Height) -> bool {
         let (first, last) = self.bounds();
-        runs.into_iter().any(|run| run.within(Span { first: &first, last: &last }).next().is_some())
+        let is_clear = |(_, run): &(_, Run)| run.within(Span { first: &first, last: &last }).next().is_none();
+        view.all_runs_after(from).is_some_and(|runs| runs.iter().all(is_clear))
     }
 }
 
@@ -68,11 +70,7 @@ impl ChangesProof {
 
     /// The changes after `from`. Returns nothing if the view's runs do not reach back that far.
     pub fn prove(view: View, watched: &Watched, from: Height) -> Option<Self> {
-        let runs = view.runs_after(from);
-        let base = runs.first().map_or(view.entry.entry.head, |(before, _)| *before);
-        if base.height > from || from > view.entry.height || runs.len() > RUNS_MAX {
-            return None;
-        }
+        let runs = view.all_runs_after(from)?;
         let (first, last) = watched.bounds();
         let span = [Span { first: &first, last: &last }];
         let (mut rows, mut bytes, mut to) = (Vec::new(), 0, view.entry.height);

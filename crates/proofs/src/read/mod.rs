@@ -43,6 +43,13 @@ impl<'a> View<'a> {
         &self.runs[self.runs.partition_point(|(_, run)| run.height() <= height)..]
     }
 
+    /// Returns nothing if some are missing, or they are too many for a proof.
+    fn all_runs_after(&self, height: Height) -> Option<&'a [(Link, Run)]> {
+        let runs = self.runs_after(height);
+        let base = runs.first().map_or(self.entry.entry.head, |(before, _)| *before);
+        ((base.height..=self.entry.height).contains(&height) && runs.len() <= RUNS_MAX).then_some(runs)
+    }
+
     fn unfolded(&self) -> &'a [(Link, Run)] {
         self.runs_after(self.entry.entry.folded.height)
     }

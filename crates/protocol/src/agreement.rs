@@ -1,0 +1,152 @@
+//! Simplex agreement within one epoch, as one peer sees it: which votes it may cast, given the certificates
+//! that it knows. Nothing else decides that, and nothing here knows of clocks, links or signatures.
+//!
+//! It is safe while fewer than a third of each round's seats are faulty, even though every round has other seats:
+//!
+//! 1. A seat notarizes one block a round, so a round notarizes at most one.
+//! 2. No seat both certifies and skips, so a certified round is never skipped.
+//! 3. A block is notarized only if every round since its parent's was skipped. So every block notarized after a
+//!    certified round extends the block that was certified.
+//!
+//! Each step intersects two quorums of one and the same round.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use proofs::certificate::{BlockId, Motion};
+use proofs::{Height, Round};
+
+/// A block, and a round that notarized it. Round 0 stands for the epoch before.
+pub type Notarized = (Round, BlockId);
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Agreement {
+    closing: Height,
+    /// The last round known to be certified. Nothing before it matters any more.
+    certified: Notarized,
+    notarized: BTreeMap<Round, BlockId>,
+    skipped: BTreeSet<Round>,
+    cast: BTreeSet<(Round, Motion)>,
+    /// A restarted peer votes only once it knows that `cast` lacks nothing from this round on.
+    voting_from: Option<Round>,
+}
+
+impl Agreement {
+    /// Starts an epoch that follows the block `opening`, and closes at height `closing`.
+    pub fn new(opening: BlockId, closing: Height) -> Self {
+        Self {
+            closing,
+            certified: (Round(0), opening),
+            notarized: BTreeMap::new(),
+            skipped: BTreeSet::new(),
+            cast: BTreeSet::new(),
+            voting_from: None,
+        }
+    }
+
+    /// The first round that is not known to be over.
+    pub fn round(&self) -> Round {
+        let last = self.notarized.keys().next_back().max(self.skipped.last());
+        last.map_or(self.certified.0, |round| *round).next()
+    }
+
+    pub fn certified(&self) -> Notarized {
+        self.certified
+    }
+
+    pub fn notarized(&self) -> impl DoubleEndedIterator<Item = Notarized> {
+        self.notarized.iter().map(|(round, block)| (*round, *block))
+    }
+
+    pub fn is_closing(&self, block: BlockId) -> bool {
+        block.height == self.closing
+    }
+
+    /// Whether a certificate for `motion` would tell us anything.
+    pub fn lacks(&self, round: Round, motion: Motion) -> bool {
+        round > self.certified.0
+            && match motion {
+                Motion::Notarize(_) => !self.notarized.contains_key(&round),
+                Motion::Skip => !self.skipped.contains(&round),
+                Motion::Certify(_) => true,
+            }
+    }
+
+    /// Takes in that a quorum voted for `motion`.
+    pub fn learn(&mut self, round: Round, motion: Motion) {
+        if !self.lacks(round, motion) {
+            return;
+        }
+        match motion {
+            Motion::Notarize(block) => _ = self.notarized.insert(round, block),
+            Motion::Skip => _ = self.skipped.insert(round),
+            Motion::Certify(block) => {
+                self.certified = (round, block);
+                self.notarized.retain(|other, _| *other > round);
+                self.skipped.retain(|other| *other > round);
+                self.cast.retain(|(other, _)| *other > round);
+            }
+        }
+    }
+
+    /// What this round's leader should extend: the last notarized block. Nothing while a certificate is missing.
+    pub fn parent(&self) -> Option<Notarized> {
+        let parent = self.notarized().next_back().unwrap_or(self.certified);
+        self.may_extend(self.round(), parent).then_some(parent)
+    }
+
+    /// Whether we hold the certificates that let a block of `round` extend `parent`.
+    pub fn may_extend(&self, round: Round, parent: Notarized) -> bool {
+        let is_notarized = parent == self.certified || self.notarized.get(&parent.0) == Some(&parent.1);
+        is_notarized
+            && parent.0 < round
+            && parent.0.next().through(round.previous()).all(|between| self.skipped.contains(&between))
+    }
+
+    pub fn start_voting(&mut self, from: Round) {
+        self.voting_from.get_or_insert(from);
+    }
+
+    pub fn is_voting(&self) -> bool {
+        self.voting_from.is_some()
+    }
+
+    /// Takes in a vote that we cast before a restart.
+    pub fn recall(&mut self, round: Round, motion: Motion) {
+        if round > self.certified.0 {
+            self.cast.insert((round, motion));
+        }
+    }
+
+    /// The votes that we have cast in rounds that still matter.
+    pub fn cast(&self) -> impl Iterator<Item = (Round, Motion)> {
+        self.cast.iter().copied()
+    }
+
+    /// Votes for `block`, which the caller has found to be a valid child of `parent`. A closing block has no
+    /// child in its epoch: it stands as its own, and so is notarized again until it is certified.
+    pub fn notarize(&mut self, round: Round, parent: Notarized, block: BlockId) -> Option<Motion> {
+        let follows = if self.is_closing(parent.1) {
+            block == parent.1
+        } else {
+            block.height == parent.1.height.next()
+        };
+        (round == self.round() && follows && self.may_extend(round, parent))
+            .then(|| self.vote(round, Motion::Notarize(block)))?
+    }
+
+    pub fn certify(&mut self, round: Round) -> Option<Motion> {
+        self.vote(round, Motion::Certify(*self.notarized.get(&round)?))
+    }
+
+    /// Gives up on the present round.
+    pub fn skip(&mut self) -> Option<Motion> {
+        self.vote(self.round(), Motion::Skip)
+    }
+
+    /// Returns the motion if it is new and allowed. It must be on disk before anyone hears of it.
+    fn vote(&mut self, round: Round, motion: Motion) -> Option<Motion> {
+        let has_standing = self.voting_from.is_some_and(|from| from <= round);
+        let contradicts = self.cast().any(|(other, cast)| other == round && cast.contradicts(&motion));
+        (has_standing && !contradicts && self.cast.insert((round, motion))).then_some(motion)
+    }
+}

@@ -1,0 +1,246 @@
+//! The certified log, as every peer follows it: headers without gaps, and each epoch's pool.
+//!
+//! Headers come from this peer's own seat or from the seat that feeds it. When they stop, it asks around.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use proofs::pool::{Pool, Roster};
+use proofs::{CertifiedHeader, Epoch, Federation, Genesis, Height, PeerKey, SealedHeader};
+
+use crate::effect::{Disk, Effect, Effects};
+use crate::message::{AskId, Message, Question};
+use crate::node::{Done, Finished};
+use crate::recent::Recent;
+use crate::record::{Shelf, Shelved};
+use crate::time::{Tick, ms};
+
+/// Even an idle federation makes a block in less than this.
+const QUIET_MAX: Duration = ms(1800);
+const ASK_AGAIN: Duration = ms(400);
+const ASKED_MAX: usize = 8;
+
+/// The headers and rosters that this peer has verified, from any thread.
+#[derive(Clone)]
+pub struct Stored {
+    pub federation: Federation,
+    pub shelf: Arc<dyn Shelf>,
+    genesis: CertifiedHeader,
+    first_pool: Arc<Pool>,
+}
+
+impl Stored {
+    pub fn new(genesis: &Genesis, shelf: Arc<dyn Shelf>) -> Self {
+        let (federation, first_pool) = (genesis.federation(), genesis.pool().clone());
+        Self { federation, shelf, genesis: CertifiedHeader::genesis(genesis), first_pool }
+    }
+
+    pub fn header(&self, height: Height) -> Option<CertifiedHeader> {
+        if height == Height(0) {
+            Some(self.genesis.clone())
+        } else {
+            self.shelf.header(height).map(CertifiedHeader::trust)
+        }
+    }
+
+    pub fn pool(&self, epoch: Epoch) -> Option<Arc<Pool>> {
+        if epoch <= Epoch(1) {
+            return (epoch == Epoch(1)).then(|| self.first_pool.clone());
+        }
+        let closing = self.header(self.federation.settings.closing(epoch.previous()))?;
+        Pool::verify(self.federation, self.shelf.roster(epoch)?, &closing).ok()
+    }
+}
+
+pub struct Chain {
+    pub stored: Stored,
+    pub recent: Recent,
+    me: PeerKey,
+    /// The pools of the tip's epoch and its neighbours, as far as they are known.
+    pools: BTreeMap<Epoch, Arc<Pool>>,
+    /// Headers that the other roles have not been told of yet.
+    fresh: Vec<CertifiedHeader>,
+    pub moved_at: Tick,
+    asked: BTreeMap<PeerKey, Tick>,
+    poll_at: Tick,
+    polls: usize,
+    is_verifying: bool,
+}
+
+impl Chain {
+    pub fn start(now: Tick, me: PeerKey, stored: Stored, out: &mut Effects) -> Self {
+        // What cannot be read back is fetched again, like anything else that is missing.
+        let readable = |height| {
+            stored.header(height).filter(|tip| height == Height(0) || stored.pool(tip.epoch).is_some())
+        };
+        let tip =
+            Height(0).through(stored.shelf.tip()).rev().find_map(readable).expect("genesis is always there");
+        let mut chain = Self {
+            recent: Recent::new(tip.clone()),
+            me,
+            pools: BTreeMap::new(),
+            fresh: vec![tip.clone()],
+            moved_at: now,
+            asked: BTreeMap::new(),
+            poll_at: now,
+            polls: 0,
+            is_verifying: false,
+            stored,
+        };
+        let pools = [tip.epoch, tip.epoch.next()].map(|epoch| chain.stored.pool(epoch));
+        pools.into_iter().flatten().for_each(|pool| chain.note(pool, out));
+        chain
+    }
+
+    pub fn tip(&self) -> &CertifiedHeader {
+        self.recent.tip()
+    }
+
+    pub fn header(&self, height: Height) -> Option<CertifiedHeader> {
+        (height <= self.tip().height)
+            .then(|| self.recent.get(height).cloned().or_else(|| self.stored.header(height)))?
+    }
+
+    /// The epoch of the next block.
+    pub fn epoch(&self) -> Epoch {
+        self.stored.federation.settings.epoch_of(self.tip().height.next())
+    }
+
+    pub fn pool(&self, epoch: Epoch) -> Option<&Arc<Pool>> {
+        self.pools.get(&epoch)
+    }
+
+    /// The pool that makes the next block or, until that is known, the one that made the last.
+    pub fn latest_pool(&self) -> &Arc<Pool> {
+        self.pools.range(..=self.epoch()).next_back().expect("the tip's pool is known").1
+    }
+
+    /// Whether `peer` is in the pool, was in the last one, or will be in the next.
+    pub fn is_member(&self, peer: &PeerKey) -> bool {
+        self.pools.values().any(|pool| pool.find(peer).is_some())
+    }
+
+    pub fn take_fresh(&mut self) -> Vec<CertifiedHeader> {
+        std::mem::take(&mut self.fresh)
+    }
+
+    pub fn extend(&mut self, now: Tick, header: CertifiedHeader, out: &mut Effects) {
+        if header.height != self.tip().height.next() {
+            return;
+        }
+        if header.leaf().parent() != self.tip().id() {
+            return tracing::error!(height = %header.height, "two logs are certified: over a third of a committee lied");
+        }
+        out.disk(Disk::Shelve(Shelved::Header(Box::new(header.sealed().clone()))));
+        self.pools.retain(|epoch, _| epoch.next() >= header.epoch);
+        self.fresh.push(header.clone());
+        self.recent.push(header);
+        self.moved_at = now;
+        // A member that draws the pool itself is given a moment to do so.
+        self.poll_at = now + if self.lacks_pool() { ms(50) } else { QUIET_MAX };
+    }
+
+    fn lacks_pool(&self) -> bool {
+        self.tip().next_pool.is_some() && self.pool(self.tip().epoch.next()).is_none()
+    }
+
+    /// Takes the next pool, if the tip names it.
+    pub fn adopt(&mut self, pool: &Arc<Pool>, out: &mut Effects) {
+        if self.lacks_pool() && self.tip().next_pool == Some(pool.digest()) {
+            out.disk(Disk::Shelve(Shelved::Roster(Box::new(pool.roster().clone()))));
+            self.note(pool.clone(), out);
+        }
+    }
+
+    fn note(&mut self, pool: Arc<Pool>, out: &mut Effects) {
+        pool.members().for_each(|(_, member)| out.push(Effect::Learn(member.contact.clone())));
+        self.pools.insert(pool.epoch(), pool);
+    }
+
+    /// A header that `from` sent unasked.
+    pub fn hear_header(&mut self, now: Tick, from: PeerKey, sealed: SealedHeader, out: &mut Effects) {
+        let (height, next) = (sealed.leaf.header.height, self.tip().height.next());
+        match self.pool(self.epoch()) {
+            _ if height < next => {}
+            Some(pool) if height == next && self.is_member(&from) => {
+                sealed.verify(pool).into_iter().for_each(|header| self.extend(now, header, out));
+            }
+            _ => self.catch_up(now, from, out),
+        }
+    }
+
+    /// Asks `peer`, who seems to be ahead. Several may be asked at once, so that a liar holds no one up.
+    pub fn catch_up(&mut self, now: Tick, peer: PeerKey, out: &mut Effects) {
+        self.asked.retain(|_, at| now.since(*at) < 10 * ASK_AGAIN);
+        let is_fresh = |at: &Tick| now.since(*at) < ASK_AGAIN;
+        let is_crowded = self.asked.values().filter(|at| is_fresh(at)).count() >= ASKED_MAX;
+        if !is_crowded && !self.is_verifying && !self.asked.get(&peer).is_some_and(is_fresh) {
+            self.ask(now, peer, out);
+        }
+    }
+
+    fn ask(&mut self, now: Tick, peer: PeerKey, out: &mut Effects) {
+        self.asked.insert(peer, now);
+        let known = self.tip().height;
+        if self.lacks_pool() {
+            out.send(
+                peer,
+                Message::Ask { id: AskId(0), known, question: Question::Roster(self.tip().epoch.next()) },
+            );
+        }
+        out.send(
+            peer,
+            Message::Ask { id: AskId(0), known, question: Question::Headers { from: known.next() } },
+        );
+    }
+
+    pub fn hear_roster(&mut self, now: Tick, from: PeerKey, roster: Roster, out: &mut Effects) {
+        if self.lacks_pool()
+            && let Ok(pool) = Pool::verify(self.stored.federation, roster, self.tip())
+        {
+            self.adopt(&pool, out);
+            self.ask(now, from, out);
+        }
+    }
+
+    pub fn hear_headers(&mut self, from: PeerKey, mut headers: Vec<SealedHeader>, out: &mut Effects) {
+        let Some(pool) = self.pool(self.epoch()).cloned() else { return };
+        headers.retain(|sealed| sealed.leaf.header.height > self.tip().height);
+        if self.is_verifying || headers.is_empty() || self.asked.remove(&from).is_none() {
+            return;
+        }
+        self.is_verifying = true;
+        // Those of a later epoch fail, and are asked for again once its pool is known.
+        out.urgent_work(move || {
+            Done(Finished::Headers(
+                from,
+                headers.into_iter().map_while(|sealed| sealed.verify(&pool).ok()).collect(),
+            ))
+        });
+    }
+
+    pub fn verified(&mut self, now: Tick, from: PeerKey, headers: Vec<CertifiedHeader>, out: &mut Effects) {
+        self.is_verifying = false;
+        let before = self.tip().height;
+        headers.into_iter().for_each(|header| self.extend(now, header, out));
+        if self.tip().height > before {
+            self.ask(now, from, out);
+        }
+    }
+
+    /// Asks the members in turn while the log is quiet. Returns when to call again.
+    pub fn poll(&mut self, now: Tick, out: &mut Effects) -> Tick {
+        if now >= self.poll_at {
+            let quiet = now.since(self.moved_at);
+            if self.polls == 0 || self.lacks_pool() || quiet >= QUIET_MAX {
+                self.polls += 1;
+                let members = &self.latest_pool().roster().members;
+                let turn = usize::from(u16::from_le_bytes([self.me.0[0], self.me.0[1]])) + self.polls;
+                self.ask(now, members[turn % members.len()].contact.key, out);
+            }
+            self.poll_at = now + ASK_AGAIN;
+        }
+        self.poll_at
+    }
+}

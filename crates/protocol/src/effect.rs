@@ -1,0 +1,90 @@
+//! What the state machines ask the world to do. They never do it themselves.
+
+use proofs::{Contact, PeerKey};
+
+use crate::message::Message;
+use crate::record::{Record, Shelved};
+use crate::{keeper, node};
+
+/// Names one request to sync. They count up.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SyncId(pub u64);
+
+pub enum Effect {
+    /// Sends one message to each of these peers, which may include this one. It may be lost.
+    Send(Vec<PeerKey>, Message),
+    /// Notes where a peer listens.
+    Learn(Contact),
+    /// Opens a link now, because it will soon be needed.
+    Dial(PeerKey),
+    Disk(Disk),
+    /// Runs the job, on any thread, and hands its result back as [`node::Input::Done`].
+    Work(Job),
+    /// Tells this peer's keeper. None of these may be lost or reordered.
+    Keeper(keeper::Input),
+}
+
+/// These take effect in the order given.
+pub enum Disk {
+    Append(Record),
+    Shelve(Shelved),
+    /// Swaps the whole journal for these records: after a crash, it is either the old one or the new. What
+    /// was shelved before this must be durable before the swap is.
+    Replace(Vec<Record>),
+    /// Answered by [`node::Input::Synced`] once all that came before is durable, and never otherwise.
+    Sync(SyncId),
+}
+
+/// Work that is too slow to keep votes waiting for. It is pure, except that it may read the shelf.
+pub struct Job {
+    work: Box<dyn FnOnce() -> node::Done + Send>,
+    is_urgent: bool,
+}
+
+impl Job {
+    pub fn run(self) -> node::Done {
+        (self.work)()
+    }
+
+    /// Whether a round is waiting for this job, so that it should go before those that nothing waits for.
+    pub fn is_urgent(&self) -> bool {
+        self.is_urgent
+    }
+}
+
+/// The effects of one input, in order.
+#[derive(Default)]
+pub struct Effects(Vec<Effect>);
+
+impl Effects {
+    pub fn push(&mut self, effect: Effect) {
+        self.0.push(effect);
+    }
+
+    pub fn drain(&mut self) -> impl Iterator<Item = Effect> {
+        self.0.drain(..)
+    }
+
+    pub fn send(&mut self, to: PeerKey, message: impl Into<Message>) {
+        self.send_all([to], message);
+    }
+
+    pub fn send_all(&mut self, to: impl IntoIterator<Item = PeerKey>, message: impl Into<Message>) {
+        let to: Vec<_> = to.into_iter().collect();
+        if !to.is_empty() {
+            self.push(Effect::Send(to, message.into()));
+        }
+    }
+
+    pub(crate) fn disk(&mut self, write: Disk) {
+        self.push(Effect::Disk(write));
+    }
+
+    pub(crate) fn work<D: Into<node::Done>>(&mut self, work: impl FnOnce() -> D + Send + 'static) {
+        self.push(Effect::Work(Job { work: Box::new(|| work().into()), is_urgent: false }));
+    }
+
+    pub(crate) fn urgent_work<D: Into<node::Done>>(&mut self, work: impl FnOnce() -> D + Send + 'static) {
+        self.push(Effect::Work(Job { work: Box::new(|| work().into()), is_urgent: true }));
+    }
+}

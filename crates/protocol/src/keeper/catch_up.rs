@@ -1,0 +1,197 @@
+//! Getting what a shard lacks, by the cheapest way that works.
+//!
+//! First the missing runs, from fellow keepers. If they no longer have them, a copy of the tree, chunk by chunk.
+//! If no keeper answers at all, the blocks themselves are rebuilt. A copy only overwrites rows with newer ones,
+//! so a liar who starts one and falls silent destroys nothing.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use proofs::chunk::ProvenChunk;
+use proofs::run::Link;
+use proofs::{Hash, Key, PeerKey};
+
+use super::Context;
+use super::chain::AHEAD_MAX;
+use super::holding::{Holding, REPLAY_RUNS, Stage};
+use super::message::{Answer, Question};
+use crate::message::AskId;
+use crate::time::{Tick, ms};
+
+/// How many fellows are asked in a round, before trying another way.
+const ROUND_MAX: usize = 4;
+/// Rebuilding this many blocks is quicker than copying a shard.
+const NEAR_BLOCKS: u64 = 32;
+/// After this many fruitless rounds a copy is given up, if the blocks can fill the shard instead.
+const COPY_ROUNDS_MAX: usize = 6;
+/// How long the blocks then get, before anyone is asked again.
+const REST: Duration = Duration::from_secs(60);
+/// The next fellow takes over after this many chunks, to spread the load.
+const CHUNKS_IN_A_ROW: usize = 8;
+const UNWRITTEN_CHUNKS_MAX: usize = 2;
+
+#[derive(Default)]
+pub struct Search {
+    asked: Option<Asked>,
+    /// Counts up through the fellows.
+    fellow: usize,
+    chunks: usize,
+    /// Since the last good answer.
+    misses: usize,
+    quiet_until: Tick,
+}
+
+struct Asked {
+    id: AskId,
+    of: PeerKey,
+    sought: Sought,
+    until: Tick,
+}
+
+enum Sought {
+    Runs { last: Link },
+    Chunk { folded: Link, tree: Hash, after: Option<Key> },
+}
+
+impl Holding {
+    /// With no one to ask, every round has failed already.
+    fn failed_rounds(&self) -> usize {
+        self.search.misses.checked_div(self.fellows.len().min(ROUND_MAX)).unwrap_or(usize::MAX)
+    }
+
+    pub fn catch_up(&mut self, context: &mut Context) {
+        if self.search.asked.take_if(|asked| asked.until <= context.now).is_some() {
+            self.missed(context);
+        }
+        let Some(entry) = self.newest().map(|newest| newest.entry.clone()) else { return };
+        let (missing, rounds) = (self.chain.missing(entry.head), self.failed_rounds());
+        let has_start = self.mark.whole.is_some() || self.mark.copied.is_some();
+        let gap = missing.map_or(0, |last| last.height.since(self.chain.through()));
+        if let Some(last) = missing
+            && has_start
+            && rounds >= if gap > NEAR_BLOCKS { 3 } else { 2 }
+            && self.chain.len() < 2 * REPLAY_RUNS + AHEAD_MAX
+        {
+            context.rebuild(self.chain.to_rebuild(last.height));
+        }
+        if let Some(whole) = self.mark.whole
+            && rounds >= COPY_ROUNDS_MAX
+            && self.mark.copied.take().is_some()
+        {
+            self.start_at(whole);
+            self.search.quiet_until = context.now + REST;
+        }
+
+        let chunk = |after| Sought::Chunk { folded: entry.folded, tree: entry.tree, after };
+        let is_too_far =
+            if gap > AHEAD_MAX as u64 { rounds % 3 != 2 } else { gap > NEAR_BLOCKS && rounds % 3 == 2 };
+        let sought = match (missing, &self.mark.copied) {
+            _ if !has_start || is_too_far => chunk(None),
+            (Some(last), _) => Sought::Runs { last },
+            (None, Some((_, after))) => chunk(Some(after.clone())),
+            (None, None) => {
+                self.search = Search { fellow: self.search.fellow, ..Search::default() };
+                return;
+            }
+        };
+        self.ask(sought, context);
+    }
+
+    fn ask(&mut self, sought: Sought, context: &mut Context) {
+        if let Some(asked) = &self.search.asked {
+            return context.wake_by(asked.until);
+        }
+        if context.now < self.search.quiet_until {
+            return context.wake_by(self.search.quiet_until);
+        }
+        let (shard, rounds) = (self.spell.shard, self.failed_rounds());
+        let (question, patience) = match &sought {
+            Sought::Runs { last } => {
+                (Question::Runs { shard, after: self.chain.through(), last: *last }, ms(1000))
+            }
+            Sought::Chunk { folded, tree, after } => {
+                let is_disk_behind = match &self.stage {
+                    Stage::Filling { chunks } => chunks.len() >= UNWRITTEN_CHUNKS_MAX,
+                    stage => matches!(stage, Stage::Loading),
+                };
+                // A long chain is replayed between chunks, which takes a moment with none to write.
+                let must_replay = after.is_some()
+                    && self.chain.between(self.mark.start().height, folded.height).len() >= REPLAY_RUNS;
+                if is_disk_behind || must_replay || folded.height < self.mark.newest {
+                    return;
+                }
+                (Question::Chunk { shard, tree: *tree, after: after.clone() }, ms(4000))
+            }
+        };
+        if let Some(index) = self.search.fellow.checked_rem(self.fellows.len()) {
+            let (fellow, until) = (&self.fellows[index], context.now + patience * (1 << (rounds / 2).min(3)));
+            self.search.asked =
+                Some(Asked { id: context.ask(fellow, question), of: fellow.key, sought, until });
+            context.wake_by(until);
+        }
+    }
+
+    fn missed(&mut self, context: &Context) {
+        let rounds = self.failed_rounds();
+        self.search.fellow += 1;
+        self.search.misses += 1;
+        if self.failed_rounds() > rounds {
+            self.search.quiet_until = context.now + ms(100 << rounds.min(6));
+        }
+    }
+
+    pub fn link_down(&mut self, peer: PeerKey, context: &Context) {
+        if self.search.asked.take_if(|asked| asked.of == peer).is_some() {
+            self.missed(context);
+        }
+    }
+
+    pub fn awaits(&self, from: PeerKey, id: AskId) -> bool {
+        self.search.asked.as_ref().is_some_and(|asked| (asked.of, asked.id) == (from, id))
+    }
+
+    /// Takes the answer that it awaits, or `None` for a refusal.
+    pub fn answered(&mut self, answer: Option<Answer>, context: &mut Context) {
+        let is_good = match (self.search.asked.take().map(|asked| asked.sought), answer) {
+            (Some(Sought::Runs { last }), Some(Answer::Runs { before, runs })) => {
+                self.chain.offer(before, &runs, last)
+            }
+            (Some(Sought::Chunk { folded, tree, after }), Some(Answer::Chunk(chunk))) => chunk
+                .check(tree, after.as_ref())
+                .is_ok_and(|chunk| self.copy(folded, after.is_none(), chunk, context)),
+            _ => false,
+        };
+        if is_good { self.search.misses = 0 } else { self.missed(context) }
+    }
+
+    /// Takes a chunk of the tree as of `folded`, unless the shard has moved on since it was asked for.
+    fn copy(&mut self, folded: Link, is_first: bool, chunk: ProvenChunk, context: &mut Context) -> bool {
+        if is_first && matches!(self.stage, Stage::Serving(_)) {
+            // Its trees stand on the stored rows, which are about to change.
+            self.spell = context.spell(self.spell.shard);
+            self.stage = Stage::Filling { chunks: Vec::new() };
+        }
+        let start = if is_first { Some(folded) } else { self.mark.copied.as_ref().map(|(start, _)| *start) };
+        let (Stage::Filling { chunks }, Some(start)) = (&mut self.stage, start) else { return false };
+        if folded.height < self.mark.newest {
+            return false;
+        }
+        chunks.push(Arc::new(chunk.rows));
+        self.mark.newest = folded.height;
+        self.mark.copied = chunk.next.map(|after| (start, after));
+        if self.mark.copied.is_none() {
+            self.mark.whole = Some(start);
+        }
+        if is_first {
+            self.start_at(start);
+        }
+        self.search.chunks += 1;
+        self.search.fellow += usize::from(self.search.chunks.is_multiple_of(CHUNKS_IN_A_ROW));
+        true
+    }
+
+    fn start_at(&mut self, start: Link) {
+        self.chain.restart(start);
+        self.mark.head = start;
+    }
+}

@@ -1,0 +1,104 @@
+//! What all of a keeper's shards share: the certified headers, the pool, the disk and the way out.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use proofs::committee::SEATS;
+use proofs::pool::Pool;
+use proofs::{Contact, Height, PeerId, PeerKey, Shard, Shards};
+
+use super::disk::Disk;
+use super::job::Spell;
+use super::message::{Answer, Question};
+use super::serve::Request;
+use super::{Effect, Lane};
+use crate::message::{self, AskId, Cannot, Message};
+use crate::recent::Recent;
+use crate::time::Tick;
+
+const REBUILDS_MAX: usize = 16;
+
+pub struct Context {
+    pub shards: Shards,
+    pub lane: Lane,
+    pub disk: Arc<dyn Disk>,
+    pub key: PeerKey,
+    pub id: PeerId,
+    pub recent: Recent,
+    pub pool: Arc<Pool>,
+    pub rebuilding: BTreeSet<Height>,
+    /// Numbers spells and questions.
+    pub serial: u64,
+    pub now: Tick,
+    pub wake_at: Option<Tick>,
+    pub effects: Vec<Effect>,
+}
+
+impl Context {
+    pub fn tip(&self) -> Height {
+        self.recent.tip().height
+    }
+
+    pub fn wake_by(&mut self, tick: Tick) {
+        self.wake_at = Some(self.wake_at.map_or(tick, |first| first.min(tick)));
+    }
+
+    pub fn spell(&mut self, shard: Shard) -> Spell {
+        self.serial += 1;
+        Spell { shard, number: self.serial }
+    }
+
+    pub fn question(&mut self, question: message::Question) -> (AskId, Message) {
+        self.serial += 1;
+        let id = self.lane.ask_id(self.serial);
+        (id, Message::Ask { id, known: self.tip(), question })
+    }
+
+    fn send(&mut self, to: Contact, message: Message) {
+        let key = to.key;
+        self.effects.extend([Effect::Learn(to), Effect::Send(key, message)]);
+    }
+
+    pub fn ask(&mut self, fellow: &Contact, question: Question) -> AskId {
+        let (id, message) = self.question(message::Question::Keeper(question));
+        self.send(fellow.clone(), message);
+        id
+    }
+
+    /// The first try goes to this peer if it is a member, or else to one that feeds it. Later ones go further afield.
+    pub fn send_to_pool(&mut self, tries: usize, message: Message) {
+        let member = self.pool.find(&self.key).filter(|_| tries == 0).or_else(|| {
+            let mut crew = self.pool.crew((self.id.0 as usize + tries * 67) % SEATS);
+            crew.nth(self.tip().0 as usize % crew.len())
+        });
+        if let Some(member) = member {
+            self.send(self.pool.member(member).contact.clone(), message);
+        }
+    }
+
+    pub fn rebuild(&mut self, heights: impl Iterator<Item = Height>) {
+        for height in heights {
+            if self.rebuilding.len() < REBUILDS_MAX && self.rebuilding.insert(height) {
+                self.effects.push(Effect::Rebuild(height));
+            }
+        }
+    }
+
+    /// Sends `answer`, with the header of `height` unless that is the asker's own.
+    pub fn answer(&mut self, request: &Request, answer: Answer, height: Option<Height>) {
+        let advance =
+            match height.filter(|height| *height != request.known).map(|height| self.recent.get(height)) {
+                Some(Some(header)) => Some(self.recent.advance(request.known, header)),
+                Some(None) => return self.refuse(request, Cannot::NotHeld),
+                None => None,
+            };
+        let answer = message::Answer::Keeper(answer);
+        self.effects.push(Effect::Send(request.from, Message::Answer { id: request.id, advance, answer }));
+    }
+
+    pub fn refuse(&mut self, request: &Request, why: Cannot) {
+        let answer = message::Answer::Cannot(why);
+        self.effects
+            .push(Effect::Send(request.from, Message::Answer { id: request.id, advance: None, answer }));
+    }
+}

@@ -1,0 +1,153 @@
+//! Where a keeper's rows rest. Nothing there is believed until it has been hashed to a certified root.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofs::row::{Kept, Past, Path, Row};
+use proofs::run::{Link, Run};
+use proofs::tree::{Damaged, Planter, Rows};
+use proofs::{Hash, Height, Key, Shard};
+
+/// Says what a shard's stored rows are.
+///
+/// They need not all be of one height. Each row carries the height that wrote it, so replaying the runs after
+/// `start` brings them all to the same one, and a shard can be copied while it changes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Mark {
+    /// Every row is here, and is at least as new as this link.
+    pub(super) whole: Option<Link>,
+    /// A copy is under way: every row up to this key is here, and is at least as new as this link.
+    pub(super) copied: Option<(Link, Key)>,
+    /// No row is newer than this.
+    pub(super) newest: Height,
+    /// The stored runs lead from `start` to `head`, and there is no later run up to height `through`.
+    pub(super) head: Link,
+    pub(super) through: Height,
+}
+
+impl Mark {
+    pub(super) fn genesis() -> Self {
+        Self { whole: Some(Link::default()), ..Self::default() }
+    }
+
+    /// The link that replaying starts from. Runs up to it are of no more use.
+    pub fn start(&self) -> Link {
+        self.copied.as_ref().map(|(link, _)| *link).or(self.whole).unwrap_or_default()
+    }
+}
+
+pub enum Change {
+    /// Forgets all about the shard.
+    Clear(Shard),
+    /// Stores the rows in the order given, each over any other with its key. Adds the runs, drops those up to
+    /// the mark's start, and replaces the mark.
+    Save { shard: Shard, rows: Vec<Arc<Vec<Kept>>>, runs: Vec<Run>, mark: Mark },
+}
+
+pub trait Disk: Send + Sync {
+    /// The shards that have a mark.
+    fn shards(&self) -> Result<Vec<Shard>, Damaged>;
+
+    /// A shard's mark and its runs, oldest first.
+    fn marked(&self, shard: Shard) -> Result<Option<(Mark, Vec<Run>)>, Damaged>;
+
+    fn rows(&self, shard: Shard) -> Result<Box<dyn Rows + '_>, Damaged>;
+
+    /// Makes all of the changes durable, in order, or none. Reads do not wait for it.
+    fn write(&self, changes: &[Change]) -> io::Result<()>;
+}
+
+/// Stores a shard's rows as of genesis, in place of all that it had, and returns its tree's root.
+///
+/// The rows may come in any order, and must be at height 0. Of several with one key, the last wins.
+pub fn import(disk: &dyn Disk, shard: Shard, rows: Vec<Row>) -> io::Result<Hash> {
+    let rows = sorted(rows);
+    let root = root(&rows);
+    let save = Change::Save { shard, rows: vec![Arc::new(rows)], runs: Vec::new(), mark: Mark::genesis() };
+    disk.write(&[Change::Clear(shard), save]).map(|()| root)
+}
+
+/// The root that [`import`] would return, for a founder who does not keep the shard.
+pub fn imported_root(rows: Vec<Row>) -> Hash {
+    root(&sorted(rows))
+}
+
+fn sorted(rows: Vec<Row>) -> Vec<Kept> {
+    let mut rows: Vec<_> = rows.into_iter().rev().map(|row| Kept::new(row, Past::default())).collect();
+    rows.sort_by_cached_key(|kept| kept.path.clone());
+    rows.dedup_by(|a, b| a.path == b.path);
+    rows
+}
+
+fn root(sorted: &[Kept]) -> Hash {
+    let mut planter = Planter::default();
+    sorted.iter().for_each(|kept| planter.push(kept));
+    planter.finish().root()
+}
+
+/// A disk for simulations. Every write is durable at once, so to lose one, never run its job.
+#[derive(Default)]
+pub struct MemoryDisk(Mutex<BTreeMap<Shard, Stored>>);
+
+#[derive(Clone, Default)]
+struct Stored {
+    mark: Mark,
+    runs: BTreeMap<Height, Run>,
+    rows: Arc<BTreeMap<Path, Kept>>,
+}
+
+impl MemoryDisk {
+    fn lock(&self) -> MutexGuard<'_, BTreeMap<Shard, Stored>> {
+        self.0.lock().expect("nothing panics under the lock")
+    }
+
+    /// Loses the first of a shard's rows, as a bad sector might. Returns its key.
+    pub fn damage(&self, shard: Shard) -> Option<Key> {
+        Arc::make_mut(&mut self.lock().get_mut(&shard)?.rows).pop_first().map(|(_, kept)| kept.row.key)
+    }
+}
+
+/// A copy that does not see later writes, as a backup is.
+impl Clone for MemoryDisk {
+    fn clone(&self) -> Self {
+        Self(Mutex::new(self.lock().clone()))
+    }
+}
+
+impl Disk for MemoryDisk {
+    fn shards(&self) -> Result<Vec<Shard>, Damaged> {
+        Ok(self.lock().keys().copied().collect())
+    }
+
+    fn marked(&self, shard: Shard) -> Result<Option<(Mark, Vec<Run>)>, Damaged> {
+        Ok(self
+            .lock()
+            .get(&shard)
+            .map(|stored| (stored.mark.clone(), stored.runs.values().cloned().collect())))
+    }
+
+    fn rows(&self, shard: Shard) -> Result<Box<dyn Rows + '_>, Damaged> {
+        Ok(Box::new(self.lock().get(&shard).map(|stored| stored.rows.clone()).unwrap_or_default()))
+    }
+
+    fn write(&self, changes: &[Change]) -> io::Result<()> {
+        let mut shards = self.lock();
+        for change in changes {
+            match change {
+                Change::Clear(shard) => drop(shards.remove(shard)),
+                Change::Save { shard, rows, runs, mark } => {
+                    let stored = shards.entry(*shard).or_default();
+                    let rows = rows.iter().flat_map(|rows| rows.iter());
+                    Arc::make_mut(&mut stored.rows)
+                        .extend(rows.map(|kept| (kept.path.clone(), kept.clone())));
+                    stored.runs.extend(runs.iter().map(|run| (run.height(), run.clone())));
+                    stored.runs.retain(|height, _| *height > mark.start().height);
+                    stored.mark = mark.clone();
+                }
+            }
+        }
+        Ok(())
+    }
+}

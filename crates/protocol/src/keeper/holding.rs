@@ -1,0 +1,247 @@
+//! One shard, from opening what the disk has of it to serving it.
+//!
+//! A shard is served only from a tree whose root the seats have certified, through runs that lead to a certified
+//! entry. Whatever does not add up sends it back to the start.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use proofs::row::Kept;
+use proofs::run::{Link, Run};
+use proofs::table::EntryProof;
+use proofs::tree::Damaged;
+use proofs::{Contact, Height};
+
+use super::catch_up::Search;
+use super::chain::Chain;
+use super::disk::{Change, Mark};
+use super::folds::Turn;
+use super::job::{Errand, Finding, Spell};
+use super::serve::Waiting;
+use super::versions::Versions;
+use super::{Context, HEIGHTS_SERVED, Progress};
+use crate::time::{Tick, ms};
+
+/// Folded runs are kept for watches that fell behind, while they are this small.
+const SPARE_ROWS: usize = 512;
+/// A shard that is filling writes its runs into its rows once it has this many.
+pub const REPLAY_RUNS: usize = 512;
+/// Past these, the disk or the processor is not keeping up, and the shard lets go of its memory.
+const RUNS_MAX: usize = 4096;
+const LAYERS_MAX: usize = 256;
+
+pub enum Stage {
+    /// The disk is to be read, no sooner than `at`.
+    Closed {
+        clear: bool,
+        at: Tick,
+    },
+    Opening,
+    /// The stored rows are being brought to a certified tree. These chunks are yet to be written.
+    Filling {
+        chunks: Vec<Arc<Vec<Kept>>>,
+    },
+    /// They are being hashed.
+    Loading,
+    Serving(Versions),
+}
+
+pub struct Holding {
+    pub spell: Spell,
+    pub stage: Stage,
+    /// The shard's other keepers, starting with the one after this.
+    pub fellows: Vec<Contact>,
+    /// This keeper's place among all of them.
+    pub place: usize,
+    /// Certified, and only for the heights that are served.
+    pub entries: BTreeMap<Height, EntryProof>,
+    pub chain: Chain,
+    /// The disk's, as it will be once all that is waiting has been written.
+    pub mark: Mark,
+    pub search: Search,
+    pub turn: Option<Turn>,
+    pub waiting: Waiting,
+    /// Whether the shard had no rows at genesis, so that an empty disk is merely an old one.
+    began_empty: bool,
+    /// The root that the rows being loaded must have.
+    loading: Option<proofs::Hash>,
+}
+
+impl Holding {
+    pub fn new(spell: Spell, began_empty: bool) -> Self {
+        Self {
+            spell,
+            stage: Stage::Closed { clear: false, at: Tick::default() },
+            fellows: Vec::new(),
+            place: 0,
+            entries: BTreeMap::new(),
+            chain: Chain::default(),
+            mark: Mark::default(),
+            search: Search::default(),
+            turn: None,
+            waiting: Waiting::default(),
+            began_empty,
+            loading: None,
+        }
+    }
+
+    pub fn newest(&self) -> Option<&EntryProof> {
+        self.entries.values().next_back()
+    }
+
+    pub fn progress(&self, context: &Context) -> Progress {
+        match (self.served(context.tip()), &self.mark.copied) {
+            (Some(_), _) => Progress::Serving,
+            (None, Some((_, key))) => {
+                let within_shard = key.folder_hash().number().wrapping_mul(context.shards.count() as u64);
+                Progress::Copying { percent: (within_shard / (u64::MAX / 100 + 1)) as u8 }
+            }
+            (None, None) => Progress::CatchingUp,
+        }
+    }
+
+    /// Drops all that came from the disk or was on its way there, and opens the shard again after `pause`.
+    pub fn close(&mut self, clear: bool, pause: Duration, context: &mut Context) {
+        self.spell = context.spell(self.spell.shard);
+        self.stage = Stage::Closed { clear, at: context.now + pause };
+        (self.chain, self.mark, self.search, self.turn) = Default::default();
+    }
+
+    pub fn damaged(&mut self, context: &mut Context) {
+        tracing::warn!(shard = %self.spell.shard, "a shard's rows are damaged, so it will be fetched again");
+        self.close(true, ms(100), context);
+    }
+
+    /// Takes a certified entry, and anyone's word for the run at its height.
+    pub fn fed(&mut self, proof: EntryProof, run: Option<Run>) {
+        let previous = self.entries.get(&proof.height.previous()).map(|previous| previous.entry.head);
+        self.chain.offer(previous.unwrap_or(self.chain.head()), run.as_slice(), proof.entry.head);
+        self.entries.insert(proof.height, proof);
+    }
+
+    pub fn found(&mut self, finding: Finding, context: &mut Context) -> Result<(), Damaged> {
+        match (finding, &mut self.stage) {
+            (Finding::Opened(marked), _) => {
+                let blank = if self.began_empty { Mark::genesis() } else { Mark::default() };
+                let (mark, runs) = marked.unwrap_or((blank, Vec::new()));
+                self.chain.resume(mark.start(), &runs, mark.head, mark.through);
+                self.mark = Mark { head: self.chain.head(), ..mark };
+                self.stage = Stage::Filling { chunks: Vec::new() };
+            }
+            (Finding::Loaded(link, tree), _) if self.loading == Some(tree.root()) => {
+                self.stage = Stage::Serving(Versions::new(link, tree));
+            }
+            (Finding::Loaded(..), _) => return Err(Damaged),
+            (Finding::Saved(up_to), Stage::Serving(versions)) => versions.saved(up_to),
+            (Finding::Folded(link, tree, layer), Stage::Serving(versions)) => {
+                versions.folding = None;
+                versions.push(link, tree, layer);
+            }
+            (Finding::Proved(fold), Stage::Serving(versions)) => {
+                versions.proving = None;
+                self.send_fold(fold, context);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Does whatever has become possible or due.
+    pub fn settle(&mut self, context: &mut Context) {
+        let oldest = context.tip().minus(HEIGHTS_SERVED);
+        while self.entries.len() > 1 && self.entries.keys().next().is_some_and(|height| *height < oldest) {
+            self.entries.pop_first();
+        }
+        if self.follow(context).is_err() {
+            self.damaged(context);
+        }
+        let layers = if let Stage::Serving(versions) = &self.stage { versions.layers() } else { 0 };
+        if self.chain.len() > RUNS_MAX || layers > LAYERS_MAX {
+            tracing::warn!(shard = %self.spell.shard, "this machine is not keeping up with a shard's writes");
+            self.close(false, Duration::ZERO, context);
+        }
+        self.answer_waiting(context);
+    }
+
+    fn follow(&mut self, context: &mut Context) -> Result<(), Damaged> {
+        let Some((oldest, newest)) = self.entries.values().next().zip(self.entries.values().next_back())
+        else {
+            return Ok(());
+        };
+        if matches!(self.stage, Stage::Closed { .. } | Stage::Opening) {
+            return Ok(());
+        }
+        self.chain.extend(newest)?;
+        if let Stage::Serving(versions) = &mut self.stage {
+            versions.confirm(self.entries.values().rev().map(|proof| &proof.entry))?;
+            versions.forget_before(oldest.entry.folded.height);
+            self.chain.forget(versions.oldest().link.height, SPARE_ROWS);
+            self.fold(context);
+        }
+        self.catch_up(context);
+        Ok(())
+    }
+
+    /// What the disk should do for this shard now. Unless `is_flush`, only what cannot wait.
+    pub fn errand(&mut self, now: Tick, is_flush: bool) -> Option<Errand> {
+        match &mut self.stage {
+            &mut Stage::Closed { clear, at } if at <= now => {
+                self.stage = Stage::Opening;
+                Some(Errand::Open { clear })
+            }
+            Stage::Filling { chunks } if !chunks.is_empty() => {
+                let chunks = std::mem::take(chunks);
+                Some(Errand::Save { change: self.save(chunks), replay: Vec::new(), load: false })
+            }
+            Stage::Filling { .. } => self.replay(is_flush),
+            Stage::Serving(versions) if is_flush => {
+                let (oldest, rows) = (versions.oldest().link, versions.unsaved());
+                // Noting a quiet stretch now saves rebuilding all of its blocks to find the run after it.
+                let is_stale = self.chain.through().since(self.mark.through) > HEIGHTS_SERVED;
+                if rows.is_empty() && self.chain.head() == self.mark.head && !is_stale {
+                    return None;
+                }
+                (self.mark.whole, self.mark.newest) = (Some(oldest), oldest.height);
+                Some(Errand::Save { change: self.save(rows), replay: Vec::new(), load: false })
+            }
+            _ => None,
+        }
+    }
+
+    /// Brings the stored rows towards the certified tree, and has them hashed if that gets them there.
+    fn replay(&mut self, is_flush: bool) -> Option<Errand> {
+        let entry = &self.entries.values().next_back()?.entry;
+        let start = self.mark.start();
+        let replay = self.chain.between(start.height, entry.folded.height);
+        let end = replay.iter().fold(start, |link: Link, run| run.link(link));
+        let is_long = replay.len() >= REPLAY_RUNS / 2;
+        let mut load = false;
+        match (&mut self.mark.copied, &mut self.mark.whole) {
+            // The rows that the copy has not reached will now lack some of their past, until it does.
+            (Some((link, _)), whole) if is_long => (*link, *whole) = (end, None),
+            (None, Some(whole)) => {
+                load = end == entry.folded && end.height >= self.mark.newest;
+                if !(load || is_long || is_flush && end != start) {
+                    return None;
+                }
+                *whole = end;
+            }
+            _ => return None,
+        }
+        if load {
+            (self.stage, self.loading) = (Stage::Loading, Some(entry.tree));
+        }
+        self.mark.newest = self.mark.newest.max(end.height);
+        let change = self.save(Vec::new());
+        self.chain.forget(end.height.min(self.chain.through().minus(2 * HEIGHTS_SERVED)), SPARE_ROWS);
+        Some(Errand::Save { change, replay, load })
+    }
+
+    fn save(&mut self, rows: Vec<Arc<Vec<Kept>>>) -> Change {
+        let stored = self.mark.head.height.max(self.mark.start().height);
+        (self.mark.head, self.mark.through) = (self.chain.head(), self.chain.through());
+        let runs = self.chain.between(stored, self.mark.through);
+        Change::Save { shard: self.spell.shard, rows, runs, mark: self.mark.clone() }
+    }
+}

@@ -1,0 +1,182 @@
+//! Work that is too slow to keep reads waiting for. A job owns all that it reads but the disk.
+
+use std::sync::Arc;
+
+use proofs::codec::encoded_len;
+use proofs::fold::Fold;
+use proofs::run::{Link, Run};
+use proofs::tree::{self, Damaged, Tree};
+use proofs::trie::Span;
+use proofs::{Height, Shard};
+
+use super::disk::{Change, Disk, Mark};
+use super::versions::{Layer, Layered, Version};
+
+/// Jobs may run on any threads, in any order, and at the same time.
+pub struct Job(Box<dyn FnOnce() -> Outcome + Send>);
+
+/// What a job found, for [`Input::Done`](super::Input::Done).
+#[derive(Clone)]
+pub struct Done(pub(super) Outcome);
+
+/// One spell of keeping a shard. A job's result is ignored once its spell is over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Spell {
+    pub shard: Shard,
+    pub number: u64,
+}
+
+#[derive(Clone)]
+pub enum Outcome {
+    Stored(Result<Vec<(Spell, Result<Finding, Damaged>)>, String>),
+    Found(Spell, Result<Finding, Damaged>),
+}
+
+#[derive(Clone)]
+pub enum Finding {
+    Opened(Option<(Mark, Vec<Run>)>),
+    /// The disk now starts at this height.
+    Saved(Height),
+    Loaded(Link, Tree),
+    Folded(Link, Tree, Layer),
+    Proved(Arc<Fold>),
+}
+
+/// One shard's part in a write.
+pub enum Errand {
+    Open {
+        clear: bool,
+    },
+    /// `replay` is applied to the stored rows as part of `change`. With `load`, they are then hashed.
+    Save {
+        change: Change,
+        replay: Vec<Run>,
+        load: bool,
+    },
+}
+
+/// The rows that differ once `runs` are applied to the stored ones.
+fn replayed(disk: &dyn Disk, shard: Shard, runs: &[Run]) -> Result<Vec<proofs::row::Kept>, Damaged> {
+    let (rows, writes) = (disk.rows(shard)?, tree::writes(runs));
+    let written = |key: &[(&[u8], &_)]| {
+        let mut old = None;
+        rows.scan(Span::only(key[0].0), &mut |kept| old.replace(kept).is_some())?;
+        Ok(tree::written(old, key))
+    };
+    writes.chunk_by(|a, b| a.0 == b.0).map(written).collect()
+}
+
+/// What is left of an errand once the write is done.
+enum After {
+    Open,
+    Load(Link),
+    Report(Result<Finding, Damaged>),
+}
+
+fn prepare(disk: &dyn Disk, shard: Shard, errand: Errand, changes: &mut Vec<Change>) -> After {
+    match errand {
+        Errand::Open { clear } => {
+            changes.extend(clear.then_some(Change::Clear(shard)));
+            After::Open
+        }
+        Errand::Save { mut change, replay, load } => {
+            let mut start = Link::default();
+            if let Change::Save { rows, mark, .. } = &mut change {
+                match replayed(disk, shard, &replay) {
+                    Ok(replayed) => rows.push(Arc::new(replayed)),
+                    Err(damaged) => return After::Report(Err(damaged)),
+                }
+                start = mark.start();
+            }
+            changes.push(change);
+            if load { After::Load(start) } else { After::Report(Ok(Finding::Saved(start.height))) }
+        }
+    }
+}
+
+impl Job {
+    pub fn run(self) -> Done {
+        Done((self.0)())
+    }
+
+    /// Runs all the errands with one write, which also clears each stored shard that `is_freed`.
+    pub(super) fn store(
+        disk: Arc<dyn Disk>,
+        errands: Vec<(Spell, Errand)>,
+        is_freed: Option<impl Fn(&Shard) -> bool + Send + 'static>,
+    ) -> Self {
+        Self(Box::new(move || {
+            let freed =
+                is_freed.map(|is_freed| disk.shards().unwrap_or_default().into_iter().filter(is_freed));
+            let mut changes: Vec<_> = freed.into_iter().flatten().map(Change::Clear).collect();
+            let prepare =
+                |(spell, errand): (Spell, _)| (spell, prepare(&*disk, spell.shard, errand, &mut changes));
+            let afterwards: Vec<_> = errands.into_iter().map(prepare).collect();
+            if !changes.is_empty()
+                && let Err(error) = disk.write(&changes)
+            {
+                return Outcome::Stored(Err(error.to_string()));
+            }
+            drop(changes);
+            let finish = |shard, after| match after {
+                After::Open => disk.marked(shard).map(Finding::Opened),
+                After::Load(link) => Ok(Finding::Loaded(link, Tree::over(&*disk.rows(shard)?)?)),
+                After::Report(finding) => finding,
+            };
+            Outcome::Stored(Ok(afterwards
+                .into_iter()
+                .map(|(spell, after)| (spell, finish(spell.shard, after)))
+                .collect()))
+        }))
+    }
+
+    fn on(
+        disk: &Arc<dyn Disk>,
+        spell: Spell,
+        version: Version,
+        work: impl FnOnce(&Tree, &Layered) -> Result<Finding, Damaged> + Send + 'static,
+    ) -> Self {
+        let (disk, tree, layers) = (disk.clone(), version.tree.clone(), version.layers.to_vec());
+        Self(Box::new(move || {
+            Outcome::Found(
+                spell,
+                Layered::new(&layers, &*disk, spell.shard).and_then(|rows| work(&tree, &rows)),
+            )
+        }))
+    }
+
+    /// Makes the tree that `runs` turn `version` into.
+    pub(super) fn fold(
+        disk: &Arc<dyn Disk>,
+        spell: Spell,
+        version: Version,
+        runs: Vec<Run>,
+        to: Link,
+    ) -> Self {
+        Self::on(disk, spell, version, move |tree, rows| {
+            let (tree, changed) = tree.fold(&runs, rows)?;
+            Ok(Finding::Folded(to, tree, Layer::new(to.height, changed)))
+        })
+    }
+
+    /// Makes a fold from `version` to as late a one of `cuts` as keeps it small. The first always fits.
+    pub(super) fn prove(
+        disk: &Arc<dyn Disk>,
+        spell: Spell,
+        version: Version,
+        runs: Vec<Run>,
+        mut cuts: Vec<Height>,
+    ) -> Self {
+        let from = version.link;
+        Self::on(disk, spell, version, move |tree, rows| {
+            loop {
+                let runs = &runs[..runs.partition_point(|run| Some(&run.height()) <= cuts.last())];
+                let fold = Fold::prove(spell.shard, from, runs, tree, rows)?;
+                if cuts.len() <= 1 || encoded_len(&fold) <= Fold::BYTES_MAX / 4 {
+                    return Ok(Finding::Proved(Arc::new(fold)));
+                }
+                cuts.truncate(cuts.len() / 2);
+            }
+        })
+    }
+}

@@ -1,0 +1,372 @@
+//! The keeper: holds some shards' rows, proves what they are, and sends their folds.
+//!
+//! No one trusts a keeper, and a keeper trusts no one, not even its own disk. It answers only from rows that hash
+//! to a certified root, and otherwise refuses. It promises nothing by storing a row, since the log can refill it,
+//! so it writes to disk late and in bulk. All that is slow leaves as a [`Job`], so reads never wait for it.
+
+mod catch_up;
+mod chain;
+mod context;
+mod disk;
+mod folds;
+mod holding;
+mod job;
+mod message;
+mod serve;
+mod versions;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use proofs::body::Runs;
+use proofs::codec::List;
+use proofs::pool::Pool;
+use proofs::table::Table;
+use proofs::tree::Damaged;
+use proofs::{CertifiedHeader, Contact, Genesis, Height, PeerId, PeerKey, Shard, Shards, trie};
+
+use self::context::Context;
+pub use self::disk::{Change, Disk, Mark, MemoryDisk, import, imported_root};
+use self::holding::{Holding, Stage};
+pub use self::job::{Done, Job};
+use self::job::{Finding, Outcome, Spell};
+pub use self::message::{Answer, At, Feed, Question};
+use self::serve::Request;
+use crate::message::{self as wire, AskId, Cannot, Message};
+use crate::recent::Recent;
+use crate::time::{Now, Tick, ms};
+
+/// How far below the tip a read may be.
+const HEIGHTS_SERVED: u64 = 64;
+/// How long a watch is held while nothing changes. It is then answered with the proof that nothing did.
+pub const WATCH_PATIENCE: Duration = ms(4000);
+/// What a crash loses must be fetched again, and each flush costs two syncs and a page for most rows.
+const FLUSH_PERIOD: Duration = ms(5000);
+/// How long the shards rest after the disk has refused a write.
+const DISK_PAUSE: Duration = ms(10_000);
+/// How long after a header its feed is asked for, and then asked for again.
+const FEED_PATIENCE: Duration = ms(200);
+/// How many feeds may wait for their headers. A sender gets one place at each height.
+const EARLY_FEEDS_MAX: usize = 16;
+
+#[derive(Clone)]
+pub enum Input {
+    Certified(CertifiedHeader),
+    Pool(Arc<Pool>),
+    /// Every shard that this peer is to keep, with all of its keepers in the registry's order.
+    Assigned {
+        me: PeerId,
+        shards: Vec<(Shard, Vec<Contact>)>,
+    },
+    /// This peer ran the block itself. It comes after the block's header.
+    Ran {
+        height: Height,
+        table: Table,
+        runs: Arc<Runs>,
+    },
+    /// It may come before the block's header, or never.
+    Fed {
+        from: PeerKey,
+        height: Height,
+        feed: Feed,
+    },
+    /// Answers [`Effect::Rebuild`].
+    Rebuilt {
+        height: Height,
+        runs: Arc<Runs>,
+    },
+    /// A message that [`Lane::of`] gives to this keeper.
+    Heard(PeerKey, Message),
+    LinkDown(PeerKey),
+    Done(Done),
+    Woke,
+}
+
+pub enum Effect {
+    /// The peer may be this one. The message may be lost.
+    Send(PeerKey, Message),
+    /// Notes where a peer listens.
+    Learn(Contact),
+    /// Runs the job, and hands its result back to this same keeper as [`Input::Done`].
+    Work(Job),
+    /// Rebuilds a block from its pieces, trying until it succeeds.
+    Rebuild(Height),
+}
+
+/// One of a peer's keepers. They share out its shards and nothing else, so that each can have a thread.
+///
+/// Every lane needs every input but `Heard` and `Done`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Lane {
+    pub index: usize,
+    pub count: usize,
+}
+
+impl Lane {
+    pub const ONLY: Self = Self { index: 0, count: 1 };
+    /// Tells a keeper's questions from those of the peer's other roles.
+    const ASKER: u64 = 1 << 63;
+
+    /// Which of `count` lanes `message` is for, if it is for a keeper.
+    pub fn of(message: &Message, shards: Shards, count: usize) -> Option<usize> {
+        match message {
+            Message::Ask { question: wire::Question::Keeper(question), .. } => {
+                Some(question.shard(shards).map_or(0, |shard| usize::from(shard.0) % count))
+            }
+            Message::Answer { id, .. } => Some((id.0.checked_sub(Self::ASKER)? % count as u64) as usize),
+            _ => None,
+        }
+    }
+
+    fn holds(self, shard: Shard) -> bool {
+        usize::from(shard.0) % self.count == self.index
+    }
+
+    fn ask_id(self, serial: u64) -> AskId {
+        AskId(Self::ASKER + serial * self.count as u64 + self.index as u64)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Progress {
+    Copying { percent: u8 },
+    CatchingUp,
+    Serving,
+}
+
+pub struct Keeper {
+    context: Context,
+    /// The shards that had rows at genesis.
+    imported: BTreeSet<Shard>,
+    /// `None` until the first assignment.
+    holdings: Option<BTreeMap<Shard, Holding>>,
+    early_feeds: BTreeMap<(Height, PeerKey), Feed>,
+    /// When to ask for the tip's feed, and how often that has been tried.
+    unfed: Option<(Tick, usize)>,
+    is_storing: bool,
+    must_free: bool,
+    flush_at: Tick,
+}
+
+impl Keeper {
+    /// `key` is this peer's own.
+    pub fn new(genesis: &Genesis, key: PeerKey, lane: Lane, disk: Arc<dyn Disk>) -> Self {
+        let table = genesis.table();
+        let has_rows = |shard: &Shard| table.entry(*shard).is_some_and(|entry| entry.tree != trie::EMPTY);
+        let context = Context {
+            shards: table.shards(),
+            lane,
+            disk,
+            key,
+            id: PeerId::default(),
+            recent: Recent::new(CertifiedHeader::genesis(genesis)),
+            pool: genesis.pool().clone(),
+            rebuilding: BTreeSet::new(),
+            serial: 0,
+            now: Tick::default(),
+            wake_at: None,
+            effects: Vec::new(),
+        };
+        Self {
+            context,
+            imported: table.shards().all().filter(has_rows).collect(),
+            holdings: None,
+            early_feeds: BTreeMap::new(),
+            unfed: None,
+            is_storing: false,
+            must_free: false,
+            flush_at: Tick::default(),
+        }
+    }
+
+    /// When to send [`Input::Woke`], unless another input comes first.
+    pub fn wake_at(&self) -> Option<Tick> {
+        self.context.wake_at
+    }
+
+    pub fn progress(&self) -> impl Iterator<Item = (Shard, Progress)> {
+        self.holdings.iter().flatten().map(|(shard, holding)| (*shard, holding.progress(&self.context)))
+    }
+
+    /// Whether it knows its shards, and can answer for them all.
+    pub fn is_serving(&self) -> bool {
+        self.holdings.is_some() && self.progress().all(|(_, progress)| progress == Progress::Serving)
+    }
+
+    pub fn handle(&mut self, now: Now, input: Input, effects: &mut Vec<Effect>) {
+        self.context.now = now.tick;
+        if let Input::Heard(from, Message::Ask { id, known, question: wire::Question::Keeper(question) }) =
+            input
+        {
+            self.asked(Request { from, id, known, question });
+        } else {
+            self.take(input);
+            self.settle();
+        }
+        effects.append(&mut self.context.effects);
+    }
+
+    fn asked(&mut self, request: Request) {
+        let shard = request.question.shard(self.context.shards);
+        match shard.and_then(|shard| self.holdings.as_mut()?.get_mut(&shard)) {
+            Some(holding) => holding.asked(request, &mut self.context),
+            None => self.context.refuse(&request, Cannot::NotHeld),
+        }
+    }
+
+    fn take(&mut self, input: Input) {
+        let (context, mut holdings) = (&mut self.context, self.holdings.iter_mut().flatten());
+        match input {
+            Input::Certified(header) => self.certified(header),
+            Input::Pool(pool) => context.pool = pool,
+            Input::Assigned { me, shards } => self.assign(me, shards),
+            Input::Ran { height, table, runs } => {
+                for (shard, holding) in holdings {
+                    holding.chain.rebuilt(height, runs.get(shard).cloned());
+                    table
+                        .prove(*shard)
+                        .into_iter()
+                        .for_each(|proof| holding.fed(proof, runs.get(shard).cloned()));
+                }
+            }
+            Input::Fed { from, height, feed }
+            | Input::Heard(from, Message::Answer { answer: wire::Answer::Feed { height, feed }, .. }) => {
+                self.fed(from, height, feed);
+            }
+            Input::Rebuilt { height, runs } => {
+                context.rebuilding.remove(&height);
+                holdings.for_each(|(shard, holding)| holding.chain.rebuilt(height, runs.get(shard).cloned()));
+            }
+            Input::Heard(from, Message::Answer { id, answer, .. }) => {
+                if let Some((_, holding)) = holdings.find(|(_, holding)| holding.awaits(from, id)) {
+                    holding.answered(
+                        if let wire::Answer::Keeper(answer) = answer { Some(answer) } else { None },
+                        context,
+                    );
+                }
+            }
+            Input::LinkDown(peer) => holdings.for_each(|(_, holding)| holding.link_down(peer, context)),
+            Input::Done(Done(Outcome::Found(spell, finding))) => self.found(spell, finding),
+            Input::Done(Done(Outcome::Stored(Ok(findings)))) => {
+                self.is_storing = false;
+                findings.into_iter().for_each(|(spell, finding)| self.found(spell, finding));
+            }
+            Input::Done(Done(Outcome::Stored(Err(error)))) => {
+                tracing::error!(
+                    "rows cannot be written ({error}). No booking is lost. Check the disk's free space"
+                );
+                self.is_storing = false;
+                holdings.for_each(|(_, holding)| holding.close(false, DISK_PAUSE, context));
+            }
+            Input::Heard(..) | Input::Woke => {}
+        }
+    }
+
+    fn certified(&mut self, header: CertifiedHeader) {
+        if header.height > self.context.tip() {
+            self.context.recent.push(header);
+            for ((height, from), feed) in std::mem::take(&mut self.early_feeds) {
+                self.fed(from, height, feed);
+            }
+        }
+    }
+
+    fn fed(&mut self, from: PeerKey, height: Height, feed: Feed) {
+        if height > self.context.tip() {
+            self.early_feeds.insert((height, from), feed);
+            if self.early_feeds.len() > EARLY_FEEDS_MAX {
+                self.early_feeds.pop_last();
+            }
+        } else if let Some((header, holdings)) = self.context.recent.get(height).zip(self.holdings.as_mut()) {
+            for (proof, run) in feed.0 {
+                if let Some(holding) = holdings.get_mut(&proof.shard)
+                    && proof.check(header.table).is_ok()
+                {
+                    holding.fed(proof, run);
+                }
+            }
+        }
+    }
+
+    fn assign(&mut self, me: PeerId, shards: Vec<(Shard, Vec<Contact>)>) {
+        let (context, before) = (&mut self.context, self.holdings.take());
+        context.id = me;
+        self.must_free |= before.is_none();
+        let (mut before, holdings) = (before.unwrap_or_default(), self.holdings.insert(BTreeMap::new()));
+        for (shard, mut keepers) in shards {
+            if context.lane.holds(shard) {
+                let new = || Holding::new(context.spell(shard), !self.imported.contains(&shard));
+                let holding = holdings.entry(shard).or_insert(before.remove(&shard).unwrap_or_else(new));
+                holding.place = keepers.iter().position(|keeper| keeper.key == context.key).unwrap_or(0);
+                keepers.rotate_left(holding.place);
+                keepers.retain(|keeper| keeper.key != context.key);
+                holding.fellows = keepers;
+            }
+        }
+        self.must_free |= !before.is_empty();
+        before.into_values().for_each(|holding| holding.refuse_waiting(context));
+    }
+
+    fn found(&mut self, spell: Spell, finding: Result<Finding, Damaged>) {
+        if let Some(holding) = self.holdings.as_mut().and_then(|holdings| holdings.get_mut(&spell.shard))
+            && holding.spell == spell
+            && finding.and_then(|finding| holding.found(finding, &mut self.context)).is_err()
+        {
+            holding.damaged(&mut self.context);
+        }
+    }
+
+    fn settle(&mut self) {
+        self.context.wake_at = None;
+        self.holdings.iter_mut().flatten().for_each(|(_, holding)| holding.settle(&mut self.context));
+        self.ask_for_feed();
+        if !self.is_storing {
+            self.store();
+        }
+    }
+
+    fn ask_for_feed(&mut self) {
+        let (height, context) = (self.context.tip(), &mut self.context);
+        let unfed =
+            self.holdings.iter().flatten().filter(|(_, holding)| !holding.entries.contains_key(&height));
+        let shards = List::first_of(unfed.map(|(shard, _)| *shard));
+        if shards.is_empty() {
+            return self.unfed = None;
+        }
+        let (at, tries) = self.unfed.get_or_insert((context.now + FEED_PATIENCE, 0));
+        if *at <= context.now {
+            let (_, question) = context.question(wire::Question::Feed { height, shards });
+            context.send_to_pool(*tries, question);
+            (*at, *tries) = (context.now + FEED_PATIENCE * (1 + *tries as u32 / 8).min(10), *tries + 1);
+        }
+        context.wake_by(*at);
+    }
+
+    /// Starts one write for all the shards that need one. Only one runs at a time, so they keep their order.
+    fn store(&mut self) {
+        let (Some(holdings), context) = (&mut self.holdings, &mut self.context) else { return };
+        let is_flush = context.now >= self.flush_at;
+        if is_flush {
+            self.flush_at = context.now + FLUSH_PERIOD;
+        }
+        let mut errands = Vec::new();
+        for holding in holdings.values_mut() {
+            errands.extend(holding.errand(context.now, is_flush).map(|errand| (holding.spell, errand)));
+            if let Stage::Closed { at, .. } = holding.stage {
+                context.wake_by(at);
+            }
+        }
+        let is_freed = std::mem::take(&mut self.must_free).then(|| {
+            let (lane, kept) = (context.lane, BTreeSet::from_iter(holdings.keys().copied()));
+            move |shard: &Shard| lane.holds(*shard) && !kept.contains(shard)
+        });
+        if !errands.is_empty() || is_freed.is_some() {
+            self.is_storing = true;
+            context.effects.push(Effect::Work(Job::store(context.disk.clone(), errands, is_freed)));
+        }
+        if !holdings.is_empty() {
+            context.wake_by(self.flush_at);
+        }
+    }
+}

@@ -1,0 +1,194 @@
+//! Answering questions about a shard, at once or after a short wait, but always with a proof or a refusal.
+
+use std::time::Duration;
+
+use proofs::chunk::Chunk;
+use proofs::codec::List;
+use proofs::read::{ChangesProof, HistoryProof, ListProof, ReadProof, View, Watched};
+use proofs::run::{Link, Run};
+use proofs::table::EntryProof;
+use proofs::tree::Damaged;
+use proofs::{Height, PeerKey};
+
+use super::holding::{Holding, Stage};
+use super::message::{Answer, At, Question};
+use super::versions::{Layered, Version};
+use super::{Context, WATCH_PATIENCE};
+use crate::message::{AskId, Cannot};
+use crate::time::{Tick, ms};
+
+/// A shard that is further than this behind the tip has not caught up.
+const LAG_MAX: u64 = 8;
+/// A receipt can reach a client before its block reaches the keeper, but not by more than this.
+const READ_PATIENCE: Duration = ms(1000);
+/// How many keys the questions that wait on one shard may name.
+const WAITING_KEYS_MAX: usize = 8192;
+/// About how large an answer to another keeper grows.
+const BULK_BYTES: usize = 2 << 20;
+
+pub struct Request {
+    pub from: PeerKey,
+    pub id: AskId,
+    pub known: Height,
+    pub question: Question,
+}
+
+#[derive(Default)]
+pub struct Waiting {
+    requests: Vec<(Tick, Request)>,
+    keys: usize,
+    /// They need another look when the height served moves from this, or at `until`.
+    served: Option<Height>,
+    until: Option<Tick>,
+}
+
+enum Unanswered {
+    /// It might be answered at a later height.
+    NotYet,
+    NotHeld,
+    Damaged,
+}
+
+impl From<Damaged> for Unanswered {
+    fn from(_: Damaged) -> Self {
+        Self::Damaged
+    }
+}
+
+/// All that it takes to prove something at one height, but the disk.
+struct Snapshot<'a> {
+    entry: &'a EntryProof,
+    runs: &'a [(Link, Run)],
+    version: Version<'a>,
+}
+
+impl Holding {
+    fn snapshot<'a>(&'a self, entry: &'a EntryProof) -> Option<Snapshot<'a>> {
+        let Stage::Serving(versions) = &self.stage else { return None };
+        Some(Snapshot {
+            entry,
+            runs: self.chain.up_to(entry.entry.head)?,
+            version: versions.of(&entry.entry)?,
+        })
+    }
+
+    /// The newest height that the shard can be read at, unless it has not caught up.
+    pub fn served(&self, tip: Height) -> Option<Height> {
+        let mut recent = self.entries.range(tip.minus(LAG_MAX)..).rev();
+        recent.find(|(_, entry)| self.snapshot(entry).is_some()).map(|(height, _)| *height)
+    }
+
+    pub fn asked(&mut self, request: Request, context: &mut Context) {
+        let is_watch = matches!(request.question, Question::Changes { .. });
+        self.consider(context.now + if is_watch { WATCH_PATIENCE } else { READ_PATIENCE }, request, context);
+    }
+
+    pub fn answer_waiting(&mut self, context: &mut Context) {
+        let served = self.served(context.tip());
+        if served != self.waiting.served || self.waiting.until.is_some_and(|until| until <= context.now) {
+            let waiting = std::mem::replace(&mut self.waiting, Waiting { served, ..Waiting::default() });
+            waiting.requests.into_iter().for_each(|(until, request)| self.consider(until, request, context));
+        }
+        self.waiting.until.into_iter().for_each(|until| context.wake_by(until));
+    }
+
+    pub fn refuse_waiting(self, context: &mut Context) {
+        self.waiting.requests.iter().for_each(|(_, request)| context.refuse(request, Cannot::NotHeld));
+    }
+
+    fn consider(&mut self, until: Tick, request: Request, context: &mut Context) {
+        let keys = if let Question::Read { keys, .. } = &request.question { keys.len() } else { 1 };
+        let may_wait = context.now < until && self.waiting.keys + keys <= WAITING_KEYS_MAX;
+        match self.answer(&request.question, may_wait, context) {
+            Ok((answer, height)) => context.answer(&request, answer, height),
+            Err(Unanswered::NotYet) if may_wait => {
+                self.waiting.keys += keys;
+                self.waiting.until = Some(self.waiting.until.map_or(until, |first| first.min(until)));
+                self.waiting.requests.push((until, request));
+                context.wake_by(until);
+            }
+            Err(Unanswered::NotYet) => {
+                context.refuse(&request, Cannot::Behind(self.served(context.tip()).unwrap_or_default()));
+            }
+            Err(Unanswered::NotHeld) => context.refuse(&request, Cannot::NotHeld),
+            Err(Unanswered::Damaged) => {
+                context.refuse(&request, Cannot::NotHeld);
+                self.damaged(context);
+                context.wake_by(context.now);
+            }
+        }
+    }
+
+    fn at(&self, at: At, tip: Height) -> Result<Snapshot<'_>, Unanswered> {
+        let served = self.served(tip).ok_or(Unanswered::NotHeld)?;
+        let height = match at {
+            At::AtLeast(least) => served.max(least),
+            At::Exactly(height) => height,
+        };
+        let lacking = if height > served { Unanswered::NotYet } else { Unanswered::NotHeld };
+        self.entries.get(&height).and_then(|entry| self.snapshot(entry)).ok_or(lacking)
+    }
+
+    fn prove(
+        &self,
+        at: At,
+        context: &Context,
+        prove: impl FnOnce(View) -> Result<Answer, Unanswered>,
+    ) -> Result<(Answer, Option<Height>), Unanswered> {
+        let Snapshot { entry, runs, version } = self.at(at, context.tip())?;
+        let rows = Layered::new(version.layers, &*context.disk, self.spell.shard)?;
+        Ok((prove(View { entry, runs, tree: version.tree, rows: &rows })?, Some(entry.height)))
+    }
+
+    /// The answer, and the height of the header that it must be checked against.
+    fn answer(
+        &self,
+        question: &Question,
+        may_wait: bool,
+        context: &Context,
+    ) -> Result<(Answer, Option<Height>), Unanswered> {
+        match question {
+            Question::Read { keys, at } => {
+                self.prove(*at, context, |view| Ok(Answer::Read(ReadProof::prove(view, keys)?.into())))
+            }
+            Question::List { folder, after, limit, at } => self.prove(*at, context, |view| {
+                Ok(Answer::List(ListProof::prove(view, folder, after.as_ref(), (*limit).into())?.into()))
+            }),
+            Question::History { key, at } => {
+                self.prove(*at, context, |view| Ok(Answer::History(HistoryProof::prove(view, key)?.into())))
+            }
+            Question::Changes { watched, from } => {
+                self.prove(At::AtLeast(*from), context, |view| changes(view, watched, *from, may_wait))
+            }
+            Question::Chunk { tree, after, .. } => {
+                let Stage::Serving(versions) = &self.stage else { return Err(Unanswered::NotHeld) };
+                let version =
+                    versions.find(|version| version.tree.root() == *tree).ok_or(Unanswered::NotHeld)?;
+                let rows = Layered::new(version.layers, &*context.disk, self.spell.shard)?;
+                Ok((Answer::Chunk(Chunk::prove(version.tree, &rows, after.as_ref(), BULK_BYTES)?), None))
+            }
+            Question::Runs { after, last, .. } => {
+                self.chain.up_to(*last).and_then(|runs| newest_runs(runs, *after)).ok_or(Unanswered::NotHeld)
+            }
+        }
+    }
+}
+
+fn changes(view: View, watched: &Watched, from: Height, may_wait: bool) -> Result<Answer, Unanswered> {
+    if may_wait && watched.is_unchanged(view, from) {
+        return Err(Unanswered::NotYet);
+    }
+    Ok(Answer::Changes(ChangesProof::prove(view, watched, from).ok_or(Unanswered::NotHeld)?.into()))
+}
+
+fn newest_runs(runs: &[(Link, Run)], after: Height) -> Option<(Answer, Option<Height>)> {
+    let mut bytes = 0;
+    let fits = |(_, run): &&(Link, Run)| {
+        let before = bytes;
+        bytes += run.rows().iter().map(|row| row.bytes()).sum::<usize>();
+        before < BULK_BYTES && run.height() > after
+    };
+    let runs = &runs[runs.len() - runs.iter().rev().take(255).take_while(fits).count()..];
+    let (before, runs) = (runs.first()?.0, List::first_of(runs.iter().map(|(_, run)| run.clone())));
+    Some((Answer::Runs { before, runs }, None))
+}

@@ -1,0 +1,236 @@
+//! Deciding a block: the order of its transactions, and each one's verdict.
+//!
+//! A transaction commits only if its signer may write every key that it names, and nothing that it read has been
+//! written since its read height, earlier in this block included. That is what makes the log serializable.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::sync::Arc;
+
+use proofs::bls::BlsSignature;
+use proofs::body::{BLOCK_BATCHES_MAX, Body, Decided};
+use proofs::codec::List;
+use proofs::outcome::{BLOCK_TRANSACTIONS_MAX, Denial, Outcome, Outcomes, Verdict};
+use proofs::pieces::Coded;
+use proofs::pool::Pool;
+use proofs::registry::{Right, Sharing};
+use proofs::transaction::{Offer, Part, SignedTransaction, WINDOW_BLOCKS, Write};
+use proofs::{BrokerId, Height, Key, Round, Shard, Time, Writer};
+
+use super::state::{Block, Changes, State};
+use super::window::{BLOCK_MARKS_MAX, Marks, Salt};
+use crate::seat::CheckedBatch;
+
+/// One cap on a block that bounds its bytes, its transactions, its marks and the work of checking it.
+pub const BLOCK_WEIGHT_MAX: usize = 8 << 20;
+const MARK_WEIGHT: usize = BLOCK_WEIGHT_MAX.div_ceil(BLOCK_MARKS_MAX - BLOCK_BATCHES_MAX);
+
+pub fn weight(transaction: &SignedTransaction) -> usize {
+    // It marks its id, and a key and a folder for each write. Looking a name up counts as much as marking one.
+    let marks = 1 + transaction.offer.writes_max() + transaction.offer.name_count();
+    transaction.encoded_len().max(marks * MARK_WEIGHT).max(BLOCK_WEIGHT_MAX / BLOCK_TRANSACTIONS_MAX)
+}
+
+/// What the leader adds to a block, besides choosing its batches.
+#[derive(Clone, Copy, Debug)]
+pub struct Opening {
+    pub round: Round,
+    pub time: Time,
+    pub lot: BlsSignature,
+}
+
+/// A block that was decided here, with its pieces.
+pub struct Ran {
+    pub block: Block,
+    pub coded: Coded,
+}
+
+/// What the block being decided has done so far.
+struct Draft {
+    salt: Salt,
+    marks: HashSet<u64>,
+    taken: BTreeMap<Shard, u32>,
+}
+
+/// Judges transactions as the block after `parent` would.
+struct Judge<'a> {
+    parent: &'a State,
+    draft: Option<&'a Draft>,
+    offer: &'a Offer,
+    broker: BrokerId,
+}
+
+impl State {
+    /// `batches` must weigh no more than a block may.
+    pub fn decide(&self, pool: &Arc<Pool>, opening: &Opening, batches: &[Arc<CheckedBatch>]) -> Ran {
+        let height = self.id.height.next();
+        let mut draft =
+            Draft { salt: Salt::new("window", &opening.lot), marks: HashSet::new(), taken: BTreeMap::new() };
+        let (mut transactions, mut outcomes) = (Vec::new(), Vec::new());
+        for transaction in lottery(&opening.lot, batches).filter(|transaction| self.may_include(transaction))
+        {
+            let writer = self.registry.writer(&transaction.signer);
+            let verdict = match self.judge(&transaction.offer, writer, Some(&draft)) {
+                Verdict::Committed { choice } if !draft.write(self, transaction.offer.writes(choice)) => {
+                    Verdict::Full
+                }
+                verdict => verdict,
+            };
+            outcomes.push(Outcome { id: transaction.id(), index: outcomes.len() as u32, verdict });
+            let transaction = transaction.transaction().clone();
+            transactions.push(Decided { transaction, writer: writer.unwrap_or_default(), verdict });
+        }
+
+        let folds = batches.iter().flat_map(|batch| batch.folds()).filter(|fold| self.table.accepts(fold));
+        let folds: BTreeMap<_, _> = folds.map(|fold| (fold.shard, *fold)).collect();
+        let body = Body {
+            transactions: List::first_of(transactions),
+            folds: List::first_of(folds.into_values()),
+            batches: List::first_of(batches.iter().map(|batch| batch.id().0)),
+        };
+        let runs = body.runs(height, self.table.shards());
+        let ids = outcomes.iter().map(|outcome| &outcome.id.0).chain(&body.batches);
+        let changes = Changes {
+            marks: Marks::new(
+                ids.map(|id| draft.salt.mark(&id.0)).chain(draft.marks.iter().copied()).collect(),
+            ),
+            outcomes: Outcomes::new(outcomes),
+            runs: List::first_of(runs.values().map(|run| run.summary())),
+            folds: body.folds.clone(),
+        };
+        let coded = body.code();
+        let block = Block { runs: Some(Arc::new(runs)), ..self.then(pool, opening, coded.coding(), changes) };
+        Ran { block, coded }
+    }
+
+    /// One that read at a height not yet reached gets no outcome, and nor does one that has had its outcome.
+    fn may_include(&self, transaction: &SignedTransaction) -> bool {
+        let read_height = transaction.offer.read_height;
+        read_height <= self.id.height && self.window.marked(&transaction.id().0.0, read_height).is_none()
+    }
+
+    /// Whether each of the transaction's choices has read something that has changed already.
+    pub fn dooms(&self, transaction: &SignedTransaction) -> bool {
+        let verdict = self.judge(&transaction.offer, self.registry.writer(&transaction.signer), None);
+        matches!(verdict, Verdict::Conflict { .. })
+    }
+
+    fn judge(&self, offer: &Offer, writer: Option<Writer>, draft: Option<&Draft>) -> Verdict {
+        let Some(Writer { broker, .. }) = writer else { return Verdict::Denied(Denial::Signer) };
+        if self.id.height.since(offer.read_height) > WINDOW_BLOCKS {
+            return Verdict::TooOld;
+        }
+        let judge = Judge { parent: self, draft, offer, broker };
+        judge.denial().map_or_else(|| judge.choose(), Verdict::Denied)
+    }
+}
+
+/// Orders transactions by a lot that none of their signers could know, so that a faster link wins no race.
+fn lottery<'a>(
+    lot: &BlsSignature,
+    batches: &'a [Arc<CheckedBatch>],
+) -> impl Iterator<Item = &'a SignedTransaction> {
+    let salt = Salt::new("order", lot);
+    let transactions = batches.iter().flat_map(|batch| batch.transactions());
+    let mut tickets: Vec<_> = transactions.map(|each| (salt.mark(&each.id().0.0), each)).collect();
+    tickets.sort_by(|a, b| a.0.cmp(&b.0).then_with(|| a.1.id().cmp(&b.1.id())));
+    tickets.dedup_by_key(|(_, each)| each.id());
+    tickets.into_iter().map(|(_, each)| each)
+}
+
+impl Draft {
+    /// Marks all of `writes`, or none if some shard has no room for its part.
+    fn write<'a>(&mut self, parent: &State, writes: impl Iterator<Item = &'a Write> + Clone) -> bool {
+        let cost = |write: &Write| {
+            (parent.table.shards().of(&write.key.folder_hash()), proofs::run::weight(&write.key))
+        };
+        let mut fits = true;
+        for (shard, weight) in writes.clone().map(cost) {
+            let taken = self.taken.entry(shard).or_default();
+            *taken += weight;
+            fits &= *taken <= parent.table.room(shard);
+        }
+        if fits {
+            let names = writes.flat_map(|write| [write.key.as_str(), write.key.split().0]);
+            self.marks.extend(names.map(|name| self.salt.mark(name.as_bytes())));
+        } else {
+            writes.map(cost).for_each(|(shard, weight)| *self.taken.entry(shard).or_default() -= weight);
+        }
+        fits
+    }
+}
+
+impl Judge<'_> {
+    /// Each part, with the place of its first name among all of the offer's.
+    fn parts(&self) -> impl Iterator<Item = (u16, &Part)> {
+        self.offer.parts().scan(0, |next, part| {
+            let first = std::mem::replace(next, *next + part.name_count() as u16);
+            Some((first, part))
+        })
+    }
+
+    fn right(&self, key: &Key) -> Right {
+        self.parent.registry.right(self.broker, key)
+    }
+
+    /// One forbidden key, in any choice, denies the whole offer.
+    fn denial(&self) -> Option<Denial> {
+        let mut holders = None;
+        let mut writes =
+            self.parts().flat_map(|(first, part)| (first + part.reads.len() as u16..).zip(&part.writes));
+        writes.find_map(|(name, write)| match self.right(&write.key) {
+            Right::None => Some(Denial::Key { name }),
+            Right::Shared(Sharing::Held { steward }) if steward != Some(self.broker) => {
+                let holder = holders.get_or_insert_with(|| self.holders()).get(&write.key);
+                let may_write =
+                    holder.is_some_and(|holder| holder.is_none_or(|holder| holder == self.broker));
+                (!may_write).then_some(Denial::Held { name })
+            }
+            _ => None,
+        })
+    }
+
+    /// Who held each key that the offer proves, at its read height. If one has changed hands since, the
+    /// offer conflicts anyway, because a shared key that is written counts as read.
+    fn holders(&self) -> HashMap<&Key, Option<BrokerId>> {
+        let table = match self.offer.read_height {
+            height if height == self.parent.id.height => Some(self.parent.header().table),
+            height => self.parent.window.table_at(height),
+        };
+        let mut holders = HashMap::new();
+        for (keys, proof) in &self.offer.holders {
+            let rows = table.and_then(|table| proof.check(table, keys).ok()).unwrap_or_default();
+            let live = rows.iter().map(|proven| proven.row().filter(|row| row.value.is_some()));
+            holders.extend(keys.iter().zip(live.map(|row| row.map(|row| row.writer.broker))));
+        }
+        holders
+    }
+
+    fn choose(&self) -> Verdict {
+        let mut conflicts = self.parts().map(|(first, part)| self.conflict(first, part));
+        if let Some(Some(conflict)) = conflicts.next() {
+            return conflict;
+        }
+        let Some(Some(first)) = conflicts.next() else { return Verdict::Committed { choice: 0 } };
+        (1..)
+            .zip(conflicts)
+            .find(|(_, conflict)| conflict.is_none())
+            .map_or(first, |(choice, _)| Verdict::Committed { choice })
+    }
+
+    fn conflict(&self, first: u16, part: &Part) -> Option<Verdict> {
+        let counts_as_read = |write: &Write| write.was_read || self.right(&write.key) != Right::Own;
+        let reads = part.reads.iter().map(|read| Some(read.as_str()));
+        let writes = part.writes.iter().map(|write| counts_as_read(write).then(|| write.key.as_str()));
+        (first..).zip(reads.chain(writes)).find_map(|(name, read)| {
+            self.changed_at(read?.as_bytes()).map(|changed_at| Verdict::Conflict { name, changed_at })
+        })
+    }
+
+    fn changed_at(&self, name: &[u8]) -> Option<Height> {
+        let in_this_block = self.draft.is_some_and(|draft| draft.marks.contains(&draft.salt.mark(name)));
+        if in_this_block {
+            return Some(self.parent.id.height.next());
+        }
+        self.parent.window.marked(name, self.offer.read_height)
+    }
+}

@@ -1,0 +1,54 @@
+//! What an epoch gathers towards drawing the next pool: its leaders' lots, and whose leaders failed.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofs::pool::Pool;
+use proofs::registry::Registry;
+use proofs::{BrokerId, Hash, Round};
+
+use super::Opening;
+
+/// A skipped round costs its leader's broker this many strikes, and a block takes as many away. One lapses
+/// each epoch, so a broker that failed once sits out four epochs, and one that keeps failing sits out sixteen.
+const STRIKES_A_ROUND: u8 = 4;
+const STRIKES_MAX: u8 = 16;
+
+/// Only this many of the rounds skipped before a block are blamed on anyone. More is a broken network's doing.
+const BLAMED_ROUNDS_MAX: usize = 16;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Draw {
+    /// A hash of every lot so far. Those since the registry was frozen are what make the seed unforeseeable.
+    lots: Hash,
+    strikes: BTreeMap<BrokerId, u8>,
+}
+
+impl Draw {
+    pub fn digest(&self) -> Hash {
+        if *self == Self::default() { Hash::ZERO } else { Hash::of("draw", self) }
+    }
+
+    /// Takes in a block whose parent was proposed in round `after`.
+    pub fn record(&mut self, pool: &Arc<Pool>, after: Round, opening: &Opening) {
+        let broker = |round| pool.member(pool.committee(round).leader()).broker;
+        for skipped in after.next().through(opening.round.previous()).take(BLAMED_ROUNDS_MAX) {
+            let strikes = self.strikes.entry(broker(skipped)).or_default();
+            *strikes = strikes.saturating_add(STRIKES_A_ROUND).min(STRIKES_MAX);
+        }
+        if let Some(strikes) = self.strikes.get_mut(&broker(opening.round)) {
+            *strikes = strikes.saturating_sub(STRIKES_A_ROUND);
+        }
+        self.lots = Hash::of("lots", &(self.lots, opening.lot));
+    }
+
+    pub fn next_pool(&mut self, pool: &Pool, registry: &Registry) -> Arc<Pool> {
+        self.strikes.retain(|_, strikes| *strikes > 0);
+        let mut benched: Vec<_> = self.strikes.keys().copied().collect();
+        benched.sort_by_key(|broker| std::cmp::Reverse(self.strikes[broker]));
+        self.strikes.values_mut().for_each(|strikes| *strikes -= 1);
+        let seed = Hash::of("seed", &(pool.roster().seed, self.lots));
+        Pool::draw(pool.federation(), pool.epoch().next(), seed, registry, &benched)
+    }
+}

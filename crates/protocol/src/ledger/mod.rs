@@ -1,0 +1,13 @@
+//! What a seat knows after each block, and how the next block follows from it.
+//!
+//! A seat on duty *decides* a block from its batches. Other members of the pool only *apply* the changes that
+//! came of it. Both derive the header in the same way, so a certified root vouches for the whole state.
+
+mod decide;
+mod draw;
+mod state;
+mod window;
+
+pub use decide::{BLOCK_WEIGHT_MAX, Opening, Ran, weight};
+pub use state::{Block, Changes, Snapshot, State, Step};
+pub use window::{WINDOW_BYTES_MAX, Window};

@@ -1,0 +1,169 @@
+//! A seat's whole state after one block: the registry, the shard table, the window and the draw. No rows.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofs::body::Runs;
+use proofs::certificate::BlockId;
+use proofs::codec::List;
+use proofs::fold::FoldResult;
+use proofs::outcome::{OutcomeTree, Outcomes};
+use proofs::pieces::Coding;
+use proofs::pool::{Pool, Roster};
+use proofs::registry::Registry;
+use proofs::run::RunSummary;
+use proofs::table::Table;
+use proofs::{BadProof, CertifiedHeader, Federation, Genesis, Header, Leaf, Round, Shards};
+
+use super::Opening;
+use super::draw::Draw;
+use super::window::{Marked, Marks, Salt, Window};
+
+#[derive(Debug)]
+pub struct State {
+    pub leaf: Leaf,
+    pub id: BlockId,
+    pub table: Table,
+    pub window: Window,
+    pub registry: Arc<Registry>,
+    pub next_pool: Option<Arc<Pool>>,
+    draw: Draw,
+}
+
+/// What a block did to the state. It is about a third the size of the block, and needs no signature checked.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Changes {
+    pub(super) marks: Marks,
+    pub outcomes: Outcomes,
+    pub(super) runs: List<RunSummary, { Shards::COUNT_MAX }>,
+    pub(super) folds: List<FoldResult, { Shards::COUNT_MAX }>,
+}
+
+/// A claim that these changes, applied to the leaf's parent, give this leaf.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Step {
+    pub leaf: Leaf,
+    pub changes: Changes,
+}
+
+/// A claim about the whole state at one height.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Snapshot {
+    table: Table,
+    window: Window,
+    registry: Arc<Registry>,
+    next_pool: Option<Roster>,
+    draw: Draw,
+}
+
+/// A block that this peer decided or applied.
+pub struct Block {
+    pub state: Arc<State>,
+    pub step: Arc<Step>,
+    pub outcomes: OutcomeTree,
+    /// Only a seat that decided the block has its rows.
+    pub runs: Option<Arc<Runs>>,
+}
+
+impl State {
+    pub fn genesis(genesis: &Genesis) -> Self {
+        let header = CertifiedHeader::genesis(genesis);
+        Self {
+            leaf: header.leaf().clone(),
+            id: header.id(),
+            table: genesis.table(),
+            window: Window::default(),
+            registry: genesis.registry().clone(),
+            next_pool: Some(genesis.pool().clone()),
+            draw: Draw::default(),
+        }
+    }
+
+    pub fn header(&self) -> &Header {
+        &self.leaf.header
+    }
+
+    /// The block after this one. `pool` is that block's.
+    pub(super) fn then(&self, pool: &Arc<Pool>, opening: &Opening, body: Coding, changes: Changes) -> Block {
+        let (parent, settings) = (self.header(), pool.federation().settings);
+        let height = parent.height.next();
+        let starts_epoch = parent.epoch != pool.epoch();
+
+        let mut draw = self.draw.clone();
+        draw.record(pool, if starts_epoch { Round(0) } else { parent.round }, opening);
+        let next_pool = if height == settings.drawing(pool.epoch()) {
+            Some(draw.next_pool(pool, &self.registry))
+        } else {
+            self.next_pool.clone().filter(|_| !starts_epoch)
+        };
+        let table = self.table.advance(height, settings.fold_period, &changes.runs, &changes.folds);
+        let salt = Salt::new("window", &opening.lot);
+        let window = self.window.with(Marked {
+            height,
+            salt,
+            table_before: parent.table,
+            marks: changes.marks.clone(),
+        });
+        let outcomes = changes.outcomes.tree();
+
+        let header = Header {
+            height,
+            epoch: pool.epoch(),
+            round: opening.round,
+            time: opening.time,
+            lot: opening.lot,
+            table: table.root(),
+            outcomes: outcomes.root(),
+            window: window.digest(),
+            registry: self.registry.root(),
+            draw: draw.digest(),
+            next_pool: next_pool.as_ref().map(|pool| pool.digest()),
+            body,
+            transactions: changes.outcomes.all().len() as u32,
+            load: parent.load - parent.load / 8 + body.len / 8,
+        };
+        let leaf = Leaf { header, before: self.leaf.after() };
+        let step = Arc::new(Step { leaf: leaf.clone(), changes });
+        let state =
+            Self { id: leaf.id(), leaf, table, window, registry: self.registry.clone(), next_pool, draw };
+        Block { state: Arc::new(state), step, outcomes, runs: None }
+    }
+
+    /// Follows a step that someone else decided. The result is right if its id is one that was notarized.
+    pub fn apply(&self, pool: &Arc<Pool>, step: &Step) -> Result<Block, BadProof> {
+        let Header { round, time, lot, body, .. } = step.leaf.header;
+        let block = self.then(pool, &Opening { round, time, lot }, body, step.changes.clone());
+        BadProof::unless(block.state.leaf == step.leaf, "those changes give another header").map(|()| block)
+    }
+
+    /// Whether the table has been folded beyond where `fold` starts, so that it can never be used.
+    pub fn has_passed(&self, fold: &FoldResult) -> bool {
+        self.table.entry(fold.shard).is_none_or(|entry| entry.folded.height > fold.from.height)
+    }
+
+    pub fn snapshot(&self) -> Snapshot {
+        Snapshot {
+            table: self.table.clone(),
+            window: self.window.clone(),
+            registry: self.registry.clone(),
+            next_pool: self.next_pool.as_ref().map(|pool| pool.roster().clone()),
+            draw: self.draw.clone(),
+        }
+    }
+}
+
+impl Snapshot {
+    pub fn height(&self) -> proofs::Height {
+        self.table.height()
+    }
+
+    pub fn verify(self, federation: Federation, header: &CertifiedHeader) -> Result<State, BadProof> {
+        let Self { table, window, registry, next_pool, draw } = self;
+        let next_pool = next_pool.map(|roster| Pool::verify(federation, roster, header)).transpose()?;
+        let is_that_state =
+            (table.root(), window.digest(), registry.root(), draw.digest(), next_pool.is_some())
+                == (header.table, header.window, header.registry, header.draw, header.next_pool.is_some());
+        BadProof::unless(is_that_state, "the header names another state")?;
+        Ok(State { leaf: header.leaf().clone(), id: header.id(), table, window, registry, next_pool, draw })
+    }
+}

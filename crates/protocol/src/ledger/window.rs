@@ -1,0 +1,123 @@
+//! The window: a fingerprint of every key, folder and id that the last 64 blocks touched.
+//!
+//! Each block's marks are one sorted array that never changes, so rival blocks share all but their own, and a
+//! transaction is checked only against the blocks since it read. Marks are salted by their block's lot, so no
+//! one can prepare a false conflict. A true one is never missed.
+
+use std::collections::VecDeque;
+use std::io::{self, Read, Write};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofs::bls::BlsSignature;
+use proofs::codec::{List, encode};
+use proofs::transaction::WINDOW_BLOCKS;
+use proofs::{Hash, Height};
+use siphasher::sip::SipHasher13;
+
+pub const BLOCK_MARKS_MAX: usize = 122_000;
+pub const WINDOW_BYTES_MAX: usize = WINDOW_BLOCKS as usize * (8 * BLOCK_MARKS_MAX + size_of::<Marked>());
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Salt([u8; 16]);
+
+impl Salt {
+    pub fn new(purpose: &'static str, lot: &BlsSignature) -> Self {
+        let hash = Hash::of(purpose, lot);
+        Self(std::array::from_fn(|i| hash.0[i]))
+    }
+
+    pub fn mark(&self, name: &[u8]) -> u64 {
+        SipHasher13::new_with_key(&self.0).hash(name)
+    }
+}
+
+/// One block's marks, in order.
+#[derive(Clone, Debug)]
+pub struct Marks {
+    sorted: Arc<[u64]>,
+    digest: Hash,
+}
+
+impl Marks {
+    pub fn new(mut marks: Vec<u64>) -> Self {
+        marks.sort_unstable();
+        marks.dedup();
+        Self { digest: Hash::of("marks", &encode(&marks)), sorted: marks.into() }
+    }
+
+    fn contains(&self, mark: u64) -> bool {
+        // Marks are spread evenly, so where one should be is known to within a few cache lines.
+        let len = self.sorted.len();
+        let (guess, reach) = (((u128::from(mark) * len as u128) >> 64) as usize, len.isqrt() + 1);
+        let near = &self.sorted[guess.saturating_sub(reach)..len.min(guess + reach)];
+        let is_within = near.first().is_some_and(|first| *first <= mark) && near.last() >= Some(&mark);
+        if is_within { near } else { &self.sorted[..] }.binary_search(&mark).is_ok()
+    }
+}
+
+impl BorshSerialize for Marks {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        List::<u64, BLOCK_MARKS_MAX>::first_of(self.sorted.iter().copied()).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Marks {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        List::<u64, BLOCK_MARKS_MAX>::deserialize_reader(reader).map(|marks| Self::new(marks.into_vec()))
+    }
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Marked {
+    pub height: Height,
+    pub salt: Salt,
+    /// The root of the shard table before this block, which is what a read at the height before is proved by.
+    pub table_before: Hash,
+    pub marks: Marks,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Window(VecDeque<Marked>);
+
+impl Window {
+    pub fn with(&self, block: Marked) -> Self {
+        let dropped = (self.0.len() + 1).saturating_sub(WINDOW_BLOCKS as usize);
+        Self(self.0.iter().skip(dropped).cloned().chain([block]).collect())
+    }
+
+    /// The last block after `since` that marked `name`.
+    pub fn marked(&self, name: &[u8], since: Height) -> Option<Height> {
+        let mut later = self.0.iter().rev().take_while(|block| block.height > since);
+        later.find(|block| block.marks.contains(block.salt.mark(name))).map(|block| block.height)
+    }
+
+    /// The shard table's root at `height`, which must be before the newest block.
+    pub fn table_at(&self, height: Height) -> Option<Hash> {
+        self.0.iter().rev().find(|block| block.height == height.next()).map(|block| block.table_before)
+    }
+
+    pub fn digest(&self) -> Hash {
+        let blocks =
+            self.0.iter().map(|block| (block.height, block.salt, block.table_before, block.marks.digest));
+        if self.0.is_empty() { Hash::ZERO } else { Hash::of("window", &encode(&blocks.collect::<Vec<_>>())) }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.0.iter().map(|block| size_of::<Marked>() + size_of_val(&*block.marks.sorted)).sum()
+    }
+}
+
+type Blocks = List<Marked, { WINDOW_BLOCKS as usize }>;
+
+impl BorshSerialize for Window {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        Blocks::first_of(self.0.iter().cloned()).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Window {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        Blocks::deserialize_reader(reader).map(|blocks| Self(blocks.into_vec().into()))
+    }
+}

@@ -1,0 +1,238 @@
+//! Everything that is said on a link. The link says who sent it; nothing else in a message is believed unproved.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofs::body::BLOCK_BATCHES_MAX;
+use proofs::certificate::{Aggregate, BlockId, Vote};
+use proofs::codec::List;
+use proofs::fold::Fold;
+use proofs::log::ConsistencyProof;
+use proofs::outcome::{OutcomeProof, Search};
+use proofs::pieces::Share;
+use proofs::pool::Roster;
+use proofs::transaction::{BadTransaction, Transaction, TransactionId};
+use proofs::{Contact, Epoch, Height, Round, SealedHeader, Shard, Shards};
+
+use crate::keeper;
+use crate::ledger::{Snapshot, Step};
+use crate::seat::{Batch, BatchId, Proposal};
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    /// Anyone may ask any peer. `known` is the asker's certified height.
+    Ask {
+        id: AskId,
+        known: Height,
+        question: Question,
+    },
+    /// `advance` is the header that the answer is proved against, unless the asker is sure to have it.
+    Answer {
+        id: AskId,
+        advance: Option<Box<Advance>>,
+        answer: Answer,
+    },
+    /// From a client to a gatherer. Sending the same bytes again, to anyone, is always safe.
+    Submit {
+        known: Height,
+        transactions: List<Submission, 1024>,
+    },
+    /// From a gatherer: the outcomes that one block gave to this client's transactions.
+    Receipts {
+        advance: Box<Advance>,
+        outcomes: OutcomeProof,
+    },
+    /// From a gatherer. It proves nothing: a liar can say this and pass the transaction on all the same.
+    TurnedBack(List<(TransactionId, TurnedBack), 1024>),
+    /// From a seat on duty to the peers that it feeds, once a block is certified.
+    Feed {
+        header: Box<SealedHeader>,
+        feed: keeper::Feed,
+    },
+    Seat(SeatMessage),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct AskId(pub u64);
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Question {
+    /// Answered by [`Answer::Header`], with the peer's latest header as the advance.
+    Tip,
+    /// Likewise, with the header of this height.
+    Header(Height),
+    /// As many consecutive headers as fit in an answer.
+    Headers {
+        from: Height,
+    },
+    Roster(Epoch),
+    Consistency {
+        old: Height,
+        new: Height,
+    },
+    /// Where a shard is kept. This needs no proof, since no keeper is trusted.
+    Keepers(Shard),
+    /// The peer's pieces of a block.
+    Share(BlockId),
+    /// Looks through the blocks after `after`, as far as a transaction that read there could commit.
+    Outcome {
+        id: TransactionId,
+        after: Height,
+    },
+    /// What a keeper should have been fed. Members of the pool can tell, for the last few heights.
+    Feed {
+        height: Height,
+        shards: List<Shard, { Shards::COUNT_MAX }>,
+    },
+    Keeper(keeper::Question),
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Answer {
+    Header,
+    Headers(List<SealedHeader, 64>),
+    Roster(Box<Roster>),
+    Consistency(ConsistencyProof),
+    Keepers(List<Contact, 255>),
+    Share(Share),
+    Outcome(Search),
+    Feed {
+        height: Height,
+        feed: keeper::Feed,
+    },
+    Keeper(keeper::Answer),
+    /// Ask someone else.
+    Cannot(Cannot),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum Cannot {
+    #[error("it has only reached height {0}")]
+    Behind(Height),
+    #[error("it does not hold that")]
+    NotHeld,
+    #[error("it is too busy")]
+    Busy,
+}
+
+/// A header, and what moves a client to it.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Advance {
+    pub header: SealedHeader,
+    /// Ties the header to the log at the client's `known` height, whichever is the later. There is none if
+    /// the two are the same or adjacent, since a leaf carries its parent's root, or if the peer cannot tell.
+    pub consistency: Option<(Height, ConsistencyProof)>,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Submission {
+    pub transaction: Arc<Transaction>,
+    /// Pass it on even if it looks doomed.
+    pub insist: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum TurnedBack {
+    Invalid(BadTransaction),
+    /// Something that each of its choices read had changed by this certified height.
+    Doomed {
+        by: Height,
+    },
+    Busy {
+        retry_after_ms: u32,
+    },
+    /// This peer is not in the pool, or no longer.
+    NotGathering,
+}
+
+pub type BatchIds = List<BatchId, BLOCK_BATCHES_MAX>;
+
+/// What members of the pool say to each other.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum SeatMessage {
+    /// From a keeper, for the gatherer to put in a batch.
+    Fold(Arc<Fold>),
+    Batch(Arc<Batch>),
+    /// From a gatherer to a round's leader: the batches that are on their way, and whether that is all.
+    Promise {
+        epoch: Epoch,
+        round: Round,
+        batches: BatchIds,
+        is_last: bool,
+    },
+    /// From a seat to its round's leader: batches that it has checked.
+    Holding {
+        epoch: Epoch,
+        round: Round,
+        batches: BatchIds,
+    },
+    /// From a gatherer: batches that it sent a while ago, and that no block has taken.
+    Reminder(BatchIds),
+    Proposal(Arc<Proposal>),
+    /// `is_resent` asks whoever has left that round for the certificates that let it.
+    Vote {
+        vote: Vote,
+        is_resent: bool,
+    },
+    Certificates(List<Aggregate, 255>),
+    /// From a seat on duty to its crewmates, or in answer to `WantSteps`.
+    Step(Arc<Step>),
+    Snapshot(Box<Snapshot>),
+    WantBatches(BatchIds),
+    /// The blocks after height `after` that lead to `to`, or a snapshot in place of the older ones.
+    WantSteps {
+        after: Height,
+        to: BlockId,
+    },
+    WantCertificates {
+        epoch: Epoch,
+        from: Round,
+    },
+    /// From a restarted peer that the log is stuck without.
+    Recall {
+        epoch: Epoch,
+        nonce: u64,
+    },
+    Recalled {
+        epoch: Epoch,
+        nonce: u64,
+        certificates: List<Aggregate, 255>,
+        yours: List<Vote, 255>,
+    },
+}
+
+impl Message {
+    /// Whether this may be large, and so must let votes and answers pass it.
+    pub fn is_bulk(&self) -> bool {
+        use SeatMessage::{Batch, Fold, Snapshot, Step};
+        match self {
+            Self::Seat(message) => matches!(message, Fold(_) | Batch(_) | Step(_) | Snapshot(_)),
+            Self::Answer { answer: Answer::Keeper(answer), .. } => answer.is_bulk(),
+            Self::Answer { answer, .. } => matches!(answer, Answer::Share(_) | Answer::Roster(_)),
+            _ => false,
+        }
+    }
+}
+
+impl From<SeatMessage> for Message {
+    fn from(message: SeatMessage) -> Self {
+        Self::Seat(message)
+    }
+}
+
+impl SeatMessage {
+    /// The epoch whose rounds this is about, if it is about any.
+    pub fn epoch(&self) -> Option<Epoch> {
+        match self {
+            Self::Promise { epoch, .. }
+            | Self::Holding { epoch, .. }
+            | Self::WantCertificates { epoch, .. }
+            | Self::Recall { epoch, .. }
+            | Self::Recalled { epoch, .. } => Some(*epoch),
+            Self::Proposal(proposal) => Some(proposal.epoch),
+            Self::Vote { vote, .. } => Some(vote.statement.epoch),
+            Self::Certificates(all) => all.first().map(|first| first.statement.epoch),
+            _ => None,
+        }
+    }
+}

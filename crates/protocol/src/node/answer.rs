@@ -1,0 +1,123 @@
+//! Answering the questions that anyone may ask of any peer. Whatever may need the disk is done in a job.
+
+use proofs::body::Runs;
+use proofs::codec::List;
+use proofs::log::{ConsistencyProof, Subtree};
+use proofs::{CertifiedHeader, Hash, Height};
+
+use super::Context;
+use crate::chain::Stored;
+use crate::keeper::Feed;
+use crate::message::{Advance, Answer, AskId, Cannot, Message, Question};
+use crate::recent::{Recent, advance};
+use crate::seat::{Client, Seat};
+
+type Reply = Result<(Option<Box<Advance>>, Answer), Cannot>;
+
+fn message(id: AskId, reply: Reply) -> Message {
+    let (advance, answer) = reply.unwrap_or_else(|why| (None, Answer::Cannot(why)));
+    Message::Answer { id, advance, answer }
+}
+
+pub fn answer(cx: &mut Context, seat: &Seat, asker: Client, id: AskId, question: Question) {
+    let reply = match question {
+        Question::Outcome { id: sought, after } => seat.search(cx, asker, id, sought, after).err().map(Err),
+        question => from_memory(cx, seat, asker.known, &question).or_else(|| {
+            let log = Log { recent: cx.chain.recent.clone(), stored: cx.chain.stored.clone() };
+            let is_started =
+                cx.serve(move || vec![(asker.key, message(id, log.answer(asker.known, question)))]);
+            (!is_started).then_some(Err(Cannot::Busy))
+        }),
+    };
+    reply.into_iter().for_each(|reply| cx.out.send(asker.key, message(id, reply)));
+}
+
+fn from_memory(cx: &Context, seat: &Seat, known: Height, question: &Question) -> Option<Reply> {
+    let (recent, tip) = (&cx.chain.recent, cx.chain.tip().height);
+    let header = |height| {
+        let header = recent.get(height).filter(|_| known > tip || recent.get(known).is_some())?;
+        Some(Ok((Some(recent.advance(known, header)), Answer::Header)))
+    };
+    let answer = match *question {
+        Question::Header(height)
+        | Question::Headers { from: height }
+        | Question::Consistency { new: height, .. }
+            if height > tip =>
+        {
+            return Some(Err(Cannot::Behind(tip)));
+        }
+        Question::Tip => return header(tip),
+        Question::Header(height) => return header(height),
+        Question::Headers { from } => {
+            recent.get(from)?;
+            Answer::Headers(List::first_of(
+                from.through(tip).map_while(|height| Some(recent.get(height)?.sealed().clone())),
+            ))
+        }
+        Question::Consistency { old, new } => {
+            Answer::Consistency(ConsistencyProof::prove(old.next().0, new.next().0, |subtree| {
+                recent.subtree(subtree)
+            })?)
+        }
+        Question::Roster(epoch) => Answer::Roster(Box::new(cx.chain.pool(epoch)?.roster().clone())),
+        Question::Keepers(shard) => Answer::Keepers(List::first_of(seat.state().registry.keepers(shard))),
+        Question::Feed { height, ref shards } => {
+            let state = Some(seat.state()).filter(|state| state.id.height == height);
+            let feed = match seat.certified_block(height) {
+                Some(block) => {
+                    Feed::new(&block.state.table, block.runs.as_deref().unwrap_or(&Runs::new()), shards)
+                }
+                None => match state {
+                    Some(state) => Feed::new(&state.table, &Runs::new(), shards),
+                    None => return Some(Err(Cannot::NotHeld)),
+                },
+            };
+            Answer::Feed { height, feed }
+        }
+        Question::Share(_) => return None,
+        Question::Outcome { .. } | Question::Keeper(_) => return Some(Err(Cannot::NotHeld)),
+    };
+    Some(Ok((None, answer)))
+}
+
+/// The whole log: its recent headers from memory, since the disk may not have them yet, and the rest from there.
+struct Log {
+    recent: Recent,
+    stored: Stored,
+}
+
+impl Log {
+    fn header(&self, height: Height) -> Option<CertifiedHeader> {
+        (height <= self.recent.tip().height)
+            .then(|| self.recent.get(height).cloned().or_else(|| self.stored.header(height)))?
+    }
+
+    fn subtree(&self, subtree: Subtree) -> Option<Hash> {
+        self.header(Height(subtree.end).previous())?.leaf().subtree(subtree)
+    }
+
+    fn answer(&self, known: Height, question: Question) -> Reply {
+        let with_header = |height| {
+            let header = self.header(height).ok_or(Cannot::NotHeld)?;
+            Ok((Some(advance(known, &header, |subtree| self.subtree(subtree))), Answer::Header))
+        };
+        let answer = match question {
+            Question::Tip => return with_header(self.recent.tip().height),
+            Question::Header(height) => return with_header(height),
+            Question::Headers { from } => {
+                let headers = from.through(self.recent.tip().height).map_while(|height| self.header(height));
+                Some(Answer::Headers(List::first_of(headers.map(|header| header.sealed().clone()))))
+            }
+            Question::Consistency { old, new } => {
+                ConsistencyProof::prove(old.next().0, new.next().0, |subtree| self.subtree(subtree))
+                    .map(Answer::Consistency)
+            }
+            Question::Roster(epoch) => {
+                self.stored.pool(epoch).map(|pool| Answer::Roster(Box::new(pool.roster().clone())))
+            }
+            Question::Share(block) => self.stored.shelf.share(block).map(|(_, share)| Answer::Share(share)),
+            _ => None,
+        };
+        answer.map(|answer| (None, answer)).ok_or(Cannot::NotHeld)
+    }
+}

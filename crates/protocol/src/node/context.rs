@@ -1,0 +1,69 @@
+//! What each of a node's roles works with while one input is handled.
+
+use proofs::bls::VotingSecret;
+use proofs::{Federation, Hash, PeerKey, SecretKey};
+
+use super::{Done, Finished};
+use crate::chain::Chain;
+use crate::effect::Effects;
+use crate::message::Message;
+use crate::time::{Now, Tick};
+
+/// Answers that are being worked out for others. Past this, they are told to ask elsewhere.
+const SERVING_MAX: usize = 32;
+
+pub struct Me {
+    pub key: PeerKey,
+    pub secret: SecretKey,
+    pub voting: Option<VotingSecret>,
+    pub entropy: Hash,
+    pub serving: usize,
+}
+
+pub struct Context<'a> {
+    pub now: Now,
+    pub me: &'a mut Me,
+    pub chain: &'a mut Chain,
+    pub out: &'a mut Effects,
+    pub wake_at: Tick,
+}
+
+impl Context<'_> {
+    pub fn federation(&self) -> Federation {
+        self.chain.stored.federation
+    }
+
+    pub fn wake_by(&mut self, tick: Tick) -> Tick {
+        self.wake_at = self.wake_at.min(tick);
+        tick
+    }
+
+    /// Whether `tick` has come. If not, the node is woken when it does.
+    pub fn is_time(&mut self, tick: Tick) -> bool {
+        self.now.tick >= tick || self.wake_by(tick) <= self.now.tick
+    }
+
+    pub fn random(&mut self) -> u64 {
+        self.me.entropy = Hash::of("entropy", &self.me.entropy);
+        Hash::of("random", &self.me.entropy).number()
+    }
+
+    pub fn pick<'a, T>(&mut self, among: &'a [T]) -> Option<&'a T> {
+        among.get((self.random() as usize).checked_rem(among.len())?)
+    }
+
+    /// Asks `peer`, who seems to be ahead of us, for headers.
+    pub fn catch_up(&mut self, peer: PeerKey) {
+        self.chain.catch_up(self.now.tick, peer, self.out);
+    }
+
+    /// Works out messages for others in a job. Returns whether there was room for one.
+    pub fn serve(&mut self, work: impl FnOnce() -> Vec<(PeerKey, Message)> + Send + 'static) -> bool {
+        let has_room = self.me.serving < SERVING_MAX;
+        if has_room {
+            self.me.serving += 1;
+            self.out.work(|| Done(Finished::Served(work())));
+        }
+        has_room
+    }
+}

@@ -1,0 +1,120 @@
+//! Mending the shelf after a start, since the disk may be old, empty or damaged.
+//!
+//! Until it has its pieces of the blocks that it held seats for, a peer counts as a faulty seat of theirs.
+
+use std::time::Duration;
+
+use proofs::pool::{Pool, Roster};
+use proofs::{Height, PeerKey, SealedHeader, Time};
+
+use super::rebuild::Rebuilder;
+use super::{Context, Done, Finished};
+use crate::chain::Stored;
+use crate::effect::Disk;
+use crate::message::{AskId, Message, Question};
+use crate::record::Shelved;
+use crate::time::{Tick, ms};
+
+const SCAN_BLOCKS: u64 = 256;
+/// The newest blocks may still be on their way to the disk.
+const SETTLING_BLOCKS: u64 = 2;
+const ASK_AGAIN: Duration = ms(500);
+pub const MEND_ASK: AskId = AskId(1);
+
+/// Where a scan stopped, and why.
+pub struct Scanned {
+    next: Height,
+    lacks: Option<Lack>,
+}
+
+enum Lack {
+    Header,
+    Roster,
+    Share,
+    /// This block was made after we started, so nothing from here on can have been lost.
+    Nothing,
+}
+
+pub struct Mender {
+    started: Time,
+    /// Everything below this is whole. It is `None` once there is no more to check.
+    next: Option<Height>,
+    is_scanning: bool,
+    scan_at: Tick,
+}
+
+impl Mender {
+    pub fn new(started: Time) -> Self {
+        Self { started, next: Some(Height(1)), is_scanning: false, scan_at: Tick::default() }
+    }
+
+    /// The height that it has got to, unless it has finished.
+    pub fn progress(&self) -> Option<Height> {
+        self.next
+    }
+
+    pub fn advance(&mut self, cx: &mut Context, rebuilder: &Rebuilder) {
+        let last = cx.chain.tip().height.minus(SETTLING_BLOCKS);
+        let Some(first) = self.next.filter(|first| *first <= last) else { return };
+        if !self.is_scanning && !rebuilder.is_mending() && cx.is_time(self.scan_at) {
+            self.is_scanning = true;
+            let (stored, me, started) = (cx.chain.stored.clone(), cx.me.key, self.started);
+            let last = last.min(first.plus(SCAN_BLOCKS));
+            cx.out.work(move || Done(Finished::Scanned(scan(&stored, me, started, first, last))));
+        }
+    }
+
+    pub fn scanned(&mut self, cx: &mut Context, rebuilder: &mut Rebuilder, Scanned { next, lacks }: Scanned) {
+        (self.is_scanning, self.next) = (false, Some(next));
+        let question = match lacks {
+            None => return,
+            Some(Lack::Nothing) => return self.next = None,
+            Some(Lack::Share) => {
+                rebuilder.want(next).to_mend = true;
+                return self.next = Some(next.next());
+            }
+            Some(Lack::Header) => Question::Header(next),
+            Some(Lack::Roster) => Question::Roster(cx.federation().settings.epoch_of(next)),
+        };
+        self.scan_at = cx.now.tick + ASK_AGAIN;
+        let pool = cx.chain.latest_pool().clone();
+        let anyone = cx.pick(&pool.roster().members).map(|member| member.contact.key);
+        cx.out.send_all(anyone, Message::Ask { id: MEND_ASK, known: next, question });
+    }
+
+    pub fn hear_header(&mut self, cx: &mut Context, sealed: SealedHeader) -> Option<()> {
+        let epoch =
+            cx.federation().settings.epoch_of(self.next.filter(|next| *next == sealed.leaf.header.height)?);
+        let header = sealed.verify(&cx.chain.stored.pool(epoch)?).ok()?;
+        cx.out.disk(Disk::Shelve(Shelved::Header(Box::new(header.sealed().clone()))));
+        Some(())
+    }
+
+    pub fn hear_roster(&mut self, cx: &mut Context, roster: Roster) -> Option<()> {
+        let settings = cx.federation().settings;
+        let closing = cx.chain.header(settings.closing(settings.epoch_of(self.next?).previous()))?;
+        let pool = Pool::verify(cx.federation(), roster, &closing).ok()?;
+        cx.out.disk(Disk::Shelve(Shelved::Roster(Box::new(pool.roster().clone()))));
+        Some(())
+    }
+}
+
+fn scan(stored: &Stored, me: PeerKey, started: Time, first: Height, last: Height) -> Scanned {
+    let mut pool = None;
+    for next in first.through(last) {
+        let stop = |lack| Scanned { next, lacks: Some(lack) };
+        let epoch = stored.federation.settings.epoch_of(next);
+        pool =
+            pool.filter(|pool: &std::sync::Arc<Pool>| pool.epoch() == epoch).or_else(|| stored.pool(epoch));
+        let Some(pool) = &pool else { return stop(Lack::Roster) };
+        let Some(header) = stored.header(next) else { return stop(Lack::Header) };
+        if header.time > started + crate::seat::CLOCK_SKEW_MAX {
+            return stop(Lack::Nothing);
+        }
+        let held_seats = pool.find(&me).is_some_and(|me| pool.committee(header.round).has(me));
+        if held_seats && stored.shelf.share(header.id()).is_none() {
+            return stop(Lack::Share);
+        }
+    }
+    Scanned { next: last.next(), lacks: None }
+}

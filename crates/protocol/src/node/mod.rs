@@ -1,0 +1,231 @@
+//! A node: all of a peer but its rows. It follows the log, answers for it, and takes its turns in a seat.
+//!
+//! Each input is taken in, and then every role does whatever has become possible. So nothing depends on the
+//! order in which messages, disks and jobs happen to finish.
+
+mod answer;
+mod context;
+mod mend;
+mod rebuild;
+
+use std::sync::Arc;
+
+use proofs::bls::VotingSecret;
+use proofs::pool::Pool;
+use proofs::{CertifiedHeader, Epoch, Genesis, Hash, Height, PeerKey, SecretKey};
+
+pub(crate) use self::context::Context;
+use self::context::Me;
+use self::mend::{MEND_ASK, Mender};
+use self::rebuild::Rebuilder;
+use crate::chain::{Chain, Stored};
+use crate::effect::{Effect, Effects, SyncId};
+use crate::keeper;
+use crate::message::{Answer, Message};
+use crate::record::{Record, Shelf};
+use crate::seat::{self, Client, Seat, SeatStatus};
+use crate::time::{Now, Tick, ms};
+
+pub struct Config {
+    pub genesis: Arc<Genesis>,
+    pub secret: SecretKey,
+    pub voting: Option<VotingSecret>,
+    /// Fresh at each start, since a restarted peer shows that it is new by a nonce.
+    pub entropy: [u8; 32],
+    /// The operator's word that this peer has signed nothing that its journal lacks.
+    pub trust_disk: bool,
+}
+
+pub enum Input {
+    Heard(PeerKey, Message),
+    LinkDown(PeerKey),
+    /// Answers this [`crate::effect::Disk::Sync`], and every earlier one.
+    Synced(SyncId),
+    Done(Done),
+    /// The keeper wants this block's runs.
+    Rebuild(Height),
+    Woke,
+}
+
+/// The result of a job.
+pub struct Done(pub(crate) Finished);
+
+pub(crate) enum Finished {
+    Seat(seat::Done),
+    Headers(PeerKey, Vec<CertifiedHeader>),
+    Served(Vec<(PeerKey, Message)>),
+    Rebuilt(Box<rebuild::Rebuilt>),
+    Scanned(mend::Scanned),
+}
+
+impl From<seat::Done> for Done {
+    fn from(done: seat::Done) -> Self {
+        Self(Finished::Seat(done))
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Status {
+    pub tip: CertifiedHeader,
+    /// When the tip last moved.
+    pub moved_at: Tick,
+    /// The pool that makes the next block or, until that is known, the one that made the last.
+    pub pool: Arc<Pool>,
+    /// How far it has got in checking and mending its shelf, unless it has finished.
+    pub mending: Option<Height>,
+    pub seat: SeatStatus,
+}
+
+pub struct Node {
+    me: Me,
+    chain: Chain,
+    roles: Roles,
+    wake_at: Tick,
+}
+
+struct Roles {
+    seat: Seat,
+    rebuilder: Rebuilder,
+    mender: Mender,
+    /// The last epoch whose pool the keeper was told of.
+    keeper_epoch: Epoch,
+}
+
+impl Node {
+    /// `journal` is empty if it was missing or damaged.
+    pub fn start(
+        now: Now,
+        config: Config,
+        journal: Vec<Record>,
+        shelf: Arc<dyn Shelf>,
+        out: &mut Effects,
+    ) -> Self {
+        let Config { genesis, secret, voting, entropy, trust_disk } = config;
+        let key = secret.peer_key();
+        let mut node = Self {
+            me: Me { key, secret, voting, entropy: Hash(entropy), serving: 0 },
+            chain: Chain::start(now.tick, key, Stored::new(&genesis, shelf), out),
+            roles: Roles {
+                seat: Seat::start(&genesis, journal, trust_disk),
+                rebuilder: Rebuilder::default(),
+                mender: Mender::new(now.wall),
+                keeper_epoch: Epoch(0),
+            },
+            wake_at: now.tick,
+        };
+        node.handle(now, Input::Woke, out);
+
+        let registry = genesis.registry();
+        registry
+            .peers()
+            .filter_map(|(_, peer)| peer.contact())
+            .for_each(|contact| out.push(Effect::Learn(contact)));
+        if let Some((me, _)) = registry.find(&key) {
+            let shards =
+                registry.shards_kept_by(me).iter().map(|shard| (*shard, registry.keepers(*shard).collect()));
+            out.push(Effect::Keeper(keeper::Input::Assigned { me, shards: shards.collect() }));
+        }
+        node
+    }
+
+    /// When to send [`Input::Woke`], unless another input comes first.
+    pub fn wake_at(&self) -> Tick {
+        self.wake_at
+    }
+
+    pub fn status(&self) -> Status {
+        Status {
+            tip: self.chain.tip().clone(),
+            moved_at: self.chain.moved_at,
+            pool: self.chain.latest_pool().clone(),
+            mending: self.roles.mender.progress(),
+            seat: self.roles.seat.status(),
+        }
+    }
+
+    pub fn handle(&mut self, now: Now, input: Input, out: &mut Effects) {
+        let cx = &mut Context {
+            now,
+            me: &mut self.me,
+            chain: &mut self.chain,
+            out,
+            wake_at: now.tick + ms(60_000),
+        };
+        self.roles.take(cx, input);
+        self.roles.advance(cx);
+        self.wake_at = cx.wake_at;
+    }
+}
+
+impl Roles {
+    fn take(&mut self, cx: &mut Context, input: Input) {
+        match input {
+            Input::Heard(from, message) => self.hear(cx, from, message),
+            Input::LinkDown(peer) => self.seat.link_down(cx, peer),
+            Input::Synced(id) => self.seat.synced(cx, id),
+            Input::Done(Done(Finished::Seat(done))) => self.seat.done(cx, done),
+            Input::Done(Done(Finished::Headers(from, headers))) => {
+                cx.chain.verified(cx.now.tick, from, headers, cx.out)
+            }
+            Input::Done(Done(Finished::Served(messages))) => {
+                cx.me.serving -= 1;
+                messages.into_iter().for_each(|(to, message)| cx.out.send(to, message));
+            }
+            Input::Done(Done(Finished::Rebuilt(rebuilt))) => rebuilt.deliver(cx),
+            Input::Done(Done(Finished::Scanned(scanned))) => {
+                self.mender.scanned(cx, &mut self.rebuilder, scanned)
+            }
+            Input::Rebuild(height) => self.rebuilder.want(height).by_keeper = true,
+            Input::Woke => {}
+        }
+    }
+
+    fn hear(&mut self, cx: &mut Context, from: PeerKey, message: Message) {
+        match message {
+            Message::Seat(message) => self.seat.hear(cx, from, message),
+            Message::Submit { known, transactions } => {
+                self.seat.hear_submit(cx, Client { key: from, known }, transactions.into_vec())
+            }
+            Message::Ask { id, known, question } => {
+                answer::answer(cx, &self.seat, Client { key: from, known }, id, question)
+            }
+            Message::Feed { header, feed } => {
+                let height = header.leaf.header.height;
+                cx.chain.hear_header(cx.now.tick, from, *header, cx.out);
+                cx.out.push(Effect::Keeper(keeper::Input::Fed { from, height, feed }));
+            }
+            Message::Receipts { advance, outcomes } if cx.chain.is_member(&from) => {
+                self.seat.hear_receipts(cx, advance.header, &outcomes)
+            }
+            Message::Answer { id, advance, answer } => match (answer, advance) {
+                (Answer::Share(share), _) => _ = self.rebuilder.hear(cx, from, id, share),
+                (Answer::Headers(headers), _) => cx.chain.hear_headers(from, headers.into_vec(), cx.out),
+                (Answer::Roster(roster), _) if id != MEND_ASK => {
+                    cx.chain.hear_roster(cx.now.tick, from, *roster, cx.out)
+                }
+                _ if !cx.chain.is_member(&from) => {}
+                (Answer::Roster(roster), _) => _ = self.mender.hear_roster(cx, *roster),
+                (Answer::Header, Some(advance)) => _ = self.mender.hear_header(cx, advance.header),
+                _ => {}
+            },
+            Message::Receipts { .. } | Message::TurnedBack(_) => {}
+        }
+    }
+
+    fn advance(&mut self, cx: &mut Context) {
+        self.seat.seal(cx);
+        let fresh = cx.chain.take_fresh();
+        let has_moved = !fresh.is_empty();
+        fresh.into_iter().for_each(|header| cx.out.push(Effect::Keeper(keeper::Input::Certified(header))));
+        self.seat.advance(cx, has_moved);
+
+        let pool = cx.chain.latest_pool();
+        if std::mem::replace(&mut self.keeper_epoch, pool.epoch()) != pool.epoch() {
+            cx.out.push(Effect::Keeper(keeper::Input::Pool(pool.clone())));
+        }
+        self.mender.advance(cx, &self.rebuilder);
+        self.rebuilder.advance(cx);
+        let poll_at = cx.chain.poll(cx.now.tick, cx.out);
+        cx.wake_by(poll_at);
+    }
+}

@@ -1,0 +1,45 @@
+//! What a peer writes to its disk, and what it can read back.
+//!
+//! The journal is short and is read once, at start. The shelf is long, and is looked things up in.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofs::certificate::{Aggregate, BlockId, Evidence, Statement};
+use proofs::pieces::Share;
+use proofs::pool::Roster;
+use proofs::{Epoch, Height, Leaf, SealedHeader};
+
+use crate::ledger::{Snapshot, Step};
+
+/// An entry in the journal.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Record {
+    /// This journal has every vote of ours that could still matter. Founding writes the first.
+    Complete,
+    Vote(Statement),
+    Certificate(Aggregate),
+    Snapshot(Box<Snapshot>),
+    Step(Arc<Step>),
+    Evidence(Box<Evidence>),
+}
+
+/// Something for the shelf.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Shelved {
+    /// Headers are shelved in order of height, from 1 and without gaps.
+    Header(Box<SealedHeader>),
+    /// An epoch's roster is shelved before its headers are.
+    Roster(Box<Roster>),
+    /// Our pieces of a block that we voted for. A height can have several blocks, until one is certified.
+    Share(Box<Leaf>, Share),
+}
+
+/// What was shelved, as far as it has been written and is undamaged. Shelving something again repairs it.
+pub trait Shelf: Send + Sync {
+    /// The height of the last header, or 0.
+    fn tip(&self) -> Height;
+    fn header(&self, height: Height) -> Option<SealedHeader>;
+    fn roster(&self, epoch: Epoch) -> Option<Roster>;
+    fn share(&self, block: BlockId) -> Option<(Leaf, Share)>;
+}

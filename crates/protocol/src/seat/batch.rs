@@ -1,0 +1,197 @@
+//! Batches: how transactions and folds reach the seats without passing through a leader.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofs::codec::{List, encode, encoded_len};
+use proofs::fold::{Fold, FoldResult};
+use proofs::outcome::BLOCK_TRANSACTIONS_MAX;
+use proofs::transaction::{SignedTransaction, Transaction};
+use proofs::{FederationId, Hash, Height, PeerKey};
+
+use super::Done;
+use crate::ledger::{self, BLOCK_WEIGHT_MAX, State};
+use crate::message::{BatchIds, SeatMessage};
+use crate::node::Context;
+
+/// A batch that no block has taken after this many is forgotten, and its gatherer starts over.
+pub const BATCH_LIFE_BLOCKS: u64 = 12;
+
+const SENDER_BYTES_MAX: usize = 2 * BLOCK_WEIGHT_MAX;
+const STOCK_BYTES_MAX: usize = 128 << 20;
+/// A sender that holds less than this gets in even when others have filled the stock.
+const SENDER_BYTES_ASSURED: usize = 128 << 10;
+const SENDER_BATCHES_MAX: usize = 2048;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct BatchId(pub Hash);
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Batch {
+    pub expires: Height,
+    pub transactions: List<Arc<Transaction>, BLOCK_TRANSACTIONS_MAX>,
+    pub folds: List<Arc<Fold>, 255>,
+}
+
+/// A batch in which every signature and every fold is good.
+#[derive(Debug)]
+pub struct CheckedBatch {
+    id: BatchId,
+    batch: Arc<Batch>,
+    transactions: Vec<SignedTransaction>,
+    folds: Vec<FoldResult>,
+    weight: usize,
+}
+
+impl Batch {
+    pub fn check(self: Arc<Self>, federation: FederationId) -> Option<CheckedBatch> {
+        let transactions = SignedTransaction::verify_all(federation, self.transactions.to_vec())?;
+        let folds = self.folds.iter().map(|fold| fold.check().ok()).collect::<Option<_>>()?;
+        Some(CheckedBatch::new(self, transactions, folds)).filter(|batch| batch.weight <= BLOCK_WEIGHT_MAX)
+    }
+}
+
+impl CheckedBatch {
+    pub fn of(expires: Height, transactions: Vec<SignedTransaction>) -> Self {
+        let sent = List::first_of(transactions.iter().map(|each| each.transaction().clone()));
+        Self::new(
+            Arc::new(Batch { expires, transactions: sent, folds: List::default() }),
+            transactions,
+            Vec::new(),
+        )
+    }
+
+    fn new(batch: Arc<Batch>, transactions: Vec<SignedTransaction>, folds: Vec<FoldResult>) -> Self {
+        // Signatures go into the block, so two batches that differ only in those must not share an id.
+        let signed: Vec<_> = transactions.iter().map(|each| (each.id(), each.signature)).collect();
+        let id = BatchId(Hash::of("batch", &encode(&(batch.expires, signed, &folds))));
+        let weight = transactions.iter().map(ledger::weight).sum();
+        Self { id, batch, transactions, folds, weight }
+    }
+
+    pub fn id(&self) -> BatchId {
+        self.id
+    }
+
+    pub fn batch(&self) -> &Arc<Batch> {
+        &self.batch
+    }
+
+    pub fn transactions(&self) -> &[SignedTransaction] {
+        &self.transactions
+    }
+
+    pub fn folds(&self) -> &[FoldResult] {
+        &self.folds
+    }
+
+    pub fn weight(&self) -> usize {
+        self.weight
+    }
+
+    /// Whether `state`'s block, or one before it, took this batch.
+    pub(super) fn is_in(&self, state: &State) -> bool {
+        state.window.marked(&self.id.0.0, self.batch.expires.minus(2 * BATCH_LIFE_BLOCKS)).is_some()
+    }
+}
+
+pub struct Stocked {
+    pub batch: Arc<CheckedBatch>,
+    pub from: PeerKey,
+    bytes: usize,
+}
+
+/// The batches that this seat has checked and no certified block has taken yet.
+#[derive(Default)]
+pub struct Stock {
+    batches: BTreeMap<BatchId, Stocked>,
+    /// The bytes and batches that each sender has here, those still being checked included.
+    owed: BTreeMap<PeerKey, (usize, usize)>,
+    bytes: usize,
+    /// Senders of bad batches. The link proved who they were.
+    shunned: BTreeSet<PeerKey>,
+    /// Counts arrivals, so that no one need look through the stock unless it has changed.
+    pub arrivals: u64,
+}
+
+impl Stock {
+    pub fn get(&self, id: &BatchId) -> Option<&Stocked> {
+        self.batches.get(id)
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Stocked> {
+        self.batches.values()
+    }
+
+    pub fn lacking(&self, ids: &[BatchId]) -> BatchIds {
+        List::first_of(ids.iter().copied().filter(|id| !self.batches.contains_key(id)))
+    }
+
+    pub fn hear(&mut self, cx: &mut Context, from: PeerKey, batch: Arc<Batch>) {
+        let tip = cx.chain.tip().height;
+        if batch.expires < tip
+            || batch.expires > tip.plus(2 * BATCH_LIFE_BLOCKS)
+            || self.shunned.contains(&from)
+        {
+            return;
+        }
+        let bytes = encoded_len(&batch);
+        let (owed, count) = self.owed.get(&from).copied().unwrap_or_default();
+        let has_room = self.bytes < STOCK_BYTES_MAX || owed + bytes <= SENDER_BYTES_ASSURED;
+        if has_room && owed < SENDER_BYTES_MAX && count < SENDER_BATCHES_MAX {
+            self.charge(from, bytes);
+            let federation = cx.federation().id;
+            let has_bookings = !batch.transactions.is_empty();
+            let check = move || Done::Batch { from, bytes, batch: batch.check(federation) };
+            if has_bookings { cx.out.urgent_work(check) } else { cx.out.work(check) }
+        }
+    }
+
+    pub fn checked(&mut self, from: PeerKey, bytes: usize, batch: Option<CheckedBatch>) {
+        self.refund(from, bytes);
+        match batch {
+            Some(batch) => self.add(from, bytes, Arc::new(batch)),
+            None => _ = self.shunned.insert(from),
+        }
+    }
+
+    pub fn add(&mut self, from: PeerKey, bytes: usize, batch: Arc<CheckedBatch>) {
+        if !self.batches.contains_key(&batch.id) {
+            self.charge(from, bytes);
+            self.arrivals += 1;
+            self.batches.insert(batch.id, Stocked { batch, from, bytes });
+        }
+    }
+
+    fn charge(&mut self, from: PeerKey, bytes: usize) {
+        let owed = self.owed.entry(from).or_default();
+        *owed = (owed.0 + bytes, owed.1 + 1);
+        self.bytes += bytes;
+    }
+
+    fn refund(&mut self, from: PeerKey, bytes: usize) {
+        let owed = self.owed.entry(from).or_default();
+        *owed = (owed.0 - bytes, owed.1 - 1);
+        self.bytes -= bytes;
+        if owed.1 == 0 {
+            self.owed.remove(&from);
+        }
+    }
+
+    pub fn serve(&self, cx: &mut Context, to: PeerKey, ids: &[BatchId]) {
+        for stocked in ids.iter().collect::<BTreeSet<_>>().into_iter().filter_map(|id| self.get(id)) {
+            cx.out.send(to, SeatMessage::Batch(stocked.batch.batch.clone()));
+        }
+    }
+
+    /// Drops the batches that `is_spent` names.
+    pub fn clear(&mut self, is_spent: impl Fn(&CheckedBatch) -> bool) {
+        let spent: Vec<_> = self.batches.extract_if(.., |_, stocked| is_spent(&stocked.batch)).collect();
+        spent.into_iter().for_each(|(_, stocked)| self.refund(stocked.from, stocked.bytes));
+    }
+
+    pub fn forgive(&mut self) {
+        self.shunned.clear();
+    }
+}

@@ -1,0 +1,249 @@
+//! The states that a seat holds: the last certified ones, and those of the blocks that may yet be.
+//!
+//! Steps from other members are applied only on the way to a block that is known to be notarized or certified,
+//! so a liar's steps cost nothing but the room that they wait in.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use proofs::certificate::BlockId;
+use proofs::{Height, PeerKey};
+
+use super::Done;
+use crate::effect::Disk;
+use crate::ledger::{Block, Snapshot, State, Step};
+use crate::message::SeatMessage;
+use crate::node::Context;
+use crate::record::Record;
+use crate::time::{Tick, ms};
+
+/// Certified blocks that are kept whole, for keepers that missed their feed.
+const WHOLE_BLOCKS: usize = 12;
+/// A member that is further behind than this is sent a snapshot.
+const STEPS_KEPT: usize = 48;
+const OFFERED_MAX: usize = 128;
+const ASK_AGAIN: Duration = ms(300);
+
+pub struct Blocks {
+    /// The state after the last certified block that we have. The chain of headers may be ahead of it.
+    pub tip: Arc<State>,
+    certified: VecDeque<Arc<Block>>,
+    steps: VecDeque<Arc<Step>>,
+    open: BTreeMap<BlockId, Arc<Block>>,
+    offered: BTreeMap<(BlockId, PeerKey), Arc<Step>>,
+    /// Steps read back from our own journal. They may hold blocks that we voted for, so none is dropped early.
+    recovered: BTreeMap<BlockId, Arc<Step>>,
+    applying: BTreeSet<BlockId>,
+    snapshot: Option<Box<Snapshot>>,
+    gap_since: Option<Tick>,
+    /// The last few members that were asked for steps, and when.
+    asked: VecDeque<(PeerKey, Tick)>,
+    tries: u32,
+}
+
+impl Blocks {
+    pub fn new(tip: Arc<State>) -> Self {
+        Self {
+            tip,
+            certified: VecDeque::new(),
+            steps: VecDeque::new(),
+            open: BTreeMap::new(),
+            offered: BTreeMap::new(),
+            recovered: BTreeMap::new(),
+            applying: BTreeSet::new(),
+            snapshot: None,
+            gap_since: None,
+            asked: VecDeque::new(),
+            tries: 0,
+        }
+    }
+
+    pub fn recover(&mut self, record: &Record) {
+        match record {
+            Record::Snapshot(snapshot) => self.snapshot = Some(snapshot.clone()),
+            Record::Step(step) => _ = self.recovered.insert(step.leaf.id(), step.clone()),
+            _ => {}
+        }
+    }
+
+    /// What a journal needs to bring all of this back.
+    pub fn records(&self) -> Vec<Record> {
+        let steps = self.open.values().map(|block| &block.step).chain(self.recovered.values());
+        let snapshot = self.snapshot.clone().filter(|_| !self.recovered.is_empty());
+        let snapshot = Record::Snapshot(snapshot.unwrap_or_else(|| Box::new(self.tip.snapshot())));
+        std::iter::once(snapshot).chain(steps.cloned().map(Record::Step)).collect()
+    }
+
+    pub fn state(&self, id: BlockId) -> Option<&Arc<State>> {
+        if id == self.tip.id { Some(&self.tip) } else { self.open.get(&id).map(|block| &block.state) }
+    }
+
+    pub fn certified(&self, height: Height) -> Option<&Arc<Block>> {
+        self.certified.iter().find(|block| block.state.id.height == height)
+    }
+
+    pub fn step(&self, id: BlockId) -> Option<&Arc<Step>> {
+        let certified =
+            || self.steps.iter().find(|step| step.leaf.header.height == id.height && step.leaf.id() == id);
+        self.open.get(&id).map(|block| &block.step).or_else(|| self.recovered.get(&id)).or_else(certified)
+    }
+
+    /// The steps that we hold after height `after` and up to `to`, oldest first.
+    pub fn path(&self, after: Height, to: BlockId) -> Vec<Arc<Step>> {
+        let back = std::iter::successors(self.step(to), |step| self.step(step.leaf.parent()));
+        let mut path: Vec<_> = back.take_while(|step| step.leaf.header.height > after).cloned().collect();
+        path.reverse();
+        path
+    }
+
+    /// Holds a block, and journals it ahead of any vote for it.
+    pub fn add(&mut self, cx: &mut Context, block: Block) {
+        let id = block.state.id;
+        if id.height <= self.tip.id.height || (block.runs.is_none() && self.open.contains_key(&id)) {
+            return;
+        }
+        let is_journaled = self.recovered.remove(&id).is_some() || self.open.contains_key(&id);
+        if !is_journaled {
+            cx.out.disk(Disk::Append(Record::Step(block.step.clone())));
+        }
+        self.open.insert(id, Arc::new(block));
+    }
+
+    /// Moves the tip up by one block, if the chain has certified one that we hold.
+    pub fn promote(&mut self, cx: &Context) -> Option<Arc<Block>> {
+        let height = self.tip.id.height.next();
+        let is_held = self.open.keys().next().is_some_and(|id| id.height == height);
+        let block = self.open.remove(&is_held.then(|| cx.chain.header(height))??.id())?;
+        self.certified.push_back(block.clone());
+        self.certified.drain(..self.certified.len().saturating_sub(WHOLE_BLOCKS));
+        self.steps.push_back(block.step.clone());
+        self.steps.drain(..self.steps.len().saturating_sub(STEPS_KEPT));
+        self.move_tip(block.state.clone());
+        Some(block)
+    }
+
+    fn move_tip(&mut self, tip: Arc<State>) {
+        let height = tip.id.height;
+        self.open.retain(|id, _| id.height > height);
+        self.offered.retain(|(id, _), _| id.height > height);
+        self.recovered.retain(|id, _| id.height > height);
+        self.tip = tip;
+    }
+
+    pub fn hear_snapshot(&mut self, cx: &mut Context, from: PeerKey, snapshot: Box<Snapshot>) {
+        if self.asked.iter().any(|(asked, _)| *asked == from) {
+            if snapshot.height() > cx.chain.tip().height {
+                cx.catch_up(from);
+            }
+            self.snapshot = Some(snapshot);
+        }
+    }
+
+    /// Jumps to the waiting snapshot, once the chain has a header to check it by. Returns whether it did.
+    pub fn jump(&mut self, cx: &Context) -> bool {
+        let Some(snapshot) = self.snapshot.take_if(|each| each.height() <= cx.chain.tip().height) else {
+            return false;
+        };
+        let header = cx.chain.header(snapshot.height()).filter(|header| header.height > self.tip.id.height);
+        let Some(Ok(state)) = header.map(|header| snapshot.verify(cx.federation(), &header)) else {
+            return false;
+        };
+        self.steps.clear();
+        self.move_tip(Arc::new(state));
+        true
+    }
+
+    pub fn hear_step(&mut self, from: PeerKey, step: Arc<Step>) {
+        if !step.leaf.is_well_formed() || step.leaf.header.height <= self.tip.id.height {
+            return;
+        }
+        self.offered.insert((step.leaf.id(), from), step);
+        if self.offered.len() > OFFERED_MAX {
+            let mut counts = BTreeMap::<PeerKey, usize>::new();
+            self.offered.keys().for_each(|(_, sender)| *counts.entry(*sender).or_default() += 1);
+            let crowding =
+                self.offered.keys().max_by_key(|(id, sender)| (counts[sender], id.height)).copied();
+            crowding.and_then(|key| self.offered.remove(&key));
+        }
+    }
+
+    pub fn applied(&mut self, cx: &mut Context, id: BlockId, from: Option<PeerKey>, block: Option<Block>) {
+        self.applying.remove(&id);
+        if let Some(block) = block {
+            self.add(cx, block);
+        }
+        match from {
+            Some(from) => self.offered.remove(&(id, from)),
+            None => self.recovered.remove(&id),
+        };
+    }
+
+    /// Applies the next step towards `target`. Returns whether one is missing.
+    fn pursue(&mut self, cx: &mut Context, target: BlockId) -> bool {
+        let mut id = target;
+        while id.height > self.tip.id.height && !self.open.contains_key(&id) && !self.applying.contains(&id) {
+            let offered = self.offered.range((id, PeerKey([0; 32]))..=(id, PeerKey([u8::MAX; 32]))).next();
+            let own = self.recovered.get(&id).map(|step| (None, step));
+            let Some((from, step)) = own.or(offered.map(|((_, from), step)| (Some(*from), step))) else {
+                return true;
+            };
+            if let Some(parent) = self.state(step.leaf.parent()).cloned() {
+                let (step, stored) = (step.clone(), cx.chain.stored.clone());
+                let pool = cx.chain.pool(step.leaf.header.epoch).cloned();
+                self.applying.insert(id);
+                cx.out.urgent_work(move || {
+                    let pool = pool.or_else(|| stored.pool(step.leaf.header.epoch));
+                    Done::Applied {
+                        id,
+                        from,
+                        block: pool.and_then(|pool| parent.apply(&pool, &step).ok()).map(Box::new),
+                    }
+                });
+                return false;
+            }
+            id = step.leaf.parent();
+        }
+        false
+    }
+
+    /// Works towards each of `targets`. If steps are still missing after `grace`, it asks one of the members
+    /// that `holders` names for the last such target.
+    pub fn seek(
+        &mut self,
+        cx: &mut Context,
+        targets: &[BlockId],
+        grace: Duration,
+        holders: impl FnOnce(&Context, BlockId) -> Vec<PeerKey>,
+    ) {
+        let Some(to) = targets.iter().copied().filter(|target| self.pursue(cx, *target)).max() else {
+            (self.gap_since, self.tries) = (None, 0);
+            return;
+        };
+        // A snapshot can be tens of megabytes, so whoever may be sending one is given longer.
+        let is_far = to.height.since(self.tip.id.height) > STEPS_KEPT as u64;
+        let wait = ASK_AGAIN * (self.tries.min(4) + if is_far { 3 } else { 0 });
+        let again = self.asked.back().filter(|_| self.tries > 0).map(|(_, at)| *at + wait);
+        if cx.is_time(again.unwrap_or(*self.gap_since.get_or_insert(cx.now.tick) + grace)) {
+            let mut holders = holders(cx, to);
+            holders.retain(|holder| *holder != cx.me.key);
+            let Some(holder) = cx.pick(&holders).copied() else { return };
+            self.tries += 1;
+            self.asked.push_back((holder, cx.now.tick));
+            self.asked.drain(..self.asked.len().saturating_sub(3));
+            cx.out.send(holder, SeatMessage::WantSteps { after: self.tip.id.height, to });
+            cx.wake_by(cx.now.tick + ASK_AGAIN);
+        }
+    }
+
+    pub fn serve(&self, cx: &mut Context, asker: PeerKey, after: Height, to: BlockId) {
+        let mut path = self.path(after, to);
+        let reaches = path.first().is_some_and(|first| first.leaf.header.height == after.next());
+        let is_too_old = self.steps.front().is_none_or(|oldest| oldest.leaf.header.height > after.next());
+        if !reaches && is_too_old && self.tip.id.height > after {
+            cx.out.send(asker, SeatMessage::Snapshot(Box::new(self.tip.snapshot())));
+            path.retain(|step| step.leaf.header.height > self.tip.id.height);
+        }
+        path.into_iter().for_each(|step| cx.out.send(asker, SeatMessage::Step(step)));
+    }
+}

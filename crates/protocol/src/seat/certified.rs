@@ -1,0 +1,72 @@
+//! What follows when a round is certified: its headers are sealed, and keepers are fed.
+
+use proofs::certificate::Motion;
+use proofs::committee::SEATS;
+use proofs::log::{ConsistencyProof, Subtree};
+use proofs::{CertifiedHeader, PeerId};
+
+use super::Held;
+use super::duty::Duty;
+use crate::effect::Effect;
+use crate::keeper::{self, Feed};
+use crate::ledger::Block;
+use crate::message::Message;
+use crate::node::Context;
+
+/// Extends the chain up to the last block that is known to be certified, as far as we hold what that takes.
+pub fn seal(cx: &mut Context, held: &Held, duty: &Duty) -> Option<()> {
+    let ((round, last), epoch) = (duty.agreement.certified(), duty.pool.epoch());
+    let certificate = |motion| {
+        held.journal.certificates(epoch, proofs::Round(0)).find(|each| each.statement.motion == motion)
+    };
+    let certify = *held
+        .journal
+        .certificates(epoch, round)
+        .find(|each| each.statement.motion == Motion::Certify(last))?;
+    let path = held.blocks.path(cx.chain.tip().height, last);
+    for step in &path {
+        let id = step.leaf.id();
+        let header = match certificate(Motion::Certify(id)) {
+            Some(own) => CertifiedHeader::seal(step.leaf.clone(), *own, None),
+            None => {
+                let find = |subtree: Subtree| path.iter().find_map(|step| step.leaf.subtree(subtree));
+                let extends = ConsistencyProof::prove(id.log().0, last.log().0, find)?;
+                CertifiedHeader::seal(
+                    step.leaf.clone(),
+                    *certificate(Motion::Notarize(id))?,
+                    Some((certify, extends)),
+                )
+            }
+        };
+        cx.chain.extend(cx.now.tick, header.ok()?, cx.out);
+    }
+    Some(())
+}
+
+/// Passes a block that we decided to our own keeper, and to the peers that our seats feed.
+pub fn feed(cx: &mut Context, header: &CertifiedHeader, block: &Block) -> Option<()> {
+    let (state, runs) = (&block.state, block.runs.as_ref()?);
+    cx.out.push(Effect::Keeper(keeper::Input::Ran {
+        height: header.height,
+        table: state.table.clone(),
+        runs: runs.clone(),
+    }));
+
+    let pool = cx.chain.pool(header.epoch)?;
+    let committee = pool.committee(header.round);
+    for seat in committee.seats_of(pool.find(&cx.me.key)?).iter() {
+        let ids = (seat as u32..).step_by(SEATS).map(PeerId);
+        for (id, peer) in ids.map_while(|id| Some((id, state.registry.peer(id)?))) {
+            let shards = state.registry.shards_kept_by(id);
+            // Members get their headers from the collectors, and those on duty have the rows too.
+            let needs_nothing =
+                pool.find(&peer.key).is_some_and(|member| shards.is_empty() || committee.has(member));
+            if let Some(contact) = peer.contact().filter(|_| !needs_nothing) {
+                let feed = Feed::new(&state.table, runs, shards);
+                cx.out.push(Effect::Learn(contact));
+                cx.out.send(peer.key, Message::Feed { header: Box::new(header.sealed().clone()), feed });
+            }
+        }
+    }
+    Some(())
+}

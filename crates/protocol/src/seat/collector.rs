@@ -1,0 +1,146 @@
+//! Collecting votes into certificates. Any member collects the votes that it is sent.
+//!
+//! Signatures are added up first and checked once. Only if that fails are the spoilers looked for.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use proofs::Round;
+use proofs::bls::BlsSignature;
+use proofs::certificate::{Aggregate, Certificate, Evidence, Motion, Statement, Vote};
+use proofs::committee::{Committee, Seats};
+use proofs::pool::MemberId;
+
+use super::Done;
+use crate::effect::Effects;
+
+type Signed = (MemberId, BlsSignature);
+
+struct Ballot {
+    committee: Committee,
+    /// Each voter's votes, none of which contradicts another.
+    votes: BTreeMap<MemberId, Vec<Vote>>,
+    seats: BTreeMap<Motion, Seats>,
+    /// Motions whose votes are being added up, or have been.
+    closed: BTreeSet<Motion>,
+}
+
+#[derive(Default)]
+pub struct Collector {
+    ballots: BTreeMap<Round, Ballot>,
+    /// Members that have sent a bad signature in this epoch.
+    shunned: BTreeSet<MemberId>,
+    /// Members that have contradicted themselves. Their first vote in each round still counts.
+    accused: BTreeSet<MemberId>,
+}
+
+pub struct Counted {
+    pub statement: Statement,
+    pub certificate: Option<Certificate>,
+    spoilers: Vec<MemberId>,
+}
+
+impl Collector {
+    /// Counts a vote. `committee` is that of its round. Returns evidence if the voter has contradicted itself.
+    pub fn hear(
+        &mut self,
+        committee: impl FnOnce() -> Committee,
+        voter: MemberId,
+        vote: Vote,
+        out: &mut Effects,
+    ) -> Option<Evidence> {
+        let Statement { round, motion, .. } = vote.statement;
+        let ballot = self.ballots.entry(round).or_insert_with(|| Ballot {
+            committee: committee(),
+            votes: BTreeMap::new(),
+            seats: BTreeMap::new(),
+            closed: BTreeSet::new(),
+        });
+        if self.shunned.contains(&voter) || !ballot.committee.has(voter) {
+            return None;
+        }
+        let earlier = ballot.votes.entry(voter).or_default();
+        if let Some(other) = earlier.iter().find(|other| other.statement.motion.contradicts(&motion)) {
+            let pool = ballot.committee.pool();
+            let evidence = Evidence { voter: pool.key(voter), votes: [*other, vote] };
+            return (self.accused.insert(voter) && evidence.check(pool).is_ok()).then_some(evidence);
+        }
+        if earlier.iter().all(|other| other.statement != vote.statement) {
+            earlier.push(vote);
+            *ballot.seats.entry(motion).or_default() |= ballot.committee.seats_of(voter);
+            ballot.count(vote.statement, out);
+        }
+        None
+    }
+
+    pub fn counted(&mut self, counted: &Counted, out: &mut Effects) {
+        self.shunned.extend(&counted.spoilers);
+        let Some(ballot) = self.ballots.get_mut(&counted.statement.round) else { return };
+        if counted.certificate.is_none() {
+            ballot.votes.retain(|voter, _| !self.shunned.contains(voter));
+            ballot.seats.clear();
+            for (voter, votes) in &ballot.votes {
+                for vote in votes {
+                    *ballot.seats.entry(vote.statement.motion).or_default() |=
+                        ballot.committee.seats_of(*voter);
+                }
+            }
+            ballot.closed.remove(&counted.statement.motion);
+            ballot.count(counted.statement, out);
+        }
+    }
+
+    pub fn has_ballot(&self, round: Round) -> bool {
+        self.ballots.contains_key(&round)
+    }
+
+    pub fn votes_of(&self, voter: MemberId) -> impl Iterator<Item = Vote> {
+        self.ballots.values().filter_map(move |ballot| ballot.votes.get(&voter)).flatten().copied()
+    }
+
+    pub fn forget_before(&mut self, round: Round) {
+        self.ballots = self.ballots.split_off(&round);
+    }
+}
+
+impl Ballot {
+    fn count(&mut self, statement: Statement, out: &mut Effects) {
+        if !self.seats.get(&statement.motion).is_some_and(Seats::is_quorum)
+            || !self.closed.insert(statement.motion)
+        {
+            return;
+        }
+        let votes = self.votes.iter().flat_map(|(voter, votes)| votes.iter().map(|vote| (*voter, vote)));
+        let signed: Vec<_> = votes
+            .filter(|(_, vote)| vote.statement == statement)
+            .map(|(voter, vote)| (voter, vote.signature))
+            .collect();
+        let committee = self.committee.clone();
+        out.urgent_work(move || {
+            let aggregate = Aggregate::of(statement, &committee, &signed);
+            let certificate = aggregate.and_then(|aggregate| aggregate.verify(committee.pool()).ok());
+            let spoilers =
+                if certificate.is_some() { Vec::new() } else { spoilers(&committee, statement, &signed) };
+            Done::Counted(Box::new(Counted { statement, certificate, spoilers }))
+        });
+    }
+}
+
+/// Finds who spoiled `signed`, which is known not to add up, by halving it.
+fn spoilers(committee: &Committee, statement: Statement, signed: &[Signed]) -> Vec<MemberId> {
+    let pool = committee.pool();
+    let adds_up = |part: &[Signed]| {
+        let keys = part.iter().map(|(voter, _)| &pool.member(*voter).voting);
+        let sum = BlsSignature::aggregate(part.iter().map(|(_, signature)| signature));
+        sum.is_some_and(|sum| sum.is_by(keys, &statement.digest(pool.federation().id)))
+    };
+    if signed.len() <= 1 {
+        return signed.iter().map(|(voter, _)| *voter).collect();
+    }
+    let (left, right) = signed.split_at(signed.len() / 2);
+    let bad = if adds_up(left) {
+        [None, Some(right)]
+    } else {
+        [Some(left), Some(right).filter(|right| !adds_up(right))]
+    };
+    bad.into_iter().flatten().flat_map(|half| spoilers(committee, statement, half)).collect()
+}

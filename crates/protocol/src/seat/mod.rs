@@ -1,0 +1,406 @@
+//! The seat: a peer's part in making blocks, for as long as it is in the pool.
+//!
+//! A transaction comes in at a [`gatherer`], goes to the seats in a [`batch`], is named by a [`leader`], is
+//! decided with its [`proposal`], and is voted on as [`duty`] directs. A [`collector`] makes the certificate,
+//! and once the block is [`certified`] the gatherer sends the receipt.
+
+mod batch;
+mod blocks;
+mod certified;
+mod collector;
+mod duty;
+mod gatherer;
+mod intake;
+mod journal;
+mod leader;
+mod outcomes;
+mod pace;
+mod proposal;
+mod route;
+mod standing;
+mod status;
+mod turn;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use batch::{Batch, BatchId, CheckedBatch};
+pub(crate) use intake::Client;
+pub(crate) use pace::CLOCK_SKEW_MAX;
+use proofs::certificate::BlockId;
+use proofs::codec::List;
+use proofs::outcome::OutcomeProof;
+use proofs::transaction::TransactionId;
+use proofs::{Epoch, Genesis, Height, PeerKey, Round, SealedHeader, Shard};
+pub use proposal::{Content, Proposal};
+pub use status::SeatStatus;
+
+use self::batch::Stock;
+use self::blocks::Blocks;
+use self::duty::Duty;
+use self::gatherer::Gatherer;
+use self::journal::Journal;
+use self::outcomes::RecentOutcomes;
+use self::pace::Pace;
+use self::standing::Standing;
+use crate::effect::{Effect, SyncId};
+use crate::ledger::{Block, State};
+use crate::message::{AskId, Cannot, SeatMessage, Submission, TurnedBack};
+use crate::node::Context;
+use crate::record::Record;
+use crate::time::{Tick, ms};
+
+/// The journal is swapped for a snapshot this often, which bounds both its size and the time to restart.
+const CHECKPOINT_BLOCKS: u64 = 128;
+/// What each member may say about the next epoch before we have seen this one close.
+const EARLY_MESSAGES_MAX: usize = 8;
+/// How long a step from a crewmate, or a block that we are still deciding, is waited for before asking.
+const STEP_GRACE: Duration = ms(40);
+const LATE_GRACE: Duration = ms(600);
+
+/// The result of one of the seat's jobs.
+pub(crate) enum Done {
+    Sifted(Vec<intake::Arrival>),
+    Fold { shard: Shard, from: PeerKey, batch: Option<CheckedBatch> },
+    Batch { from: PeerKey, bytes: usize, batch: Option<CheckedBatch> },
+    Decided(Box<proposal::Decided>),
+    Applied { id: BlockId, from: Option<PeerKey>, block: Option<Box<Block>> },
+    Counted(Box<collector::Counted>),
+}
+
+/// What a seat keeps from one epoch to the next.
+struct Held {
+    blocks: Blocks,
+    stock: Stock,
+    journal: Journal,
+    outcomes: RecentOutcomes,
+    pace: Pace,
+    voting_since: Tick,
+}
+
+pub(crate) struct Seat {
+    held: Held,
+    gatherer: Gatherer,
+    standing: Standing,
+    duty: Option<Duty>,
+    /// The epoch that `duty` is about, whether or not we have one in it.
+    epoch: Epoch,
+    early: BTreeMap<PeerKey, Vec<SeatMessage>>,
+    genesis: Arc<State>,
+    /// Whether we are following the state.
+    is_following: bool,
+    checkpoint: Height,
+    /// Since when a block has been known to be certified without our being able to seal it.
+    unsealed_since: Option<Tick>,
+}
+
+impl Seat {
+    pub fn start(genesis: &Genesis, records: Vec<Record>, trust_disk: bool) -> Self {
+        let genesis = Arc::new(State::genesis(genesis));
+        let (mut blocks, mut journal) = (Blocks::new(genesis.clone()), Journal::default());
+        journal.is_complete = trust_disk;
+        for record in records {
+            blocks.recover(&record);
+            journal.recover(record);
+        }
+        let (stock, outcomes, pace) = Default::default();
+        Self {
+            held: Held { blocks, stock, journal, outcomes, pace, voting_since: Tick::default() },
+            gatherer: Gatherer::default(),
+            standing: Standing::Unsure(Box::default()),
+            duty: None,
+            epoch: Epoch(0),
+            early: BTreeMap::new(),
+            genesis,
+            is_following: true,
+            checkpoint: Height(0),
+            unsealed_since: None,
+        }
+    }
+
+    pub fn hear(&mut self, cx: &mut Context, from: PeerKey, message: SeatMessage) {
+        let held = &mut self.held;
+        held.pace.silent.remove(&from);
+        match message {
+            SeatMessage::Fold(fold) if self.duty.is_some() => {
+                self.gatherer.hear_fold(cx, &held.blocks.tip, from, fold)
+            }
+            // Whoever has a round to talk about and is in no pool that we know of is ahead of us, or lying.
+            _ if !cx.chain.is_member(&from) => message
+                .epoch()
+                .filter(|epoch| *epoch > self.epoch)
+                .into_iter()
+                .for_each(|_| cx.catch_up(from)),
+            SeatMessage::Batch(batch) if self.is_following => held.stock.hear(cx, from, batch),
+            SeatMessage::Step(step) if self.is_following => held.blocks.hear_step(from, step),
+            SeatMessage::Snapshot(snapshot) => held.blocks.hear_snapshot(cx, from, snapshot),
+            SeatMessage::WantBatches(ids) => held.stock.serve(cx, from, &ids),
+            SeatMessage::WantSteps { after, to } => held.blocks.serve(cx, from, after, to),
+            SeatMessage::Reminder(ids) => {
+                let lacking = held.stock.lacking(&ids);
+                cx.out.send_all((!lacking.is_empty()).then_some(from), SeatMessage::WantBatches(lacking));
+            }
+            _ if message.epoch() == Some(self.epoch) => self.hear_on_duty(cx, from, message),
+            _ if message.epoch() > Some(self.epoch) => {
+                cx.catch_up(from);
+                let early = self.early.entry(from).or_default();
+                early.extend((early.len() < EARLY_MESSAGES_MAX).then_some(message));
+            }
+            _ => {}
+        }
+    }
+
+    fn hear_on_duty(&mut self, cx: &mut Context, key: PeerKey, message: SeatMessage) {
+        let Some((from, duty)) = self.duty.as_mut().and_then(|duty| Some((duty.pool.find(&key)?, duty)))
+        else {
+            return;
+        };
+        match message {
+            SeatMessage::Recall { epoch, nonce } => {
+                let certificates = duty.certificates(cx, &self.held, Round(0));
+                let yours = List::first_of(duty.collector.votes_of(from));
+                cx.out.send(key, SeatMessage::Recalled { epoch, nonce, certificates, yours });
+            }
+            SeatMessage::Recalled { nonce, certificates, yours, .. } => {
+                duty.hear_certificates(cx, &mut self.held, from, &certificates);
+                if let Standing::Unsure(unsure) = &mut self.standing {
+                    unsure.hear_recalled(cx, &mut self.held, duty, from, nonce, &yours);
+                }
+            }
+            message => duty.hear(cx, &mut self.held, from, message),
+        }
+    }
+
+    pub fn hear_submit(&mut self, cx: &mut Context, client: Client, submissions: Vec<Submission>) {
+        if self.is_gathering(cx) {
+            return self.gatherer.hear_submit(cx, client, submissions);
+        }
+        let federation = cx.federation().id;
+        let ids = submissions.iter().map(|each| each.transaction.id(federation));
+        gatherer::turn_back(cx, ids.map(|id| (client.key, id, TurnedBack::NotGathering)));
+    }
+
+    /// A client may see an epoch close a moment before we do, so the next pool takes transactions just before.
+    fn is_gathering(&self, cx: &Context) -> bool {
+        let is_closing = cx.federation().settings.closing(self.epoch).since(cx.chain.tip().height) <= 2;
+        let is_in = |epoch| cx.chain.pool(epoch).is_some_and(|pool| pool.find(&cx.me.key).is_some());
+        is_in(cx.chain.epoch()) || (is_closing && is_in(cx.chain.epoch().next()))
+    }
+
+    pub fn hear_receipts(&mut self, cx: &mut Context, header: SealedHeader, outcomes: &OutcomeProof) {
+        if let Standing::Unsure(unsure) = &self.standing
+            && let Some(standing) = unsure.hear_receipts(cx, header, outcomes)
+        {
+            self.standing = standing;
+        }
+    }
+
+    pub fn search(
+        &self,
+        cx: &mut Context,
+        asker: Client,
+        ask: AskId,
+        id: TransactionId,
+        after: Height,
+    ) -> Result<(), Cannot> {
+        self.held.outcomes.search(cx, asker, ask, id, after)
+    }
+
+    pub fn certified_block(&self, height: Height) -> Option<&Block> {
+        self.held.blocks.certified(height).map(Arc::as_ref)
+    }
+
+    /// The latest certified state that we hold, which is genesis unless we are in the pool.
+    pub fn state(&self) -> &State {
+        &self.held.blocks.tip
+    }
+
+    pub fn link_down(&mut self, cx: &Context, peer: PeerKey) {
+        if cx.chain.is_member(&peer) {
+            self.held.pace.silent.insert(peer);
+        }
+    }
+
+    pub fn synced(&mut self, cx: &mut Context, id: SyncId) {
+        for statement in self.held.journal.synced(id) {
+            if let Some(duty) = self.duty.as_mut().filter(|duty| duty.pool.epoch() == statement.epoch) {
+                duty.send(cx, &self.held, statement);
+            }
+        }
+    }
+
+    pub fn done(&mut self, cx: &mut Context, done: Done) {
+        let (held, epoch) = (&mut self.held, self.epoch);
+        match (done, &mut self.duty) {
+            (Done::Sifted(arrivals), _) => self.gatherer.sifted(cx, held, arrivals),
+            (Done::Fold { shard, from, batch }, duty) => {
+                self.gatherer.fold_checked(cx, held, duty.as_ref(), (shard, from), batch)
+            }
+            (Done::Batch { from, bytes, batch }, _) => held.stock.checked(from, bytes, batch),
+            (Done::Applied { id, from, block }, _) => {
+                held.blocks.applied(cx, id, from, block.map(|block| *block))
+            }
+            (Done::Decided(decided), Some(duty)) if decided.epoch == epoch => {
+                duty.decided(cx, held, *decided)
+            }
+            (Done::Decided(decided), _) => {
+                decided.block.into_iter().for_each(|(block, _)| held.blocks.add(cx, block))
+            }
+            (Done::Counted(counted), Some(duty)) if counted.statement.epoch == epoch => {
+                duty.counted(cx, held, &counted)
+            }
+            (Done::Counted(_), _) => {}
+        }
+    }
+
+    /// Extends the chain by what our own certificates prove, or else asks for the headers.
+    pub fn seal(&mut self, cx: &mut Context) {
+        let Some(duty) = &mut self.duty else { return };
+        duty.follow_chain(cx);
+        if duty.agreement.certified().1.height > cx.chain.tip().height {
+            certified::seal(cx, &self.held, duty);
+        }
+        if duty.agreement.certified().1.height <= cx.chain.tip().height {
+            self.unsealed_since = None;
+        } else if cx.is_time(*self.unsealed_since.get_or_insert(cx.now.tick) + 4 * STEP_GRACE) {
+            self.unsealed_since = Some(cx.now.tick);
+            cx.wake_by(cx.now.tick + 4 * STEP_GRACE);
+            let anyone = cx.pick(duty.turn.committee.holders()).map(|id| duty.pool.key(*id));
+            anyone.into_iter().for_each(|peer| cx.catch_up(peer));
+        }
+    }
+
+    /// Does whatever has become possible. The keeper has been told of every header by now.
+    pub fn advance(&mut self, cx: &mut Context, chain_has_moved: bool) {
+        self.follow_state(cx);
+        if chain_has_moved {
+            self.held.journal.prune(cx.chain.tip());
+            let tip = cx.chain.tip().height;
+            self.held.stock.clear(|batch| batch.batch().expires < tip);
+        }
+        if self.epoch != cx.chain.epoch() && cx.chain.pool(cx.chain.epoch()).is_some() {
+            self.enter_epoch(cx);
+        }
+        self.join_or_leave(cx);
+        if !self.is_following {
+            return self.gatherer.close(cx);
+        }
+        self.regain_standing(cx);
+        if let Some(duty) = self.duty.as_mut().filter(|_| self.epoch == cx.chain.epoch()) {
+            duty.advance(cx, &mut self.held);
+            self.gatherer.advance(cx, &mut self.held, duty);
+        } else if self.held.blocks.tip.id == cx.chain.tip().id() && !self.is_gathering(cx) {
+            self.gatherer.close(cx);
+        }
+        self.seek_state(cx);
+    }
+
+    fn follow_state(&mut self, cx: &mut Context) {
+        let (before, held) = (self.held.blocks.tip.id, &mut self.held);
+        let has_jumped = held.blocks.jump(cx);
+        while let Some(block) = held.blocks.promote(cx) {
+            held.outcomes.push(block.state.id.height, block.step.changes.outcomes.clone());
+            if let Some(header) = cx.chain.recent.get(block.state.id.height).cloned() {
+                self.gatherer.certified(cx, &header, &block);
+                certified::feed(cx, &header, &block);
+            }
+        }
+        let tip = held.blocks.tip.clone();
+        if tip.id != before {
+            held.stock
+                .clear(|batch| batch.is_in(&tip) || batch.folds().iter().any(|fold| tip.has_passed(fold)));
+            self.gatherer.settle(&tip);
+            tip.next_pool.iter().for_each(|pool| cx.chain.adopt(pool, cx.out));
+            if has_jumped
+                || tip.id.height.since(self.checkpoint) >= CHECKPOINT_BLOCKS && tip.id == cx.chain.tip().id()
+            {
+                self.checkpoint = tip.id.height;
+                held.journal.replace(held.blocks.records(), cx.out);
+            }
+        }
+    }
+
+    fn enter_epoch(&mut self, cx: &mut Context) {
+        let pool = cx.chain.latest_pool().clone();
+        let me = pool.find(&cx.me.key).filter(|_| cx.me.voting.is_some());
+        self.epoch = pool.epoch();
+        self.duty = me.and_then(|me| Duty::start(cx, &mut self.held, pool, me));
+        self.held.stock.forgive();
+        self.held.pace.silent.retain(|peer| cx.chain.is_member(peer));
+        for (from, messages) in std::mem::take(&mut self.early) {
+            messages
+                .into_iter()
+                .filter(|each| each.epoch() == Some(self.epoch))
+                .collect::<Vec<_>>()
+                .into_iter()
+                .for_each(|each| self.hear_on_duty(cx, from, each));
+        }
+    }
+
+    /// A member follows the state from shortly before its epoch until the next pool has certified a block, and
+    /// so has shown that it holds the state too.
+    fn join_or_leave(&mut self, cx: &mut Context) {
+        let tip = cx.chain.tip();
+        let member_of = |epoch| cx.chain.pool(epoch).and_then(|pool| Some((pool, pool.find(&cx.me.key)?)));
+        let is_warming =
+            member_of(tip.epoch.next()).is_some_and(|(pool, me)| tip.height >= route::warm_from(pool, me));
+        let should_follow = is_warming || member_of(tip.epoch).is_some();
+        if should_follow && !self.is_following {
+            // Gatherers send to every seat, and links are too dear to open while a round waits.
+            let next = cx.chain.pool(tip.epoch.next()).map_or(&[][..], |pool| pool.gatherers(tip));
+            next.iter().for_each(|member| cx.out.push(Effect::Dial(member.contact.key)));
+        } else if !should_follow && self.is_following {
+            (self.held.blocks, self.held.outcomes) =
+                (Blocks::new(self.genesis.clone()), RecentOutcomes::default());
+            self.held.stock.clear(|_| true);
+            self.held.journal.replace(Vec::new(), cx.out);
+        }
+        self.is_following = should_follow;
+    }
+
+    fn regain_standing(&mut self, cx: &mut Context) {
+        if let Standing::Unsure(unsure) = &mut self.standing {
+            unsure.send_heartbeat(cx);
+            // A peer with no journal cannot tell what it may have signed, however long the log waits for it.
+            let duty = self.duty.as_ref().filter(|_| self.held.journal.is_complete);
+            if let Some(standing) = duty.and_then(|duty| unsure.recall(cx, duty)) {
+                self.standing = standing;
+            }
+        }
+        if let Some(duty) = self.duty.as_mut().filter(|duty| !duty.agreement.is_voting())
+            && let Some(first) = self.standing.first_round(self.epoch)
+        {
+            duty.agreement.start_voting(first);
+            self.held.voting_since = cx.now.tick;
+        }
+        // The journal is complete once no round before our first can be voted in again.
+        if let Standing::Sure(epoch, first) = self.standing {
+            let certified = cx.chain.tip().certified_by().statement;
+            if (certified.epoch, certified.round.next()) >= (epoch, first) {
+                self.held.journal.complete(cx.out);
+            }
+        }
+    }
+
+    fn seek_state(&mut self, cx: &mut Context) {
+        let duty = self.duty.as_ref();
+        let targets: Vec<_> = duty.into_iter().flat_map(Duty::targets).chain([cx.chain.tip().id()]).collect();
+        let grace = if duty.is_some_and(Duty::is_deciding_late) { LATE_GRACE } else { STEP_GRACE };
+        let journal = &self.held.journal;
+        self.held.blocks.seek(cx, &targets, grace, |cx, block| {
+            // Those who voted for a block are the ones most likely to hold it.
+            let tip = cx.chain.tip();
+            let mut certificates = journal.certificates(self.epoch, Round(0));
+            let votes = certificates
+                .find(|each| each.statement.motion.block() == Some(block))
+                .map_or(tip.sealed().votes, |each| **each);
+            let Some(pool) = cx.chain.pool(votes.statement.epoch) else { return Vec::new() };
+            pool.committee(votes.statement.round)
+                .holders_of(votes.seats.iter())
+                .into_iter()
+                .map(|id| pool.key(id))
+                .collect()
+        });
+    }
+}

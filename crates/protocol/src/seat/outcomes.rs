@@ -1,0 +1,110 @@
+//! The outcomes of the last few hundred blocks, which answer "did it book?".
+
+use std::collections::{BTreeMap, VecDeque};
+
+use proofs::codec::List;
+use proofs::outcome::{Outcome, Outcomes, Search};
+use proofs::transaction::{TransactionId, WINDOW_BLOCKS};
+use proofs::{Height, PeerKey};
+
+use super::intake::Client;
+use crate::message::{Answer, AskId, Cannot, Message};
+use crate::node::Context;
+
+const BLOCKS_MAX: usize = 256;
+/// At the heaviest loads this bound comes first, and still leaves a whole window.
+const OUTCOMES_MAX: usize = (64 << 20) / size_of::<Outcome>();
+
+#[derive(Default)]
+pub struct RecentOutcomes {
+    /// Of consecutive heights.
+    blocks: VecDeque<(Height, Outcomes)>,
+    count: usize,
+}
+
+impl RecentOutcomes {
+    pub fn push(&mut self, height: Height, outcomes: Outcomes) {
+        if self.blocks.back().is_some_and(|(last, _)| last.next() != height) {
+            *self = Self::default();
+        }
+        self.count += outcomes.all().len();
+        self.blocks.push_back((height, outcomes));
+        while self.blocks.len() > BLOCKS_MAX || self.count > OUTCOMES_MAX {
+            self.count -= self.blocks.pop_front().map_or(0, |(_, outcomes)| outcomes.all().len());
+        }
+    }
+
+    fn after(&self, height: Height) -> impl Iterator<Item = &(Height, Outcomes)> {
+        self.blocks.range(self.blocks.partition_point(|(each, _)| *each <= height)..)
+    }
+
+    /// The first block after `read_height` that gave `id` an outcome.
+    pub fn find(&self, id: &TransactionId, read_height: Height) -> Option<Height> {
+        self.after(read_height).find(|(_, outcomes)| outcomes.get(id).is_some()).map(|(height, _)| *height)
+    }
+
+    /// Answers transactions that were submitted after they had been decided.
+    pub fn send_receipts_again(&self, cx: &mut Context, decided: Vec<(Height, Client, TransactionId)>) {
+        let mut by_block = BTreeMap::<Height, BTreeMap<PeerKey, (Height, Vec<_>)>>::new();
+        for (height, client, id) in decided {
+            by_block
+                .entry(height)
+                .or_default()
+                .entry(client.key)
+                .or_insert((client.known, Vec::new()))
+                .1
+                .push(id);
+        }
+        for (height, clients) in by_block {
+            let Some((header, (_, outcomes))) =
+                cx.chain.recent.get(height).zip(self.after(height.previous()).next())
+            else {
+                continue;
+            };
+            let advance = |(client, (known, ids))| (client, cx.chain.recent.advance(known, header), ids);
+            let (clients, outcomes): (Vec<(_, _, Vec<_>)>, _) =
+                (clients.into_iter().map(advance).collect(), outcomes.clone());
+            cx.serve(move || {
+                let tree = outcomes.tree();
+                let receipts = |(client, advance, ids): (_, _, Vec<_>)| {
+                    (client, Message::Receipts { advance, outcomes: tree.prove(&ids) })
+                };
+                clients.into_iter().map(receipts).collect()
+            });
+        }
+    }
+
+    /// Answers [`crate::message::Question::Outcome`].
+    pub fn search(
+        &self,
+        cx: &mut Context,
+        asker: Client,
+        ask: AskId,
+        id: TransactionId,
+        after: Height,
+    ) -> Result<(), Cannot> {
+        let mut blocks = Vec::new();
+        for (height, outcomes) in self.after(after).take(WINDOW_BLOCKS as usize + 1) {
+            blocks.push((cx.chain.recent.get(*height).ok_or(Cannot::NotHeld)?.clone(), outcomes.clone()));
+            if outcomes.get(&id).is_some() {
+                break;
+            }
+        }
+        let (Some((first, _)), Some((last, _))) = (blocks.first(), blocks.last()) else {
+            return Err(self.blocks.back().map_or(Cannot::NotHeld, |(height, _)| Cannot::Behind(*height)));
+        };
+        if first.height != after.next() {
+            return Err(Cannot::NotHeld);
+        }
+        let (before, advance) =
+            (first.leaf().before.clone(), Some(cx.chain.recent.advance(asker.known, last)));
+        let is_started = cx.serve(move || {
+            let blocks = blocks
+                .iter()
+                .map(|(header, outcomes)| (header.header().clone(), outcomes.tree().prove(&[id])));
+            let answer = Answer::Outcome(Search { before, blocks: List::first_of(blocks) });
+            vec![(asker.key, Message::Answer { id: ask, advance, answer })]
+        });
+        if is_started { Ok(()) } else { Err(Cannot::Busy) }
+    }
+}

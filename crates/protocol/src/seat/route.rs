@@ -1,0 +1,89 @@
+//! Who is sent what. A block takes a few thousand votes and certificates, however large the network is.
+
+use std::collections::BTreeSet;
+
+use proofs::certificate::{Motion, Statement};
+use proofs::committee::{Committee, SEATS};
+use proofs::pool::{MemberId, Pool};
+use proofs::{Header, Height, PeerKey};
+
+use crate::chain::Chain;
+use crate::ledger::State;
+
+/// With a tenth of them silent, all three are once in a thousand rounds.
+pub const COLLECTORS: usize = 3;
+const COLLECTORS_MAX: usize = 24;
+
+/// Who a vote goes to after `resends` timeouts: more collectors, and a few more of the committee each time,
+/// so that in the end every honest seat has heard it.
+pub fn resent_vote(committee: &Committee, me: MemberId, resends: u32) -> Vec<PeerKey> {
+    let members = committee.members();
+    let first = members.partition_point(|id| *id <= me) + 4 * resends as usize;
+    let others = (first..first + 4).map(|place| members[place % members.len()]);
+    let collectors = committee.collectors((COLLECTORS << resends.min(8)).min(COLLECTORS_MAX));
+    let to: BTreeSet<_> = collectors.into_iter().chain(others).collect();
+    to.into_iter().map(|id| committee.pool().key(id)).collect()
+}
+
+/// Who a collector sends a certificate to. Those who wait for it hear from every collector, and the rest of
+/// the pool from one.
+pub fn certificate(
+    pool: &std::sync::Arc<Pool>,
+    me: MemberId,
+    statement: &Statement,
+    tip: &Header,
+) -> Vec<PeerKey> {
+    let committee = pool.committee(statement.round);
+    let collectors = committee.collectors(COLLECTORS);
+    let closing = pool.federation().settings.closing(pool.epoch());
+    let mut waiting = committee.members();
+    let place = match statement.motion {
+        Motion::Certify(block) if block.height == closing => None,
+        _ => collectors.iter().position(|id| *id == me),
+    };
+    if !matches!(statement.motion, Motion::Certify(_)) {
+        waiting.extend(pool.committee(statement.round.next()).members());
+        waiting.sort_unstable();
+    }
+    let gatherers = pool.gatherers(tip).len();
+    let is_ours = |id: MemberId| {
+        let number = usize::from(id.0);
+        place.is_none_or(|place| number % collectors.len() == place)
+            || number < gatherers
+            || waiting.binary_search(&id).is_ok()
+    };
+    pool.members().filter(|(id, _)| *id != me && is_ours(*id)).map(|(_, member)| member.contact.key).collect()
+}
+
+/// The first seat whose crew each member of `pool` is in.
+fn home_seats(pool: &Pool) -> Vec<usize> {
+    let mut homes = vec![0; pool.members().len()];
+    (0..SEATS).rev().for_each(|seat| pool.crew(seat).for_each(|id| homes[usize::from(id.0)] = seat));
+    homes
+}
+
+/// The height from which a member of the next pool follows the state. They do not all start together, since
+/// each starts with a snapshot.
+pub fn warm_from(next: &Pool, member: MemberId) -> Height {
+    next.federation().settings.closing(next.epoch().previous()).minus(12 + u64::from(member.0 % 32))
+}
+
+/// Who a seat on duty passes a block's changes to: its crewmates, and those who will soon be.
+pub fn step(committee: &Committee, me: MemberId, state: &State, chain: &Chain) -> Vec<PeerKey> {
+    let pool = committee.pool();
+    let is_ours = |homes: &[usize], id: MemberId| committee.holders()[homes[usize::from(id.0)]] == me;
+    let (homes, on_duty) = (home_seats(pool), committee.members());
+    let off_duty =
+        pool.members().filter(|(id, _)| is_ours(&homes, *id) && on_duty.binary_search(id).is_err());
+    let mut to: Vec<_> = off_duty.map(|(_, member)| member.contact.key).collect();
+    if let Some(next) = chain.pool(pool.epoch().next()) {
+        let homes = home_seats(next);
+        let warming = next.members().filter(|(id, member)| {
+            is_ours(&homes, *id)
+                && state.id.height > warm_from(next, *id)
+                && pool.find(&member.contact.key).is_none()
+        });
+        to.extend(warming.map(|(_, member)| member.contact.key));
+    }
+    to
+}

@@ -1,0 +1,154 @@
+//! When a restarted peer may vote again. It cannot know that its disk is current.
+//!
+//! It sends a heartbeat with a fresh nonce, and votes from the round after one whose certify votes cover it:
+//! it cannot have voted there before. Only if the log is stuck without it does it fall back on its journal and
+//! on what the committee remembers, and only there can a rolled-back disk vote twice.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use proofs::certificate::Vote;
+use proofs::codec::List;
+use proofs::committee::Seats;
+use proofs::outcome::OutcomeProof;
+use proofs::pool::MemberId;
+use proofs::transaction::{Offer, SignedTransaction, WINDOW_BLOCKS};
+use proofs::{Epoch, Round, SealedHeader};
+
+use super::Held;
+use super::duty::Duty;
+use crate::message::{Message, SeatMessage, Submission};
+use crate::node::Context;
+use crate::time::{Tick, ms};
+
+/// An idle log with a dead leader moves more often than this.
+const STUCK_AFTER: Duration = ms(2500);
+const ASK_AGAIN: Duration = ms(500);
+
+pub enum Standing {
+    Unsure(Box<Unsure>),
+    /// It may vote from this round on.
+    Sure(Epoch, Round),
+}
+
+#[derive(Default)]
+pub struct Unsure {
+    heartbeat: Option<SignedTransaction>,
+    send_at: Tick,
+    sent: usize,
+    nonce: Option<u64>,
+    /// The members of this epoch's pool that have said what they remember.
+    recalled: (Epoch, Vec<MemberId>),
+    recall_at: Tick,
+}
+
+impl Standing {
+    /// The first round of `epoch` in which this peer may vote.
+    pub fn first_round(&self, epoch: Epoch) -> Option<Round> {
+        match *self {
+            Self::Sure(since, round) if since == epoch => Some(round),
+            Self::Sure(since, _) if since < epoch => Some(Round(1)),
+            _ => None,
+        }
+    }
+}
+
+impl Unsure {
+    pub fn send_heartbeat(&mut self, cx: &mut Context) {
+        if !cx.is_time(self.send_at) {
+            return;
+        }
+        self.send_at = cx.wake_by(cx.now.tick + ASK_AGAIN);
+        let known = cx.chain.tip().height;
+        if self.heartbeat.as_ref().is_none_or(|old| known.since(old.offer.read_height) > WINDOW_BLOCKS / 8) {
+            let nonce =
+                [cx.random().to_le_bytes(), cx.random().to_le_bytes()].concat().try_into().expect("16 bytes");
+            let offer = Offer {
+                nonce,
+                read_height: known,
+                common: Default::default(),
+                choices: List::default(),
+                holders: List::default(),
+            };
+            self.heartbeat = offer.sign(cx.federation().id, &cx.me.secret).ok();
+        }
+        // The usual gatherers first, and then the rest of the pool in case they are all down.
+        let members = &cx.chain.latest_pool().roster().members;
+        let gatherer = members[(self.sent + usize::from(cx.me.key.0[0] % 4)) % members.len()].contact.key;
+        self.sent += 1;
+        let heartbeat = self
+            .heartbeat
+            .iter()
+            .map(|each| Submission { transaction: Arc::clone(each.transaction()), insist: true });
+        cx.out.send(gatherer, Message::Submit { known, transactions: List::first_of(heartbeat) });
+    }
+
+    /// Any outcome will do: even a denial shows that the block was made after the nonce was.
+    pub fn hear_receipts(
+        &self,
+        cx: &Context,
+        header: SealedHeader,
+        outcomes: &OutcomeProof,
+    ) -> Option<Standing> {
+        let id = self.heartbeat.as_ref()?.id();
+        let pool = cx
+            .chain
+            .pool(header.leaf.header.epoch)
+            .filter(|_| outcomes.found.iter().any(|each| each.id == id))?;
+        let header = header.verify(pool).ok()?;
+        outcomes.receipts(&header).ok()?;
+        Some(Standing::Sure(header.epoch, header.certified_by().statement.round.next()))
+    }
+
+    /// Asks the committee what it remembers, if the log is stuck. Once a quorum of it has answered, that and
+    /// the journal are all that can be known.
+    pub fn recall(&mut self, cx: &mut Context, duty: &Duty) -> Option<Standing> {
+        let (committee, epoch) = (&duty.turn.committee, duty.pool.epoch());
+        if !duty.turn.is_on_duty || !cx.is_time(cx.chain.moved_at + STUCK_AFTER) {
+            return None;
+        }
+        if self.recalled.0 != epoch {
+            self.recalled = (epoch, vec![duty.me]);
+        }
+        let mut answered = Seats::default();
+        self.recalled.1.iter().for_each(|member| answered |= committee.seats_of(*member));
+        if answered.is_quorum() {
+            tracing::info!("the log was stuck, so this peer votes again on the word of its journal");
+            return Some(Standing::Sure(epoch, Round(1)));
+        }
+        if cx.is_time(self.recall_at) {
+            self.recall_at = cx.wake_by(cx.now.tick + 2 * ASK_AGAIN);
+            let nonce = *self.nonce.get_or_insert_with(|| cx.random());
+            let unheard = committee.members().into_iter().filter(|member| !self.recalled.1.contains(member));
+            cx.out
+                .send_all(unheard.map(|member| duty.pool.key(member)), SeatMessage::Recall { epoch, nonce });
+        }
+        None
+    }
+
+    pub fn hear_recalled(
+        &mut self,
+        cx: &mut Context,
+        held: &mut Held,
+        duty: &mut Duty,
+        from: MemberId,
+        nonce: u64,
+        votes: &[Vote],
+    ) {
+        if self.nonce != Some(nonce)
+            || self.recalled.0 != duty.pool.epoch()
+            || self.recalled.1.contains(&from)
+        {
+            return;
+        }
+        self.recalled.1.push(from);
+        for vote in votes.iter().filter(|vote| vote.statement.epoch == self.recalled.0) {
+            if !held.journal.votes(self.recalled.0).any(|known| known == vote.statement) {
+                if !vote.is_by(&duty.pool, duty.me) {
+                    return;
+                }
+                duty.recall(cx, held, vote.statement);
+            }
+        }
+    }
+}

@@ -1,0 +1,51 @@
+//! What a seat can tell its operator.
+
+use proofs::Round;
+use proofs::certificate::Evidence;
+use proofs::committee::Seats;
+use proofs::registry::Name;
+
+use super::Seat;
+use super::standing::Standing;
+
+#[derive(Clone, Debug, Default)]
+pub struct SeatStatus {
+    /// The present round, if this peer is in the pool.
+    pub round: Option<Round>,
+    /// Whether it has shown, since it started, that it cannot vote twice.
+    pub may_vote: bool,
+    /// Whether its journal could vouch for it, should the log be stuck without it.
+    pub has_journal: bool,
+    /// The seats of the present round whose votes this peer has collected.
+    pub seats_heard: usize,
+    /// The round's other members, each with the number of seats that it holds.
+    pub unheard: Vec<(Name, usize)>,
+    pub window_bytes: usize,
+    pub evidence: Vec<Evidence>,
+}
+
+impl Seat {
+    pub fn status(&self) -> SeatStatus {
+        let mut status = SeatStatus {
+            may_vote: matches!(self.standing, Standing::Sure(..)),
+            has_journal: self.held.journal.is_complete,
+            window_bytes: self.held.blocks.tip.window.bytes(),
+            evidence: self.held.journal.evidence.clone(),
+            ..SeatStatus::default()
+        };
+        if let Some(duty) = &self.duty {
+            let (committee, mut heard) = (&duty.turn.committee, Seats::default());
+            status.round = Some(committee.round());
+            for member in committee.members() {
+                let seats = committee.seats_of(member);
+                if duty.collector.votes_of(member).any(|vote| vote.statement.round == committee.round()) {
+                    heard |= seats;
+                } else {
+                    status.unheard.push((duty.pool.member(member).name.clone(), seats.count()));
+                }
+            }
+            status.seats_heard = heard.count();
+        }
+        status
+    }
+}
