@@ -1,0 +1,15 @@
+//! What a peer keeps on its disk.
+//!
+//! What was reported durable survives a power loss. What was damaged is never returned as data.
+
+mod checksum;
+mod files;
+mod journal;
+mod shelf;
+mod simulated;
+mod store;
+
+pub use files::{Directory, Files};
+pub use journal::CannotOpen;
+pub use simulated::Simulated;
+pub use store::Store;

@@ -1,0 +1,171 @@
+//! Headers, rosters and pieces, found on disk without an index in memory.
+//!
+//! Each range of 1,024 heights, or epochs, has a file of sealed items and a small file that says where each is.
+//! Both only grow, so no crash can harm what was synced, and a flipped bit costs one item. A reader believes
+//! only the item's checksum, and so needs no lock against the writer.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofs::certificate::BlockId;
+use proofs::pieces::Share;
+use proofs::pool::Roster;
+use proofs::{Epoch, FederationId, Hash, Height, Leaf, SealedHeader, codec};
+use protocol::record::{Shelf, Shelved};
+
+use crate::Files;
+use crate::checksum::{seal, unseal};
+
+const RANGE: u64 = 1024;
+const ITEM_BYTES_MAX: u32 = 256 << 20;
+
+#[derive(Clone, Copy, BorshSerialize)]
+pub enum Title {
+    Header(Height),
+    Roster(Epoch),
+    Share(BlockId),
+}
+
+/// A line of an index.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Place {
+    title: [u8; 4],
+    len: u32,
+    offset: u64,
+}
+
+const PLACE_BYTES: usize = 16;
+
+impl Title {
+    pub fn of(item: &Shelved) -> Self {
+        match item {
+            Shelved::Header(sealed) => Self::Header(sealed.leaf.header.height),
+            Shelved::Roster(roster) => Self::Roster(roster.epoch),
+            Shelved::Share(leaf, _) => Self::Share(leaf.id()),
+        }
+    }
+
+    fn file(self) -> String {
+        match self {
+            Self::Header(height) | Self::Share(BlockId { height, .. }) => {
+                format!("blocks-{}", height.0 / RANGE)
+            }
+            Self::Roster(epoch) => format!("rosters-{}", u64::from(epoch.0) / RANGE),
+        }
+    }
+}
+
+fn index_of(file: &str) -> String {
+    format!("{file}.index")
+}
+
+pub struct Reader {
+    files: Arc<dyn Files>,
+    federation: FederationId,
+    tip: AtomicU64,
+}
+
+impl Reader {
+    fn digest(&self, title: Title) -> [u8; 32] {
+        Hash::of("shelved", &(self.federation, title)).0
+    }
+
+    fn find(&self, title: Title) -> Option<Shelved> {
+        let (file, digest) = (title.file(), self.digest(title));
+        let index = self.files.read(&index_of(&file), 0, u64::MAX).ok()?;
+        let mut lines = index.chunks_exact(PLACE_BYTES).rev().filter(|line| line[..4] == digest[..4]);
+        lines.find_map(|line| {
+            let place = codec::decode::<Place>(line).ok().filter(|place| place.len <= ITEM_BYTES_MAX)?;
+            let sealed = self.files.read(&file, place.offset, place.len.into()).ok()?;
+            codec::decode(unseal(&digest, &sealed)?).ok()
+        })
+    }
+}
+
+impl Shelf for Reader {
+    fn tip(&self) -> Height {
+        Height(self.tip.load(Ordering::Acquire))
+    }
+
+    fn header(&self, height: Height) -> Option<SealedHeader> {
+        if let Shelved::Header(sealed) = self.find(Title::Header(height))? { Some(*sealed) } else { None }
+    }
+
+    fn roster(&self, epoch: Epoch) -> Option<Roster> {
+        if let Shelved::Roster(roster) = self.find(Title::Roster(epoch))? { Some(*roster) } else { None }
+    }
+
+    fn share(&self, block: BlockId) -> Option<(Leaf, Share)> {
+        if let Shelved::Share(leaf, share) = self.find(Title::Share(block))? {
+            Some((*leaf, share))
+        } else {
+            None
+        }
+    }
+}
+
+pub struct Writer {
+    pub reader: Arc<Reader>,
+    unsynced: BTreeSet<String>,
+    has_new_files: bool,
+}
+
+impl Writer {
+    /// Puts back those of `copies` that a crash took, and makes all that is there durable.
+    pub fn open(files: Arc<dyn Files>, federation: FederationId, copies: &[Shelved]) -> io::Result<Self> {
+        let reader = Arc::new(Reader { files: files.clone(), federation, tip: AtomicU64::new(0) });
+        let mut writer = Self { reader: reader.clone(), unsynced: BTreeSet::new(), has_new_files: true };
+        for item in copies {
+            let (title, bytes) = (Title::of(item), codec::encode(item));
+            if reader.find(title).is_none_or(|found| codec::encode(&found) != bytes) {
+                writer.put(title, bytes)?;
+            }
+            writer.unsynced.insert(title.file());
+        }
+        // Far less than a range is ever left unsynced, but pieces may have begun the one after the tip's.
+        let names = files.names()?;
+        let recent = |series: &str| {
+            let ranges = names.iter().filter_map(|name| name.strip_prefix(series)?.parse::<u64>().ok());
+            let last = ranges.max();
+            last.into_iter().flat_map(|last| last.saturating_sub(2)..=last)
+        };
+        for series in ["blocks-", "rosters-"] {
+            writer.unsynced.extend(recent(series).map(|range| format!("{series}{range}")));
+        }
+        // A disk keeps unsynced writes in any order, so the tip is where the first gap is.
+        let mut tip = Height(recent("blocks-").next().unwrap_or(0) * RANGE).previous();
+        while reader.header(tip.next()).is_some() {
+            tip = tip.next();
+        }
+        reader.tip.store(tip.0, Ordering::Release);
+        writer.sync()?;
+        Ok(writer)
+    }
+
+    pub fn put(&mut self, title: Title, encoded: Vec<u8>) -> io::Result<()> {
+        let (files, file, digest) = (&self.reader.files, title.file(), self.reader.digest(title));
+        let (index, sealed) = (index_of(&file), seal(&digest, encoded));
+        let (offset, index_len) = (files.len(&file)?, files.len(&index)?);
+        let place = Place { title: std::array::from_fn(|i| digest[i]), len: sealed.len() as u32, offset };
+        files.write(&file, offset, &sealed)?;
+        files.write(&index, index_len.next_multiple_of(PLACE_BYTES as u64), &codec::encode(&place))?;
+        self.has_new_files |= offset == 0 || index_len == 0;
+        self.unsynced.insert(file);
+        if let Title::Header(height) = title {
+            self.reader.tip.fetch_max(height.0, Ordering::Release);
+        }
+        Ok(())
+    }
+
+    pub fn sync(&mut self) -> io::Result<()> {
+        let files = &self.reader.files;
+        for file in std::mem::take(&mut self.unsynced) {
+            files.sync(&file)?;
+            files.sync(&index_of(&file))?;
+        }
+        if std::mem::take(&mut self.has_new_files) { files.sync_names() } else { Ok(()) }
+    }
+}

@@ -1,0 +1,197 @@
+//! A disk in memory that does the worst that a real one may, as a seed decides.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::{Mutex, MutexGuard};
+use rand::{Rng, RngExt};
+
+use crate::Files;
+
+/// Clones are the same disk.
+#[derive(Clone, Default)]
+pub struct Simulated(Arc<Mutex<State>>);
+
+#[derive(Clone, Default)]
+struct State {
+    files: Vec<File>,
+    names: BTreeMap<String, usize>,
+    synced_names: BTreeMap<String, usize>,
+    room: Option<usize>,
+    changes_left: Option<usize>,
+    syncs: usize,
+}
+
+#[derive(Clone, Default)]
+struct File {
+    bytes: Vec<u8>,
+    synced: Vec<u8>,
+    unsynced: Vec<Change>,
+}
+
+#[derive(Clone)]
+enum Change {
+    Write(usize, Vec<u8>),
+    Truncate(usize),
+}
+
+impl Change {
+    fn apply(&self, file: &mut Vec<u8>) {
+        match self {
+            Self::Write(offset, bytes) => {
+                file.resize(file.len().max(offset + bytes.len()), 0);
+                file[*offset..][..bytes.len()].copy_from_slice(bytes);
+            }
+            Self::Truncate(len) => file.resize(*len, 0),
+        }
+    }
+}
+
+impl State {
+    fn bytes(&self, name: &str) -> &[u8] {
+        self.names.get(name).map_or(&[], |file| &self.files[*file].bytes)
+    }
+
+    fn file(&mut self, name: &str) -> &mut File {
+        let file = *self.names.entry(name.into()).or_insert_with(|| {
+            self.files.push(File::default());
+            self.files.len() - 1
+        });
+        &mut self.files[file]
+    }
+
+    fn change(&mut self, name: &str, change: Change) {
+        let file = self.file(name);
+        change.apply(&mut file.bytes);
+        file.unsynced.push(change);
+    }
+}
+
+impl Simulated {
+    /// Each unsynced write is kept, lost, cut short or garbled, whatever became of the others.
+    pub fn lose_power(&self, rng: &mut impl Rng) {
+        let mut state = self.0.lock();
+        if rng.random() {
+            state.names = state.synced_names.clone();
+        }
+        (state.synced_names, state.changes_left) = (state.names.clone(), None);
+        for file in &mut state.files {
+            for mut change in file.unsynced.drain(..) {
+                match (&mut change, rng.random_range(0..6)) {
+                    (_, 0 | 1) => continue,
+                    (Change::Write(_, bytes), 2) => bytes.truncate(rng.random_range(0..=bytes.len())),
+                    (Change::Write(_, bytes), 3) => {
+                        let from = rng.random_range(0..=bytes.len());
+                        bytes[from..].iter_mut().take(512).for_each(|byte| *byte = rng.random());
+                    }
+                    _ => {}
+                }
+                change.apply(&mut file.synced);
+            }
+            file.bytes = file.synced.clone();
+        }
+    }
+
+    /// Flips one bit of one file, if any has one.
+    pub fn flip_bit(&self, rng: &mut impl Rng) {
+        let mut state = self.0.lock();
+        let files =
+            Vec::from_iter(state.names.values().copied().filter(|file| !state.files[*file].bytes.is_empty()));
+        if !files.is_empty() {
+            let file = &mut state.files[files[rng.random_range(0..files.len())]];
+            let (offset, bit) = (rng.random_range(0..file.bytes.len()), 1 << rng.random_range(0..8));
+            file.bytes[offset] ^= bit;
+            file.synced.get_mut(offset).into_iter().for_each(|byte| *byte ^= bit);
+        }
+    }
+
+    /// How many more bytes files may grow by, or `None` for no limit.
+    pub fn set_room(&self, bytes: Option<usize>) {
+        self.0.lock().room = bytes;
+    }
+
+    /// Lets this many more changes and syncs through, and then fails all of them, as if the peer had died.
+    /// `None`, or losing power, ends that.
+    pub fn fail_after(&self, changes: Option<usize>) {
+        self.0.lock().changes_left = changes;
+    }
+
+    /// Another disk, which holds what this one does now.
+    pub fn copy(&self) -> Self {
+        Self(Arc::new(Mutex::new(self.0.lock().clone())))
+    }
+
+    /// How many syncs there have been.
+    pub fn syncs(&self) -> usize {
+        self.0.lock().syncs
+    }
+
+    fn alive(&self) -> io::Result<MutexGuard<'_, State>> {
+        let mut state = self.0.lock();
+        if let Some(left) = &mut state.changes_left {
+            *left = left.checked_sub(1).ok_or_else(|| io::Error::other("the disk has stopped"))?;
+        }
+        Ok(state)
+    }
+}
+
+impl Files for Simulated {
+    fn names(&self) -> io::Result<Vec<String>> {
+        Ok(self.0.lock().names.keys().cloned().collect())
+    }
+
+    fn len(&self, name: &str) -> io::Result<u64> {
+        Ok(self.0.lock().bytes(name).len() as u64)
+    }
+
+    fn read(&self, name: &str, offset: u64, len: u64) -> io::Result<Vec<u8>> {
+        let state = self.0.lock();
+        let rest = state.bytes(name).get(offset as usize..).unwrap_or_default();
+        Ok(rest[..rest.len().min(len as usize)].to_vec())
+    }
+
+    fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let mut state = self.alive()?;
+        let growth = (offset as usize + bytes.len()).saturating_sub(state.bytes(name).len());
+        let excess = state.room.map_or(0, |room| growth.saturating_sub(room));
+        state.room = state.room.map(|room| room.saturating_sub(growth));
+        state.change(
+            name,
+            Change::Write(offset as usize, bytes[..bytes.len().saturating_sub(excess)].to_vec()),
+        );
+        if excess == 0 { Ok(()) } else { Err(io::ErrorKind::StorageFull.into()) }
+    }
+
+    fn truncate(&self, name: &str, len: u64) -> io::Result<()> {
+        self.alive()?.change(name, Change::Truncate(len as usize));
+        Ok(())
+    }
+
+    fn sync(&self, name: &str) -> io::Result<()> {
+        let mut state = self.alive()?;
+        state.syncs += 1;
+        let file = state.file(name);
+        file.unsynced.drain(..).for_each(|change| change.apply(&mut file.synced));
+        Ok(())
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let mut state = self.alive()?;
+        let file = state.names.remove(from).ok_or(io::ErrorKind::NotFound)?;
+        state.names.insert(to.into(), file);
+        Ok(())
+    }
+
+    fn sync_names(&self) -> io::Result<()> {
+        let state = &mut *self.alive()?;
+        state.syncs += 1;
+        state.synced_names = state.names.clone();
+        for (number, file) in state.files.iter_mut().enumerate() {
+            if !state.names.values().any(|named| *named == number) {
+                *file = File::default();
+            }
+        }
+        Ok(())
+    }
+}

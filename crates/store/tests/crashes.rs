@@ -1,0 +1,205 @@
+//! The store against a disk that fails at every point, with a seat's own pattern of writes.
+
+use std::io;
+use std::sync::Arc;
+
+use harborline_store::{CannotOpen, Directory, Files, Simulated, Store};
+use proofs::bls::BlsSignature;
+use proofs::certificate::{Aggregate, Motion, Statement};
+use proofs::log::Frontier;
+use proofs::pieces::{Coded, Share};
+use proofs::pool::Roster;
+use proofs::{Epoch, FederationId, Hash, Header, Height, Leaf, Round, SealedHeader, Time};
+use protocol::effect::{Disk, SyncId};
+use protocol::record::{Record, Shelved};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+const FEDERATION: FederationId = FederationId(Hash::ZERO);
+
+fn leaf(height: u64) -> Leaf {
+    let header = Header {
+        height: Height(height),
+        epoch: Epoch(1),
+        round: Round(height as u32),
+        time: Time(height),
+        lot: BlsSignature::NONE,
+        table: Hash::ZERO,
+        outcomes: Hash::ZERO,
+        window: Hash::ZERO,
+        registry: Hash::ZERO,
+        draw: Hash::ZERO,
+        next_pool: None,
+        body: Default::default(),
+        transactions: 0,
+        load: 0,
+    };
+    Leaf { header, before: Frontier::default() }
+}
+
+fn vote(height: u64) -> Statement {
+    Statement { epoch: Epoch(1), round: Round(height as u32), motion: Motion::Notarize(leaf(height).id()) }
+}
+
+fn header(height: u64) -> SealedHeader {
+    let votes =
+        Aggregate { statement: vote(height), seats: Default::default(), signature: BlsSignature::NONE };
+    SealedHeader { leaf: leaf(height), votes, descendant: None }
+}
+
+fn shelve_header(height: u64) -> Disk {
+    Disk::Shelve(Shelved::Header(Box::new(header(height))))
+}
+
+/// Every seventh is too large to be copied into the journal.
+fn share(height: u64) -> Share {
+    let share = |len| Coded::new(vec![7; len]).share((0..50).collect());
+    thread_local!(static SHARES: std::cell::OnceCell<[Share; 2]> = const { std::cell::OnceCell::new() });
+    SHARES.with(|shares| {
+        shares.get_or_init(|| [100, 300_000].map(share))[usize::from(height.is_multiple_of(7))].clone()
+    })
+}
+
+/// Votes for block `height` once the one before is certified, and now and then starts a new journal.
+fn take_part(store: &mut Store, height: u64) -> io::Result<()> {
+    if height > 1 {
+        store.apply(shelve_header(height - 1))?;
+    }
+    store.apply(Disk::Shelve(Shelved::Share(Box::new(leaf(height)), share(height))))?;
+    store.apply(Disk::Append(Record::Vote(vote(height))))?;
+    if height.is_multiple_of(5) {
+        store.apply(Disk::Replace(vec![Record::Complete, Record::Vote(vote(height))]))?;
+    }
+    store.apply(Disk::Sync(SyncId(height)))?;
+    assert_eq!(store.commit()?, Some(SyncId(height)));
+    Ok(())
+}
+
+/// Opens the store, and checks that it holds all that the votes up to `promised` relied on.
+fn reopen(files: Arc<dyn Files>, promised: u64) -> (Store, u64) {
+    let (store, records) = Store::open(files, FEDERATION).unwrap();
+    assert!(matches!(records[0], Record::Complete));
+    let last = records.len() as u64 - 1 + records.get(1).map_or(0, |first| u64::from(round_of(first).0) - 1);
+    let rounds = Vec::from_iter(records[1..].iter().map(round_of));
+    assert_eq!(
+        rounds,
+        Vec::from_iter(Round(last as u32 + 1 - rounds.len() as u32).through(Round(last as u32)))
+    );
+    assert!(last >= promised, "a vote was forgotten");
+    let shelf = store.shelf();
+    assert!(shelf.tip().0 + 1 >= last);
+    assert!((1..=shelf.tip().0).all(|height| shelf.header(Height(height)) == Some(header(height))));
+    assert!((1..=last).all(|height| shelf.share(leaf(height).id()) == Some((leaf(height), share(height)))));
+    (store, last)
+}
+
+fn round_of(record: &Record) -> Round {
+    let Record::Vote(vote) = record else { panic!("only votes follow the first record") };
+    vote.round
+}
+
+fn founded() -> Simulated {
+    let disk = Simulated::default();
+    Store::found(Arc::new(disk.clone()), FEDERATION).unwrap();
+    disk
+}
+
+#[test]
+fn no_crash_loses_a_vote_that_was_synced_or_the_pieces_behind_any_vote() {
+    for seed in 0..300 {
+        let (rng, disk, mut promised) = (&mut ChaCha8Rng::seed_from_u64(seed), founded(), 0);
+        for _ in 0..6 {
+            let (mut store, last) = reopen(Arc::new(disk.clone()), promised);
+            // A vote that is read back may be sent again.
+            promised = last;
+            disk.fail_after(Some(rng.random_range(0..50)));
+            while take_part(&mut store, promised + 1).is_ok() {
+                promised += 1;
+            }
+            for _ in 0..2 {
+                if rng.random() {
+                    disk.lose_power(rng);
+                }
+                disk.fail_after(Some(rng.random_range(0..10)));
+                let _maybe_died_again = Store::open(Arc::new(disk.clone()), FEDERATION);
+            }
+            disk.fail_after(None);
+        }
+    }
+}
+
+#[test]
+fn a_group_of_votes_with_their_pieces_takes_one_sync() {
+    let disk = founded();
+    let (mut store, _) = reopen(Arc::new(disk.clone()), 0);
+    let before = disk.syncs();
+    for height in 1..4 {
+        store.apply(Disk::Shelve(Shelved::Share(Box::new(leaf(height)), share(height)))).unwrap();
+        store.apply(Disk::Append(Record::Vote(vote(height)))).unwrap();
+        store.apply(Disk::Sync(SyncId(height))).unwrap();
+    }
+    assert_eq!(store.commit().unwrap(), Some(SyncId(3)));
+    assert_eq!((store.commit().unwrap(), disk.syncs() - before), (None, 1));
+}
+
+#[test]
+fn a_full_disk_confirms_nothing_more_until_it_is_opened_again() {
+    for room in (0..5000).step_by(37) {
+        let disk = founded();
+        let (mut store, _) = reopen(Arc::new(disk.clone()), 0);
+        disk.set_room(Some(room));
+        let promised = (1..).take_while(|height| take_part(&mut store, *height).is_ok()).count() as u64;
+        disk.set_room(None);
+        assert!(store.apply(Disk::Sync(SyncId(99))).and_then(|()| store.commit()).is_err());
+        let (mut store, last) = reopen(Arc::new(disk.clone()), promised);
+        take_part(&mut store, last + 1).unwrap();
+        reopen(Arc::new(disk), last + 1);
+    }
+}
+
+#[test]
+fn a_flipped_bit_costs_one_item_and_shelving_it_again_repairs_it() {
+    let disk = Simulated::default();
+    let (mut store, _) = Store::open(Arc::new(disk.clone()), FEDERATION).unwrap();
+    (1..=3).for_each(|height| store.apply(shelve_header(height)).unwrap());
+    let mut losses = 0;
+    for seed in 0..2000 {
+        let disk = disk.copy();
+        disk.flip_bit(&mut ChaCha8Rng::seed_from_u64(seed));
+        let (mut store, _) = Store::open(Arc::new(disk), FEDERATION).unwrap();
+        let shelf = store.shelf();
+        let lost = Vec::from_iter((1..=3).filter(|height| shelf.header(Height(*height)).is_none()));
+        assert!(lost.len() <= 1);
+        assert_eq!(shelf.tip().0, lost.first().map_or(3, |height| height - 1));
+        lost.iter().for_each(|height| store.apply(shelve_header(*height)).unwrap());
+        assert!((1..=3).all(|height| shelf.header(Height(height)) == Some(header(height))));
+        losses += lost.len();
+    }
+    assert!(losses > 0);
+}
+
+#[test]
+fn a_peer_that_never_syncs_comes_back_with_no_gap_below_its_tip() {
+    let disk = Simulated::default();
+    let (mut store, _) = Store::open(Arc::new(disk.clone()), FEDERATION).unwrap();
+    (1..=4200).for_each(|height| store.apply(shelve_header(height)).unwrap());
+    disk.lose_power(&mut ChaCha8Rng::seed_from_u64(0));
+    let shelf = Store::open(Arc::new(disk), FEDERATION).unwrap().0.shelf();
+    assert!((3500..4200).contains(&shelf.tip().0));
+    assert!(Height(1).through(shelf.tip()).all(|height| shelf.header(height).is_some()));
+}
+
+#[test]
+fn a_real_directory_keeps_it_all() {
+    let folder = tempfile::tempdir().unwrap();
+    let files = Arc::new(Directory(folder.path().into()));
+    Store::found(files.clone(), FEDERATION).unwrap();
+    assert!(matches!(Store::found(files.clone(), FEDERATION), Err(CannotOpen::NotEmpty)));
+    let (mut store, _) = reopen(files.clone(), 0);
+    let roster =
+        Roster { epoch: Epoch(2), seed: Hash::ZERO, members: Default::default(), crews: Default::default() };
+    store.apply(Disk::Shelve(Shelved::Roster(Box::new(roster.clone())))).unwrap();
+    (1..=8).for_each(|height| take_part(&mut store, height).unwrap());
+    let shelf = reopen(files, 8).0.shelf();
+    assert_eq!((shelf.roster(Epoch(2)), shelf.roster(Epoch(3))), (Some(roster), None));
+}
