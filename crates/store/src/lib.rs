@@ -5,6 +5,7 @@
 mod checksum;
 mod files;
 mod journal;
+pub mod rows;
 mod shelf;
 mod simulated;
 mod store;

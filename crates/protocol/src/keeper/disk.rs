@@ -41,9 +41,16 @@ impl Mark {
 pub enum Change {
     /// Forgets all about the shard.
     Clear(Shard),
-    /// Stores the rows in the order given, each over any other with its key. Adds the runs, drops those up to
-    /// the mark's start, and replaces the mark.
-    Save { shard: Shard, rows: Vec<Arc<Vec<Kept>>>, runs: Vec<Run>, mark: Mark },
+    Save(Box<Save>),
+}
+
+pub struct Save {
+    pub shard: Shard,
+    /// Each goes over any row with its key that was stored, or that comes before it here.
+    pub rows: Vec<Arc<Vec<Kept>>>,
+    /// These are added, and those up to the mark's start are dropped.
+    pub runs: Vec<Run>,
+    pub mark: Mark,
 }
 
 pub trait Disk: Send + Sync {
@@ -65,8 +72,8 @@ pub trait Disk: Send + Sync {
 pub fn import(disk: &dyn Disk, shard: Shard, rows: Vec<Row>) -> io::Result<Hash> {
     let rows = sorted(rows);
     let root = root(&rows);
-    let save = Change::Save { shard, rows: vec![Arc::new(rows)], runs: Vec::new(), mark: Mark::genesis() };
-    disk.write(&[Change::Clear(shard), save]).map(|()| root)
+    let save = Save { shard, rows: vec![Arc::new(rows)], runs: Vec::new(), mark: Mark::genesis() };
+    disk.write(&[Change::Clear(shard), Change::Save(save.into())]).map(|()| root)
 }
 
 /// The root that [`import`] would return, for a founder who does not keep the shard.
@@ -137,7 +144,8 @@ impl Disk for MemoryDisk {
         for change in changes {
             match change {
                 Change::Clear(shard) => drop(shards.remove(shard)),
-                Change::Save { shard, rows, runs, mark } => {
+                Change::Save(save) => {
+                    let Save { shard, rows, runs, mark } = &**save;
                     let stored = shards.entry(*shard).or_default();
                     let rows = rows.iter().flat_map(|rows| rows.iter());
                     Arc::make_mut(&mut stored.rows)

@@ -11,11 +11,11 @@ use proofs::row::Kept;
 use proofs::run::{Link, Run};
 use proofs::table::EntryProof;
 use proofs::tree::Damaged;
-use proofs::{Contact, Height};
+use proofs::{Contact, Hash, Height};
 
 use super::catch_up::Search;
 use super::chain::Chain;
-use super::disk::{Change, Mark};
+use super::disk::{Mark, Save};
 use super::folds::Turn;
 use super::job::{Errand, Finding, Spell};
 use super::serve::Waiting;
@@ -65,7 +65,7 @@ pub struct Holding {
     /// Whether the shard had no rows at genesis, so that an empty disk is merely an old one.
     began_empty: bool,
     /// The root that the rows being loaded must have.
-    loading: Option<proofs::Hash>,
+    loading: Option<Hash>,
 }
 
 impl Holding {
@@ -192,7 +192,7 @@ impl Holding {
             }
             Stage::Filling { chunks } if !chunks.is_empty() => {
                 let chunks = std::mem::take(chunks);
-                Some(Errand::Save { change: self.save(chunks), replay: Vec::new(), load: false })
+                Some(Errand::Save { save: self.save(chunks), replay: Vec::new(), load: false })
             }
             Stage::Filling { .. } => self.replay(is_flush),
             Stage::Serving(versions) if is_flush => {
@@ -203,7 +203,7 @@ impl Holding {
                     return None;
                 }
                 (self.mark.whole, self.mark.newest) = (Some(oldest), oldest.height);
-                Some(Errand::Save { change: self.save(rows), replay: Vec::new(), load: false })
+                Some(Errand::Save { save: self.save(rows), replay: Vec::new(), load: false })
             }
             _ => None,
         }
@@ -218,8 +218,7 @@ impl Holding {
         let is_long = replay.len() >= REPLAY_RUNS / 2;
         let mut load = false;
         match (&mut self.mark.copied, &mut self.mark.whole) {
-            // The rows that the copy has not reached will now lack some of their past, until it does.
-            (Some((link, _)), whole) if is_long => (*link, *whole) = (end, None),
+            (Some((link, _)), _) if is_long => *link = end,
             (None, Some(whole)) => {
                 load = end == entry.folded && end.height >= self.mark.newest;
                 if !(load || is_long || is_flush && end != start) {
@@ -233,15 +232,15 @@ impl Holding {
             (self.stage, self.loading) = (Stage::Loading, Some(entry.tree));
         }
         self.mark.newest = self.mark.newest.max(end.height);
-        let change = self.save(Vec::new());
+        let save = self.save(Vec::new());
         self.chain.forget(end.height.min(self.chain.through().minus(2 * HEIGHTS_SERVED)), SPARE_ROWS);
-        Some(Errand::Save { change, replay, load })
+        Some(Errand::Save { save, replay, load })
     }
 
-    fn save(&mut self, rows: Vec<Arc<Vec<Kept>>>) -> Change {
+    fn save(&mut self, rows: Vec<Arc<Vec<Kept>>>) -> Box<Save> {
         let stored = self.mark.head.height.max(self.mark.start().height);
         (self.mark.head, self.mark.through) = (self.chain.head(), self.chain.through());
         let runs = self.chain.between(stored, self.mark.through);
-        Change::Save { shard: self.spell.shard, rows, runs, mark: self.mark.clone() }
+        Box::new(Save { shard: self.spell.shard, rows, runs, mark: self.mark.clone() })
     }
 }

@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use proofs::codec::encoded_len;
 use proofs::fold::Fold;
+use proofs::row::{Kept, Path};
 use proofs::run::{Link, Run};
 use proofs::tree::{self, Damaged, Tree};
 use proofs::trie::Span;
 use proofs::{Height, Shard};
 
-use super::disk::{Change, Disk, Mark};
+use super::disk::{Change, Disk, Mark, Save};
 use super::versions::{Layer, Layered, Version};
 
 /// Jobs may run on any threads, in any order, and at the same time.
@@ -28,7 +29,8 @@ pub struct Spell {
 
 #[derive(Clone)]
 pub enum Outcome {
-    Stored(Result<Vec<(Spell, Result<Finding, Damaged>)>, String>),
+    Stored(Vec<(Spell, Result<Finding, Damaged>)>),
+    NotStored(String),
     Found(Spell, Result<Finding, Damaged>),
 }
 
@@ -47,17 +49,21 @@ pub enum Errand {
     Open {
         clear: bool,
     },
-    /// `replay` is applied to the stored rows as part of `change`. With `load`, they are then hashed.
+    /// `replay` is applied to the stored rows as part of `save`. With `load`, they are then hashed.
     Save {
-        change: Change,
+        save: Box<Save>,
         replay: Vec<Run>,
         load: bool,
     },
 }
 
-/// The rows that differ once `runs` are applied to the stored ones.
-fn replayed(disk: &dyn Disk, shard: Shard, runs: &[Run]) -> Result<Vec<proofs::row::Kept>, Damaged> {
-    let (rows, writes) = (disk.rows(shard)?, tree::writes(runs));
+/// The rows that differ once `runs` are applied to the stored ones. Those that a copy has yet to reach are left
+/// alone: they may lack earlier writes, and will arrive with these.
+fn replayed(disk: &dyn Disk, save: &Save, runs: &[Run]) -> Result<Vec<Kept>, Damaged> {
+    let (rows, mut writes) = (disk.rows(save.shard)?, tree::writes(runs));
+    if let Some(copied) = save.mark.copied.as_ref().map(|(_, key)| Path::of(key)) {
+        writes.retain(|(path, _)| *path <= &copied[..]);
+    }
     let written = |key: &[(&[u8], &_)]| {
         let mut old = None;
         rows.scan(Span::only(key[0].0), &mut |kept| old.replace(kept).is_some())?;
@@ -79,16 +85,13 @@ fn prepare(disk: &dyn Disk, shard: Shard, errand: Errand, changes: &mut Vec<Chan
             changes.extend(clear.then_some(Change::Clear(shard)));
             After::Open
         }
-        Errand::Save { mut change, replay, load } => {
-            let mut start = Link::default();
-            if let Change::Save { rows, mark, .. } = &mut change {
-                match replayed(disk, shard, &replay) {
-                    Ok(replayed) => rows.push(Arc::new(replayed)),
-                    Err(damaged) => return After::Report(Err(damaged)),
-                }
-                start = mark.start();
+        Errand::Save { mut save, replay, load } => {
+            match replayed(disk, &save, &replay) {
+                Ok(replayed) => save.rows.push(Arc::new(replayed)),
+                Err(damaged) => return After::Report(Err(damaged)),
             }
-            changes.push(change);
+            let start = save.mark.start();
+            changes.push(Change::Save(save));
             if load { After::Load(start) } else { After::Report(Ok(Finding::Saved(start.height))) }
         }
     }
@@ -115,7 +118,7 @@ impl Job {
             if !changes.is_empty()
                 && let Err(error) = disk.write(&changes)
             {
-                return Outcome::Stored(Err(error.to_string()));
+                return Outcome::NotStored(error.to_string());
             }
             drop(changes);
             let finish = |shard, after| match after {
@@ -123,10 +126,8 @@ impl Job {
                 After::Load(link) => Ok(Finding::Loaded(link, Tree::over(&*disk.rows(shard)?)?)),
                 After::Report(finding) => finding,
             };
-            Outcome::Stored(Ok(afterwards
-                .into_iter()
-                .map(|(spell, after)| (spell, finish(spell.shard, after)))
-                .collect()))
+            let findings = afterwards.into_iter().map(|(spell, after)| (spell, finish(spell.shard, after)));
+            Outcome::Stored(findings.collect())
         }))
     }
 

@@ -27,7 +27,7 @@ use proofs::tree::Damaged;
 use proofs::{CertifiedHeader, Contact, Genesis, Height, PeerId, PeerKey, Shard, Shards, trie};
 
 use self::context::Context;
-pub use self::disk::{Change, Disk, Mark, MemoryDisk, import, imported_root};
+pub use self::disk::{Change, Disk, Mark, MemoryDisk, Save, import, imported_root};
 use self::holding::{Holding, Stage};
 pub use self::job::{Done, Job};
 use self::job::{Finding, Outcome, Spell};
@@ -248,11 +248,11 @@ impl Keeper {
             }
             Input::LinkDown(peer) => holdings.for_each(|(_, holding)| holding.link_down(peer, context)),
             Input::Done(Done(Outcome::Found(spell, finding))) => self.found(spell, finding),
-            Input::Done(Done(Outcome::Stored(Ok(findings)))) => {
+            Input::Done(Done(Outcome::Stored(findings))) => {
                 self.is_storing = false;
                 findings.into_iter().for_each(|(spell, finding)| self.found(spell, finding));
             }
-            Input::Done(Done(Outcome::Stored(Err(error)))) => {
+            Input::Done(Done(Outcome::NotStored(error))) => {
                 tracing::error!(
                     "rows cannot be written ({error}). No booking is lost. Check the disk's free space"
                 );

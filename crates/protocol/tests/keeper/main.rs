@@ -1,0 +1,5 @@
+//! Keepers that serve, fold, fall behind, lose their disks and meet liars.
+
+mod catching_up;
+mod serving;
+mod world;
