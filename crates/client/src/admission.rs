@@ -1,0 +1,243 @@
+//! How many operations may run at once. Those that would only lengthen a queue are refused before they begin,
+//! which is the one time that "no" is certain without a proof.
+//!
+//! The window is wide open until the federation has been slow for a while or says that it is busy. So a burst
+//! or a short stall refuses nothing. Brokers that have to wait for room take turns.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound::{Excluded, Unbounded};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use proofs::PeerKey;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout};
+
+use crate::Error;
+
+const WINDOW_MIN: usize = 16;
+const WINDOW_MAX: usize = 1 << 16;
+const PERIOD: Duration = Duration::from_millis(500);
+/// The window aims for this latency, or twice the quickest that it sees, so that the federation never idles.
+const AIM: Duration = Duration::from_millis(1250);
+/// A broker whose queue is this old has more than it can use.
+const BACKLOG: Duration = Duration::from_millis(500);
+const WAIT_MAX: Duration = Duration::from_secs(2);
+
+pub const OVERLOADED: Error = Error::Overloaded { retry_after: Duration::from_secs(1) };
+
+#[derive(Default)]
+pub struct Admission(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    window: Window,
+    running: usize,
+    queues: BTreeMap<PeerKey, VecDeque<(Instant, oneshot::Sender<()>)>>,
+    queued: usize,
+    served_last: Option<PeerKey>,
+}
+
+struct Window {
+    size: usize,
+    /// Latencies since the period began: their sum, and how many.
+    period: (Instant, Duration, u32),
+    was_late: bool,
+    /// Only what began after the last cut can show whether that was enough.
+    cut_at: Option<Instant>,
+    quickest: Duration,
+}
+
+/// Room for one operation.
+pub struct Permit<'a> {
+    admission: &'a Admission,
+    /// The place in the queue, until that has been called.
+    call: Option<oneshot::Receiver<()>>,
+}
+
+impl Admission {
+    pub async fn enter(&self, broker: PeerKey) -> Result<Permit<'_>, Error> {
+        let mut permit = Permit { admission: self, call: self.0.lock().join(broker)? };
+        if let Some(call) = &mut permit.call {
+            timeout(WAIT_MAX, call).await.ok().and_then(Result::ok).ok_or(OVERLOADED)?;
+            permit.call = None;
+        }
+        Ok(permit)
+    }
+
+    /// Something that began at `began` took until now.
+    pub fn note(&self, began: Instant) {
+        let State { window, running, queued, .. } = &mut *self.0.lock();
+        window.note(began, *running, *queued > 0);
+    }
+
+    /// Something that was sent at `sent` was turned back as one too many.
+    pub fn note_busy(&self, sent: Instant) {
+        let State { window, running, .. } = &mut *self.0.lock();
+        // A refusal comes back at once, long before the last cut has had time to drain anything.
+        if window.cut_at.is_none_or(|cut| cut + PERIOD < sent) {
+            window.cut(*running, 0.8);
+        }
+    }
+}
+
+impl State {
+    fn join(&mut self, broker: PeerKey) -> Result<Option<oneshot::Receiver<()>>, Error> {
+        if self.queued == 0 && self.running < self.window.size {
+            self.running += 1;
+            return Ok(None);
+        }
+        let oldest = self.queues.get(&broker).and_then(VecDeque::front);
+        if self.queued == WINDOW_MAX || oldest.is_some_and(|(joined, _)| joined.elapsed() > BACKLOG) {
+            return Err(OVERLOADED);
+        }
+        let (sender, receiver) = oneshot::channel();
+        self.queues.entry(broker).or_default().push_back((Instant::now(), sender));
+        self.queued += 1;
+        Ok(Some(receiver))
+    }
+
+    fn leave(&mut self) {
+        self.running -= 1;
+        while self.running < self.window.size {
+            let after = self.served_last.map_or(Unbounded, Excluded);
+            let Some((&broker, _)) = self.queues.range((after, Unbounded)).chain(&self.queues).next() else {
+                return;
+            };
+            let mut queue = self.queues.remove(&broker).unwrap_or_default();
+            self.running += usize::from(queue.pop_front().is_some_and(|(_, call)| call.send(()).is_ok()));
+            self.queued -= 1;
+            self.served_last = Some(broker);
+            if !queue.is_empty() {
+                self.queues.insert(broker, queue);
+            }
+        }
+    }
+}
+
+impl Drop for Permit<'_> {
+    fn drop(&mut self) {
+        // One that stops waiting may have been called at that very moment.
+        let has_room = self.call.as_mut().is_none_or(|call| {
+            call.close();
+            call.try_recv().is_ok()
+        });
+        if has_room {
+            self.admission.0.lock().leave();
+        }
+    }
+}
+
+impl Default for Window {
+    fn default() -> Self {
+        let period = (Instant::now(), Duration::ZERO, 0);
+        Self { size: WINDOW_MAX, period, was_late: false, cut_at: None, quickest: AIM }
+    }
+}
+
+impl Window {
+    fn note(&mut self, began: Instant, running: usize, is_full: bool) {
+        let now = Instant::now();
+        if self.cut_at.is_some_and(|cut| began < cut) {
+            return;
+        }
+        self.quickest = self.quickest.min(now - began);
+        let (opened, sum, count) = &mut self.period;
+        if *count == 0 {
+            *opened = now;
+        }
+        (*sum, *count) = (*sum + (now - began), *count + 1);
+        if now - *opened < PERIOD {
+            return;
+        }
+        let ratio = AIM.max(2 * self.quickest).div_duration_f64(*sum / *count);
+        // The end of a stall makes one late period. Overload makes one after another.
+        let is_late = ratio < 0.75;
+        if is_late && self.was_late {
+            self.cut(running, ratio.max(0.5));
+        } else if ratio > 1.0 {
+            let growth = if is_full { ratio.min(1.25) } else { 2.0 };
+            self.size = ((self.size as f64 * growth).ceil() as usize).min(WINDOW_MAX);
+        }
+        self.was_late = is_late;
+        self.period = (now, Duration::ZERO, 0);
+        // The federation may have become slower for good.
+        self.quickest = self.quickest.mul_f64(1.01);
+    }
+
+    fn cut(&mut self, running: usize, factor: f64) {
+        self.size = ((self.size.min(running) as f64 * factor) as usize).max(WINDOW_MIN);
+        self.cut_at = Some(Instant::now());
+        self.period = (Instant::now(), Duration::ZERO, 0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tokio::task::JoinSet;
+    use tokio::time::{sleep, sleep_until};
+
+    use super::*;
+
+    const CAPACITY: u32 = 1000;
+    const UNLOADED: Duration = Duration::from_millis(400);
+
+    struct Served {
+        broker: u8,
+        due: Duration,
+        ended: Option<Duration>,
+    }
+
+    /// Offers load in spells of so many milliseconds at so many a second, to a server that takes `CAPACITY` a
+    /// second and does nothing during `stall`. One operation in 20 is broker 1's, and the rest are broker 0's.
+    async fn offer(spells: &[(u32, u32)], stall: std::ops::Range<u64>) -> Vec<Served> {
+        let (admission, start) = (Arc::new(Admission::default()), Instant::now());
+        let stall = start + Duration::from_secs(stall.start)..start + Duration::from_secs(stall.end);
+        let (free_at, mut all, mut due) = (Arc::new(Mutex::new(start)), JoinSet::new(), Duration::ZERO);
+        for &(ms, rate) in spells {
+            for number in 0..ms * rate / 1000 {
+                due += Duration::from_secs(1) / rate;
+                sleep_until(start + due).await;
+                let (admission, free_at, stall) = (admission.clone(), free_at.clone(), stall.clone());
+                let broker = u8::from(number % 20 == 0);
+                all.spawn(async move {
+                    let Ok(_permit) = admission.enter(PeerKey([broker; 32])).await else {
+                        return Served { broker, due, ended: None };
+                    };
+                    let began = Instant::now();
+                    let turn = began.max(*free_at.lock());
+                    let turn = if stall.contains(&turn) { stall.end } else { turn };
+                    *free_at.lock() = turn + Duration::from_secs(1) / CAPACITY;
+                    sleep(turn - began + UNLOADED).await;
+                    admission.note(began);
+                    Served { broker, due, ended: Some(start.elapsed()) }
+                });
+            }
+        }
+        all.join_all().await
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn overload_keeps_goodput_spares_a_quiet_broker_and_leaves_no_trace() {
+        let all = offer(&[(60_000, 3 * CAPACITY), (15_000, CAPACITY / 2)], 0..0).await;
+        let (minute, second) = (Duration::from_secs(60), Duration::from_secs(1));
+        let done = all.iter().filter(|each| each.ended.is_some_and(|ended| ended < minute)).count();
+        assert!(done as u32 > CAPACITY * 60 * 95 / 100, "{done}");
+        let slowest = |wanted: &dyn Fn(&&Served) -> bool| {
+            all.iter()
+                .filter(wanted)
+                .map(|each| each.ended.map_or(Duration::MAX, |ended| ended - each.due))
+                .max()
+        };
+        assert!(slowest(&|each| each.broker == 1 && each.due > minute / 3) < Some(3 * second));
+        assert!(slowest(&|each| each.due > minute + 5 * second) < Some(UNLOADED * 11 / 10));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stall_and_then_a_burst_refuse_nothing() {
+        let all = offer(&[(8000, CAPACITY / 2), (10, 50_000), (3000, CAPACITY / 2)], 3..5).await;
+        assert!(all.iter().all(|each| each.ended.is_some()));
+    }
+}

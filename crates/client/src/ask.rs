@@ -1,0 +1,157 @@
+//! Gets one good answer out of peers of which any but one may be down, slow, stale or lying.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use proofs::PeerKey;
+use protocol::message::Cannot;
+use tokio::time::{Instant, timeout_at};
+
+use crate::client::Core;
+use crate::remote::Remote;
+use crate::standing::{Blame, Load, Order};
+use crate::{Error, Trouble};
+
+/// The longest wait between one peer and the next, or between two turns round them all.
+const GAP_MAX: Duration = Duration::from_secs(1);
+/// After this, a question is taken to be lost.
+const SILENCE: Duration = Duration::from_secs(2);
+
+/// How soon an honest peer answers.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Pace {
+    Prompt,
+    /// The answer is large, or takes several steps.
+    Slow,
+    /// The peer may keep the question this long, waiting for something to say.
+    Parked(Duration),
+}
+
+/// The next of `running` to finish, or nothing if `wake` comes first.
+pub async fn next_by<F: Future>(running: &mut FuturesUnordered<F>, wake: Instant) -> Option<F::Output> {
+    let next = async {
+        match running.next().await {
+            Some(done) => done,
+            None => std::future::pending().await,
+        }
+    };
+    timeout_at(wake, next).await.ok()
+}
+
+impl Core {
+    /// Asks the best of `peers`, and the next as well whenever one fails or is late.
+    pub async fn ask_any<T, F>(
+        &self,
+        peers: &Order,
+        pace: Pace,
+        deadline: Instant,
+        ask: impl Fn(Arc<Remote>) -> F,
+    ) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Trouble>>,
+    {
+        let mut running = FuturesUnordered::new();
+        let mut survey = Survey::default();
+        // The upper bound is all the delay that a peer can cause by answering ever more slowly.
+        let mut gap = match pace {
+            Pace::Prompt => (4 * self.answer_time.get()).clamp(GAP_MAX / 20, GAP_MAX / 3),
+            Pace::Slow => GAP_MAX / 2,
+            Pace::Parked(longest) => longest + GAP_MAX,
+        };
+        let mut pause = Duration::from_millis(5);
+        loop {
+            self.unforked()?;
+            let now = Instant::now();
+            let wait = if let Some(remote) = peers.pick(Load::Questions, &survey.passed) {
+                survey.begin(remote.clone(), now);
+                let answer = ask(remote.clone());
+                running.push(async move { (remote, now, answer.await) });
+                let wait = gap;
+                gap = (gap * 3 / 2).min(GAP_MAX);
+                wait
+            } else if survey.is_hopeless(peers) {
+                return Err(self.give_up(survey));
+            } else {
+                survey.go_round_again(now);
+                pause = (2 * pause).min(GAP_MAX / 2);
+                pause
+            };
+            match next_by(&mut running, deadline.min(now + wait)).await {
+                Some((_, asked, Ok(answer))) => {
+                    if pace == Pace::Prompt {
+                        self.answer_time.note(asked.elapsed());
+                    }
+                    for (outrun, earlier) in survey.waiting.iter().filter(|(_, earlier)| *earlier < asked) {
+                        outrun.standing.blame(Blame::SLOW, *earlier);
+                    }
+                    return self.unforked().map(|()| answer);
+                }
+                Some((remote, asked, Err(trouble))) => {
+                    tracing::debug!(peer = self.name(&remote), %trouble, "turning to another peer");
+                    remote.standing.blame(Blame::of(&trouble), asked);
+                    survey.fail(remote, trouble);
+                }
+                None => {}
+            }
+            if Instant::now() >= deadline {
+                return Err(self.give_up(survey));
+            }
+        }
+    }
+
+    /// Names the most telling trouble.
+    fn give_up(&self, survey: Survey) -> Error {
+        let silent = survey.waiting.into_iter().map(|(remote, _)| (remote, Trouble::Silent));
+        let worst = silent.chain(survey.troubles).max_by_key(|(_, trouble)| match trouble {
+            Trouble::Cannot(Cannot::NotHeld) => 3,
+            _ if trouble.is_final() => 2,
+            Trouble::Cannot(_) => 1,
+            _ => 0,
+        });
+        let error = worst.map_or(Error::NotHeld, |(remote, trouble)| Error::of(self.name(&remote), trouble));
+        self.unforked().err().unwrap_or(error)
+    }
+}
+
+/// Who has been asked one question, and with what result.
+#[derive(Default)]
+struct Survey {
+    /// Those who are not to be asked again in this turn.
+    passed: Vec<PeerKey>,
+    waiting: Vec<(Arc<Remote>, Instant)>,
+    /// The latest from each peer.
+    troubles: Vec<(Arc<Remote>, Trouble)>,
+}
+
+impl Survey {
+    fn begin(&mut self, remote: Arc<Remote>, now: Instant) {
+        self.passed.push(remote.contact.key);
+        self.waiting.retain(|(other, _)| !Arc::ptr_eq(other, &remote));
+        self.waiting.push((remote, now));
+    }
+
+    fn fail(&mut self, remote: Arc<Remote>, trouble: Trouble) {
+        self.waiting.retain(|(other, _)| !Arc::ptr_eq(other, &remote));
+        self.troubles.retain(|(other, _)| !Arc::ptr_eq(other, &remote));
+        self.troubles.push((remote, trouble));
+    }
+
+    /// Whether all have lied, or the only ones who answer do not hold what is wanted.
+    fn is_hopeless(&self, peers: &Order) -> bool {
+        let troubles = || self.troubles.iter().map(|(_, trouble)| trouble);
+        let may_answer = self.waiting.iter().any(|(_, asked)| asked.elapsed() < SILENCE / 2)
+            || troubles().any(|trouble| matches!(trouble, Trouble::Cannot(Cannot::Behind(_) | Cannot::Busy)));
+        troubles().filter(|trouble| trouble.is_final()).count() == peers.all().len()
+            || !may_answer && troubles().any(|trouble| *trouble == Trouble::Cannot(Cannot::NotHeld))
+    }
+
+    fn go_round_again(&mut self, now: Instant) {
+        let waiting =
+            self.waiting.iter().filter(|(_, asked)| now - *asked < SILENCE).map(|(remote, _)| remote);
+        let useless =
+            self.troubles.iter().filter(|(_, trouble)| trouble.is_final()).map(|(remote, _)| remote);
+        self.passed = waiting.chain(useless).map(|remote| remote.contact.key).collect();
+    }
+}

@@ -1,0 +1,161 @@
+//! What brokers ask for: to book, move and release slots, to add to counters, and to write rows.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofs::transaction::{CHOICES_MAX, Read};
+use proofs::{Height, Key, Value};
+
+use crate::{Done, Error, Request, Tx};
+
+#[derive(Clone, Debug, BorshSerialize)]
+pub struct Booking {
+    /// 1 to 32 choices, best first. A choice is free if all of its keys are absent.
+    pub any_of: Vec<Vec<Key>>,
+    /// What each key of the choice that is booked will hold.
+    pub value: Value,
+    /// Written with the booking, or not at all. `None` deletes.
+    pub also: Vec<(Key, Option<Value>)>,
+    /// Released with the booking, or not at all.
+    pub replaces: Option<Won>,
+}
+
+/// The keys that an earlier booking took, and the value that it gave them.
+#[derive(Clone, Debug, BorshSerialize)]
+pub struct Won {
+    pub keys: Vec<Key>,
+    pub value: Value,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Booked {
+    /// A place in [`Booking::any_of`].
+    Choice(usize),
+    /// No choice was free, and nothing has changed.
+    Taken,
+}
+
+impl Booking {
+    pub fn new(any_of: Vec<Vec<Key>>, value: Value) -> Self {
+        Self { any_of, value, also: Vec::new(), replaces: None }
+    }
+
+    /// Offers the best `most` of the choices that are free, and says what each would mean.
+    fn offer(&self, tx: &Tx, most: usize) -> Vec<Booked> {
+        let is_free = |(_, keys): &(usize, &Vec<Key>)| keys.iter().all(|key| tx.stored(key).is_none());
+        let mut results = Vec::new();
+        for (choice, keys) in self.any_of.iter().enumerate().filter(is_free).take(most) {
+            tx.choice(keys, &self.value);
+            results.push(Booked::Choice(choice));
+        }
+        if results.is_empty() {
+            return vec![Booked::Taken];
+        }
+        self.replaces.iter().for_each(|won| _ = won.release(tx));
+        write_all(tx, &self.also);
+        results
+    }
+}
+
+impl Won {
+    /// Deletes the keys that still hold the value, and says whether any did.
+    fn release(&self, tx: &Tx) -> bool {
+        let mut any = false;
+        for key in self.keys.iter().filter(|key| tx.stored(key).as_ref() == Some(&self.value)) {
+            tx.check(Read::Key(key.clone()));
+            tx.delete(key.clone());
+            any = true;
+        }
+        any
+    }
+}
+
+fn write_all(tx: &Tx, writes: &[(Key, Option<Value>)]) {
+    writes.iter().for_each(|(key, value)| tx.write(key.clone(), value.clone()));
+}
+
+fn need(holds: bool, otherwise: &'static str) -> Result<(), Error> {
+    if holds { Ok(()) } else { Err(Error::BadRequest(otherwise)) }
+}
+
+impl Request<'_> {
+    /// Takes the best choice that is free. All the free ones go in one offer, so a race ends in one block.
+    pub async fn book(self, booking: &Booking) -> Result<Done<Booked>, Error> {
+        let Booking { any_of, replaces, .. } = booking;
+        need((1..=CHOICES_MAX).contains(&any_of.len()), "a booking has 1 to 32 choices: add or drop some")?;
+        need(any_of.iter().all(|keys| !keys.is_empty()), "a choice names no key: name at least one")?;
+        let keys: Vec<_> =
+            any_of.iter().chain(replaces.iter().map(|won| &won.keys)).flatten().cloned().collect();
+        let most = if self.makes_offers { CHOICES_MAX } else { 1 };
+        self.once(&("book", booking), &keys, |tx| async move { Ok(booking.offer(&tx, most)) }).await
+    }
+
+    /// Moves a booking to the best of `any_of` that is free. If none is, it stays where it was.
+    pub async fn move_to(self, from: Won, any_of: Vec<Vec<Key>>) -> Result<Done<Booked>, Error> {
+        let booking = Booking::new(any_of, from.value.clone());
+        self.book(&Booking { replaces: Some(from), ..booking }).await
+    }
+
+    /// Deletes those of a booking's keys that still hold its value. The result is whether any did.
+    pub async fn release(self, won: &Won) -> Result<Done<bool>, Error> {
+        self.once(&("release", won), &won.keys, |tx| async move { Ok(vec![won.release(&tx)]) }).await
+    }
+
+    /// Adds to decimal counters, where an absent one is 0. The result is their new values, or nothing if one
+    /// would have gone below 0, in which case none has changed.
+    pub async fn add(self, deltas: &[(Key, i64)]) -> Result<Done<Option<Vec<i64>>>, Error> {
+        let keys: &Vec<_> = &deltas.iter().map(|(key, _)| key.clone()).collect();
+        let distinct = keys.iter().collect::<std::collections::BTreeSet<_>>().len();
+        need(distinct == keys.len().max(1), "name at least one counter, and each only once")?;
+        let add = |tx: Tx| async move {
+            let sum = |((key, delta), value): (&(Key, i64), Option<Value>)| {
+                let count = value.map_or(Some(0), |value| value.to_string().parse::<i64>().ok());
+                count
+                    .and_then(|count| count.checked_add(*delta))
+                    .ok_or_else(|| Error::NotACounter { key: key.clone() })
+            };
+            let sums: Vec<_> =
+                deltas.iter().zip(tx.get_all(keys).await?).map(sum).collect::<Result<_, _>>()?;
+            if sums.iter().any(|sum| *sum < 0) {
+                return Ok(vec![None]);
+            }
+            for (key, sum) in keys.iter().zip(&sums) {
+                tx.put(key.clone(), Value::new(sum.to_string())?);
+            }
+            Ok(vec![Some(sums)])
+        };
+        self.once(&("add", deltas), keys, add).await
+    }
+
+    /// Writes without reading. `None` deletes.
+    pub async fn put(self, writes: &[(Key, Option<Value>)]) -> Result<Done<()>, Error> {
+        need(!writes.is_empty(), "there is nothing to write: name at least one key")?;
+        let put = |tx: Tx| async move {
+            write_all(&tx, writes);
+            Ok(vec![()])
+        };
+        self.once(&("put", writes), &[], put).await
+    }
+
+    /// Sends a transaction whose reads the caller has made, at `read_height`. It is not tried again if it aborts.
+    pub async fn submit(
+        mut self,
+        read_height: Height,
+        reads: &[Read],
+        writes: &[(Key, Option<Value>)],
+    ) -> Result<Done<()>, Error> {
+        let core = &self.broker.client.core;
+        // One that names a height to come would get no outcome until the log reached it.
+        if read_height > core.height() && read_height > core.latest(core.deadline()).await?.height {
+            core.header(read_height, tokio::time::Instant::now() + 5 * crate::client::RESPITE)
+                .await
+                .map_err(|_| Error::TooNew { read_height })?;
+        }
+        self.retries = false;
+        let submit = |tx: Tx| async move {
+            tx.name_height(read_height);
+            reads.iter().for_each(|read| tx.check(read.clone()));
+            write_all(&tx, writes);
+            Ok(vec![()])
+        };
+        self.once(&("submit", reads, writes), &[], submit).await
+    }
+}

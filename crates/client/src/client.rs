@@ -1,0 +1,203 @@
+//! The handle that programs hold, and the state that all of its callers share.
+
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use parking_lot::{Mutex, RwLock};
+use proofs::registry::{Name, Registry, Sharing};
+use proofs::{CertifiedHeader, Genesis, Hash, Header, Key, Writer};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha12Rng;
+use tokio::sync::{Notify, Semaphore};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+
+use crate::admission::Admission;
+use crate::standing::{Remotes, Usual};
+use crate::stored::Stored;
+use crate::submit::Outbox;
+use crate::transport::Network;
+use crate::trust::Trust;
+use crate::{Error, Inbox, Transport};
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub genesis: Arc<Genesis>,
+    /// Where the certified header is kept. Without a file, a restarted client begins again from genesis.
+    pub header_file: Option<PathBuf>,
+    /// How long an operation goes on trying. A transaction that was sent late gets a quarter as long again.
+    pub patience: Duration,
+    /// A read fails if the newest block that anyone can show is older than this.
+    pub age_max: Duration,
+}
+
+/// One certified height and one set of links, for any number of brokers and tasks. Cheap to clone.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) core: Arc<Core>,
+    /// These end with the last clone.
+    _chores: Arc<JoinSet<()>>,
+}
+
+pub struct Core {
+    pub config: Config,
+    pub transport: Arc<dyn Transport>,
+    pub trust: RwLock<Trust>,
+    pub tip_moved: Notify,
+    /// Something suggests that the log has moved on without this client.
+    pub tip_doubted: Notify,
+    /// Held while a certificate is checked, so that those who were sent the same one wait for the result.
+    pub checking: tokio::sync::Mutex<()>,
+    /// When every peer was last asked for its newest header.
+    pub canvassed: tokio::sync::Mutex<Option<Instant>>,
+    pub fork: OnceLock<Error>,
+    pub stored: Option<Stored>,
+    pub remotes: Remotes,
+    pub outbox: Outbox,
+    /// Bounds the searches for transactions that are overdue, since a partition makes them all so at once.
+    pub searches: Semaphore,
+    pub answer_time: Usual,
+    pub receipt_time: Usual,
+    pub reads: Admission,
+    pub writes: Admission,
+    random: Mutex<ChaCha12Rng>,
+}
+
+impl Config {
+    pub fn new(genesis: Arc<Genesis>) -> Self {
+        let minute = Duration::from_secs(60);
+        Self { genesis, header_file: None, patience: minute, age_max: minute }
+    }
+}
+
+impl Client {
+    /// Starts on the current Tokio runtime. Peers are dialled when they are first needed.
+    pub fn connect(config: Config) -> Result<Self, Error> {
+        let federation = config.genesis.id();
+        Self::start(config, rand::random(), |inbox| Network::start(federation, inbox))
+    }
+
+    /// Runs over any transport. Nonces come from `seed`, so no two clients may ever share one.
+    pub fn over(config: Config, transport: impl Transport, seed: [u8; 32]) -> Result<(Self, Inbox), Error> {
+        let client = Self::start(config, seed, |_| Arc::new(transport))?;
+        let inbox = Inbox(Arc::downgrade(&client.core));
+        Ok((client, inbox))
+    }
+
+    fn start(
+        config: Config,
+        seed: [u8; 32],
+        transport: impl FnOnce(Inbox) -> Arc<dyn Transport>,
+    ) -> Result<Self, Error> {
+        let open = |path| Stored::open(path, config.genesis.id());
+        let (stored, tip) = config.header_file.clone().map(open).transpose()?.unzip();
+        let mut random = ChaCha12Rng::from_seed(seed);
+        let core = Arc::new_cyclic(|core| Core {
+            transport: transport(Inbox(core.clone())),
+            trust: RwLock::new(Trust::new(&config.genesis, tip.flatten())),
+            tip_moved: Notify::new(),
+            tip_doubted: Notify::new(),
+            checking: Default::default(),
+            canvassed: Default::default(),
+            fork: OnceLock::new(),
+            stored,
+            remotes: Remotes::new(Hash(random.random()), config.genesis.federation().settings.shards),
+            outbox: Outbox::default(),
+            searches: Semaphore::new(32),
+            answer_time: Usual::new(Duration::from_millis(50)),
+            receipt_time: Usual::new(Duration::from_millis(500)),
+            reads: Admission::default(),
+            writes: Admission::default(),
+            random: Mutex::new(random),
+            config,
+        });
+        let mut chores = JoinSet::new();
+        chores.spawn(core.clone().keep_sending());
+        chores.spawn(core.clone().keep_up());
+        chores.spawn(core.clone().keep_pools());
+        chores.spawn(core.clone().keep_storing());
+        Ok(Self { core, _chores: Arc::new(chores) })
+    }
+
+    pub fn genesis(&self) -> &Arc<Genesis> {
+        &self.core.config.genesis
+    }
+
+    /// The highest header that this client has verified. It may be old, and may not be on disk yet.
+    pub fn tip(&self) -> CertifiedHeader {
+        self.core.tip()
+    }
+
+    pub fn age(&self, header: &Header) -> Duration {
+        self.core.age(header)
+    }
+
+    /// The names of the broker that wrote a row, and of the peer that signed for it.
+    pub fn names(&self, writer: Writer) -> Option<(Name, Name)> {
+        let registry = self.core.registry();
+        Some((registry.broker(writer.broker)?.name.clone(), registry.peer(writer.peer)?.name.clone()))
+    }
+}
+
+impl Core {
+    /// Where names, namespaces and keepers come from.
+    pub fn registry(&self) -> &Registry {
+        self.config.genesis.registry()
+    }
+
+    /// How `key`'s namespace is shared, if it is.
+    pub fn sharing(&self, key: &Key) -> Option<Sharing> {
+        let mut shared = self.registry().namespaces().iter();
+        shared.find(|shared| *shared.name == *key.namespace()).map(|shared| shared.sharing)
+    }
+
+    pub fn age(&self, header: &Header) -> Duration {
+        self.transport.time().since(header.time)
+    }
+
+    pub fn deadline(&self) -> Instant {
+        Instant::now() + self.config.patience
+    }
+
+    pub fn nonce(&self) -> [u8; 16] {
+        self.random.lock().random()
+    }
+
+    pub fn up_to(&self, longest: Duration) -> Duration {
+        longest.mul_f64(self.random.lock().random())
+    }
+
+    pub fn unforked(&self) -> Result<(), Error> {
+        self.fork.get().cloned().map_or(Ok(()), Err)
+    }
+}
+
+/// Starts `work` afresh for as long as it fails in a way that may pass.
+pub async fn persist<T, F>(deadline: Instant, work: impl Fn() -> F) -> Result<T, Error>
+where
+    F: Future<Output = Result<T, Error>>,
+{
+    loop {
+        match work().await {
+            Err(error) if error.may_pass() && Instant::now() + 2 * RESPITE < deadline => sleep(RESPITE).await,
+            result => return result,
+        }
+    }
+}
+
+/// How long to wait for a trouble to pass.
+pub const RESPITE: Duration = Duration::from_millis(200);
+
+/// Waits until `ready` has something, looking again each time that `changed` wakes its waiters.
+///
+/// Tokio's own watch channel wakes its waiters in a random order, which a simulation could not replay.
+pub async fn until<T>(changed: &Notify, ready: impl Fn() -> Option<T>) -> T {
+    loop {
+        let change = changed.notified();
+        match ready() {
+            Some(found) => return found,
+            None => change.await,
+        }
+    }
+}

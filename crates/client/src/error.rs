@@ -1,0 +1,140 @@
+//! What went wrong, in words that say whether anything was saved and what to do next.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use links::Fault;
+use proofs::certificate::BlockId;
+use proofs::transaction::{BadTransaction, WINDOW_BLOCKS};
+use proofs::{BadKey, BadProof, Height, Key};
+use protocol::message::Cannot;
+
+use crate::Ticket;
+
+/// After any error but [`Error::Undecided`], the request has written nothing and never will.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    #[error(
+        "Not confirmed yet: this may still be saved. Look up ticket {ticket}, or ask again with the same request \
+         key, before you book elsewhere."
+    )]
+    Undecided { ticket: Ticket },
+
+    #[error("Not saved: {name} changed at height {changed_at}, after it was read. Read it and try again.")]
+    Conflict { name: String, changed_at: Height },
+    #[error(
+        "Not saved: it read at height {read_height}, and did not reach the log within {WINDOW_BLOCKS} blocks of \
+         that. Read again and try again."
+    )]
+    TooOld { read_height: Height },
+    #[error("Not saved: the log has not reached height {read_height}. Name the height that a read returned.")]
+    TooNew { read_height: Height },
+    #[error("Nothing changed: the federation is overloaded. Try again in {:.1} s.", retry_after.as_secs_f32())]
+    Overloaded { retry_after: Duration },
+
+    #[error("Not saved: this signing key may not write. Ask your broker to enrol it.")]
+    SignerDenied,
+    #[error("Not saved: your broker may not write {key}. Use its own namespace, or a shared one.")]
+    KeyDenied { key: String },
+    #[error("Not saved: another broker holds {key}. Ask that broker, or the steward, to release it.")]
+    Held { key: String },
+
+    #[error("Nothing changed: {0}.")]
+    BadKey(#[from] BadKey),
+    #[error("Not saved: {0}.")]
+    BadTransaction(#[from] BadTransaction),
+    #[error("Nothing changed: {0}.")]
+    BadRequest(&'static str),
+    #[error("Not saved: {key} does not hold a whole number that this can be added to. Check the key.")]
+    NotACounter { key: Key },
+    #[error("Not saved: request key {key:?} was used for a different request. Give each request its own.")]
+    KeyReused { key: String },
+
+    #[error("Nothing changed: no peer gave an answer. Of {peer}: {trouble}. Try again shortly.")]
+    Unanswered { peer: String, trouble: Trouble },
+    #[error("Nothing changed: no peer holds what was asked for. Ask again at a later height.")]
+    NotHeld,
+    #[error(
+        "Nothing changed: the peers that answered are stale, at height {height}. Check your clock and your \
+         connection, and whether the log has stopped."
+    )]
+    Stale { height: Height },
+    #[error("Nothing changed: {peer} is of another federation. Check which genesis file you are using.")]
+    OtherFederation { peer: String },
+    #[error("Nothing changed: {peer} lied ({why}), and no honest peer answered. Report it, and try again.")]
+    Lied { peer: String, why: BadProof },
+    #[error(
+        "Stop booking: root {} at height {} and root {} at height {} are both certified, and they conflict. \
+         A third of the seats have lied. Tell every broker.",
+        ours.root, ours.height, theirs.root, theirs.height
+    )]
+    Fork { ours: BlockId, theirs: BlockId },
+    #[error("Nothing changed: this client cannot keep its certified height in {}: {why}.", path.display())]
+    HeaderFile { path: PathBuf, why: String },
+}
+
+/// The kinds of error that a program must tell apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    /// The broker lacks the right.
+    Denied,
+    /// The request is malformed, or over a limit.
+    Invalid,
+    /// It certainly wrote nothing.
+    Failed,
+    /// It might have written.
+    Unknown,
+}
+
+/// Why one peer was of no help.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Trouble {
+    #[error("{0}")]
+    Link(Fault),
+    #[error("it said nothing")]
+    Silent,
+    #[error("{0}")]
+    Cannot(Cannot),
+    #[error("{0}")]
+    Lied(#[from] BadProof),
+}
+
+impl Error {
+    pub fn ending(&self) -> Ending {
+        match self {
+            Self::Undecided { .. } => Ending::Unknown,
+            Self::SignerDenied | Self::KeyDenied { .. } | Self::Held { .. } => Ending::Denied,
+            Self::BadKey(_)
+            | Self::BadTransaction(_)
+            | Self::BadRequest(_)
+            | Self::TooNew { .. }
+            | Self::NotACounter { .. }
+            | Self::KeyReused { .. } => Ending::Invalid,
+            _ => Ending::Failed,
+        }
+    }
+
+    /// Whether starting afresh a moment later may help, as it does while peers restart.
+    pub(crate) fn may_pass(&self) -> bool {
+        matches!(self, Self::NotHeld | Self::Stale { .. })
+    }
+
+    pub(crate) fn of(peer: String, trouble: Trouble) -> Self {
+        match trouble {
+            Trouble::Lied(why) => Self::Lied { peer, why },
+            Trouble::Link(Fault::OtherFederation) => Self::OtherFederation { peer },
+            Trouble::Cannot(Cannot::Behind(height)) => Self::Stale { height },
+            Trouble::Cannot(Cannot::NotHeld) => Self::NotHeld,
+            trouble => Self::Unanswered { peer, trouble },
+        }
+    }
+}
+
+impl Trouble {
+    pub(crate) const OFF_THE_POINT: Self = Self::Lied(BadProof("it answers another question"));
+
+    /// Whether there is no point in asking that peer again.
+    pub(crate) fn is_final(&self) -> bool {
+        matches!(self, Self::Lied(_) | Self::Link(Fault::OtherFederation | Fault::WrongKey))
+    }
+}

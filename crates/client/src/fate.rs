@@ -1,0 +1,178 @@
+//! What became of a transaction. Only a proof decides that, and one comes in three kinds: a receipt, absence
+//! from every block of its window, or absence up to a height by which all of its choices were spoiled.
+
+use std::fmt;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use proofs::outcome::{Receipt, Searched};
+use proofs::transaction::{Offer, Part, Read, TransactionId, WINDOW_BLOCKS};
+use proofs::{Height, Key};
+use protocol::message::{Answer, Question};
+use tokio::time::Instant;
+
+use crate::ask::Pace;
+use crate::client::Core;
+use crate::remote::Remote;
+use crate::{At, Client, Error, Trouble};
+
+/// All that it takes to look a transaction up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ticket {
+    pub id: TransactionId,
+    pub read_height: Height,
+}
+
+#[derive(Clone, Debug)]
+pub enum Fate {
+    /// The receipt says whether it committed.
+    Included(Receipt),
+    /// It has not committed and never can, since each of its choices read something that has changed. This is
+    /// what spoiled the first.
+    Doomed { key: Key, changed_at: Height },
+    /// Its window closed without it.
+    NeverIncluded,
+    /// It may have committed, or may yet.
+    Undecided,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a ticket is a transaction's id in hex, '@' and the height that it read: copy all of it")]
+pub struct BadTicket;
+
+impl Ticket {
+    /// The last height at which it can commit.
+    pub fn last_height(&self) -> Height {
+        self.read_height.plus(WINDOW_BLOCKS + 1)
+    }
+}
+
+impl fmt::Display for Ticket {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}@{}", self.id, self.read_height)
+    }
+}
+
+impl FromStr for Ticket {
+    type Err = BadTicket;
+
+    fn from_str(text: &str) -> Result<Self, BadTicket> {
+        let parse = |(id, height): (&str, &str)| {
+            Some(Self { id: TransactionId(id.parse().ok()?), read_height: Height(height.parse().ok()?) })
+        };
+        text.split_once('@').and_then(parse).ok_or(BadTicket)
+    }
+}
+
+/// What has been proved about one transaction so far.
+#[derive(Clone, Copy)]
+pub struct Doubt {
+    pub ticket: Ticket,
+    /// It is in no block up to this one.
+    pub absent_through: Height,
+}
+
+impl Doubt {
+    /// Whether its window has closed without it.
+    pub fn is_out(&self) -> bool {
+        self.absent_through >= self.ticket.last_height()
+    }
+
+    /// Inside its window an id has at most one outcome. A later one is a replay's, and says nothing of the first.
+    pub fn is_settled_by(&self, receipt: &Receipt) -> bool {
+        receipt.position().height <= self.ticket.last_height() || self.is_out()
+    }
+}
+
+impl Client {
+    /// Proves what became of a transaction, however long ago it was sent. One that is in no block yet, and whose
+    /// window is still open, is undecided.
+    pub async fn look_up(&self, ticket: Ticket) -> Result<Fate, Error> {
+        let (core, deadline) = (&self.core, self.core.deadline());
+        let doubt = Doubt { ticket, absent_through: ticket.read_height };
+        let fate = match core.latest(deadline).await {
+            Ok(tip) => core.search_to(tip.height, doubt, deadline).await,
+            Err(error) => Err(error),
+        };
+        match fate {
+            Ok(Fate::Included(receipt)) => {
+                core.report(receipt.header().clone()).await.map(|_| Fate::Included(receipt))
+            }
+            Err(fork @ Error::Fork { .. }) => Err(fork),
+            // Every other error says that nothing was saved, which is just what is not known.
+            fate => fate.map_err(|_| Error::Undecided { ticket }),
+        }
+    }
+}
+
+impl Core {
+    /// Has `from` look through the blocks that are still in doubt, as far as it has them.
+    async fn search(&self, from: &Remote, doubt: Doubt) -> Result<Searched, Trouble> {
+        let (id, after) = (doubt.ticket.id, doubt.absent_through);
+        let reply = self.ask(from, Question::Outcome { id, after }).await?;
+        let Answer::Outcome(search) = reply.answer else { return Err(Trouble::OFF_THE_POINT) };
+        let last = self.certify(from, search.last().ok_or(Trouble::OFF_THE_POINT)?, reply.advance).await?;
+        Ok(search.check(&id, after, &last)?)
+    }
+
+    /// Searches up to `height`, rebuilding any blocks whose outcomes the pool has forgotten.
+    pub async fn search_to(
+        &self,
+        height: Height,
+        mut doubt: Doubt,
+        deadline: Instant,
+    ) -> Result<Fate, Error> {
+        while doubt.absent_through < height && !doubt.is_out() {
+            let ask = |from: Arc<Remote>| async move { self.search(&from, doubt).await };
+            let searched = match self.ask_any(&self.gatherers(), Pace::Slow, deadline, ask).await {
+                Err(Error::NotHeld) => {
+                    self.search_bodies(doubt, height.min(doubt.ticket.last_height()), deadline).await
+                }
+                searched => searched,
+            };
+            match searched? {
+                Searched::Found(receipt) => return Ok(Fate::Included(receipt)),
+                Searched::AbsentThrough(height) => doubt.absent_through = height,
+            }
+        }
+        Ok(if doubt.is_out() { Fate::NeverIncluded } else { Fate::Undecided })
+    }
+
+    /// Tests a gatherer's word that `offer` was doomed by height `by`.
+    pub async fn prove_doomed(
+        &self,
+        offer: &Offer,
+        by: Height,
+        doubt: Doubt,
+        deadline: Instant,
+    ) -> Option<Fate> {
+        let mut keys: Vec<_> = offer.parts().flat_map(|part| self.keys_read(part)).cloned().collect();
+        keys.sort_unstable();
+        keys.dedup();
+        let rows = self.read(&keys, At::AtLeast(by), deadline).await.ok()?.rows;
+        let change = |key: &Key| {
+            let height = rows[keys.binary_search(key).ok()?].row()?.position.height;
+            (height > offer.read_height).then(|| (height, key.clone()))
+        };
+        let spoiled = |part| self.keys_read(part).filter_map(change).min();
+        let changes = match spoiled(&offer.common) {
+            Some(change) => vec![change],
+            None => offer.choices.iter().map(spoiled).collect::<Option<_>>()?,
+        };
+        // Those changes may be its own, or may have come after it committed.
+        match self.search_to(changes.iter().max()?.0, doubt, deadline).await.ok()? {
+            Fate::Undecided => {
+                changes.into_iter().next().map(|(changed_at, key)| Fate::Doomed { key, changed_at })
+            }
+            fate => Some(fate),
+        }
+    }
+
+    /// The keys that stop `part` from committing if they change.
+    fn keys_read<'a>(&self, part: &'a Part) -> impl Iterator<Item = &'a Key> {
+        let reads =
+            part.reads.iter().filter_map(|read| if let Read::Key(key) = read { Some(key) } else { None });
+        let writes = part.writes.iter().filter(|write| write.was_read || self.sharing(&write.key).is_some());
+        reads.chain(writes.map(|write| &write.key))
+    }
+}

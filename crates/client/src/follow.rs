@@ -1,0 +1,310 @@
+//! Turns a peer's claim about the log into a certified header, walking epochs as far as that takes.
+//!
+//! Whatever a claim needs is asked of the peer that made it. So a liar can hold up only its own answers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use proofs::certificate::BlockId;
+use proofs::committee::Committee;
+use proofs::genesis::Settings;
+use proofs::log::ConsistencyProof;
+use proofs::pool::Pool;
+use proofs::{BadProof, CertifiedHeader, Epoch, Height};
+use protocol::message::{Advance, Answer, Question};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::ask::Pace;
+use crate::client::{Core, RESPITE, persist, until};
+use crate::remote::{Remote, Reply};
+use crate::standing::{Blame, Order};
+use crate::trust::{Tie, joins};
+use crate::{Client, Error, Trouble};
+
+/// Even an idle log has a newer block than this, unless it has stalled.
+const FRESH: Duration = Duration::from_secs(2);
+const CANVASS_TIME_MAX: Duration = Duration::from_millis(500);
+const CANVASS_GAP: Duration = Duration::from_secs(1);
+/// Other answers from the same peer wait behind a question about the log.
+const STEP_TIME_MAX: Duration = Duration::from_secs(3);
+
+impl Client {
+    /// The newest header that peers can show, however old it is.
+    pub async fn latest(&self) -> Result<CertifiedHeader, Error> {
+        self.core.report(self.core.latest(self.core.deadline()).await?).await
+    }
+
+    pub async fn header(&self, height: Height) -> Result<CertifiedHeader, Error> {
+        self.core.report(self.core.header(height, self.core.deadline()).await?).await
+    }
+
+    /// The seats whose votes `header` carries. Genesis has none.
+    pub async fn committee(&self, header: &CertifiedHeader) -> Result<Committee, Error> {
+        if header.height == Height(0) {
+            return Err(Error::BadRequest("genesis has no committee: ask for a later block"));
+        }
+        let pool = self.core.pool(header.epoch, self.core.deadline()).await?;
+        Ok(pool.committee(header.sealed().votes.statement.round))
+    }
+}
+
+impl Core {
+    pub fn tip(&self) -> CertifiedHeader {
+        self.trust.read().tip().clone()
+    }
+
+    pub fn height(&self) -> Height {
+        self.trust.read().tip().height
+    }
+
+    pub fn settings(&self) -> Settings {
+        self.config.genesis.federation().settings
+    }
+
+    pub async fn latest(&self, deadline: Instant) -> Result<CertifiedHeader, Error> {
+        let members = self.gatherers();
+        let ask = |from: Arc<Remote>| async move { self.tip_of(&from).await };
+        persist(deadline, || self.ask_any(&members, Pace::Prompt, deadline, ask)).await?;
+        self.canvass(&members).await;
+        Ok(self.tip())
+    }
+
+    pub async fn header(&self, height: Height, deadline: Instant) -> Result<CertifiedHeader, Error> {
+        if let Some(header) = self.trust.read().header(height) {
+            return Ok(header.clone());
+        }
+        let ask = |from: Arc<Remote>| async move { self.certify(&from, height, None).await };
+        self.ask_any(&self.gatherers(), Pace::Prompt, deadline, ask).await
+    }
+
+    pub async fn pool(&self, epoch: Epoch, deadline: Instant) -> Result<Arc<Pool>, Error> {
+        let ask = |from: Arc<Remote>| async move {
+            let _turn = from.catching_up.lock().await;
+            self.walk_to(&from, epoch).await
+        };
+        self.ask_any(&self.gatherers(), Pace::Slow, deadline, ask).await
+    }
+
+    async fn tip_of(&self, from: &Remote) -> Result<CertifiedHeader, Trouble> {
+        let advance = self.ask(from, Question::Tip).await?.advance.ok_or(Trouble::OFF_THE_POINT)?;
+        self.certify(from, advance.header.leaf.header.height, Some(advance)).await
+    }
+
+    /// If the tip is old, asks all of `peers` for a newer one: the log may have stalled, or only one peer.
+    async fn canvass(&self, peers: &Order) {
+        let is_fresh = || self.age(&self.tip()) <= FRESH;
+        if is_fresh() {
+            return;
+        }
+        let mut last = self.canvassed.lock().await;
+        if last.is_none_or(|last| last.elapsed() > CANVASS_GAP) {
+            let mut tips: FuturesUnordered<_> = peers.all().iter().map(|peer| self.tip_of(peer)).collect();
+            _ = timeout(CANVASS_TIME_MAX, async { while !is_fresh() && tips.next().await.is_some() {} })
+                .await;
+            *last = Some(Instant::now());
+        }
+    }
+
+    /// Whether `from` answered with a header that others among `peers` left behind a good while ago.
+    pub async fn is_outdated(&self, header: &CertifiedHeader, from: &Remote, peers: &Order) -> bool {
+        if self.age(header) <= FRESH {
+            return false;
+        }
+        let began = Instant::now();
+        self.canvass(peers).await;
+        let outdated = self.tip().time.since(header.time) > FRESH / 2;
+        if outdated {
+            from.standing.blame(Blame::STALE, began);
+        }
+        outdated
+    }
+
+    /// The header at `height`, which `from` has proved something against.
+    pub async fn certify(
+        &self,
+        from: &Remote,
+        height: Height,
+        advance: Option<Box<Advance>>,
+    ) -> Result<CertifiedHeader, Trouble> {
+        if let Some(known) = self.known(height, advance.as_deref()) {
+            return Ok(known);
+        }
+        // This happens once a block, and boxing it keeps every other answer's future small.
+        Box::pin(async {
+            let _turn = from.catching_up.lock().await;
+            if let Some(known) = self.known(height, advance.as_deref()) {
+                return Ok(known);
+            }
+            let advance = match advance {
+                Some(advance) => check_height(advance, height)?,
+                None => self.fetch_header(from, height).await?,
+            };
+            let pool = self.walk_to(from, self.settings().epoch_of(height)).await?;
+            self.adopt(from, *advance, &pool).await
+        })
+        .await
+    }
+
+    fn known(&self, height: Height, claim: Option<&Advance>) -> Option<CertifiedHeader> {
+        let header = self.trust.read().header(height)?.clone();
+        claim.is_none_or(|claim| claim.header.leaf == *header.leaf()).then_some(header)
+    }
+
+    async fn step(&self, from: &Remote, question: Question) -> Result<Reply, Trouble> {
+        timeout(STEP_TIME_MAX, self.ask(from, question)).await.unwrap_or(Err(Trouble::Silent))
+    }
+
+    async fn fetch_header(&self, from: &Remote, height: Height) -> Result<Box<Advance>, Trouble> {
+        let advance = self.step(from, Question::Header(height)).await?.advance;
+        // A peer leaves out the header that it knows this client to have.
+        let own = || {
+            Some(Box::new(Advance { header: self.known(height, None)?.sealed().clone(), consistency: None }))
+        };
+        check_height(advance.or_else(own).ok_or(Trouble::OFF_THE_POINT)?, height)
+    }
+
+    /// A proof that joins `block` to the log as it is now, or nothing if `from` gives a wrong one.
+    async fn fetch_tie(
+        &self,
+        from: &Remote,
+        block: BlockId,
+    ) -> Result<Option<(Height, ConsistencyProof)>, Trouble> {
+        let tip = self.tip().id();
+        let question = Question::Consistency { old: tip.min(block).height, new: tip.max(block).height };
+        match self.step(from, question).await?.answer {
+            Answer::Consistency(proof) => Ok(joins(&proof, tip, block).then_some((tip.height, proof))),
+            _ => Err(Trouble::OFF_THE_POINT),
+        }
+    }
+
+    async fn adopt(
+        &self,
+        from: &Remote,
+        advance: Advance,
+        pool: &Arc<Pool>,
+    ) -> Result<CertifiedHeader, Trouble> {
+        let turn = self.checking.lock().await;
+        if let Some(known) = self.known(advance.header.leaf.header.height, Some(&advance)) {
+            return Ok(known);
+        }
+        let header = advance.header.verify(pool)?;
+        let mut is_tied = self.keep(&header, advance.consistency)?;
+        drop(turn);
+        // Other answers may move the tip while a proof is on its way, but only until it passes this header.
+        while !is_tied {
+            match self.fetch_tie(from, header.id()).await? {
+                Some(proof) => is_tied = self.keep(&header, Some(proof))?,
+                None => return Err(self.probe_fork(from).await),
+            }
+        }
+        Ok(header)
+    }
+
+    fn keep(
+        &self,
+        header: &CertifiedHeader,
+        proof: Option<(Height, ConsistencyProof)>,
+    ) -> Result<bool, Trouble> {
+        let tie = self.trust.write().adopt(header, proof.as_ref());
+        match tie {
+            Tie::Holds => self.tip_moved.notify_waiters(),
+            Tie::Unproved => {}
+            Tie::Contradicts(ours) => {
+                let fork = self.fork.get_or_init(|| Error::Fork { ours, theirs: header.id() });
+                tracing::error!("{fork}");
+                return Err(BadProof("its log is another").into());
+            }
+        }
+        Ok(tie == Tie::Holds)
+    }
+
+    /// A wrong proof is only a lie, unless its sender can also show a rival to the tip that is certified.
+    async fn probe_fork(&self, from: &Remote) -> Trouble {
+        let tip = self.tip();
+        let pool = self.trust.read().pool(tip.epoch).cloned();
+        if let (Some(pool), Ok(rival)) = (pool, self.fetch_header(from, tip.height).await)
+            && let Ok(rival) = rival.header.verify(&pool)
+        {
+            _ = self.keep(&rival, None);
+        }
+        BadProof("its header is not shown to be on this log").into()
+    }
+
+    /// The pool of `epoch`, after every closing header between the tip and there.
+    async fn walk_to(&self, from: &Remote, epoch: Epoch) -> Result<Arc<Pool>, Trouble> {
+        let settings = self.settings();
+        loop {
+            let held = |epoch| self.trust.read().pool(epoch).cloned();
+            if let Some(pool) = held(epoch) {
+                return Ok(pool);
+            }
+            let tip = self.tip();
+            let open = settings.epoch_of(tip.height.next());
+            let tip_names = |epoch| tip.epoch.next() == epoch && tip.next_pool.is_some();
+            let wanted = match held(open) {
+                _ if epoch <= open || tip_names(epoch) => epoch,
+                None => open,
+                Some(pool) => {
+                    self.adopt(from, *self.fetch_header(from, settings.closing(open)).await?, &pool).await?;
+                    continue;
+                }
+            };
+            let naming = if tip_names(wanted) {
+                tip
+            } else {
+                self.ancestor(from, settings.closing(wanted.previous())).await?
+            };
+            let Answer::Roster(roster) = self.step(from, Question::Roster(wanted)).await?.answer else {
+                return Err(Trouble::OFF_THE_POINT);
+            };
+            let pool = Pool::verify(self.config.genesis.federation(), *roster, &naming)?;
+            BadProof::unless(pool.epoch() == wanted, "the roster is of another epoch")?;
+            self.trust.write().keep_pool(pool);
+        }
+    }
+
+    /// A block below the tip. It is saved because the tip extends it, but its votes are unchecked: that would
+    /// take the pool before, and so on back to genesis. So it must never be kept or shown.
+    async fn ancestor(&self, from: &Remote, height: Height) -> Result<CertifiedHeader, Trouble> {
+        if let Some(known) = self.known(height, None) {
+            return Ok(known);
+        }
+        let Advance { header: sealed, consistency } = *self.fetch_header(from, height).await?;
+        let tie = self.trust.read().tie(&sealed.leaf, consistency.as_ref());
+        let is_tied = tie == Tie::Holds || self.fetch_tie(from, sealed.leaf.id()).await?.is_some();
+        BadProof::unless(is_tied, "its header is not on this log")?;
+        Ok(CertifiedHeader::trust(sealed))
+    }
+
+    pub async fn keep_up(self: Arc<Self>) {
+        loop {
+            self.tip_doubted.notified().await;
+            _ = self.latest(Instant::now() + STEP_TIME_MAX).await;
+            sleep(RESPITE).await;
+        }
+    }
+
+    /// Fetches each pool as soon as the log names it, so that no booking waits for that.
+    pub async fn keep_pools(self: Arc<Self>) {
+        let mut seen = self.height();
+        loop {
+            let tip = until(&self.tip_moved, || Some(self.tip()).filter(|tip| tip.height > seen)).await;
+            seen = tip.height;
+            let next = tip.epoch.next();
+            if tip.next_pool.is_some() && self.trust.read().pool(next).is_none() && self.age(&tip) <= FRESH {
+                _ = self.pool(next, Instant::now() + STEP_TIME_MAX).await;
+            }
+        }
+    }
+}
+
+fn check_height(advance: Box<Advance>, height: Height) -> Result<Box<Advance>, Trouble> {
+    let leaf = &advance.header.leaf;
+    BadProof::unless(
+        leaf.header.height == height && leaf.is_well_formed(),
+        "the header is of another height",
+    )?;
+    Ok(advance)
+}

@@ -1,0 +1,54 @@
+//! Reads, transactions, bookings and watches, with every answer verified.
+//!
+//! A [`Client`] trusts its genesis file and nothing else. Its certified height only rises, a read is at least
+//! as high as the client was when it began, and a transaction that has been sent is decided only by a proof.
+//!
+//! ```no_run
+//! # use harborline_client as client;
+//! use client::{Booked, Booking, Client, Config};
+//!
+//! # async fn book(genesis: proofs::Genesis, secret: proofs::SecretKey) -> Result<(), client::Error> {
+//! let broker = Client::connect(Config::new(genesis.into()))?.broker(secret);
+//! let slots = vec![vec!["dock/ORD-17/2027-01-04/0800".parse()?], vec!["dock/ORD-17/2027-01-04/0830".parse()?]];
+//! match broker.request().key("load L123").book(&Booking::new(slots, "load L123".parse()?)).await?.value {
+//!     Booked::Choice(choice) => println!("choice {choice} is yours"),
+//!     Booked::Taken => println!("both are taken"),
+//! }
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! Only a [`Transport`] touches the network. The rest runs on Tokio's clock and one seeded generator, and never
+//! depends on a hash map's order, so a paused runtime with one thread replays it exactly.
+
+mod admission;
+mod ask;
+mod attempt;
+mod booking;
+mod client;
+mod error;
+mod fate;
+mod follow;
+mod once;
+mod read;
+mod rebuild;
+mod remote;
+mod request;
+mod standing;
+mod stored;
+mod submit;
+mod transport;
+mod trust;
+mod tx;
+mod watch;
+
+pub use attempt::{Attempt, Outcome};
+pub use booking::{Booked, Booking, Won};
+pub use client::{Client, Config};
+pub use error::{Ending, Error, Trouble};
+pub use fate::{BadTicket, Fate, Ticket};
+pub use read::{At, Listing, Rows};
+pub use request::{Broker, Done, Request};
+pub use transport::{Inbox, Transport};
+pub use tx::Tx;
+pub use watch::{Changes, Displaced, Watch, Witness};

@@ -1,0 +1,225 @@
+//! Reads and listings. Each is of one certified height, no lower than the client was when it began.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use proofs::codec::List;
+use proofs::read::{ListProof, ProvenRow, ReadProof};
+use proofs::row::Row;
+use proofs::{CertifiedHeader, Folder, Hash, Height, Key, PeerKey, Shard};
+pub use protocol::keeper::At;
+use protocol::keeper::{Answer, Question};
+use protocol::message::{self, Cannot};
+use tokio::time::Instant;
+
+use crate::ask::Pace;
+use crate::client::{Core, persist};
+use crate::remote::Remote;
+use crate::{Client, Error, Trouble};
+
+#[derive(Clone, Debug)]
+pub struct Rows {
+    pub header: CertifiedHeader,
+    /// One for each key, in the order asked.
+    pub rows: Vec<ProvenRow>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Listing {
+    pub header: CertifiedHeader,
+    /// The keys that hold a value, in order, with none left out.
+    pub rows: Vec<Row>,
+    /// The key that the next page comes after, unless the folder ends here.
+    pub next: Option<Key>,
+}
+
+/// What one keeper proved about some keys of its shard.
+pub struct ShardRead {
+    pub header: CertifiedHeader,
+    pub proof: Box<ReadProof>,
+    pub rows: Vec<ProvenRow>,
+}
+
+impl Client {
+    pub async fn get(&self, keys: &[Key], min_height: Height) -> Result<Rows, Error> {
+        let at = At::AtLeast(min_height.max(self.core.height()));
+        let rows = self.admit(|deadline| self.core.read(keys, at, deadline)).await?;
+        Ok(Rows { header: self.core.report(rows.header).await?, ..rows })
+    }
+
+    /// Every key directly in `folder`.
+    pub async fn list(&self, folder: &Folder, min_height: Height) -> Result<Listing, Error> {
+        let at = At::AtLeast(min_height.max(self.core.height()));
+        let listing = self.admit(|deadline| self.core.list(folder, at, deadline)).await?;
+        Ok(Listing { header: self.core.report(listing.header).await?, ..listing })
+    }
+
+    /// Up to `limit` keys that follow `after`. Ask for later pages at exactly the first one's height, which
+    /// keepers can answer for during 64 blocks.
+    pub async fn page(
+        &self,
+        folder: &Folder,
+        after: Option<&Key>,
+        at: At,
+        limit: usize,
+    ) -> Result<Listing, Error> {
+        let page = match at {
+            At::AtLeast(height) => {
+                let at = At::AtLeast(height.max(self.core.height()));
+                self.admit(|deadline| self.core.page(folder, after, at, limit, deadline)).await?
+            }
+            At::Exactly(_) => self.core.page(folder, after, at, limit, self.core.deadline()).await?,
+        };
+        Ok(Listing { header: self.core.report(page.header).await?, ..page })
+    }
+
+    async fn admit<T, F>(&self, read: impl Fn(Instant) -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        // Reads are no broker's, so they share one queue.
+        let _permit = self.core.reads.enter(PeerKey([0; 32])).await?;
+        let (began, deadline) = (Instant::now(), self.core.deadline());
+        persist(deadline, || read(deadline)).await.inspect(|_| self.core.reads.note(began))
+    }
+}
+
+impl Core {
+    pub fn shard(&self, folder: &Hash) -> Shard {
+        self.settings().shards.of(folder)
+    }
+
+    /// The places in `keys` that each proof would cover.
+    pub fn by_shard(&self, keys: &[Key]) -> Vec<(Shard, Vec<usize>)> {
+        let mut places = BTreeMap::<_, Vec<_>>::new();
+        for (place, key) in keys.iter().enumerate() {
+            places.entry(self.shard(&key.folder_hash())).or_default().push(place);
+        }
+        let chunks = places.iter().flat_map(|(shard, places)| {
+            places.chunks(ReadProof::KEYS_MAX).map(|places| (*shard, places.to_vec()))
+        });
+        chunks.collect()
+    }
+
+    pub async fn read(&self, keys: &[Key], at: At, deadline: Instant) -> Result<Rows, Error> {
+        let groups = self.by_shard(keys);
+        let read = async |(shard, places): &(Shard, Vec<usize>), at| {
+            let keys: Vec<_> = places.iter().map(|place| keys[*place].clone()).collect();
+            self.read_shard(*shard, &keys, at, deadline).await
+        };
+        let mut reads = try_join_all(groups.iter().map(|group| read(group, at))).await?;
+        let newest = reads.iter().map(|read| &read.header).max_by_key(|header| header.height);
+        let header = newest.ok_or(Error::BadRequest("no key was named: name at least one"))?.clone();
+        // Keepers are nearly always at one height, so to ask them all at once usually saves a round trip.
+        let lagging = reads.iter_mut().zip(&groups).filter(|(old, _)| old.header.height != header.height);
+        let again = At::Exactly(header.height);
+        try_join_all(lagging.map(async |(old, group)| read(group, again).await.map(|new| *old = new)))
+            .await?;
+        let placed = groups.iter().zip(reads).flat_map(|((_, places), read)| places.iter().zip(read.rows));
+        let mut rows: Vec<_> = placed.collect();
+        rows.sort_unstable_by_key(|(place, _)| **place);
+        Ok(Rows { header, rows: rows.into_iter().map(|(_, row)| row).collect() })
+    }
+
+    pub async fn read_shard(
+        &self,
+        shard: Shard,
+        keys: &[Key],
+        at: At,
+        deadline: Instant,
+    ) -> Result<ShardRead, Error> {
+        let question = |at| Question::Read { keys: List::first_of(keys.iter().cloned()), at };
+        let check = |answer, table| match answer {
+            Answer::Read(proof) => Ok((proof.check(table, keys)?, proof)),
+            _ => Err(Trouble::OFF_THE_POINT),
+        };
+        let (header, (rows, proof)) =
+            self.ask_keepers(shard, at, Pace::Prompt, deadline, question, check).await?;
+        Ok(ShardRead { header, proof, rows })
+    }
+
+    pub async fn list(&self, folder: &Folder, at: At, deadline: Instant) -> Result<Listing, Error> {
+        let mut listing = self.page(folder, None, at, ListProof::ROWS_MAX, deadline).await?;
+        let at = At::Exactly(listing.header.height);
+        while let Some(after) = &listing.next {
+            let page = self.page(folder, Some(after), at, ListProof::ROWS_MAX, deadline).await?;
+            listing.rows.extend(page.rows);
+            listing.next = page.next;
+        }
+        Ok(listing)
+    }
+
+    async fn page(
+        &self,
+        folder: &Folder,
+        after: Option<&Key>,
+        at: At,
+        limit: usize,
+        deadline: Instant,
+    ) -> Result<Listing, Error> {
+        let limit = limit.min(ListProof::ROWS_MAX) as u16;
+        let question = |at| Question::List { folder: folder.clone(), after: after.cloned(), limit, at };
+        let check = |answer, table| match answer {
+            Answer::List(proof) => Ok(proof.check(table, folder, after)?),
+            _ => Err(Trouble::OFF_THE_POINT),
+        };
+        let shard = self.shard(&folder.hash());
+        let (header, page) = self.ask_keepers(shard, at, Pace::Prompt, deadline, question, check).await?;
+        Ok(Listing { header, rows: page.rows().to_vec(), next: page.next().cloned() })
+    }
+
+    /// Gets an answer that passes `check` against the shard table at a height that suits `at`. Unless that
+    /// height is exact, the answer is also as fresh as these keepers can make it.
+    pub async fn ask_keepers<T>(
+        &self,
+        shard: Shard,
+        at: At,
+        pace: Pace,
+        deadline: Instant,
+        question: impl Fn(At) -> Question,
+        check: impl Fn(Answer, Hash) -> Result<T, Trouble>,
+    ) -> Result<(CertifiedHeader, T), Error> {
+        let (keepers, question, check) = (self.keepers(shard), &question, &check);
+        let (mut at, mut is_second_try) = (at, false);
+        loop {
+            let ask = |from: Arc<Remote>| async move {
+                let reply = self.ask(&from, message::Question::Keeper(question(at))).await?;
+                let message::Answer::Keeper(answer) = reply.answer else {
+                    return Err(Trouble::OFF_THE_POINT);
+                };
+                let height = height_of(&answer).ok_or(Trouble::OFF_THE_POINT)?;
+                match at {
+                    At::AtLeast(least) if height < least => {
+                        return Err(Trouble::Cannot(Cannot::Behind(height)));
+                    }
+                    At::Exactly(wanted) if height != wanted => return Err(Trouble::OFF_THE_POINT),
+                    _ => {}
+                }
+                let header = self.certify(&from, height, reply.advance).await?;
+                Ok((check(answer, header.table)?, header, from))
+            };
+            let (proven, header, from) = self.ask_any(keepers, pace, deadline, ask).await?;
+            match at {
+                At::Exactly(_) => return Ok((header, proven)),
+                _ if !is_second_try && Box::pin(self.is_outdated(&header, &from, keepers)).await => {
+                    (at, is_second_try) = (At::AtLeast(self.height()), true);
+                }
+                _ if self.age(&header) > self.config.age_max => {
+                    return Err(Error::Stale { height: header.height });
+                }
+                _ => return Ok((header, proven)),
+            }
+        }
+    }
+}
+
+fn height_of(answer: &Answer) -> Option<Height> {
+    match answer {
+        Answer::Read(proof) => Some(proof.height()),
+        Answer::List(proof) => Some(proof.height()),
+        Answer::Changes(proof) => Some(proof.height()),
+        Answer::History(proof) => Some(proof.height()),
+        _ => None,
+    }
+}

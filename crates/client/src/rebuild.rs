@@ -1,0 +1,106 @@
+//! The slow path to anything that peers have forgotten: a block's body, rebuilt from 50 of its pieces.
+
+use std::time::Duration;
+
+use futures::stream::{self, FuturesUnordered};
+use futures::{Stream, StreamExt, TryStreamExt};
+use proofs::body::Body;
+use proofs::outcome::Searched;
+use proofs::pieces::Gathered;
+use proofs::pool::{MemberId, Pool};
+use proofs::{CertifiedHeader, Height, codec};
+use protocol::message::{Answer, Question};
+use tokio::time::Instant;
+
+use crate::Error;
+use crate::ask::next_by;
+use crate::client::Core;
+use crate::fate::Doubt;
+
+const BLOCKS_AT_ONCE: usize = 8;
+/// How long holders get to send their pieces before others are asked as well.
+const PIECES_TIME: Duration = Duration::from_millis(500);
+
+impl Core {
+    /// The blocks after `after` and up to `last`, in order.
+    pub fn bodies(
+        &self,
+        after: Height,
+        last: Height,
+        deadline: Instant,
+    ) -> impl Stream<Item = Result<(CertifiedHeader, Body), Error>> {
+        stream::iter(after.next().through(last))
+            .map(move |height| self.body(height, deadline))
+            .buffered(BLOCKS_AT_ONCE)
+    }
+
+    pub async fn body(&self, height: Height, deadline: Instant) -> Result<(CertifiedHeader, Body), Error> {
+        let header = self.header(height, deadline).await?;
+        if header.transactions == 0 {
+            return Ok((header, Body::default()));
+        }
+        let pool = self.pool(header.epoch, deadline).await?;
+        let bytes = self.gather(&header, &pool, deadline).await.and_then(|pieces| pieces.rebuild());
+        Ok((header, bytes.and_then(|bytes| codec::decode(&bytes).ok()).ok_or(Error::NotHeld)?))
+    }
+
+    /// Asks just enough of the block's committee, and more of it whenever some let us down.
+    async fn gather(
+        &self,
+        header: &CertifiedHeader,
+        pool: &std::sync::Arc<Pool>,
+        deadline: Instant,
+    ) -> Option<Gathered> {
+        let committee = pool.committee(header.round);
+        let seats = |member: MemberId| committee.seats_of(member).count();
+        let mut holders = committee.members();
+        holders.sort_by_key(|member| seats(*member));
+        let mut holders = holders.into_iter().rev().cycle();
+        let (mut gathered, mut asked, mut expected) =
+            (Gathered::new(header.body), FuturesUnordered::new(), 0);
+        let (mut wake, mut asks_left) = (Instant::now(), 0);
+        while gathered.missing() > 0 {
+            if Instant::now() >= wake {
+                (wake, asks_left, expected) = (Instant::now() + PIECES_TIME, committee.members().len(), 0);
+            }
+            while expected < gathered.missing() && asks_left > 0 {
+                let member = holders.next()?;
+                (expected, asks_left) = (expected + seats(member), asks_left - 1);
+                let from = self.remotes.meet(pool.member(member).contact.clone());
+                asked.push(async move { (member, self.ask(&from, Question::Share(header.id())).await) });
+            }
+            if let Some((member, reply)) = next_by(&mut asked, wake.min(deadline)).await {
+                expected = expected.saturating_sub(seats(member));
+                if let Ok(Answer::Share(share)) = reply.map(|reply| reply.answer) {
+                    _ = gathered.add(share);
+                }
+            }
+            if Instant::now() >= deadline {
+                return None;
+            }
+        }
+        Some(gathered)
+    }
+
+    /// Looks for a transaction in the bodies of the blocks up to `last`.
+    pub async fn search_bodies(
+        &self,
+        doubt: Doubt,
+        last: Height,
+        deadline: Instant,
+    ) -> Result<Searched, Error> {
+        let mut bodies = Box::pin(self.bodies(doubt.absent_through, last, deadline));
+        while let Some((header, body)) = bodies.try_next().await? {
+            let outcomes = body.outcomes(self.config.genesis.id());
+            if outcomes.get(&doubt.ticket.id).is_some() {
+                let receipts = outcomes.tree().prove(&[doubt.ticket.id]).receipts(&header);
+                return receipts
+                    .ok()
+                    .and_then(|mut all| all.pop())
+                    .map(Searched::Found)
+                    .ok_or(Error::NotHeld);
+            }
+        }
+        Ok(Searched::AbsentThrough(last))
+    }
+}

@@ -1,0 +1,144 @@
+//! One peer as a client sees it: the questions and transactions that it owes a word about.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use proofs::Contact;
+use proofs::outcome::Receipt;
+use proofs::transaction::TransactionId;
+use protocol::message::{Advance, Answer, AskId, Message, Question, TurnedBack};
+use tokio::sync::{Semaphore, oneshot};
+use tokio::time::Instant;
+
+use crate::Trouble;
+use crate::client::Core;
+use crate::standing::Standing;
+
+pub struct Remote {
+    pub contact: Contact,
+    pub standing: Standing,
+    pub questions: Owed<AskId, Reply>,
+    pub transactions: Owed<TransactionId, Word>,
+    /// Held while this peer backs up a claim about the log, so that it is asked only once.
+    pub catching_up: tokio::sync::Mutex<()>,
+    /// Bounds the receipts that wait for their header.
+    pub unchecked: Arc<Semaphore>,
+    asked: AtomicU64,
+}
+
+pub struct Reply {
+    pub advance: Option<Box<Advance>>,
+    pub answer: Answer,
+}
+
+/// What a gatherer said of a transaction.
+pub enum Word {
+    /// With the time that it arrived.
+    Receipt(Receipt, Instant),
+    TurnedBack(TurnedBack),
+}
+
+/// Callers who each wait for one thing. One who stops waiting leaves nothing behind.
+pub struct Owed<K, T> {
+    waiting: Mutex<BTreeMap<K, oneshot::Sender<Result<T, Trouble>>>>,
+    count: AtomicUsize,
+}
+
+struct Claim<'a, K: Ord, T> {
+    owed: &'a Owed<K, T>,
+    key: K,
+    receiver: oneshot::Receiver<Result<T, Trouble>>,
+}
+
+impl<K: Ord + Copy, T> Owed<K, T> {
+    fn new() -> Self {
+        Self { waiting: Mutex::default(), count: AtomicUsize::new(0) }
+    }
+
+    /// Calls `send`, and waits. A later wait for the same key takes this one's place.
+    pub async fn wait(&self, key: K, send: impl FnOnce()) -> Result<T, Trouble> {
+        let (sender, receiver) = oneshot::channel();
+        self.waiting.lock().insert(key, sender);
+        self.count.fetch_add(1, Relaxed);
+        let mut claim = Claim { owed: self, key, receiver };
+        send();
+        (&mut claim.receiver).await.unwrap_or(Err(Trouble::Silent))
+    }
+
+    pub fn settle(&self, key: &K, result: Result<T, Trouble>) {
+        let sender = self.waiting.lock().remove(key);
+        _ = sender.map(|sender| sender.send(result));
+    }
+
+    fn fail_all(&self, trouble: &Trouble) {
+        let all = std::mem::take(&mut *self.waiting.lock());
+        all.into_values().for_each(|sender| _ = sender.send(Err(trouble.clone())));
+    }
+
+    pub fn count(&self) -> usize {
+        self.count.load(Relaxed)
+    }
+}
+
+impl<K: Ord, T> Drop for Claim<'_, K, T> {
+    fn drop(&mut self) {
+        self.owed.count.fetch_sub(1, Relaxed);
+        if !self.receiver.is_terminated() {
+            self.receiver.close();
+            let mut waiting = self.owed.waiting.lock();
+            if waiting.get(&self.key).is_some_and(oneshot::Sender::is_closed) {
+                waiting.remove(&self.key);
+            }
+        }
+    }
+}
+
+impl Remote {
+    pub fn new(contact: Contact) -> Self {
+        Self {
+            contact,
+            standing: Standing::new(),
+            questions: Owed::new(),
+            transactions: Owed::new(),
+            catching_up: Default::default(),
+            unchecked: Arc::new(Semaphore::new(256)),
+            asked: AtomicU64::new(0),
+        }
+    }
+
+    pub fn answered(&self, id: AskId, advance: Option<Box<Advance>>, answer: Answer) {
+        let reply = match answer {
+            Answer::Cannot(why) => Err(Trouble::Cannot(why)),
+            answer => Ok(Reply { advance, answer }),
+        };
+        self.questions.settle(&id, reply);
+    }
+
+    pub fn turned_back(&self, id: TransactionId, why: TurnedBack) {
+        self.transactions.settle(&id, Ok(Word::TurnedBack(why)));
+    }
+
+    pub fn lost(&self, trouble: Trouble) {
+        self.questions.fail_all(&trouble);
+        self.transactions.fail_all(&trouble);
+    }
+}
+
+impl Core {
+    /// Waits for as long as the link lasts.
+    pub async fn ask(&self, remote: &Remote, question: Question) -> Result<Reply, Trouble> {
+        let id = AskId(remote.asked.fetch_add(1, Relaxed));
+        let ask = Message::Ask { id, known: self.height(), question };
+        remote.questions.wait(id, || self.transport.send(&remote.contact, ask)).await
+    }
+
+    pub fn name(&self, remote: &Remote) -> String {
+        let Contact { key, address } = &remote.contact;
+        match self.registry().find(key) {
+            Some((_, peer)) => format!("{} at {address}", peer.name),
+            None => format!("{key:?} at {address}"),
+        }
+    }
+}

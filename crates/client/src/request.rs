@@ -1,0 +1,210 @@
+//! A broker's request, from admission to its answer. It makes one attempt at a time, and begins another only
+//! once the last is proved not to have committed. So it takes effect at most once.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use proofs::outcome::{Denial, Receipt, Verdict};
+use proofs::transaction::{Offer, SignedTransaction};
+use proofs::{PeerKey, Position, SecretKey};
+use tokio::time::{Instant, sleep};
+
+use crate::admission::OVERLOADED;
+use crate::client::RESPITE;
+use crate::fate::Doubt;
+use crate::{Attempt, Client, Error, Fate, Ticket, Tx};
+
+const BACKOFF_MIN: Duration = Duration::from_millis(25);
+/// After this many lost races a request no longer backs off, which puts it ahead of those that have lost fewer.
+const BACKOFFS_MAX: u32 = 4;
+
+/// A client, and a key that writes for one broker. Cheap to clone.
+#[derive(Clone)]
+pub struct Broker {
+    pub(crate) client: Client,
+    secret: Arc<SecretKey>,
+    pub(crate) key: PeerKey,
+}
+
+/// Set any options, and then say what is to be done.
+#[must_use]
+pub struct Request<'a> {
+    pub(crate) broker: &'a Broker,
+    pub(crate) key: Option<&'a str>,
+    pub(crate) makes_offers: bool,
+    pub(crate) retries: bool,
+    attempts: Option<&'a mut Vec<Attempt>>,
+    think: Duration,
+}
+
+#[derive(Clone, Debug)]
+pub struct Done<T> {
+    pub value: T,
+    /// There is none if this call wrote nothing.
+    pub receipt: Option<Receipt>,
+    /// Where the request was saved, by this call or by an earlier one with its request key.
+    pub position: Option<Position>,
+    /// Whether this is the result of an earlier call with the same request key.
+    pub is_repeat: bool,
+}
+
+impl Client {
+    pub fn broker(&self, secret: SecretKey) -> Broker {
+        Broker { client: self.clone(), key: secret.peer_key(), secret: Arc::new(secret) }
+    }
+}
+
+impl Broker {
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    pub fn request(&self) -> Request<'_> {
+        Request {
+            broker: self,
+            key: None,
+            makes_offers: true,
+            retries: true,
+            attempts: None,
+            think: Duration::ZERO,
+        }
+    }
+
+    /// Runs `body` and commits what it wrote, running it afresh after each conflict.
+    pub async fn transact<T, F>(&self, body: impl FnMut(Tx) -> F) -> Result<Done<T>, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        self.request().run(body).await
+    }
+}
+
+impl<'a> Request<'a> {
+    /// Names the request. Asking again under this name, from anywhere and at any time, returns the first result
+    /// and does nothing more. It costs a row in the broker's own namespace, under `.requests/`.
+    pub fn key(self, key: &'a str) -> Self {
+        Self { key: Some(key), ..self }
+    }
+
+    /// Adds each attempt to `attempts` as it ends, whatever the result.
+    pub fn record(self, attempts: &'a mut Vec<Attempt>) -> Self {
+        Self { attempts: Some(attempts), ..self }
+    }
+
+    /// Pauses between the first read and the first submission, as a person would.
+    pub fn think(self, think: Duration) -> Self {
+        Self { think, ..self }
+    }
+
+    /// Has a booking send only its best free choice at each attempt, where it would send them all as an offer.
+    pub fn plain_retries(self) -> Self {
+        Self { makes_offers: false, ..self }
+    }
+
+    pub(crate) async fn run<T, F>(mut self, mut body: impl FnMut(Tx) -> F) -> Result<Done<T>, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        let core = &self.broker.client.core;
+        let _permit = core.writes.enter(self.broker.key).await?;
+        let (deadline, mut losses) = (core.deadline() + self.think, 0);
+        loop {
+            let tx = Tx::new(core.clone(), deadline);
+            let error = match self.attempt(&tx, body(tx.clone()), deadline).await {
+                Ok(done) => return Ok(done),
+                Err(error) => error,
+            };
+            let pause = match error {
+                Error::Conflict { .. } | Error::TooOld { .. } if losses >= BACKOFFS_MAX => Duration::ZERO,
+                Error::Conflict { .. } | Error::TooOld { .. } => {
+                    core.up_to(BACKOFF_MIN * ((1 << losses) - 1))
+                }
+                Error::Overloaded { .. } => RESPITE + core.up_to(RESPITE),
+                _ if error.may_pass() => RESPITE,
+                _ => return Err(error),
+            };
+            if !(self.retries || error.may_pass()) || Instant::now() + pause + RESPITE >= deadline {
+                return Err(error);
+            }
+            if !pause.is_zero() {
+                sleep(pause).await;
+            }
+            losses += 1;
+        }
+    }
+
+    async fn attempt<T>(
+        &mut self,
+        tx: &Tx,
+        body: impl Future<Output = Result<T, Error>>,
+        deadline: Instant,
+    ) -> Result<Done<T>, Error> {
+        let (core, began) = (&self.broker.client.core, Instant::now());
+        let (value, signed) = match self.prepare(tx, body).await {
+            Ok((value, Some(signed))) => (value, signed),
+            unsent => {
+                self.attempts.iter_mut().for_each(|attempts| attempts.push(tx.attempt()));
+                let (value, _) = unsent?;
+                if let Some(header) = tx.header() {
+                    core.report(header).await?;
+                }
+                return Ok(Done { value, receipt: None, position: None, is_repeat: false });
+            }
+        };
+        let think = std::mem::take(&mut self.think);
+        if !think.is_zero() {
+            sleep(think).await;
+        }
+        let (sent, read_height) = (Instant::now(), signed.offer.read_height);
+        // Its nonce is new, so it cannot be in any block that is certified already.
+        let doubt = Doubt { ticket: Ticket { id: signed.id(), read_height }, absent_through: core.height() };
+        let (fate, answered) =
+            core.decide(&signed, doubt, deadline.max(sent + core.config.patience / 4)).await;
+        core.writes.note(began + think);
+        if let Fate::Included(receipt) = &fate
+            && let Err(error) = core.report(receipt.header().clone()).await
+        {
+            // To keep a certified outcome from the caller would do more harm than a height that may go back.
+            tracing::warn!(%error, "reporting a receipt all the same");
+        }
+        if let Some(attempts) = &mut self.attempts {
+            let mut attempt = Attempt { sent: Some(sent), answered: Some(answered), ..tx.attempt() };
+            attempt.submitted(&signed.offer, doubt.ticket, fate.clone());
+            attempts.push(attempt);
+        }
+        let receipt = committed(fate, &signed.offer, doubt.ticket)?;
+        Ok(Done { value, position: Some(receipt.position()), receipt: Some(receipt), is_repeat: false })
+    }
+
+    async fn prepare<T>(
+        &self,
+        tx: &Tx,
+        body: impl Future<Output = Result<T, Error>>,
+    ) -> Result<(T, Option<SignedTransaction>), Error> {
+        let Broker { client, secret, .. } = self.broker;
+        let (value, offer) = (body.await?, tx.offer().await?);
+        client.core.unforked()?;
+        Ok((value, offer.map(|offer| offer.sign(client.genesis().id(), secret)).transpose()?))
+    }
+}
+
+fn committed(fate: Fate, offer: &Offer, ticket: Ticket) -> Result<Receipt, Error> {
+    let name = |place: u16| offer.names().nth(place.into()).unwrap_or_default().to_owned();
+    let too_old = Error::TooOld { read_height: offer.read_height };
+    Err(match fate {
+        Fate::Included(receipt) => match receipt.verdict() {
+            Verdict::Committed { .. } => return Ok(receipt),
+            Verdict::Conflict { name: place, changed_at } => {
+                Error::Conflict { name: name(place), changed_at }
+            }
+            Verdict::TooOld => too_old,
+            Verdict::Denied(Denial::Signer) => Error::SignerDenied,
+            Verdict::Denied(Denial::Key { name: place }) => Error::KeyDenied { key: name(place) },
+            Verdict::Denied(Denial::Held { name: place }) => Error::Held { key: name(place) },
+            Verdict::Full => OVERLOADED,
+        },
+        Fate::Doomed { key, changed_at } => Error::Conflict { name: key.to_string(), changed_at },
+        Fate::NeverIncluded => too_old,
+        Fate::Undecided => Error::Undecided { ticket },
+    })
+}

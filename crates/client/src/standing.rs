@@ -1,0 +1,205 @@
+//! Whom to ask first. A client keeps to few peers, and turns away from one that fails it until the blame fades.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use links::Fault;
+use parking_lot::{Mutex, RwLock};
+use proofs::transaction::TransactionId;
+use proofs::{Contact, Epoch, Hash, PeerKey, Shard, Shards};
+use tokio::time::Instant;
+
+use crate::Trouble;
+use crate::client::Core;
+use crate::remote::Remote;
+
+/// How many seconds a failing is remembered for.
+#[derive(Clone, Copy)]
+pub struct Blame(u64);
+
+impl Blame {
+    /// Honest peers are often a moment behind, or busy.
+    pub const SLIGHT: Self = Self(1);
+    pub const SLOW: Self = Self(10);
+    pub const STALE: Self = Self(60);
+    /// Every second chance for a gatherer that swallows transactions delays about a second's bookings.
+    const SWALLOWED: Self = Self(180);
+    pub const LIED: Self = Self(600);
+    const MOST: Self = Self(1200);
+    /// Peers within this much of each other rank the same, so that a client does not flit between them.
+    const STEP: Self = Self(60);
+
+    pub fn of(trouble: &Trouble) -> Self {
+        match trouble {
+            _ if trouble.is_final() => Self::LIED,
+            Trouble::Link(Fault::Idle) => Self(0),
+            Trouble::Cannot(_) => Self::SLIGHT,
+            _ => Self::SLOW,
+        }
+    }
+}
+
+/// Times are milliseconds after `born`.
+pub struct Standing {
+    born: Instant,
+    blamed_until: AtomicU64,
+    /// When it was last blamed, and the transactions that it is suspected of swallowing.
+    record: Mutex<(Option<Instant>, VecDeque<TransactionId>)>,
+}
+
+impl Standing {
+    pub fn new() -> Self {
+        Self { born: Instant::now(), blamed_until: AtomicU64::new(0), record: Mutex::default() }
+    }
+
+    fn left_ms(&self, now: Instant) -> u64 {
+        self.blamed_until.load(Relaxed).saturating_sub(self.ms(now))
+    }
+
+    fn ms(&self, now: Instant) -> u64 {
+        now.duration_since(self.born).as_millis() as u64
+    }
+
+    /// Blames it for something asked at `asked`. One lapse fails many callers at once, and adds up only once.
+    pub fn blame(&self, blame: Blame, asked: Instant) -> bool {
+        let (now, mut record) = (Instant::now(), self.record.lock());
+        let (left, more) = (self.left_ms(now), blame.0 * 1000);
+        let is_new = record.0.is_none_or(|last| last < asked);
+        if is_new || left < more / 2 {
+            self.blamed_until.store(self.ms(now) + (left + more).min(Blame::MOST.0 * 1000), Relaxed);
+            record.0 = Some(now);
+        }
+        is_new || left < more / 2
+    }
+
+    /// It has said nothing of `id`. That is forgiven if it still delivers: the log may only have stalled.
+    pub fn suspect(&self, id: TransactionId, sent: Instant) {
+        if self.blame(Blame::SWALLOWED, sent) {
+            let suspected = &mut self.record.lock().1;
+            suspected.push_front(id);
+            suspected.truncate(16);
+        }
+    }
+
+    pub fn delivered(&self, has: impl Fn(&TransactionId) -> bool) {
+        let suspected = &mut self.record.lock().1;
+        let before = suspected.len();
+        suspected.retain(|id| !has(id));
+        let forgiven = (before - suspected.len()) as u64 * Blame::SWALLOWED.0 * 1000;
+        self.blamed_until.store(self.blamed_until.load(Relaxed).saturating_sub(forgiven), Relaxed);
+    }
+}
+
+/// Peers that could all do one job, in this client's own order.
+pub struct Order {
+    remotes: Vec<Arc<Remote>>,
+    /// Those after this many are a last resort.
+    preferred: usize,
+}
+
+/// A peer with this much in hand shares the work with the next.
+pub enum Load {
+    Questions = 32,
+    Transactions = 512,
+}
+
+impl Order {
+    pub fn all(&self) -> &[Arc<Remote>] {
+        &self.remotes
+    }
+
+    /// The least blamed of those not in `passed`.
+    pub fn pick(&self, load: Load, passed: &[PeerKey]) -> Option<Arc<Remote>> {
+        let now = Instant::now();
+        let rank = |&(place, remote): &(usize, &Arc<Remote>)| {
+            let blame = remote.standing.left_ms(now).div_ceil(Blame::STEP.0 * 1000);
+            let handicap = if place < self.preferred { 0 } else { Blame::SWALLOWED.0 / Blame::STEP.0 + 1 };
+            let busy = match load {
+                // More connections mean more and smaller messages, so a busy client still keeps to a few.
+                Load::Questions => (place / 4, remote.questions.count() / Load::Questions as usize),
+                Load::Transactions => (0, remote.transactions.count() / Load::Transactions as usize),
+            };
+            (blame + handicap, busy)
+        };
+        let left =
+            self.remotes.iter().enumerate().filter(|(_, remote)| !passed.contains(&remote.contact.key));
+        left.min_by_key(rank).map(|(_, remote)| remote.clone())
+    }
+}
+
+/// Every peer that this client has had a use for.
+pub struct Remotes {
+    /// Gives each client its own order, so that clients spread over peers.
+    salt: Hash,
+    by_key: RwLock<BTreeMap<PeerKey, Arc<Remote>>>,
+    keepers: Vec<OnceLock<Order>>,
+    gatherers: RwLock<Option<(Epoch, Arc<Order>)>>,
+}
+
+impl Remotes {
+    pub fn new(salt: Hash, shards: Shards) -> Self {
+        let keepers = shards.all().map(|_| OnceLock::new()).collect();
+        Self { salt, by_key: RwLock::default(), keepers, gatherers: RwLock::default() }
+    }
+
+    pub fn get(&self, key: &PeerKey) -> Option<Arc<Remote>> {
+        self.by_key.read().get(key).cloned()
+    }
+
+    pub fn meet(&self, contact: Contact) -> Arc<Remote> {
+        self.by_key.write().entry(contact.key).or_insert_with(|| Arc::new(Remote::new(contact))).clone()
+    }
+
+    fn order(&self, contacts: impl Iterator<Item = Contact>, preferred: usize) -> Order {
+        let mut remotes: Vec<_> = contacts.map(|contact| self.meet(contact)).collect();
+        let preferred = preferred.min(remotes.len());
+        remotes[..preferred].sort_by_cached_key(|remote| Hash::of("order", &(self.salt, remote.contact.key)));
+        Order { remotes, preferred }
+    }
+}
+
+impl Core {
+    pub fn keepers(&self, shard: Shard) -> &Order {
+        let order = || self.remotes.order(self.registry().keepers(shard), usize::MAX);
+        self.remotes.keepers[usize::from(shard.0)].get_or_init(order)
+    }
+
+    /// The members of the newest known pool to hand transactions to, and to ask about the log.
+    pub fn gatherers(&self) -> Arc<Order> {
+        const SPARES: usize = 16;
+        let tip = self.tip();
+        let open = self.settings().epoch_of(tip.height.next());
+        let pool = self.trust.read().pool_by(open).unwrap_or(self.config.genesis.pool()).clone();
+        let preferred = pool.gatherers(&tip).len();
+        if let Some((epoch, order)) = &*self.remotes.gatherers.read()
+            && (*epoch, order.preferred) == (pool.epoch(), preferred)
+        {
+            return order.clone();
+        }
+        let members = pool.members().take(preferred + SPARES).map(|(_, member)| member.contact.clone());
+        let order = Arc::new(self.remotes.order(members, preferred));
+        *self.remotes.gatherers.write() = Some((pool.epoch(), order.clone()));
+        order
+    }
+}
+
+/// How long something has lately been taking.
+pub struct Usual(AtomicU64);
+
+impl Usual {
+    pub fn new(guess: Duration) -> Self {
+        Self(AtomicU64::new(guess.as_micros() as u64))
+    }
+
+    pub fn get(&self) -> Duration {
+        Duration::from_micros(self.0.load(Relaxed))
+    }
+
+    /// Two callers at once may lose a sample, which costs less than a lock would.
+    pub fn note(&self, taken: Duration) {
+        let usual = self.get();
+        self.0.store(((usual * 15 + taken.min(usual * 8)) / 16).as_micros() as u64 + 1, Relaxed);
+    }
+}

@@ -1,0 +1,109 @@
+//! The certified header on disk. Nothing is reported at a height until the file holds at least that height.
+//!
+//! The file has two slots, and a write replaces the lower. So a torn write loses only what was never reported,
+//! and one sync a block serves every caller. Several processes may share the file.
+
+use std::fs::File;
+use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use borsh::BorshDeserialize;
+use parking_lot::Mutex;
+use proofs::{CertifiedHeader, FederationId, Hash, Height, SealedHeader, codec};
+use tokio::sync::Notify;
+
+use crate::Error;
+use crate::client::{Core, until};
+
+/// A header, its frontier and a descendant's proof come to about 5 KiB at most.
+const SLOT_BYTES: u64 = 8 << 10;
+
+pub struct Stored {
+    path: PathBuf,
+    federation: FederationId,
+    /// The last height that a write was tried for, and how that went.
+    tried: Mutex<(Height, Result<(), Error>)>,
+    changed: Notify,
+}
+
+impl Stored {
+    pub fn open(path: PathBuf, federation: FederationId) -> Result<(Self, Option<CertifiedHeader>), Error> {
+        let slots = create(&path).and_then(|mut file| read_slots(&mut file, federation));
+        let newest =
+            slots.map_err(|error| failed(&path, error))?.into_iter().flatten().max_by_key(|h| h.height);
+        let tried = Mutex::new((newest.as_ref().map_or(Height(0), |header| header.height), Ok(())));
+        Ok((Self { path, federation, tried, changed: Notify::new() }, newest))
+    }
+
+    fn write(&self, header: &CertifiedHeader) -> io::Result<()> {
+        let mut file = lock(&self.path)?;
+        let heights = read_slots(&mut file, self.federation)?.map(|slot| slot.map(|header| header.height));
+        if heights.iter().all(|height| *height < Some(header.height)) {
+            let content = (self.federation, header.sealed());
+            file.seek(SeekFrom::Start(u64::from(heights[1] < heights[0]) * SLOT_BYTES))?;
+            file.write_all(&codec::encode(&(content, Hash::of("stored header", &content))))?;
+        }
+        file.sync_data()
+    }
+}
+
+fn failed(path: &Path, error: impl ToString) -> Error {
+    Error::HeaderFile { path: path.to_owned(), why: error.to_string() }
+}
+
+fn lock(path: &Path) -> io::Result<File> {
+    let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+    file.lock().map(|()| file)
+}
+
+fn create(path: &Path) -> io::Result<File> {
+    let file = lock(path)?;
+    // Only Unix can sync a folder, and only there is it needed.
+    if cfg!(unix) && file.metadata()?.len() == 0 {
+        File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()?;
+    }
+    Ok(file)
+}
+
+fn read_slots(file: &mut File, federation: FederationId) -> io::Result<[Option<CertifiedHeader>; 2]> {
+    let mut bytes = Vec::new();
+    file.take(2 * SLOT_BYTES).read_to_end(&mut bytes)?;
+    let slots = [0, SLOT_BYTES as usize].map(|start| {
+        let (content, digest) =
+            <((FederationId, SealedHeader), Hash)>::deserialize(&mut bytes.get(start..)?).ok()?;
+        (Hash::of("stored header", &content) == digest).then_some(content)
+    });
+    if slots.iter().flatten().any(|(found, _)| *found != federation) {
+        return Err(io::Error::other("it is of another federation, so name another file"));
+    }
+    if !bytes.is_empty() && slots.iter().all(Option::is_none) {
+        return Err(io::Error::other("it is damaged, so remove it to start again from genesis"));
+    }
+    Ok(slots.map(|slot| slot.map(|(_, sealed)| CertifiedHeader::trust(sealed))))
+}
+
+impl Core {
+    /// Gives `header` back once a restart could no longer take this client below it.
+    pub async fn report(&self, header: CertifiedHeader) -> Result<CertifiedHeader, Error> {
+        if let Some(Stored { tried, changed, .. }) = &self.stored {
+            until(changed, || Some(tried.lock().clone()).filter(|(height, _)| *height >= header.height))
+                .await
+                .1?;
+        }
+        Ok(header)
+    }
+
+    pub async fn keep_storing(self: Arc<Self>) {
+        let Some(stored) = &self.stored else { return };
+        loop {
+            let last = stored.tried.lock().0;
+            let tip = until(&self.tip_moved, || Some(self.tip()).filter(|tip| tip.height > last)).await;
+            let (core, height) = (self.clone(), tip.height);
+            let write = move || core.stored.iter().try_for_each(|stored| stored.write(&tip));
+            let written = tokio::task::spawn_blocking(write).await.unwrap_or_else(|error| Err(error.into()));
+            *stored.tried.lock() = (height, written.map_err(|error| failed(&stored.path, error)));
+            stored.changed.notify_waiters();
+        }
+    }
+}

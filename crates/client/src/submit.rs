@@ -1,0 +1,274 @@
+//! Sees a signed transaction through to its fate. The same bytes go to one gatherer after another, which is
+//! always safe, and nothing that a gatherer says without proof ends the wait.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use proofs::codec::List;
+use proofs::outcome::OutcomeProof;
+use proofs::transaction::SignedTransaction;
+use proofs::{Height, PeerKey};
+use protocol::message::{Advance, Message, Submission, TurnedBack};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
+
+use crate::ask::next_by;
+use crate::client::{Core, RESPITE};
+use crate::fate::Doubt;
+use crate::remote::{Remote, Word};
+use crate::standing::{Blame, Load};
+use crate::{Fate, Trouble};
+
+/// A busy client waits this long between messages, so that each carries many transactions.
+const SEND_GAP: Duration = Duration::from_millis(4);
+const MESSAGE_BYTES_MAX: usize = links::STRANGER_MESSAGE_BYTES_MAX - (4 << 10);
+const MESSAGE_TRANSACTIONS_MAX: usize = 1024;
+const RESEND_MIN: Duration = Duration::from_millis(600);
+const RESEND_MAX: Duration = Duration::from_secs(3);
+/// A gatherer's claim gets this long to be proved.
+const PROOF_TIME_MAX: Duration = Duration::from_secs(1);
+
+/// Transactions that wait to share a message. Each has a caller that was admitted, which bounds them.
+#[derive(Default)]
+pub struct Outbox {
+    parcels: Mutex<BTreeMap<PeerKey, Parcel>>,
+    filled: Notify,
+}
+
+struct Parcel {
+    to: Arc<Remote>,
+    submissions: Vec<Submission>,
+    bytes: usize,
+}
+
+enum News {
+    /// From the gatherer that it was handed to at that time.
+    Word(Arc<Remote>, Instant, Result<Word, Trouble>),
+    Searched(Option<Fate>),
+    Proved(Option<Fate>),
+}
+
+/// One transaction on its way.
+struct Chase<'a> {
+    core: &'a Core,
+    signed: &'a SignedTransaction,
+    doubt: Doubt,
+    news: FuturesUnordered<BoxFuture<'a, News>>,
+    tried: Vec<PeerKey>,
+    /// The gatherer that had it last and when, until that says something.
+    awaited: Option<(Arc<Remote>, Instant)>,
+    send_at: Instant,
+    patience: Duration,
+    insist: bool,
+    said_busy: Option<PeerKey>,
+    is_proving: bool,
+    is_searching: bool,
+}
+
+impl Core {
+    /// Returns the fate, and when its proof arrived.
+    pub async fn decide(
+        &self,
+        signed: &SignedTransaction,
+        doubt: Doubt,
+        deadline: Instant,
+    ) -> (Fate, Instant) {
+        let mut chase = Chase {
+            core: self,
+            signed,
+            doubt,
+            news: FuturesUnordered::new(),
+            tried: Vec::new(),
+            awaited: None,
+            send_at: Instant::now(),
+            patience: (2 * self.receipt_time.get()).clamp(RESEND_MIN, RESEND_MAX),
+            insist: false,
+            said_busy: None,
+            is_proving: false,
+            is_searching: false,
+        };
+        while Instant::now() < deadline && self.unforked().is_ok() {
+            if Instant::now() >= chase.send_at {
+                chase.send(deadline);
+            }
+            let news = next_by(&mut chase.news, chase.send_at.min(deadline)).await;
+            if let Some(decided) = news.and_then(|news| chase.take(news, deadline)) {
+                return decided;
+            }
+        }
+        (Fate::Undecided, Instant::now())
+    }
+
+    fn post(&self, to: &Arc<Remote>, signed: &SignedTransaction, insist: bool) {
+        let (submission, bytes) =
+            (Submission { transaction: signed.transaction().clone(), insist }, signed.encoded_len() + 1);
+        let empty = || Parcel { to: to.clone(), submissions: Vec::new(), bytes: 0 };
+        let mut parcels = self.outbox.parcels.lock();
+        let parcel = parcels.entry(to.contact.key).or_insert_with(empty);
+        let is_full =
+            parcel.bytes + bytes > MESSAGE_BYTES_MAX || parcel.submissions.len() == MESSAGE_TRANSACTIONS_MAX;
+        let full = is_full.then(|| std::mem::replace(parcel, empty()));
+        parcel.submissions.push(submission);
+        parcel.bytes += bytes;
+        drop(parcels);
+        full.into_iter().for_each(|parcel| self.send_parcel(parcel));
+        self.outbox.filled.notify_one();
+    }
+
+    fn send_parcel(&self, Parcel { to, submissions, .. }: Parcel) {
+        let message = Message::Submit { known: self.height(), transactions: List::first_of(submissions) };
+        self.transport.send(&to.contact, message);
+    }
+
+    pub async fn keep_sending(self: Arc<Self>) {
+        loop {
+            self.outbox.filled.notified().await;
+            let parcels = std::mem::take(&mut *self.outbox.parcels.lock());
+            parcels.into_values().for_each(|parcel| self.send_parcel(parcel));
+            sleep(SEND_GAP).await;
+        }
+    }
+
+    /// Checks one block's receipts from one gatherer, once for all the callers that wait for them.
+    pub fn take_receipts(self: Arc<Self>, from: Arc<Remote>, advance: Box<Advance>, outcomes: OutcomeProof) {
+        let Ok(permit) = from.unchecked.clone().try_acquire_owned() else { return };
+        let arrived = Instant::now();
+        // The header may need questions answered on the very link that is waiting for this call to return.
+        tokio::spawn(async move {
+            let header = self.certify(&from, advance.header.leaf.header.height, Some(advance)).await;
+            match header.and_then(|header| Ok(outcomes.receipts(&header)?)) {
+                Ok(receipts) => {
+                    from.standing.delivered(|id| receipts.iter().any(|receipt| receipt.id() == *id));
+                    for receipt in receipts {
+                        from.transactions.settle(&receipt.id(), Ok(Word::Receipt(receipt, arrived)));
+                    }
+                }
+                Err(trouble) => {
+                    from.standing.blame(Blame::of(&trouble), arrived);
+                    for outcome in &outcomes.found {
+                        from.transactions.settle(&outcome.id, Err(trouble.clone()));
+                    }
+                }
+            }
+            drop(permit);
+        });
+    }
+}
+
+impl Chase<'_> {
+    fn send(&mut self, deadline: Instant) {
+        let Self { core, signed, insist, .. } = *self;
+        let now = Instant::now();
+        if let Some((silent, sent)) = self.awaited.take() {
+            silent.standing.suspect(signed.id(), sent);
+            self.patience = (self.patience * 3 / 2).min(RESEND_MAX);
+            core.tip_doubted.notify_one();
+            if core.height() >= self.doubt.ticket.last_height() {
+                self.search(deadline);
+            }
+        }
+        let gatherers = core.gatherers();
+        let Some(to) = gatherers.pick(Load::Transactions, &self.tried) else {
+            self.tried.clear();
+            self.send_at = now + RESPITE;
+            return;
+        };
+        self.tried.push(to.contact.key);
+        (self.awaited, self.send_at) = (Some((to.clone(), now)), now + self.patience);
+        let handed = async move {
+            let word = to.transactions.wait(signed.id(), || core.post(&to, signed, insist)).await;
+            News::Word(to, now, word)
+        };
+        self.news.push(handed.boxed());
+    }
+
+    /// Its window has closed, so it is either in one of those blocks or never will be.
+    fn search(&mut self, deadline: Instant) {
+        let Self { core, doubt, .. } = *self;
+        if !std::mem::replace(&mut self.is_searching, true) {
+            let search = async move {
+                let _turn = core.searches.acquire().await;
+                News::Searched(core.search_to(doubt.ticket.last_height(), doubt, deadline).await.ok())
+            };
+            self.news.push(search.boxed());
+        }
+    }
+
+    fn take(&mut self, news: News, deadline: Instant) -> Option<(Fate, Instant)> {
+        let now = Instant::now();
+        let (from, sent, word) = match news {
+            News::Word(from, sent, word) => (from, sent, word),
+            News::Searched(Some(fate)) | News::Proved(Some(fate)) => return Some((fate, now)),
+            News::Searched(None) => {
+                self.is_searching = false;
+                return None;
+            }
+            News::Proved(None) => {
+                (self.insist, self.send_at) = (true, now);
+                return None;
+            }
+        };
+        let (blame, pause) = match word {
+            Ok(Word::Receipt(receipt, arrived)) if self.doubt.is_settled_by(&receipt) => {
+                self.core.receipt_time.note(now - sent);
+                return Some((Fate::Included(receipt), arrived));
+            }
+            Ok(Word::Receipt(..)) => {
+                self.search(deadline);
+                (None, RESEND_MAX)
+            }
+            Ok(Word::TurnedBack(why)) => {
+                from.standing.delivered(|id| *id == self.signed.id());
+                self.turned_back(&from, sent, why)
+            }
+            // It was handed to the same gatherer again.
+            Err(Trouble::Silent) => (None, Duration::ZERO),
+            Err(trouble) => (Some(Blame::of(&trouble)), Duration::ZERO),
+        };
+        blame.map(|blame| from.standing.blame(blame, sent));
+        if self.awaited.take_if(|(awaited, at)| Arc::ptr_eq(awaited, &from) && *at == sent).is_some() {
+            self.send_at = now + pause;
+        }
+        None
+    }
+
+    /// Returns what the gatherer is to be blamed for, and how long to wait before trying the next.
+    fn turned_back(&mut self, from: &Remote, sent: Instant, why: TurnedBack) -> (Option<Blame>, Duration) {
+        match why {
+            // It was checked when it was signed.
+            TurnedBack::Invalid(_) => (Some(Blame::LIED), Duration::ZERO),
+            // Honest gatherers say this of all that they hold when an epoch closes.
+            TurnedBack::NotGathering => {
+                self.core.tip_doubted.notify_one();
+                (Some(Blame::SLIGHT), Duration::ZERO)
+            }
+            TurnedBack::Doomed { .. } if self.insist => (Some(Blame::STALE), Duration::ZERO),
+            TurnedBack::Doomed { by } => {
+                self.prove_doomed(by);
+                (None, PROOF_TIME_MAX)
+            }
+            // One gatherer's word must not be enough to slow a client down.
+            TurnedBack::Busy { retry_after_ms } => match self.said_busy.replace(from.contact.key) {
+                Some(first) if first != from.contact.key || self.core.gatherers().all().len() == 1 => {
+                    self.core.writes.note_busy(sent);
+                    let pause = Duration::from_millis(retry_after_ms.into()).clamp(RESPITE / 2, RESEND_MIN);
+                    (Some(Blame::SLIGHT), pause + self.core.up_to(pause / 2))
+                }
+                _ => (Some(Blame::SLIGHT), Duration::ZERO),
+            },
+        }
+    }
+
+    fn prove_doomed(&mut self, by: Height) {
+        let Self { core, signed, doubt, .. } = *self;
+        if !std::mem::replace(&mut self.is_proving, true) {
+            let proof = core.prove_doomed(&signed.offer, by, doubt, Instant::now() + PROOF_TIME_MAX);
+            self.news.push(proof.map(News::Proved).boxed());
+        }
+    }
+}

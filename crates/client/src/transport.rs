@@ -1,0 +1,85 @@
+//! The seam between a client and the world: messages out, messages in, and the time of day.
+
+use std::sync::{Arc, Weak};
+use std::time::SystemTime;
+
+use links::{Event, Fault, Lane, Links};
+use proofs::{Contact, FederationId, PeerKey, SecretKey, Time, codec};
+use protocol::message::Message;
+
+use crate::Trouble;
+use crate::client::Core;
+
+pub trait Transport: Send + Sync + 'static {
+    /// Must not wait, or call the [`Inbox`]. The message may be lost.
+    fn send(&self, to: &Contact, message: Message);
+
+    /// The time of day, which tells a header's age.
+    fn time(&self) -> Time;
+}
+
+/// Where a transport hands in what arrives. Call it from within the client's runtime.
+#[derive(Clone)]
+pub struct Inbox(pub(crate) Weak<Core>);
+
+impl Inbox {
+    pub fn heard(&self, from: PeerKey, message: Message) {
+        let Some(core) = self.0.upgrade() else { return };
+        let Some(remote) = core.remotes.get(&from) else { return };
+        match message {
+            Message::Answer { id, advance, answer } => remote.answered(id, advance, answer),
+            Message::Receipts { advance, outcomes } => core.take_receipts(remote, advance, outcomes),
+            Message::TurnedBack(all) => all.into_iter().for_each(|(id, why)| remote.turned_back(id, why)),
+            _ => {}
+        }
+    }
+
+    pub fn link_down(&self, key: PeerKey, fault: Fault) {
+        if let Some(remote) = self.0.upgrade().and_then(|core| core.remotes.get(&key)) {
+            remote.lost(Trouble::Link(fault));
+        }
+    }
+
+    fn take(&self, event: Event) {
+        match event {
+            Event::Heard { from, messages } => {
+                for message in messages {
+                    match codec::decode(&message) {
+                        Ok(message) => self.heard(from, message),
+                        Err(_) => self.link_down(from, Fault::Misbehaved("it sent a malformed message")),
+                    }
+                }
+            }
+            Event::Down(key, fault) => self.link_down(key, fault),
+            Event::Up(_) => {}
+        }
+    }
+}
+
+/// Real sockets, and the real clock.
+pub struct Network(Links);
+
+impl Network {
+    pub fn start(federation: FederationId, inbox: Inbox) -> Arc<Self> {
+        // One key is one process, and a signing key may be in use in several.
+        let config = links::Config::new(SecretKey::from_seed(rand::random()), federation);
+        Arc::new(Self(Links::start(config, move |event| {
+            inbox.take(event);
+            std::future::ready(())
+        })))
+    }
+}
+
+impl Transport for Network {
+    fn send(&self, to: &Contact, message: Message) {
+        if !self.0.is_up(&to.key) {
+            self.0.learn(to.clone());
+        }
+        let lane = if matches!(message, Message::Submit { .. }) { Lane::Bulk } else { Lane::Urgent };
+        self.0.send(&to.key, lane, codec::encode(&message).into());
+    }
+
+    fn time(&self) -> Time {
+        Time(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64)
+    }
+}

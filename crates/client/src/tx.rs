@@ -1,0 +1,237 @@
+//! One attempt's view of the store: reads that are all of one height, and writes that wait to be signed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use proofs::codec::List;
+use proofs::read::ProvenRow;
+use proofs::registry::Sharing;
+use proofs::row::Row;
+use proofs::transaction::{BadTransaction, Offer, Part, Read, Write};
+use proofs::{CertifiedHeader, Folder, Height, Key, Value};
+use tokio::time::Instant;
+
+use crate::client::Core;
+use crate::{At, Attempt, Error};
+
+/// A transaction that reads nothing may name a tip this old without asking for a newer one.
+const RECENT: Duration = Duration::from_millis(500);
+
+/// A transaction being put together. It commits only if nothing that it has read has changed by then.
+#[derive(Clone)]
+pub struct Tx(Arc<Shared>);
+
+struct Shared {
+    core: Arc<Core>,
+    started: Instant,
+    deadline: Instant,
+    /// The client's height when the attempt began.
+    floor: Height,
+    draft: Mutex<Draft>,
+}
+
+#[derive(Default)]
+struct Draft {
+    /// Fixed by the first read.
+    header: Option<CertifiedHeader>,
+    /// Set when the caller did the reading, at a height of its own.
+    named_height: Option<Height>,
+    read_at: Option<Instant>,
+    rows: BTreeMap<Key, ProvenRow>,
+    lists: BTreeMap<Folder, Vec<Row>>,
+    checked: BTreeSet<Read>,
+    writes: BTreeMap<Key, Option<Value>>,
+    choices: Vec<Vec<Write>>,
+}
+
+impl Tx {
+    pub async fn get(&self, key: &Key) -> Result<Option<Value>, Error> {
+        Ok(self.get_all(std::slice::from_ref(key)).await?.pop().flatten())
+    }
+
+    /// Reads all of `keys` in one round trip. A key that this transaction has written holds what it wrote.
+    pub async fn get_all(&self, keys: &[Key]) -> Result<Vec<Option<Value>>, Error> {
+        self.fetch(keys.iter()).await?;
+        keys.iter().for_each(|key| self.check(Read::Key(key.clone())));
+        let written = |key| self.0.draft.lock().writes.get(key).cloned();
+        Ok(keys.iter().map(|key| written(key).unwrap_or_else(|| self.stored(key))).collect())
+    }
+
+    /// Every key directly in `folder`, in order. Any other write there before this commits is a conflict.
+    pub async fn list(&self, folder: &Folder) -> Result<Vec<(Key, Value)>, Error> {
+        while !self.0.draft.lock().lists.contains_key(folder) {
+            let listing = self.0.core.list(folder, self.at(), self.0.deadline).await?;
+            self.keep(listing.header, |draft| _ = draft.lists.insert(folder.clone(), listing.rows));
+        }
+        self.check(Read::Folder(folder.clone()));
+        let draft = self.0.draft.lock();
+        let stored = draft.lists[folder].iter().map(|row| (&row.key, &row.value));
+        let merged: BTreeMap<_, _> =
+            stored.chain(draft.writes.iter().filter(|(key, _)| folder.holds(key))).collect();
+        Ok(merged.into_iter().filter_map(|(key, value)| Some((key.clone(), value.clone()?))).collect())
+    }
+
+    pub fn put(&self, key: Key, value: Value) {
+        self.write(key, Some(value));
+    }
+
+    pub fn delete(&self, key: Key) {
+        self.write(key, None);
+    }
+
+    pub(crate) fn new(core: Arc<Core>, deadline: Instant) -> Self {
+        let started = Instant::now();
+        Self(Arc::new(Shared { floor: core.height(), core, started, deadline, draft: Mutex::default() }))
+    }
+
+    pub(crate) fn write(&self, key: Key, value: Option<Value>) {
+        self.0.draft.lock().writes.insert(key, value);
+    }
+
+    pub(crate) fn check(&self, read: Read) {
+        self.0.draft.lock().checked.insert(read);
+    }
+
+    /// Reads `keys` without making the transaction depend on them.
+    pub(crate) async fn fetch(&self, keys: impl Iterator<Item = &Key>) -> Result<(), Error> {
+        let mut keys: Vec<_> = keys.cloned().collect();
+        keys.sort_unstable();
+        keys.dedup();
+        loop {
+            keys.retain(|key| !self.0.draft.lock().rows.contains_key(key));
+            if keys.is_empty() {
+                return Ok(());
+            }
+            let read = self.0.core.read(&keys, self.at(), self.0.deadline).await?;
+            self.keep(read.header, |draft| draft.rows.extend(keys.iter().cloned().zip(read.rows)));
+        }
+    }
+
+    /// The newest write to a key that has been fetched.
+    pub(crate) fn row(&self, key: &Key) -> Option<Row> {
+        self.0.draft.lock().rows.get(key)?.row().cloned()
+    }
+
+    pub(crate) fn stored(&self, key: &Key) -> Option<Value> {
+        self.0.draft.lock().rows.get(key)?.value().cloned()
+    }
+
+    /// Adds the next best choice, which sets `keys` to `value` unless one of them has changed.
+    pub(crate) fn choice(&self, keys: &[Key], value: &Value) {
+        let write = |key: &Key| Write { key: key.clone(), value: Some(value.clone()), was_read: true };
+        self.0.draft.lock().choices.push(keys.iter().map(write).collect());
+    }
+
+    /// Writes `key` if `choice` commits. With no choices, the common part is choice 0.
+    pub(crate) fn write_with(&self, choice: usize, key: Key, value: Value) {
+        let draft = &mut *self.0.draft.lock();
+        match draft.choices.get_mut(choice) {
+            Some(writes) => writes.push(Write { key, value: Some(value), was_read: false }),
+            None => _ = draft.writes.insert(key, Some(value)),
+        }
+    }
+
+    pub(crate) fn name_height(&self, height: Height) {
+        self.0.draft.lock().named_height = Some(height);
+    }
+
+    fn at(&self) -> At {
+        self.0
+            .draft
+            .lock()
+            .header
+            .as_ref()
+            .map_or(At::AtLeast(self.0.floor), |header| At::Exactly(header.height))
+    }
+
+    /// Two first reads at once may come back at different heights. The later to arrive is then made again.
+    fn keep(&self, header: CertifiedHeader, put: impl FnOnce(&mut Draft)) {
+        let (draft, height) = (&mut *self.0.draft.lock(), header.height);
+        if draft.header.get_or_insert(header).height == height {
+            draft.read_at = Some(Instant::now());
+            put(draft);
+        }
+    }
+
+    pub(crate) fn header(&self) -> Option<CertifiedHeader> {
+        self.0.draft.lock().header.clone()
+    }
+
+    /// What is to be signed, unless there is nothing to write.
+    pub(crate) async fn offer(&self) -> Result<Option<Offer>, Error> {
+        let Shared { core, deadline, draft, .. } = &*self.0;
+        let (named_height, common, choices) = {
+            let Draft { named_height, checked, writes, choices, .. } = &mut *draft.lock();
+            if writes.is_empty() && choices.is_empty() && named_height.is_none() {
+                return Ok(None);
+            }
+            let write = |(key, value): (Key, _)| Write {
+                was_read: checked.remove(&Read::Key(key.clone())),
+                key,
+                value,
+            };
+            let writes = std::mem::take(writes).into_iter().map(write).collect();
+            let common = part(std::mem::take(checked).into_iter().collect(), writes)?;
+            let choices =
+                choices.drain(..).map(|writes| part(Vec::new(), writes)).collect::<Result<_, _>>()?;
+            (*named_height, common, List::new(choices).map_err(|_| BadTransaction::TooManyKeys)?)
+        };
+        let read_height = match named_height.or(self.header().map(|header| header.height)) {
+            Some(height) => height,
+            None => {
+                let tip = core.tip();
+                let tip =
+                    if core.age(&tip) <= RECENT { tip } else { Box::pin(core.latest(*deadline)).await? };
+                self.keep(tip.clone(), |_| {});
+                tip.height
+            }
+        };
+        let mut offer = Offer { nonce: core.nonce(), read_height, common, choices, holders: List::default() };
+        let is_held = |key: &&Key| matches!(core.sharing(key), Some(Sharing::Held { .. }));
+        let written = offer.parts().flat_map(|part| &part.writes).map(|write| &write.key);
+        let held: Vec<_> = written.filter(is_held).cloned().collect::<BTreeSet<_>>().into_iter().collect();
+        // One that is too old already is aborted before the seats look for proofs.
+        if !held.is_empty() && core.height().since(read_height) <= proofs::transaction::WINDOW_BLOCKS {
+            let prove = async |(shard, places): (_, Vec<usize>)| {
+                let keys = List::first_of(places.into_iter().map(|place| held[place].clone()));
+                let read = core.read_shard(shard, &keys, At::Exactly(read_height), *deadline).await?;
+                Ok::<_, Error>((keys, *read.proof))
+            };
+            let holders = try_join_all(core.by_shard(&held).into_iter().map(prove)).await?;
+            offer.holders = List::new(holders).map_err(|_| BadTransaction::TooManyKeys)?;
+        }
+        Ok(Some(offer))
+    }
+
+    /// The record of this attempt, as far as its reads go.
+    pub(crate) fn attempt(&self) -> Attempt {
+        let draft = self.0.draft.lock();
+        let header = draft.header.as_ref().filter(|_| draft.named_height.is_none());
+        let rows = draft.rows.iter().filter(|_| header.is_some());
+        Attempt {
+            started: self.0.started,
+            read: draft.read_at,
+            sent: None,
+            answered: None,
+            ended: Instant::now(),
+            read_height: draft.named_height.or(header.map(|header| header.height)),
+            read_time: header.map(|header| header.time),
+            reads: rows.map(|(key, row)| (key.clone(), row.value().cloned())).collect(),
+            lists: draft.lists.clone().into_iter().collect(),
+            checked: Vec::new(),
+            writes: Vec::new(),
+            ticket: None,
+            fate: None,
+        }
+    }
+}
+
+fn part(reads: Vec<Read>, writes: Vec<Write>) -> Result<Part, BadTransaction> {
+    match (List::new(reads), List::new(writes)) {
+        (Ok(reads), Ok(writes)) => Ok(Part { reads, writes }),
+        _ => Err(BadTransaction::TooManyKeys),
+    }
+}
