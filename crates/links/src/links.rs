@@ -95,6 +95,11 @@ impl Links {
         self.shared.table.lock().learn(contact);
     }
 
+    /// Whether `key` is in the address book.
+    pub fn knows(&self, key: &PeerKey) -> bool {
+        self.shared.table.lock().budget_of(key).is_none()
+    }
+
     /// Queues `message`, and dials if there is no connection.
     pub fn send(&self, to: &PeerKey, lane: Lane, message: Bytes) {
         if self.shared.table.lock().push(to, lane, message) {

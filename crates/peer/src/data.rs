@@ -1,0 +1,81 @@
+//! The folder that holds all that a peer has stored. One process has it at a time.
+
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use links::CannotListen;
+use proofs::FederationId;
+use protocol::keeper;
+use protocol::record::Record;
+use store::{CannotOpen, Directory, Files, Store};
+
+/// A peer that stopped for want of room waits for this much, or it would only stop again.
+const ROOM_BYTES_MIN: usize = 8 << 20;
+
+#[derive(Debug, thiserror::Error)]
+pub enum CannotStart {
+    #[error(transparent)]
+    Port(#[from] CannotListen),
+    #[error("another process is running the peer whose data is in {0}: stop it first")]
+    Locked(PathBuf),
+    #[error("cannot use {0}: {1}")]
+    Data(PathBuf, CannotOpen),
+    #[error("cannot start a thread: {0}")]
+    Thread(io::Error),
+}
+
+/// Prepares a founder's folder. Do this once for a key: it lets the peer vote without asking how it voted before.
+pub fn found(data: &Path, federation: FederationId) -> Result<(), CannotStart> {
+    let data = Data::lock(data)?;
+    Store::found(data.files(), federation).map_err(|error| unusable(&data.path, error))
+}
+
+pub struct Data {
+    path: PathBuf,
+    _lock: File,
+}
+
+fn unusable(path: &Path, why: impl Into<CannotOpen>) -> CannotStart {
+    CannotStart::Data(path.into(), why.into())
+}
+
+impl Data {
+    pub fn lock(path: &Path) -> Result<Self, CannotStart> {
+        let lock = create(path).and_then(|()| File::create(path.join("lock")));
+        let lock = lock.map_err(|error| unusable(path, error))?;
+        match lock.try_lock() {
+            Ok(()) => Ok(Self { path: path.into(), _lock: lock }),
+            Err(TryLockError::WouldBlock) => Err(CannotStart::Locked(path.into())),
+            Err(TryLockError::Error(error)) => Err(unusable(path, error)),
+        }
+    }
+
+    fn files(&self) -> Arc<dyn Files> {
+        Arc::new(Directory(self.path.clone()))
+    }
+
+    pub fn store(&self, federation: FederationId) -> Result<(Store, Vec<Record>), CannotStart> {
+        Store::open(self.files(), federation).map_err(|error| unusable(&self.path, error))
+    }
+
+    pub fn rows(&self) -> Result<Arc<dyn keeper::Disk>, CannotStart> {
+        Ok(Arc::new(
+            store::rows::RowFile::open(self.path.join("rows"))
+                .map_err(|error| unusable(&self.path, error))?,
+        ))
+    }
+
+    pub fn check_room(&self) -> Result<(), CannotStart> {
+        let files = self.files();
+        let filled = files.write("room", 0, &vec![1; ROOM_BYTES_MIN]).and_then(|()| files.sync("room"));
+        filled.and(fs::remove_file(self.path.join("room"))).map_err(|error| unusable(&self.path, error))
+    }
+}
+
+/// A journal is only as durable as the name of its folder.
+fn create(path: &Path) -> io::Result<()> {
+    fs::create_dir_all(path)?;
+    Directory(path.join("..")).sync_names()
+}

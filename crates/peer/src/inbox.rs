@@ -1,0 +1,222 @@
+//! What waits for a thread: bounded, most pressing first, and fair among senders.
+//!
+//! Each rank has its own room, so no flood of one kind can push out another. A sender may hold only as much of
+//! that room as is still free, and senders are served in turn, so a flood mostly delays whoever sends it.
+
+use std::collections::{HashMap, VecDeque};
+use std::time::Instant;
+
+use parking_lot::{Condvar, Mutex};
+use proofs::PeerKey;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Rank {
+    /// From this peer's other threads. These are never dropped.
+    Own,
+    Votes,
+    Bulk,
+    Clients,
+}
+
+const RANKS: usize = 4;
+/// Clients get about half a second of a busy peer's work. Beyond that, refusing them is kinder than queueing.
+const BYTES_MAX: [usize; RANKS] = [usize::MAX, 16 << 20, 128 << 20, 16 << 20];
+/// What it costs to hold a message besides its bytes.
+const OVERHEAD_BYTES: usize = 512;
+/// A rank that has been passed over this often is served next, so that a liar's votes cannot starve the rest.
+const PASSES_MAX: usize = 64;
+/// Stands for this peer's own threads.
+const NO_SENDER: PeerKey = PeerKey([0; 32]);
+
+pub enum Taken<T> {
+    Item(T),
+    TimedOut,
+    Closed,
+}
+
+pub struct Inbox<T> {
+    state: Mutex<State<T>>,
+    /// Takers wait by the last rank that they accept.
+    filled: [Condvar; RANKS],
+    drained: Condvar,
+}
+
+struct State<T> {
+    ranks: [Line<T>; RANKS],
+    is_closed: bool,
+}
+
+struct Line<T> {
+    senders: HashMap<PeerKey, (VecDeque<(T, usize)>, usize)>,
+    turns: VecDeque<PeerKey>,
+    bytes: usize,
+    len: usize,
+    passes: usize,
+}
+
+impl<T> Line<T> {
+    fn push(&mut self, from: PeerKey, item: T, bytes: usize) {
+        let (items, held) = self.senders.entry(from).or_insert_with(|| {
+            self.turns.push_back(from);
+            Default::default()
+        });
+        items.push_back((item, bytes));
+        *held += bytes;
+        self.bytes += bytes;
+        self.len += 1;
+    }
+
+    fn pop(&mut self) -> Option<T> {
+        let from = self.turns.pop_front()?;
+        let (items, held) = self.senders.get_mut(&from)?;
+        let (item, bytes) = items.pop_front()?;
+        *held -= bytes;
+        if items.is_empty() {
+            self.senders.remove(&from);
+        } else {
+            self.turns.push_back(from);
+        }
+        (self.bytes, self.len, self.passes) = (self.bytes - bytes, self.len - 1, 0);
+        Some(item)
+    }
+}
+
+impl<T> Default for Line<T> {
+    fn default() -> Self {
+        Self { senders: HashMap::new(), turns: VecDeque::new(), bytes: 0, len: 0, passes: 0 }
+    }
+}
+
+impl<T> Default for Inbox<T> {
+    fn default() -> Self {
+        let state = Mutex::new(State { ranks: Default::default(), is_closed: false });
+        Self { state, filled: Default::default(), drained: Condvar::new() }
+    }
+}
+
+impl<T> Inbox<T> {
+    /// Queues a message that was `bytes` long, or hands it back if there is no room.
+    pub fn offer(&self, rank: Rank, from: PeerKey, item: T, bytes: usize) -> Result<(), T> {
+        let mut state = self.state.lock();
+        let State { ranks, is_closed } = &mut *state;
+        let line = &mut ranks[rank as usize];
+        let held = line.senders.get(&from).map_or(0, |(_, held)| *held);
+        if *is_closed || held + line.bytes >= BYTES_MAX[rank as usize] {
+            return Err(item);
+        }
+        line.push(from, item, bytes + OVERHEAD_BYTES);
+        drop(state);
+        self.wake(rank);
+        Ok(())
+    }
+
+    /// Queues an answer to something that was asked for, of which there can be no more than was asked.
+    pub fn put(&self, rank: Rank, item: T) {
+        self.put_below(usize::MAX, rank, item);
+    }
+
+    /// Waits until fewer than `len_max` items of that rank are queued, and adds this one.
+    pub fn put_below(&self, len_max: usize, rank: Rank, item: T) {
+        let mut state = self.state.lock();
+        self.drained
+            .wait_while(&mut state, |state| !state.is_closed && state.ranks[rank as usize].len >= len_max);
+        if !state.is_closed {
+            state.ranks[rank as usize].push(NO_SENDER, item, 0);
+        }
+        drop(state);
+        self.wake(rank);
+    }
+
+    fn wake(&self, rank: Rank) {
+        let _woke_one = self.filled[rank as usize..].iter().any(Condvar::notify_one);
+    }
+
+    /// The next item of any rank up to `last`.
+    pub fn take(&self, last: Rank, deadline: Option<Instant>) -> Taken<T> {
+        let mut state = self.state.lock();
+        loop {
+            let lines = &mut state.ranks[..=last as usize];
+            lines.iter_mut().for_each(|line| line.passes += usize::from(line.len > 0));
+            let overdue = lines.iter().position(|line| line.passes > PASSES_MAX).unwrap_or(0);
+            if let Some(item) = lines[overdue..].iter_mut().find_map(Line::pop) {
+                self.drained.notify_all();
+                return Taken::Item(item);
+            }
+            let filled = &self.filled[last as usize];
+            match deadline {
+                _ if state.is_closed => return Taken::Closed,
+                Some(deadline) if deadline <= Instant::now() => return Taken::TimedOut,
+                Some(deadline) => drop(filled.wait_until(&mut state, deadline)),
+                None => filled.wait(&mut state),
+            }
+        }
+    }
+
+    /// Takes items for as long as that needs no waiting.
+    pub fn waiting(&self, last: Rank) -> impl Iterator<Item = T> {
+        std::iter::from_fn(move || match self.take(last, Some(Instant::now())) {
+            Taken::Item(item) => Some(item),
+            Taken::TimedOut | Taken::Closed => None,
+        })
+    }
+
+    pub fn len(&self, rank: Rank) -> usize {
+        self.state.lock().ranks[rank as usize].len
+    }
+
+    /// Takes nothing more in, and drops all but the peer's own, which takers still get.
+    pub fn close(&self) {
+        let mut state = self.state.lock();
+        state.is_closed = true;
+        state.ranks[1..].fill_with(Line::default);
+        for waiters in self.filled.iter().chain([&self.drained]) {
+            waiters.notify_all();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FLOODER: PeerKey = PeerKey([1; 32]);
+    const OTHER: PeerKey = PeerKey([2; 32]);
+
+    #[test]
+    fn a_vote_passes_bulk_and_clients() {
+        let inbox = Inbox::default();
+        for rank in [Rank::Clients, Rank::Bulk, Rank::Votes] {
+            inbox.offer(rank, OTHER, rank, 0).unwrap();
+        }
+        assert_eq!(Vec::from_iter(inbox.waiting(Rank::Bulk)), [Rank::Votes, Rank::Bulk]);
+        assert_eq!(Vec::from_iter(inbox.waiting(Rank::Clients)), [Rank::Clients]);
+    }
+
+    #[test]
+    fn a_flood_is_bounded_and_shuts_out_neither_other_senders_nor_lower_ranks() {
+        let inbox = Inbox::default();
+        let flood = (0..).take_while(|_| inbox.offer(Rank::Votes, FLOODER, "flood", 0).is_ok()).count();
+        assert_eq!(flood * OVERHEAD_BYTES, BYTES_MAX[Rank::Votes as usize] / 2);
+        inbox.offer(Rank::Votes, OTHER, "vote", 0).unwrap();
+        inbox.offer(Rank::Clients, OTHER, "read", 0).unwrap();
+        let served = Vec::from_iter(inbox.waiting(Rank::Clients));
+        assert_eq!((served[1], served[PASSES_MAX]), ("vote", "read"));
+    }
+
+    #[test]
+    fn a_writer_that_waits_for_room_loses_nothing_even_at_the_close() {
+        let inbox = Inbox::default();
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                (0..1000).for_each(|number| inbox.put_below(2, Rank::Own, number));
+                inbox.close();
+            });
+            let mut next = 0;
+            while let Taken::Item(number) = inbox.take(Rank::Clients, None) {
+                assert_eq!((number, inbox.len(Rank::Own) <= 2), (next, true));
+                next += 1;
+            }
+            assert_eq!(next, 1000);
+        });
+    }
+}

@@ -1,0 +1,81 @@
+//! What a peer counts, and the Prometheus text that shows it.
+
+use std::fmt::Write;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Instant;
+
+use crate::Status;
+
+#[derive(Default)]
+pub struct Counter(AtomicU64);
+
+impl Counter {
+    pub fn add(&self, count: usize) {
+        self.0.fetch_add(count as u64, Ordering::Relaxed);
+    }
+
+    /// Counts the nanoseconds that `work` takes.
+    pub fn time<T>(&self, work: impl FnOnce() -> T) -> T {
+        let start = Instant::now();
+        let result = work();
+        self.0.fetch_add(start.elapsed().as_nanos() as u64, Ordering::Relaxed);
+        result
+    }
+
+    fn get(&self) -> f64 {
+        self.0.load(Ordering::Relaxed) as f64
+    }
+
+    fn seconds(&self) -> f64 {
+        self.get() / 1e9
+    }
+}
+
+#[derive(Default)]
+pub struct Metrics {
+    pub vote_messages_sent: Counter,
+    pub join_proof_bytes: Counter,
+    pub malformed_messages: Counter,
+    pub refused_messages: Counter,
+    pub syncs: Counter,
+    pub journal_time: Counter,
+    pub node_time: Counter,
+    pub node_job_time: Counter,
+    pub keeper_time: Counter,
+    pub keeper_job_time: Counter,
+}
+
+impl Metrics {
+    pub fn text(&self, status: &Status, links: links::Counters) -> String {
+        let node = &status.node;
+        #[rustfmt::skip]
+        let all = [
+            ("height", node.tip.height.0 as f64, "The highest certified block that this peer knows."),
+            ("serving", f64::from(status.serving), "1 if this peer can answer for all of its shards."),
+            ("window_bytes", node.seat.window_bytes as f64, "Memory that the window of recent writes takes."),
+            ("join_proof_bytes", self.join_proof_bytes.get(), "Headers and rosters fetched before first serving."),
+            ("connections", links.connections as f64, "Open connections, clients' included."),
+            ("handshakes_total", links.handshakes as f64, "Connections made."),
+            ("vote_messages_sent_total", self.vote_messages_sent.get(), "Votes and certificates sent to others."),
+            ("sent_bytes_total", links.sent_bytes as f64, "Bytes sent, before encryption."),
+            ("sent_messages_total", links.sent_messages as f64, "Messages sent."),
+            ("received_bytes_total", links.received_bytes as f64, "Bytes received, after decryption."),
+            ("received_messages_total", links.received_messages as f64, "Messages received."),
+            ("unsent_messages_total", links.dropped_messages as f64, "Messages for slow or unreachable peers."),
+            ("refused_messages_total", self.refused_messages.get(), "Messages that this peer was too busy for."),
+            ("malformed_messages_total", self.malformed_messages.get(), "Messages that did not decode."),
+            ("syncs_total", self.syncs.get(), "Times that votes have waited for the disk."),
+            ("journal_seconds_total", self.journal_time.seconds(), "Time spent writing the journal and shelf."),
+            ("node_seconds_total", self.node_time.seconds(), "Time that the one thread of agreement was busy."),
+            ("node_job_seconds_total", self.node_job_time.seconds(), "Time that its workers were busy."),
+            ("keeper_seconds_total", self.keeper_time.seconds(), "Time that the keepers' threads were busy."),
+            ("keeper_job_seconds_total", self.keeper_job_time.seconds(), "Time that their workers were busy."),
+        ];
+        all.into_iter().fold(String::new(), |mut text, (name, value, help)| {
+            let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
+            let name = format!("harborline_{name}");
+            let _ = writeln!(text, "# HELP {name} {help}\n# TYPE {name} {kind}\n{name} {value}");
+            text
+        })
+    }
+}

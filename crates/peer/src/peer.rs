@@ -1,0 +1,169 @@
+//! A running peer, and what it does when its disk fails.
+//!
+//! It then stops as a crashed one would, which others notice at once, and says why in its status. When the disk
+//! takes writes again, it starts again from what the disk holds. So it never votes on a write that was refused.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use parking_lot::{Condvar, Mutex};
+use proofs::bls::VotingSecret;
+use proofs::pool::Pool;
+use proofs::{CertifiedHeader, Genesis, Height, SecretKey};
+use protocol::node;
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+
+use crate::CannotStart;
+use crate::data::Data;
+use crate::metrics::Metrics;
+use crate::roles::{Machines, Roles};
+
+const DISK_RETRY: Duration = Duration::from_secs(1);
+
+pub struct Config {
+    pub genesis: Arc<Genesis>,
+    pub secret: SecretKey,
+    /// A peer without one never votes.
+    pub voting: Option<VotingSecret>,
+    /// As `host:port`.
+    pub listen: String,
+    /// The folder for all that the peer stores. It is made if it is missing.
+    pub data: PathBuf,
+    /// About how many cores the peer may keep busy.
+    pub threads: usize,
+    /// The operator's word that a peer with no journal may vote again while the log is stuck.
+    pub trust_disk: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct Status {
+    pub node: node::Status,
+    /// Whether it can answer for all of its shards.
+    pub serving: bool,
+    /// Why the peer has stopped its work for now, and what its operator can do.
+    pub trouble: Option<String>,
+}
+
+/// Cheap to clone. The peer runs until [`Peer::stop`].
+#[derive(Clone)]
+pub struct Peer {
+    shared: Arc<Shared>,
+    ended: watch::Receiver<Option<String>>,
+}
+
+struct Shared {
+    state: Mutex<State>,
+    told_to_stop: Condvar,
+    metrics: Arc<Metrics>,
+}
+
+struct State {
+    roles: Arc<Roles>,
+    trouble: Option<String>,
+    must_stop: bool,
+}
+
+impl Peer {
+    /// Links and decoding run on the current Tokio runtime, and the rest on threads of the peer's own.
+    pub fn start(config: Config) -> Result<Self, CannotStart> {
+        let (data, metrics) = (Data::lock(&config.data)?, Arc::<Metrics>::default());
+        let (roles, machines) = Roles::open(&config, &data, metrics.clone())?;
+        let state = Mutex::new(State { roles: Arc::new(roles), trouble: None, must_stop: false });
+        let shared = Arc::new(Shared { state, told_to_stop: Condvar::new(), metrics });
+        let (end, ended) = watch::channel(None);
+        let (peer, runtime) = (Self { shared: shared.clone(), ended }, Handle::current());
+        let run = move || {
+            let _inside = runtime.enter();
+            let why = match catch_unwind(AssertUnwindSafe(|| shared.run(config, data, machines))) {
+                Ok(()) => "it was asked to stop",
+                Err(_) => {
+                    "it met a bug, which its log shows. No booking is lost: start it again, and report this"
+                }
+            };
+            end.send_replace(Some(why.into()));
+        };
+        thread::Builder::new().name("node".into()).spawn(run).map_err(CannotStart::Thread)?;
+        Ok(peer)
+    }
+
+    pub fn status(&self) -> Status {
+        let State { roles, trouble, .. } = &*self.shared.state.lock();
+        let node = roles.status.lock().clone();
+        Status { node, serving: trouble.is_none() && roles.is_serving(), trouble: trouble.clone() }
+    }
+
+    /// A certified block's header, and the pool that its committee was drawn from. This reads the disk.
+    pub fn block(&self, height: Height) -> Option<(CertifiedHeader, Arc<Pool>)> {
+        let roles = self.shared.roles();
+        // The tip may not have reached the shelf yet.
+        let tip = roles.status.lock().tip.clone();
+        let header = if height == tip.height { tip } else { roles.stored.header(height)? };
+        roles.stored.pool(header.epoch).map(|pool| (header, pool))
+    }
+
+    /// Prometheus text.
+    pub fn metrics(&self) -> String {
+        self.shared.metrics.text(&self.status(), self.shared.roles().post.links.counters())
+    }
+
+    /// Waits until the peer has stopped for good, and says why.
+    pub async fn stopped(&self) -> String {
+        let why = self.ended.clone().wait_for(Option::is_some).await.ok().and_then(|why| why.clone());
+        why.unwrap_or_default()
+    }
+
+    /// Returns once its threads have ended and its folder is free.
+    pub async fn stop(&self) {
+        self.shared.state.lock().must_stop = true;
+        self.shared.told_to_stop.notify_all();
+        self.shared.roles().stop();
+        self.stopped().await;
+    }
+}
+
+impl Shared {
+    fn roles(&self) -> Arc<Roles> {
+        self.state.lock().roles.clone()
+    }
+
+    fn run(&self, mut config: Config, data: Data, mut machines: Machines) {
+        // The operator spoke of the disk as it was then.
+        config.trust_disk = false;
+        while let Err(error) = self.roles().run(machines) {
+            let trouble = format!(
+                "This peer has stopped because {} cannot be written ({error}). No booking is lost. \
+                 Free some space or mend the disk, and it will go on by itself.",
+                config.data.display()
+            );
+            tracing::error!("{trouble}");
+            self.state.lock().trouble = Some(trouble);
+            let Some(reopened) = self.reopen(&config, &data) else { return };
+            tracing::info!("the disk takes writes again");
+            machines = reopened;
+        }
+    }
+
+    /// Tries until it works, or until the peer is told to stop.
+    fn reopen(&self, config: &Config, data: &Data) -> Option<Machines> {
+        loop {
+            let mut state = self.state.lock();
+            if !self.told_to_stop.wait_while_for(&mut state, |state| !state.must_stop, DISK_RETRY).timed_out()
+            {
+                return None;
+            }
+            drop(state);
+            match data.check_room().and_then(|()| Roles::open(config, data, self.metrics.clone())) {
+                Ok((roles, machines)) => {
+                    let mut state = self.state.lock();
+                    (state.roles, state.trouble) = (Arc::new(roles), None);
+                    return (!state.must_stop).then_some(machines);
+                }
+                Err(error) => tracing::debug!(%error, "cannot start again yet"),
+            }
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! Gets each message from a link to the thread that it is for, and from any thread to a link.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use links::{Event, Fault, Lane, Links};
+use proofs::codec::{self, List};
+use proofs::{Federation, FederationId, PeerKey};
+use protocol::message::{Answer, Cannot, Message, SeatMessage, TurnedBack};
+use protocol::{keeper, node};
+
+use crate::inbox::{Inbox, Rank};
+use crate::metrics::Metrics;
+
+/// Decoding more than this would hold up the other links on the same thread.
+const QUICK_DECODE_BYTES_MAX: usize = 512 << 10;
+const RETRY_AFTER_MS: u32 = 500;
+
+pub struct Post {
+    pub links: Links,
+    pub node: Inbox<node::Input>,
+    pub keepers: Vec<Inbox<keeper::Input>>,
+    pub metrics: Arc<Metrics>,
+    /// Until this peer first serves, the proofs that it fetches are the cost of joining.
+    pub is_joining: AtomicBool,
+    federation: Federation,
+}
+
+impl Post {
+    /// `keepers` is how many threads share out this peer's shards.
+    pub fn new(
+        links: links::Config,
+        federation: Federation,
+        keepers: usize,
+        metrics: Arc<Metrics>,
+    ) -> Arc<Self> {
+        Arc::new_cyclic(|post: &Weak<Self>| {
+            let post = post.clone();
+            Self {
+                links: Links::start(links, move |event| Self::handle(post.upgrade(), event)),
+                node: Inbox::default(),
+                keepers: (0..keepers).map(|_| Inbox::default()).collect(),
+                metrics,
+                is_joining: AtomicBool::new(true),
+                federation,
+            }
+        })
+    }
+
+    async fn handle(post: Option<Arc<Self>>, event: Event) {
+        let Some(post) = post else { return };
+        match event {
+            Event::Heard { from, messages } => {
+                let is_quick = messages.iter().all(|message| message.len() <= QUICK_DECODE_BYTES_MAX);
+                if is_quick {
+                    post.hear(from, &messages);
+                } else {
+                    let _ = tokio::task::spawn_blocking(move || post.hear(from, &messages)).await;
+                }
+            }
+            Event::Up(_) | Event::Down(_, Fault::Idle) => {}
+            Event::Down(peer, _) if !post.links.knows(&peer) => {}
+            Event::Down(peer, fault) => {
+                if !matches!(fault, Fault::Unreachable(_) | Fault::Broken(_)) {
+                    tracing::warn!(?peer, "{fault}");
+                }
+                // These rank with that peer's votes, so that a link that flaps can crowd out no one else.
+                let _ = post.node.offer(Rank::Votes, peer, node::Input::LinkDown(peer), 0);
+                for keeper in &post.keepers {
+                    let _ = keeper.offer(Rank::Votes, peer, keeper::Input::LinkDown(peer), 0);
+                }
+            }
+        }
+    }
+
+    fn hear(&self, from: PeerKey, messages: &[Bytes]) {
+        let is_known = self.links.knows(&from);
+        for bytes in messages {
+            let Ok(message) = codec::decode::<Message>(bytes) else {
+                self.metrics.malformed_messages.add(1);
+                continue;
+            };
+            if self.is_joining.load(Ordering::Relaxed) && is_proof_of_the_log(&message) {
+                self.metrics.join_proof_bytes.add(bytes.len());
+            }
+            let rank = if is_known { rank(&message) } else { Rank::Clients };
+            self.deliver(rank, from, message, bytes.len());
+        }
+    }
+
+    fn deliver(&self, rank: Rank, from: PeerKey, message: Message, bytes: usize) {
+        let refused = match keeper::Lane::of(&message, self.federation.settings.shards, self.keepers.len()) {
+            Some(lane) => {
+                match self.keepers[lane].offer(rank, from, keeper::Input::Heard(from, message), bytes) {
+                    Err(keeper::Input::Heard(_, message)) => message,
+                    _ => return,
+                }
+            }
+            None => match self.node.offer(rank, from, node::Input::Heard(from, message), bytes) {
+                Err(node::Input::Heard(_, message)) => message,
+                _ => return,
+            },
+        };
+        self.metrics.refused_messages.add(1);
+        if let Some(refusal) = too_busy_for(refused, self.federation.id) {
+            self.send(&[from], refusal);
+        }
+    }
+
+    /// Encodes `message` once, however many it goes to.
+    pub fn send(&self, to: &[PeerKey], message: Message) {
+        let own = self.links.key();
+        let mut others = to.iter().filter(|peer| **peer != own).peekable();
+        if others.peek().is_some() {
+            let lane = if message.is_bulk() { Lane::Bulk } else { Lane::Urgent };
+            let bytes = Bytes::from(codec::encode(&message));
+            let count = others.map(|peer| self.links.send(peer, lane, bytes.clone())).count();
+            if matches!(message, Message::Seat(SeatMessage::Vote { .. } | SeatMessage::Certificates(_))) {
+                self.metrics.vote_messages_sent.add(count);
+            }
+        }
+        if to.contains(&own) {
+            let bytes = codec::encoded_len(&message);
+            self.deliver(rank(&message), own, message, bytes);
+        }
+    }
+}
+
+fn rank(message: &Message) -> Rank {
+    match message {
+        Message::Ask { .. } | Message::Submit { .. } => Rank::Clients,
+        Message::Seat(_) if !message.is_bulk() => Rank::Votes,
+        _ => Rank::Bulk,
+    }
+}
+
+fn is_proof_of_the_log(message: &Message) -> bool {
+    let Message::Answer { answer, .. } = message else { return false };
+    matches!(answer, Answer::Header | Answer::Headers(_) | Answer::Roster(_) | Answer::Consistency(_))
+}
+
+/// What lets the sender turn elsewhere without waiting for a timeout.
+fn too_busy_for(message: Message, federation: FederationId) -> Option<Message> {
+    match message {
+        Message::Ask { id, .. } => {
+            Some(Message::Answer { id, advance: None, answer: Answer::Cannot(Cannot::Busy) })
+        }
+        Message::Submit { transactions, .. } => {
+            let busy = TurnedBack::Busy { retry_after_ms: RETRY_AFTER_MS };
+            Some(Message::TurnedBack(List::first_of(
+                transactions.iter().map(|sent| (sent.transaction.id(federation), busy)),
+            )))
+        }
+        _ => None,
+    }
+}

@@ -1,0 +1,274 @@
+//! The threads, each a loop that feeds one state machine, or the disk, and carries out what it asks.
+//!
+//! Only the node's thread ever waits for room in another's inbox, and nothing waits for the node, so no two
+//! threads can wait for each other.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{self, Scope};
+use std::time::{Duration, Instant, SystemTime};
+
+use parking_lot::Mutex;
+use proofs::{Genesis, Time};
+use protocol::Stored;
+use protocol::effect::{Disk, Effect, Effects, Job};
+use protocol::keeper::{self, Keeper};
+use protocol::message::Message;
+use protocol::node::{self, Node};
+use protocol::time::{Now, Tick};
+use store::Store;
+
+use crate::data::Data;
+use crate::inbox::{Inbox, Rank, Taken};
+use crate::metrics::Metrics;
+use crate::post::Post;
+use crate::{CannotStart, Config};
+
+/// How far the disk or a keeper may fall behind before the node waits for it.
+const BACKLOG_MAX: usize = 1024;
+/// With this many jobs waiting the node hears no clients, and with more, nothing but votes.
+const JOBS_MAX_FOR_CLIENTS: usize = 256;
+const JOBS_MAX_FOR_BULK: usize = 4096;
+/// A sync that has been asked for does not wait for more writes than this.
+const GROUP_MAX: usize = 256;
+const STATUS_PERIOD: Duration = Duration::from_millis(50);
+
+/// What the threads share, from one opening of the disk to its closing.
+pub struct Roles {
+    pub post: Arc<Post>,
+    pub stored: Stored,
+    pub status: Mutex<node::Status>,
+    serving: Vec<AtomicBool>,
+    writes: Inbox<Disk>,
+    /// Those that a round waits for rank as the peer's own, and the rest as bulk.
+    node_jobs: Inbox<Job>,
+    keeper_jobs: Inbox<(usize, keeper::Job)>,
+    started: Instant,
+}
+
+/// What each thread takes for its own.
+pub struct Machines {
+    node: Node,
+    effects: Effects,
+    keepers: Vec<Keeper>,
+    store: Store,
+    workers: usize,
+}
+
+fn now(started: Instant) -> Now {
+    let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    Now { tick: Tick(started.elapsed()), wall: Time(wall.as_millis() as u64) }
+}
+
+impl Roles {
+    pub fn open(
+        config: &Config,
+        data: &Data,
+        metrics: Arc<Metrics>,
+    ) -> Result<(Self, Machines), CannotStart> {
+        let genesis: &Genesis = &config.genesis;
+        let listener = Some(links::Listener::bind(&config.listen)?);
+        let (store, journal) = data.store(genesis.id())?;
+        let rows = data.rows()?;
+
+        let (started, mut effects) = (Instant::now(), Effects::default());
+        let node = node::Config {
+            genesis: config.genesis.clone(),
+            secret: config.secret.clone(),
+            voting: config.voting.clone(),
+            entropy: rand::random(),
+            trust_disk: config.trust_disk,
+        };
+        let node = Node::start(now(started), node, journal, store.shelf(), &mut effects);
+
+        let shards = genesis.federation().settings.shards;
+        let count = (config.threads / 2).clamp(1, shards.count());
+        let keeper = |index| {
+            Keeper::new(genesis, config.secret.peer_key(), keeper::Lane { index, count }, rows.clone())
+        };
+        let links = links::Config { listener, ..links::Config::new(config.secret.clone(), genesis.id()) };
+        let roles = Self {
+            post: Post::new(links, genesis.federation(), count, metrics),
+            stored: Stored::new(genesis, store.shelf()),
+            status: Mutex::new(node.status()),
+            serving: (0..count).map(|_| AtomicBool::new(false)).collect(),
+            writes: Inbox::default(),
+            node_jobs: Inbox::default(),
+            keeper_jobs: Inbox::default(),
+            started,
+        };
+        let keepers = (0..count).map(keeper).collect();
+        Ok((roles, Machines { node, effects, keepers, store, workers: config.threads.max(1) }))
+    }
+
+    pub fn is_serving(&self) -> bool {
+        self.serving.iter().all(|serving| serving.load(Ordering::Relaxed))
+    }
+
+    /// Runs the node on this thread until [`Self::stop`], or until the disk fails. Panics if any thread does.
+    pub fn run(&self, machines: Machines) -> io::Result<()> {
+        let Machines { node, effects, keepers, store, workers } = machines;
+        let mut written = Ok(());
+        thread::scope(|scope| {
+            let _stop = OnExit(|| self.stop());
+            self.spawn(scope, "journal", || written = self.write(store));
+            // One worker is kept for what a round is waiting for, since a fold can occupy any other for long.
+            self.spawn(scope, "urgent worker", || self.work_for_node(Rank::Own));
+            for _ in 0..workers {
+                self.spawn(scope, "node worker", || self.work_for_node(Rank::Bulk));
+            }
+            for (lane, keeper) in keepers.into_iter().enumerate() {
+                self.spawn(scope, "keeper", move || self.keep(lane, keeper));
+                self.spawn(scope, "keeper worker", || self.work_for_keepers());
+            }
+            self.agree(node, effects);
+        });
+        written
+    }
+
+    /// Safe at any moment, as a crash is. What the node has already handed to the disk is still written.
+    pub fn stop(&self) {
+        self.post.links.close();
+        self.post.node.close();
+        self.post.keepers.iter().for_each(Inbox::close);
+        self.node_jobs.close();
+        self.keeper_jobs.close();
+        self.writes.close();
+    }
+
+    /// However one thread ends, the others must not go on without it.
+    fn spawn<'s>(&'s self, scope: &'s Scope<'s, '_>, name: &str, work: impl FnOnce() + Send + 's) {
+        let thread = thread::Builder::new().name(name.into()).spawn_scoped(scope, || {
+            let _stop = OnExit(|| self.stop());
+            work();
+        });
+        thread.expect("the system allows a few more threads");
+    }
+
+    /// The next input, which is `woke` if none comes in time.
+    fn next<T>(&self, inbox: &Inbox<T>, last: Rank, wake_at: Option<Tick>, woke: T) -> Option<T> {
+        let deadline = wake_at.and_then(|tick| self.started.checked_add(tick.0));
+        match inbox.take(last, deadline) {
+            Taken::Item(input) => Some(input),
+            Taken::TimedOut => Some(woke),
+            Taken::Closed => None,
+        }
+    }
+
+    fn agree(&self, mut node: Node, mut effects: Effects) {
+        let (mut published, mut input) = (Tick::default(), node::Input::Woke);
+        loop {
+            self.post.metrics.node_time.time(|| {
+                let now = now(self.started);
+                let mut has_news = matches!(input, node::Input::Woke);
+                node.handle(now, input, &mut effects);
+                if node.wake_at() <= now.tick {
+                    node.handle(now, node::Input::Woke, &mut effects);
+                }
+                for effect in effects.drain() {
+                    has_news |= matches!(effect, Effect::Keeper(keeper::Input::Certified(_)));
+                    self.carry_out(effect);
+                }
+                if has_news || now.tick.since(published) >= STATUS_PERIOD {
+                    (*self.status.lock(), published) = (node.status(), now.tick);
+                }
+            });
+            let last = match self.node_jobs.len(Rank::Own) + self.node_jobs.len(Rank::Bulk) {
+                ..JOBS_MAX_FOR_CLIENTS => Rank::Clients,
+                JOBS_MAX_FOR_CLIENTS..JOBS_MAX_FOR_BULK => Rank::Bulk,
+                _ => Rank::Votes,
+            };
+            match self.next(&self.post.node, last, Some(node.wake_at()), node::Input::Woke) {
+                Some(next) => input = next,
+                None => return,
+            }
+        }
+    }
+
+    fn carry_out(&self, effect: Effect) {
+        match effect {
+            Effect::Send(to, message) => self.post.send(&to, message),
+            Effect::Learn(contact) => self.post.links.learn(contact),
+            Effect::Dial(peer) => self.post.links.dial(&peer),
+            Effect::Disk(write) => self.writes.put_below(BACKLOG_MAX, Rank::Own, write),
+            Effect::Work(job) => {
+                let rank = if job.is_urgent() { Rank::Own } else { Rank::Bulk };
+                self.node_jobs.put_below(2 * JOBS_MAX_FOR_BULK, rank, job);
+            }
+            Effect::Keeper(input) => {
+                self.post
+                    .keepers
+                    .iter()
+                    .for_each(|inbox| inbox.put_below(BACKLOG_MAX, Rank::Own, input.clone()));
+            }
+        }
+    }
+
+    /// Whatever piles up during one sync shares the next.
+    fn write(&self, mut store: Store) -> io::Result<()> {
+        while let Taken::Item(first) = self.writes.take(Rank::Own, None) {
+            let mut group = std::iter::once(first).chain(self.writes.waiting(Rank::Own)).take(GROUP_MAX);
+            let synced = self.post.metrics.journal_time.time(|| {
+                group.try_for_each(|write| store.apply(write))?;
+                store.commit()
+            });
+            if let Some(id) = synced? {
+                self.post.metrics.syncs.add(1);
+                self.post.node.put(Rank::Own, node::Input::Synced(id));
+            }
+        }
+        Ok(())
+    }
+
+    fn work_for_node(&self, last: Rank) {
+        while let Taken::Item(job) = self.node_jobs.take(last, None) {
+            let done = self.post.metrics.node_job_time.time(|| job.run());
+            self.post.node.put(Rank::Own, node::Input::Done(done));
+        }
+    }
+
+    fn keep(&self, lane: usize, mut keeper: Keeper) {
+        let (inbox, mut effects) = (&self.post.keepers[lane], Vec::new());
+        while let Some(input) = self.next(inbox, Rank::Clients, keeper.wake_at(), keeper::Input::Woke) {
+            self.post.metrics.keeper_time.time(|| {
+                let now = now(self.started);
+                let mut has_news = !matches!(input, keeper::Input::Heard(_, Message::Ask { .. }));
+                keeper.handle(now, input, &mut effects);
+                if keeper.wake_at().is_some_and(|tick| tick <= now.tick) {
+                    keeper.handle(now, keeper::Input::Woke, &mut effects);
+                    has_news = true;
+                }
+                for effect in effects.drain(..) {
+                    match effect {
+                        keeper::Effect::Send(to, message) => self.post.send(&[to], message),
+                        keeper::Effect::Learn(contact) => self.post.links.learn(contact),
+                        keeper::Effect::Work(job) => self.keeper_jobs.put(Rank::Bulk, (lane, job)),
+                        keeper::Effect::Rebuild(height) => {
+                            self.post.node.put(Rank::Own, node::Input::Rebuild(height))
+                        }
+                    }
+                }
+                if has_news {
+                    self.serving[lane].store(keeper.is_serving(), Ordering::Relaxed);
+                    self.post.is_joining.fetch_and(!self.is_serving(), Ordering::Relaxed);
+                }
+            });
+        }
+    }
+
+    fn work_for_keepers(&self) {
+        while let Taken::Item((lane, job)) = self.keeper_jobs.take(Rank::Bulk, None) {
+            let done = self.post.metrics.keeper_job_time.time(|| job.run());
+            self.post.keepers[lane].put(Rank::Own, keeper::Input::Done(done));
+        }
+    }
+}
+
+struct OnExit<F: Fn()>(F);
+
+impl<F: Fn()> Drop for OnExit<F> {
+    fn drop(&mut self) {
+        self.0();
+    }
+}

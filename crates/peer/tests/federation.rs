@@ -1,0 +1,165 @@
+//! Four peers in one process, on real sockets and real disks.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use harborline_peer::{CannotStart, Config, Peer, found};
+use links::{Lane, Links, Listener};
+use proofs::bls::VotingSecret;
+use proofs::genesis::{Founding, Settings};
+use proofs::registry::{self, Broker, Registry, Voter};
+use proofs::{BrokerId, Genesis, Height, SecretKey, Shards, Time};
+use tempfile::TempDir;
+use tokio::time::{sleep, timeout};
+
+struct Federation {
+    genesis: Arc<Genesis>,
+    addresses: Vec<String>,
+    folder: TempDir,
+}
+
+fn secrets(number: usize) -> (SecretKey, VotingSecret) {
+    (SecretKey::from_seed([number as u8; 32]), VotingSecret::from_seed([number as u8; 32]))
+}
+
+impl Federation {
+    fn found() -> Self {
+        let ports = [(); 4].map(|()| Listener::bind("127.0.0.1:0").unwrap());
+        let addresses = Vec::from_iter(ports.iter().map(|port| port.address().to_string()));
+        let member = |(number, address): (usize, &String)| {
+            let (secret, voting) = secrets(number);
+            let peer = registry::Peer {
+                name: format!("p{number}").parse().unwrap(),
+                key: secret.peer_key(),
+                broker: BrokerId(number as u32),
+                address: Some(address.parse().unwrap()),
+                may_write: true,
+                voter: Some(Voter { key: voting.key(), possession: voting.prove_possession() }),
+            };
+            (Broker { name: format!("b{number}").parse().unwrap(), root: peer.key, stake: 1 }, peer)
+        };
+        let (brokers, peers) = addresses.iter().enumerate().map(member).unzip();
+        let settings = Settings { shards: Shards::new(4).unwrap(), epoch_blocks: 4, ..Settings::default() };
+        let founding = Founding {
+            name: "test".parse().unwrap(),
+            time: Time(SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64),
+            settings,
+            registry: Arc::new(Registry::found(brokers, peers, Vec::new(), settings.shards, 4).unwrap()),
+            imported: Default::default(),
+        };
+        let genesis = Arc::new(Genesis::new(founding).unwrap());
+        let federation = Self { genesis, addresses, folder: TempDir::new().unwrap() };
+        (0..4).for_each(|number| found(&federation.data(number), federation.genesis.id()).unwrap());
+        federation
+    }
+
+    fn data(&self, number: usize) -> PathBuf {
+        self.folder.path().join(number.to_string())
+    }
+
+    fn config(&self, number: usize) -> Config {
+        let (secret, voting) = secrets(number);
+        Config {
+            genesis: self.genesis.clone(),
+            secret,
+            voting: Some(voting),
+            listen: self.addresses[number].clone(),
+            data: self.data(number),
+            threads: 1 + number,
+            trust_disk: false,
+        }
+    }
+
+    fn start(&self) -> [Peer; 4] {
+        [0, 1, 2, 3].map(|number| Peer::start(self.config(number)).unwrap())
+    }
+}
+
+async fn until(holds: impl Fn() -> bool) {
+    let wait = async {
+        while !holds() {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(Duration::from_secs(120), wait).await.unwrap();
+}
+
+/// Waits until all of `peers` serve, `blocks` past the highest of them. Returns that height.
+async fn advance(peers: &[Peer], blocks: u64) -> Height {
+    let height = peers.iter().map(|peer| peer.status().node.tip.height).max().unwrap().plus(blocks);
+    until(|| peers.iter().map(Peer::status).all(|status| status.serving && status.node.tip.height >= height))
+        .await;
+    height
+}
+
+async fn stop(peers: &[Peer]) {
+    for peer in peers {
+        peer.stop().await;
+        assert_eq!(peer.stopped().await, "it was asked to stop");
+    }
+}
+
+#[tokio::test]
+async fn the_log_goes_on_after_every_peer_restarts() {
+    let federation = Federation::found();
+    let peers = federation.start();
+    let height = advance(&peers, 6).await;
+    let (saved, _) = peers[0].block(height).unwrap();
+    stop(&peers).await;
+
+    let peers = federation.start();
+    advance(&peers, 3).await;
+    assert!(peers.iter().all(|peer| peer.block(height).unwrap().0.id() == saved.id()));
+    stop(&peers).await;
+}
+
+#[tokio::test]
+async fn a_peer_whose_disk_fails_says_so_and_votes_again_once_it_is_mended() {
+    let federation = Federation::found();
+    let peers = federation.start();
+    advance(&peers, 1).await;
+    let elsewhere = federation.folder.path().join("unplugged");
+    std::fs::rename(federation.data(1), &elsewhere).unwrap();
+    until(|| peers[1].status().trouble.is_some()).await;
+    assert!(!peers[1].status().serving);
+    advance(&peers[2..], 2).await;
+
+    std::fs::rename(&elsewhere, federation.data(1)).unwrap();
+    advance(&peers, 1).await;
+    // Now there is no quorum without it.
+    stop(&peers[..1]).await;
+    advance(&peers[1..], 3).await;
+    stop(&peers).await;
+}
+
+#[tokio::test]
+async fn a_folder_or_a_port_serves_one_peer_and_one_federation() {
+    let (federation, other) = (Federation::found(), Federation::found());
+    let running = Peer::start(federation.config(0)).unwrap();
+    let error = |config| Peer::start(config).err().unwrap();
+    assert!(matches!(
+        error(Config { data: federation.data(0), ..federation.config(1) }),
+        CannotStart::Locked(_)
+    ));
+    assert!(matches!(
+        error(Config { data: federation.data(1), ..federation.config(0) }),
+        CannotStart::Port(_)
+    ));
+    let foreign = error(Config { data: other.data(1), ..federation.config(1) });
+    assert!(foreign.to_string().contains("another federation"));
+    stop(&[running]).await;
+}
+
+#[tokio::test]
+async fn a_malformed_message_is_counted_and_ignored() {
+    let federation = Federation::found();
+    let peers = federation.start();
+    let stranger = Links::start(links::Config::new(secrets(9).0, federation.genesis.id()), |_| async {});
+    let contact = federation.genesis.registry().peers().next().unwrap().1.contact().unwrap();
+    stranger.learn(contact.clone());
+    stranger.send(&contact.key, Lane::Urgent, vec![0xff; 100].into());
+    until(|| peers[0].metrics().contains("\nharborline_malformed_messages_total 1\n")).await;
+    advance(&peers, 1).await;
+    stop(&peers).await;
+}
