@@ -1,8 +1,9 @@
 //! Loads a federation and judges its answers.
 //!
-//! A [`workload`] makes a [`trace`] of what brokers ask for. Running it leaves a [`history`] of what they
+//! A [`workload`] makes a [`trace`] of what brokers ask for. [`bench`] runs it and leaves a [`history`] of what they
 //! sent and got back, in which [`check`] looks for a broken promise.
 
+pub mod bench;
 pub mod check;
 pub mod history;
 mod lines;
