@@ -1,10 +1,17 @@
 //! What brokers ask for: to book, move and release slots, to add to counters, and to write rows.
 
+use std::collections::BTreeSet;
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::transaction::{CHOICES_MAX, Read};
 use proofs::{Height, Key, Value};
+use tokio::time::Instant;
 
 use crate::{Done, Error, Request, Tx};
+
+/// How long peers get to show a height that a caller has seen elsewhere.
+const REACH_TIME_MAX: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, BorshSerialize)]
 pub struct Booking {
@@ -103,7 +110,7 @@ impl Request<'_> {
     /// would have gone below 0, in which case none has changed.
     pub async fn add(self, deltas: &[(Key, i64)]) -> Result<Done<Option<Vec<i64>>>, Error> {
         let keys: &Vec<_> = &deltas.iter().map(|(key, _)| key.clone()).collect();
-        let distinct = keys.iter().collect::<std::collections::BTreeSet<_>>().len();
+        let distinct = keys.iter().collect::<BTreeSet<_>>().len();
         need(distinct == keys.len().max(1), "name at least one counter, and each only once")?;
         let add = |tx: Tx| async move {
             let sum = |((key, delta), value): (&(Key, i64), Option<Value>)| {
@@ -143,11 +150,13 @@ impl Request<'_> {
         writes: &[(Key, Option<Value>)],
     ) -> Result<Done<()>, Error> {
         let core = &self.broker.client.core;
+        // The tip tells whether the window has closed already, which saves searching it.
+        let tip = core.recent(core.deadline()).await?;
         // One that names a height to come would get no outcome until the log reached it.
-        if read_height > core.height() && read_height > core.latest(core.deadline()).await?.height {
-            core.header(read_height, tokio::time::Instant::now() + 5 * crate::client::RESPITE)
-                .await
-                .map_err(|_| Error::TooNew { read_height })?;
+        if read_height > tip.height
+            && core.header(read_height, Instant::now() + REACH_TIME_MAX).await.is_err()
+        {
+            return Err(Error::TooNew { read_height });
         }
         self.retries = false;
         let submit = |tx: Tx| async move {

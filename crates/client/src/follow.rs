@@ -25,6 +25,8 @@ use crate::{Client, Error, Trouble};
 
 /// Even an idle log has a newer block than this, unless it has stalled.
 const FRESH: Duration = Duration::from_secs(2);
+/// A transaction that reads nothing may name a tip this old without asking for a newer one.
+const RECENT: Duration = Duration::from_millis(500);
 const CANVASS_TIME_MAX: Duration = Duration::from_millis(500);
 const CANVASS_GAP: Duration = Duration::from_secs(1);
 /// Other answers from the same peer wait behind a question about the log.
@@ -69,6 +71,11 @@ impl Core {
         persist(deadline, || self.ask_any(&members, Pace::Prompt, deadline, ask)).await?;
         self.canvass(&members).await;
         Ok(self.tip())
+    }
+
+    pub async fn recent(&self, deadline: Instant) -> Result<CertifiedHeader, Error> {
+        let tip = self.tip();
+        if self.age(&tip) <= RECENT { Ok(tip) } else { Box::pin(self.latest(deadline)).await }
     }
 
     pub async fn header(&self, height: Height, deadline: Instant) -> Result<CertifiedHeader, Error> {

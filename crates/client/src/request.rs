@@ -158,8 +158,9 @@ impl<'a> Request<'a> {
         let (sent, read_height) = (Instant::now(), signed.offer.read_height);
         // Its nonce is new, so it cannot be in any block that is certified already.
         let doubt = Doubt { ticket: Ticket { id: signed.id(), read_height }, absent_through: core.height() };
+        // A caller whose abort is final gets it certified, even if a gatherer could see it coming.
         let (fate, answered) =
-            core.decide(&signed, doubt, deadline.max(sent + core.config.patience / 4)).await;
+            core.decide(&signed, doubt, !self.retries, deadline.max(sent + core.config.patience / 4)).await;
         core.writes.note(began + think);
         if let Fate::Included(receipt) = &fate
             && let Err(error) = core.report(receipt.header().clone()).await

@@ -10,7 +10,7 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use proofs::codec::List;
-use proofs::outcome::OutcomeProof;
+use proofs::outcome::{OutcomeProof, Receipt};
 use proofs::transaction::SignedTransaction;
 use proofs::{Height, PeerKey};
 use protocol::message::{Advance, Message, Submission, TurnedBack};
@@ -68,6 +68,8 @@ struct Chase<'a> {
     said_busy: Option<PeerKey>,
     is_proving: bool,
     is_searching: bool,
+    /// One from after its window, which is its fate only once that window is shown to lack it.
+    late_receipt: Option<Receipt>,
 }
 
 impl Core {
@@ -76,6 +78,7 @@ impl Core {
         &self,
         signed: &SignedTransaction,
         doubt: Doubt,
+        insist: bool,
         deadline: Instant,
     ) -> (Fate, Instant) {
         let mut chase = Chase {
@@ -87,10 +90,11 @@ impl Core {
             awaited: None,
             send_at: Instant::now(),
             patience: (2 * self.receipt_time.get()).clamp(RESEND_MIN, RESEND_MAX),
-            insist: false,
+            insist,
             said_busy: None,
             is_proving: false,
             is_searching: false,
+            late_receipt: None,
         };
         while Instant::now() < deadline && self.unforked().is_ok() {
             if Instant::now() >= chase.send_at {
@@ -203,6 +207,9 @@ impl Chase<'_> {
         let now = Instant::now();
         let (from, sent, word) = match news {
             News::Word(from, sent, word) => (from, sent, word),
+            News::Searched(Some(Fate::NeverIncluded)) => {
+                return Some((self.late_receipt.take().map_or(Fate::NeverIncluded, Fate::Included), now));
+            }
             News::Searched(Some(fate)) | News::Proved(Some(fate)) => return Some((fate, now)),
             News::Searched(None) => {
                 self.is_searching = false;
@@ -218,7 +225,8 @@ impl Chase<'_> {
                 self.core.receipt_time.note(now - sent);
                 return Some((Fate::Included(receipt), arrived));
             }
-            Ok(Word::Receipt(..)) => {
+            Ok(Word::Receipt(late, _)) => {
+                self.late_receipt = Some(late);
                 self.search(deadline);
                 (None, RESEND_MAX)
             }

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
@@ -10,15 +9,12 @@ use proofs::codec::List;
 use proofs::read::ProvenRow;
 use proofs::registry::Sharing;
 use proofs::row::Row;
-use proofs::transaction::{BadTransaction, Offer, Part, Read, Write};
+use proofs::transaction::{BadTransaction, Offer, Part, Read, WINDOW_BLOCKS, Write};
 use proofs::{CertifiedHeader, Folder, Height, Key, Value};
 use tokio::time::Instant;
 
 use crate::client::Core;
 use crate::{At, Attempt, Error};
-
-/// A transaction that reads nothing may name a tip this old without asking for a newer one.
-const RECENT: Duration = Duration::from_millis(500);
 
 /// A transaction being put together. It commits only if nothing that it has read has changed by then.
 #[derive(Clone)]
@@ -182,9 +178,7 @@ impl Tx {
         let read_height = match named_height.or(self.header().map(|header| header.height)) {
             Some(height) => height,
             None => {
-                let tip = core.tip();
-                let tip =
-                    if core.age(&tip) <= RECENT { tip } else { Box::pin(core.latest(*deadline)).await? };
+                let tip = core.recent(*deadline).await?;
                 self.keep(tip.clone(), |_| {});
                 tip.height
             }
@@ -194,7 +188,7 @@ impl Tx {
         let written = offer.parts().flat_map(|part| &part.writes).map(|write| &write.key);
         let held: Vec<_> = written.filter(is_held).cloned().collect::<BTreeSet<_>>().into_iter().collect();
         // One that is too old already is aborted before the seats look for proofs.
-        if !held.is_empty() && core.height().since(read_height) <= proofs::transaction::WINDOW_BLOCKS {
+        if !held.is_empty() && core.height().since(read_height) <= WINDOW_BLOCKS {
             let prove = async |(shard, places): (_, Vec<usize>)| {
                 let keys = List::first_of(places.into_iter().map(|place| held[place].clone()));
                 let read = core.read_shard(shard, &keys, At::Exactly(read_height), *deadline).await?;

@@ -1,0 +1,170 @@
+//! Whatever gatherers say or hide, a request takes effect at most once, and its answer is true.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use harborline_client::{Attempt, Booked, Broker, Config, Error, Fate, Outcome, Ticket};
+use parking_lot::Mutex;
+use proofs::codec::List;
+use proofs::transaction::BadTransaction;
+use proofs::{FederationId, Height};
+use protocol::Message;
+use protocol::message::TurnedBack;
+use tokio::time::sleep;
+
+use crate::harness::{Federation, PEERS, booking, broker_of, get, key, put};
+
+fn turn_back(federation: FederationId, submit: &Message, why: TurnedBack) -> Option<Message> {
+    let Message::Submit { transactions, .. } = submit else { return None };
+    Some(Message::TurnedBack(List::first_of(
+        transactions.iter().map(|each| (each.transaction.id(federation), why)),
+    )))
+}
+
+async fn add_one(broker: &Broker) -> (Result<i64, Error>, Vec<Outcome>) {
+    let mut attempts = Vec::new();
+    let done = broker.request().record(&mut attempts).add(&[(key("dock/a/count"), 1)]).await;
+    (done.map(|done| done.value.unwrap()[0]), attempts.iter().map(Attempt::outcome).collect())
+}
+
+fn patient(federation: &Federation) -> Config {
+    Config { patience: Duration::from_secs(300), ..Config::new(federation.genesis.clone()) }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_no_from_gatherers_that_pass_it_on_all_the_same_is_not_believed() {
+    let federation = Federation::start().await;
+    let id = federation.genesis.id();
+    let height = federation.client().0.latest().await.unwrap().height;
+    let noes = [
+        TurnedBack::Invalid(BadTransaction::BadSignature),
+        TurnedBack::Busy { retry_after_ms: u32::MAX },
+        TurnedBack::NotGathering,
+        TurnedBack::Doomed { by: height },
+        TurnedBack::Doomed { by: Height(u64::MAX) },
+    ];
+    for (sum, no) in (1..).zip(noes) {
+        let ((broker, wire), mut lies) = (federation.broker(0), 0..3);
+        wire.tamper(move |_, message| {
+            let lie = turn_back(id, &message, no).filter(|_| lies.next().is_some());
+            lie.into_iter().chain([message]).collect()
+        });
+        assert_eq!(add_one(&broker).await, (Ok(sum), vec![Outcome::Committed]), "{no:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_transaction_is_not_doomed_by_its_own_write() {
+    let federation = Federation::start().await;
+    let (broker, wire) = federation.broker(0);
+    wire.tamper(|_, message| match message {
+        Message::Receipts { advance, outcomes } => {
+            let doomed = TurnedBack::Doomed { by: advance.header.leaf.header.height };
+            vec![Message::TurnedBack(List::first_of(
+                outcomes.found.iter().map(|outcome| (outcome.id, doomed)),
+            ))]
+        }
+        message => vec![message],
+    });
+    assert_eq!(add_one(&broker).await, (Ok(1), vec![Outcome::Committed]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_doomed_booking_is_proved_so_without_entering_the_log() {
+    let federation = Federation::start().await;
+    let ((slow, _), (quick, _), mut attempts) = (federation.broker(0), federation.broker(1), Vec::new());
+    let slot = booking(&["dock/a/0800"], "slow");
+    let thinking = slow.request().record(&mut attempts).think(Duration::from_secs(3)).book(&slot);
+    let (booked, height) = futures::join!(thinking, put(&quick, "dock/a/0800", "quick"));
+    assert_eq!(booked.unwrap().value, Booked::Taken);
+    assert!(
+        matches!(attempts[0].fate, Some(Fate::Doomed { changed_at, .. }) if changed_at == height),
+        "{attempts:?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn gatherers_that_swallow_transactions_are_soon_avoided() {
+    let federation = Federation::start().await;
+    for honest in 0..PEERS {
+        let ((broker, wire), swallowed) = (federation.broker(0), Arc::new(Mutex::new(0)));
+        let counted = swallowed.clone();
+        wire.tamper(move |peer, message| {
+            let swallows = peer != honest && matches!(message, Message::Submit { .. });
+            *counted.lock() += u32::from(swallows);
+            Vec::from_iter((!swallows).then_some(message))
+        });
+        for turn in 0..5 {
+            put(&broker, "@b0/a", &turn.to_string()).await;
+        }
+        assert!(*swallowed.lock() < PEERS, "{swallowed:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_whose_receipts_are_all_withheld_is_found_and_not_repeated() {
+    let federation = Federation::start().await;
+    let (client, wire) = federation.client_with(patient(&federation));
+    wire.tamper(|_, message| {
+        Vec::from_iter((!matches!(message, Message::Receipts { .. })).then_some(message))
+    });
+    assert_eq!(add_one(&broker_of(&client, 0)).await, (Ok(1), vec![Outcome::Committed]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_replays_too_old_does_not_hide_the_first_copy() {
+    // After this long the pool has forgotten the first copy, and only its block's pieces remember it.
+    let forgotten = Duration::from_secs(280);
+    let federation = Federation::with_epochs_of(100).await;
+    let config = Config { patience: 2 * forgotten, ..patient(&federation) };
+    let ((client, wire), mut is_cut) = (federation.client_with(config), false);
+    wire.tamper(move |_, message| {
+        let passes = !is_cut;
+        is_cut |= matches!(message, Message::Submit { .. });
+        Vec::from_iter(passes.then_some(message))
+    });
+    let heal = async {
+        sleep(forgotten).await;
+        wire.tamper(|_, message| vec![message]);
+    };
+    let broker = broker_of(&client, 0);
+    let (added, ()) = futures::join!(add_one(&broker), heal);
+    assert_eq!(added, (Ok(1), vec![Outcome::Committed]));
+    assert_eq!(get(&client, "dock/a/count").await.unwrap(), "1");
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_no_gatherer_takes_is_undecided_until_its_window_closes() {
+    let federation = Federation::start().await;
+    let config = Config { patience: Duration::from_secs(10), ..patient(&federation) };
+    let (id, (client, wire)) = (federation.genesis.id(), federation.client_with(config));
+    let busy = TurnedBack::Busy { retry_after_ms: 100 };
+    wire.tamper(move |_, message| vec![turn_back(id, &message, busy).unwrap_or(message)]);
+    let (Err(Error::Undecided { ticket }), outcomes) = add_one(&broker_of(&client, 0)).await else {
+        panic!()
+    };
+    assert_eq!(outcomes, [Outcome::Unknown]);
+    let ticket: Ticket = ticket.to_string().parse().unwrap();
+    assert!(matches!(client.look_up(ticket).await, Ok(Fate::Undecided)));
+    federation.reach(ticket.last_height()).await;
+    assert!(matches!(client.look_up(ticket).await, Ok(Fate::NeverIncluded)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn bookings_pass_through_the_ends_of_epochs() {
+    let federation = Federation::with_epochs_of(4).await;
+    let (broker, _) = federation.broker(0);
+    let book = async |number: u32| {
+        sleep(Duration::from_millis(20) * number).await;
+        let mut attempts = Vec::new();
+        let slot = booking(&[&format!("dock/a/{number}")], "L1");
+        let done = broker.request().record(&mut attempts).book(&slot).await.unwrap();
+        assert_eq!((done.value, attempts.len()), (Booked::Choice(0), 1));
+        (attempts[0].ticket.unwrap(), done.position.unwrap())
+    };
+    let (ticket, position) = join_all((0..200).map(book)).await[100];
+    assert!(broker.client().tip().epoch.0 > 3);
+    let Ok(Fate::Included(receipt)) = federation.client().0.look_up(ticket).await else { panic!() };
+    assert_eq!(receipt.position(), position);
+}

@@ -1,0 +1,276 @@
+//! Four real peers on one thread, and links that a test can tamper with.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use harborline_client::{Booking, Broker, Client, Config, Inbox, Transport};
+use parking_lot::Mutex;
+use proofs::bls::VotingSecret;
+use proofs::genesis::{Founding, Settings};
+use proofs::registry::{self, Namespace, Peer, Registry, Sharing, Voter};
+use proofs::{BrokerId, Contact, Genesis, Hash, Height, Key, PeerKey, SecretKey, Shards, Time, Value, codec};
+use protocol::keeper::{self, Keeper, Lane, MemoryDisk};
+use protocol::time::{Now, Tick};
+use protocol::{Effect, Effects, Message, Node, node};
+use store::{Simulated, Store};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+
+pub const PEERS: u32 = 4;
+const BROKERS: u32 = 16;
+const DELAY: Duration = Duration::from_millis(5);
+
+/// Sees what passes between a client and peer number so-and-so, either way, and says what passes in its place.
+pub type Tamper = Box<dyn FnMut(u32, Message) -> Vec<Message> + Send>;
+
+type Post = (Instant, PeerKey, Message);
+
+#[derive(Clone)]
+pub struct Federation {
+    pub genesis: Arc<Genesis>,
+    born: Instant,
+    mailboxes: Arc<Mutex<BTreeMap<PeerKey, mpsc::UnboundedSender<Post>>>>,
+}
+
+/// A client's links.
+#[derive(Clone)]
+pub struct Wire {
+    key: PeerKey,
+    pub federation: Arc<Mutex<Federation>>,
+    tamper: Arc<Mutex<Tamper>>,
+    sent_back: mpsc::UnboundedSender<Post>,
+}
+
+fn secret(purpose: &'static str, number: u32) -> SecretKey {
+    SecretKey::from_seed(Hash::of(purpose, &number).0)
+}
+
+fn voting(number: u32) -> VotingSecret {
+    VotingSecret::from_seed(Hash::of("voting", &number).0)
+}
+
+pub fn peer_key(number: u32) -> PeerKey {
+    secret("peer", number).peer_key()
+}
+
+fn genesis(epoch_blocks: u64) -> Genesis {
+    let shards = Shards::new(4).unwrap();
+    let settings = Settings { shards, epoch_blocks, fold_period: 8, for_tests: true, ..Settings::default() };
+    let broker = |number| registry::Broker {
+        name: format!("b{number}").parse().unwrap(),
+        root: secret("root", number).peer_key(),
+        stake: u32::from(number < PEERS),
+    };
+    let writer = |number| Peer {
+        name: format!("w{number}").parse().unwrap(),
+        key: secret("writer", number).peer_key(),
+        broker: BrokerId(number),
+        address: None,
+        may_write: true,
+        voter: None,
+    };
+    let peer = |number| Peer {
+        name: format!("p{number}").parse().unwrap(),
+        key: peer_key(number),
+        address: Some(format!("host{number}:1").parse().unwrap()),
+        voter: Some(Voter { key: voting(number).key(), possession: voting(number).prove_possession() }),
+        ..writer(number)
+    };
+    let peers = (0..PEERS).map(peer).chain((0..BROKERS).map(writer)).collect();
+    let namespaces = [("dock", Sharing::Open), ("held", Sharing::Held { steward: None })];
+    let namespaces = namespaces.map(|(name, sharing)| Namespace { name: name.parse().unwrap(), sharing });
+    let registry = Registry::found((0..BROKERS).map(broker).collect(), peers, namespaces.into(), shards, 20);
+    let (name, registry) = ("test".parse().unwrap(), Arc::new(registry.unwrap()));
+    Genesis::new(Founding { name, time: Time(0), settings, registry, imported: Default::default() }).unwrap()
+}
+
+impl Federation {
+    pub async fn start() -> Self {
+        Self::with_epochs_of(1000).await
+    }
+
+    pub async fn with_epochs_of(blocks: u64) -> Self {
+        let genesis = Arc::new(genesis(blocks));
+        let federation = Self { genesis, born: Instant::now(), mailboxes: Arc::default() };
+        for number in 0..PEERS {
+            tokio::spawn(federation.clone().run_peer(number, federation.mailbox(peer_key(number)).1));
+        }
+        federation.reach(Height(2)).await;
+        federation
+    }
+
+    pub async fn reach(&self, height: Height) {
+        let client = self.client().0;
+        while client.latest().await.unwrap().height < height {
+            sleep(Duration::from_millis(500)).await;
+        }
+    }
+
+    fn now(&self) -> Now {
+        Now { tick: Tick(self.born.elapsed()), wall: Time(1_000_000) + self.born.elapsed() }
+    }
+
+    fn mailbox(&self, key: PeerKey) -> (mpsc::UnboundedSender<Post>, mpsc::UnboundedReceiver<Post>) {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        self.mailboxes.lock().insert(key, sender.clone());
+        (sender, receiver)
+    }
+
+    fn post(&self, from: PeerKey, to: PeerKey, message: &Message) {
+        let message = codec::decode(&codec::encode(message)).unwrap();
+        _ = self
+            .mailboxes
+            .lock()
+            .get(&to)
+            .map(|mailbox| mailbox.send((Instant::now() + DELAY, from, message)).is_ok());
+    }
+
+    async fn run_peer(self, number: u32, mut mail: mpsc::UnboundedReceiver<Post>) {
+        let (key, files, id) = (peer_key(number), Arc::new(Simulated::default()), self.genesis.id());
+        Store::found(files.clone(), id).unwrap();
+        let (mut store, journal) = Store::open(files, id).unwrap();
+        let config = node::Config {
+            genesis: self.genesis.clone(),
+            secret: secret("peer", number),
+            voting: Some(voting(number)),
+            entropy: Hash::of("entropy", &number).0,
+            trust_disk: false,
+        };
+        let (mut effects, mut kept) = (Effects::default(), Vec::new());
+        let mut node = Node::start(self.now(), config, journal, store.shelf(), &mut effects);
+        let mut keeper = Keeper::new(&self.genesis, key, Lane::ONLY, Arc::new(MemoryDisk::default()));
+        loop {
+            let mut inputs = Vec::new();
+            for effect in effects.drain() {
+                match effect {
+                    Effect::Send(to, message) => to.into_iter().for_each(|to| self.post(key, to, &message)),
+                    Effect::Disk(write) => store.apply(write).unwrap(),
+                    Effect::Work(job) => inputs.push(node::Input::Done(job.run())),
+                    Effect::Keeper(input) => keeper.handle(self.now(), input, &mut kept),
+                    Effect::Learn(_) | Effect::Dial(_) => {}
+                }
+            }
+            while !kept.is_empty() {
+                for effect in std::mem::take(&mut kept) {
+                    match effect {
+                        keeper::Effect::Send(to, message) => self.post(key, to, &message),
+                        keeper::Effect::Work(job) => {
+                            keeper.handle(self.now(), keeper::Input::Done(job.run()), &mut kept)
+                        }
+                        keeper::Effect::Rebuild(height) => inputs.push(node::Input::Rebuild(height)),
+                        keeper::Effect::Learn(_) => {}
+                    }
+                }
+            }
+            inputs.extend(store.commit().unwrap().map(node::Input::Synced));
+            if inputs.is_empty() {
+                let wake = keeper.wake_at().map_or(node.wake_at(), |tick| tick.min(node.wake_at()));
+                match timeout_at(self.born + wake.0, mail.recv()).await {
+                    Ok(post) => {
+                        let (due, from, message) = post.unwrap();
+                        sleep_until(due).await;
+                        match Lane::of(&message, self.genesis.federation().settings.shards, 1) {
+                            Some(_) => {
+                                keeper.handle(self.now(), keeper::Input::Heard(from, message), &mut kept)
+                            }
+                            None => inputs.push(node::Input::Heard(from, message)),
+                        }
+                    }
+                    Err(_) => {
+                        keeper.handle(self.now(), keeper::Input::Woke, &mut kept);
+                        inputs.push(node::Input::Woke);
+                    }
+                }
+            }
+            inputs.into_iter().for_each(|input| node.handle(self.now(), input, &mut effects));
+        }
+    }
+
+    pub fn client(&self) -> (Client, Wire) {
+        self.client_with(Config::new(self.genesis.clone()))
+    }
+
+    pub fn client_with(&self, config: Config) -> (Client, Wire) {
+        let seed = Hash::of("client", &self.mailboxes.lock().len()).0;
+        let (sent_back, mail) = self.mailbox(PeerKey(seed));
+        let tamper = Arc::new(Mutex::new(Box::new(|_, message| vec![message]) as Tamper));
+        let wire =
+            Wire { key: PeerKey(seed), federation: Arc::new(Mutex::new(self.clone())), tamper, sent_back };
+        let (client, inbox) = Client::over(config, wire.clone(), seed).unwrap();
+        tokio::spawn(wire.clone().deliver(mail, inbox));
+        (client, wire)
+    }
+
+    /// Broker number `number`, with a client of its own.
+    pub fn broker(&self, number: u32) -> (Broker, Wire) {
+        let (client, wire) = self.client();
+        (broker_of(&client, number), wire)
+    }
+}
+
+pub fn broker_of(client: &Client, number: u32) -> Broker {
+    client.broker(secret("writer", number))
+}
+
+impl Wire {
+    pub fn tamper(&self, tamper: impl FnMut(u32, Message) -> Vec<Message> + Send + 'static) {
+        *self.tamper.lock() = Box::new(tamper);
+    }
+
+    /// From now on the client's links lead to `other`.
+    pub fn move_to(&self, other: &Federation) {
+        other.mailboxes.lock().insert(self.key, self.sent_back.clone());
+        *self.federation.lock() = other.clone();
+    }
+
+    fn pass(&self, peer: PeerKey, message: Message) -> Vec<Message> {
+        self.tamper.lock()((0..PEERS).find(|number| peer_key(*number) == peer).unwrap(), message)
+    }
+
+    async fn deliver(self, mut mail: mpsc::UnboundedReceiver<Post>, inbox: Inbox) {
+        while let Some((due, from, message)) = mail.recv().await {
+            sleep_until(due).await;
+            self.pass(from, message).into_iter().for_each(|message| inbox.heard(from, message));
+        }
+    }
+}
+
+impl Transport for Wire {
+    fn send(&self, to: &Contact, message: Message) {
+        for message in self.pass(to.key, message) {
+            match message {
+                Message::Ask { .. } | Message::Submit { .. } => {
+                    self.federation.lock().post(self.key, to.key, &message)
+                }
+                reply => _ = self.sent_back.send((Instant::now() + DELAY, to.key, reply)),
+            }
+        }
+    }
+
+    fn time(&self) -> Time {
+        self.federation.lock().now().wall
+    }
+}
+
+pub fn key(text: &str) -> Key {
+    text.parse().unwrap()
+}
+
+pub fn value(text: &str) -> Value {
+    text.parse().unwrap()
+}
+
+/// A booking of any one of `slots`.
+pub fn booking(slots: &[&str], load: &str) -> Booking {
+    Booking::new(slots.iter().map(|slot| vec![key(slot)]).collect(), value(load))
+}
+
+/// Writes one key, and returns the height.
+pub async fn put(broker: &Broker, name: &str, text: &str) -> Height {
+    broker.request().put(&[(key(name), Some(value(text)))]).await.unwrap().position.unwrap().height
+}
+
+pub async fn get(client: &Client, name: &str) -> Option<String> {
+    client.get(&[key(name)], Height(0)).await.unwrap().rows[0].value().map(Value::to_string)
+}

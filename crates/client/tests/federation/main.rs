@@ -1,0 +1,7 @@
+//! The client against real seats and keepers, in virtual time, with liars put on its links.
+
+mod answers;
+mod harness;
+mod reads;
+mod requests;
+mod watches;

@@ -1,0 +1,168 @@
+//! What brokers ask for, in a federation where nobody lies.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::future::join_all;
+use harborline_client::{Booked, Booking, Ending, Error, Outcome, Won};
+use proofs::Height;
+use proofs::transaction::Read;
+use tokio::time::Instant;
+
+use crate::harness::{Federation, booking, get, key, put, value};
+
+#[tokio::test(start_paused = true)]
+async fn a_booking_is_made_moved_and_released() {
+    let federation = Federation::start().await;
+    let ((broker, _), (rival, _)) = (federation.broker(0), federation.broker(1));
+    let height = put(&rival, "dock/a/0800", "theirs").await;
+    broker.client().header(height).await.unwrap();
+    let also = vec![(key("@b0/loads/L1"), Some(value("yes")))];
+    let first = Booking { also, ..booking(&["dock/a/0800", "dock/a/0830", "dock/b/0900"], "L1") };
+    let mut attempts = Vec::new();
+    assert_eq!(broker.request().record(&mut attempts).book(&first).await.unwrap().value, Booked::Choice(1));
+    assert_eq!(attempts[0].reads.len(), 3);
+    assert_eq!(attempts[0].checked, [Read::Key(key("dock/a/0830"))]);
+    assert_eq!(attempts[0].writes, [first.also[0].clone(), (key("dock/a/0830"), Some(value("L1")))]);
+
+    let won = |slot| Won { keys: vec![key(slot)], value: value("L1") };
+    let stuck = broker.request().move_to(won("dock/a/0830"), vec![vec![key("dock/a/0800")]]).await.unwrap();
+    assert!(stuck.value == Booked::Taken && stuck.receipt.is_none());
+    assert_eq!(get(broker.client(), "dock/a/0830").await.unwrap(), "L1");
+    broker.request().move_to(won("dock/a/0830"), vec![vec![key("dock/b/0900")]]).await.unwrap();
+    assert_eq!(get(broker.client(), "dock/a/0830").await, None);
+
+    assert!(!broker.request().release(&won("dock/a/0800")).await.unwrap().value);
+    assert!(broker.request().release(&won("dock/b/0900")).await.unwrap().value);
+    assert_eq!(get(broker.client(), "dock/b/0900").await, None);
+}
+
+/// Returns each broker's result and number of transactions.
+async fn race(federation: &Federation, dock: &str, offers: bool) -> Vec<(Booked, usize)> {
+    let slots: Vec<_> = (0..8).map(|slot| vec![key(&format!("dock/{dock}/{slot}"))]).collect();
+    let run = async |number| {
+        let ((broker, _), mut attempts) = (federation.broker(number), Vec::new());
+        let request = broker.request().record(&mut attempts);
+        let request = if offers { request } else { request.plain_retries() };
+        let booked =
+            request.book(&Booking::new(slots.clone(), value(&number.to_string()))).await.unwrap().value;
+        (booked, attempts.iter().filter(|attempt| attempt.sent.is_some()).count())
+    };
+    join_all((0..16).map(run)).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_race_gives_each_slot_to_one_broker_and_offers_need_no_second_transaction() {
+    let federation = Federation::start().await;
+    for (dock, offers) in [("a", true), ("b", false)] {
+        let results = race(&federation, dock, offers).await;
+        let slot = |(booked, _): &(Booked, usize)| {
+            if let Booked::Choice(slot) = booked { Some(*slot) } else { None }
+        };
+        assert_eq!(results.iter().filter_map(slot).count(), 8);
+        assert_eq!(results.iter().filter_map(slot).collect::<BTreeSet<_>>().len(), 8);
+        assert_eq!(results.iter().map(|(_, sent)| *sent).max(), Some(if offers { 1 } else { 8 }));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_run_replays_exactly() {
+    let run = || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
+        runtime.unwrap().block_on(async {
+            let (began, federation) = (Instant::now(), Federation::with_epochs_of(6).await);
+            (
+                race(&federation, "a", false).await,
+                federation.client().0.latest().await.unwrap().id(),
+                began.elapsed(),
+            )
+        })
+    };
+    assert_eq!(std::thread::spawn(run).join().unwrap(), std::thread::spawn(run).join().unwrap());
+}
+
+#[tokio::test(start_paused = true)]
+async fn sixteen_brokers_add_to_one_counter() {
+    let federation = Federation::start().await;
+    let began = Instant::now();
+    let add = async |number, delta| {
+        federation.broker(number).0.request().add(&[(key("dock/a/count"), delta)]).await
+    };
+    let sums = join_all((0..16).map(|number| add(number, 1))).await;
+    // The clock is virtual, so this does not depend on the machine.
+    assert!(began.elapsed() < Duration::from_secs(15), "{:?}", began.elapsed());
+    let sums: BTreeSet<_> = sums.into_iter().map(|done| done.unwrap().value.unwrap()[0]).collect();
+    assert!(sums.into_iter().eq(1..=16));
+    assert_eq!(add(0, -17).await.unwrap().value, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_listing_in_a_transaction_has_no_phantoms() {
+    let federation = Federation::start().await;
+    let claim_if_empty = async |number: u32| {
+        let (broker, _) = federation.broker(number);
+        let done = broker.transact(|tx| async move {
+            let folder = "dock/a/".parse()?;
+            if tx.list(&folder).await?.is_empty() {
+                tx.put(key(&format!("dock/a/{number}")), value("mine"));
+            }
+            tx.list(&folder).await
+        });
+        done.await.unwrap().value
+    };
+    let seen = join_all((0..4).map(claim_if_empty)).await;
+    assert!(seen.iter().all(|rows| rows.len() == 1 && *rows == seen[0]), "{seen:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_submission_says_why_it_was_not_saved() {
+    let federation = Federation::start().await;
+    let (broker, _) = federation.broker(0);
+    let changed_at = put(&broker, "dock/a/0800", "L1").await;
+    let submit = async |height, name| {
+        let (reads, mut attempts) = ([Read::Key(key("dock/a/0800"))], Vec::new());
+        let done = broker.request().record(&mut attempts).submit(height, &reads, &[(key(name), None)]).await;
+        (done.err(), attempts.pop().map(|attempt| attempt.outcome()))
+    };
+    let conflict = Error::Conflict { name: "dock/a/0800".into(), changed_at };
+    assert_eq!(submit(changed_at.previous(), "@b0/a").await, (Some(conflict), Some(Outcome::Conflict)));
+    let denied = Error::KeyDenied { key: "@b1/a".into() };
+    assert_eq!(submit(changed_at, "@b1/a").await, (Some(denied), Some(Outcome::Denied)));
+    assert_eq!(submit(changed_at, "@b0/a").await, (None, Some(Outcome::Committed)));
+    assert_eq!(submit(Height(999), "@b0/a").await, (Some(Error::TooNew { read_height: Height(999) }), None));
+    federation.reach(changed_at.plus(66)).await;
+    let too_old = Error::TooOld { read_height: changed_at };
+    assert_eq!(submit(changed_at, "held/a/b").await, (Some(too_old), Some(Outcome::TooOld)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_held_slot_is_its_holders_alone() {
+    let federation = Federation::start().await;
+    let ((broker, _), (rival, _)) = (federation.broker(0), federation.broker(1));
+    let slots = booking(&["held/a/0800", "held/b/0800", "held/c/0800"], "L1");
+    assert_eq!(broker.request().book(&slots).await.unwrap().value, Booked::Choice(0));
+    let theft = rival.request().put(&[(key("held/a/0800"), Some(value("L2")))]).await.unwrap_err();
+    assert_eq!((theft.ending(), theft), (Ending::Denied, Error::Held { key: "held/a/0800".into() }));
+    put(&broker, "held/a/0800", "L3").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_key_books_once_however_it_is_asked() {
+    let federation = Federation::start().await;
+    let slots = booking(&["dock/a/0800", "dock/a/0830", "dock/a/0900"], "L1");
+    put(&federation.broker(1).0, "dock/a/0800", "theirs").await;
+    let ask = async |name, booking| federation.broker(0).0.request().key(name).book(booking).await;
+    let together = join_all((0..3).map(|_| ask("first", &slots))).await;
+    let together: Vec<_> = together.into_iter().map(Result::unwrap).collect();
+    assert_eq!(together.iter().filter(|done| !done.is_repeat).count(), 1);
+    assert!(
+        together.iter().all(|done| (done.value, done.position) == (Booked::Choice(1), together[0].position))
+    );
+    assert_eq!(get(&federation.client().0, "dock/a/0900").await, None);
+
+    let taken = booking(&["dock/a/0800"], "L1");
+    assert_eq!(ask("first", &taken).await.unwrap_err(), Error::KeyReused { key: "first".into() });
+    assert_eq!(ask("second", &taken).await.unwrap().value, Booked::Taken);
+    federation.broker(1).0.request().put(&[(key("dock/a/0800"), None)]).await.unwrap();
+    assert_eq!(ask("second", &taken).await.unwrap().value, Booked::Taken);
+}

@@ -1,0 +1,98 @@
+//! A watch misses nothing, however long it was away and whatever keepers leave out.
+
+use harborline_client::{Watch, Witness};
+use proofs::Height;
+use proofs::read::Watched;
+use protocol::Message;
+use protocol::keeper::Question::Changes;
+use protocol::message::{Answer, Cannot, Question};
+
+use crate::harness::{Federation, key, put};
+
+async fn take(watch: &mut Watch, count: usize) -> Vec<String> {
+    let mut values = Vec::new();
+    while values.len() < count {
+        let rows = watch.next().await.unwrap().rows;
+        values.extend(rows.into_iter().map(|row| row.value.unwrap_or_default().to_string()));
+    }
+    values
+}
+
+fn folder() -> Watched {
+    Watched::Folder("dock/a/".parse().unwrap())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_keeper_that_skips_a_change_is_passed_over() {
+    let federation = Federation::start().await;
+    let (broker, _) = federation.broker(0);
+    let skipped = put(&broker, "dock/a/0800", "1").await;
+    put(&broker, "dock/a/0830", "2").await;
+    let ((client, wire), mut lies) = (federation.client(), 0..3);
+    wire.tamper(move |_, mut message| {
+        if let Message::Ask { question: Question::Keeper(Changes { from, .. }), .. } = &mut message
+            && lies.next().is_some()
+        {
+            *from = skipped;
+        }
+        vec![message]
+    });
+    let mut watch = client.watch(folder(), Height(1));
+    let (seen, _) = futures::join!(take(&mut watch, 3), put(&broker, "dock/a/0800", "3"));
+    assert_eq!(seen, ["1", "2", "3"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_watch_resumes_from_further_back_than_keepers_hold() {
+    let federation = Federation::with_epochs_of(50).await;
+    let ((broker, wire), (rival, _)) = (federation.broker(0), federation.broker(1));
+    let booked_at = put(&broker, "dock/a/0800", "1").await;
+    put(&rival, "dock/a/0800", "2").await;
+    let mut held_from = booked_at;
+    while held_from < booked_at.plus(120) {
+        held_from = put(&rival, "dock/a/0900", "filler").await;
+    }
+    put(&rival, "dock/a/0800", "3").await;
+
+    // Real keepers reach back too far for a quick test to outrun them.
+    let client = broker.client();
+    wire.tamper(move |_, message| match message {
+        Message::Ask { id, question: Question::Keeper(Changes { from, .. }), .. } if from < held_from => {
+            vec![Message::Answer { id, advance: None, answer: Answer::Cannot(Cannot::NotHeld) }]
+        }
+        message => vec![message],
+    });
+    assert_eq!(
+        take(&mut client.watch(Watched::Key(key("dock/a/0800")), Height(1)), 3).await,
+        ["1", "2", "3"]
+    );
+    let (mut watch, mut seen) = (client.watch(folder(), booked_at), Vec::new());
+    while seen.last().is_none_or(|last| last != "3") {
+        seen.extend(take(&mut watch, 1).await.into_iter().filter(|value| value != "filler"));
+    }
+    assert_eq!(seen, ["2", "3"]);
+    let displaced = broker.displaced(key("dock/a/0800"), booked_at).await.unwrap().unwrap();
+    assert!(matches!(displaced.proof, Witness::Transaction(_)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_broker_hears_who_displaced_its_booking() {
+    let federation = Federation::start().await;
+    let ((broker, _), (rival, _)) = (federation.broker(0), federation.broker(1));
+    let booked_at = put(&broker, "dock/a/0800", "L1").await;
+    let writes = async {
+        put(&broker, "dock/a/0800", "L1, late").await;
+        put(&rival, "dock/a/0800", "L2").await
+    };
+    let (displaced, height) = futures::join!(broker.displaced(key("dock/a/0800"), booked_at), writes);
+    let displaced = displaced.unwrap().unwrap();
+    assert_eq!(displaced.row.position.height, height);
+    assert_eq!(&*broker.client().names(displaced.row.writer).unwrap().1, "w1");
+    let Witness::Changes(from, proof) = displaced.proof else { panic!() };
+    let proved = proof.check(displaced.header.table, &Watched::Key(key("dock/a/0800")), from).unwrap();
+    assert!(proved.rows().contains(&displaced.row));
+
+    let booked_at = put(&broker, "dock/a/0900", "L3").await;
+    broker.request().put(&[(key("dock/a/0900"), None)]).await.unwrap();
+    assert!(broker.displaced(key("dock/a/0900"), booked_at).await.unwrap().is_none());
+}
