@@ -48,6 +48,12 @@ impl Client {
         Ok(Rows { header: self.core.report(rows.header).await?, ..rows })
     }
 
+    /// What `keys` held at exactly `height`, which keepers can answer for during 64 blocks.
+    pub async fn get_at(&self, keys: &[Key], height: Height) -> Result<Rows, Error> {
+        let rows = self.core.read(keys, At::Exactly(height), self.core.deadline()).await?;
+        Ok(Rows { header: self.core.report(rows.header).await?, ..rows })
+    }
+
     /// Every key directly in `folder`.
     pub async fn list(&self, folder: &Folder, min_height: Height) -> Result<Listing, Error> {
         let at = At::AtLeast(min_height.max(self.core.height()));

@@ -1,0 +1,289 @@
+//! The commands for people. Each is one request to a peer's gateway, which verifies the answer.
+//!
+//! With `--json` they print what the gateway said, so a script can move between the two unchanged.
+
+mod remote;
+
+use std::io::{BufRead, BufReader, Write, stdout};
+use std::process::ExitCode;
+
+use anyhow::{Result, bail};
+use proofs::{Folder, Key, Value};
+use serde::Serialize;
+
+pub use self::remote::Remote;
+use self::remote::Whose;
+use crate::gateway::shapes::{
+    self, Answer, Changes, Displaced, Ending, Listing, Outcome, Problem, Reading, Status,
+};
+
+pub const EXIT_CODES: &str = "\
+Exit codes:
+  0  done
+  1  an error; nothing was saved
+  2  a mistake in the command; nothing was saved
+  3  taken, or no longer yours to release; nothing was saved
+  4  undecided: it may still be saved, so look it up before booking elsewhere
+  5  denied; nothing was saved";
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// Read a key, with proof that this is its newest value or that it has none
+    #[command(after_help = "Example:\n  harborline get dock/ORD-17/2027-01-04/0800")]
+    Get {
+        key: Key,
+        /// Read no lower than this height
+        #[arg(long)]
+        min_height: Option<u64>,
+        #[command(flatten)]
+        how: How,
+    },
+    /// List a folder, with proof that nothing is left out
+    #[command(after_help = "Example:\n  harborline list dock/ORD-17/2027-01-04/")]
+    List {
+        folder: Folder,
+        #[command(flatten)]
+        how: How,
+    },
+    /// Write a key, whatever it holds now
+    #[command(after_help = "Example:\n  harborline put @b0/loads/L123/carrier 'Acme Freight'")]
+    Put {
+        key: Key,
+        value: Value,
+        #[command(flatten)]
+        how: HowOnce,
+    },
+    /// Delete a key, whatever it holds now
+    #[command(after_help = "Example:\n  harborline delete @b0/loads/L123/carrier")]
+    Delete {
+        key: Key,
+        #[command(flatten)]
+        how: HowOnce,
+    },
+    /// Book a slot if it is free
+    #[command(after_help = "Examples:\n  harborline book dock/ORD-17/2027-01-04/0800 'load L123'\n  \
+        harborline book dock/D/day/0900 'load L124' --and dock/D/day/0930 --or dock/D/day/1400,dock/D/day/1430")]
+    Book {
+        key: Key,
+        value: Value,
+        /// More keys of the same slot: all are booked, or none
+        #[arg(long, value_name = "KEY")]
+        and: Vec<Key>,
+        /// The keys of a slot to fall back on, with commas between. Give it again for each, best first
+        #[arg(long, value_name = "KEYS")]
+        or: Vec<String>,
+        #[command(flatten)]
+        how: HowOnce,
+    },
+    /// Give up a slot, if it still holds the value that it was booked with
+    #[command(after_help = "Example:\n  harborline release dock/ORD-17/2027-01-04/0800 'load L123'")]
+    Release {
+        key: Key,
+        value: Value,
+        /// The booking's other keys
+        #[arg(long, value_name = "KEY")]
+        and: Vec<Key>,
+        #[command(flatten)]
+        how: HowOnce,
+    },
+    /// Move a booking. If the new slot is taken, the old one stands
+    #[command(after_help = "Example:\n  harborline move dock/D/day/0800 'load L123' --to dock/D/day/1000")]
+    Move {
+        key: Key,
+        value: Value,
+        /// The booking's other keys
+        #[arg(long, value_name = "KEY")]
+        and: Vec<Key>,
+        /// The new slot's keys, with commas between. Give it again for each fallback, best first
+        #[arg(long, value_name = "KEYS", required = true)]
+        to: Vec<String>,
+        #[command(flatten)]
+        how: HowOnce,
+    },
+    /// Print every change to a key or a folder, and say when one of your bookings is displaced
+    #[command(after_help = "Example:\n  harborline watch dock/ORD-17/2027-01-04/ --from 410")]
+    Watch {
+        /// A key, or a folder with its final slash
+        path: String,
+        /// Start with the changes after this height [default: now]
+        #[arg(long)]
+        from: Option<u64>,
+        #[command(flatten)]
+        how: How,
+    },
+    /// Find out what became of a write that was undecided
+    #[command(after_help = "Example:\n  harborline outcome \"$TICKET\"")]
+    Outcome {
+        /// As the undecided command printed it
+        ticket: String,
+        #[command(flatten)]
+        how: How,
+    },
+    /// Show how far the log has got and, if it is stuck, why and for whom it waits
+    #[command(after_help = "Example:\n  harborline status --broker b2 --json")]
+    Status {
+        #[command(flatten)]
+        how: How,
+    },
+}
+
+#[derive(Debug, clap::Args)]
+pub struct How {
+    /// Print JSON
+    #[arg(long, env = "HARBORLINE_JSON")]
+    json: bool,
+    #[command(flatten)]
+    whose: Whose,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct HowOnce {
+    /// Any text. However often a command is run with the same one, it takes effect once
+    #[arg(long)]
+    request_key: Option<String>,
+    #[command(flatten)]
+    how: How,
+}
+
+pub fn run(command: Command) -> ExitCode {
+    let split = |keys: &String| keys.split(',').map(str::to_owned).collect();
+    let slot = |key: &Key, and: &[Key]| [key].into_iter().chain(and).map(Key::to_string).collect();
+    let held = |key, and, value: &Value| shapes::Held { keys: slot(key, and), value: value.into() };
+    let put = |key: &Key, value: Option<&Value>| {
+        let writes = [(key.to_string(), shapes::Write(value.map(Into::into)))].into();
+        shapes::Transaction { read_height: None, reads: Vec::new(), writes }
+    };
+    match &command {
+        Command::Get { key, min_height, how } => how.run(|gateway| {
+            let query = [("min_height", min_height.map(|height| height.to_string()))];
+            let reading: Reading = gateway.get(&format!("/v1/keys/{key}"), &query)?;
+            how.show(&reading, format!("{} (proved at height {})", reading.row, reading.height))
+        }),
+        Command::List { folder, how } => how.run(|gateway| list(gateway, folder, how)),
+        Command::Put { key, value, how } => how.write("/v1/transactions", &put(key, Some(value))),
+        Command::Delete { key, how } => how.write("/v1/transactions", &put(key, None)),
+        Command::Book { key, value, and, or, how } => {
+            let any_of = [slot(key, and)].into_iter().chain(or.iter().map(split));
+            let (any_of, value) = (any_of.collect(), value.into());
+            how.write(
+                "/v1/bookings",
+                &shapes::Booking { any_of, value, also: Default::default(), replaces: None },
+            )
+        }
+        Command::Release { key, value, and, how } => how.write("/v1/releases", &held(key, and, value)),
+        Command::Move { key, value, and, to, how } => {
+            let any_of = to.iter().map(split).collect();
+            how.write("/v1/moves", &shapes::Move { from: held(key, and, value), any_of })
+        }
+        Command::Watch { path, from, how } => how.run(|gateway| watch(gateway, path, *from, how)),
+        Command::Outcome { ticket, how } => {
+            how.run(|gateway| how.answer(&gateway.get(&format!("/v1/outcomes/{ticket}"), &[])?))
+        }
+        Command::Status { how } => how.run(|gateway| status(&gateway.get("/v1/status", &[])?, how)),
+    }
+}
+
+impl How {
+    fn run(&self, command: impl FnOnce(&Remote) -> Result<ExitCode>) -> ExitCode {
+        self.whose.gateway().and_then(|gateway| command(&gateway)).unwrap_or_else(|error| {
+            if self.json {
+                say!("{}", serde_json::json!(Problem { error: format!("{error:#}") }));
+            }
+            crate::fail(&error)
+        })
+    }
+
+    fn show(&self, json: &impl Serialize, words: String) -> Result<ExitCode> {
+        writeln!(stdout(), "{}", if self.json { serde_json::to_string(json)? } else { words })?;
+        Ok(ExitCode::SUCCESS)
+    }
+
+    fn answer(&self, answer: &Answer) -> Result<ExitCode> {
+        // The exit code must tell the truth even if no one reads the words.
+        _ = self.show(answer, answer.message.clone());
+        Ok(ExitCode::from(match answer.result {
+            Ending::Booked | Ending::Done => 0,
+            Ending::Failed => 1,
+            Ending::Taken | Ending::Skipped => 3,
+            Ending::Unknown => 4,
+            Ending::Denied => 5,
+        }))
+    }
+}
+
+impl HowOnce {
+    fn write(&self, path: &str, body: &impl Serialize) -> ExitCode {
+        self.how.run(|gateway| {
+            let answer = gateway.write(path, self.request_key.as_deref(), body)?.unwrap_or_else(|why| {
+                let advice = "It may still be saved: read the key before doing anything else.";
+                Answer::new(Ending::Unknown, Outcome::Unknown, format!("Not confirmed: {why}. {advice}"))
+            });
+            self.how.answer(&answer)
+        })
+    }
+}
+
+fn list(gateway: &Remote, folder: &Folder, how: &How) -> Result<ExitCode> {
+    let path = format!("/v1/folders/{folder}");
+    let mut all: Listing = gateway.get(&path, &[])?;
+    while let Some(after) = all.next.take() {
+        let page: Listing =
+            gateway.get(&path, &[("after", Some(after)), ("height", Some(all.height.to_string()))])?;
+        all.rows.extend(page.rows);
+        all.next = page.next;
+    }
+    let rows: String = all.rows.iter().map(|row| format!("{row}\n")).collect();
+    how.show(&all, format!("{rows}{} in all (proved complete at height {})", all.rows.len(), all.height))
+}
+
+fn watch(gateway: &Remote, path: &str, from: Option<u64>, how: &How) -> Result<ExitCode> {
+    let query = [("from", from.map(|height| height.to_string()))];
+    let events = BufReader::new(gateway.follow(&format!("/v1/watch/{path}"), &query)?);
+    let (mut event, mut resume) = (String::new(), String::new());
+    for line in events.lines().map_while(Result::ok) {
+        match (line.split_once(": "), event.as_str()) {
+            (Some(("event", name)), _) => event = name.into(),
+            (Some(("data", data)), "changes") => {
+                let changes: Changes = serde_json::from_str(data)?;
+                resume = format!(" with --from {}", changes.height);
+                if !changes.rows.is_empty() {
+                    how.show(
+                        &changes,
+                        changes.rows.iter().map(ToString::to_string).collect::<Vec<_>>().join("\n"),
+                    )?;
+                }
+            }
+            (Some(("data", data)), "displaced") => {
+                let displaced: Displaced = serde_json::from_str(data)?;
+                how.show(&displaced, format!("One of your bookings was displaced: {}", displaced.now))?;
+            }
+            (Some(("data", data)), "notice" | "error") => {
+                warn!("{}", serde_json::from_str::<Problem>(data)?.error)
+            }
+            _ => {}
+        }
+    }
+    bail!("the watch has ended: start it again{resume}")
+}
+
+fn status(status: &Status, how: &How) -> Result<ExitCode> {
+    let Status { name, broker, federation, height, root, age_ms, epoch, round, serving, trouble, stuck } =
+        status;
+    let serving = if *serving { "serving" } else { "catching up" };
+    let mut words = format!(
+        "Peer {name} of broker {broker} is {serving}, in federation {federation}.\n\
+         The log is at height {height} (epoch {epoch}, round {round}), with root {root}.\n\
+         Its newest block is {:.1} s old.",
+        *age_ms as f64 / 1000.0
+    );
+    if let Some(trouble) = trouble {
+        words += &format!("\nThis peer needs attention: {trouble}.");
+    }
+    if let Some(stuck) = stuck {
+        words += &format!("\nThe log is stuck: {}.", stuck.why);
+        if !stuck.waiting_for.is_empty() {
+            words += &format!("\nIt is waiting for {}.", stuck.waiting_for.join(", "));
+        }
+    }
+    how.show(status, words)
+}

@@ -1,0 +1,137 @@
+//! A peer's gateway, as a program on the same machine reaches it.
+
+use std::io::{self, Read};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use ureq::http::Response;
+use ureq::{Agent, Body};
+
+use crate::dev::Listed;
+use crate::gateway::shapes::{Answer, Problem};
+use crate::home::{self, Home};
+
+const IN_URL: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'-');
+
+/// Which peer to ask.
+#[derive(Debug, clap::Args)]
+#[command(next_help_heading = "Which peer to ask")]
+pub struct Whose {
+    /// A peer's folder, or a test federation's
+    #[arg(long, env = "HARBORLINE_DIR", default_value = home::DIR_DEFAULT)]
+    dir: PathBuf,
+    /// In a test federation, act as this broker [default: the first]
+    #[arg(long, env = "HARBORLINE_BROKER")]
+    broker: Option<String>,
+}
+
+pub struct Remote {
+    agent: Agent,
+    url: String,
+    authorization: String,
+    /// How long a gateway that is not paused or hung takes at most.
+    wait: Duration,
+}
+
+/// A write reached the gateway, or may have, and no answer came back.
+#[derive(Debug)]
+pub struct NoAnswer(ureq::Error);
+
+impl Whose {
+    pub fn gateway(&self) -> Result<Remote> {
+        let list = self.dir.join("peers.json");
+        let home = Home::at(&self.dir);
+        if home.exists() {
+            ensure!(self.broker.is_none(), "a peer acts only for its own broker: leave out --broker");
+            return Remote::to(&home);
+        }
+        let dir = self.dir.display();
+        ensure!(list.exists(), "{dir} holds no peer and no federation: give --dir, or run `harborline dev`");
+        let peers: Vec<Listed> = serde_json::from_slice(&home::read(&list)?).with_context(|| {
+            format!("{} is damaged: run `harborline dev` to write it again", list.display())
+        })?;
+        match peers.iter().find(|peer| self.broker.as_ref().is_none_or(|broker| *broker == peer.broker)) {
+            Some(peer) => Remote::to(&Home::at(self.dir.join(&peer.name))),
+            None => bail!("that broker has no peer in {dir}: choose one from {}", list.display()),
+        }
+    }
+}
+
+impl Remote {
+    pub fn to(home: &Home) -> Result<Self> {
+        let settings = home.settings()?;
+        Ok(Self {
+            agent: Agent::config_builder().http_status_as_error(false).proxy(None).build().into(),
+            url: settings.gateway_url(),
+            authorization: format!("Bearer {}", home.secrets()?.token),
+            wait: 2 * settings.patience() + Duration::from_secs(5),
+        })
+    }
+
+    pub fn get<T: DeserializeOwned>(&self, path: &str, query: &[(&str, Option<String>)]) -> Result<T> {
+        Ok(serde_json::from_reader(io::BufReader::new(self.open(path, query, Some(self.wait))?))?)
+    }
+
+    /// An answer that has no end.
+    pub fn follow(&self, path: &str, query: &[(&str, Option<String>)]) -> Result<impl Read + use<>> {
+        self.open(path, query, None)
+    }
+
+    fn open(
+        &self,
+        path: &str,
+        query: &[(&str, Option<String>)],
+        wait: Option<Duration>,
+    ) -> Result<impl Read + use<>> {
+        let request = self.agent.get(format!("{}{}", self.url, utf8_percent_encode(path, IN_URL)));
+        let query = query.iter().filter_map(|(name, value)| Some((name, value.as_ref()?)));
+        let request = request.query_pairs(query).header("authorization", &self.authorization);
+        accepted(request.config().timeout_global(wait).build().call().map_err(|why| self.unreachable(why))?)
+    }
+
+    pub fn write(
+        &self,
+        path: &str,
+        request_key: Option<&str>,
+        body: &impl Serialize,
+    ) -> Result<Result<Answer, NoAnswer>> {
+        let request =
+            self.agent.post(format!("{}{path}", self.url)).header("authorization", &self.authorization);
+        let request =
+            request_key.into_iter().fold(request, |request, key| request.header("idempotency-key", key));
+        let request = request.content_type("application/json");
+        match request.config().timeout_global(Some(self.wait)).build().send(serde_json::to_vec(body)?) {
+            Ok(response) => Ok(serde_json::from_reader(accepted(response)?)
+                .map_err(|why| NoAnswer(io::Error::from(why).into()))),
+            Err(ureq::Error::Io(why)) if why.kind() == io::ErrorKind::ConnectionRefused => {
+                Err(self.unreachable(why.into()).context("Nothing changed"))
+            }
+            Err(ureq::Error::Http(_)) => bail!("a request key cannot hold control characters: remove them"),
+            Err(why) => Ok(Err(NoAnswer(why))),
+        }
+    }
+
+    fn unreachable(&self, why: ureq::Error) -> anyhow::Error {
+        anyhow!("the peer does not answer at {} ({why}): start it, or ask another", self.url)
+    }
+}
+
+fn accepted(response: Response<Body>) -> Result<impl Read + use<>> {
+    let (status, body) = (response.status(), response.into_body().into_reader());
+    if status.is_success() {
+        return Ok(body);
+    }
+    let problem: Problem =
+        serde_json::from_reader(body).with_context(|| format!("the peer said {status}"))?;
+    bail!(problem.error)
+}
+
+impl std::fmt::Display for NoAnswer {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "the peer stopped answering ({})", self.0)
+    }
+}

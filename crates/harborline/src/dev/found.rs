@@ -1,0 +1,180 @@
+//! Makes a test federation's folder. All that machines must agree on follows from the flags and the seed.
+
+use std::fs;
+use std::net::IpAddr;
+use std::num::NonZero;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use proofs::bls::VotingSecret;
+use proofs::genesis::{self, Founding};
+use proofs::registry::{Broker, Name, Namespace, Peer, Registry, Sharing, Voter};
+use proofs::{BrokerId, Genesis, Hash, SecretKey, Shards, Time};
+use rayon::prelude::*;
+
+use super::ports::Claims;
+use super::{Args, peer_home};
+use crate::home::{Secrets, Settings, write_private};
+
+const PEERS_DEFAULT: u32 = 4;
+
+/// Every secret key in the federation comes from this.
+#[derive(Clone, Copy)]
+struct Seed(Hash);
+
+impl Seed {
+    fn of(self, purpose: &'static str, number: u32) -> [u8; 32] {
+        Hash::of(purpose, &(self.0, number)).0
+    }
+
+    fn key(self, purpose: &'static str, number: u32) -> proofs::PeerKey {
+        SecretKey::from_seed(self.of(purpose, number)).peer_key()
+    }
+}
+
+/// Writes the folder of each peer that is this machine's. The genesis file comes last, and marks the work done.
+pub fn found(args: &Args, dir: &Path, claims: &mut Claims) -> Result<()> {
+    let peers = args.peers.unwrap_or(PEERS_DEFAULT);
+    let brokers = args.brokers.unwrap_or(peers);
+    let seed = Seed(args.seed.as_ref().map_or_else(|| Hash(rand::random()), |seed| Hash::of("seed", seed)));
+    let settings = settings(args, peers)?;
+
+    let hosts = if args.hosts.is_empty() { &["127.0.0.1".to_owned()] } else { &args.hosts[..] };
+    let host_index = args.host_index.unwrap_or(0);
+    ensure!(host_index < hosts.len(), "--host-index counts from 0, so it must be less than {}", hosts.len());
+    let local: Vec<u32> = (0..peers).skip(host_index).step_by(hosts.len()).collect();
+    let share = (peers as usize).div_ceil(hosts.len());
+    let (link_ports, http_ports) = match args.base_port {
+        Some(base) => {
+            let end = u16::try_from(usize::from(base) + share).context("--base-port is too high")?;
+            ((base..end).collect(), claims.choose(share, base..end)?)
+        }
+        None => {
+            let mut ports = claims.choose(2 * share, 0..0)?;
+            (ports.split_off(share), ports)
+        }
+    };
+    let place = |number: u32| (&hosts[number as usize % hosts.len()], number as usize / hosts.len());
+    let addresses = (0..peers).map(place).map(|(host, nth)| format!("{host}:{}", link_ports[nth]));
+
+    let genesis = Genesis::new(Founding {
+        name: name("dev"),
+        // Machines that share a seed do not share a clock.
+        time: if args.seed.is_some() { Time(0) } else { crate::now() },
+        settings,
+        registry: Arc::new(registry(seed, addresses.collect(), brokers, settings)?),
+        imported: Default::default(),
+    })?;
+    let file = genesis.to_file();
+
+    let cores = std::thread::available_parallelism()?;
+    let threads = NonZero::new(local.len()).map_or(cores, |local| cores.div_ceil(local));
+    local.par_iter().try_for_each(|&number| {
+        let (host, nth) = place(number);
+        // A machine seldom knows itself by the name or the address that others use for it.
+        let interface = if host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback()) { host } else { "0.0.0.0" };
+        let settings = Settings {
+            listen: format!("{interface}:{}", link_ports[nth]),
+            http_port: http_ports[nth],
+            threads,
+            patience_seconds: 30,
+        };
+        let secrets = Secrets {
+            identity: seed.of("identity", number),
+            voting: seed.of("voting", number),
+            token: hex::encode(rand::random::<[u8; 16]>()),
+        };
+        let home = peer_home(dir, number);
+        // A founding that was cut short may have left it half made.
+        _ = fs::remove_dir_all(home.data());
+        home.create(&file, &settings, &secrets)?;
+        anyhow::Ok(peer::found(&home.data(), genesis.id())?)
+    })?;
+    let writers: String = (0..brokers).map(|number| hex::encode(seed.of("writer", number)) + "\n").collect();
+    write_private(&dir.join("writers"), writers.as_bytes())?;
+    write_private(&dir.join("genesis"), &file)
+}
+
+/// Every peer gets a few shards to keep. A small federation crosses three epochs in a busy minute; a large one
+/// gets longer epochs and a smaller pool, since its members all link to each other and share few machines.
+fn settings(args: &Args, peers: u32) -> Result<genesis::Settings> {
+    let (usual, is_large) = (genesis::Settings::default(), peers > 300);
+    let shards =
+        args.shards.unwrap_or((peers as usize / 4).next_power_of_two().clamp(64, usual.shards.count()));
+    Ok(genesis::Settings {
+        shards: Shards::new(shards).context("--shards must be a power of two, up to 4096")?,
+        epoch_blocks: args.epoch_blocks.unwrap_or(if is_large { 300 } else { 100 }),
+        crew: args.crew.unwrap_or(if is_large { 2 } else { usual.crew }),
+        fold_period: args.fold_period.unwrap_or(usual.fold_period),
+        for_tests: true,
+        ..usual
+    })
+}
+
+fn registry(
+    seed: Seed,
+    addresses: Vec<String>,
+    brokers: u32,
+    settings: genesis::Settings,
+) -> Result<Registry> {
+    let broker = |number: u32| Broker {
+        name: name(&format!("b{number}")),
+        root: seed.key("root", number),
+        stake: u32::from((number as usize) < addresses.len()),
+    };
+    let peer = |(number, address): (u32, &String)| {
+        let voting = VotingSecret::from_seed(seed.of("voting", number));
+        Ok(Peer {
+            name: name(&format!("p{number}")),
+            key: seed.key("identity", number),
+            broker: BrokerId(number % brokers),
+            address: Some(address.parse().context("a host's name is malformed")?),
+            may_write: true,
+            voter: Some(Voter { key: voting.key(), possession: voting.prove_possession() }),
+        })
+    };
+    let writer = |number: u32| Peer {
+        name: name(&format!("b{number}-writer")),
+        key: seed.key("writer", number),
+        broker: BrokerId(number),
+        address: None,
+        may_write: true,
+        voter: None,
+    };
+    let mut peers: Vec<_> =
+        (0..addresses.len() as u32).into_par_iter().zip(&addresses).map(peer).collect::<Result<_>>()?;
+    peers.extend((0..brokers).map(writer));
+    let namespaces =
+        [("dock", Sharing::Open), ("trailer", Sharing::Open), ("held", Sharing::Held { steward: None })];
+    let namespaces = namespaces.map(|(text, sharing)| Namespace { name: name(text), sharing }).into();
+    let brokers = (0..brokers).map(broker).collect();
+    Ok(Registry::found(brokers, peers, namespaces, settings.shards, settings.keepers_per_shard)?)
+}
+
+fn name(text: &str) -> Name {
+    text.parse().expect("these names are short")
+}
+
+/// A federation keeps what it was founded with, so a flag that says otherwise is a mistake.
+pub fn check_flags(args: &Args, dir: &Path, genesis: &Genesis) -> Result<()> {
+    let (registry, settings) = (genesis.registry(), genesis.federation().settings);
+    let peers = registry.peers().filter(|(_, peer)| peer.address.is_some()).count();
+    let flags: [(_, Option<u64>, u64); 6] = [
+        ("peers", args.peers.map(u64::from), peers as u64),
+        ("brokers", args.brokers.map(u64::from), registry.brokers().count() as u64),
+        ("epoch-blocks", args.epoch_blocks, settings.epoch_blocks),
+        ("shards", args.shards.map(|count| count as u64), settings.shards.count() as u64),
+        ("crew", args.crew.map(u64::from), settings.crew.into()),
+        ("fold-period", args.fold_period, settings.fold_period),
+    ];
+    for (flag, given, founded) in flags {
+        ensure!(
+            given.is_none_or(|given| given == founded),
+            "the federation in {} was founded with --{flag} {founded}: leave that flag out to resume it, or \
+             choose another --dir",
+            dir.display()
+        );
+    }
+    Ok(())
+}

@@ -1,0 +1,189 @@
+//! A test federation of real peer processes: all of it, or this machine's share.
+//!
+//! This only starts and stops them. They need nothing from it, and go on if it is killed.
+
+mod found;
+mod ports;
+mod process;
+mod ready;
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::value_parser;
+use links::Listener;
+use proofs::{Genesis, Height, PeerId};
+use serde::{Deserialize, Serialize};
+
+use self::ports::Claims;
+use self::process::Processes;
+use crate::home::{self, Home, Lock};
+use crate::signals::Signals;
+
+/// Start a test federation of real peer processes, or resume one, and stay until interrupted
+#[derive(Clone, Debug, Default, clap::Args)]
+#[command(after_help = "\
+Examples:
+  harborline dev
+  harborline dev --dir /tmp/big --peers 300 --brokers 3000
+  harborline dev --peers 48 --hosts ann,bob,cat --host-index 1 --base-port 7400 --seed harbour")]
+pub struct Args {
+    /// The federation's folder
+    #[arg(long, env = "HARBORLINE_DIR", default_value = home::DIR_DEFAULT)]
+    pub dir: PathBuf,
+    /// Peers p0, p1, ..., on all machines together [default: 4]
+    #[arg(long, value_parser = value_parser!(u32).range(1..=200_000))]
+    pub peers: Option<u32>,
+    /// Brokers b0, b1, ... Peer i belongs to broker i mod this [default: one for each peer]
+    #[arg(long, value_parser = value_parser!(u32).range(1..=65_535))]
+    pub brokers: Option<u32>,
+    /// Blocks in an epoch [default: 100, or 300 with over 300 peers]
+    #[arg(long)]
+    pub epoch_blocks: Option<u64>,
+    /// Shards, a power of two [default: one for every four peers, from 64 to 1024]
+    #[arg(long)]
+    pub shards: Option<usize>,
+    /// Candidates for each seat in an epoch [default: 5, or 2 with over 300 peers]
+    #[arg(long)]
+    pub crew: Option<u8>,
+    /// Blocks between one fold of a shard and the next [default: 32]
+    #[arg(long)]
+    pub fold_period: Option<u64>,
+    /// Every machine, in the same order on each. Peer i runs on machine i mod their number
+    #[arg(long, value_delimiter = ',', requires_all = ["host_index", "base_port", "seed"], help_heading = MACHINES)]
+    pub hosts: Vec<String>,
+    /// This machine's place in --hosts, from 0
+    #[arg(long, requires = "hosts", help_heading = MACHINES)]
+    pub host_index: Option<usize>,
+    /// Each machine's peers listen on this port and the ones after it
+    #[arg(long, value_parser = value_parser!(u16).range(1..), help_heading = MACHINES)]
+    pub base_port: Option<u16>,
+    /// Any text. All the keys are made from it, so whoever knows it can act as any broker
+    #[arg(long, env = "HARBORLINE_SEED", hide_env_values = true, help_heading = MACHINES)]
+    pub seed: Option<String>,
+}
+
+const MACHINES: &str = "On several machines";
+
+/// A line of `peers.json`.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Listed {
+    pub name: String,
+    pub broker: String,
+    pub pid: u32,
+    pub liar: bool,
+    pub http: String,
+    pub token: String,
+    pub data: PathBuf,
+    pub command: Vec<PathBuf>,
+}
+
+/// The peers that this process started.
+pub struct Federation {
+    pub genesis: Arc<Genesis>,
+    pub peers: Vec<Listed>,
+    dir: PathBuf,
+    processes: Processes,
+    _held: (Lock, Claims),
+}
+
+pub async fn run(args: &Args) -> Result<()> {
+    let mut signals = Signals::watch()?;
+    let mut federation = Federation::start(args).await?;
+    let serve = async {
+        let height = federation.ready().await?;
+        let (count, list) = (federation.peers.len(), federation.dir.join("peers.json"));
+        say!("ready at height {height}: {count} peers, listed in {}", list.display());
+        loop {
+            warn!("{}", federation.processes.next_death().await);
+        }
+    };
+    let result = signals.until_stopped(serve).await.unwrap_or(Ok(()));
+    federation.stop().await;
+    result
+}
+
+impl Federation {
+    /// Founds the federation if `args.dir` holds none, and starts its peers. If one cannot start, none does.
+    pub async fn start(args: &Args) -> Result<Self> {
+        let dir = std::path::absolute(&args.dir)?;
+        fs::create_dir_all(&dir).with_context(|| format!("cannot make {}", dir.display()))?;
+        ensure!(!Home::at(&dir).exists(), "{} is one peer's folder: choose another --dir", dir.display());
+        let lock = Lock::take(&dir)?;
+        let mut claims = Claims::default();
+        // Only a federation that has run has this list, and one that has run is never founded over.
+        if !dir.join("genesis").exists() && !dir.join("peers.json").exists() {
+            found::found(args, &dir, &mut claims)?;
+        }
+        let genesis = Arc::new(home::read_genesis(&dir)?);
+        found::check_flags(args, &dir, &genesis)?;
+
+        let mut local = Vec::new();
+        for (PeerId(number), peer) in genesis.registry().peers() {
+            let home = peer_home(&dir, number);
+            if home.dir().exists() {
+                local.push((peer, home.settings()?, home.secrets()?, home));
+            }
+        }
+        process::stop_strays(local.iter().map(|(.., home)| home.dir()).collect()).await;
+        let mut ports = BTreeSet::new();
+        for (peer, settings, ..) in &local {
+            for address in [&settings.listen, &settings.http_address()] {
+                let free = Listener::bind(address).with_context(|| format!("{} cannot start", peer.name))?;
+                ports.insert(free.address().port());
+            }
+        }
+        claims.renew(&ports);
+
+        let program = std::env::current_exe()?;
+        let (processes, _held) = (Processes::default(), (lock, claims));
+        let mut federation = Self { genesis: genesis.clone(), peers: Vec::new(), dir, processes, _held };
+        let started = local.into_iter().try_for_each(|(peer, settings, secrets, home)| {
+            let command = vec![program.clone(), "peer".into(), "--dir".into(), home.dir().into()];
+            federation.peers.push(Listed {
+                name: peer.name.to_string(),
+                broker: crate::broker_name(genesis.registry(), peer.broker),
+                pid: federation.processes.start(&peer.name, &command, home.log())?,
+                liar: false,
+                http: settings.gateway_url(),
+                token: secrets.token,
+                data: home.data(),
+                command,
+            });
+            Ok(())
+        });
+        let list = serde_json::to_vec_pretty(&federation.peers)?;
+        match started.and_then(|()| home::write_private(&federation.dir.join("peers.json"), &list)) {
+            Ok(()) => Ok(federation),
+            Err(error) => {
+                federation.stop().await;
+                Err(error)
+            }
+        }
+    }
+
+    /// Waits until a new block is certified, every shard can be read, and every live peer here is serving.
+    pub async fn ready(&mut self) -> Result<Height> {
+        let mut ready = std::pin::pin!(ready::wait(self.genesis.clone(), &self.peers, self.processes.live()));
+        loop {
+            tokio::select! {
+                height = &mut ready => return height,
+                death = self.processes.next_death() => warn!("{death}"),
+            }
+            if self.processes.live().lock().is_empty() {
+                bail!("every peer stopped before the federation was ready");
+            }
+        }
+    }
+
+    pub async fn stop(self) {
+        self.processes.stop().await;
+    }
+}
+
+fn peer_home(dir: &Path, number: u32) -> Home {
+    Home::at(dir.join(format!("p{number}")))
+}

@@ -1,0 +1,83 @@
+//! Peer processes: started, watched and stopped. A signal goes only to a process that is known to be a peer.
+
+use std::collections::BTreeSet;
+use std::fs::OpenOptions;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::process::Command;
+use tokio::task::JoinSet;
+
+use crate::home::Lock;
+
+/// How long a peer may take to stop before it is killed, which costs it only a slower start.
+const GRACE: Duration = Duration::from_secs(5);
+
+/// The ids of the processes that have not ended.
+pub type Live = Arc<Mutex<BTreeSet<u32>>>;
+
+#[derive(Default)]
+pub struct Processes {
+    deaths: JoinSet<String>,
+    live: Live,
+}
+
+impl Processes {
+    pub fn start(&mut self, name: &str, command: &[PathBuf], log: PathBuf) -> Result<u32> {
+        let spawn = || {
+            let errors = OpenOptions::new().create(true).append(true).open(&log)?;
+            let mut peer = Command::new(&command[0]);
+            peer.args(&command[1..]).stdin(Stdio::null()).stdout(Stdio::null()).stderr(errors);
+            peer.kill_on_drop(true).spawn()
+        };
+        let mut child = spawn().with_context(|| format!("cannot start {name}"))?;
+        let pid = child.id().expect("it has not been waited for");
+        self.live.lock().insert(pid);
+        let (name, live) = (name.to_owned(), self.live());
+        self.deaths.spawn(async move {
+            let how = child.wait().await.map_or_else(|error| error.to_string(), |status| status.to_string());
+            live.lock().remove(&pid);
+            format!("{name} has stopped ({how}), and is left so. Its log is {}", log.display())
+        });
+        Ok(pid)
+    }
+
+    pub fn live(&self) -> Live {
+        self.live.clone()
+    }
+
+    /// Says which peer died next. With none left, it waits for ever: a script may be about to restart them.
+    pub async fn next_death(&mut self) -> String {
+        match self.deaths.join_next().await {
+            Some(Ok(words)) => words,
+            _ => std::future::pending().await,
+        }
+    }
+
+    pub async fn stop(self) {
+        stop(|| self.live.lock().iter().copied().collect()).await;
+    }
+}
+
+/// Stops the peers that still run from `dirs`, as they do after whatever started them was killed.
+pub async fn stop_strays(dirs: Vec<&Path>) {
+    stop(|| dirs.iter().filter_map(|dir| Lock::holder(dir)).collect()).await;
+}
+
+async fn stop(running: impl Fn() -> Vec<u32>) {
+    // A paused peer must wake to hear that it should stop.
+    for signals in [&[Signal::TERM, Signal::CONT][..], &[Signal::KILL]] {
+        for pid in running().into_iter().filter_map(|pid| Pid::from_raw(pid.try_into().ok()?)) {
+            signals.iter().for_each(|signal| _ = kill_process(pid, *signal));
+        }
+        let deadline = Instant::now() + GRACE;
+        while !running().is_empty() && Instant::now() < deadline {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    }
+}

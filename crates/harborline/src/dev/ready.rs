@@ -1,0 +1,55 @@
+//! Finds out that a federation works the way a broker would: by reading from it, with proofs.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use client::{Client, Config};
+use proofs::{Genesis, Height, Key, Shards};
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+
+use super::Listed;
+use super::process::Live;
+use crate::desk::Remote;
+use crate::gateway::shapes::Status;
+use crate::home::Home;
+
+const PAUSE: Duration = Duration::from_millis(100);
+
+pub async fn wait(genesis: Arc<Genesis>, peers: &[Listed], live: Live) -> Result<Height> {
+    let began = crate::now();
+    for peer in peers {
+        let gateway = Arc::new(Remote::to(&Home::at(peer.data.with_file_name("")))?);
+        let is_serving = move || gateway.get("/v1/status", &[]).is_ok_and(|status: Status| status.serving);
+        while live.lock().contains(&peer.pid) && !spawn_blocking(is_serving.clone()).await? {
+            sleep(PAUSE).await;
+        }
+    }
+    let keys = a_key_in_each_shard(genesis.federation().settings.shards);
+    loop {
+        // A client shuns peers that did not answer, and here that only means that they had not started.
+        let client = Client::connect(Config { patience: 50 * PAUSE, ..Config::new(genesis.clone()) })?;
+        while let Ok(tip) = client.latest().await {
+            // A resumed federation has old blocks to show before it can certify a new one.
+            if tip.height > Height(0) && tip.time >= began {
+                match client.get(&keys, tip.height).await {
+                    Ok(rows) => return Ok(rows.header.height),
+                    Err(_) => break,
+                }
+            }
+            sleep(PAUSE).await;
+        }
+        sleep(PAUSE).await;
+    }
+}
+
+fn a_key_in_each_shard(shards: Shards) -> Vec<Key> {
+    let mut found = BTreeMap::new();
+    let mut keys = (0u32..).filter_map(|number| Key::new(&format!("ready/{number}/key")).ok());
+    while found.len() < shards.count() {
+        found.extend(keys.next().map(|key| (shards.of(&key.folder_hash()), key)));
+    }
+    found.into_values().collect()
+}

@@ -1,0 +1,125 @@
+//! What stands between a request and its handler: who may ask, how much they may send, and how a refusal reads.
+//!
+//! Every refusal is JSON that says what to change, whichever layer made it.
+
+use axum::body::to_bytes;
+use axum::extract::{FromRequest, Request, State};
+use axum::http::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, HOST, ORIGIN, WWW_AUTHENTICATE};
+use axum::http::{HeaderValue, StatusCode};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use client::Ending;
+use futures::StreamExt;
+use proofs::transaction::TRANSACTION_BYTES_MAX;
+use proofs::{BadKey, Hash};
+use serde::de::DeserializeOwned;
+
+use super::shapes::Problem;
+use super::{DOCUMENT, Shared};
+
+/// JSON may spell one byte with six, so this fits any transaction that is within the limits.
+const BODY_BYTES_MAX: usize = 8 * TRANSACTION_BYTES_MAX;
+/// A sender hears an answer only once it has finished sending, so a body that is too long is read this far.
+const DISCARD_BYTES_MAX: usize = 256 << 20;
+
+#[derive(Debug)]
+pub struct Refusal(pub StatusCode, pub String);
+
+impl Refusal {
+    pub fn bad(why: impl ToString) -> Self {
+        Self(StatusCode::BAD_REQUEST, why.to_string())
+    }
+}
+
+impl From<BadKey> for Refusal {
+    fn from(why: BadKey) -> Self {
+        Self::bad(why)
+    }
+}
+
+impl From<client::Error> for Refusal {
+    fn from(error: client::Error) -> Self {
+        match error.ending() {
+            Ending::Invalid => Self::bad(error),
+            _ => Self(StatusCode::SERVICE_UNAVAILABLE, error.to_string()),
+        }
+    }
+}
+
+impl IntoResponse for Refusal {
+    fn into_response(self) -> Response {
+        let challenge = (self.0 == StatusCode::UNAUTHORIZED).then_some([(WWW_AUTHENTICATE, "Bearer")]);
+        (self.0, challenge, axum::Json(Problem { error: self.1 })).into_response()
+    }
+}
+
+pub async fn admit(State(gateway): Shared, request: Request, next: Next) -> Result<Response, Refusal> {
+    let (headers, path) = (request.headers(), request.uri().path());
+    let header = |name| headers.get(name).map(|value| value.to_str().unwrap_or_default());
+    let forbid = |why: &str| Err(Refusal(StatusCode::FORBIDDEN, why.into()));
+
+    // Another site can point its own name at loopback, but its pages then send that name.
+    let host = header(HOST).unwrap_or_default();
+    let name =
+        host.rsplit_once(':').filter(|(_, port)| port.parse::<u16>().is_ok()).map_or(host, |(name, _)| name);
+    if !["127.0.0.1", "localhost", "[::1]"].contains(&name) {
+        return forbid("this gateway answers only to 127.0.0.1 and localhost: put one of those in the URL");
+    }
+    if header(ORIGIN).is_some_and(|origin| origin.strip_prefix("http://") != Some(host)) {
+        return forbid("another site's page may not use this gateway: send the request from a program");
+    }
+    // Digests are compared, so that the time this takes says nothing about the token.
+    let shown = header(AUTHORIZATION).and_then(|text| text.split_once(' '));
+    let token =
+        shown.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")).map(|(_, token)| digest(token));
+    if token != Some(gateway.token) && path != DOCUMENT {
+        let advice = "send 'Authorization: Bearer TOKEN', with the token in this peer's secrets.toml";
+        return Err(Refusal(StatusCode::UNAUTHORIZED, advice.into()));
+    }
+    Ok(in_json(next.run(request).await).await)
+}
+
+pub fn digest(token: &str) -> Hash {
+    Hash::of("token", token)
+}
+
+/// The router refuses some requests by itself, in plain text or with no words at all.
+async fn in_json(response: Response) -> Response {
+    let json = HeaderValue::from_static("application/json");
+    if !response.status().is_client_error() || response.headers().get(CONTENT_TYPE) == Some(&json) {
+        return response;
+    }
+    let (mut parts, body) = response.into_parts();
+    let words = to_bytes(body, 4096).await.unwrap_or_default();
+    let words =
+        if words.is_empty() { "there is no such request".into() } else { String::from_utf8_lossy(&words) };
+    parts.headers.remove(CONTENT_LENGTH);
+    parts.headers.insert(CONTENT_TYPE, json);
+    (parts, axum::Json(Problem { error: format!("{words}: see {DOCUMENT}") })).into_response()
+}
+
+/// A JSON body, whatever type its sender says that it has.
+pub struct Body<T>(pub T);
+
+impl<T: DeserializeOwned, S: Sync> FromRequest<S> for Body<T> {
+    type Rejection = Refusal;
+
+    async fn from_request(request: Request, _: &S) -> Result<Self, Refusal> {
+        let (mut chunks, mut bytes, mut len) = (request.into_body().into_data_stream(), Vec::new(), 0);
+        while len <= DISCARD_BYTES_MAX
+            && let Some(chunk) = chunks.next().await
+        {
+            let chunk = chunk.map_err(|_| Refusal::bad("the body was cut short: send it again"))?;
+            len += chunk.len();
+            if len <= BODY_BYTES_MAX {
+                bytes.extend(chunk);
+            }
+        }
+        if len > BODY_BYTES_MAX {
+            let advice = format!("a transaction holds at most {} KiB: split it", TRANSACTION_BYTES_MAX >> 10);
+            return Err(Refusal(StatusCode::PAYLOAD_TOO_LARGE, advice));
+        }
+        let malformed = |why| Refusal::bad(format!("the body is not what {DOCUMENT} describes: {why}"));
+        serde_json::from_slice(&bytes).map(Self).map_err(malformed)
+    }
+}

@@ -1,0 +1,129 @@
+//! A peer's HTTP gateway, for its own broker's programs on its own machine.
+//!
+//! It believes nothing that it serves: every row, block and outcome has been through the client library's
+//! checks, and that client's certified height is on disk. The client starts with the first request that needs
+//! it, so a gateway that no one uses holds one socket and does no work.
+
+mod guard;
+mod reads;
+pub mod shapes;
+mod watch;
+mod writes;
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::routing::get;
+use axum::{Json, Router, middleware};
+use client::Client;
+use peer::Peer;
+use proofs::{BrokerId, Hash, Key, SecretKey, registry};
+use tokio::sync::OnceCell;
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa::openapi::{ContentBuilder, OpenApi, Ref, ResponseBuilder};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use self::guard::Refusal;
+
+const DOCUMENT: &str = "/openapi.json";
+
+/// Reads and bookings for one broker's programs, verified by that broker's own peer.
+///
+/// A key goes in a path as it is, slashes and all. A write that is well formed is answered with 200 whatever
+/// became of it, and its `result` says whether it was saved.
+#[derive(utoipa::OpenApi)]
+#[openapi(
+    info(title = "Harborline"),
+    security(("token" = [])),
+    components(schemas(shapes::Problem, shapes::Changes, shapes::Displaced))
+)]
+struct Preface;
+
+pub struct Gateway {
+    peer: Peer,
+    name: String,
+    broker: BrokerId,
+    secret: SecretKey,
+    token: Hash,
+    config: client::Config,
+    client: OnceCell<Client>,
+}
+
+type Shared = State<Arc<Gateway>>;
+type Reply<T> = Result<Json<T>, Refusal>;
+
+impl Gateway {
+    pub fn new(
+        peer: Peer,
+        enrolled: &registry::Peer,
+        secret: SecretKey,
+        token: &str,
+        config: client::Config,
+    ) -> Self {
+        let (name, broker, token) = (enrolled.name.to_string(), enrolled.broker, guard::digest(token));
+        Self { peer, name, broker, secret, token, config, client: OnceCell::new() }
+    }
+
+    pub fn router(self) -> Router {
+        let gateway = Arc::new(self);
+        let (router, _) = routes();
+        (router.route(DOCUMENT, get(async || Json(document()))))
+            .layer(middleware::from_fn_with_state(gateway.clone(), guard::admit))
+            .with_state(gateway)
+    }
+
+    async fn client(&self) -> Result<&Client, Refusal> {
+        Ok(self.client.get_or_try_init(async || Client::connect(self.config.clone())).await?)
+    }
+
+    fn broker_name(&self, broker: BrokerId) -> String {
+        crate::broker_name(self.config.genesis.registry(), broker)
+    }
+
+    fn row(&self, key: &Key, row: Option<&proofs::row::Row>) -> shapes::Row {
+        shapes::Row {
+            key: key.to_string(),
+            value: row.and_then(|row| row.value.as_ref()).map(Into::into),
+            writer: row.map(|row| self.broker_name(row.writer.broker)),
+            written_at: row.map(|row| row.position.height.0),
+        }
+    }
+}
+
+fn routes() -> (Router<Arc<Gateway>>, OpenApi) {
+    OpenApiRouter::with_openapi(<Preface as utoipa::OpenApi>::openapi())
+        .routes(routes!(reads::status))
+        .routes(routes!(reads::key))
+        .routes(routes!(reads::folder))
+        .routes(routes!(reads::block))
+        .routes(routes!(reads::metrics))
+        .routes(routes!(writes::transact))
+        .routes(routes!(writes::book))
+        .routes(routes!(writes::move_booking))
+        .routes(routes!(writes::release))
+        .routes(routes!(writes::outcome))
+        .routes(routes!(watch::watch))
+        .split_for_parts()
+}
+
+/// What the handlers say of themselves, and what is true of them all.
+fn document() -> OpenApi {
+    let (_, mut document) = routes();
+    let token = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    document.components.get_or_insert_default().add_security_scheme("token", token);
+    let problem = ContentBuilder::new().schema(Some(Ref::from_schema_name("Problem"))).build();
+    let refusals = [("4XX", "Nothing changed: the request is wrong"), ("503", "Nothing changed: try again")];
+    for (path, mut item) in std::mem::take(&mut document.paths.paths) {
+        for operation in item.get.iter_mut().chain(&mut item.post) {
+            for (status, meaning) in refusals {
+                let response =
+                    ResponseBuilder::new().description(meaning).content("application/json", problem.clone());
+                operation.responses.responses.insert(status.into(), response.into());
+            }
+        }
+        // The star is how the router is told that a key has slashes in it.
+        document.paths.paths.insert(path.replace("{*", "{"), item);
+    }
+    document
+}

@@ -1,0 +1,185 @@
+//! Requests that change nothing.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use client::At;
+use proofs::committee::{QUORUM, SEATS};
+use proofs::{Folder, Height};
+use protocol::seat::SeatStatus;
+use serde::Deserialize;
+use tokio::time::timeout;
+use utoipa::IntoParams;
+
+use super::guard::Refusal;
+use super::shapes::{self, Block, Listing, Reading, Status, Stuck};
+use super::{Gateway, Reply, Shared};
+
+/// Even an idle log, with a dead leader or two, has a newer block than this.
+const STUCK_AFTER: Duration = Duration::from_secs(5);
+/// How long peers get to show a height that a caller has seen elsewhere.
+const REACH_TIME_MAX: Duration = Duration::from_secs(2);
+
+#[derive(Deserialize, IntoParams)]
+pub struct Fresh {
+    /// Read no lower than this height.
+    min_height: Option<u64>,
+}
+
+#[derive(Deserialize, IntoParams)]
+pub struct Page {
+    /// Read no lower than this height.
+    min_height: Option<u64>,
+    /// Read at exactly this height, which must be one of the last 64.
+    height: Option<u64>,
+    /// Start after this key.
+    after: Option<String>,
+    /// The most rows to return. A page may end sooner.
+    #[param(minimum = 1, value_type = Option<u32>)]
+    limit: Option<std::num::NonZero<u32>>,
+}
+
+impl Gateway {
+    /// A read is no lower than this peer's own height, so that it is never behind what `status` has shown.
+    pub fn floor(&self, min_height: Option<u64>) -> Height {
+        self.peer.status().node.tip.height.max(Height(min_height.unwrap_or(0)))
+    }
+
+    /// Refuses a height that no peer can show yet, which would otherwise be waited for.
+    pub async fn reached(&self, height: Height) -> Result<(), Refusal> {
+        let client = self.client().await?;
+        if height <= self.floor(None).max(client.tip().height)
+            || matches!(timeout(REACH_TIME_MAX, client.header(height)).await, Ok(Ok(_)))
+        {
+            return Ok(());
+        }
+        Err(Refusal(
+            StatusCode::NOT_FOUND,
+            format!("the log has not reached height {height}: ask again later"),
+        ))
+    }
+}
+
+/// How far this peer has got, and why the log is stuck if it is.
+#[utoipa::path(get, path = "/v1/status", responses((status = 200, description = "The status", body = Status)))]
+pub async fn status(State(gateway): Shared) -> Json<Status> {
+    let peer::Status { node, serving, trouble } = gateway.peer.status();
+    let age = crate::now().since(node.tip.time);
+    Json(Status {
+        name: gateway.name.clone(),
+        broker: gateway.broker_name(gateway.broker),
+        federation: gateway.config.genesis.id().to_string(),
+        height: node.tip.height.0,
+        root: node.tip.id().root.to_string(),
+        age_ms: age.as_millis() as u64,
+        epoch: node.tip.epoch.0,
+        round: node.tip.round.0,
+        serving,
+        trouble,
+        stuck: (age > STUCK_AFTER).then(|| stuck(node.seat)),
+    })
+}
+
+/// All that this peer can tell from the votes that have reached it.
+fn stuck(seat: SeatStatus) -> Stuck {
+    let SeatStatus { round, may_vote, has_journal, seats_heard, mut unheard, .. } = seat;
+    let Some(round) = round else {
+        let why = "this peer hears of no new block, and is not in the pool: check its connection, and ask one that is";
+        return Stuck { why: why.into(), waiting_for: Vec::new() };
+    };
+    let mut why = if seats_heard < QUORUM {
+        format!(
+            "round {round} needs {QUORUM} of its {SEATS} seats, and this peer has heard from only {seats_heard}"
+        )
+    } else {
+        format!(
+            "enough seats vote in round {round}, but they agree on no block: check their clocks and their links"
+        )
+    };
+    if !may_vote && !has_journal {
+        why += ". This peer's data was lost, so it will not vote unless it is started with --trust-disk";
+    }
+    unheard.sort();
+    Stuck { why, waiting_for: unheard.iter().map(|(name, _)| name.to_string()).collect() }
+}
+
+/// A key's newest value, or that it has none.
+#[utoipa::path(
+    get,
+    path = "/v1/keys/{*key}",
+    params(("key" = String, Path, example = "dock/ORD-17/2027-01-04/0800"), Fresh),
+    responses((status = 200, description = "What was proved", body = Reading))
+)]
+pub async fn key(
+    State(gateway): Shared,
+    Path(key): Path<String>,
+    Query(fresh): Query<Fresh>,
+) -> Reply<Reading> {
+    let key = shapes::key(&key)?;
+    let read =
+        gateway.client().await?.get(std::slice::from_ref(&key), gateway.floor(fresh.min_height)).await?;
+    Ok(Json(Reading { row: gateway.row(&key, read.rows[0].row()), height: read.header.height.0 }))
+}
+
+/// The keys that lie directly in a folder.
+#[utoipa::path(
+    get,
+    path = "/v1/folders/{*folder}",
+    params(("folder" = String, Path, example = "dock/ORD-17/2027-01-04/"), Page),
+    responses((status = 200, description = "One page, proved complete", body = Listing))
+)]
+pub async fn folder(
+    State(gateway): Shared,
+    Path(folder): Path<String>,
+    Query(page): Query<Page>,
+) -> Reply<Listing> {
+    let (folder, after) = (Folder::new(&folder)?, page.after.as_deref().map(shapes::key).transpose()?);
+    let at = page.height.map(Height).map_or_else(|| At::AtLeast(gateway.floor(page.min_height)), At::Exactly);
+    let limit = page.limit.map_or(usize::MAX, |limit| limit.get() as usize);
+    let listing = gateway.client().await?.page(&folder, after.as_ref(), at, limit).await?;
+    Ok(Json(Listing {
+        height: listing.header.height.0,
+        rows: listing.rows.iter().map(|row| gateway.row(&row.key, Some(row))).collect(),
+        next: listing.next.map(|key| key.to_string()),
+    }))
+}
+
+/// A certified block, with its committee.
+#[utoipa::path(get, path = "/v1/blocks/{height}", responses((status = 200, description = "The block", body = Block)))]
+pub async fn block(State(gateway): Shared, Path(height): Path<u64>) -> Reply<Block> {
+    let height = Height(height);
+    let (header, committee) = match gateway.peer.block(height) {
+        _ if height == Height(0) => (proofs::CertifiedHeader::genesis(&gateway.config.genesis), None),
+        Some((header, pool)) => (header.clone(), Some(pool.committee(header.sealed().votes.statement.round))),
+        // A receipt can be ahead of this peer, and a peer that joined late lacks the early blocks.
+        None => {
+            gateway.reached(height).await?;
+            let client = gateway.client().await?;
+            let header = client.header(height).await?;
+            (header.clone(), Some(client.committee(&header).await?))
+        }
+    };
+    let seats =
+        committee.iter().flat_map(|seats| seats.holders().map(|id| seats.pool().member(id).name.to_string()));
+    let votes = header.sealed().votes;
+    Ok(Json(Block {
+        height: height.0,
+        epoch: header.epoch.0,
+        round: votes.statement.round.0,
+        root: header.id().root.to_string(),
+        time: header.time.0,
+        transactions: header.transactions,
+        seats: seats.collect(),
+        signed_seats: votes.seats.count(),
+    }))
+}
+
+/// This peer's counters.
+#[utoipa::path(get, path = "/metrics", responses((status = 200, description = "Prometheus text", body = String)))]
+pub async fn metrics(State(gateway): Shared) -> impl IntoResponse {
+    ([(CONTENT_TYPE, "text/plain; version=0.0.4")], gateway.peer.metrics())
+}

@@ -1,0 +1,270 @@
+//! What the gateway takes and gives. The OpenAPI document and the command line both come from these types.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use proofs::{Key, Value};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::guard::Refusal;
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Problem {
+    /// What is wrong, and what to change.
+    pub error: String,
+}
+
+/// A value of at most 16 KiB: a string if it is UTF-8, and otherwise its bytes in base64.
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+#[serde(untagged, expecting = "a value is a string, or {\"base64\": string}")]
+pub enum Content {
+    Text(String),
+    Bytes { base64: String },
+}
+
+/// A key's new value. Null deletes it.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Write(pub Option<Content>);
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Status {
+    pub name: String,
+    pub broker: String,
+    pub federation: String,
+    /// The newest certified block that this peer has.
+    pub height: u64,
+    /// The log's root at that height, in hex.
+    pub root: String,
+    /// How old that block is, by this machine's clock.
+    pub age_ms: u64,
+    pub epoch: u32,
+    pub round: u32,
+    /// Whether this peer has caught up, and answers for all of its shards.
+    pub serving: bool,
+    /// What is wrong with this peer itself, such as a full disk.
+    pub trouble: Option<String>,
+    /// Null while the log is moving.
+    pub stuck: Option<Stuck>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Stuck {
+    pub why: String,
+    /// The names of the peers that the log is waiting for.
+    pub waiting_for: Vec<String>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Block {
+    pub height: u64,
+    pub epoch: u32,
+    pub round: u32,
+    pub root: String,
+    /// Unix milliseconds.
+    pub time: u64,
+    pub transactions: u32,
+    /// The peer in each of the round's 200 seats. Block 0 is the founding, and has none.
+    pub seats: Vec<String>,
+    pub signed_seats: usize,
+}
+
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+pub struct Row {
+    pub key: String,
+    /// Null if the key is absent.
+    pub value: Option<Content>,
+    /// The broker that last wrote or deleted the key. Null if none ever did.
+    pub writer: Option<String>,
+    /// The height at which it did so.
+    pub written_at: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Reading {
+    #[serde(flatten)]
+    pub row: Row,
+    /// The certified height that was read.
+    pub height: u64,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Listing {
+    pub height: u64,
+    /// In order of name, with none left out.
+    pub rows: Vec<Row>,
+    /// Null on the last page. Otherwise ask again with this as `after`, and with the same `height`.
+    pub next: Option<String>,
+}
+
+/// Every write that was made after the last event and up to `height`, in order.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Changes {
+    pub height: u64,
+    pub rows: Vec<Row>,
+}
+
+/// Another broker wrote over a key that this broker held.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Displaced {
+    pub was: Row,
+    pub now: Row,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Transaction {
+    /// The height that `reads` were read at. Without it, `writes` are made whatever the keys hold now.
+    pub read_height: Option<u64>,
+    /// Keys, and folders (which end in a slash), that must not have changed since.
+    #[serde(default)]
+    pub reads: Vec<String>,
+    #[serde(default)]
+    pub writes: BTreeMap<String, Write>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Booking {
+    /// 1 to 32 choices, best first. The first whose keys are all free is booked, and no other.
+    pub any_of: Vec<Vec<String>>,
+    pub value: Content,
+    /// Written in the same transaction, if a choice is booked.
+    #[serde(default)]
+    pub also: BTreeMap<String, Write>,
+    /// An earlier booking, which is released only if this one is made.
+    pub replaces: Option<Held>,
+}
+
+/// The keys of a booking, and the value that they were booked with.
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Held {
+    pub keys: Vec<String>,
+    pub value: Content,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Move {
+    pub from: Held,
+    /// Where it may go, best first. If none is free, it stays where it is.
+    pub any_of: Vec<Vec<String>>,
+}
+
+/// What became of a request to write.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Answer {
+    pub result: Ending,
+    /// Whether it was saved, why, and what to do next, in words.
+    pub message: String,
+    /// The last transaction that was signed for the request, and what became of that.
+    pub id: Option<String>,
+    pub outcome: Outcome,
+    /// For `/v1/outcomes`, which can settle an `unknown` later.
+    pub ticket: Option<String>,
+    /// The certified block that holds the outcome, the place in that block, and the log's root there.
+    pub height: Option<u64>,
+    pub index: Option<u32>,
+    pub root: Option<String>,
+    /// Which of `any_of` was booked, from 0.
+    pub choice: Option<usize>,
+    /// For `taken`, who holds the keys that were asked for.
+    pub holders: Vec<Row>,
+    /// Whether an earlier request with the same `Idempotency-Key` had done it already.
+    pub repeat: bool,
+}
+
+/// Only `booked` and `done` saved anything, and only `unknown` still might.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Ending {
+    Booked,
+    Done,
+    Taken,
+    Skipped,
+    Denied,
+    Failed,
+    Unknown,
+}
+
+/// `read` means that nothing was submitted, and `refused` that it is certainly not in the log.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    Read,
+    Committed,
+    Conflict,
+    TooOld,
+    Denied,
+    Refused,
+    Unknown,
+}
+
+impl Answer {
+    pub fn new(result: Ending, outcome: Outcome, message: String) -> Self {
+        let (id, ticket, height, index, root, choice, holders, repeat) = Default::default();
+        Self { result, message, id, outcome, ticket, height, index, root, choice, holders, repeat }
+    }
+}
+
+impl From<&Value> for Content {
+    fn from(value: &Value) -> Self {
+        match str::from_utf8(value.as_bytes()) {
+            Ok(text) => Self::Text(text.into()),
+            Err(_) => Self::Bytes { base64: BASE64_STANDARD.encode(value.as_bytes()) },
+        }
+    }
+}
+
+impl Content {
+    pub fn into_value(self) -> Result<Value, Refusal> {
+        let malformed = |why| Refusal::bad(format!("a value is not base64 ({why}): encode it again"));
+        Ok(Value::new(match self {
+            Self::Text(text) => text.into_bytes(),
+            Self::Bytes { base64 } => BASE64_STANDARD.decode(base64).map_err(malformed)?,
+        })?)
+    }
+}
+
+/// A rival wrote this, so what could command a terminal is escaped.
+impl fmt::Display for Content {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Text(text) => write!(f, "{text:?}"),
+            Self::Bytes { base64 } => write!(f, "base64:{base64}"),
+        }
+    }
+}
+
+impl fmt::Display for Row {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.value {
+            Some(value) => write!(f, "{} = {value}", self.key)?,
+            None => write!(f, "{} is absent", self.key)?,
+        }
+        let verb = if self.value.is_some() { "written" } else { "deleted" };
+        match self.writer.as_ref().zip(self.written_at) {
+            Some((writer, height)) => write!(f, ", {verb} by {writer} at height {height}"),
+            None => Ok(()),
+        }
+    }
+}
+
+pub fn key(text: &str) -> Result<Key, Refusal> {
+    Key::new(text)
+        .map_err(|why| Refusal::bad(format!("{:?}: {why}", text.chars().take(60).collect::<String>())))
+}
+
+pub fn keys(texts: &[String]) -> Result<Vec<Key>, Refusal> {
+    texts.iter().map(|text| key(text)).collect()
+}
+
+pub fn writes(writes: BTreeMap<String, Write>) -> Result<Vec<(Key, Option<Value>)>, Refusal> {
+    let write = |(text, Write(value)): (String, Write)| {
+        Ok((key(&text)?, value.map(Content::into_value).transpose()?))
+    };
+    writes.into_iter().map(write).collect()
+}

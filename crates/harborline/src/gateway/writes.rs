@@ -1,0 +1,227 @@
+//! Requests that write. Once a transaction may have been sent, the answer is never an error: it says what is proved.
+
+use axum::Json;
+use axum::extract::{Path, State};
+use axum::http::HeaderMap;
+use client::{Attempt, Booked, Broker, Done, Error, Fate, Request, Ticket, Won};
+use proofs::transaction::Read;
+use proofs::{Folder, Height, Key};
+use utoipa::IntoParams;
+
+use super::guard::{Body, Refusal};
+use super::shapes::{self, Answer, Booking, Ending, Held, Move, Outcome, Transaction};
+use super::{Gateway, Reply, Shared};
+
+#[derive(IntoParams)]
+#[into_params(parameter_in = Header)]
+pub struct Once {
+    /// Names the request. Sent again with the same body, to any of this broker's peers and at any time, it does
+    /// nothing more and gives the first result. With another body it is refused.
+    #[param(rename = "Idempotency-Key")]
+    key: Option<String>,
+}
+
+/// One write, with the record of its attempts.
+struct Call {
+    once: Once,
+    broker: Broker,
+    attempts: Vec<Attempt>,
+}
+
+/// Write keys, all or none, if nothing that was read has changed.
+#[utoipa::path(post, path = "/v1/transactions", params(Once), request_body = Transaction, responses((status = 200, description = "What became of it", body = Answer)))]
+pub async fn transact(
+    State(gateway): Shared,
+    headers: HeaderMap,
+    Body(body): Body<Transaction>,
+) -> Reply<Answer> {
+    let read = |name: &String| {
+        Ok(if name.ends_with('/') { Read::Folder(Folder::new(name)?) } else { Read::Key(shapes::key(name)?) })
+    };
+    let reads = body.reads.iter().map(read).collect::<Result<Vec<_>, Refusal>>()?;
+    let writes = shapes::writes(body.writes)?;
+    let mut call = Call::new(&gateway, &headers).await?;
+    let done = match body.read_height {
+        Some(height) => call.request().submit(Height(height), &reads, &writes).await,
+        None if reads.is_empty() => call.request().put(&writes).await,
+        None => return Err(Refusal::bad("say at what height the reads were made, in read_height")),
+    };
+    call.answer(done, |(), answer| answer.says(Ending::Done, "Saved".into())).await
+}
+
+/// Book the best of some slots that is free.
+#[utoipa::path(post, path = "/v1/bookings", params(Once), request_body = Booking, responses((status = 200, description = "What became of it", body = Answer)))]
+pub async fn book(State(gateway): Shared, headers: HeaderMap, Body(body): Body<Booking>) -> Reply<Answer> {
+    let booking = client::Booking {
+        any_of: body.any_of.iter().map(|keys| shapes::keys(keys)).collect::<Result<_, _>>()?,
+        value: body.value.into_value()?,
+        also: shapes::writes(body.also)?,
+        replaces: body.replaces.map(won).transpose()?,
+    };
+    let mut call = Call::new(&gateway, &headers).await?;
+    let done = call.request().book(&booking).await;
+    let holders = match &done {
+        Ok(Done { value: Booked::Taken, is_repeat: false, .. }) => {
+            holders(&gateway, &call, &booking.any_of).await
+        }
+        _ => Vec::new(),
+    };
+    let tell = |booked, answer: Answer| match (booked, holders.first()) {
+        (Booked::Choice(choice), _) => {
+            let words = format!("Booked {}", body.any_of[choice].join(" and "));
+            Answer { choice: Some(choice), ..answer.says(Ending::Booked, words) }
+        }
+        (Booked::Taken, first) => {
+            let who = first.and_then(|row| Some(format!("{} has {}", row.writer.as_ref()?, row.key)));
+            let who = who.unwrap_or("every choice was taken".into());
+            let message = format!("Not booked: {who}. Nothing changed. Choose another slot.");
+            Answer { result: Ending::Taken, message, holders: holders.clone(), ..answer }
+        }
+    };
+    call.answer(done, tell).await
+}
+
+/// Move a booking to the best of some slots that is free.
+#[utoipa::path(post, path = "/v1/moves", params(Once), request_body = Move, responses((status = 200, description = "What became of it", body = Answer)))]
+pub async fn move_booking(gateway: Shared, headers: HeaderMap, Body(body): Body<Move>) -> Reply<Answer> {
+    let (value, also) = (body.from.value.clone(), Default::default());
+    book(gateway, headers, Body(Booking { any_of: body.any_of, value, also, replaces: Some(body.from) }))
+        .await
+}
+
+/// Delete those of a booking's keys that still hold its value.
+#[utoipa::path(post, path = "/v1/releases", params(Once), request_body = Held, responses((status = 200, description = "What became of it", body = Answer)))]
+pub async fn release(State(gateway): Shared, headers: HeaderMap, Body(body): Body<Held>) -> Reply<Answer> {
+    let (won, mut call) = (won(body)?, Call::new(&gateway, &headers).await?);
+    let done = call.request().release(&won).await;
+    let tell = |was_held, answer: Answer| {
+        let message = "Not released: the slot no longer holds that booking. Nothing changed.".into();
+        if was_held {
+            answer.says(Ending::Done, "Released".into())
+        } else {
+            Answer { result: Ending::Skipped, message, ..answer }
+        }
+    };
+    call.answer(done, tell).await
+}
+
+/// Prove what became of a transaction, however long ago it was sent.
+#[utoipa::path(get, path = "/v1/outcomes/{ticket}", responses((status = 200, description = "What became of it", body = Answer)))]
+pub async fn outcome(State(gateway): Shared, Path(ticket): Path<String>) -> Reply<Answer> {
+    let ticket: Ticket = ticket.parse().map_err(Refusal::bad)?;
+    let fate = match gateway.client().await?.look_up(ticket).await {
+        Err(Error::Undecided { .. }) => Fate::Undecided,
+        fate => fate?,
+    };
+    let answer = Answer::of(ticket, &fate);
+    let not_saved = |result, why| (result, format!("Not saved, and it never will be: {why}."));
+    let (result, message) = match answer.outcome {
+        Outcome::Committed => return Ok(Json(answer.says(Ending::Done, "Saved".into()))),
+        Outcome::Unknown | Outcome::Read => (Ending::Unknown, Error::Undecided { ticket }.to_string()),
+        Outcome::Denied => not_saved(Ending::Denied, "it wrote a key that its broker may not write"),
+        Outcome::Conflict => not_saved(Ending::Failed, "something that it read had changed"),
+        Outcome::TooOld | Outcome::Refused => {
+            not_saved(Ending::Failed, "it found no place in the log in time")
+        }
+    };
+    Ok(Json(Answer { result, message, ..answer }))
+}
+
+fn won(held: Held) -> Result<Won, Refusal> {
+    Ok(Won { keys: shapes::keys(&held.keys)?, value: held.value.into_value()? })
+}
+
+/// Who had the keys that were asked for, at the height where the booking found them taken.
+async fn holders(gateway: &Gateway, call: &Call, any_of: &[Vec<Key>]) -> Vec<shapes::Row> {
+    let Some(height) = call.attempts.last().and_then(|attempt| attempt.read_height) else {
+        return Vec::new();
+    };
+    let read = call.broker.client().get_at(&any_of.concat(), height).await;
+    let rows = read.iter().flat_map(|read| &read.rows).filter(|row| row.value().is_some());
+    rows.map(|row| gateway.row(row.key(), row.row())).collect()
+}
+
+impl Call {
+    async fn new(gateway: &Gateway, headers: &HeaderMap) -> Result<Self, Refusal> {
+        let key = headers.get("idempotency-key").map(|key| str::from_utf8(key.as_bytes()).map(str::to_owned));
+        let key =
+            key.transpose().map_err(|_| Refusal::bad("an Idempotency-Key is UTF-8 text: choose another"))?;
+        let broker = gateway.client().await?.broker(gateway.secret.clone());
+        Ok(Self { once: Once { key }, broker, attempts: Vec::new() })
+    }
+
+    fn request(&mut self) -> Request<'_> {
+        self.once
+            .key
+            .iter()
+            .fold(self.broker.request().record(&mut self.attempts), |request, key| request.key(key))
+    }
+
+    /// What is known of the last attempt, which `tell` completes if the request ran its course.
+    async fn answer<T>(
+        self,
+        done: Result<Done<T>, Error>,
+        tell: impl FnOnce(T, Answer) -> Answer,
+    ) -> Reply<Answer> {
+        let sent = self.attempts.last().and_then(|attempt| attempt.ticket.zip(attempt.fate.as_ref()));
+        let unsent = || Answer::new(Ending::Failed, Outcome::Read, String::new());
+        let mut answer = sent.map_or_else(unsent, |(ticket, fate)| Answer::of(ticket, fate));
+        let error = match done {
+            Ok(done) => {
+                if let Some(position) = done.position.filter(|_| done.is_repeat) {
+                    let header = self.broker.client().header(position.height).await;
+                    answer.root = header.ok().map(|header| header.id().root.to_string());
+                    (answer.height, answer.index) = (Some(position.height.0), Some(position.index));
+                    (answer.outcome, answer.repeat) = (Outcome::Committed, true);
+                }
+                return Ok(Json(tell(done.value, answer)));
+            }
+            Err(error) => error,
+        };
+        answer.result = match error.ending() {
+            client::Ending::Invalid => return Err(error.into()),
+            client::Ending::Denied => Ending::Denied,
+            client::Ending::Failed => Ending::Failed,
+            client::Ending::Unknown => Ending::Unknown,
+        };
+        if sent.is_none() {
+            answer.outcome = if answer.result == Ending::Denied { Outcome::Denied } else { Outcome::Refused };
+        }
+        Ok(Json(Answer { message: error.to_string(), ..answer }))
+    }
+}
+
+impl Answer {
+    fn of(ticket: Ticket, fate: &Fate) -> Self {
+        let outcome = match fate.outcome() {
+            client::Outcome::Read => Outcome::Read,
+            client::Outcome::Committed => Outcome::Committed,
+            client::Outcome::Conflict => Outcome::Conflict,
+            client::Outcome::TooOld => Outcome::TooOld,
+            client::Outcome::Denied => Outcome::Denied,
+            client::Outcome::Refused => Outcome::Refused,
+            client::Outcome::Unknown => Outcome::Unknown,
+        };
+        let receipt = if let Fate::Included(receipt) = fate { Some(receipt) } else { None };
+        Self {
+            id: Some(ticket.id.to_string()),
+            ticket: Some(ticket.to_string()),
+            height: receipt.map(|receipt| receipt.position().height.0),
+            index: receipt.map(|receipt| receipt.position().index),
+            root: receipt.map(|receipt| receipt.header().id().root.to_string()),
+            ..Self::new(Ending::Unknown, outcome, String::new())
+        }
+    }
+
+    /// Ends `deed` with where it was certified.
+    fn says(self, result: Ending, deed: String) -> Self {
+        let message = match self.height {
+            Some(height) if self.repeat => {
+                format!("{deed} by an earlier request, certified at height {height}.")
+            }
+            Some(height) => format!("{deed}, certified at height {height}."),
+            None => "There was nothing to write.".into(),
+        };
+        Self { result, message, ..self }
+    }
+}

@@ -1,0 +1,108 @@
+//! The one program: a peer with its HTTP gateway, the commands that people use, and the tools that test it all.
+
+/// Prints a line. If no one is reading any more, that is no reason to stop.
+macro_rules! say {
+    ($($words:tt)*) => {
+        _ = std::io::Write::write_all(&mut std::io::stdout(), (format!($($words)*) + "\n").as_bytes())
+    };
+}
+
+macro_rules! warn {
+    ($($words:tt)*) => {
+        _ = std::io::Write::write_all(&mut std::io::stderr(), (format!($($words)*) + "\n").as_bytes())
+    };
+}
+
+mod demo;
+mod desk;
+mod dev;
+mod gateway;
+mod home;
+mod serve;
+mod signals;
+
+use std::process::ExitCode;
+use std::time::SystemTime;
+
+use anyhow::Result;
+use clap::{CommandFactory, Parser};
+use proofs::registry::Registry;
+use proofs::{BrokerId, Time};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::runtime::Runtime;
+
+/// A transactional key-value store that its users' peers run together, though some of them may lie
+#[derive(Debug, Parser)]
+#[command(name = "harborline", version, after_help = [FIRST_STEPS, desk::EXIT_CODES].join("\n\n"))]
+enum Command {
+    /// Watch brokers race for one slot, and see why the result can be trusted
+    #[command(after_help = "Example:\n  harborline demo")]
+    Demo,
+    Dev(dev::Args),
+    Peer(serve::Args),
+    #[command(flatten)]
+    Desk(desk::Command),
+    #[command(
+        after_help = "Example:\n  harborline workload bookings --rate 200 --seconds 60 --brokers 4 --seed 1 > trace"
+    )]
+    Workload(load::workload::Args),
+    #[command(after_help = "Example:\n  harborline bench --dir .harborline --trace trace --history history")]
+    Bench(load::bench::Args),
+    #[command(after_help = "Example:\n  harborline check trace history")]
+    Check(load::check::Args),
+    /// Print a script that lets a shell complete these commands
+    #[command(after_help = "Example:\n  source <(harborline completions bash)")]
+    Completions {
+        shell: clap_complete::Shell,
+    },
+}
+
+const FIRST_STEPS: &str = "\
+First steps:
+  harborline demo
+  harborline dev    # and then, in another terminal:
+  harborline book dock/ORD-17/2027-01-04/0800 'load L123'
+  harborline book dock/ORD-17/2027-01-04/0800 'load L999' --broker b1
+  harborline list dock/ORD-17/2027-01-04/";
+
+fn main() -> ExitCode {
+    // A member of the pool has a link to every other, and most systems start a process with too few files for that.
+    let files = getrlimit(Resource::Nofile);
+    _ = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
+    run(Command::parse()).unwrap_or_else(|error| fail(&error))
+}
+
+fn run(command: Command) -> Result<ExitCode> {
+    match command {
+        Command::Demo => Runtime::new()?.block_on(demo::run())?,
+        Command::Dev(args) => Runtime::new()?.block_on(dev::run(&args))?,
+        Command::Peer(args) => serve::run(&args)?,
+        Command::Desk(command) => return Ok(desk::run(command)),
+        Command::Workload(args) => load::workload::run(&args)?,
+        Command::Bench(args) => say!("{}", Runtime::new()?.block_on(load::bench::run(&args))?),
+        Command::Check(args) => {
+            let verdict = load::check::run(&args)?;
+            say!("{verdict}");
+            return Ok(if verdict.passed() { ExitCode::SUCCESS } else { ExitCode::FAILURE });
+        }
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Command::command(), "harborline", &mut script);
+            say!("{}", String::from_utf8(script)?);
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn fail(error: &anyhow::Error) -> ExitCode {
+    warn!("error: {error:#}");
+    ExitCode::FAILURE
+}
+
+fn broker_name(registry: &Registry, id: BrokerId) -> String {
+    registry.broker(id).map_or_else(|| id.to_string(), |broker| broker.name.to_string())
+}
+
+fn now() -> Time {
+    Time(SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64))
+}

@@ -1,0 +1,107 @@
+//! Runs one peer and its gateway from a folder. Whatever can be wrong with that is found before anything is stored.
+
+use std::fs::{self, OpenOptions};
+use std::io::ErrorKind;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow};
+use axum::serve::ListenerExt;
+use links::CannotListen;
+use peer::Peer;
+use proofs::bls::VotingSecret;
+use proofs::{Genesis, SecretKey};
+use tokio::net::TcpListener;
+use tracing::level_filters::LevelFilter;
+
+use crate::gateway::Gateway;
+use crate::home::{Home, Lock, Secrets, Settings};
+use crate::signals::Signals;
+
+/// A log that is longer than this when the peer starts is set aside, in place of the one before it.
+const LOG_BYTES_MAX: u64 = 16 << 20;
+
+/// Run one peer, and an HTTP gateway for its broker's programs
+#[derive(Debug, clap::Args)]
+#[command(after_help = "Example:\n  harborline peer --dir .harborline/p0")]
+pub struct Args {
+    /// The peer's folder
+    #[arg(long, env = "HARBORLINE_DIR")]
+    dir: PathBuf,
+    /// Let a peer whose data was lost vote in a log that is stuck without it. It counts as faulty while it does
+    #[arg(long)]
+    trust_disk: bool,
+    /// How much to write to peer.log, as JSON Lines: off, error, warn, info, debug or trace
+    #[arg(long, env = "HARBORLINE_LOG_LEVEL", default_value = "info")]
+    log_level: LevelFilter,
+}
+
+pub fn run(args: &Args) -> Result<()> {
+    let home = Home::at(&args.dir);
+    let (mut settings, secrets, genesis) = (home.settings()?, home.secrets()?, home.genesis()?);
+    let _lock = Lock::take(home.dir())?;
+    start_log(&home, args.log_level)?;
+    settings.threads = settings.threads.min(std::thread::available_parallelism()?);
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(settings.threads.get())
+        .enable_all()
+        .build()?;
+    let served = runtime.block_on(serve(args, &home, &settings, secrets, genesis.into()));
+    runtime.shutdown_background();
+    served
+}
+
+async fn serve(
+    args: &Args,
+    home: &Home,
+    settings: &Settings,
+    secrets: Secrets,
+    genesis: Arc<Genesis>,
+) -> Result<()> {
+    let mut signals = Signals::watch()?;
+    let secret = SecretKey::from_seed(secrets.identity);
+    let (_, enrolled) = genesis.registry().find(&secret.peer_key()).with_context(|| {
+        format!("the secrets and the genesis file in {} are of different federations", home.dir().display())
+    })?;
+    let address = settings.http_address();
+    let http = TcpListener::bind(&address).await.map_err(|error| match error.kind() {
+        ErrorKind::AddrInUse => CannotListen::InUse(address.clone()),
+        _ => CannotListen::Other(address.clone(), error),
+    })?;
+    let peer = Peer::start(peer::Config {
+        genesis: genesis.clone(),
+        secret: secret.clone(),
+        voting: Some(VotingSecret::from_seed(secrets.voting)),
+        listen: settings.listen.clone(),
+        data: home.data(),
+        threads: settings.threads.get(),
+        trust_disk: args.trust_disk,
+    })?;
+    tracing::info!(name = %enrolled.name, listen = settings.listen, http = address, "started");
+
+    let config = client::Config {
+        header_file: Some(home.data().join("gateway.header")),
+        patience: settings.patience(),
+        ..client::Config::new(genesis.clone())
+    };
+    let gateway = Gateway::new(peer.clone(), enrolled, secret, &secrets.token, config);
+    let http = http.tap_io(|socket| _ = socket.set_nodelay(true));
+    tokio::spawn(axum::serve(http, gateway.router()).into_future());
+    let trouble = signals.until_stopped(peer.stopped()).await;
+    peer.stop().await;
+    tracing::info!(trouble, "stopped");
+    trouble.map_or(Ok(()), |why| Err(anyhow!(why)))
+}
+
+fn start_log(home: &Home, level: LevelFilter) -> Result<()> {
+    let path = home.log();
+    if fs::metadata(&path).is_ok_and(|log| log.len() > LOG_BYTES_MAX) {
+        _ = fs::rename(&path, path.with_extension("old.log"));
+    }
+    let opened = OpenOptions::new().create(true).append(true).open(&path);
+    let file = opened.with_context(|| format!("cannot write {}", path.display()))?;
+    // A full disk is reported by `status`, and not once for each line that is lost.
+    let log = tracing_subscriber::fmt().log_internal_errors(false).json().flatten_event(true);
+    log.with_max_level(level).with_writer(file).init();
+    Ok(())
+}

@@ -1,0 +1,83 @@
+//! A test federation: what it starts, what it leaves alone, and how it resumes.
+
+use std::fs;
+use std::net::TcpListener;
+use std::os::unix::fs::PermissionsExt;
+
+use rustix::process::Signal;
+use serde_json::json;
+
+use crate::harness::{Federation, Peer, SLOT, has, signal};
+
+#[test]
+fn it_lists_its_peers_and_stops_them_all_even_a_paused_one() {
+    let mut federation = Federation::start("--peers 3 --brokers 2");
+    let listed: Vec<_> =
+        federation.peers.iter().map(|peer| (&*peer.name, &*peer.broker, peer.liar)).collect();
+    assert_eq!(listed, [("p0", "b0", false), ("p1", "b1", false), ("p2", "b0", false)]);
+    for peer in &federation.peers {
+        has(&peer.get("/v1/status"), json!({"name": peer.name, "serving": true}));
+        assert_eq!(peer.data, federation.path(&peer.name).join("data"));
+        assert!(peer.setting("listen").starts_with("127.0.0.1:"));
+    }
+    for secret in ["peers.json", "writers", "p0/secrets.toml"] {
+        assert_eq!(
+            fs::metadata(federation.path(secret)).unwrap().permissions().mode() & 0o077,
+            0,
+            "{secret}"
+        );
+    }
+    federation.run("dev").says(1, "is in use by process");
+
+    signal(federation.peers[1].pid, Signal::STOP);
+    assert!(federation.stop(Signal::INT).success());
+    assert!(!federation.peers.iter().any(Peer::is_up));
+    federation.run("dev --peers 9").says(1, "was founded with --peers 3");
+}
+
+#[test]
+fn a_dead_peer_stays_dead_until_a_script_wipes_and_restarts_it() {
+    let federation = Federation::start("");
+    let [ann, .., dan] = &federation.peers[..] else { panic!() };
+    dan.kill();
+    let booked = ann.book(SLOT, "load L1");
+    has(&booked, json!({"result": "booked"}));
+    assert!(!dan.is_up());
+
+    fs::remove_dir_all(&dan.data).unwrap();
+    let _dan = dan.restart();
+    dan.wait_until_serving();
+    has(&dan.read(SLOT, &booked), json!({"value": "load L1"}));
+}
+
+#[test]
+fn peers_outlive_a_killed_dev_and_the_next_takes_over_on_the_same_ports() {
+    let mut federation = Federation::start("");
+    federation.stop(Signal::KILL);
+    let (before, booked) = (federation.peers.clone(), federation.peers[0].book(SLOT, "load L1"));
+    federation.resume();
+    for (old, new) in before.iter().zip(&federation.peers) {
+        assert_eq!((&old.http, &old.token), (&new.http, &new.token));
+        has(&new.read(SLOT, &booked), json!({"value": "load L1"}));
+    }
+    assert!(federation.stop(Signal::TERM).success());
+    assert!(!before.iter().any(Peer::is_up));
+}
+
+/// Only on Linux is every address in 127/8 this machine's own.
+#[cfg(target_os = "linux")]
+#[test]
+fn machines_that_share_a_seed_make_one_federation() {
+    // While this is held on one address the port is given to no one else, and the peers use it on others.
+    let held = TcpListener::bind("127.0.0.1:0").unwrap();
+    let port = held.local_addr().unwrap().port();
+    let flags =
+        format!("--peers 3 --brokers 6 --hosts 127.0.0.2,127.0.0.3,127.0.0.4 --base-port {port} --seed s");
+    let mut machines = [0, 1, 2].map(|index| Federation::begin(&format!("{flags} --host-index {index}")));
+    machines.iter_mut().for_each(Federation::wait_until_ready);
+    for (index, machine) in machines.iter().enumerate() {
+        assert_eq!(machine.peers.iter().map(|peer| &peer.name).collect::<Vec<_>>(), [&format!("p{index}")]);
+    }
+    machines[2].bench("all", "bookings --rate 20 --seconds 2 --brokers 6");
+    machines[2].check(&["all"]);
+}

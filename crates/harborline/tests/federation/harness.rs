@@ -1,0 +1,309 @@
+//! Starts a federation as a user would, and leaves no process or file behind, however the test ends.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::mpsc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use ureq::http::{Request, Response};
+use ureq::{Agent, Body};
+
+/// Nothing takes this long, even on a busy machine, unless it is broken.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+pub const SLOT: &str = "dock/ORD-17/2027-01-04/0800";
+pub const DAY: &str = "dock/ORD-17/2027-01-04/";
+
+pub struct Federation {
+    pub peers: Vec<Peer>,
+    dev: Running,
+    dir: TempDir,
+}
+
+/// A line of `peers.json`.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Peer {
+    pub name: String,
+    pub broker: String,
+    pub pid: u32,
+    pub liar: bool,
+    pub http: String,
+    pub token: String,
+    pub data: PathBuf,
+    pub command: Vec<String>,
+}
+
+/// A process that is stopped when this is dropped.
+pub struct Running {
+    child: Child,
+    lines: mpsc::Receiver<String>,
+}
+
+#[derive(Debug)]
+pub struct Ran {
+    pub code: Option<i32>,
+    pub out: String,
+    pub errors: String,
+}
+
+/// The program, with these words for arguments and none of the caller's settings.
+pub fn harborline(words: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_harborline"));
+    for (name, _) in std::env::vars().filter(|(name, _)| name.starts_with("HARBORLINE_")) {
+        command.env_remove(name);
+    }
+    command.args(words.split_whitespace());
+    command
+}
+
+pub fn run(command: &mut Command) -> Ran {
+    let output = command.output().unwrap();
+    let text = |bytes| String::from_utf8(bytes).unwrap();
+    Ran { code: output.status.code(), out: text(output.stdout), errors: text(output.stderr) }
+}
+
+#[track_caller]
+pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        if let Some(found) = attempt() {
+            return found;
+        }
+        assert!(Instant::now() < deadline, "gave up waiting until {what}");
+        thread::sleep(Duration::from_millis(50));
+    }
+}
+
+pub fn signal(pid: u32, signal: Signal) {
+    _ = kill_process(Pid::from_raw(pid as i32).unwrap(), signal);
+}
+
+/// Asserts that `found` has each of `wanted`'s fields, with the same value.
+#[track_caller]
+pub fn has(found: &Value, wanted: Value) {
+    for (field, value) in wanted.as_object().unwrap() {
+        assert_eq!(found.get(field), Some(value), "{field} in {found}");
+    }
+}
+
+impl Ran {
+    /// The last line, which is JSON.
+    #[track_caller]
+    pub fn json(&self, code: i32) -> Value {
+        assert_eq!(self.code, Some(code), "{self:?}");
+        serde_json::from_str(self.out.lines().last().unwrap()).unwrap()
+    }
+
+    #[track_caller]
+    pub fn says(&self, code: i32, words: &str) {
+        assert_eq!(self.code, Some(code), "{self:?}");
+        assert!(self.out.contains(words) || self.errors.contains(words), "no {words:?} in {self:?}");
+    }
+}
+
+impl Running {
+    pub fn start(command: &mut Command) -> Self {
+        let mut child = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+        let (said, lines) = mpsc::channel();
+        let out = BufReader::new(child.stdout.take().unwrap());
+        thread::spawn(move || out.lines().map_while(Result::ok).try_for_each(|line| said.send(line)));
+        Self { child, lines }
+    }
+
+    #[track_caller]
+    pub fn line_with(&self, words: &str) -> String {
+        loop {
+            let line = self.lines.recv_timeout(PATIENCE).unwrap_or_else(|why| panic!("no {words:?}: {why}"));
+            if line.contains(words) {
+                return line;
+            }
+        }
+    }
+
+    pub fn stop(&mut self, with: Signal) -> ExitStatus {
+        if self.child.try_wait().unwrap().is_none() {
+            signal(self.child.id(), with);
+        }
+        self.child.wait().unwrap()
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.stop(Signal::TERM);
+    }
+}
+
+impl Federation {
+    /// Runs `dev` with these flags, and waits until it is ready.
+    pub fn start(flags: &str) -> Self {
+        let mut federation = Self::begin(flags);
+        federation.wait_until_ready();
+        federation
+    }
+
+    pub fn begin(flags: &str) -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        Self { peers: Vec::new(), dev: Self::dev(dir.path(), flags), dir }
+    }
+
+    fn dev(dir: &Path, flags: &str) -> Running {
+        Running::start(harborline(&format!("dev {flags}")).arg("--dir").arg(dir))
+    }
+
+    pub fn wait_until_ready(&mut self) {
+        assert!(self.dev.line_with("ready").starts_with("ready"));
+        self.peers = serde_json::from_slice(&fs::read(self.path("peers.json")).unwrap()).unwrap();
+    }
+
+    pub fn stop(&mut self, with: Signal) -> ExitStatus {
+        self.dev.stop(with)
+    }
+
+    pub fn resume(&mut self) {
+        self.dev = Self::dev(self.dir.path(), "");
+        self.wait_until_ready();
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.dir.path().join(name)
+    }
+
+    /// A command that finds this federation, and runs in its folder.
+    pub fn command(&self, words: &str) -> Command {
+        let mut command = harborline(words);
+        command.env("HARBORLINE_DIR", self.dir.path()).current_dir(self.dir.path());
+        command
+    }
+
+    pub fn run(&self, words: &str) -> Ran {
+        run(&mut self.command(words))
+    }
+
+    /// Runs a workload into the files `NAME.trace` and `NAME.history`. No operation may fail or stay unknown.
+    pub fn bench(&self, name: &str, workload: &str) {
+        fs::write(self.path(&format!("{name}.trace")), self.run(&format!("workload {workload}")).out)
+            .unwrap();
+        let report =
+            self.run(&format!("bench --dir . --trace {name}.trace --history {name}.history")).json(0);
+        has(&report, json!({"failed": 0, "unknown": 0}));
+    }
+
+    /// Checks the named runs together, and returns the verdict.
+    pub fn check(&self, names: &[&str]) -> Value {
+        let trace = |name| fs::read_to_string(self.path(&format!("{name}.trace"))).unwrap();
+        fs::write(self.path("traces"), names.iter().map(trace).collect::<String>()).unwrap();
+        let histories: String = names.iter().map(|name| format!(" {name}.history")).collect();
+        self.run(&format!("check traces {histories}")).json(0)
+    }
+}
+
+impl Drop for Federation {
+    fn drop(&mut self) {
+        // If `dev` was killed, it stopped nothing.
+        if !self.stop(Signal::TERM).success() {
+            self.peers.iter().filter(|peer| peer.is_up()).for_each(|peer| signal(peer.pid, Signal::KILL));
+        }
+        if thread::panicking() {
+            for entry in fs::read_dir(self.dir.path()).unwrap().flatten() {
+                let log = fs::read_to_string(entry.path().join("peer.log")).unwrap_or_default();
+                let last: Vec<_> = log.lines().rev().take(8).collect();
+                last.iter().rev().for_each(|line| eprintln!("{:?} {line}", entry.file_name()));
+            }
+        }
+    }
+}
+
+impl Peer {
+    /// Runs its command, as a script would.
+    pub fn restart(&self) -> Running {
+        Running::start(Command::new(&self.command[0]).args(&self.command[1..]))
+    }
+
+    pub fn kill(&self) {
+        signal(self.pid, Signal::KILL);
+        eventually("the peer is gone", || (!self.is_up()).then_some(()));
+    }
+
+    pub fn is_up(&self) -> bool {
+        std::net::TcpStream::connect(&self.http["http://".len()..]).is_ok()
+    }
+
+    pub fn wait_until_serving(&self) {
+        eventually("the peer serves", || {
+            (self.is_up() && self.get("/v1/status")["serving"] == true).then_some(())
+        });
+    }
+
+    pub fn setting(&self, name: &str) -> String {
+        let settings = fs::read_to_string(self.data.with_file_name("settings.toml")).unwrap();
+        settings.parse::<toml::Table>().unwrap()[name].as_str().unwrap().to_owned()
+    }
+
+    /// Sends the token unless `headers` has another.
+    pub fn send(&self, request: &str, headers: &[(&str, &str)], body: &str) -> Response<Body> {
+        let (method, path) = request.split_once(' ').unwrap();
+        let mut request = Request::builder().method(method).uri(format!("{}{path}", self.http));
+        if headers.iter().all(|(name, _)| *name != "authorization") {
+            request = request.header("authorization", format!("Bearer {}", self.token));
+        }
+        let request = headers.iter().fold(request, |request, (name, value)| request.header(*name, *value));
+        let config =
+            Agent::config_builder().http_status_as_error(false).proxy(None).timeout_global(Some(PATIENCE));
+        Agent::from(config.build()).run(request.body(body).unwrap()).unwrap()
+    }
+
+    pub fn ask(&self, request: &str, headers: &[(&str, &str)], body: &str) -> (u16, Value) {
+        let response = self.send(request, headers, body);
+        assert_eq!(response.headers()["content-type"], "application/json", "{request}");
+        (response.status().as_u16(), serde_json::from_reader(response.into_body().into_reader()).unwrap())
+    }
+
+    #[track_caller]
+    pub fn get(&self, path: &str) -> Value {
+        let (status, answer) = self.ask(&format!("GET {path}"), &[], "");
+        assert_eq!(status, 200, "{answer}");
+        answer
+    }
+
+    #[track_caller]
+    pub fn post(&self, path: &str, body: Value) -> Value {
+        let (status, answer) = self.ask(&format!("POST {path}"), &[], &body.to_string());
+        assert_eq!(status, 200, "{answer}");
+        answer
+    }
+
+    pub fn height(&self) -> u64 {
+        self.get("/v1/status")["height"].as_u64().unwrap()
+    }
+
+    /// Reads `key` no lower than the height of `earlier`, which is any answer.
+    #[track_caller]
+    pub fn read(&self, key: &str, earlier: &Value) -> Value {
+        self.get(&format!("/v1/keys/{key}?min_height={}", earlier["height"]))
+    }
+
+    #[track_caller]
+    pub fn transact(&self, read_height: &Value, reads: &[&str], writes: Value) -> Value {
+        self.post("/v1/transactions", json!({"read_height": read_height, "reads": reads, "writes": writes}))
+    }
+
+    #[track_caller]
+    pub fn put(&self, writes: Value) -> Value {
+        let answer = self.post("/v1/transactions", json!({"writes": writes}));
+        has(&answer, json!({"outcome": "committed"}));
+        answer
+    }
+
+    #[track_caller]
+    pub fn book(&self, key: &str, value: &str) -> Value {
+        self.post("/v1/bookings", json!({"any_of": [[key]], "value": value}))
+    }
+}

@@ -1,0 +1,82 @@
+//! The shape of the source: crates depend only downward, and the two at the bottom do no I/O.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+/// From the top down. A crate may use only those in a later row.
+const LAYERS: [&[&str]; 6] =
+    [&["harborline"], &["load", "sim"], &["peer", "client"], &["store", "links"], &["protocol"], &["proofs"]];
+
+/// Clocks, sockets, disks, threads and the system's randomness. One of these would keep a seed from replaying a run.
+const IMPURE: [&str; 16] = [
+    "Instant",
+    "SystemTime",
+    "std::net",
+    "std::fs",
+    "std::thread",
+    "std::process",
+    "std::env",
+    "std::os",
+    "stdin",
+    "println!",
+    "rand::rng",
+    "rand::random",
+    "getrandom",
+    "tokio",
+    "rayon",
+    "redb",
+];
+
+fn crates() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("..")
+}
+
+fn layer(name: &str) -> Option<usize> {
+    LAYERS.iter().position(|layer| layer.contains(&name))
+}
+
+fn dependencies(name: &str) -> Vec<String> {
+    let manifest: toml::Table =
+        fs::read_to_string(crates().join(name).join("Cargo.toml")).unwrap().parse().unwrap();
+    manifest["dependencies"].as_table().unwrap().keys().cloned().collect()
+}
+
+fn sources(dir: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
+    let paths = paths.filter(|path| path.file_stem().is_some_and(|stem| stem != "tests"));
+    paths.flat_map(|path| if path.is_dir() { sources(&path) } else { vec![path] }).collect()
+}
+
+/// The text with `use std::{a, b}` spelled out as `std::a std::b`, so that a search finds either form.
+fn spelled_out(text: &str) -> String {
+    let grouped = text.split("use std::{").skip(1).flat_map(|rest| rest.split(';').next());
+    let names = grouped.flat_map(|group| group.split(',')).map(|name| format!(" std::{}", name.trim()));
+    text.to_owned() + &names.collect::<String>()
+}
+
+#[test]
+fn crates_depend_only_downward() {
+    for entry in fs::read_dir(crates()).unwrap() {
+        let name = entry.unwrap().file_name().into_string().unwrap();
+        let own = layer(&name).unwrap_or_else(|| panic!("give {name} a layer"));
+        for used in dependencies(&name) {
+            assert!(layer(&used).is_none_or(|layer| layer > own), "{name} may not use {used}");
+        }
+    }
+}
+
+#[test]
+fn protocol_and_proofs_touch_no_clock_socket_disk_or_thread() {
+    for name in ["protocol", "proofs"] {
+        assert!(!dependencies(name).iter().any(|used| IMPURE.contains(&used.as_str())), "{name}");
+        for path in sources(&crates().join(name).join("src")) {
+            let text = fs::read_to_string(&path).unwrap();
+            let shipped = text.split("#[cfg(test)]\nmod tests {").next().unwrap();
+            let code: Vec<_> = shipped.lines().filter(|line| !line.trim_start().starts_with("//")).collect();
+            let code = spelled_out(&code.join("\n"));
+            for word in IMPURE {
+                assert!(!code.contains(word), "{} uses {word}", path.display());
+            }
+        }
+    }
+}
