@@ -1,0 +1,108 @@
+//! Seats follow stake, and shards are spread over brokers.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use fixtures::{chi_squared, found, settings};
+use harborline_proofs::genesis::Settings;
+use harborline_proofs::pool::{MemberId, Pool};
+use harborline_proofs::{BrokerId, Epoch, Genesis, Hash, Round, Shards};
+
+/// The poorest broker has the most peers, which must buy it nothing.
+const BROKERS: [(u32, u32); 8] = [(1, 12), (3, 1), (7, 4), (20, 2), (33, 3), (70, 1), (170, 5), (331, 2)];
+
+/// A fair draw among eight passes this once in a thousand times.
+const UNFAIR: f64 = 24.3;
+
+fn pools(genesis: &Genesis, benched: &[BrokerId]) -> impl Iterator<Item = Arc<Pool>> {
+    let seeds = (0..400).map(|epoch| (Epoch(epoch), Hash::of("seed", &epoch)));
+    seeds.map(|(epoch, seed)| Pool::draw(genesis.federation(), epoch, seed, genesis.registry(), benched))
+}
+
+fn tally(counts: &mut [u32; 8], pool: &Pool, member: MemberId) {
+    counts[pool.member(member).broker.0 as usize] += 1;
+}
+
+#[test]
+fn seats_and_leaders_follow_stake() {
+    let genesis = found(&BROKERS, settings());
+    let (mut seats, mut leaders, mut laptops) = ([0; 8], [0; 8], [0; 5]);
+    for pool in pools(&genesis, &[]) {
+        for holder in pool.committee(Round(1)).holders() {
+            tally(&mut seats, &pool, *holder);
+            if let Some(number) = pool.member(*holder).name.strip_prefix("b6.") {
+                laptops[number.parse::<usize>().unwrap()] += 1;
+            }
+        }
+        Round(1)
+            .through(Round(10))
+            .for_each(|each| tally(&mut leaders, &pool, pool.committee(each).leader()));
+    }
+    let stakes = BROKERS.map(|(stake, _)| stake);
+    assert!(chi_squared(&seats, &stakes) < UNFAIR, "{seats:?}");
+    assert!(chi_squared(&leaders, &stakes) < UNFAIR, "{leaders:?}");
+    assert!(chi_squared(&laptops, &[1; 5]) < 18.5, "{laptops:?}");
+    // The test can tell: a tenth more stake for one broker would not explain these seats.
+    assert!(chi_squared(&seats, &[1, 3, 7, 20, 33, 77, 170, 331]) > UNFAIR);
+}
+
+#[test]
+fn each_round_has_another_committee_from_the_same_crews() {
+    let genesis = found(&[(1, 10); 30], settings());
+    let committees: Vec<_> =
+        Round(1).through(Round(100)).map(|each| genesis.pool().committee(each)).collect();
+    for pair in committees.windows(2) {
+        let stayed = pair[0].holders().iter().zip(pair[1].holders()).filter(|(a, b)| a == b).count();
+        assert!(stayed < 100, "{stayed} seats stayed");
+        assert!(pair[0].has(pair[0].leader()));
+        assert!((0..200).all(|seat| genesis.pool().crew(seat).any(|id| id == pair[0].holders()[seat])));
+    }
+}
+
+#[test]
+fn benched_brokers_keep_their_seats_and_at_most_a_third_of_the_stake_sits_out() {
+    let genesis = found(&BROKERS, settings());
+    let (mut seats, mut leaders) = ([0; 8], [0; 8]);
+    for pool in pools(&genesis, &[6, 7].map(BrokerId)) {
+        let committee = pool.committee(Round(1));
+        tally(&mut seats, &pool, committee.holders()[0]);
+        tally(&mut leaders, &pool, committee.leader());
+    }
+    assert!(seats[6] > 0 && leaders[6] == 0 && leaders[7] > 0, "{seats:?} {leaders:?}");
+}
+
+/// For each shard, how many of its places each broker has.
+fn places(genesis: &Genesis) -> impl Iterator<Item = Vec<usize>> {
+    let registry = genesis.registry();
+    genesis.federation().settings.shards.all().map(|shard| {
+        let keepers: BTreeSet<_> = registry.keepers(shard).map(|keeper| keeper.key).collect();
+        let mut places = vec![0; registry.brokers().count()];
+        keepers.iter().for_each(|key| places[registry.find(key).unwrap().1.broker.0 as usize] += 1);
+        places
+    })
+}
+
+#[test]
+fn a_broker_gets_one_place_among_a_shards_keepers_however_many_peers_it_has() {
+    let mut brokers = [(1, 1); 25];
+    brokers[0] = (1, 60);
+    for places in places(&found(&brokers, Settings { shards: Shards::new(64).unwrap(), ..settings() })) {
+        assert_eq!((places.iter().sum(), places.iter().max()), (20, Some(&1)));
+    }
+}
+
+#[test]
+fn too_few_brokers_share_the_places_evenly() {
+    assert!(places(&found(&[(1, 30), (1, 9), (1, 2)], settings())).all(|places| places == [9, 9, 2]));
+    assert!(places(&found(&[(1, 1); 4], settings())).all(|places| places == [1; 4]));
+}
+
+#[test]
+fn each_of_300_peers_keeps_a_small_share() {
+    let genesis = found(&[(1, 3); 100], Settings::default());
+    let registry = genesis.registry();
+    for (id, _) in registry.peers() {
+        // 1,024 shards with 20 places each are 68.3 a peer.
+        assert!((66..=70).contains(&registry.shards_kept_by(id).len()));
+    }
+}

@@ -1,0 +1,7 @@
+//! What a verifier accepts and refuses, with real keys.
+
+mod certificates;
+mod draw;
+mod outcomes;
+mod pieces;
+mod signatures;

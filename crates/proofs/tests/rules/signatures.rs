@@ -1,0 +1,70 @@
+//! Seats agree on which transactions are signed, whether they check them alone or in a batch.
+
+use std::sync::Arc;
+
+use fixtures::{Log, damaged, found, secret, settings};
+use harborline_proofs::identity::{Signature, all_signed};
+use harborline_proofs::transaction::{BadTransaction, SignedTransaction, Transaction};
+use harborline_proofs::{Hash, PeerKey};
+
+/// Each of the 14 encodings of a point of small order, canonical or not, with its sign bit clear or set.
+fn small_points() -> Vec<[u8; 32]> {
+    let ys = [
+        "0000000000000000000000000000000000000000000000000000000000000000",
+        "0100000000000000000000000000000000000000000000000000000000000000",
+        "26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05",
+        "c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a",
+        "ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+        "edffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+        "eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+    ];
+    let signed = |y: Hash, sign: u8| std::array::from_fn(|i| if i == 31 { y.0[i] | sign } else { y.0[i] });
+    ys.iter().flat_map(|y| [0, 0x80].map(|sign| signed(y.parse().unwrap(), sign))).collect()
+}
+
+/// What checking alone says, once checking in a batch has said the same.
+fn is_good(key: [u8; 32], r: &[u8], s: &[u8]) -> bool {
+    let (key, signature) = (PeerKey(key), Signature([r, s].concat().try_into().unwrap()));
+    let honest = (secret("honest").peer_key(), Hash::ZERO, secret("honest").sign(&Hash::ZERO));
+    let alone = key.signed(&Hash::ZERO, &signature);
+    assert_eq!(all_signed(&[(key, Hash::ZERO, signature)]), alone);
+    assert_eq!(all_signed(&[honest, (key, Hash::ZERO, signature), honest]), alone);
+    alone
+}
+
+#[test]
+fn batch_and_single_checks_agree_on_the_edge_cases_of_zip_215() {
+    let order: Hash = "edd3f55c1a631258d69cf7a2def9de1400000000000000000000000000000010".parse().unwrap();
+    for key in small_points() {
+        for r in small_points() {
+            assert!(is_good(key, &r, &[0; 32]));
+            assert!(!is_good(key, &r, &order.0), "a scalar must be reduced");
+        }
+    }
+    let (key, Signature(good)) = (secret("any").peer_key().0, secret("any").sign(&Hash::ZERO));
+    let off_curve = std::array::from_fn(|i| if i == 0 { 2 } else { 0 });
+    assert!(is_good(key, &good[..32], &good[32..]));
+    assert!(!is_good(off_curve, &good[..32], &good[32..]));
+    assert!(!is_good(key, &off_curve, &good[32..]));
+}
+
+#[test]
+fn a_changed_byte_in_a_transaction_spoils_it_and_no_other() {
+    let log = Log::default();
+    let good = log.draft(0, "dock/ @b0/a=1").choosing(["dock/a:=1", "dock/b="]).sign().transaction().clone();
+    for changed in damaged::<Transaction>(&good).map(Arc::new) {
+        let sifted = SignedTransaction::sift(log.genesis.id(), vec![good.clone(), changed.clone()]);
+        assert!(sifted[0].is_ok() && sifted[1].is_err());
+        assert!(SignedTransaction::verify_all(log.genesis.id(), vec![good.clone(), changed]).is_none());
+    }
+}
+
+#[test]
+fn another_federations_transaction_is_refused_even_if_it_is_relabelled() {
+    let (here, there) = (Log::default(), Log::new(found(&[(2, 1); 4], settings())));
+    let stray = Transaction::clone(&there.sign(0, "dock/a=1"));
+    let relabelled = Transaction { federation: here.sign(0, "").federation, ..stray.clone() };
+    let sifted = SignedTransaction::sift(here.genesis.id(), vec![stray.into(), relabelled.into()]);
+    let reasons: Vec<_> = sifted.into_iter().map(|each| each.unwrap_err().1).collect();
+    assert_eq!(reasons, [BadTransaction::OtherFederation, BadTransaction::BadSignature]);
+}

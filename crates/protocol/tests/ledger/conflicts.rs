@@ -1,0 +1,110 @@
+//! A transaction commits only if nothing that it read has changed.
+
+use fixtures::Log;
+use proofs::outcome::Verdict;
+
+use crate::{COMMITTED, conflict, winners};
+
+#[test]
+fn a_race_has_one_winner() {
+    let mut log = Log::default();
+    let rivals = [0, 1, 2, 3].map(|broker| log.sign(broker, &format!("dock/0800:={broker}")));
+    let verdicts = log.add(&rivals[..3]);
+    let [winner] = winners(&verdicts)[..] else { panic!("{verdicts:?}") };
+    assert_eq!(verdicts.iter().filter(|verdict| **verdict == conflict(0, 1)).count(), 2);
+    assert_eq!(log.add(&rivals[3..]), [conflict(0, 1)]);
+    assert_eq!(log.get("dock/0800"), Some(winner.to_string()));
+}
+
+#[test]
+fn write_skew_is_refused_in_one_block_and_across_two() {
+    let skewed = |log: &Log| [log.sign(0, "@b1/busy @b0/busy=yes"), log.sign(1, "@b0/busy @b1/busy=yes")];
+    let mut log = Log::default();
+    assert_eq!(winners(&log.add(&skewed(&log))).len(), 1);
+    assert_eq!(skewed(&log).map(|each| log.submit(each)), [COMMITTED, conflict(0, 2)]);
+}
+
+#[test]
+fn a_listing_has_no_phantoms() {
+    let mut log = Log::default();
+    for write in ["dock/monday/0800=1", "dock/monday/0800=2", "dock/monday/0800="] {
+        let counter = log.sign(0, "dock/monday/ @b0/count=0");
+        assert_eq!(log.submit(log.sign(1, write)), COMMITTED);
+        let written_at = log.tip.id.height.0;
+        assert_eq!(log.submit(counter), conflict(0, written_at));
+    }
+    let first_come = [0, 1].map(|broker| log.sign(broker, &format!("dock/friday/ dock/friday/{broker}=1")));
+    assert_eq!(winners(&log.add(&first_come)).len(), 1);
+}
+
+#[test]
+fn a_listing_ignores_other_folders() {
+    let mut log = Log::default();
+    let counter = log.sign(0, "dock/monday/ @b0/count=0");
+    log.submit(log.sign(1, "dock/monday=1 dock/monday/late/2300=1 dock/tuesday/0800=1"));
+    assert_eq!(log.submit(counter), COMMITTED);
+}
+
+#[test]
+fn two_blind_writers_of_a_shared_key_cannot_both_win() {
+    let mut log = Log::default();
+    let blind = [0, 1, 2].map(|broker| log.sign(broker, "dock/0800=mine"));
+    assert_eq!(winners(&log.add(&blind[..2])).len(), 1);
+    assert_eq!(log.add(&blind[2..]), [conflict(0, 1)]);
+}
+
+#[test]
+fn a_brokers_own_key_conflicts_only_if_it_was_read() {
+    let mut log = Log::default();
+    let writes = ["@b0/note=1", "@b0/note=2", "@b0/note:=3"].map(|steps| log.sign(0, steps));
+    assert_eq!(writes.map(|each| log.submit(each)), [COMMITTED, COMMITTED, conflict(0, 2)]);
+    assert_eq!(log.get("@b0/note").unwrap(), "2");
+}
+
+#[test]
+fn a_conflict_names_the_key_and_its_height_and_changes_nothing() {
+    let mut log = Log::default();
+    let late = log.sign(0, "dock/a @b0/note=1 dock/b:=1 dock/c:=1");
+    let bystander = log.sign(2, "@b0/note dock/c:=2");
+    log.idle(2);
+    log.submit(log.sign(1, "dock/b=theirs"));
+    log.idle(2);
+    assert_eq!(log.submit(late.clone()), conflict(2, 3));
+    assert_eq!(late.offer.names().nth(2), Some("dock/b"));
+    assert_eq!((log.get("@b0/note"), log.get("dock/c")), (None, None));
+    assert_eq!(log.submit(bystander), COMMITTED);
+}
+
+#[test]
+fn sixty_four_blocks_behind_commits_and_sixty_five_aborts() {
+    let mut log = Log::default();
+    let [in_time, spoiled, too_old] = ["dock/a:=1", "dock/b:=1", "dock/c:=1"].map(|steps| log.sign(0, steps));
+    log.submit(log.sign(1, "dock/b=theirs"));
+    log.idle(63);
+    // The oldest block in the window still counts.
+    assert_eq!(log.add(&[in_time, spoiled]), [COMMITTED, conflict(0, 1)]);
+    assert_eq!(log.submit(too_old), Some(Verdict::TooOld));
+    assert_eq!(log.get("dock/c"), None);
+}
+
+#[test]
+fn a_future_read_height_gets_no_outcome_until_the_log_is_there() {
+    let mut log = Log::default();
+    let early = [1, u64::MAX].map(|height| log.draft(0, "dock/a=1").read_at(height).sign());
+    assert_eq!(log.add(&early), [None, None]);
+    assert_eq!(log.add(&early), [COMMITTED, None]);
+}
+
+#[test]
+fn an_id_gets_one_outcome_in_its_window_and_can_never_commit_again() {
+    let mut log = Log::default();
+    let (blind, denied) = (log.sign(0, "@b0/note=1"), log.sign(0, "@b1/note=1"));
+    let copies = [blind.clone(), denied, blind.clone()];
+    let block = log.decide(&[log.batch(&copies), log.batch(&copies[..1])]).block;
+    assert_eq!(block.state.header().transactions, 2);
+    log.push(block);
+    for _ in 0..64 {
+        assert_eq!(log.add(&copies), [None; 3]);
+    }
+    assert_eq!(log.submit(blind), Some(Verdict::TooOld));
+}

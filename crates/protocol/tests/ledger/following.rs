@@ -1,0 +1,78 @@
+//! Folds, steps and snapshots give the state that deciding gave, or nothing.
+
+use fixtures::{Log, damaged};
+use harborline_protocol::ledger::{Snapshot, State, Step};
+use proofs::codec::{decode, encode};
+
+use crate::conflict;
+
+#[test]
+fn an_unacceptable_fold_changes_nothing() {
+    let (mut log, mut fork) = (Log::default(), Log::default());
+    for (log, value) in [(&mut log, "true"), (&mut fork, "forged")] {
+        log.submit(log.sign(0, &format!("dock/a={value}")));
+        log.idle(2);
+    }
+    let table = |log: &Log, fold| log.decide(&[log.folding(fold)]).block.state.header().table;
+    let unfolded = |log: &Log| log.decide(&[]).block.state.header().table;
+    let good = log.fold("dock/a", 1);
+    assert_eq!(table(&log, fork.fold("dock/a", 1)), unfolded(&log));
+    assert_eq!(table(&log, log.fold("dock/a", 0)), unfolded(&log));
+    for changed in damaged(&good).filter(|fold| fold.check().is_ok()) {
+        assert_eq!(table(&log, changed), unfolded(&log));
+    }
+
+    assert_ne!(table(&log, good.clone()), unfolded(&log));
+    log.push(log.decide(&[log.folding(good.clone())]).block);
+    assert_eq!(table(&log, good), unfolded(&log));
+    assert_eq!(log.get("dock/a").unwrap(), "true");
+}
+
+#[test]
+fn applying_steps_reproduces_every_block_through_two_epochs() {
+    let log = Log::busy(17);
+    let mut state = std::sync::Arc::new(State::genesis(&log.genesis));
+    for height in 1..=17 {
+        let step: Step = decode(&encode(&log.block(height).step)).unwrap();
+        state = state.apply(log.pool(height), &step).unwrap().state;
+        assert_eq!(encode(&state.snapshot()), encode(&log.block(height).state.snapshot()));
+    }
+    assert_eq!(state.id, log.tip.id);
+}
+
+#[test]
+fn a_changed_byte_in_a_step_is_rejected_or_gives_the_same_state() {
+    let log = Log::busy(4);
+    let (parent, block) = (&log.block(3).state, log.block(4));
+    assert!(log.block(2).state.apply(log.pool(4), &block.step).is_err());
+    for applied in damaged::<Step>(&block.step).filter_map(|step| parent.apply(log.pool(4), &step).ok()) {
+        // The leader's inputs are not checked here, but they change the id, which no quorum will have notarized.
+        if applied.state.id == block.state.id {
+            assert_eq!(encode(&applied.state.snapshot()), encode(&block.state.snapshot()));
+            assert_eq!(applied.step.changes.outcomes.all(), block.step.changes.outcomes.all());
+        }
+    }
+}
+
+#[test]
+fn a_snapshot_lets_a_newcomer_decide_the_same_block() {
+    for height in [3, 4, 8, 9] {
+        let mut log = Log::busy(height);
+        let snapshot: Snapshot = decode(&encode(&log.tip.snapshot())).unwrap();
+        assert!(snapshot.clone().verify(log.genesis.federation(), &log.certified(height - 1)).is_err());
+        let state = snapshot.verify(log.genesis.federation(), &log.certified(height)).unwrap();
+
+        let late = log.draft(0, "dock/1/0:=late").read_at(0).sign();
+        let (pool, opening) = log.opening();
+        let decided = state.decide(&pool, &opening, &[log.batch(std::slice::from_ref(&late))]);
+        assert_eq!(log.submit(late), conflict(0, 1));
+        assert_eq!(decided.block.state.id, log.tip.id);
+    }
+}
+
+#[test]
+fn a_changed_byte_in_a_snapshot_is_rejected() {
+    let log = Log::busy(4);
+    let header = log.certified(4);
+    assert!(damaged(&log.tip.snapshot()).all(|each| each.verify(log.genesis.federation(), &header).is_err()));
+}
