@@ -74,9 +74,9 @@ impl Admission {
     /// Something that was sent at `sent` was turned back as one too many.
     pub fn note_busy(&self, sent: Instant) {
         let State { window, running, .. } = &mut *self.0.lock();
-        // A refusal comes back at once, long before the last cut has had time to drain anything.
-        if window.cut_at.is_none_or(|cut| cut + PERIOD < sent) {
-            window.cut(*running, 0.8);
+        // Until the last cut has taken effect, which in a stall it cannot, another would be made blind.
+        if *running <= window.size && window.cut_at.is_none_or(|cut| cut + PERIOD < sent) {
+            window.cut(*running as f64 * 0.8);
         }
     }
 }
@@ -150,13 +150,16 @@ impl Window {
         if now - *opened < PERIOD {
             return;
         }
-        let ratio = AIM.max(2 * self.quickest).div_duration_f64(*sum / *count);
+        let aim = AIM.max(2 * self.quickest);
+        let ratio = aim.div_duration_f64(*sum / *count);
         // The end of a stall makes one late period. Overload makes one after another.
         let is_late = ratio < 0.75;
         if is_late && self.was_late {
-            self.cut(running, ratio.max(0.5));
+            // A backlog that is draining fast shows how much the federation can take, however late it is.
+            let sustained = f64::from(*count) * aim.div_duration_f64(now - *opened);
+            self.cut(sustained.max(running as f64 * ratio.max(0.5)));
         } else if ratio > 1.0 {
-            let growth = if is_full { ratio.min(1.25) } else { 2.0 };
+            let growth = if is_full { ratio.sqrt().min(2.0) } else { 2.0 };
             self.size = ((self.size as f64 * growth).ceil() as usize).min(WINDOW_MAX);
         }
         self.was_late = is_late;
@@ -165,8 +168,8 @@ impl Window {
         self.quickest = self.quickest.mul_f64(1.01);
     }
 
-    fn cut(&mut self, running: usize, factor: f64) {
-        self.size = ((self.size.min(running) as f64 * factor) as usize).max(WINDOW_MIN);
+    fn cut(&mut self, size: f64) {
+        self.size = (size as usize).clamp(WINDOW_MIN, self.size);
         self.cut_at = Some(Instant::now());
         self.period = (Instant::now(), Duration::ZERO, 0);
     }
@@ -239,5 +242,11 @@ mod tests {
     async fn a_stall_and_then_a_burst_refuse_nothing() {
         let all = offer(&[(8000, CAPACITY / 2), (10, 50_000), (3000, CAPACITY / 2)], 3..5).await;
         assert!(all.iter().all(|each| each.ended.is_some()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn nothing_is_refused_once_a_long_stalls_backlog_has_drained() {
+        let all = offer(&[(40_000, CAPACITY / 10)], 3..23).await;
+        assert!(all.iter().all(|each| each.ended.is_some() || each.due < Duration::from_secs(26)));
     }
 }

@@ -53,13 +53,13 @@ impl Core {
         F: Future<Output = Result<T, Trouble>>,
     {
         let mut running = FuturesUnordered::new();
-        let mut survey = Survey::default();
         // The upper bound is all the delay that a peer can cause by answering ever more slowly.
-        let mut gap = match pace {
-            Pace::Prompt => (4 * self.answer_time.get()).clamp(GAP_MAX / 20, GAP_MAX / 3),
-            Pace::Slow => GAP_MAX / 2,
-            Pace::Parked(longest) => longest + GAP_MAX,
+        let (mut gap, parked) = match pace {
+            Pace::Prompt => ((4 * self.answer_time.get()).clamp(GAP_MAX / 20, GAP_MAX / 3), Duration::ZERO),
+            Pace::Slow => (GAP_MAX / 2, Duration::ZERO),
+            Pace::Parked(longest) => (GAP_MAX, longest),
         };
+        let mut survey = Survey { parked, ..Survey::default() };
         let mut pause = Duration::from_millis(5);
         loop {
             self.unforked()?;
@@ -68,7 +68,7 @@ impl Core {
                 survey.begin(remote.clone(), now);
                 let answer = ask(remote.clone());
                 running.push(async move { (remote, now, answer.await) });
-                let wait = gap;
+                let wait = gap + parked;
                 gap = (gap * 3 / 2).min(GAP_MAX);
                 wait
             } else if survey.is_hopeless(peers) {
@@ -118,6 +118,8 @@ impl Core {
 /// Who has been asked one question, and with what result.
 #[derive(Default)]
 struct Survey {
+    /// How long an honest peer may keep the question.
+    parked: Duration,
     /// Those who are not to be asked again in this turn.
     passed: Vec<PeerKey>,
     waiting: Vec<(Arc<Remote>, Instant)>,
@@ -141,15 +143,18 @@ impl Survey {
     /// Whether all have lied, or the only ones who answer do not hold what is wanted.
     fn is_hopeless(&self, peers: &Order) -> bool {
         let troubles = || self.troubles.iter().map(|(_, trouble)| trouble);
-        let may_answer = self.waiting.iter().any(|(_, asked)| asked.elapsed() < SILENCE / 2)
+        let may_answer = self.waiting.iter().any(|(_, asked)| asked.elapsed() < self.parked + SILENCE / 2)
             || troubles().any(|trouble| matches!(trouble, Trouble::Cannot(Cannot::Behind(_) | Cannot::Busy)));
         troubles().filter(|trouble| trouble.is_final()).count() == peers.all().len()
             || !may_answer && troubles().any(|trouble| *trouble == Trouble::Cannot(Cannot::NotHeld))
     }
 
     fn go_round_again(&mut self, now: Instant) {
-        let waiting =
-            self.waiting.iter().filter(|(_, asked)| now - *asked < SILENCE).map(|(remote, _)| remote);
+        let waiting = self
+            .waiting
+            .iter()
+            .filter(|(_, asked)| now - *asked < self.parked + SILENCE)
+            .map(|(remote, _)| remote);
         let useless =
             self.troubles.iter().filter(|(_, trouble)| trouble.is_final()).map(|(remote, _)| remote);
         self.passed = waiting.chain(useless).map(|remote| remote.contact.key).collect();

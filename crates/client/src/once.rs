@@ -3,15 +3,17 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::outcome::{Receipt, Verdict};
+use proofs::row::Row;
 use proofs::transaction::Read;
-use proofs::{Hash, Key, Position, Value, codec};
+use proofs::{Hash, Height, Key, Position, Value, codec};
 
 use crate::{Done, Error, Request, Tx};
 
 /// How much of a digest a marker keeps. Only its own broker could aim for a collision.
 const DIGEST_BYTES: usize = 16;
 
-struct Marker {
+struct Marker<'a> {
+    name: &'a str,
     key: Key,
     request: [u8; DIGEST_BYTES],
 }
@@ -35,55 +37,56 @@ impl Request<'_> {
         T: BorshSerialize + BorshDeserialize,
         F: Future<Output = Result<Vec<T>, Error>>,
     {
-        let name = self.key.unwrap_or_default();
+        let client = &self.broker.client;
         let marker = &self.key.map(|name| self.marker(name, request)).transpose()?;
         let attempt = |tx: Tx| {
             let body = body(tx.clone());
             async move {
                 tx.fetch(keys.iter().chain(marker.as_ref().map(|marker| &marker.key))).await?;
                 let Some(marker) = marker else { return body.await.map(Results::New) };
-                if let Some((value, row)) =
-                    tx.row(&marker.key).and_then(|row| Some((row.value.clone()?, row)))
-                {
-                    let earlier =
-                        marker.result(&value).ok_or_else(|| Error::KeyReused { key: name.to_owned() })?;
-                    return Ok(Results::Earlier(earlier, row.position));
+                if let Some(earlier) = marker.earlier(tx.row(&marker.key).as_ref())? {
+                    return Ok(earlier);
                 }
                 let results = body.await?;
                 tx.check(Read::Key(marker.key.clone()));
                 for (choice, result) in results.iter().enumerate() {
-                    tx.write_with(
-                        choice,
-                        marker.key.clone(),
-                        Value::new(codec::encode(&(marker.request, result)))?,
-                    );
+                    let value = Value::new(codec::encode(&(marker.request, result)))?;
+                    tx.write_with(choice, marker.key.clone(), value);
                 }
                 Ok(Results::New(results))
             }
         };
-        let Done { value, receipt, position, .. } = self.run(attempt).await?;
-        Ok(match value {
+        let (results, receipt) = match (self.run(attempt).await, marker) {
+            // What it lost to may have been another call under the same name.
+            (Err(conflict @ Error::Conflict { .. }), Some(marker)) => {
+                let read = client.get(std::slice::from_ref(&marker.key), Height(0)).await?;
+                (marker.earlier(read.rows[0].row())?.ok_or(conflict)?, None)
+            }
+            (done, _) => done.map(|done| (done.value, done.receipt))?,
+        };
+        Ok(match results {
             Results::Earlier(value, at) => Done { value, receipt, position: Some(at), is_repeat: true },
             Results::New(mut results) => {
                 let choice = match receipt.as_ref().map(Receipt::verdict) {
                     Some(Verdict::Committed { choice }) => choice.into(),
                     _ => 0,
                 };
+                let position = receipt.as_ref().map(Receipt::position);
                 Done { value: results.swap_remove(choice), receipt, position, is_repeat: false }
             }
         })
     }
 
-    fn marker(&self, name: &str, request: &impl BorshSerialize) -> Result<Marker, Error> {
+    fn marker<'a>(&self, name: &'a str, request: &impl BorshSerialize) -> Result<Marker<'a>, Error> {
         let registry = self.broker.client.core.registry();
         let broker = registry.find(&self.broker.key).and_then(|(_, peer)| registry.broker(peer.broker));
         let digest = Hash::of("request key", name).to_string();
         // Markers are spread over folders, since a folder lies in one shard.
-        let (folder, name) = digest[..2 * DIGEST_BYTES].split_at(2);
+        let (folder, rest) = digest[..2 * DIGEST_BYTES].split_at(2);
         let key =
-            Key::new(&format!("@{}/.requests/{folder}/{name}", broker.ok_or(Error::SignerDenied)?.name))?;
+            Key::new(&format!("@{}/.requests/{folder}/{rest}", broker.ok_or(Error::SignerDenied)?.name))?;
         let digest = Hash::of("request", request);
-        Ok(Marker { key, request: std::array::from_fn(|i| digest.0[i]) })
+        Ok(Marker { name, key, request: std::array::from_fn(|i| digest.0[i]) })
     }
 
     /// Like [`crate::Broker::transact`], with this request's options. Under a request key the result is stored,
@@ -98,9 +101,13 @@ impl Request<'_> {
     }
 }
 
-impl Marker {
-    /// The result in `stored`, if that is of the same request.
-    fn result<T: BorshDeserialize>(&self, stored: &Value) -> Option<T> {
-        codec::decode(stored.as_bytes().strip_prefix(&self.request)?).ok()
+impl Marker<'_> {
+    /// The result that the marker's row holds, if it holds one.
+    fn earlier<T: BorshDeserialize>(&self, row: Option<&Row>) -> Result<Option<Results<T>>, Error> {
+        let Some(Row { value: Some(value), position, .. }) = row else { return Ok(None) };
+        match value.as_bytes().strip_prefix(&self.request).map(codec::decode) {
+            Some(Ok(result)) => Ok(Some(Results::Earlier(result, *position))),
+            _ => Err(Error::KeyReused { key: self.name.to_owned() }),
+        }
     }
 }

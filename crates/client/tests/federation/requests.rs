@@ -166,3 +166,13 @@ async fn a_request_key_books_once_however_it_is_asked() {
     federation.broker(1).0.request().put(&[(key("dock/a/0800"), None)]).await.unwrap();
     assert_eq!(ask("second", &taken).await.unwrap().value, Booked::Taken);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_submission_that_loses_to_its_own_request_key_is_saved() {
+    let federation = Federation::start().await;
+    let writes = [(key("dock/a/0800"), Some(value("L1")))];
+    let submit =
+        async || federation.broker(0).0.request().key("L1").submit(Height(2), &[], &writes).await.unwrap();
+    let (first, second) = futures::join!(submit(), submit());
+    assert!(first.position == second.position && first.is_repeat != second.is_repeat);
+}
