@@ -181,7 +181,7 @@ impl Tree {
                 if trie.root() != step.node.hash {
                     return Err(Damaged);
                 }
-                trie.show(known, spans, &mut prover);
+                trie.show(known, spans, &mut prover, |_| ());
                 spans.iter().flat_map(|span| span.of(&page, |kept| &kept.path)).for_each(&mut found);
             }
         }

@@ -66,9 +66,19 @@ impl ReadProof {
         sought.dedup_by_key(|span| span.first);
         let mut found = Vec::new();
         let chain = Chain::prove(view.entry, view.unfolded(), |run| {
-            let shown = (!sought.is_empty()).then(|| run.trie().prove_spans(&sought));
-            sought.retain(|span| run.within(*span).next().map(|(_, row)| found.push(row.clone())).is_none());
-            shown
+            if sought.is_empty() {
+                return None;
+            }
+            let mut written = Vec::new();
+            let shown = run.trie().prove_with(&sought, |index| {
+                let path = run.trie().leaf(index).0;
+                if sought.binary_search_by_key(&path, |span| span.first).is_ok() {
+                    written.push(path);
+                    found.push(run.rows()[index].clone());
+                }
+            });
+            sought.retain(|span| written.binary_search(&span.first).is_err());
+            Some(shown)
         });
         let in_tree = || view.tree.prove(&sought, view.rows, |kept| found.push(kept.row.clone()));
         let tree = (!sought.is_empty()).then(in_tree).transpose()?;

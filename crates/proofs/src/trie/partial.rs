@@ -25,8 +25,14 @@ pub struct PartialTree<Leaf = Hash> {
     leaf: PhantomData<Leaf>,
 }
 
-#[derive(Default)]
 pub(crate) struct Prover(Vec<u8>);
+
+impl Default for Prover {
+    /// Has room for one path through a run.
+    fn default() -> Self {
+        Self(Vec::with_capacity(512))
+    }
+}
 
 impl Prover {
     pub fn hidden(&mut self, hash: &Hash) {

@@ -20,6 +20,8 @@ struct Branch {
     sides: [Node; 2],
     /// Any leaf below, whose path spells the prefix.
     leaf: u32,
+    /// The start of that path. Most prefixes end within it, which saves a read two cache misses a level.
+    start: [u8; 6],
 }
 
 #[derive(Clone, Debug)]
@@ -47,7 +49,8 @@ impl<Leaf: BorshSerialize> Sorted<Leaf> {
         let mut builder =
             Builder::new(|prefix: Prefix, (left, leaf): (Node, u32), (right, _): (Node, u32)| {
                 let index = (trie.len() + branches.len()) as u32;
-                branches.push(Branch { bits: prefix.bits as u16, sides: [left, right], leaf });
+                let start = std::array::from_fn(|index| prefix.bytes.get(index).copied().unwrap_or(0));
+                branches.push(Branch { bits: prefix.bits as u16, sides: [left, right], leaf, start });
                 (Node { hash: branch_hash(prefix, &left.hash, &right.hash), index }, leaf)
             });
         for index in 0..trie.len() as u32 {
@@ -100,27 +103,41 @@ impl<Leaf: BorshSerialize> Sorted<Leaf> {
 
     /// Shows every leaf in `spans`, which must be in order and apart.
     pub fn prove_spans(&self, spans: &[Span]) -> PartialTree<Leaf> {
+        self.prove_with(spans, |_| ())
+    }
+
+    /// Also gives `shown` the index of each leaf in the proof, in order. Not all need lie in `spans`.
+    pub(crate) fn prove_with(&self, spans: &[Span], shown: impl FnMut(usize)) -> PartialTree<Leaf> {
         let mut prover = Prover::default();
-        self.show(0, spans, &mut prover);
+        self.show(0, spans, &mut prover, shown);
         prover.finish()
     }
 
     /// Writes this trie as a subtree, of whose paths the reader already has `known` bits.
-    pub(crate) fn show(&self, known: usize, spans: &[Span], prover: &mut Prover) {
+    pub(crate) fn show(
+        &self,
+        known: usize,
+        spans: &[Span],
+        prover: &mut Prover,
+        mut shown: impl FnMut(usize),
+    ) {
         let mut stack = Vec::with_capacity(16);
         stack.extend(self.top.map(|top| (top, known, spans)));
         while let Some((node, known, spans)) = stack.pop() {
             if spans.is_empty() {
                 prover.hidden(&node.hash);
             } else if let Some(index) = (node.index as usize).checked_sub(self.len()) {
-                let Branch { bits, sides, leaf } = self.branches[index];
-                let prefix = Prefix { bytes: self.leaf(leaf as usize).0, bits: bits.into() };
+                let Branch { bits, sides, leaf, start } = &self.branches[index];
+                let bits = usize::from(*bits);
+                let bytes = if bits <= start.len() * 8 { start } else { self.leaf(*leaf as usize).0 };
+                let prefix = Prefix { bytes, bits };
                 prover.branch(known, prefix);
                 let spans = prefix.sides(spans);
                 stack.extend([1, 0].map(|side| (sides[side], prefix.bits + 1, spans[side])));
             } else {
                 let (path, leaf) = self.leaf(node.index as usize);
                 prover.leaf(known, path, leaf);
+                shown(node.index as usize);
             }
         }
     }

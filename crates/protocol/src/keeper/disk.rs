@@ -10,6 +10,8 @@ use proofs::run::{Link, Run};
 use proofs::tree::{Damaged, Planter, Rows};
 use proofs::{Hash, Height, Key, Shard};
 
+use super::versions::start_of;
+
 /// Says what a shard's stored rows are.
 ///
 /// They need not all be of one height. Each row carries the height that wrote it, so replaying the runs after
@@ -46,7 +48,7 @@ pub enum Change {
 
 pub struct Save {
     pub shard: Shard,
-    /// Each goes over any row with its key that was stored, or that comes before it here.
+    /// Each goes over any row with its key that was stored, or that is in an earlier one of these.
     pub rows: Vec<Arc<Vec<Kept>>>,
     /// These are added, and those up to the mark's start are dropped.
     pub runs: Vec<Run>,
@@ -83,7 +85,9 @@ pub fn imported_root(rows: Vec<Row>) -> Hash {
 
 fn sorted(rows: Vec<Row>) -> Vec<Kept> {
     let mut rows: Vec<_> = rows.into_iter().rev().map(|row| Kept::new(row, Past::default())).collect();
-    rows.sort_by_cached_key(|kept| kept.path.clone());
+    // Numbers sort much faster than paths, and leave little for the second sort to do.
+    rows.sort_by_cached_key(|kept| start_of(&kept.path));
+    rows.sort_by(|a, b| a.path.cmp(&b.path));
     rows.dedup_by(|a, b| a.path == b.path);
     rows
 }

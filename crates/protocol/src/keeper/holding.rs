@@ -17,10 +17,10 @@ use super::catch_up::Search;
 use super::chain::Chain;
 use super::disk::{Mark, Save};
 use super::folds::Turn;
-use super::job::{Errand, Finding, Spell};
+use super::job::{Errand, Finding, Job, Spell};
 use super::serve::Waiting;
 use super::versions::Versions;
-use super::{Context, HEIGHTS_SERVED, Progress};
+use super::{Context, Effect, HEIGHTS_SERVED, Progress};
 use crate::time::{Tick, ms};
 
 /// Folded runs are kept for watches that fell behind, while they are this small.
@@ -133,7 +133,10 @@ impl Holding {
                 self.stage = Stage::Serving(Versions::new(link, tree));
             }
             (Finding::Loaded(..), _) => return Err(Damaged),
-            (Finding::Saved(up_to), Stage::Serving(versions)) => versions.saved(up_to),
+            (Finding::Saved(up_to), Stage::Serving(versions)) => {
+                let layers = versions.saved(up_to);
+                context.effects.extend((!layers.is_empty()).then(|| Effect::Work(Job::free(layers))));
+            }
             (Finding::Folded(link, tree, layer), Stage::Serving(versions)) => {
                 versions.folding = None;
                 versions.push(link, tree, layer);

@@ -31,6 +31,7 @@ pub struct Spell {
 pub enum Outcome {
     Stored(Vec<(Spell, Result<Finding, Damaged>)>),
     NotStored(String),
+    Freed,
     Found(Spell, Result<Finding, Damaged>),
 }
 
@@ -128,6 +129,14 @@ impl Job {
             };
             let findings = afterwards.into_iter().map(|(spell, after)| (spell, finish(spell.shard, after)));
             Outcome::Stored(findings.collect())
+        }))
+    }
+
+    /// Freeing a busy peer's flushed rows takes as long as thousands of reads.
+    pub(super) fn free(layers: Vec<Layer>) -> Self {
+        Self(Box::new(|| {
+            drop(layers);
+            Outcome::Freed
         }))
     }
 

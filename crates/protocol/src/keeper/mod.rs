@@ -259,7 +259,7 @@ impl Keeper {
                 self.is_storing = false;
                 holdings.for_each(|(_, holding)| holding.close(false, DISK_PAUSE, context));
             }
-            Input::Heard(..) | Input::Woke => {}
+            Input::Done(Done(Outcome::Freed)) | Input::Heard(..) | Input::Woke => {}
         }
     }
 

@@ -23,7 +23,7 @@ pub struct Layer {
     starts: Arc<[u64]>,
 }
 
-fn start_of(path: &[u8]) -> u64 {
+pub fn start_of(path: &[u8]) -> u64 {
     u64::from_be_bytes(std::array::from_fn(|index| path.get(index).copied().unwrap_or(0)))
 }
 
@@ -172,8 +172,9 @@ impl Versions {
         self.oldest().layers.iter().map(|layer| layer.rows.clone()).collect()
     }
 
-    pub fn saved(&mut self, up_to: Height) {
-        self.layers.retain(|layer| layer.height > up_to);
+    /// Gives up the layers that the disk now has.
+    pub fn saved(&mut self, up_to: Height) -> Vec<Layer> {
+        self.layers.extract_if(.., |layer| layer.height <= up_to).collect()
     }
 
     pub fn layers(&self) -> usize {

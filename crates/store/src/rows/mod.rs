@@ -5,8 +5,10 @@
 
 mod format;
 
+use std::ops::Bound;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::{fs, io};
 
 use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
@@ -18,7 +20,8 @@ use proofs::tree::{Damaged, Rows};
 use proofs::trie::Span;
 use protocol::keeper::{Change, Disk, Mark, Save};
 use redb::{
-    Database, Error, ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction,
+    CursorError, Database, Error, Key as _, ReadOnlyTable, ReadableDatabase, ReadableTable, Table,
+    TableDefinition, WriteTransaction,
 };
 
 use self::format::Place;
@@ -115,6 +118,31 @@ fn is_damage(error: &Error) -> bool {
     }
 }
 
+fn store_rows(table: &mut Table<Place, &[u8]>, rows: &[Arc<Vec<Kept>>]) -> Result<(), Error> {
+    // In order, so that each page is written once. The sort is stable, so a key's last row wins.
+    let mut rows: Vec<_> = rows.iter().rev().flat_map(|rows| rows.iter()).collect();
+    rows.sort_by_key(|kept| &kept.path);
+    rows.dedup_by_key(|kept| &kept.path);
+    let last = table.last()?.map(|(place, _)| place.value().to_vec());
+    let is_among_stored =
+        |kept: &&Kept| last.as_ref().is_some_and(|last| Place::compare(&format::place(kept), last).is_le());
+    let (among, beyond) = rows.split_at(rows.partition_point(is_among_stored));
+    for kept in among {
+        table.insert(&format::place(kept)[..], &format::record(kept)[..])?;
+    }
+    // Imports and copies only append, which a cursor does a page at a time.
+    let mut end = table.upper_bound_mut(Bound::<&[u8]>::Unbounded)?;
+    for kept in beyond {
+        end.insert_before(&format::place(kept)[..], &format::record(kept)[..]).map_err(
+            |error| match error {
+                CursorError::Storage(error) => error.into(),
+                unordered => corrupted(unordered),
+            },
+        )?;
+    }
+    Ok(end.close()?)
+}
+
 fn apply(transaction: &WriteTransaction, change: &Change) -> Result<(), Error> {
     let (mut marks, mut stored_runs) = (transaction.open_table(MARKS)?, transaction.open_table(RUNS)?);
     match change {
@@ -130,13 +158,7 @@ fn apply(transaction: &WriteTransaction, change: &Change) -> Result<(), Error> {
                 stored_runs.insert((shard.0, run.height().0), &encode(run)[..])?;
             }
             stored_runs.retain_in((shard.0, 0)..=(shard.0, mark.start().height.0), |_, _| false)?;
-            // In order, so that each page is written once. The sort is stable, so a key's last row wins.
-            let mut rows: Vec<_> = rows.iter().flat_map(|rows| rows.iter()).collect();
-            rows.sort_by_key(|kept| &kept.path);
-            let mut table = transaction.open_table(rows_table(&rows_name(*shard)))?;
-            for kept in rows {
-                table.insert(&format::place(kept)[..], &format::record(kept)[..])?;
-            }
+            store_rows(&mut transaction.open_table(rows_table(&rows_name(*shard)))?, rows)?;
         }
     }
     Ok(())
