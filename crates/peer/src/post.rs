@@ -155,3 +155,37 @@ fn too_busy_for(message: Message, federation: FederationId) -> Option<Message> {
         _ => None,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use links::{Config, Listener};
+    use proofs::genesis::Settings;
+    use proofs::{Contact, Hash, Height, SecretKey};
+    use protocol::message::{AskId, Question};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_client_that_there_is_no_room_for_is_told_at_once() {
+        let federation = Federation { id: FederationId(Hash::ZERO), settings: Settings::default() };
+        let config = |seed| Config::new(SecretKey::from_seed([seed; 32]), federation.id);
+        let listener = Listener::bind("127.0.0.1:0").unwrap();
+        let address = listener.address().to_string().parse().unwrap();
+        // No thread takes from this peer's inboxes.
+        let peer = Post::new(Config { listener: Some(listener), ..config(1) }, federation, 1, Arc::default());
+        let client = Post::new(config(2), federation, 1, Arc::default());
+        client.links.learn(Contact { key: peer.links.key(), address });
+        for id in (0..20_000).map(AskId) {
+            client.send(&[peer.links.key()], Message::Ask { id, known: Height(0), question: Question::Tip });
+        }
+        let deadline = std::time::Instant::now() + std::time::Duration::from_secs(60);
+        let heard = tokio::task::spawn_blocking(move || client.node.take(Rank::Clients, Some(deadline)));
+        let crate::inbox::Taken::Item(node::Input::Heard(_, answer)) = heard.await.unwrap() else {
+            panic!("no answer came")
+        };
+        let Message::Answer { id, answer: Answer::Cannot(Cannot::Busy), .. } = answer else {
+            panic!("{answer:?}")
+        };
+        assert_eq!(id, AskId(peer.node.len(Rank::Clients) as u64));
+    }
+}
