@@ -40,10 +40,10 @@ struct State {
 
 struct Window {
     size: usize,
-    /// Latencies since the period began: their sum, and how many.
+    /// When the period began, the sum of its latencies, and how many there are.
     period: (Instant, Duration, u32),
-    was_late: bool,
-    /// Only what began after the last cut can show whether that was enough.
+    /// How many a second ended in the last period, if that one was late.
+    late_rate: Option<f64>,
     cut_at: Option<Instant>,
     quickest: Duration,
 }
@@ -131,16 +131,13 @@ impl Drop for Permit<'_> {
 impl Default for Window {
     fn default() -> Self {
         let period = (Instant::now(), Duration::ZERO, 0);
-        Self { size: WINDOW_MAX, period, was_late: false, cut_at: None, quickest: AIM }
+        Self { size: WINDOW_MAX, period, late_rate: None, cut_at: None, quickest: AIM }
     }
 }
 
 impl Window {
     fn note(&mut self, began: Instant, running: usize, is_full: bool) {
         let now = Instant::now();
-        if self.cut_at.is_some_and(|cut| began < cut) {
-            return;
-        }
         self.quickest = self.quickest.min(now - began);
         let (opened, sum, count) = &mut self.period;
         if *count == 0 {
@@ -150,28 +147,29 @@ impl Window {
         if now - *opened < PERIOD {
             return;
         }
-        let aim = AIM.max(2 * self.quickest);
-        let ratio = aim.div_duration_f64(*sum / *count);
+        let aim = AIM.max(2 * self.quickest).as_secs_f64();
+        let (rate, mean) = (f64::from(*count) / (now - *opened).as_secs_f64(), (*sum / *count).as_secs_f64());
+        // What begins now will wait for all that is running, and that shows long before it has ended.
+        let latency = if mean > aim / 2.0 { mean.max(running as f64 / rate) } else { mean };
         // The end of a stall makes one late period. Overload makes one after another.
-        let is_late = ratio < 0.75;
-        if is_late && self.was_late {
-            // A backlog that is draining fast shows how much the federation can take, however late it is.
-            let sustained = f64::from(*count) * aim.div_duration_f64(now - *opened);
-            self.cut(sustained.max(running as f64 * ratio.max(0.5)));
-        } else if ratio > 1.0 {
-            let growth = if is_full { ratio.sqrt().min(2.0) } else { 2.0 };
+        let late_rate = (latency > aim * 4.0 / 3.0).then_some(rate);
+        if let Some((before, rate)) = self.late_rate.zip(late_rate) {
+            // Late even inside the window: the federation may have become slower, whatever its load.
+            if running <= self.size && self.size < WINDOW_MAX {
+                self.quickest = (self.quickest * 5 / 4).min(2 * AIM);
+            }
+            self.cut(aim * rate.max(before));
+        } else if latency < aim {
+            let growth = if is_full && latency > aim / 2.0 { (aim / latency).sqrt() } else { 2.0 };
             self.size = ((self.size as f64 * growth).ceil() as usize).min(WINDOW_MAX);
         }
-        self.was_late = is_late;
+        self.late_rate = late_rate;
         self.period = (now, Duration::ZERO, 0);
-        // The federation may have become slower for good.
-        self.quickest = self.quickest.mul_f64(1.01);
     }
 
     fn cut(&mut self, size: f64) {
         self.size = (size as usize).clamp(WINDOW_MIN, self.size);
         self.cut_at = Some(Instant::now());
-        self.period = (Instant::now(), Duration::ZERO, 0);
     }
 }
 
@@ -234,7 +232,8 @@ mod tests {
                 .map(|each| each.ended.map_or(Duration::MAX, |ended| ended - each.due))
                 .max()
         };
-        assert!(slowest(&|each| each.broker == 1 && each.due > minute / 3) < Some(3 * second));
+        assert!(slowest(&|each| each.ended.is_some()) < Some(6 * second));
+        assert!(slowest(&|each| each.broker == 1 && each.due > 10 * second) < Some(3 * second));
         assert!(slowest(&|each| each.due > minute + 5 * second) < Some(UNLOADED * 11 / 10));
     }
 

@@ -60,7 +60,7 @@ impl Core {
             Pace::Parked(longest) => (GAP_MAX, longest),
         };
         let mut survey = Survey { parked, ..Survey::default() };
-        let mut pause = Duration::from_millis(5);
+        let (mut pause, mut hedge) = (Duration::from_millis(5), None);
         loop {
             self.unforked()?;
             let now = Instant::now();
@@ -78,7 +78,14 @@ impl Core {
                 pause = (2 * pause).min(GAP_MAX / 2);
                 pause
             };
-            match next_by(&mut running, deadline.min(now + wait)).await {
+            let mut done = next_by(&mut running, deadline.min(now + wait)).await;
+            if done.is_none() && !running.is_empty() && hedge.is_none() {
+                hedge = self.hedges.try_acquire().ok();
+                if hedge.is_none() {
+                    done = next_by(&mut running, deadline.min(now + SILENCE)).await;
+                }
+            }
+            match done {
                 Some((_, asked, Ok(answer))) => {
                     if pace == Pace::Prompt {
                         self.answer_time.note(asked.elapsed());

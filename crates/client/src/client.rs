@@ -57,6 +57,8 @@ pub struct Core {
     pub outbox: Outbox,
     /// Bounds the searches for transactions that are overdue, since a partition makes them all so at once.
     pub searches: Semaphore,
+    /// Bounds the questions that are with a second peer because the first is late, which in overload all are.
+    pub hedges: Semaphore,
     pub answer_time: Usual,
     pub receipt_time: Usual,
     pub reads: Admission,
@@ -105,6 +107,7 @@ impl Client {
             remotes: Remotes::new(Hash(random.random()), config.genesis.federation().settings.shards),
             outbox: Outbox::default(),
             searches: Semaphore::new(32),
+            hedges: Semaphore::new(128),
             answer_time: Usual::new(Duration::from_millis(50)),
             receipt_time: Usual::new(Duration::from_millis(500)),
             reads: Admission::default(),

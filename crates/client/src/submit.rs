@@ -30,6 +30,8 @@ const MESSAGE_BYTES_MAX: usize = links::STRANGER_MESSAGE_BYTES_MAX - (4 << 10);
 const MESSAGE_TRANSACTIONS_MAX: usize = 1024;
 const RESEND_MIN: Duration = Duration::from_millis(600);
 const RESEND_MAX: Duration = Duration::from_secs(3);
+/// How often a late transaction is resent with nothing to show that it was lost.
+const PROBE_GAP: Duration = Duration::from_millis(20);
 /// A gatherer's claim gets this long to be proved.
 const PROOF_TIME_MAX: Duration = Duration::from_secs(1);
 
@@ -38,6 +40,22 @@ const PROOF_TIME_MAX: Duration = Duration::from_secs(1);
 pub struct Outbox {
     parcels: Mutex<BTreeMap<PeerKey, Parcel>>,
     filled: Notify,
+    /// When the newest transaction to have got a receipt was sent.
+    overtaker: Mutex<Option<Instant>>,
+    probed: Mutex<Option<Instant>>,
+}
+
+impl Outbox {
+    /// In a stall or an overload every transaction is late, and to resend them all would only add to it. So only
+    /// a few are, and the rest once something that was sent well after them has got through.
+    fn may_resend(&self, sent: Instant) -> bool {
+        if *self.overtaker.lock() > Some(sent + RESEND_MIN / 2) {
+            return true;
+        }
+        let mut probed = self.probed.lock();
+        let is_due = probed.is_none_or(|last| last.elapsed() >= PROBE_GAP);
+        is_due.then(|| probed.replace(Instant::now())).is_some()
+    }
 }
 
 struct Parcel {
@@ -168,6 +186,10 @@ impl Chase<'_> {
     fn send(&mut self, deadline: Instant) {
         let Self { core, signed, insist, .. } = *self;
         let now = Instant::now();
+        if let Some((_, sent)) = self.awaited.as_ref().filter(|(_, sent)| !core.outbox.may_resend(*sent)) {
+            self.send_at = now + ((now - *sent) / 4).min(RESEND_MAX / 2);
+            return;
+        }
         if let Some((silent, sent)) = self.awaited.take() {
             silent.standing.suspect(signed.id(), sent);
             self.patience = (self.patience * 3 / 2).min(RESEND_MAX);
@@ -223,6 +245,8 @@ impl Chase<'_> {
         let (blame, pause) = match word {
             Ok(Word::Receipt(receipt, arrived)) if self.doubt.is_settled_by(&receipt) => {
                 self.core.receipt_time.note(now - sent);
+                let mut overtaker = self.core.outbox.overtaker.lock();
+                *overtaker = overtaker.max(Some(sent));
                 return Some((Fate::Included(receipt), arrived));
             }
             Ok(Word::Receipt(late, _)) => {

@@ -1,9 +1,10 @@
 //! Whatever gatherers say or hide, a request takes effect at most once, and its answer is true.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{Either, join_all, select};
 use harborline_client::{Attempt, Booked, Broker, Config, Error, Fate, Outcome, Ticket};
 use parking_lot::Mutex;
 use proofs::codec::List;
@@ -167,4 +168,27 @@ async fn bookings_pass_through_the_ends_of_epochs() {
     assert!(broker.client().tip().epoch.0 > 3);
     let Ok(Fate::Included(receipt)) = federation.client().0.look_up(ticket).await else { panic!() };
     assert_eq!(receipt.position(), position);
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_transactions_are_resent_all_together_only_once_one_has_got_through() {
+    let federation = Federation::start().await;
+    let ((broker, wire), swallowed) = (federation.broker(0), Arc::new(Mutex::new(0)));
+    let counted = swallowed.clone();
+    wire.tamper(move |_, message| match message {
+        Message::Submit { transactions, .. } => {
+            *counted.lock() += transactions.len();
+            Vec::new()
+        }
+        message => vec![message],
+    });
+    let heal = async {
+        sleep(Duration::from_secs(5)).await;
+        wire.tamper(|_, message| vec![message]);
+        sleep(Duration::from_secs(4)).await;
+    };
+    let names: Vec<_> = (0..400).map(|number| format!("@b0/{number}")).collect();
+    let puts = join_all(names.iter().map(|name| put(&broker, name, "x")));
+    assert!(matches!(select(pin!(puts), pin!(heal)).await, Either::Left(_)));
+    assert!(*swallowed.lock() < 500, "{swallowed:?}");
 }
