@@ -47,3 +47,35 @@ with it, which must never be seen.
   cannot be added.
 - "Waiting for a block" ends at the time in the block's header. Across machines, that row and the next are only as
   good as the clocks; their sum does not depend on them.
+
+## What `bench` costs
+
+The aim was 30,000 bookings a second from a few cores, and it is missed: that rate takes about seven. These runs
+were against 4 peers on the same 32 cores, which others kept fully busy, with 3,000 brokers on 2 clients.
+
+| asked | worker threads | committed a second | p99 | CPU a commit | memory |
+| --- | --- | --- | --- | --- | --- |
+| 10,000/s for 3 s | 32 | 9,200 | 0.41 s | 224 µs | 94 MB |
+| the same | 4 | 9,170 | 0.42 s | 189 µs | 65 MB |
+| the same, with mimalloc | 4 | 9,100 | 0.51 s | 161 µs | 140 MB |
+| 30,000/s for 5 s | 32 | 28,600 | 0.33 s | 236 µs | 185 MB |
+| the same | 6 | 1,660 | never | 1,700 µs | 3.5 GB |
+| the same, at 023b501 | 6 | 22,000 | 2.5 s | 223 µs | 553 MB |
+
+Parsing, pacing and recording are 14% of it, by `perf`. The rest is spent on the workers, in the client library. The
+largest items in the whole profile are waking threads (17%) and `malloc` (17%), ahead of signing and hashing. mimalloc
+saved a seventh and doubled the memory. The peers are the same program, so it was not kept.
+
+The fifth row is a collapse. Six workers could not keep up, 5 s of load took 56 s, and 16,000 bookings outlived
+their window or were refused and had to begin again. The history still passed `check`. With the client's changes
+for overload, the same trace only fell behind. So when "waiting to start" is long, give `bench` more cores before
+blaming the federation.
+
+## First runs
+
+With 4 peers, 500 brokers and one ranked list of 32 slots, exactly 32 won each race. The slowest answer took 0.16 s
+with offers and 6.3 s with `--plain-retries`, which also made 15,472 retries where offers made 468 a race.
+
+With 2 of 4 peers paused halfway through `mixed`, 145 operations ended as unknown. After the peers resumed and every
+key was read back, `check` placed 69 of them in and 53 out, left 23 open, and found no violation. That 8 s trace ran
+for 186 s: a move waits for the booking that it replaces, and each link of such a chain has its own 60 s.
