@@ -21,7 +21,7 @@ enum Task {
     },
 }
 
-/// Cargo runs as many jobs as there are cores, and the tests that start federations take turns by that measure.
+/// Cargo runs as many tests at once as there are cores, and a federation's peers size their threads likewise.
 const STEPS: [(&str, &str); 3] = [
     ("format", "fmt --all --check"),
     ("lints", "clippy --workspace --all-targets --locked -- --deny warnings"),

@@ -2,13 +2,14 @@
 //!
 //! Secrets are readable only by their owner, and no error repeats one. One folder runs one process at a time.
 
-use std::fs::{self, File, OpenOptions, TryLockError};
+use std::fs::{self, File, OpenOptions};
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail};
+use links::{CannotListen, Listener};
 use proofs::Genesis;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -43,9 +44,6 @@ pub struct Secrets {
     pub token: String,
 }
 
-/// Held by the one process that runs from a folder. The system lets go of it when that process ends.
-pub struct Lock(#[expect(dead_code, reason = "it is held, not read")] File);
-
 impl Home {
     pub fn at(dir: impl Into<PathBuf>) -> Self {
         Self(dir.into())
@@ -78,6 +76,14 @@ impl Home {
         read_genesis(&self.0)
     }
 
+    /// Whether its genesis file is `file`, which takes far less work than decoding it.
+    pub fn check_genesis(&self, file: &[u8]) -> Result<()> {
+        if read(&self.0.join("genesis"))? != file {
+            bail!("{} is a peer of another federation, {}", self.0.display(), self.genesis()?.id());
+        }
+        Ok(())
+    }
+
     pub fn settings(&self) -> Result<Settings> {
         read_toml(&self.0.join("settings.toml"), |error| error.message().trim_end().to_owned())
     }
@@ -97,40 +103,47 @@ impl Settings {
         format!("http://{}", self.http_address())
     }
 
+    /// The peer's two ports, if both are free.
+    pub fn free_ports(&self) -> Result<[u16; 2], CannotListen> {
+        let free = |address: &str| once_let_go(|| Listener::bind(address)).map(|free| free.address().port());
+        Ok([free(&self.listen)?, free(&self.http_address())?])
+    }
+
     pub fn patience(&self) -> Duration {
         Duration::from_secs(self.patience_seconds.into())
     }
 }
 
-impl Lock {
-    /// Takes `dir` for this process. One that was just killed takes a moment to let go, so this waits a little.
-    pub fn take(dir: &Path) -> Result<Self> {
-        let path = dir.join("lock");
-        let opened = OpenOptions::new().create(true).truncate(false).write(true).open(&path);
-        let mut file = opened.with_context(|| format!("cannot open {}", path.display()))?;
-        let deadline = Instant::now() + Duration::from_secs(2);
-        while let Err(error) = file.try_lock() {
-            match error {
-                TryLockError::Error(error) => bail!("cannot lock {}: {error}", path.display()),
-                TryLockError::WouldBlock if Instant::now() < deadline => {
-                    std::thread::sleep(Duration::from_millis(20));
-                }
-                TryLockError::WouldBlock => {
-                    let pid = Self::holder(dir).map_or("unknown".into(), |pid| pid.to_string());
-                    bail!("{} is in use by process {pid}: stop it first", dir.display())
-                }
-            }
-        }
-        // The id is padded and written in place, so that a peer on a full disk can still start.
-        _ = write!(file, "{:<10}", std::process::id());
-        Ok(Self(file))
-    }
+/// Takes `dir` for this process, until the system lets go of it when the process ends.
+pub fn lock(dir: &Path) -> Result<()> {
+    let path = dir.join("lock");
+    let opened = OpenOptions::new().create(true).truncate(false).write(true).open(&path);
+    let mut file = opened.with_context(|| format!("cannot open {}", path.display()))?;
+    once_let_go(|| file.try_lock()).map_err(|error| match lock_holder(dir) {
+        Some(pid) => anyhow!("{} is in use by process {pid}: stop it first", dir.display()),
+        None => anyhow!("cannot lock {}: {error}", path.display()),
+    })?;
+    // The id is padded and written in place, so that a peer on a full disk can still start.
+    _ = file.write_all(format!("{:<10}", std::process::id()).as_bytes());
+    std::mem::forget(file);
+    Ok(())
+}
 
-    /// The id of the process that runs from `dir` now.
-    pub fn holder(dir: &Path) -> Option<u32> {
-        let file = File::open(dir.join("lock")).ok()?;
-        file.try_lock_shared().err()?;
-        std::io::read_to_string(file).ok()?.trim().parse().ok()
+/// The id of the process that runs from `dir` now.
+pub fn lock_holder(dir: &Path) -> Option<u32> {
+    let file = File::open(dir.join("lock")).ok()?;
+    file.try_lock_shared().err()?;
+    std::io::read_to_string(file).ok()?.trim().parse().ok()
+}
+
+/// A process that was just killed takes a moment to let go of its locks and ports, and does so one at a time.
+fn once_let_go<T, E>(take: impl Fn() -> Result<T, E>) -> Result<T, E> {
+    let deadline = Instant::now() + Duration::from_secs(2);
+    loop {
+        match take() {
+            Err(_) if Instant::now() < deadline => std::thread::sleep(Duration::from_millis(20)),
+            taken => return taken,
+        }
     }
 }
 
@@ -140,7 +153,7 @@ pub fn read(path: &Path) -> Result<Vec<u8>> {
 
 pub fn read_genesis(dir: &Path) -> Result<Genesis> {
     let path = dir.join("genesis");
-    Genesis::from_file(&read(&path)?).with_context(|| format!("cannot use {}", path.display()))
+    Genesis::from_file(&read(&path)?).map_err(|why| anyhow!("cannot use {}: {why}", path.display()))
 }
 
 fn read_toml<T: DeserializeOwned>(path: &Path, explain: fn(&toml::de::Error) -> String) -> Result<T> {

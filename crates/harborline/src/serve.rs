@@ -1,13 +1,11 @@
 //! Runs one peer and its gateway from a folder. Whatever can be wrong with that is found before anything is stored.
 
 use std::fs::{self, OpenOptions};
-use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
 use axum::serve::ListenerExt;
-use links::CannotListen;
 use peer::Peer;
 use proofs::bls::VotingSecret;
 use proofs::{Genesis, SecretKey};
@@ -15,7 +13,7 @@ use tokio::net::TcpListener;
 use tracing::level_filters::LevelFilter;
 
 use crate::gateway::Gateway;
-use crate::home::{Home, Lock, Secrets, Settings};
+use crate::home::{self, Home, Secrets, Settings};
 use crate::signals::Signals;
 
 /// A log that is longer than this when the peer starts is set aside, in place of the one before it.
@@ -39,7 +37,8 @@ pub struct Args {
 pub fn run(args: &Args) -> Result<()> {
     let home = Home::at(&args.dir);
     let (mut settings, secrets, genesis) = (home.settings()?, home.secrets()?, home.genesis()?);
-    let _lock = Lock::take(home.dir())?;
+    home::lock(home.dir())?;
+    settings.free_ports()?;
     start_log(&home, args.log_level)?;
     settings.threads = settings.threads.min(std::thread::available_parallelism()?);
     let runtime = tokio::runtime::Builder::new_multi_thread()
@@ -64,10 +63,7 @@ async fn serve(
         format!("the secrets and the genesis file in {} are of different federations", home.dir().display())
     })?;
     let address = settings.http_address();
-    let http = TcpListener::bind(&address).await.map_err(|error| match error.kind() {
-        ErrorKind::AddrInUse => CannotListen::InUse(address.clone()),
-        _ => CannotListen::Other(address.clone(), error),
-    })?;
+    let http = TcpListener::bind(&address).await.with_context(|| format!("cannot listen on {address}"))?;
     let peer = Peer::start(peer::Config {
         genesis: genesis.clone(),
         secret: secret.clone(),

@@ -4,8 +4,14 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 /// From the top down. A crate may use only those in a later row.
-const LAYERS: [&[&str]; 6] =
-    [&["harborline"], &["load", "sim"], &["peer", "client"], &["store", "links"], &["protocol"], &["proofs"]];
+const LAYERS: [&[&str]; 6] = [
+    &["harborline"],
+    &["load", "sim"],
+    &["peer", "client"],
+    &["store", "links", "fixtures"],
+    &["protocol"],
+    &["proofs"],
+];
 
 /// Clocks, sockets, disks, threads and the system's randomness. One of these would keep a seed from replaying a run.
 const IMPURE: [&str; 16] = [

@@ -68,8 +68,8 @@ pub fn found(args: &Args, dir: &Path, claims: &mut Claims) -> Result<()> {
     })?;
     let file = genesis.to_file();
 
-    let cores = std::thread::available_parallelism()?;
-    let threads = NonZero::new(local.len()).map_or(cores, |local| cores.div_ceil(local));
+    let cores = std::thread::available_parallelism()?.get();
+    let threads = NonZero::try_from(cores.div_ceil(share))?;
     local.par_iter().try_for_each(|&number| {
         let (host, nth) = place(number);
         // A machine seldom knows itself by the name or the address that others use for it.

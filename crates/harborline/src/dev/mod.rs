@@ -14,13 +14,12 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::value_parser;
-use links::Listener;
 use proofs::{Genesis, Height, PeerId};
 use serde::{Deserialize, Serialize};
 
 use self::ports::Claims;
 use self::process::Processes;
-use crate::home::{self, Home, Lock};
+use crate::home::{self, Home};
 use crate::signals::Signals;
 
 /// Start a test federation of real peer processes, or resume one, and stay until interrupted
@@ -87,7 +86,7 @@ pub struct Federation {
     pub peers: Vec<Listed>,
     dir: PathBuf,
     processes: Processes,
-    _held: (Lock, Claims),
+    _claims: Claims,
 }
 
 pub async fn run(args: &Args) -> Result<()> {
@@ -112,7 +111,7 @@ impl Federation {
         let dir = std::path::absolute(&args.dir)?;
         fs::create_dir_all(&dir).with_context(|| format!("cannot make {}", dir.display()))?;
         ensure!(!Home::at(&dir).exists(), "{} is one peer's folder: choose another --dir", dir.display());
-        let lock = Lock::take(&dir)?;
+        home::lock(&dir)?;
         let mut claims = Claims::default();
         // Only a federation that has run has this list, and one that has run is never founded over.
         if !dir.join("genesis").exists() && !dir.join("peers.json").exists() {
@@ -121,26 +120,25 @@ impl Federation {
         let genesis = Arc::new(home::read_genesis(&dir)?);
         found::check_flags(args, &dir, &genesis)?;
 
-        let mut local = Vec::new();
+        let (mut local, file) = (Vec::new(), genesis.to_file());
         for (PeerId(number), peer) in genesis.registry().peers() {
             let home = peer_home(&dir, number);
             if home.dir().exists() {
+                home.check_genesis(&file)?;
                 local.push((peer, home.settings()?, home.secrets()?, home));
             }
         }
         process::stop_strays(local.iter().map(|(.., home)| home.dir()).collect()).await;
         let mut ports = BTreeSet::new();
         for (peer, settings, ..) in &local {
-            for address in [&settings.listen, &settings.http_address()] {
-                let free = Listener::bind(address).with_context(|| format!("{} cannot start", peer.name))?;
-                ports.insert(free.address().port());
-            }
+            ports.extend(settings.free_ports().with_context(|| format!("{} cannot start", peer.name))?);
         }
         claims.renew(&ports);
 
         let program = std::env::current_exe()?;
-        let (processes, _held) = (Processes::default(), (lock, claims));
-        let mut federation = Self { genesis: genesis.clone(), peers: Vec::new(), dir, processes, _held };
+        let processes = Processes::default();
+        let mut federation =
+            Self { genesis: genesis.clone(), peers: Vec::new(), dir, processes, _claims: claims };
         let started = local.into_iter().try_for_each(|(peer, settings, secrets, home)| {
             let command = vec![program.clone(), "peer".into(), "--dir".into(), home.dir().into()];
             federation.peers.push(Listed {

@@ -9,6 +9,7 @@ use std::net::{Ipv4Addr, TcpListener};
 use std::ops::{Range, RangeInclusive};
 
 use anyhow::{Result, bail};
+use tokio::net::TcpSocket;
 
 const BLOCK: u16 = 32;
 /// Well-known services mostly listen below this.
@@ -32,8 +33,11 @@ impl Claims {
         let mut ports = Vec::new();
         for first in blocks {
             let Ok(claim) = listen(first) else { continue };
-            self.0.push(claim);
-            ports.extend((first + 1..=first + (BLOCK - 1)).filter(|port| listen(*port).is_ok()));
+            let rest = first + 1..=first + (BLOCK - 1);
+            if rest.clone().all(is_unused) {
+                self.0.push(claim);
+                ports.extend(rest);
+            }
             if ports.len() >= count {
                 ports.truncate(count);
                 return Ok(ports);
@@ -54,6 +58,12 @@ impl Claims {
 
 fn listen(port: u16) -> std::io::Result<TcpListener> {
     TcpListener::bind((Ipv4Addr::LOCALHOST, port))
+}
+
+/// Stricter than listening, this also fails for a minute after a connection to the port has closed. So a
+/// federation that is only restarting keeps its block, though it holds no claim meanwhile.
+fn is_unused(port: u16) -> bool {
+    TcpSocket::new_v4().and_then(|socket| socket.bind((Ipv4Addr::LOCALHOST, port).into())).is_ok()
 }
 
 fn ephemeral() -> RangeInclusive<u16> {
@@ -80,5 +90,15 @@ mod tests {
         let ports: BTreeSet<_> = chosen.iter().flat_map(|(ports, _)| ports).collect();
         assert_eq!(ports.len(), 8 * 400);
         assert!(!ports.iter().any(|port| ephemeral().contains(port)));
+    }
+
+    #[test]
+    fn a_port_that_was_just_in_use_is_left_for_its_owner() {
+        let mut claims = Claims::default();
+        let port = claims.choose(1, 0..0).unwrap()[0];
+        let owner = listen(port).unwrap();
+        let caller = std::net::TcpStream::connect(owner.local_addr().unwrap()).unwrap();
+        drop((owner.accept().unwrap(), owner, caller));
+        assert!(!is_unused(port) && listen(port).is_ok());
     }
 }

@@ -13,7 +13,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::Command;
 use tokio::task::JoinSet;
 
-use crate::home::Lock;
+use crate::home;
 
 /// How long a peer may take to stop before it is killed, which costs it only a slower start.
 const GRACE: Duration = Duration::from_secs(5);
@@ -66,7 +66,7 @@ impl Processes {
 
 /// Stops the peers that still run from `dirs`, as they do after whatever started them was killed.
 pub async fn stop_strays(dirs: Vec<&Path>) {
-    stop(|| dirs.iter().filter_map(|dir| Lock::holder(dir)).collect()).await;
+    stop(|| dirs.iter().filter_map(|dir| home::lock_holder(dir)).collect()).await;
 }
 
 async fn stop(running: impl Fn() -> Vec<u32>) {

@@ -64,7 +64,13 @@ pub fn harborline(words: &str) -> Command {
 }
 
 pub fn run(command: &mut Command) -> Ran {
-    let output = command.output().unwrap();
+    let child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let (pid, (ended, output)) = (child.id(), mpsc::channel());
+    thread::spawn(move || ended.send(child.wait_with_output().unwrap()));
+    let output = output.recv_timeout(2 * PATIENCE).unwrap_or_else(|_| {
+        signal(pid, Signal::TERM);
+        panic!("{command:?} did not end")
+    });
     let text = |bytes| String::from_utf8(bytes).unwrap();
     Ran { code: output.status.code(), out: text(output.stdout), errors: text(output.stderr) }
 }
@@ -110,9 +116,12 @@ impl Ran {
 
 impl Running {
     pub fn start(command: &mut Command) -> Self {
-        let mut child = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+        let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
         let (said, lines) = mpsc::channel();
         let out = BufReader::new(child.stdout.take().unwrap());
+        let errors = BufReader::new(child.stderr.take().unwrap());
+        // What a test prints is shown only if it fails.
+        thread::spawn(move || errors.lines().map_while(Result::ok).for_each(|line| eprintln!("{line}")));
         thread::spawn(move || out.lines().map_while(Result::ok).try_for_each(|line| said.send(line)));
         Self { child, lines }
     }
