@@ -1,5 +1,7 @@
 //! One command for every check. It passes only if all that it ran passed, and it names what it could not run.
 
+mod fuzz;
+
 use std::env;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -19,6 +21,8 @@ enum Task {
         #[arg(long)]
         skip_nothing: bool,
     },
+    /// Fuzz every decoder, verifier and role. Needs nightly Rust and `cargo install --locked cargo-fuzz`
+    Fuzz(fuzz::Args),
 }
 
 /// Cargo runs as many tests at once as there are cores, and a federation's peers size their threads likewise.
@@ -29,7 +33,13 @@ const STEPS: [(&str, &str); 3] = [
 ];
 
 fn main() -> Result<()> {
-    let Task::Test { skip_nothing } = Task::parse();
+    match Task::parse() {
+        Task::Test { skip_nothing } => test(skip_nothing),
+        Task::Fuzz(args) => fuzz::run(&args),
+    }
+}
+
+fn test(skip_nothing: bool) -> Result<()> {
     // Each crate's tests run in its own folder, where a relative path would mean something else.
     let vectors = env::var_os(VECTORS).and_then(|dir| PathBuf::from(dir).canonicalize().ok());
     let mut skipped = Vec::new();

@@ -21,6 +21,7 @@ use bytes::Bytes;
 use proofs::PeerKey;
 
 pub use fault::Fault;
+pub use frame::Incoming;
 pub use links::{Config, Links};
 pub use table::Counters;
 pub use tcp::{CannotListen, Listener};

@@ -1,0 +1,111 @@
+//! Raw bytes, from a socket or from a file.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use links::Incoming;
+use proofs::codec::{decode, encode};
+use proofs::genesis::Founding;
+use proofs::{Epoch, Genesis, Height, Round};
+use protocol::effect::{Disk, SyncId};
+use protocol::keeper::Lane;
+use protocol::message::Message;
+use protocol::record::{Record, Shelved};
+use store::{Files, Simulated, Store};
+
+use crate::history::{HISTORY, TIP};
+use crate::node::{self, Victim};
+
+/// However a stream is cut, the same messages come of it, and no more is held than was sent.
+pub fn frames(bytes: &[u8]) {
+    let Some((cut, stream)) = bytes.split_first() else { return };
+    let hear = |cut| {
+        let (mut incoming, mut heard) = (Incoming::default(), Vec::new());
+        let is_sound = stream.chunks(cut).all(|part| incoming.feed(part, 1000, &mut heard).is_ok());
+        assert!(heard.iter().all(|message| message.len() <= 1000));
+        assert!(incoming.unfinished_bytes() <= stream.len().min(2000));
+        (is_sound, heard)
+    };
+    assert_eq!(hear(usize::from(*cut) + 1), hear(usize::MAX));
+}
+
+pub fn frame_seeds() -> Vec<Vec<u8>> {
+    vec![b"\x02\x01\x04\0bulk\x02\x04\0vote\0\0\0\x03\x03\0end".to_vec()]
+}
+
+/// Whatever decodes can be sorted into its lane, and passed on.
+pub fn messages(bytes: &[u8]) {
+    let Ok(message) = decode::<Message>(bytes) else { return };
+    _ = (message.is_bulk(), Lane::of(&message, HISTORY.log.tip.table.shards(), 3));
+    let passed_on = encode(&message);
+    assert!(passed_on.len() <= bytes.len());
+    assert_eq!(encode(&decode::<Message>(&passed_on).unwrap()), passed_on);
+}
+
+pub fn message_seeds() -> Vec<Vec<u8>> {
+    node::samples().iter().map(encode).collect()
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+enum File {
+    Genesis(Vec<u8>),
+    /// A genesis file whose digest is right, whatever it says.
+    Founding(Founding),
+    /// Bytes written over one of a store's files, at an offset.
+    Damage(u8, u16, Vec<u8>),
+    /// A journal whose checksums are right, whatever it says.
+    Journal(Vec<Record>),
+}
+
+/// A store with the whole history on its shelf.
+fn shelved(journal: Vec<Record>) -> Simulated {
+    let (disk, log) = (Simulated::default(), &HISTORY.log);
+    let mut store = Store::open(Arc::new(disk.clone()), log.genesis.id()).unwrap().0;
+    let roster = Shelved::Roster(Box::new(log.pool(TIP).roster().clone()));
+    let headers = HISTORY.headers[1..].iter().map(|each| Shelved::Header(Box::new(each.sealed().clone())));
+    let writes = [roster].into_iter().chain(headers).map(Disk::Shelve);
+    writes.chain([Disk::Replace(journal), Disk::Sync(SyncId(1))]).for_each(|each| store.apply(each).unwrap());
+    store.commit().unwrap();
+    disk
+}
+
+fn journal() -> Vec<Record> {
+    let log = &HISTORY.log;
+    let certificate = HISTORY.tip().sealed().votes;
+    vec![
+        Record::Complete,
+        Record::Vote(certificate.statement),
+        Record::Certificate(certificate),
+        Record::Snapshot(Box::new(log.block(TIP - 1).state.snapshot())),
+        Record::Step(log.block(TIP).step.clone()),
+    ]
+}
+
+pub fn files(bytes: &[u8]) {
+    match decode(bytes) {
+        Ok(File::Genesis(bytes)) => {
+            assert!(Genesis::from_file(&bytes).ok().is_none_or(|genesis| genesis.to_file() == bytes))
+        }
+        Ok(File::Founding(founding)) => {
+            let Ok(genesis) = Genesis::new(founding) else { return };
+            let (committee, settings) = (genesis.pool().committee(Round(1)), genesis.federation().settings);
+            assert!(committee.has(committee.leader()) && !committee.collectors(3).is_empty());
+            _ = (genesis.header(), settings.drawing(Epoch(u32::MAX)), settings.epoch_of(Height(u64::MAX)));
+        }
+        Ok(File::Damage(file, offset, bytes)) => {
+            let disk = shelved(journal());
+            let names = disk.names().unwrap();
+            disk.write(&names[usize::from(file) % names.len()], offset.into(), &bytes).unwrap();
+            Victim::start(disk);
+        }
+        Ok(File::Journal(records)) => _ = Victim::start(shelved(records)),
+        Err(_) => {}
+    }
+}
+
+pub fn file_seeds() -> Vec<Vec<u8>> {
+    let genesis = &HISTORY.log.genesis;
+    let whole = [File::Genesis(genesis.to_file()), File::Founding(genesis.founding().clone())];
+    let damage = (0..5).map(|file| File::Damage(file, 20, vec![0xff; 8]));
+    whole.into_iter().chain(damage).chain([File::Journal(journal())]).map(|file| encode(&file)).collect()
+}

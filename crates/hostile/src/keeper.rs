@@ -1,0 +1,216 @@
+//! A live keeper, which is asked anything, and fed and answered by liars. Every read that it gives must verify.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofs::chunk::Chunk;
+use proofs::codec::List;
+use proofs::read::{ChangesProof, HistoryProof, ListProof, ReadProof, Watched};
+use proofs::{Height, PeerId, PeerKey, Time};
+use protocol::keeper::{Answer, At, Effect, Feed, Input, Keeper, Lane, MemoryDisk, Question};
+use protocol::message::{self as wire, AskId, Message};
+use protocol::time::{Now, Tick, ms};
+
+use crate::history::{HISTORY, KEY, TIP, key};
+use crate::script;
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+enum Move {
+    /// So many more blocks are certified, with or without their feeds.
+    Certify(u8, bool),
+    /// The keeper starts again, so many blocks later.
+    Restart(u8),
+    Wait(u16),
+    Feed(u8, Height, Feed),
+    Ask(Height, Question),
+    /// Whoever was asked anything gives this answer.
+    Reply(Answer),
+    /// The blocks that it asked for are rebuilt.
+    Rebuilt,
+    LinkDown(u8),
+}
+
+#[derive(Default)]
+struct World {
+    disk: MemoryDisk,
+    tick: Tick,
+    height: u64,
+    asked: Vec<(PeerKey, AskId)>,
+    rebuilding: Vec<Height>,
+    questions: BTreeMap<AskId, Question>,
+    answered: usize,
+}
+
+impl World {
+    fn start(&mut self) -> Keeper {
+        let genesis = &HISTORY.log.genesis;
+        let mut keeper = Keeper::new(genesis, HISTORY.peers[0], Lane::ONLY, Arc::new(self.disk.clone()));
+        let shards = HISTORY.log.tip.table.shards().all();
+        let shards = shards.map(|shard| (shard, genesis.registry().keepers(shard).collect())).collect();
+        self.give(&mut keeper, Input::Certified(HISTORY.headers[self.height as usize].clone()));
+        self.give(&mut keeper, Input::Assigned { me: PeerId(0), shards });
+        keeper
+    }
+
+    fn give(&mut self, keeper: &mut Keeper, input: Input) {
+        let mut inputs = VecDeque::from([input]);
+        for _ in 0..10_000 {
+            let (Some(input), mut effects) = (inputs.pop_front(), Vec::new()) else { return };
+            keeper.handle(Now { tick: self.tick, wall: Time(0) }, input, &mut effects);
+            for effect in effects {
+                match effect {
+                    Effect::Send(to, message) => self.hear(to, message),
+                    Effect::Work(job) => inputs.push_back(Input::Done(job.run())),
+                    Effect::Rebuild(height) => self.rebuilding.push(height),
+                    _ => {}
+                }
+            }
+        }
+        panic!("the keeper never comes to rest");
+    }
+
+    fn hear(&mut self, to: PeerKey, message: Message) {
+        script::assert_sendable(&message);
+        let table = |height: Height| HISTORY.headers[height.0 as usize].table;
+        match message {
+            Message::Ask { id, .. } => self.asked.push((to, id)),
+            Message::Answer { id, answer: wire::Answer::Keeper(answer), .. } => {
+                self.answered += 1;
+                assert!(match (&self.questions[&id], answer) {
+                    (Question::Read { keys, .. }, Answer::Read(proof)) => {
+                        proof.check(table(proof.height()), keys).is_ok()
+                    }
+                    (Question::List { folder, after, .. }, Answer::List(proof)) => {
+                        proof.check(table(proof.height()), folder, after.as_ref()).is_ok()
+                    }
+                    (Question::History { key, .. }, Answer::History(proof)) => {
+                        proof.check(table(proof.height()), key).is_ok()
+                    }
+                    (Question::Changes { watched, from }, Answer::Changes(proof)) => {
+                        proof.check(table(proof.height()), watched, *from).is_ok()
+                    }
+                    (Question::Chunk { tree, after, .. }, Answer::Chunk(chunk)) => {
+                        chunk.check(*tree, after.as_ref()).is_ok()
+                    }
+                    (question, answer) =>
+                        matches!((question, answer), (Question::Runs { .. }, Answer::Runs { .. })),
+                });
+            }
+            _ => {}
+        }
+    }
+
+    fn inputs(&mut self, next: Move, keeper: &mut Keeper) -> Vec<Input> {
+        match next {
+            Move::Certify(count, is_fed) => {
+                let heights = self.height + 1..=TIP.min(self.height + u64::from(count));
+                self.height = *heights.end();
+                let block = |height| {
+                    let fed = || Input::Fed {
+                        from: HISTORY.other(1),
+                        height: Height(height),
+                        feed: HISTORY.feed(height),
+                    };
+                    [Input::Certified(HISTORY.headers[height as usize].clone())]
+                        .into_iter()
+                        .chain(is_fed.then(fed))
+                };
+                heights.flat_map(block).collect()
+            }
+            Move::Restart(later) => {
+                self.height = TIP.min(self.height + u64::from(later));
+                *keeper = self.start();
+                Vec::new()
+            }
+            Move::Wait(time) => {
+                self.tick = self.tick + ms(time.into());
+                vec![Input::Woke]
+            }
+            Move::Feed(from, height, feed) => vec![Input::Fed { from: HISTORY.other(from), height, feed }],
+            Move::Ask(known, question) => {
+                let id = AskId(self.questions.len() as u64);
+                self.questions.insert(id, question.clone());
+                let question = wire::Question::Keeper(question);
+                vec![Input::Heard(HISTORY.other(3), Message::Ask { id, known, question })]
+            }
+            Move::Reply(answer) => {
+                let answer = wire::Answer::Keeper(answer);
+                let reply = |(from, id)| {
+                    Input::Heard(from, Message::Answer { id, advance: None, answer: answer.clone() })
+                };
+                self.asked.drain(..).map(reply).collect()
+            }
+            Move::Rebuilt => {
+                let runs = |height: Height| HISTORY.log.block(height.0).runs.clone().unwrap();
+                self.rebuilding
+                    .drain(..)
+                    .map(|height| Input::Rebuilt { height, runs: runs(height) })
+                    .collect()
+            }
+            Move::LinkDown(peer) => vec![Input::LinkDown(HISTORY.other(peer))],
+        }
+    }
+}
+
+fn play(bytes: &[u8]) -> World {
+    let mut world = World::default();
+    let mut keeper = world.start();
+    for next in script::read(bytes) {
+        world.inputs(next, &mut keeper).into_iter().for_each(|input| world.give(&mut keeper, input));
+    }
+    world
+}
+
+pub fn run(bytes: &[u8]) {
+    play(bytes);
+}
+
+pub fn questions() -> Vec<Question> {
+    let (shard, at) = (HISTORY.log.shard(KEY), At::AtLeast(Height(0)));
+    let entry = HISTORY.log.tip.table.entry(shard).unwrap();
+    vec![
+        Question::Read { keys: List::first_of([key()]), at: At::Exactly(Height(TIP - 1)) },
+        Question::List { folder: key().folder(), after: Some(key()), limit: 1, at },
+        Question::History { key: key(), at },
+        Question::Changes { watched: Watched::Folder(key().folder()), from: Height(TIP - 1) },
+        Question::Chunk { shard, tree: entry.tree, after: None },
+        Question::Runs { shard, after: entry.folded.height, last: entry.head },
+    ]
+}
+
+pub fn answers() -> Vec<Answer> {
+    HISTORY.log.view(KEY, |view| {
+        vec![
+            Answer::Runs {
+                before: view.runs[0].0,
+                runs: List::first_of(view.runs.iter().map(|(_, run)| run.clone())),
+            },
+            Answer::Chunk(Chunk::prove(view.tree, view.rows, None, 1 << 20).unwrap()),
+            Answer::Read(Box::new(ReadProof::prove(view, &[key()]).unwrap())),
+            Answer::List(Box::new(ListProof::prove(view, &key().folder(), None, 9).unwrap())),
+            Answer::History(Box::new(HistoryProof::prove(view, &key()).unwrap())),
+            Answer::Changes(Box::new(ChangesProof::prove(view, &Watched::Key(key()), Height(1)).unwrap())),
+        ]
+    })
+}
+
+pub fn seeds() -> Vec<Vec<u8>> {
+    use Move::*;
+    let ask = |question| Ask(Height(1), question);
+    let asks: Vec<_> = questions().into_iter().map(ask).collect();
+    let fed = [&[Certify(9, true)], &asks[..]].concat();
+    assert_eq!(play(&script::write(&fed)).answered, asks.len());
+
+    let last_feed = Feed(0, Height(TIP), HISTORY.feed(TIP));
+    let replies: Vec<_> =
+        answers().into_iter().take(2).flat_map(|answer| [Reply(answer), Wait(1000)]).collect();
+    let behind = [
+        vec![Certify(9, false), last_feed.clone()],
+        vec![Certify(2, true), Wait(9000), Restart(9), last_feed.clone()],
+        vec![Restart(9), last_feed.clone(), LinkDown(0)],
+    ];
+    let caught_up = behind.map(|start| [&start[..], &replies, &replies, &[Rebuilt], &asks].concat());
+    let early = [&[Certify(4, true)], &asks[..], &[last_feed, Certify(2, true), Wait(5000)]].concat();
+    caught_up.iter().chain([&fed, &early]).map(|moves| script::write(moves)).collect()
+}

@@ -1,0 +1,280 @@
+//! A live node in the pool, which hears the true history mixed with whatever members and strangers make up.
+//!
+//! It must never contradict a vote of its own, even across a restart, nor certify anything but the history.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use fixtures::{secret, voting};
+use proofs::certificate::{Motion, Statement};
+use proofs::codec::List;
+use proofs::transaction::Offer;
+use proofs::{Epoch, Height, PeerKey, Round, Shard};
+use protocol::message::{Answer, AskId, Message, Question, SeatMessage, Submission, TurnedBack};
+use protocol::node::{Config, Input};
+use protocol::seat::Proposal;
+use protocol::time::{Now, Tick, ms};
+use protocol::{Effect, Effects, Node};
+use store::{Simulated, Store};
+
+use crate::history::{HISTORY, KEY, TIP};
+use crate::{keeper, script};
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+enum Move {
+    /// So many more of the history's messages arrive, or are lost.
+    Truth(u8),
+    Lose(u8),
+    Wait(u16),
+    Say(u8, Message),
+    /// Whoever was asked anything gives this answer.
+    Reply(Answer),
+    /// These three are given a good signature. Only one member votes so, since it holds a quarter of the seats.
+    Vote(Statement),
+    Propose(Proposal),
+    Submit(Offer),
+    LinkDown(u8),
+    Rebuild(u8),
+    Restart,
+}
+
+pub struct Victim {
+    node: Node,
+    store: Store,
+    disk: Simulated,
+    memory: Memory,
+}
+
+/// What the others remember, which a restart does not clear.
+#[derive(Default)]
+struct Memory {
+    tick: Tick,
+    votes: Vec<Statement>,
+    asked: Vec<(PeerKey, AskId)>,
+}
+
+impl Memory {
+    fn now(&self) -> Now {
+        Now { tick: self.tick, wall: HISTORY.headers[0].time + self.tick.0 }
+    }
+
+    /// Notes what the node sent, and says what comes back at once.
+    fn hear(&mut self, to: PeerKey, message: &Message) -> Option<Input> {
+        match *message {
+            Message::Ask { id, .. } => self.asked.push((to, id)),
+            Message::Seat(SeatMessage::Vote { vote, .. }) => {
+                let Statement { epoch, round, motion } = vote.statement;
+                let mut earlier = self.votes.iter().filter(|each| (each.epoch, each.round) == (epoch, round));
+                assert!(!earlier.any(|each| each.motion.contradicts(&motion)));
+                self.votes.push(vote.statement);
+            }
+            Message::Seat(SeatMessage::Recall { epoch, nonce }) => {
+                let (certificates, yours) = Default::default();
+                return Some(Input::Heard(
+                    to,
+                    SeatMessage::Recalled { epoch, nonce, certificates, yours }.into(),
+                ));
+            }
+            _ => {}
+        }
+        (to == HISTORY.peers[0]).then(|| Input::Heard(to, message.clone()))
+    }
+}
+
+impl Victim {
+    pub fn start(disk: Simulated) -> Option<Self> {
+        Self::restart(disk, Memory::default())
+    }
+
+    fn restart(disk: Simulated, memory: Memory) -> Option<Self> {
+        let genesis = HISTORY.log.genesis.clone();
+        let (store, journal) = Store::open(Arc::new(disk.clone()), genesis.id()).ok()?;
+        let (secret, voting) = (secret("b0.0"), Some(voting("b0.0")));
+        let (config, mut out) =
+            (Config { genesis, secret, voting, entropy: [0; 32], trust_disk: false }, Effects::default());
+        let node = Node::start(memory.now(), config, journal, store.shelf(), &mut out);
+        let mut victim = Self { node, store, disk, memory };
+        victim.settle(out);
+        Some(victim)
+    }
+
+    fn take(&mut self, input: Input) {
+        let mut out = Effects::default();
+        self.node.handle(self.memory.now(), input, &mut out);
+        self.settle(out);
+    }
+
+    fn settle(&mut self, mut out: Effects) {
+        let mut inputs = VecDeque::new();
+        for _ in 0..10_000 {
+            for effect in out.drain() {
+                match effect {
+                    Effect::Send(to, message) => {
+                        script::assert_sendable(&message);
+                        inputs.extend(to.into_iter().filter_map(|to| self.memory.hear(to, &message)));
+                    }
+                    Effect::Disk(write) => self.store.apply(write).unwrap(),
+                    Effect::Work(job) => inputs.push_back(Input::Done(job.run())),
+                    _ => {}
+                }
+            }
+            inputs.extend(self.store.commit().unwrap().map(Input::Synced));
+            let Some(input) = inputs.pop_front() else {
+                let tip = self.node.status().tip;
+                return assert_eq!(tip.id(), HISTORY.headers[tip.height.0 as usize].id());
+            };
+            self.node.handle(self.memory.now(), input, &mut out);
+        }
+        panic!("the node never comes to rest");
+    }
+
+    fn hear(&mut self, from: PeerKey, message: impl Into<Message>) {
+        self.take(Input::Heard(from, message.into()));
+    }
+}
+
+fn play(bytes: &[u8]) -> Victim {
+    let (log, liar, disk) = (&HISTORY.log, HISTORY.other(0), Simulated::default());
+    Store::found(Arc::new(disk.clone()), log.genesis.id()).unwrap();
+    let (mut victim, mut truth) = (Victim::start(disk).unwrap(), HISTORY.said.iter().cloned());
+    for next in script::read(bytes) {
+        match next {
+            Move::Truth(count) => {
+                truth.by_ref().take(count.into()).for_each(|(from, said)| victim.hear(from, said))
+            }
+            Move::Lose(count) => truth.by_ref().take(count.into()).for_each(drop),
+            Move::Wait(time) => {
+                victim.memory.tick = victim.memory.tick + ms(time.into());
+                victim.take(Input::Woke);
+            }
+            Move::Say(from, message) => victim.hear(HISTORY.other(from), message),
+            Move::Reply(answer) => {
+                for (from, id) in std::mem::take(&mut victim.memory.asked) {
+                    victim.hear(from, Message::Answer { id, advance: None, answer: answer.clone() });
+                }
+            }
+            Move::Vote(statement) => {
+                let vote = statement.sign(log.genesis.id(), &voting("b1.0"));
+                victim.hear(liar, SeatMessage::Vote { vote, is_resent: true });
+            }
+            Move::Propose(mut proposal) => {
+                let pool = victim.node.status().pool;
+                let committee = pool.committee(proposal.round);
+                let lot = voting(&pool.member(committee.leader()).name).sign(&committee.lot_digest());
+                proposal.content.iter_mut().for_each(|content| content.lot = lot);
+                victim.hear(pool.key(committee.leader()), SeatMessage::Proposal(Arc::new(proposal)));
+            }
+            Move::Submit(offer) => {
+                let Ok(signed) = offer.sign(log.genesis.id(), &secret("b1.0")) else { continue };
+                let submission = Submission { transaction: signed.transaction().clone(), insist: false };
+                victim.hear(
+                    liar,
+                    Message::Submit { known: Height(0), transactions: List::first_of([submission]) },
+                );
+            }
+            Move::LinkDown(peer) => victim.take(Input::LinkDown(HISTORY.other(peer))),
+            Move::Rebuild(height) => victim.take(Input::Rebuild(Height(height.into()))),
+            Move::Restart => victim = Victim::restart(victim.disk, victim.memory).unwrap(),
+        }
+    }
+    victim
+}
+
+pub fn run(bytes: &[u8]) {
+    play(bytes);
+}
+
+fn answers() -> Vec<Answer> {
+    let log = &HISTORY.log;
+    let id = log.block(1).step.changes.outcomes.all()[0].id;
+    vec![
+        Answer::Headers(List::first_of(HISTORY.headers[1..].iter().map(|header| header.sealed().clone()))),
+        Answer::Roster(Box::new(log.pool(TIP).roster().clone())),
+        Answer::Share(HISTORY.coded.share((0..50).collect())),
+        Answer::Consistency(log.extends(1, 3)),
+        Answer::Keepers(List::first_of(log.genesis.registry().keepers(Shard(0)))),
+        Answer::Outcome(log.search(id, 0, 1)),
+        Answer::Feed { height: Height(1), feed: HISTORY.feed(1) },
+    ]
+}
+
+/// Real messages of nearly every kind.
+pub fn samples() -> Vec<Message> {
+    let (log, epoch, round) = (&HISTORY.log, Epoch(1), Round(2));
+    let (id, first) = (log.block(1).step.changes.outcomes.all()[0].id, log.block(1).state.id);
+    let (batch, advance) = (log.traffic().remove(0), protocol::recent::Recent::new(log.certified(1)));
+    let (batches, advance) = (List::first_of([batch.id()]), advance.advance(Height(0), advance.tip()));
+    let questions = [
+        Question::Tip,
+        Question::Header(Height(1)),
+        Question::Headers { from: Height(1) },
+        Question::Roster(epoch),
+        Question::Consistency { old: Height(0), new: Height(1) },
+        Question::Keepers(Shard(0)),
+        Question::Share(first),
+        Question::Outcome { id, after: Height(0) },
+        Question::Feed { height: Height(1), shards: List::first_of([log.shard(KEY)]) },
+    ];
+    let seat = [
+        SeatMessage::Fold(Arc::new(log.fold(KEY, TIP))),
+        SeatMessage::Promise { epoch, round, batches: batches.clone(), is_last: true },
+        SeatMessage::Reminder(batches.clone()),
+        SeatMessage::WantBatches(batches),
+        SeatMessage::Snapshot(Box::new(log.block(3).state.snapshot())),
+        SeatMessage::WantSteps { after: Height(0), to: first },
+        SeatMessage::WantCertificates { epoch, from: round },
+        SeatMessage::Recall { epoch, nonce: 1 },
+    ];
+    let submission = Submission { transaction: batch.batch().transactions[0].clone(), insist: true };
+    let others = [
+        Message::Submit { known: Height(0), transactions: List::first_of([submission]) },
+        Message::Receipts { advance: advance.clone(), outcomes: log.block(1).outcomes.prove(&[id]) },
+        Message::TurnedBack(List::first_of([(id, TurnedBack::NotGathering)])),
+        Message::Feed { header: Box::new(log.sealed(2)), feed: HISTORY.feed(2) },
+    ];
+    let questions = questions.into_iter().chain(keeper::questions().into_iter().map(Question::Keeper));
+    let answers = answers().into_iter().chain(keeper::answers().into_iter().map(Answer::Keeper));
+    (questions.map(|question| Message::Ask { id: AskId(7), known: Height(0), question }))
+        .chain(answers.map(|answer| Message::Answer { id: AskId(1), advance: Some(advance.clone()), answer }))
+        .chain(seat.map(Message::Seat))
+        .chain(others)
+        .chain(HISTORY.said.iter().skip(10).take(11).map(|(_, message)| message.clone()))
+        .collect()
+}
+
+pub fn seeds() -> Vec<Vec<u8>> {
+    use Move::*;
+    // A peer that has just started votes once the log has been stuck for a while.
+    let (stuck, first_block) = (Wait(3000), Truth(10));
+    let whole =
+        script::write(&[stuck.clone(), Truth(255), Wait(3000), Wait(3000), Restart, Wait(3000), Wait(3000)]);
+    let played = play(&whole);
+    assert!(played.node.status().tip.height == Height(TIP) && played.memory.votes.len() > TIP as usize);
+
+    let proposals = HISTORY.said.iter().filter_map(|(_, said)| match said {
+        Message::Seat(SeatMessage::Proposal(proposal)) => Some(Propose(Proposal::clone(proposal))),
+        _ => None,
+    });
+    let vote = |motion| Vote(Statement { epoch: Epoch(1), round: Round(2), motion });
+    let signed = [vote(Motion::Skip), vote(Motion::Certify(HISTORY.headers[2].id())), LinkDown(1), Restart];
+    let offer = Submit(HISTORY.log.draft(1, "dock/a:=1").read_at(1).offer);
+    let lies = samples()
+        .into_iter()
+        .map(|message| Say(0, message))
+        .chain(proposals.take(2))
+        .chain(signed)
+        .chain([offer]);
+    let midway = lies
+        .map(|lie| script::write(&[stuck.clone(), first_block.clone(), lie, Wait(300), Truth(6), Wait(900)]));
+
+    let [headers, roster, share, ..] = &answers().into_iter().map(Reply).collect::<Vec<_>>()[..] else {
+        unreachable!()
+    };
+    let snapshot = SeatMessage::Snapshot(Box::new(HISTORY.log.tip.snapshot()));
+    let mut late = vec![Lose(255), headers.clone(), Wait(100), roster.clone(), headers.clone(), Wait(100)];
+    late.extend((0..3).map(|from| Say(from, snapshot.clone().into())));
+    late.extend([Rebuild(TIP as u8), share.clone()]);
+    assert_eq!(play(&script::write(&late)).node.status().tip.height, Height(TIP));
+    midway.chain([whole, script::write(&late)]).collect()
+}

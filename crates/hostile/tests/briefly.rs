@@ -1,0 +1,24 @@
+//! Every target runs on its seeds and on a few changes to them, so that none can rot between long runs.
+
+use harborline_hostile::TARGETS;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+const RUNS: usize = 300;
+
+#[test]
+fn every_target_survives_its_seeds_and_changes_to_them() {
+    for target in TARGETS {
+        let (seeds, mut rng) = ((target.seeds)(), ChaCha8Rng::seed_from_u64(0));
+        seeds.iter().for_each(|seed| (target.run)(seed));
+        for mut bytes in seeds.iter().cycle().take(RUNS).cloned() {
+            let at = rng.random_range(0..bytes.len());
+            match rng.random_range(0..4) {
+                0 => bytes.truncate(at),
+                1 => bytes[at..].iter_mut().take(8).for_each(|byte| *byte = u8::MAX),
+                _ => bytes[at] ^= 1 << rng.random_range(0..8),
+            }
+            (target.run)(&bytes);
+        }
+    }
+}
