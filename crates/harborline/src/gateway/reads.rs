@@ -80,12 +80,12 @@ pub async fn status(State(gateway): Shared) -> Json<Status> {
         round: node.tip.round.0,
         serving,
         trouble,
-        stuck: (age > STUCK_AFTER).then(|| stuck(node.seat)),
+        stuck: (age > STUCK_AFTER).then(|| stuck(node.seat, &gateway.name)),
     })
 }
 
 /// All that this peer can tell from the votes that have reached it.
-fn stuck(seat: SeatStatus) -> Stuck {
+fn stuck(seat: SeatStatus, own_name: &str) -> Stuck {
     let SeatStatus { round, may_vote, has_journal, seats_heard, mut unheard, .. } = seat;
     let Some(round) = round else {
         let why = "this peer hears of no new block, and is not in the pool: check its connection, and ask one that is";
@@ -100,9 +100,13 @@ fn stuck(seat: SeatStatus) -> Stuck {
             "enough seats vote in round {round}, but they agree on no block: check their clocks and their links"
         )
     };
-    if !may_vote && !has_journal {
+    if !may_vote && has_journal {
+        why +=
+            ". This peer has just started, and will vote once enough seats have told it how it voted before";
+    } else if !may_vote {
         why += ". This peer's data was lost, so it will not vote unless it is started with --trust-disk";
     }
+    unheard.retain(|(name, _)| **name != *own_name);
     unheard.sort();
     Stuck { why, waiting_for: unheard.iter().map(|(name, _)| name.to_string()).collect() }
 }
