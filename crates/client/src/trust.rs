@@ -102,3 +102,46 @@ impl Trust {
 pub fn joins(proof: &ConsistencyProof, a: BlockId, b: BlockId) -> bool {
     proof.check(a.min(b).log(), a.max(b).log()).is_ok()
 }
+
+#[cfg(test)]
+mod tests {
+    use proofs::{SealedHeader, Time};
+
+    use super::*;
+
+    /// The headers that follow `parent`. Ties do not look at votes, so these all carry the parent's.
+    fn branch(parent: &CertifiedHeader, time: u64) -> Vec<CertifiedHeader> {
+        let child = |parent: &CertifiedHeader| {
+            let mut leaf = Leaf { header: parent.header().clone(), before: parent.leaf().after() };
+            (leaf.header.height, leaf.header.time) = (parent.height.next(), Time(time));
+            Some(CertifiedHeader::trust(SealedHeader { leaf, ..parent.sealed().clone() }))
+        };
+        std::iter::successors(Some(parent.clone()), child).take(12).collect()
+    }
+
+    fn proof(log: &[CertifiedHeader], ours: u64, theirs: u64) -> (Height, ConsistencyProof) {
+        let find = |subtree: proofs::log::Subtree| log[subtree.end as usize - 1].leaf().subtree(subtree);
+        (Height(ours), ConsistencyProof::prove(ours.min(theirs) + 1, ours.max(theirs) + 1, find).unwrap())
+    }
+
+    #[test]
+    fn a_branch_off_an_earlier_header_never_joins_the_log() {
+        let genesis = fixtures::found(&[(1, 1)], fixtures::settings());
+        let ours = branch(&CertifiedHeader::genesis(&genesis), 1);
+        let theirs = [&ours[..2], &branch(&ours[2], 2)].concat();
+        let mut trust = Trust::new(&genesis, None);
+        assert_eq!(trust.adopt(&ours[2], None), Tie::Unproved);
+        assert_eq!(trust.adopt(&ours[2], Some(&proof(&ours, 0, 2))), Tie::Holds);
+        assert_eq!(trust.adopt(&ours[7], Some(&proof(&ours, 2, 7))), Tie::Holds);
+        for height in 3..12 {
+            for from in [2, 7] {
+                let tie = trust.adopt(&theirs[height as usize], Some(&proof(&theirs, from, height)));
+                let expected =
+                    if (6..=8).contains(&height) { Tie::Contradicts(ours[7].id()) } else { Tie::Unproved };
+                assert_eq!(tie, expected, "{height} from {from}");
+            }
+        }
+        assert_eq!(trust.adopt(&ours[4], Some(&proof(&ours, 7, 4))), Tie::Holds);
+        assert_eq!(trust.tip().id(), ours[7].id());
+    }
+}
