@@ -1,8 +1,8 @@
 //! How many operations may run at once. Those that would only lengthen a queue are refused before they begin,
 //! which is the one time that "no" is certain without a proof.
 //!
-//! The window is wide open until the federation has been slow for a while or says that it is busy. So a burst
-//! or a short stall refuses nothing. Brokers that have to wait for room take turns.
+//! The window follows what the federation has lately got done. A burst or a short stall waits in front of it,
+//! where it costs the seats nothing, and brokers that wait take turns. Only a lasting excess is refused.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
@@ -16,13 +16,15 @@ use tokio::time::{Instant, timeout};
 use crate::Error;
 
 const WINDOW_MIN: usize = 16;
+/// What a federation is trusted to take before it has shown more.
+const WINDOW_START: usize = 4096;
 const WINDOW_MAX: usize = 1 << 16;
 const PERIOD: Duration = Duration::from_millis(500);
 /// The window aims for this latency, or twice the quickest that it sees, so that the federation never idles.
 const AIM: Duration = Duration::from_millis(1250);
-/// A broker whose queue is this old has more than it can use.
+/// In overload, a broker whose queue is this old has more than it can use.
 const BACKLOG: Duration = Duration::from_millis(500);
-const WAIT_MAX: Duration = Duration::from_secs(2);
+const WAIT_MAX: Duration = Duration::from_secs(3);
 
 pub const OVERLOADED: Error = Error::Overloaded { retry_after: Duration::from_secs(1) };
 
@@ -36,6 +38,7 @@ struct State {
     queues: BTreeMap<PeerKey, VecDeque<(Instant, oneshot::Sender<()>)>>,
     queued: usize,
     served_last: Option<PeerKey>,
+    refused_at: Option<Instant>,
 }
 
 struct Window {
@@ -88,7 +91,11 @@ impl State {
             return Ok(None);
         }
         let oldest = self.queues.get(&broker).and_then(VecDeque::front);
-        if self.queued == WINDOW_MAX || oldest.is_some_and(|(joined, _)| joined.elapsed() > BACKLOG) {
+        let is_overloaded =
+            self.refused_at.max(self.window.cut_at).is_some_and(|at| at.elapsed() < 2 * PERIOD);
+        let backlog = if is_overloaded { BACKLOG } else { WAIT_MAX };
+        if self.queued == WINDOW_MAX || oldest.is_some_and(|(joined, _)| joined.elapsed() > backlog) {
+            self.refused_at = Some(Instant::now());
             return Err(OVERLOADED);
         }
         let (sender, receiver) = oneshot::channel();
@@ -131,7 +138,7 @@ impl Drop for Permit<'_> {
 impl Default for Window {
     fn default() -> Self {
         let period = (Instant::now(), Duration::ZERO, 0);
-        Self { size: WINDOW_MAX, period, late_rate: None, cut_at: None, quickest: AIM }
+        Self { size: WINDOW_START, period, late_rate: None, cut_at: None, quickest: AIM }
     }
 }
 
@@ -139,6 +146,10 @@ impl Window {
     fn note(&mut self, began: Instant, running: usize, is_full: bool) {
         let now = Instant::now();
         self.quickest = self.quickest.min(now - began);
+        let aim = AIM.max(2 * self.quickest);
+        if is_full && now - began < aim / 2 {
+            self.size = (self.size + 1).min(WINDOW_MAX);
+        }
         let (opened, sum, count) = &mut self.period;
         if *count == 0 {
             *opened = now;
@@ -147,7 +158,7 @@ impl Window {
         if now - *opened < PERIOD {
             return;
         }
-        let aim = AIM.max(2 * self.quickest).as_secs_f64();
+        let aim = aim.as_secs_f64();
         let (rate, mean) = (f64::from(*count) / (now - *opened).as_secs_f64(), (*sum / *count).as_secs_f64());
         // What begins now will wait for all that is running, and that shows long before it has ended.
         let latency = if mean > aim / 2.0 { mean.max(running as f64 / rate) } else { mean };
@@ -155,13 +166,16 @@ impl Window {
         let late_rate = (latency > aim * 4.0 / 3.0).then_some(rate);
         if let Some((before, rate)) = self.late_rate.zip(late_rate) {
             // Late even inside the window: the federation may have become slower, whatever its load.
-            if running <= self.size && self.size < WINDOW_MAX {
+            if running <= self.size && self.cut_at.is_some() {
                 self.quickest = (self.quickest * 5 / 4).min(2 * AIM);
             }
             self.cut(aim * rate.max(before));
         } else if latency < aim {
-            let growth = if is_full && latency > aim / 2.0 { (aim / latency).sqrt() } else { 2.0 };
-            self.size = ((self.size as f64 * growth).ceil() as usize).min(WINDOW_MAX);
+            let size = match self.size as f64 {
+                size if is_full => size * (aim / latency).sqrt(),
+                size => (2.0 * size).min((2.0 * aim * rate).max(WINDOW_START as f64)),
+            };
+            self.size = (size.ceil() as usize).min(WINDOW_MAX);
         }
         self.late_rate = late_rate;
         self.period = (now, Duration::ZERO, 0);
@@ -241,6 +255,12 @@ mod tests {
     async fn a_stall_and_then_a_burst_refuse_nothing() {
         let all = offer(&[(8000, CAPACITY / 2), (10, 50_000), (3000, CAPACITY / 2)], 3..5).await;
         assert!(all.iter().all(|each| each.ended.is_some()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_burst_larger_than_the_window_waits_and_is_not_refused() {
+        let all = offer(&[(50, 100_000)], 0..0).await;
+        assert!(all.len() > WINDOW_START && all.iter().all(|each| each.ended.is_some()));
     }
 
     #[tokio::test(start_paused = true)]
