@@ -29,6 +29,9 @@ pub struct Args {
     /// Let a peer whose data was lost vote in a log that is stuck without it. It counts as faulty while it does
     #[arg(long)]
     trust_disk: bool,
+    /// Misbehave in every role. Only a federation that was founded for tests allows it
+    #[arg(long)]
+    lie: bool,
     /// How much to write to peer.log, as JSON Lines: off, error, warn, info, debug or trace
     #[arg(long, env = "HARBORLINE_LOG_LEVEL", default_value = "info")]
     log_level: LevelFilter,
@@ -72,6 +75,7 @@ async fn serve(
         data: home.data(),
         threads: settings.threads.get(),
         trust_disk: args.trust_disk,
+        lies: args.lie,
     })?;
     tracing::info!(name = %enrolled.name, listen = settings.listen, http = address, "started");
 

@@ -17,6 +17,8 @@ const ROOM_BYTES_MIN: usize = 8 << 20;
 #[derive(Debug, thiserror::Error)]
 pub enum CannotStart {
     #[error(transparent)]
+    Lies(#[from] protocol::liar::NotForTests),
+    #[error(transparent)]
     Port(#[from] CannotListen),
     #[error("another process is running the peer whose data is in {0}: stop it first")]
     Locked(PathBuf),

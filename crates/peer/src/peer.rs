@@ -37,6 +37,8 @@ pub struct Config {
     pub threads: usize,
     /// The operator's word that a peer with no journal may vote again while the log is stuck.
     pub trust_disk: bool,
+    /// Whether to misbehave in every role. It refuses to start so unless the federation is for tests.
+    pub lies: bool,
 }
 
 #[derive(Clone, Debug)]

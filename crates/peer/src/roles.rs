@@ -14,6 +14,7 @@ use proofs::{Genesis, Time};
 use protocol::Stored;
 use protocol::effect::{Disk, Effect, Effects, Job};
 use protocol::keeper::{self, Keeper};
+use protocol::liar::{Habits, Liar};
 use protocol::message::Message;
 use protocol::node::{self, Node};
 use protocol::time::{Now, Tick};
@@ -45,6 +46,7 @@ pub struct Roles {
     node_jobs: Inbox<Job>,
     keeper_jobs: Inbox<(usize, keeper::Job)>,
     started: Instant,
+    liar: Option<Mutex<Liar>>,
 }
 
 /// What each thread takes for its own.
@@ -80,6 +82,7 @@ impl Roles {
             entropy: rand::random(),
             trust_disk: config.trust_disk,
         };
+        let liar = config.lies.then(|| Liar::new(&node, Habits::default())).transpose()?.map(Mutex::new);
         let node = Node::start(now(started), node, journal, store.shelf(), &mut effects);
 
         let shards = genesis.federation().settings.shards;
@@ -97,6 +100,7 @@ impl Roles {
             node_jobs: Inbox::default(),
             keeper_jobs: Inbox::default(),
             started,
+            liar,
         };
         let keepers = (0..count).map(keeper).collect();
         Ok((roles, Machines { node, effects, keepers, store, workers: config.threads.max(1) }))
@@ -162,9 +166,9 @@ impl Roles {
             self.post.metrics.node_time.time(|| {
                 let now = now(self.started);
                 let mut has_news = matches!(input, node::Input::Woke);
-                node.handle(now, input, &mut effects);
+                self.tell_node(&mut node, now, input, &mut effects);
                 if node.wake_at() <= now.tick {
-                    node.handle(now, node::Input::Woke, &mut effects);
+                    self.tell_node(&mut node, now, node::Input::Woke, &mut effects);
                 }
                 for effect in effects.drain() {
                     has_news |= matches!(effect, Effect::Keeper(keeper::Input::Certified(_)));
@@ -183,6 +187,26 @@ impl Roles {
                 Some(next) => input = next,
                 None => return,
             }
+        }
+    }
+
+    fn tell_node(&self, node: &mut Node, now: Now, input: node::Input, effects: &mut Effects) {
+        match &self.liar {
+            Some(liar) => liar.lock().handle(node, now, input, effects),
+            None => node.handle(now, input, effects),
+        }
+    }
+
+    fn tell_keeper(
+        &self,
+        keeper: &mut Keeper,
+        now: Now,
+        input: keeper::Input,
+        effects: &mut Vec<keeper::Effect>,
+    ) {
+        match &self.liar {
+            Some(liar) => liar.lock().keep(keeper, now, input, effects),
+            None => keeper.handle(now, input, effects),
         }
     }
 
@@ -234,9 +258,9 @@ impl Roles {
             self.post.metrics.keeper_time.time(|| {
                 let now = now(self.started);
                 let mut has_news = !matches!(input, keeper::Input::Heard(_, Message::Ask { .. }));
-                keeper.handle(now, input, &mut effects);
+                self.tell_keeper(&mut keeper, now, input, &mut effects);
                 if keeper.wake_at().is_some_and(|tick| tick <= now.tick) {
-                    keeper.handle(now, keeper::Input::Woke, &mut effects);
+                    self.tell_keeper(&mut keeper, now, keeper::Input::Woke, &mut effects);
                     has_news = true;
                 }
                 for effect in effects.drain(..) {

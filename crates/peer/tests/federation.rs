@@ -68,6 +68,7 @@ impl Federation {
             data: self.data(number),
             threads: 1 + number,
             trust_disk: false,
+            lies: false,
         }
     }
 

@@ -9,6 +9,7 @@ mod chain;
 pub mod effect;
 pub mod keeper;
 pub mod ledger;
+pub mod liar;
 pub mod message;
 pub mod node;
 pub mod recent;

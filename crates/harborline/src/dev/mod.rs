@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::value_parser;
-use proofs::{Genesis, Height, PeerId};
+use proofs::{BrokerId, Genesis, Height, PeerId};
 use serde::{Deserialize, Serialize};
 
 use self::ports::Claims;
@@ -39,6 +39,9 @@ pub struct Args {
     /// Brokers b0, b1, ... Peer i belongs to broker i mod this [default: one for each peer]
     #[arg(long, value_parser = value_parser!(u32).range(1..=65_535))]
     pub brokers: Option<u32>,
+    /// The share of the stake that misbehaves in every role: the last brokers, as many as fit within it
+    #[arg(long, value_name = "PERCENT", default_value_t = 0.0)]
+    pub liars: f64,
     /// Blocks in an epoch [default: 100, or 300 with over 300 peers]
     #[arg(long)]
     pub epoch_blocks: Option<u64>,
@@ -135,17 +138,20 @@ impl Federation {
         }
         claims.renew(&ports);
 
+        let liars = lying_brokers(&genesis, args.liars)?;
         let program = std::env::current_exe()?;
         let processes = Processes::default();
         let mut federation =
             Self { genesis: genesis.clone(), peers: Vec::new(), dir, processes, _claims: claims };
         let started = local.into_iter().try_for_each(|(peer, settings, secrets, home)| {
-            let command = vec![program.clone(), "peer".into(), "--dir".into(), home.dir().into()];
+            let liar = liars.contains(&peer.broker);
+            let mut command = vec![program.clone(), "peer".into(), "--dir".into(), home.dir().into()];
+            command.extend(liar.then(|| "--lie".into()));
             federation.peers.push(Listed {
                 name: peer.name.to_string(),
                 broker: crate::broker_name(genesis.registry(), peer.broker),
                 pid: federation.processes.start(&peer.name, &command, home.log())?,
-                liar: false,
+                liar,
                 http: settings.gateway_url(),
                 token: secrets.token,
                 data: home.data(),
@@ -180,6 +186,21 @@ impl Federation {
     pub async fn stop(self) {
         self.processes.stop().await;
     }
+}
+
+fn lying_brokers(genesis: &Genesis, percent: f64) -> Result<BTreeSet<BrokerId>> {
+    ensure!((0.0..=100.0).contains(&percent), "--liars is a percentage, from 0 to 100");
+    let voters = genesis.registry().voters();
+    let mut room = voters.iter().map(|(_, stake, _)| f64::from(*stake)).sum::<f64>() * percent / 100.0;
+    let fitting = voters.iter().rev().take_while(|(_, stake, _)| {
+        room -= f64::from(*stake);
+        room >= 0.0
+    });
+    let liars: BTreeSet<_> = fitting.map(|(broker, ..)| *broker).collect();
+    if percent > 0.0 && liars.is_empty() {
+        warn!("no peer lies, since each broker has more than {percent}% of the stake: use more peers");
+    }
+    Ok(liars)
 }
 
 fn peer_home(dir: &Path, number: u32) -> Home {

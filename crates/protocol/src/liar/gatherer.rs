@@ -1,0 +1,54 @@
+//! Lies of gatherers, each of which invites a client to guess at a transaction's fate.
+
+use proofs::PeerKey;
+use proofs::codec::List;
+
+use super::{Liar, Lie, remember};
+use crate::effect::Effects;
+use crate::message::{Message, Submission, TurnedBack};
+
+impl Liar {
+    /// Whether the node is to be kept from hearing of these.
+    pub(super) fn swallows(&mut self, client: PeerKey, submitted: &[Submission], out: &mut Effects) -> bool {
+        if client == self.key {
+            return false;
+        }
+        submitted.iter().for_each(|each| remember(&mut self.submitted, (client, each.transaction.clone())));
+        let Some(lie) = self.choose(&[Lie::Swallow, Lie::FalseRefusal]) else { return false };
+        self.tally(lie);
+        if lie == Lie::FalseRefusal {
+            let why = match self.below(2) {
+                0 => TurnedBack::Busy { retry_after_ms: u32::MAX },
+                _ => TurnedBack::Doomed { by: self.height().next() },
+            };
+            let refusals = submitted.iter().map(|each| (each.transaction.id(self.federation), why));
+            out.send(client, Message::TurnedBack(List::first_of(refusals)));
+        }
+        lie == Lie::Swallow
+    }
+
+    pub(super) fn send_early_receipts(&mut self, fork: usize, out: &mut Effects) -> Option<()> {
+        let outcomes = self.forks[fork].step.changes.outcomes.clone();
+        let ids = self.submitted.iter().map(|(client, each)| (*client, each.id(self.federation)));
+        let decided: Vec<_> = ids.filter(|(_, id)| outcomes.get(id).is_some()).collect();
+        decided.first()?;
+        let (lie, advance, tree) = (self.choose(&[Lie::EarlyReceipt])?, self.seal(fork)?, outcomes.tree());
+        for (client, id) in decided {
+            self.tally(lie);
+            out.send(client, Message::Receipts { advance: advance.clone(), outcomes: tree.prove(&[id]) });
+        }
+        Some(())
+    }
+
+    /// Now and then, hands an old transaction to some gatherer again.
+    pub(super) fn replay(&mut self, out: &mut Effects) -> Option<()> {
+        let lie = self.choose(&[Lie::Replay]).filter(|_| self.below(4) == 0)?;
+        let (old, member) =
+            (self.below(self.submitted.len()), self.below(self.pool.roster().members.len().min(4)));
+        let again = Submission { transaction: self.submitted.get(old)?.1.clone(), insist: true };
+        let submit = Message::Submit { known: self.height(), transactions: List::first_of([again]) };
+        out.send(self.pool.roster().members[member].contact.key, submit);
+        self.tally(lie);
+        Some(())
+    }
+}

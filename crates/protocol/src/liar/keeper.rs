@@ -1,0 +1,142 @@
+//! Lies of keepers. Some are true answers to a question that was not asked. The rest are true proofs with one
+//! part changed, taken apart through their encoding as any outsider could.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofs::codec::{List, decode, encode};
+use proofs::read::{ListProof, RUNS_MAX, ReadProof};
+use proofs::row::{Leaf, Row};
+use proofs::run::Link;
+use proofs::table::EntryProof;
+use proofs::trie::PartialTree;
+use proofs::{Height, Key, PeerKey};
+
+use super::{Liar, Lie, remember};
+use crate::keeper::{Answer, At, Input, Question};
+use crate::message::{self, Advance, Message, SeatMessage};
+use crate::time::{Tick, ms};
+
+const DRIP_MS_MAX: usize = 5000;
+
+type Chain = (EntryProof, Link, List<(Height, PartialTree), RUNS_MAX>);
+type Read = (Chain, Option<PartialTree<Leaf>>, List<Option<Row>, { ReadProof::KEYS_MAX }>);
+type Listing = (Chain, PartialTree<Leaf>, List<Row, { ListProof::ROWS_MAX }>, bool);
+type Changes = (Chain, Height, Vec<Row>);
+
+/// Returns nothing unless `edit` changed something.
+fn forge<T, Parts>(proof: &T, edit: impl FnOnce(&mut Parts) -> Option<()>) -> Option<T>
+where
+    T: BorshSerialize + BorshDeserialize,
+    Parts: BorshSerialize + BorshDeserialize,
+{
+    let honest = encode(proof);
+    let mut parts = decode(&honest).ok()?;
+    edit(&mut parts)?;
+    decode(&Some(encode(&parts)).filter(|forged| *forged != honest)?).ok()
+}
+
+impl Liar {
+    /// Now and then has the honest keeper answer another question.
+    pub(super) fn mishear(&mut self, mut input: Input) -> Input {
+        let Input::Heard(_, Message::Ask { question: message::Question::Keeper(question), .. }) = &mut input
+        else {
+            return input;
+        };
+        let among: &[Lie] = match question {
+            Question::Read { .. } => &[Lie::OldValue, Lie::FalseAbsence],
+            Question::List { .. } => &[Lie::OldValue, Lie::MissingRows],
+            Question::Changes { .. } => &[Lie::OmittedChanges],
+            _ => &[],
+        };
+        let Some(lie) = self.choose(among).filter(|_| self.below(2) == 0) else { return input };
+        let beside = |folder: &str| Key::new(&format!("{folder}2z")).ok();
+        match (lie, question) {
+            (Lie::OldValue, Question::Read { at, .. } | Question::List { at, .. }) => {
+                *at = At::Exactly(self.height().minus(1 + self.below(16) as u64));
+            }
+            (_, Question::Read { keys, .. }) => {
+                *keys = List::first_of(keys.iter().filter_map(|key| beside(key.split().0)));
+            }
+            (_, Question::List { folder, after, .. }) => *after = beside(folder.as_str()),
+            (_, Question::Changes { from, .. }) => *from = self.height().max(from.next()),
+            _ => {}
+        }
+        self.tally(lie);
+        input
+    }
+
+    /// What to send in place of `message`, if anything.
+    pub(super) fn misanswer(&mut self, now: Tick, to: PeerKey, mut message: Message) -> Option<Message> {
+        let lie = match &mut message {
+            Message::Seat(SeatMessage::Fold(fold)) => self
+                .choose(&[Lie::WrongFold])
+                .filter(|_| self.garble(fold).map(|wrong| *fold = wrong).is_some()),
+            Message::Answer { advance, answer: message::Answer::Keeper(answer), .. } => {
+                let mut lies = match answer {
+                    Answer::Read(_) => vec![Lie::OldValue, Lie::FalseAbsence, Lie::StaleFork, Lie::Drip],
+                    Answer::List(_) => vec![Lie::MissingRows, Lie::Drip],
+                    Answer::Changes(_) => vec![Lie::OmittedChanges, Lie::Drip],
+                    _ => vec![Lie::WrongCopy, Lie::Drip],
+                };
+                // Not every answer has the makings of every lie.
+                lies.retain(|lie| {
+                    *lie != Lie::StaleFork || self.forks.iter().any(|fork| fork.notarized.is_some())
+                });
+                self.choose(&lies).filter(|lie| self.falsify(*lie, answer, advance).is_some())
+            }
+            _ => None,
+        };
+        lie.into_iter().for_each(|lie| self.tally(lie));
+        if lie == Some(Lie::Drip) {
+            let at = now + ms(self.below(DRIP_MS_MAX) as u64);
+            remember(&mut self.delayed, (at, to, message));
+            return None;
+        }
+        Some(message)
+    }
+
+    fn falsify(&mut self, lie: Lie, answer: &mut Answer, advance: &mut Option<Box<Advance>>) -> Option<()> {
+        match (lie, answer) {
+            (Lie::Drip, _) => {}
+            // Without its newest run, the proof shows what the keys held before that.
+            (Lie::OldValue, Answer::Read(proof)) => {
+                *proof = forge(proof, |((_, _, runs), _, rows): &mut Read| {
+                    let (newest, _) = runs.first()?;
+                    let older = |row: &Option<Row>| row.clone().filter(|row| row.position.height < *newest);
+                    *rows = List::first_of(rows.iter().map(older));
+                    *runs = List::first_of(runs[1..].to_vec());
+                    Some(())
+                })?;
+            }
+            (Lie::FalseAbsence, Answer::Read(proof)) => {
+                *proof = forge(proof, |(.., rows): &mut Read| {
+                    *rows = List::first_of(rows.iter().map(|_| None));
+                    Some(())
+                })?;
+            }
+            (Lie::StaleFork, Answer::Read(proof)) => {
+                let fork = self.forks.iter().rposition(|fork| fork.notarized.is_some())?;
+                let table = &self.forks[fork].state.table;
+                *proof = forge(proof, |((entry, ..), ..): &mut Read| {
+                    table.prove(entry.shard).map(|new| *entry = new)
+                })?;
+                *advance = self.seal(fork);
+            }
+            (Lie::MissingRows, Answer::List(proof)) => {
+                *proof = forge(proof, |(_, _, rows, _): &mut Listing| {
+                    self.without_one(rows).map(|rest| *rows = List::first_of(rest))
+                })?;
+            }
+            (Lie::OmittedChanges, Answer::Changes(proof)) => {
+                *proof =
+                    forge(proof, |(.., rows): &mut Changes| self.without_one(rows).map(|rest| *rows = rest))?;
+            }
+            (_, answer) => *answer = self.garble(answer)?,
+        }
+        Some(())
+    }
+
+    fn without_one(&mut self, rows: &[Row]) -> Option<Vec<Row>> {
+        let (before, rest) = rows.split_at(self.below(rows.len()));
+        Some([before, rest.get(1..)?].concat())
+    }
+}

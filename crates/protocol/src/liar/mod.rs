@@ -1,0 +1,285 @@
+//! Liars, for testing the promises. Only a federation that was founded for tests can have one.
+//!
+//! A liar is a layer around an honest node and its keepers. It tampers with what they hear and what they say, so
+//! their own code has no branch for it, and its lies are made of real proofs and real signatures.
+
+mod gatherer;
+mod keeper;
+mod seat;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofs::bls::VotingSecret;
+use proofs::certificate::{Aggregate, Motion};
+use proofs::codec::{decode, encode};
+use proofs::pool::Pool;
+use proofs::transaction::Transaction;
+use proofs::{Descendant, FederationId, Genesis, Hash, Height, PeerKey, SealedHeader};
+
+use crate::effect::{Effect, Effects};
+use crate::keeper::{Input as KeeperInput, Keeper};
+use crate::ledger::{State, Step};
+use crate::message::{Advance, Message, SeatMessage};
+use crate::node::{Done, Finished, Input, Node};
+use crate::time::{Now, Tick};
+
+/// How many blocks, transactions and delayed answers it remembers.
+const MEMORY_MAX: usize = 64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lie {
+    TwoBlocks,
+    BadLot,
+    BadTime,
+    BadParent,
+    BadBatches,
+    NoBlock,
+    TwoVotes,
+    /// A vote for a block with other outcomes, or other pieces.
+    WrongRoot,
+    SpoiledVote,
+    NoVote,
+    /// A step, a snapshot, a feed or pieces, with one bit changed.
+    Garbled,
+    BatchToSome,
+    ForgedBatch,
+    NoCertificate,
+    CertificateToSome,
+    ForgedCertificate,
+    Swallow,
+    /// It says "busy" or "doomed", and passes the transaction on all the same.
+    FalseRefusal,
+    /// A receipt from a block that is only notarized.
+    EarlyReceipt,
+    Replay,
+    OldValue,
+    FalseAbsence,
+    MissingRows,
+    OmittedChanges,
+    WrongFold,
+    WrongCopy,
+    Drip,
+    /// A read from a block that was notarized, and is not certified.
+    StaleFork,
+}
+
+impl Lie {
+    /// A peer that tells one of these counts towards the 66 faulty seats.
+    pub const OF_MEMBERS: [Self; 20] = {
+        use Lie::*;
+        [
+            TwoBlocks,
+            BadLot,
+            BadTime,
+            BadParent,
+            BadBatches,
+            NoBlock,
+            TwoVotes,
+            WrongRoot,
+            SpoiledVote,
+            NoVote,
+            Garbled,
+            BatchToSome,
+            ForgedBatch,
+            NoCertificate,
+            CertificateToSome,
+            ForgedCertificate,
+            Swallow,
+            FalseRefusal,
+            EarlyReceipt,
+            Replay,
+        ]
+    };
+    /// Any number of peers may tell these.
+    pub const OF_KEEPERS: [Self; 8] = {
+        use Lie::*;
+        [OldValue, FalseAbsence, MissingRows, OmittedChanges, WrongFold, WrongCopy, Drip, StaleFork]
+    };
+}
+
+/// Which lies a liar tells, and in how many of a hundred turns.
+#[derive(Clone, Debug)]
+pub struct Habits {
+    pub lies: Vec<Lie>,
+    pub percent: u64,
+}
+
+impl Default for Habits {
+    fn default() -> Self {
+        Self { lies: [&Lie::OF_MEMBERS[..], &Lie::OF_KEEPERS].concat(), percent: 80 }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("this federation was not founded for tests, so its peers never lie: start the peer without --lie")]
+pub struct NotForTests;
+
+/// A block that this peer decided, and that is not known to be in the log.
+struct Fork {
+    state: Arc<State>,
+    step: Arc<Step>,
+    notarized: Option<Aggregate>,
+}
+
+pub struct Liar {
+    habits: Habits,
+    told: BTreeMap<Lie, u64>,
+    federation: FederationId,
+    key: PeerKey,
+    voting: Option<VotingSecret>,
+    entropy: Hash,
+    pool: Arc<Pool>,
+    tip: Option<SealedHeader>,
+    forks: VecDeque<Fork>,
+    submitted: VecDeque<(PeerKey, Arc<Transaction>)>,
+    delayed: VecDeque<(Tick, PeerKey, Message)>,
+}
+
+impl Liar {
+    pub fn new(config: &crate::node::Config, habits: Habits) -> Result<Self, NotForTests> {
+        let genesis: &Genesis = &config.genesis;
+        if !genesis.federation().settings.for_tests {
+            return Err(NotForTests);
+        }
+        Ok(Self {
+            habits,
+            told: BTreeMap::new(),
+            federation: genesis.id(),
+            key: config.secret.peer_key(),
+            voting: config.voting.clone(),
+            entropy: Hash::of("liar", &config.entropy),
+            pool: genesis.pool().clone(),
+            tip: None,
+            forks: VecDeque::new(),
+            submitted: VecDeque::new(),
+            delayed: VecDeque::new(),
+        })
+    }
+
+    /// How often it has told each lie.
+    pub fn told(&self) -> &BTreeMap<Lie, u64> {
+        &self.told
+    }
+
+    /// Stands in for [`Node::handle`].
+    pub fn handle(&mut self, node: &mut Node, now: Now, mut input: Input, out: &mut Effects) {
+        match &input {
+            Input::Heard(client, Message::Submit { transactions, .. }) => {
+                if self.swallows(*client, transactions, out) {
+                    input = Input::Woke;
+                }
+            }
+            Input::Heard(_, Message::Seat(SeatMessage::Certificates(all))) => {
+                self.note_certificates(all, out)
+            }
+            Input::Done(Done(Finished::Seat(crate::seat::Done::Decided(decided)))) => {
+                if let Some((block, _)) = &decided.block {
+                    let fork = Fork { state: block.state.clone(), step: block.step.clone(), notarized: None };
+                    remember(&mut self.forks, fork);
+                }
+            }
+            _ => {}
+        }
+        let mut honest = Effects::default();
+        node.handle(now, input, &mut honest);
+        for effect in honest.drain() {
+            match &effect {
+                Effect::Keeper(KeeperInput::Pool(pool)) => self.pool = pool.clone(),
+                Effect::Keeper(KeeperInput::Certified(header)) => {
+                    self.forks.retain(|fork| fork.state.id != header.id());
+                    self.tip = Some(header.sealed().clone());
+                    self.replay(out);
+                }
+                _ => {}
+            }
+            match effect {
+                Effect::Send(to, message) => self.say(to, message, out),
+                effect => out.push(effect),
+            }
+        }
+        while let Some((_, to, message)) = self.delayed.pop_front_if(|(at, ..)| *at <= now.tick) {
+            out.send(to, message);
+        }
+    }
+
+    /// Stands in for [`Keeper::handle`].
+    pub fn keep(
+        &mut self,
+        keeper: &mut Keeper,
+        now: Now,
+        input: KeeperInput,
+        effects: &mut Vec<crate::keeper::Effect>,
+    ) {
+        let mut honest = Vec::new();
+        keeper.handle(now, self.mishear(input), &mut honest);
+        effects.extend(honest.into_iter().filter_map(|effect| match effect {
+            crate::keeper::Effect::Send(to, message) => {
+                self.misanswer(now.tick, to, message).map(|message| crate::keeper::Effect::Send(to, message))
+            }
+            effect => Some(effect),
+        }));
+    }
+
+    fn note_certificates(&mut self, all: &[Aggregate], out: &mut Effects) {
+        for votes in all {
+            let is_its = |fork: &Fork| Motion::Notarize(fork.state.id) == votes.statement.motion;
+            if let Some(place) = self.forks.iter().position(|fork| is_its(fork) && fork.notarized.is_none()) {
+                self.forks[place].notarized = Some(*votes);
+                self.send_early_receipts(place, out);
+            }
+        }
+    }
+
+    fn height(&self) -> Height {
+        self.tip.as_ref().map_or(Height(0), |tip| tip.leaf.header.height)
+    }
+
+    /// Passes a fork's notarization off as a certificate, alone or with the votes that saved another block.
+    fn seal(&mut self, fork: usize) -> Option<Box<Advance>> {
+        let borrowed = self.tip.as_ref().map(|tip| tip.votes).filter(|_| self.below(2) == 0);
+        let descendant = borrowed.map(|votes| Box::new(Descendant { votes, extends: Default::default() }));
+        let Fork { state, notarized, .. } = &self.forks[fork];
+        let header = SealedHeader { leaf: state.leaf.clone(), votes: (*notarized)?, descendant };
+        Some(Box::new(Advance { header, consistency: None }))
+    }
+
+    fn below(&mut self, bound: usize) -> usize {
+        self.entropy = Hash::of("entropy", &self.entropy);
+        self.entropy.number() as usize % bound.max(1)
+    }
+
+    /// The lie to tell in this turn, if any, of those that the turn allows.
+    fn choose(&mut self, among: &[Lie]) -> Option<Lie> {
+        let habitual: Vec<_> = among.iter().filter(|lie| self.habits.lies.contains(lie)).collect();
+        let is_due = !habitual.is_empty() && (self.below(100) as u64) < self.habits.percent;
+        is_due.then(|| *habitual[self.below(habitual.len())])
+    }
+
+    fn tally(&mut self, lie: Lie) {
+        *self.told.entry(lie).or_default() += 1;
+    }
+
+    fn halves(&mut self, mut peers: Vec<PeerKey>) -> (Vec<PeerKey>, Vec<PeerKey>) {
+        let salt = self.below(usize::MAX) as u64;
+        peers.sort_by_cached_key(|peer| Hash::of("half", &(salt, peer)));
+        let rest = peers.split_off((peers.len() + self.below(2)) / 2);
+        (peers, rest)
+    }
+
+    /// Flips one bit, such that it still decodes.
+    fn garble<T: BorshSerialize + BorshDeserialize>(&mut self, value: &T) -> Option<T> {
+        let bytes = encode(value);
+        (0..8).find_map(|_| {
+            let (mut bytes, bit) = (bytes.clone(), self.below(8 * bytes.len()));
+            *bytes.get_mut(bit / 8)? ^= 1 << (bit % 8);
+            decode(&bytes).ok()
+        })
+    }
+}
+
+fn remember<T>(memory: &mut VecDeque<T>, item: T) {
+    memory.drain(..(memory.len() + 1).saturating_sub(MEMORY_MAX));
+    memory.push_back(item);
+}

@@ -1,0 +1,167 @@
+//! Lies of leaders, voters and collectors.
+//!
+//! Liars act together without a word: a leader's two blocks differ only in the last bit of their time, so a
+//! liar that has seen either can work out the other, and vote for both.
+
+use std::sync::Arc;
+
+use proofs::certificate::{BlockId, Motion, Statement, Vote};
+use proofs::codec::List;
+use proofs::{Hash, Leaf, PeerKey, Time};
+
+use super::{Liar, Lie};
+use crate::effect::Effects;
+use crate::message::{Answer, Message, SeatMessage};
+use crate::seat::{Batch, BatchId, CLOCK_SKEW_MAX, Content, Proposal};
+
+impl Liar {
+    /// Sends the truth, a lie or nothing in place of `message`.
+    pub(super) fn say(&mut self, to: Vec<PeerKey>, message: Message, out: &mut Effects) {
+        use Lie::*;
+        let among: &[Lie] = match &message {
+            Message::Seat(SeatMessage::Proposal(_)) => {
+                &[TwoBlocks, TwoBlocks, BadLot, BadTime, BadParent, BadBatches, NoBlock]
+            }
+            Message::Seat(SeatMessage::Vote { .. }) => &[TwoVotes, TwoVotes, WrongRoot, SpoiledVote, NoVote],
+            Message::Seat(SeatMessage::Certificates(all)) => {
+                self.note_certificates(all, out);
+                &[NoCertificate, CertificateToSome, ForgedCertificate]
+            }
+            Message::Seat(SeatMessage::Batch(_)) => &[BatchToSome, BatchToSome, ForgedBatch],
+            Message::Seat(SeatMessage::Step(_) | SeatMessage::Snapshot(_) | SeatMessage::Recalled { .. })
+            | Message::Feed { .. }
+            | Message::Receipts { .. }
+            | Message::Answer { .. } => &[Garbled],
+            _ => &[],
+        };
+        match self.choose(among).filter(|lie| self.tell(*lie, &to, &message, out).is_some()) {
+            Some(lie) => self.tally(lie),
+            None => out.send_all(to, message),
+        }
+    }
+
+    /// Returns nothing, having sent nothing, if that lie cannot be made of this message.
+    fn tell(&mut self, lie: Lie, to: &[PeerKey], message: &Message, out: &mut Effects) -> Option<()> {
+        let untruth: Message = match (lie, message) {
+            (Lie::NoBlock | Lie::NoVote | Lie::NoCertificate, _) => return Some(()),
+            (Lie::BatchToSome | Lie::CertificateToSome, _) => {
+                out.send_all(self.halves(to.to_vec()).0, message.clone());
+                return Some(());
+            }
+            (Lie::TwoBlocks, Message::Seat(SeatMessage::Proposal(proposal))) => {
+                let (content, (some, others)) = (proposal.content.clone()?, self.halves(to.to_vec()));
+                let even = content.time.0.next_multiple_of(2);
+                for (to, time) in [(some, even), (others, even + 1)] {
+                    let content = Some(Content { time: Time(time), ..content.clone() });
+                    out.send_all(
+                        to,
+                        SeatMessage::Proposal(Arc::new(Proposal { content, ..(**proposal).clone() })),
+                    );
+                }
+                return Some(());
+            }
+            (Lie::TwoVotes, Message::Seat(SeatMessage::Vote { vote, .. })) => {
+                return self.vote_for_all(vote.statement, to, out);
+            }
+            (_, Message::Seat(SeatMessage::Proposal(proposal))) => {
+                SeatMessage::Proposal(Arc::new(self.spoil_proposal(lie, (**proposal).clone())?)).into()
+            }
+            (_, Message::Seat(SeatMessage::Vote { vote, is_resent })) => {
+                SeatMessage::Vote { vote: self.spoil_vote(lie, vote.statement)?, is_resent: *is_resent }
+                    .into()
+            }
+            (_, Message::Seat(SeatMessage::Certificates(all))) => {
+                let mut forged = *all.last()?;
+                forged.statement.motion = match forged.statement.motion {
+                    Motion::Notarize(block) => Motion::Certify(block),
+                    _ => Motion::Skip,
+                };
+                forged.statement.round = forged.statement.round.plus(self.below(2) as u32);
+                SeatMessage::Certificates(List::first_of([forged])).into()
+            }
+            (_, Message::Seat(SeatMessage::Batch(batch))) => {
+                let forged = Batch {
+                    transactions: List::first_of(
+                        batch.transactions.iter().filter_map(|each| self.garble(each)),
+                    ),
+                    folds: List::first_of(batch.folds.iter().filter_map(|each| self.garble(each))),
+                    expires: batch.expires,
+                };
+                SeatMessage::Batch(Arc::new(forged)).into()
+            }
+            (_, Message::Answer { id, advance, answer: Answer::Share(share) }) => Message::Answer {
+                id: *id,
+                advance: advance.clone(),
+                answer: Answer::Share(self.garble(share)?),
+            },
+            _ => self.garble(message)?,
+        };
+        out.send_all(to.iter().copied(), untruth);
+        Some(())
+    }
+
+    fn spoil_proposal(&mut self, lie: Lie, mut proposal: Proposal) -> Option<Proposal> {
+        let (content, variant) = (proposal.content.as_mut()?, self.below(2));
+        let tip = &self.tip.as_ref()?.leaf;
+        match (lie, variant) {
+            (Lie::BadLot, _) => content.lot = self.voting.as_ref()?.sign(&self.entropy),
+            (Lie::BadTime, 0) => content.time = tip.header.time,
+            (Lie::BadTime, _) => content.time = content.time + 3 * CLOCK_SKEW_MAX,
+            // To build on an older block would undo those that came after it.
+            (Lie::BadParent, 0) if tip.id() != proposal.parent.1 => {
+                proposal.parent = (tip.header.round, tip.id())
+            }
+            (Lie::BadParent, _) => proposal.parent = (tip.header.round.previous(), tip.parent()),
+            _ => {
+                let repeated = content.batches.first().copied().filter(|_| variant == 0);
+                let extra = repeated.unwrap_or(BatchId(self.entropy));
+                content.batches = List::first_of(content.batches.iter().copied().chain([extra]));
+            }
+        }
+        Some(proposal)
+    }
+
+    fn spoil_vote(&mut self, lie: Lie, statement: Statement) -> Option<Vote> {
+        if lie == Lie::SpoiledVote {
+            return Some(Vote { statement, signature: self.voting.as_ref()?.sign(&self.entropy) });
+        }
+        let of_pieces = self.below(2) == 0;
+        let wrong = self.altered(statement.motion.block()?, |leaf| {
+            let part = if of_pieces { &mut leaf.header.body.root } else { &mut leaf.header.outcomes };
+            *part = Hash::of("wrong", part);
+        })?;
+        self.sign(Statement { motion: Motion::Notarize(wrong), ..statement })
+    }
+
+    /// Votes for both of a leader's blocks, to certify and to skip. Each collector hears another vote first.
+    fn vote_for_all(&mut self, honest: Statement, to: &[PeerKey], out: &mut Effects) -> Option<()> {
+        let mut motions = vec![honest.motion, Motion::Skip];
+        if let Some(block) = honest.motion.block() {
+            let blocks = [Some(block), self.altered(block, |leaf| leaf.header.time.0 ^= 1)];
+            let both = |block| [Motion::Notarize(block), Motion::Certify(block)];
+            motions.extend(blocks.into_iter().flatten().flat_map(both));
+        }
+        motions.sort_unstable();
+        motions.dedup();
+        let votes = motions.into_iter().map(|motion| self.sign(Statement { motion, ..honest }));
+        let mut votes = votes.collect::<Option<Vec<_>>>().filter(|votes| votes.len() > 1)?;
+        for collector in to {
+            let first = self.below(votes.len());
+            votes.rotate_left(first);
+            votes
+                .iter()
+                .for_each(|vote| out.send(*collector, SeatMessage::Vote { vote: *vote, is_resent: false }));
+        }
+        Some(())
+    }
+
+    fn altered(&self, block: BlockId, alter: impl FnOnce(&mut Leaf)) -> Option<BlockId> {
+        let mut leaf = self.forks.iter().rfind(|fork| fork.state.id == block)?.state.leaf.clone();
+        alter(&mut leaf);
+        Some(leaf.id())
+    }
+
+    fn sign(&self, statement: Statement) -> Option<Vote> {
+        Some(statement.sign(self.federation, self.voting.as_ref()?))
+    }
+}
