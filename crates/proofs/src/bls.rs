@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 use blst::{BLST_ERROR, min_sig};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::Hash;
+use crate::{Hash, memo};
 
 const SIGNING: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const POSSESSION: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
@@ -82,10 +82,14 @@ impl BlsSignature {
 
     /// Whether this is the sum of exactly these keys' signatures of `digest`.
     pub fn is_by<'a>(&self, keys: impl IntoIterator<Item = &'a VotingKey>, digest: &Hash) -> bool {
-        let keys = keys.into_iter().map(VotingKey::point).collect::<Option<Vec<_>>>();
-        keys.zip(self.point()).is_some_and(|(keys, point)| {
-            point.fast_aggregate_verify(true, &digest.0, SIGNING, &keys) == BLST_ERROR::BLST_SUCCESS
-        })
+        let keys: Vec<_> = keys.into_iter().collect();
+        let check = || {
+            let keys = keys.iter().map(|key| key.point()).collect::<Option<Vec<_>>>();
+            keys.zip(self.point()).is_some_and(|(keys, point)| {
+                point.fast_aggregate_verify(true, &digest.0, SIGNING, &keys) == BLST_ERROR::BLST_SUCCESS
+            })
+        };
+        memo::of("is by", || (self, &keys, digest), check)
     }
 }
 

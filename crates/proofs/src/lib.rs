@@ -16,6 +16,7 @@ mod header;
 pub mod identity;
 mod key;
 pub mod log;
+pub mod memo;
 mod numbers;
 pub mod outcome;
 pub mod pieces;

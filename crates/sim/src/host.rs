@@ -1,0 +1,360 @@
+//! One machine, and the peer that runs on it. It does what the peer crate does with threads, sockets and files,
+//! but each job and each write ends when the seed says, and the oracle sees all that the peer says and stores.
+
+use std::io;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use proofs::bls::VotingSecret;
+use proofs::tree::{Damaged, Rows};
+use proofs::{Genesis, Height, PeerKey, SecretKey, Shard, Time};
+use protocol::Message;
+use protocol::effect::{Disk, Effect, Effects, Job, SyncId};
+use protocol::keeper::{self, Keeper, Lane, MemoryDisk};
+use protocol::liar::{Habits, Liar};
+use protocol::message::SeatMessage;
+use protocol::node::{self, Input, Node};
+use protocol::time::{Now, Tick};
+use rand::RngExt;
+use store::{Simulated, Store};
+
+use crate::Plan;
+use crate::network::Place;
+use crate::plan::FOUNDED;
+use crate::world::{Event, Outside};
+
+/// How long a peer whose disk has failed waits before it tries again.
+const DISK_RETRY_MS: u64 = 1000;
+
+pub enum Chore {
+    Start,
+    Wake,
+    Write,
+    Job(Job),
+    KeeperJob(keeper::Job),
+    Rebuild(Height),
+}
+
+/// All that outlasts a crash.
+#[derive(Default)]
+pub struct Disks {
+    pub files: Simulated,
+    pub rows: Arc<RowDisk>,
+}
+
+#[derive(Default)]
+pub struct RowDisk {
+    pub rows: MemoryDisk,
+    is_full: AtomicBool,
+}
+
+pub struct Host {
+    pub place: Place,
+    /// Its number in the plan, which a twin shares.
+    pub peer: usize,
+    pub key: PeerKey,
+    pub is_faulty: bool,
+    pub habits: Option<Habits>,
+    pub disks: Disks,
+    pub skew_ms: i64,
+    pub slowness_ms: u64,
+    pub paused_until: u64,
+    /// If set, it loses power just after its next vote leaves, and is back at once.
+    pub is_trapped: bool,
+    secrets: (SecretKey, VotingSecret),
+    process: Option<Process>,
+    /// Counts crashes, so that what a dead process was waiting for is dropped.
+    life: u64,
+    /// How many faults are keeping it down.
+    holds: usize,
+}
+
+struct Process {
+    node: Node,
+    keeper: Keeper,
+    liar: Option<Liar>,
+    store: Store,
+    writes: Vec<Disk>,
+    started: u64,
+    alarm: u64,
+}
+
+impl Disks {
+    pub fn copy(&self) -> Self {
+        let rows = RowDisk { rows: self.rows.rows.clone(), is_full: false.into() };
+        let copy = Self { files: self.files.copy(), rows: Arc::new(rows) };
+        copy.set_room(None);
+        copy
+    }
+
+    pub fn set_room(&self, bytes: Option<usize>) {
+        self.files.set_room(bytes);
+        self.rows.is_full.store(bytes.is_some(), Relaxed);
+    }
+}
+
+impl keeper::Disk for RowDisk {
+    fn shards(&self) -> Result<Vec<Shard>, Damaged> {
+        self.rows.shards()
+    }
+
+    fn marked(&self, shard: Shard) -> Result<Option<(keeper::Mark, Vec<proofs::run::Run>)>, Damaged> {
+        self.rows.marked(shard)
+    }
+
+    fn rows(&self, shard: Shard) -> Result<Box<dyn Rows + '_>, Damaged> {
+        self.rows.rows(shard)
+    }
+
+    fn write(&self, changes: &[keeper::Change]) -> io::Result<()> {
+        if self.is_full.load(Relaxed) {
+            Err(io::ErrorKind::StorageFull.into())
+        } else {
+            self.rows.write(changes)
+        }
+    }
+}
+
+impl Host {
+    pub fn found(plan: &Plan, genesis: &Genesis, place: Place, peer: usize) -> Self {
+        let (secrets, disks) = (plan.secrets(peer), Disks::default());
+        Store::found(Arc::new(disks.files.clone()), genesis.id()).expect("a new disk works");
+        Self {
+            key: secrets.0.peer_key(),
+            is_faulty: plan.peers[peer].is_faulty,
+            habits: plan.peers[peer].habits.clone(),
+            skew_ms: 0,
+            slowness_ms: plan.slowness_ms,
+            paused_until: 0,
+            is_trapped: false,
+            process: None,
+            life: 0,
+            holds: 1,
+            place,
+            peer,
+            disks,
+            secrets,
+        }
+    }
+
+    pub fn is_up(&self) -> bool {
+        self.process.is_some()
+    }
+
+    /// Its node's status, and whether its keeper is serving.
+    pub fn status(&self) -> Option<(node::Status, bool)> {
+        self.process.as_ref().map(|process| (process.node.status(), process.keeper.is_serving()))
+    }
+
+    /// Kills it, perhaps in the middle of a write, and keeps it down until [`Self::release`].
+    pub fn kill(&mut self, outside: &mut Outside, loses_power: bool) {
+        self.holds += 1;
+        self.life += 1;
+        if let Some(mut process) = self.process.take() {
+            self.disks.files.fail_after(Some(outside.rng.random_range(0..8)));
+            let _ = process.write();
+            self.disks.files.fail_after(None);
+            let told = process.liar.iter().flat_map(Liar::told);
+            told.for_each(|(lie, count)| outside.report.add(format!("lie: {lie:?}"), *count));
+        }
+        if loses_power {
+            self.disks.files.lose_power(&mut outside.rng);
+        }
+    }
+
+    pub fn release(&mut self, outside: &mut Outside, after_ms: u64) {
+        self.holds -= 1;
+        self.chore(outside, after_ms, Chore::Start);
+    }
+
+    /// From now on it is honest.
+    pub fn reform(&mut self, outside: &mut Outside) {
+        self.habits = None;
+        self.kill(outside, false);
+        self.release(outside, 0);
+    }
+
+    fn chore(&self, outside: &mut Outside, after_ms: u64, chore: Chore) {
+        outside.after(after_ms, self.place, Event::Chore(self.life, chore));
+    }
+
+    fn slow_chore(&self, outside: &mut Outside, chore: Chore) {
+        let takes = outside.rng.random_range(0..=self.slowness_ms);
+        self.chore(outside, takes, chore);
+    }
+
+    fn now(&self, outside: &Outside) -> Now {
+        let started = self.process.as_ref().map_or(outside.now, |process| process.started);
+        let wall = Time((FOUNDED.0 + outside.now).saturating_add_signed(self.skew_ms));
+        Now { tick: Tick(Duration::from_millis(outside.now - started)), wall }
+    }
+
+    pub fn happen(&mut self, outside: &mut Outside, event: Event) {
+        if outside.now < self.paused_until {
+            return outside.after(self.paused_until - outside.now, self.place, event);
+        }
+        let _span = tracing::debug_span!("", ms = outside.now, place = self.place).entered();
+        match event {
+            Event::Arrives { from: (_, from), message, .. } => {
+                let message = Rc::unwrap_or_clone(message);
+                match Lane::of(&message, outside.genesis.federation().settings.shards, 1) {
+                    Some(_) => self.tell_keeper(outside, keeper::Input::Heard(from, message)),
+                    None => self.tell_node(outside, Input::Heard(from, message)),
+                }
+            }
+            Event::LinkDown(peer) => {
+                self.tell_node(outside, Input::LinkDown(peer));
+                self.tell_keeper(outside, keeper::Input::LinkDown(peer));
+            }
+            Event::Chore(life, _) if life != self.life => {}
+            Event::Chore(_, chore) => match chore {
+                Chore::Start => self.start(outside),
+                Chore::Wake => self.wake(outside),
+                Chore::Write => self.write(outside),
+                Chore::Job(job) => self.tell_node(outside, Input::Done(job.run())),
+                Chore::KeeperJob(job) => self.tell_keeper(outside, keeper::Input::Done(job.run())),
+                Chore::Rebuild(height) => self.tell_node(outside, Input::Rebuild(height)),
+            },
+        }
+        self.set_alarm(outside);
+    }
+
+    fn start(&mut self, outside: &mut Outside) {
+        if self.holds > 0 || self.is_up() {
+            return;
+        }
+        let (store, journal) = match Store::open(Arc::new(self.disks.files.clone()), outside.genesis.id()) {
+            Ok(opened) => opened,
+            Err(error) => {
+                tracing::debug!(%error, "cannot start");
+                return self.chore(outside, DISK_RETRY_MS, Chore::Start);
+            }
+        };
+        outside.oracle.reopened(self.place, &journal, &*store.shelf());
+        let config = node::Config {
+            genesis: outside.genesis.clone(),
+            secret: self.secrets.0.clone(),
+            voting: Some(self.secrets.1.clone()),
+            entropy: outside.rng.random(),
+            trust_disk: false,
+        };
+        let liar = self.habits.clone().map(|habits| Liar::new(&config, habits).expect("it is for tests"));
+        let mut effects = Effects::default();
+        self.process = Some(Process {
+            node: Node::start(self.now(outside), config, journal, store.shelf(), &mut effects),
+            keeper: Keeper::new(&outside.genesis, self.key, Lane::ONLY, self.disks.rows.clone()),
+            writes: Vec::new(),
+            started: outside.now,
+            alarm: u64::MAX,
+            liar,
+            store,
+        });
+        self.carry_out(outside, effects);
+    }
+
+    fn set_alarm(&mut self, outside: &mut Outside) {
+        let Some(process) = &mut self.process else { return };
+        let tick = process.keeper.wake_at().into_iter().fold(process.node.wake_at(), Tick::min);
+        let at = (process.started + tick.0.as_nanos().div_ceil(1_000_000) as u64).max(outside.now);
+        if at < process.alarm {
+            process.alarm = at;
+            self.chore(outside, at - outside.now, Chore::Wake);
+        }
+    }
+
+    fn wake(&mut self, outside: &mut Outside) {
+        let now = self.now(outside).tick;
+        for _ in 0..8 {
+            let Some(process) = self.process.as_mut().filter(|process| process.alarm <= outside.now) else {
+                return;
+            };
+            if process.node.wake_at() <= now {
+                self.tell_node(outside, Input::Woke);
+            } else if process.keeper.wake_at().is_some_and(|tick| tick <= now) {
+                self.tell_keeper(outside, keeper::Input::Woke);
+            } else {
+                return process.alarm = u64::MAX;
+            }
+        }
+        panic!("peer {} keeps asking to be woken at once, and would spin", self.place);
+    }
+
+    fn write(&mut self, outside: &mut Outside) {
+        let Some(process) = &mut self.process else { return };
+        let promised = outside.oracle.writing(self.place, &process.writes);
+        match process.write() {
+            Ok(None) => {}
+            Ok(Some(id)) => {
+                outside.oracle.synced(self.place, promised);
+                self.tell_node(outside, Input::Synced(id));
+            }
+            Err(error) => {
+                tracing::debug!(%error, "the disk has failed");
+                self.kill(outside, false);
+                self.release(outside, DISK_RETRY_MS);
+            }
+        }
+    }
+
+    fn tell_node(&mut self, outside: &mut Outside, input: Input) {
+        let (now, mut effects) = (self.now(outside), Effects::default());
+        match &mut self.process {
+            Some(Process { node, liar: Some(liar), .. }) => liar.handle(node, now, input, &mut effects),
+            Some(Process { node, .. }) => node.handle(now, input, &mut effects),
+            None => {}
+        }
+        self.carry_out(outside, effects);
+    }
+
+    fn carry_out(&mut self, outside: &mut Outside, mut effects: Effects) {
+        for effect in effects.drain() {
+            let Some(process) = &mut self.process else { return };
+            outside.oracle.watch(outside.now, self.place, &effect);
+            match effect {
+                Effect::Send(to, message) => {
+                    outside.send((self.place, self.key), &to, &message);
+                    if matches!(message, Message::Seat(SeatMessage::Vote { .. })) && self.is_trapped {
+                        self.is_trapped = false;
+                        self.kill(outside, true);
+                        self.release(outside, 0);
+                    }
+                }
+                Effect::Learn(_) | Effect::Dial(_) => {}
+                Effect::Disk(write) => {
+                    process.writes.push(write);
+                    if process.writes.len() == 1 {
+                        self.slow_chore(outside, Chore::Write);
+                    }
+                }
+                Effect::Work(job) => self.slow_chore(outside, Chore::Job(job)),
+                Effect::Keeper(input) => self.tell_keeper(outside, input),
+            }
+        }
+    }
+
+    fn tell_keeper(&mut self, outside: &mut Outside, input: keeper::Input) {
+        let (now, mut effects) = (self.now(outside), Vec::new());
+        match &mut self.process {
+            Some(Process { keeper, liar: Some(liar), .. }) => liar.keep(keeper, now, input, &mut effects),
+            Some(Process { keeper, .. }) => keeper.handle(now, input, &mut effects),
+            None => {}
+        }
+        for effect in effects {
+            match effect {
+                keeper::Effect::Send(to, message) => outside.send((self.place, self.key), &[to], &message),
+                keeper::Effect::Learn(_) => {}
+                keeper::Effect::Work(job) => self.slow_chore(outside, Chore::KeeperJob(job)),
+                keeper::Effect::Rebuild(height) => self.chore(outside, 0, Chore::Rebuild(height)),
+            }
+        }
+    }
+}
+
+impl Process {
+    fn write(&mut self) -> io::Result<Option<SyncId>> {
+        self.writes.drain(..).try_for_each(|write| self.store.apply(write))?;
+        self.store.commit()
+    }
+}

@@ -1,0 +1,102 @@
+//! A federation in one thread: the peers, stores and clients that ship, with virtual time, network and disks.
+//!
+//! A seed draws a [`Plan`], and decides all that then happens, so a run replays exactly. Faults and liars do
+//! their worst while brokers book, an oracle checks the promises at every step, and then all must heal.
+//!
+//! To add a fault, give it an arm in `faults.rs`. To add work, give it one in `work.rs`. A new role runs in
+//! `host.rs`, and has its promises checked in `oracle/`.
+
+mod brokers;
+mod faults;
+mod host;
+mod network;
+mod oracle;
+mod plan;
+mod story;
+mod work;
+mod world;
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::panic::{self, AssertUnwindSafe};
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Mutex, Once};
+use std::time::{Duration, Instant};
+
+pub use faults::Fault;
+pub use plan::{Character, Plan};
+pub use work::Work;
+
+/// What happened in a run that kept every promise.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Report {
+    /// Of every message sent, and its time.
+    pub digest: u64,
+    /// How often each fault, lie and outcome came about.
+    pub counts: BTreeMap<String, u64>,
+}
+
+impl Report {
+    pub fn count(&self, what: &str) -> u64 {
+        self.counts.get(what).copied().unwrap_or(0)
+    }
+
+    pub fn add(&mut self, what: impl ToString, count: u64) {
+        *self.counts.entry(what.to_string()).or_default() += count;
+    }
+}
+
+thread_local! {
+    /// Set while this thread runs a plan. Tokio would hide a panic in one of its tasks.
+    static PANICS: RefCell<Option<Vec<String>>> = const { RefCell::new(None) };
+}
+
+fn has_panicked() -> bool {
+    PANICS.with_borrow(|panics| panics.as_ref().is_some_and(|panics| !panics.is_empty()))
+}
+
+/// A broken promise and a panic in the system both end a run, with what went wrong.
+pub fn run(plan: Plan) -> Result<Report, String> {
+    static HOOK: Once = Once::new();
+    HOOK.call_once(|| {
+        let usual = panic::take_hook();
+        panic::set_hook(Box::new(move |panic| {
+            PANICS.with_borrow_mut(|panics| match panics {
+                Some(panics) => panics.push(panic.to_string().replace('\n', " ")),
+                None => usual(panic),
+            });
+        }));
+    });
+    PANICS.set(Some(Vec::new()));
+    let report = proofs::memo::during(|| panic::catch_unwind(AssertUnwindSafe(|| story::tell(plan))));
+    match (PANICS.take().into_iter().flatten().next(), report) {
+        (None, Ok(report)) => Ok(report),
+        (why, _) => Err(why.unwrap_or_default()),
+    }
+}
+
+/// Runs seeds on `cores` threads, and tells `each` of every result. Returns the summed counts, and the failures.
+pub fn run_seeds(
+    seeds: impl IntoIterator<Item = u64>,
+    cores: usize,
+    each: impl Fn(&Plan, &Result<Report, String>, Duration) + Sync,
+) -> (Report, BTreeMap<u64, String>) {
+    let mut plans: Vec<_> = seeds.into_iter().map(Plan::new).collect();
+    // The longest go first, so that no core is left with one at the end.
+    plans.sort_by_key(|plan| std::cmp::Reverse(plan.peers.len() / 40));
+    let (next, results) = (AtomicUsize::new(0), Mutex::new((Report::default(), BTreeMap::new())));
+    let work = || {
+        while let Some(plan) = plans.get(next.fetch_add(1, Ordering::Relaxed)) {
+            let began = Instant::now();
+            let result = run(plan.clone());
+            each(plan, &result, began.elapsed());
+            let (sum, failures) = &mut *results.lock().expect("nothing panics under the lock");
+            match result {
+                Ok(report) => report.counts.into_iter().for_each(|(what, count)| sum.add(what, count)),
+                Err(why) => _ = failures.insert(plan.seed, why),
+            }
+        }
+    };
+    std::thread::scope(|scope| (0..cores).for_each(|_| _ = scope.spawn(work)));
+    results.into_inner().expect("nothing panics under the lock")
+}

@@ -1,0 +1,44 @@
+//! Runs a range of seeds, or replays one with its log.
+
+use std::process::ExitCode;
+use std::time::Instant;
+
+use clap::Parser;
+
+/// Runs seeded simulations of a federation under faults, and checks its promises.
+#[derive(Parser)]
+struct Args {
+    /// The first seed. Every hundredth has 300 peers.
+    first: u64,
+    /// How many seeds to run.
+    #[arg(default_value_t = 1)]
+    count: u64,
+    /// How many run at once. The default is one for each core.
+    #[arg(long)]
+    cores: Option<usize>,
+    /// What to show of each run: "debug" for its faults and blocks, "trace" for its messages too.
+    #[arg(long)]
+    log: Option<tracing::Level>,
+}
+
+fn main() -> ExitCode {
+    let Args { first, count, cores, log } = Args::parse();
+    if let Some(level) = log {
+        tracing_subscriber::fmt()
+            .with_max_level(level)
+            .without_time()
+            .with_target(false)
+            .with_ansi(false)
+            .init();
+    }
+    let cores = cores.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
+    let began = Instant::now();
+    let (sum, failures) =
+        harborline_sim::run_seeds(first..first + count, cores, |plan, result, took| match result {
+            Ok(report) => println!("passed {plan}: {} blocks in {took:.2?}", report.count("blocks")),
+            Err(why) => println!("FAILED {plan}: {why}"),
+        });
+    sum.counts.iter().for_each(|(what, count)| println!("{count:>12}  {what}"));
+    println!("{} of {count} seeds failed, in {:.1?} on {cores} cores", failures.len(), began.elapsed());
+    if failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

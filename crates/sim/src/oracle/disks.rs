@@ -1,0 +1,111 @@
+//! The votes and pieces that each store has called durable. Each time that a store is opened again, after
+//! whatever a crash or a power loss did to its files, it is held to its word.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use proofs::Leaf;
+use proofs::certificate::{BlockId, Statement};
+use proofs::pieces::{Gathered, Share};
+use protocol::effect::Disk;
+use protocol::record::{Record, Shelf, Shelved};
+
+use super::Oracle;
+use crate::network::Place;
+
+#[derive(Default)]
+struct Stored {
+    shares: BTreeMap<BlockId, Share>,
+    votes: BTreeSet<Statement>,
+    /// Handed to the store, and not yet synced.
+    unsynced: Vec<Written>,
+    /// Its files have been tampered with since it was last opened.
+    is_in_doubt: bool,
+}
+
+enum Written {
+    Share(BlockId, Share),
+    Vote(Statement),
+    Complete,
+}
+
+#[derive(Default)]
+pub struct Disks(BTreeMap<Place, Stored>);
+
+impl Disks {
+    pub fn has_vote(&self, place: Place, statement: Statement) -> bool {
+        self.0[&place].votes.contains(&statement)
+    }
+
+    pub fn has_share(&self, place: Place, block: BlockId) -> bool {
+        self.0[&place].shares.contains_key(&block)
+    }
+
+    pub fn is_settled(&self, place: Place) -> bool {
+        self.0[&place].unsynced.is_empty()
+    }
+
+    pub fn doubt(&mut self, place: Place) {
+        self.0.entry(place).or_default().is_in_doubt = true;
+    }
+
+    /// As many of a block's pieces as it takes, if honest disks have that many.
+    pub fn pieces(&self, leaf: &Leaf, is_honest: impl Fn(Place) -> bool) -> Gathered {
+        let (block, mut pieces) = (leaf.id(), Gathered::new(leaf.header.body));
+        let sound = self.0.iter().filter(|(place, stored)| is_honest(**place) && !stored.is_in_doubt);
+        for share in sound.filter_map(|(_, stored)| stored.shares.get(&block)) {
+            if pieces.missing() > 0 {
+                pieces.add(share.clone()).expect("an honest peer stores the right pieces");
+            }
+        }
+        pieces
+    }
+}
+
+impl Oracle {
+    /// Notes a group of writes. Returns how many of all those unsynced come before its last request to sync.
+    pub fn writing(&mut self, place: Place, writes: &[Disk]) -> usize {
+        let (unsynced, mut promised) = (&mut self.disks.0.entry(place).or_default().unsynced, 0);
+        for write in writes {
+            match write {
+                Disk::Shelve(Shelved::Share(leaf, share)) => {
+                    unsynced.push(Written::Share(leaf.id(), share.clone()))
+                }
+                Disk::Append(Record::Vote(statement)) => unsynced.push(Written::Vote(*statement)),
+                Disk::Append(Record::Complete) => unsynced.push(Written::Complete),
+                Disk::Sync(_) => promised = unsynced.len(),
+                _ => {}
+            }
+        }
+        promised
+    }
+
+    pub fn synced(&mut self, place: Place, promised: usize) {
+        let stored = self.disks.0.entry(place).or_default();
+        for written in stored.unsynced.drain(..promised) {
+            match written {
+                Written::Share(block, share) => _ = stored.shares.insert(block, share),
+                Written::Vote(statement) => _ = stored.votes.insert(statement),
+                Written::Complete => {}
+            }
+        }
+    }
+
+    pub fn reopened(&mut self, place: Place, journal: &[Record], shelf: &dyn Shelf) {
+        let stored = self.disks.0.entry(place).or_default();
+        let found = self.leaves.keys().filter_map(|block| Some((*block, shelf.share(*block)?.1)));
+        let shares: BTreeMap<_, _> = found.collect();
+        let vote = |record: &Record| if let Record::Vote(vote) = record { Some(*vote) } else { None };
+        let votes: BTreeSet<_> = journal.iter().filter_map(vote).collect();
+        if !stored.is_in_doubt {
+            let lost = stored.shares.keys().find(|block| !shares.contains_key(block));
+            assert_eq!(lost, None, "peer {place} lost pieces that it had synced");
+            // A vote may be dropped once the disk also holds a header that shows its round to be over.
+            let tip = shelf.header(shelf.tip()).map(|tip| (tip.leaf.header.epoch, tip.leaf.header.round));
+            let lost = stored.votes.difference(&votes).find(|vote| Some((vote.epoch, vote.round)) >= tip);
+            assert_eq!(lost, None, "peer {place} lost a vote that it had synced");
+        }
+        if std::mem::replace(stored, Stored { shares, votes, ..Stored::default() }).is_in_doubt {
+            self.audit();
+        }
+    }
+}

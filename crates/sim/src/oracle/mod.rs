@@ -1,0 +1,224 @@
+//! The oracle sees every vote and every write to a disk, and panics when a promise is broken.
+//!
+//! It believes no certificate and shares no logic with the seat. It counts the votes itself, and at the moment
+//! that a block has enough, rebuilds it from what honest disks have synced and replays it in a plain model.
+
+mod disks;
+mod model;
+mod votes;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use proofs::certificate::{BlockId, Evidence, Motion, Statement};
+use proofs::committee::SEATS;
+use proofs::pool::Pool;
+use proofs::{CertifiedHeader, Epoch, Genesis, Height, Leaf, PeerKey, codec};
+use protocol::effect::{Disk, Effect};
+use protocol::message::{Message, SeatMessage};
+use protocol::record::{Record, Shelved};
+
+use self::disks::Disks;
+pub use self::model::Model;
+use self::votes::Votes;
+use crate::network::Place;
+use crate::plan::FAULTY_SEATS_MAX;
+
+/// The design's number, written out so that a change to the code's own does not go unseen.
+const QUORUM: usize = 134;
+
+/// What is known of one machine.
+struct Suspect {
+    key: PeerKey,
+    lies: bool,
+    /// Its disk was old, empty or damaged, and it has not caught up.
+    is_damaged: bool,
+    /// What it cast before its disk was rolled back. If the log is stuck, it may contradict these.
+    forgotten: Vec<Statement>,
+}
+
+/// A partition in which no message crosses either way.
+struct Split {
+    since: u64,
+    sides: Vec<u8>,
+}
+
+pub struct Oracle {
+    pub model: Model,
+    /// The highest block that any peer holds a certificate for.
+    pub saved: Height,
+    pub evidence: u64,
+    pub faulty_seats: usize,
+    machines: Vec<Suspect>,
+    pools: BTreeMap<Epoch, Arc<Pool>>,
+    votes: Votes,
+    disks: Disks,
+    /// Each block that any seat has decided, and when one first did.
+    leaves: BTreeMap<BlockId, (Leaf, u64)>,
+    /// The blocks that have the votes to be certified, by height.
+    log: Vec<BlockId>,
+    splits: BTreeMap<u64, Split>,
+}
+
+impl Oracle {
+    /// Takes each place's key, and whether it is a faulty seat.
+    pub fn new(genesis: Arc<Genesis>, machines: impl Iterator<Item = (PeerKey, bool)>) -> Self {
+        let suspect = |(key, lies)| Suspect { key, lies, is_damaged: false, forgotten: Vec::new() };
+        Self {
+            saved: Height(0),
+            evidence: 0,
+            faulty_seats: 0,
+            machines: machines.map(suspect).collect(),
+            pools: [(Epoch(1), genesis.pool().clone())].into(),
+            votes: Votes::default(),
+            disks: Disks::default(),
+            leaves: BTreeMap::new(),
+            log: vec![CertifiedHeader::genesis(&genesis).id()],
+            splits: BTreeMap::new(),
+            model: Model::new(genesis),
+        }
+    }
+
+    pub fn watch(&mut self, now: u64, place: Place, effect: &Effect) {
+        let lies = self.machines[place].lies;
+        match effect {
+            Effect::Send(_, Message::Seat(SeatMessage::Vote { vote, .. })) => {
+                self.vote(place, vote.statement)
+            }
+            // Only a peer that the log is stuck without falls back on its journal.
+            Effect::Send(_, Message::Seat(SeatMessage::Recall { .. })) => {
+                self.votes.excuse(place, &std::mem::take(&mut self.machines[place].forgotten));
+            }
+            Effect::Send(_, Message::Receipts { advance, .. }) if !lies => {
+                self.expect_certified(advance.header.leaf.id(), "a gatherer sent a receipt");
+            }
+            Effect::Disk(Disk::Shelve(Shelved::Share(leaf, _))) => {
+                self.leaves.entry(leaf.id()).or_insert_with(|| ((**leaf).clone(), now));
+            }
+            Effect::Disk(Disk::Append(Record::Evidence(evidence))) => self.check_evidence(evidence),
+            Effect::Keeper(protocol::keeper::Input::Certified(header)) => self.note_saved(header),
+            Effect::Keeper(protocol::keeper::Input::Pool(pool)) => {
+                let known = self.pools.entry(pool.epoch()).or_insert_with(|| pool.clone());
+                assert_eq!(known.digest(), pool.digest(), "epoch {} has two pools", pool.epoch());
+            }
+            _ => {}
+        }
+    }
+
+    pub fn expect_certified(&self, block: BlockId, who: &str) {
+        let certified = self.log.get(block.height.0 as usize);
+        assert_eq!(certified, Some(&block), "{who} for a block that {QUORUM} seats have not certified");
+    }
+
+    fn vote(&mut self, place: Place, statement: Statement) {
+        let Suspect { key, lies, is_damaged, .. } = self.machines[place];
+        if !lies {
+            self.votes.check_honest(place, statement);
+            assert!(
+                self.disks.has_vote(place, statement),
+                "peer {place} sent {statement:?} before it was synced"
+            );
+            // A closing block is notarized again without its contents. A vote that others recall has lost its piece.
+            if let Motion::Notarize(block) = statement.motion
+                && self.leaves.get(&block).is_none_or(|(leaf, _)| leaf.header.round == statement.round)
+            {
+                let has_pieces = is_damaged || self.disks.has_share(place, block);
+                assert!(has_pieces, "peer {place} sent {statement:?} before its pieces were synced");
+            }
+        }
+        let seats = self.votes.count(&self.pools[&statement.epoch], key, statement);
+        if let (Motion::Certify(block), QUORUM..) = (statement.motion, seats) {
+            self.certify(block);
+        }
+    }
+
+    fn certify(&mut self, block: BlockId) {
+        if let Some(known) = self.log.get(block.height.0 as usize) {
+            return assert_eq!(*known, block, "two roots are certified at one height");
+        }
+        let leaf = self.leaves.get(&block).expect("a block is certified that no one decided").0.clone();
+        self.certify(leaf.parent());
+        let pieces = self.disks.pieces(&leaf, self.honest());
+        let body = pieces.rebuild().and_then(|bytes| codec::decode(&bytes).ok());
+        let body =
+            body.unwrap_or_else(|| panic!("{block:?} is certified, but honest disks cannot rebuild it"));
+        self.model.replay(&leaf.header, &body);
+        self.log.push(block);
+    }
+
+    fn note_saved(&mut self, header: &CertifiedHeader) {
+        self.expect_certified(header.id(), "a peer took a header");
+        if header.height <= self.saved {
+            return;
+        }
+        tracing::debug!(height = %header.height, epoch = %header.epoch, round = %header.round, "saved");
+        self.saved = header.height;
+        let pool = self.pools[&header.epoch].clone();
+        self.count_faulty_seats(&pool);
+        let holders = pool.committee(header.round).holders().map(|holder| pool.key(holder));
+        for Split { sides, .. } in
+            self.splits.values().filter(|split| split.since < self.leaves[&header.id()].1)
+        {
+            let seats = |side: &u8| {
+                let is_there =
+                    |key| self.machines.iter().zip(sides).any(|(each, at)| each.key == key && at == side);
+                holders.iter().filter(|key| is_there(**key)).count()
+            };
+            let has_quorum = [0, 1, 2].iter().any(|side| seats(side) >= QUORUM);
+            assert!(has_quorum, "height {} was certified while no side had two-thirds", header.height);
+        }
+    }
+
+    /// This checks the simulation itself: past 66 faulty seats, nothing is promised.
+    fn count_faulty_seats(&mut self, pool: &Pool) {
+        let faulty = self.machines.iter().filter(|each| each.lies || each.is_damaged);
+        let faulty: Vec<_> = faulty.filter_map(|each| pool.find(&each.key)).collect();
+        let seats = (0..SEATS).filter(|seat| pool.crew(*seat).any(|member| faulty.contains(&member))).count();
+        assert!(seats <= FAULTY_SEATS_MAX, "the plan let {seats} seats be faulty");
+        self.faulty_seats = self.faulty_seats.max(seats);
+    }
+
+    fn check_evidence(&mut self, evidence: &Evidence) {
+        let [first, second] = evidence.votes.map(|vote| vote.statement);
+        evidence.check(&self.pools[&first.epoch]).expect("evidence that is kept verifies");
+        assert!(votes::conflict(first, second), "{evidence:?} shows no conflict");
+        self.evidence += 1;
+    }
+
+    fn honest(&self) -> impl Fn(Place) -> bool {
+        |place| !self.machines[place].lies
+    }
+
+    pub fn split(&mut self, fault: u64, since: u64, sides: Vec<u8>) {
+        self.splits.insert(fault, Split { since, sides });
+    }
+
+    pub fn rejoin(&mut self, fault: u64) {
+        self.splits.remove(&fault);
+    }
+
+    pub fn is_faulty(&self, place: Place) -> bool {
+        self.machines[place].lies || self.machines[place].is_damaged
+    }
+
+    pub fn damage(&mut self, place: Place, is_rolled_back: bool) {
+        self.machines[place].is_damaged = true;
+        self.disks.doubt(place);
+        if is_rolled_back {
+            self.machines[place].forgotten = self.votes.cast_by(place);
+        }
+    }
+
+    /// The peer says that it has mended its disk. That counts once it has synced.
+    pub fn pardon(&mut self, place: Place) {
+        self.machines[place].is_damaged &= !self.disks.is_settled(place);
+    }
+
+    /// Every certified block must still have enough pieces on honest disks.
+    pub fn audit(&self) {
+        for block in &self.log[1..] {
+            let missing = self.disks.pieces(&self.leaves[block].0, self.honest()).missing();
+            assert_eq!(missing, 0, "{block:?} was certified, and honest disks now lack pieces of it");
+        }
+    }
+}

@@ -1,0 +1,208 @@
+//! A store that runs one transaction at a time and forgets nothing. Every verdict and every read must match it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use proofs::body::{Body, Decided};
+use proofs::outcome::Verdict;
+use proofs::read::Watched;
+use proofs::row::Row;
+use proofs::transaction::{Offer, Part, Read, TransactionId};
+use proofs::{BrokerId, Folder, Genesis, Header, Height, Key, Position, Value, Writer};
+
+/// The design's number, written out so that a change to the code's own does not go unseen.
+const WINDOW: u64 = 64;
+
+pub struct Model {
+    genesis: Arc<Genesis>,
+    /// Each key's writes, oldest first.
+    writes: BTreeMap<Key, Vec<Row>>,
+    folders: BTreeMap<Folder, Height>,
+    /// Each id's first outcome.
+    outcomes: BTreeMap<TransactionId, (Position, Verdict)>,
+    /// What clients were told has not committed, and never will.
+    ruled_out: BTreeSet<TransactionId>,
+    /// Each request writes a value of its own. This is where it did, or nothing if it was said to have failed.
+    requests: BTreeMap<Vec<u8>, Option<Position>>,
+    pub counts: BTreeMap<&'static str, u64>,
+}
+
+#[derive(Debug, PartialEq)]
+enum Expected {
+    Committed(u8),
+    Conflict,
+    TooOld,
+    Denied,
+}
+
+impl Model {
+    pub fn new(genesis: Arc<Genesis>) -> Self {
+        let (writes, folders, outcomes, ruled_out, requests, counts) = Default::default();
+        Self { genesis, writes, folders, outcomes, ruled_out, requests, counts }
+    }
+
+    pub fn replay(&mut self, header: &Header, body: &Body) {
+        body.folds.iter().for_each(|_| self.count("folds"));
+        for (index, decided) in (0..).zip(&body.transactions) {
+            self.run(Position { height: header.height, index }, decided);
+        }
+    }
+
+    fn count(&mut self, what: &'static str) {
+        *self.counts.entry(what).or_default() += 1;
+    }
+
+    fn run(&mut self, position: Position, Decided { transaction, verdict, .. }: &Decided) {
+        let (id, offer) = (transaction.id(self.genesis.id()), &transaction.offer);
+        assert!(transaction.signer.signed(&id.0, &transaction.signature), "{id} is badly signed");
+        assert!(offer.read_height < position.height, "{id} read at a height to come");
+        let age = position.height.0 - 1 - offer.read_height.0;
+        assert!(
+            age > WINDOW || !self.outcomes.contains_key(&id),
+            "{id} is in the log twice within its window"
+        );
+        self.outcomes.entry(id).or_insert((position, *verdict));
+
+        let signer = self.genesis.registry().find(&transaction.signer);
+        let writer = signer.map(|(peer, enrolled)| Writer { broker: enrolled.broker, peer });
+        let expected = self.judge(offer, writer, age);
+        let (found, name) = match *verdict {
+            Verdict::Committed { choice } => (Expected::Committed(choice), "verdict: committed"),
+            Verdict::Conflict { .. } => (Expected::Conflict, "verdict: conflict"),
+            Verdict::TooOld => (Expected::TooOld, "verdict: too old"),
+            Verdict::Denied(_) => (Expected::Denied, "verdict: denied"),
+            Verdict::Full => {
+                assert!(
+                    matches!(expected, Expected::Committed(_)),
+                    "{id} found no room, and should be {expected:?}"
+                );
+                return self.count("verdict: full");
+            }
+        };
+        assert_eq!(found, expected, "the verdict at {position:?}, {age} blocks after its read, is wrong");
+        self.count(name);
+        match (age, &found) {
+            (WINDOW, Expected::Conflict) => self.count("conflicts at the window's edge"),
+            (WINDOW, Expected::Committed(_)) => self.count("commits at the window's edge"),
+            _ => {}
+        }
+
+        let (Expected::Committed(choice), Some(writer)) = (found, writer) else { return };
+        assert!(
+            !self.ruled_out.contains(&id),
+            "{id} committed after its client was told that it never would"
+        );
+        let parts = [Some(&offer.common), offer.choices.get(usize::from(choice))];
+        for write in parts.into_iter().flatten().flat_map(|part| &part.writes) {
+            if let Some(value) = write.value.as_ref().filter(|value| value.as_bytes().starts_with(b"request"))
+            {
+                let first = self.requests.entry(value.as_bytes().into()).or_insert(Some(position));
+                assert_eq!(*first, Some(position), "{value} took effect twice, or after it had failed");
+            }
+            let row = Row { key: write.key.clone(), value: write.value.clone(), writer, position };
+            self.folders.insert(write.key.folder(), position.height);
+            self.writes.entry(write.key.clone()).or_default().push(row);
+        }
+    }
+
+    fn judge(&self, offer: &Offer, writer: Option<Writer>, age: u64) -> Expected {
+        let Some(Writer { broker, .. }) = writer else { return Expected::Denied };
+        if age > WINDOW {
+            return Expected::TooOld;
+        }
+        let own = format!("@b{broker}");
+        let may_write = |key: &Key| match key.namespace() {
+            "dock" => true,
+            "held" => {
+                let holder = self.row(key, offer.read_height).filter(|row| row.value.is_some());
+                broker == BrokerId(0) || holder.is_none_or(|row| row.writer.broker == broker)
+            }
+            namespace => namespace == own,
+        };
+        if !offer.parts().flat_map(|part| &part.writes).all(|write| may_write(&write.key)) {
+            return Expected::Denied;
+        }
+        let is_unchanged =
+            |key: &Key| self.newest(key).is_none_or(|row| row.position.height <= offer.read_height);
+        let holds = |part: &Part| {
+            let read = part.reads.iter().all(|read| match read {
+                Read::Key(key) => is_unchanged(key),
+                Read::Folder(folder) => {
+                    self.folders.get(folder).is_none_or(|height| *height <= offer.read_height)
+                }
+            });
+            let mut written =
+                part.writes.iter().filter(|write| write.was_read || write.key.namespace() != own);
+            read && written.all(|write| is_unchanged(&write.key))
+        };
+        let choice = if offer.choices.is_empty() { Some(0) } else { offer.choices.iter().position(holds) };
+        choice
+            .filter(|_| holds(&offer.common))
+            .map_or(Expected::Conflict, |choice| Expected::Committed(choice as u8))
+    }
+
+    pub fn newest(&self, key: &Key) -> Option<&Row> {
+        self.writes.get(key)?.last()
+    }
+
+    /// The newest write to `key` up to `height`.
+    pub fn row(&self, key: &Key, height: Height) -> Option<&Row> {
+        self.writes.get(key)?.iter().rfind(|row| row.position.height <= height)
+    }
+
+    pub fn value(&self, key: &Key, height: Height) -> Option<&Value> {
+        self.row(key, height)?.value.as_ref()
+    }
+
+    /// What `key` held just before the transaction at `position`, and just after it.
+    pub fn around(&self, key: &Key, position: Position) -> [Option<&Value>; 2] {
+        let writes = || self.writes.get(key).into_iter().flatten();
+        let newest =
+            [writes().rfind(|row| row.position < position), writes().rfind(|row| row.position <= position)];
+        newest.map(|row| row?.value.as_ref())
+    }
+
+    pub fn listing(&self, folder: &Folder, height: Height) -> Vec<Row> {
+        let keys = self.writes.keys().filter(|key| key.split().0 == folder.as_str());
+        keys.filter_map(|key| self.row(key, height)).filter(|row| row.value.is_some()).cloned().collect()
+    }
+
+    /// Each key's last write in each block after `from`, up to `to`.
+    pub fn changes(&self, watched: &Watched, from: Height, to: Height) -> Vec<Row> {
+        let keys = self.writes.iter().filter(|(key, _)| match watched {
+            Watched::Key(watched) => *key == watched,
+            Watched::Folder(folder) => key.split().0 == folder.as_str(),
+        });
+        let blocks = keys.flat_map(|(_, rows)| rows.chunk_by(|a, b| a.position.height == b.position.height));
+        let rows =
+            blocks.filter_map(<[_]>::last).filter(|row| (from.next()..=to).contains(&row.position.height));
+        let mut rows: Vec<_> = rows.cloned().collect();
+        rows.sort_by_key(|row| (row.position, row.key.clone()));
+        rows
+    }
+
+    pub fn keys(&self) -> Vec<Key> {
+        self.writes.keys().cloned().collect()
+    }
+
+    /// A key whose newest write was at `height`.
+    pub fn last_written_at(&self, height: Height) -> Option<Key> {
+        let mut newest = self.writes.values().filter_map(|rows| rows.last());
+        newest.find(|row| row.position.height == height).map(|row| row.key.clone())
+    }
+
+    pub fn outcome(&self, id: TransactionId) -> Option<(Position, Verdict)> {
+        self.outcomes.get(&id).copied()
+    }
+
+    pub fn rule_out(&mut self, id: TransactionId) {
+        let has_committed = matches!(self.outcome(id), Some((_, Verdict::Committed { .. })));
+        assert!(!has_committed, "{id} has committed, and its client was told that it had not");
+        self.ruled_out.insert(id);
+    }
+
+    pub fn rule_out_request(&mut self, value: &Value) {
+        let position = self.requests.entry(value.as_bytes().into()).or_insert(None);
+        assert_eq!(*position, None, "{value} took effect, and its client was told that it had not");
+    }
+}

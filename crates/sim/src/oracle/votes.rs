@@ -1,0 +1,73 @@
+//! Every vote that was sent, whether or not it arrived.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use proofs::certificate::{Motion, Statement};
+use proofs::pool::Pool;
+use proofs::{Epoch, PeerKey, Round};
+
+use crate::network::Place;
+
+#[derive(Default)]
+pub struct Votes {
+    honest: BTreeMap<(Place, Epoch, Round), BTreeSet<Statement>>,
+    /// Who voted for each statement, and how many seats they hold.
+    tallies: BTreeMap<Statement, (BTreeSet<PeerKey>, usize)>,
+    notarized: BTreeMap<(Epoch, Round), Motion>,
+}
+
+pub fn conflict(first: Statement, second: Statement) -> bool {
+    let is_notarize = |statement: Statement| matches!(statement.motion, Motion::Notarize(_));
+    (first.epoch, first.round) == (second.epoch, second.round)
+        && is_notarize(first) == is_notarize(second)
+        && first != second
+}
+
+impl Votes {
+    pub fn check_honest(&mut self, place: Place, statement: Statement) {
+        let cast = self.honest.entry((place, statement.epoch, statement.round)).or_default();
+        if let Some(earlier) = cast.iter().find(|earlier| conflict(**earlier, statement)) {
+            panic!("honest peer {place} voted for both {earlier:?} and {statement:?}");
+        }
+        cast.insert(statement);
+        if let Motion::Certify(block) = statement.motion {
+            let notarized = self.notarized.get(&(statement.epoch, statement.round));
+            assert_eq!(
+                notarized,
+                Some(&Motion::Notarize(block)),
+                "peer {place} certifies what is not notarized"
+            );
+        }
+    }
+
+    /// Returns the seats that have now voted for `statement`.
+    pub fn count(&mut self, pool: &Arc<Pool>, voter: PeerKey, statement: Statement) -> usize {
+        let (voters, seats) = self.tallies.entry(statement).or_default();
+        if voters.insert(voter) {
+            let member = pool.find(&voter);
+            *seats +=
+                pool.committee(statement.round).holders().iter().filter(|id| Some(**id) == member).count();
+        }
+        if *seats >= super::QUORUM && matches!(statement.motion, Motion::Notarize(_)) {
+            let first = *self.notarized.entry((statement.epoch, statement.round)).or_insert(statement.motion);
+            assert_eq!(first, statement.motion, "round {} notarized two blocks", statement.round);
+        }
+        *seats
+    }
+
+    pub fn cast_by(&self, place: Place) -> Vec<Statement> {
+        self.honest
+            .iter()
+            .filter(|((voter, ..), _)| *voter == place)
+            .flat_map(|(_, cast)| cast)
+            .copied()
+            .collect()
+    }
+
+    pub fn excuse(&mut self, place: Place, statements: &[Statement]) {
+        for statement in statements {
+            self.honest.entry((place, statement.epoch, statement.round)).or_default().remove(statement);
+        }
+    }
+}

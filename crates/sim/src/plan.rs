@@ -1,0 +1,225 @@
+//! What a seed decides before its run starts: the federation, who lies and how, and which faults and work it has.
+//!
+//! Each plan has only some of the lies, faults and work, since one that always had all would seldom have enough
+//! of any. A test may change a plan before it runs it.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::sync::Arc;
+
+use proofs::bls::VotingSecret;
+use proofs::codec::List;
+use proofs::committee::SEATS;
+use proofs::genesis::{Founding, Settings};
+use proofs::registry::{Broker, Namespace, Peer, Registry, Sharing, Voter};
+use proofs::{BrokerId, Genesis, Hash, SecretKey, Shards, Time};
+use protocol::liar::{Habits, Lie};
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::{Fault, Work};
+
+pub const FAULTY_SEATS_MAX: usize = 66;
+pub const FOUNDED: Time = Time(1_800_000_000_000);
+/// The brokers that have clients. The first is the steward of the held namespace.
+pub const WRITERS: usize = 3;
+
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub seed: u64,
+    pub settings: Settings,
+    /// Each broker's.
+    pub stakes: Vec<u32>,
+    pub peers: Vec<Character>,
+    pub faults: Vec<Fault>,
+    pub work: Vec<Work>,
+    /// Faults go on until the log is this high.
+    pub blocks: u64,
+    /// The most that a message usually takes, and a job or a sync.
+    pub latency_ms: u64,
+    pub slowness_ms: u64,
+    /// The most that a broker rests between requests.
+    pub rest_ms: u64,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Character {
+    pub broker: usize,
+    /// Whether it counts as a faulty seat. A peer that lies only as a keeper does not.
+    pub is_faulty: bool,
+    pub habits: Option<Habits>,
+    /// Whether a second machine runs its key.
+    pub has_twin: bool,
+}
+
+fn some_of<T: Copy>(all: &[T], rng: &mut ChaCha8Rng) -> Vec<T> {
+    let share = rng.random_range(0.1..1.1);
+    let some: Vec<_> = all.iter().copied().filter(|_| rng.random::<f64>() < share).collect();
+    if some.is_empty() { vec![one_of(all, rng)] } else { some }
+}
+
+fn one_of<T: Copy>(all: &[T], rng: &mut ChaCha8Rng) -> T {
+    *all.choose(rng).expect("there is a choice")
+}
+
+impl Plan {
+    pub fn new(seed: u64) -> Self {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let size = match rng.random_range(0..100) {
+            _ if seed.is_multiple_of(100) => 300,
+            0..72 => rng.random_range(4..=7),
+            72..94 => rng.random_range(8..=16),
+            94..99 => rng.random_range(17..=40),
+            _ => rng.random_range(41..=100),
+        };
+        let brokers = (size / one_of(&[1, 1, 2, 5], rng)).max(4);
+        let epoch_blocks = rng.random_range(2..=if size > 40 { 10 } else { 24 });
+        let settings = Settings {
+            shards: Shards::new(one_of(&[1, 2, 4, if size > 16 { 32 } else { 8 }], rng))
+                .expect("a power of two"),
+            epoch_blocks,
+            crew: rng.random_range(1..=5),
+            fold_period: one_of(&[1, 4, 8, 16, 32], rng),
+            keepers_per_shard: one_of(&[1, 2, 3, 5, 20], rng),
+            for_tests: true,
+        };
+        let shape = rng.random_range(0..4);
+        let stake = |broker| match shape {
+            0 => 1000,
+            1 | 2 => rng.random_range(100..2000),
+            // Most are outside the pool, or in it for only some epochs.
+            _ if broker < 4 => 50_000,
+            _ => one_of(&[0, 0, 20, 200], rng),
+        };
+        let mut plan = Self {
+            seed,
+            settings,
+            stakes: (0..brokers).map(stake).collect(),
+            peers: (0..size)
+                .map(|peer| Character { broker: peer % brokers, ..Character::default() })
+                .collect(),
+            faults: some_of(Fault::ALL, rng),
+            work: some_of(Work::ALL, rng),
+            // Some runs outlast the window, and some the journal's first checkpoint.
+            blocks: (3 * epoch_blocks + 1).max(if size > 16 {
+                0
+            } else {
+                one_of(&[20, 30, 40, 80, 80, 150], rng)
+            }),
+            latency_ms: one_of(&[1, 5, 20, 60], rng),
+            slowness_ms: one_of(&[1, 5, 30], rng),
+            rest_ms: one_of(&[200, 1000, 4000], rng),
+        };
+        plan.cast_liars(rng);
+        plan
+    }
+
+    fn cast_liars(&mut self, rng: &mut ChaCha8Rng) {
+        let of_keepers = one_of(&[0.0, 0.0, 0.5, 0.9, 1.0], rng);
+        let percent = one_of(&[30, 80, 100], rng);
+        let (member_lies, keeper_lies) = (some_of(&Lie::OF_MEMBERS, rng), some_of(&Lie::OF_KEEPERS, rng));
+        let seats = one_of(&[0, 0, 14, 40, FAULTY_SEATS_MAX, FAULTY_SEATS_MAX], rng);
+        let liars = if seats == 0 { Vec::new() } else { self.stake_liars(seats, rng) };
+        let has_twins = self.peers.len() <= 40 && rng.random_bool(0.3);
+        for peer in &mut self.peers {
+            peer.is_faulty = liars.contains(&peer.broker);
+            peer.has_twin = peer.is_faulty && has_twins;
+            let lies = match peer.is_faulty {
+                true => [&member_lies[..], &keeper_lies].concat(),
+                false if rng.random_bool(of_keepers) => keeper_lies.clone(),
+                false => continue,
+            };
+            peer.habits = Some(Habits { lies, percent });
+        }
+    }
+
+    /// Picks brokers to lie, and gives them as much stake as they can have without ever passing `seats`.
+    fn stake_liars(&mut self, seats: usize, rng: &mut ChaCha8Rng) -> Vec<usize> {
+        let mut liars: Vec<_> = (0..self.stakes.len()).collect();
+        liars.shuffle(rng);
+        liars.truncate(rng.random_range(1..=(self.stakes.len() / 4).min(seats / 4)));
+        liars.iter().for_each(|broker| self.stakes[*broker] = 0);
+        self.stakes.iter_mut().for_each(|stake| *stake *= 100);
+        let honest: f64 = self.stakes.iter().map(|stake| f64::from(*stake)).sum();
+        let each = (seats / liars.len() - 1) as f64 - 0.01;
+        let stake = honest * each / (SEATS as f64 - each * liars.len() as f64);
+        liars.iter().for_each(|broker| self.stakes[*broker] = stake as u32);
+        liars
+    }
+
+    /// The most seats whose crews these peers can be in, in any epoch. A broker's stake is one stretch of the
+    /// line that crews are drawn from, so it touches at most one more of the 200 parts than it fills.
+    pub fn seats_max(&self, peers: impl IntoIterator<Item = usize>) -> usize {
+        let total: usize = self.stakes.iter().map(|stake| *stake as usize).sum();
+        let brokers: BTreeSet<_> = peers.into_iter().map(|peer| self.peers[peer].broker).collect();
+        let stakes =
+            brokers.into_iter().map(|broker| self.stakes[broker] as usize).filter(|stake| *stake > 0);
+        stakes.map(|stake| (stake * SEATS).div_ceil(total) + 1).sum()
+    }
+
+    pub fn secrets(&self, peer: usize) -> (SecretKey, VotingSecret) {
+        let seed = |purpose| Hash::of(purpose, &(self.seed, peer as u64)).0;
+        (SecretKey::from_seed(seed("identity")), VotingSecret::from_seed(seed("voting")))
+    }
+
+    /// The key that `broker`'s clients write with. Only the first few are enrolled.
+    pub fn writer(&self, broker: usize) -> SecretKey {
+        SecretKey::from_seed(Hash::of("writer", &(self.seed, broker as u64)).0)
+    }
+
+    pub fn genesis(&self) -> Arc<Genesis> {
+        let brokers = self.stakes.iter().enumerate().map(|(broker, stake)| Broker {
+            name: text(format!("b{broker}")),
+            root: proofs::PeerKey(Hash::of("root", &(broker as u64)).0),
+            stake: *stake,
+        });
+        let writer = |broker: usize| Peer {
+            name: text(format!("b{broker}-writer")),
+            key: self.writer(broker).peer_key(),
+            broker: BrokerId(broker as u32),
+            address: None,
+            may_write: true,
+            voter: None,
+        };
+        let peers = self.peers.iter().enumerate().map(|(peer, character)| {
+            let (secret, voting) = self.secrets(peer);
+            Peer {
+                name: text(format!("p{peer}")),
+                key: secret.peer_key(),
+                broker: BrokerId(character.broker as u32),
+                address: Some(text(format!("p{peer}:1"))),
+                may_write: true,
+                voter: Some(Voter { key: voting.key(), possession: voting.prove_possession() }),
+            }
+        });
+        let namespaces = [("dock", Sharing::Open), ("held", Sharing::Held { steward: Some(BrokerId(0)) })];
+        let registry = Registry::found(
+            brokers.collect(),
+            peers.chain((0..WRITERS).map(writer)).collect(),
+            namespaces.map(|(name, sharing)| Namespace { name: text(name), sharing }).into(),
+            self.settings.shards,
+            self.settings.keepers_per_shard,
+        );
+        let founding = Founding {
+            name: text("simulated"),
+            time: FOUNDED,
+            settings: self.settings,
+            registry: Arc::new(registry.expect("a plan's registry is sound")),
+            imported: List::default(),
+        };
+        Arc::new(Genesis::new(founding).expect("a plan's settings are sound"))
+    }
+}
+
+/// A name, key, folder or value that is known to be well formed.
+pub fn text<T: std::str::FromStr<Err: fmt::Debug>>(text: impl AsRef<str>) -> T {
+    text.as_ref().parse().expect("the simulation's own text is well formed")
+}
+
+impl fmt::Display for Plan {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let faulty = self.seats_max((0..self.peers.len()).filter(|peer| self.peers[*peer].is_faulty));
+        write!(f, "seed {} ({} peers, up to {faulty} lying seats)", self.seed, self.peers.len())
+    }
+}

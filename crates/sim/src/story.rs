@@ -1,0 +1,211 @@
+//! A run from start to end: faults while brokers work, and then proof that all is well again.
+//!
+//! The liars go on lying to the end, except that each shard is left one honest keeper.
+
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use client::{Booked, Booking, Error, Fate, Ticket};
+use futures::future::{Either, join_all, select};
+use proofs::Height;
+use proofs::read::Watched;
+use rand::RngExt;
+use tokio::task::{JoinSet, LocalSet};
+use tokio::time::{Instant, sleep};
+
+use crate::brokers::{self, Books, Office};
+use crate::network::Weather;
+use crate::plan::{FAULTY_SEATS_MAX, WRITERS, text};
+use crate::world::{Sim, World};
+use crate::{Plan, Report};
+
+/// Once the faults are over, the log must move within this, and each request must succeed within it.
+const PATIENCE: Duration = Duration::from_secs(60);
+const FAULTS_MIN: u64 = 4;
+const FAULTS_AT_ONCE_MAX: usize = 3;
+
+pub fn tell(plan: Plan) -> Report {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
+    LocalSet::new().block_on(&runtime.expect("it needs nothing of the system"), async {
+        tracing::debug!("{plan:?}");
+        let sim = Sim::new(plan);
+        match select(Box::pin(story(&sim)), Box::pin(sim.turn())).await {
+            Either::Left(_) => sim.with(World::report),
+            Either::Right(_) => Report::default(),
+        }
+    })
+}
+
+async fn story(sim: &Sim) {
+    // Honest clocks are within 8 s of each other, and so within the 10 s that a block's time may be out.
+    let (skew_ms, trouble) = (sim.one_of(&[4, 200, 4000]), sim.one_of(&[0.0, 0.002, 0.02]));
+    sim.with(|World { hosts, outside, .. }| {
+        let weather = &mut outside.network.weather;
+        *weather = Weather { loss: trouble, duplicates: trouble, stragglers: trouble / 4.0, ..*weather };
+        for host in hosts {
+            host.skew_ms = outside.rng.random_range(-skew_ms..=skew_ms);
+            host.release(outside, 0);
+        }
+    });
+    let (books, mut offices): ([Rc<Books>; WRITERS], JoinSet<()>) = Default::default();
+    for (office, books) in books.iter().enumerate() {
+        offices.spawn_local(brokers::work(sim.clone(), office, books.clone()));
+    }
+    suffer(sim).await;
+    sim.with(World::heal);
+    offices.shutdown().await;
+    tracing::debug!("{} ms: the faults are over", sim.now_ms());
+
+    expect_block(sim).await;
+    expect(sim, "every honest peer to catch up", World::lagging).await;
+    join_all((0..WRITERS).map(|office| recover(sim, office, books[office].clone()))).await;
+    read_back(sim).await;
+}
+
+/// Strikes until the log has passed the plan's height. If it stalls, the faults are let end, and it must move.
+async fn suffer(sim: &Sim) {
+    let (mut faults, mut number, mut moved) = (JoinSet::new(), 0, (Height(0), Instant::now()));
+    while moved.0 < Height(sim.plan.blocks) || number < FAULTS_MIN {
+        sim.rest_ms(200..=5000).await;
+        while faults.try_join_next().is_some() {}
+        let height = sim.oracle().saved;
+        if height > moved.0 {
+            moved = (height, Instant::now());
+        }
+        if moved.1.elapsed() > PATIENCE / 4 {
+            while faults.join_next().await.is_some() {}
+            expect_block(sim).await;
+        } else if faults.len() < FAULTS_AT_ONCE_MAX {
+            number += 1;
+            if !sim.plan.faults.is_empty() {
+                faults.spawn_local(sim.one_of(&sim.plan.faults).strike(sim.clone(), number));
+            }
+        }
+    }
+    faults.join_all().await;
+}
+
+/// Waits until `lacking` names nothing.
+async fn expect(sim: &Sim, what: &str, lacking: impl Fn(&mut World) -> Option<String>) {
+    let deadline = Instant::now() + PATIENCE;
+    while let Some(lack) = sim.with(&lacking) {
+        assert!(Instant::now() < deadline, "at {} ms, waited in vain for {what}: {lack}", sim.now_ms());
+        sleep(Duration::from_millis(500)).await;
+    }
+}
+
+async fn expect_block(sim: &Sim) {
+    let height = sim.oracle().saved;
+    let is_stuck =
+        |world: &mut World| (world.outside.oracle.saved == height).then(|| format!("it is at {height}"));
+    expect(sim, "the log to move", is_stuck).await;
+}
+
+/// A broker books again, and learns what became of all that it was unsure of.
+async fn recover(sim: &Sim, number: usize, books: Rc<Books>) {
+    let office = Office::open(sim, number, books.clone(), PATIENCE);
+    let booking = Booking::new(vec![vec![text(format!("dock/after/{number}"))]], office.fresh_value());
+    assert_eq!(
+        office.book(&booking, false).await,
+        Ok(Booked::Choice(0)),
+        "a booking failed after the faults"
+    );
+    assert_eq!(
+        office.finish_bookings().await,
+        Ok::<_, Error>(()),
+        "a named booking is stuck after the faults"
+    );
+    let is_open = |ticket: Ticket| {
+        let oracle = sim.oracle();
+        oracle.model.outcome(ticket.id).is_none() && oracle.saved < ticket.last_height()
+    };
+    let settle = async |ticket| {
+        while is_open(ticket) {
+            expect_block(sim).await;
+        }
+        let deadline = Instant::now() + PATIENCE;
+        while matches!(
+            office.look_up(ticket).await.expect("a lookup failed after the faults"),
+            Fate::Undecided
+        ) {
+            assert!(Instant::now() < deadline, "{ticket} stays undecided");
+            sleep(Duration::from_secs(1)).await;
+        }
+        sim.count("undecided transactions settled");
+    };
+    join_all(books.undecided.take().into_iter().map(settle)).await;
+}
+
+/// A newcomer reads every key that was ever written, and follows one from genesis.
+async fn read_back(sim: &Sim) {
+    let office = Office::open(sim, WRITERS, Rc::default(), PATIENCE);
+    let keys = sim.oracle().model.keys();
+    office.get(&keys).await.expect("a read failed after the faults");
+    office.list(&office.folder()).await.expect("a listing failed after the faults");
+    let key = sim.one_of(&keys);
+    let last = sim.oracle().model.newest(&key).map_or(Height(0), |row| row.position.height);
+    let reached = office.watch(&Watched::Key(key), Height(0), last, 2 * PATIENCE).await;
+    assert!(
+        reached.as_ref().is_ok_and(|height| *height >= last),
+        "a watch failed after the faults: {reached:?}"
+    );
+}
+
+impl World {
+    fn heal(&mut self) {
+        let Self { hosts, outside, .. } = self;
+        outside.network.weather =
+            Weather { delay_ms: outside.network.weather.delay_ms, ..Weather::default() };
+        let genesis = outside.genesis.clone();
+        for shard in genesis.federation().settings.shards.all() {
+            let keeper = genesis.registry().keepers(shard).map(|contact| contact.key).min_by_key(|key| {
+                hosts.iter().find(|host| host.key == *key).map(|host| (host.habits.is_some(), host.is_faulty))
+            });
+            let machines = hosts.iter_mut().filter(|host| Some(host.key) == keeper && host.habits.is_some());
+            machines.for_each(|host| host.reform(outside));
+        }
+    }
+
+    /// An honest peer that is not back at work.
+    fn lagging(&mut self) -> Option<String> {
+        let oracle = &self.outside.oracle;
+        self.hosts.iter().filter(|host| !host.is_faulty).find_map(|host| {
+            let lack = match host.status() {
+                None => "is down".into(),
+                Some((status, _)) if status.tip.height < oracle.saved.minus(8) => {
+                    format!("is at height {}", status.tip.height)
+                }
+                Some((status, _)) if status.seat.round.is_some() && !status.seat.may_vote => {
+                    "may not vote".into()
+                }
+                Some((_, false)) if host.habits.is_none() => "does not serve its shards".into(),
+                Some((status, _)) if oracle.is_faulty(host.place) => {
+                    format!("is mending height {}", status.mending?)
+                }
+                _ => return None,
+            };
+            Some(format!("peer {} {lack}", host.place))
+        })
+    }
+
+    /// Cuts the power to all, and checks what their disks then hold.
+    fn report(&mut self) -> Report {
+        let Self { hosts, outside, .. } = self;
+        for host in hosts {
+            host.kill(outside, true);
+            let files = Arc::new(host.disks.files.clone());
+            let (store, journal) = store::Store::open(files, outside.genesis.id()).expect("the disk works");
+            outside.oracle.reopened(host.place, &journal, &*store.shelf());
+        }
+        let (oracle, mut report) = (&outside.oracle, std::mem::take(&mut outside.report));
+        oracle.audit();
+        oracle.model.counts.iter().for_each(|(what, count)| report.add(what, *count));
+        report.add("blocks", oracle.saved.0);
+        report.add("epochs", oracle.saved.0 / outside.genesis.federation().settings.epoch_blocks);
+        report.add("seconds", outside.now / 1000);
+        report.add("evidence kept", oracle.evidence);
+        report.add("runs with 66 faulty seats", (oracle.faulty_seats == FAULTY_SEATS_MAX).into());
+        Report { digest: outside.digest(), ..report }
+    }
+}

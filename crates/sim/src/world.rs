@@ -1,0 +1,252 @@
+//! Everything outside the machines: one clock, one queue of what is about to happen, and one source of chance.
+
+use std::cell::{RefCell, RefMut};
+use std::collections::{BTreeMap, HashMap};
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::rc::Rc;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use client::{Inbox, Transport};
+use proofs::{Contact, Genesis, PeerKey, Time, codec};
+use protocol::Message;
+use rand::distr::uniform::{SampleRange, SampleUniform};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::host::{Chore, Host};
+use crate::network::{Network, Place, Weather};
+use crate::oracle::Oracle;
+use crate::plan::{FOUNDED, WRITERS};
+use crate::{Plan, Report};
+
+/// The brokers' machines: one for each writer, and one for the checks at the end.
+pub const OFFICES: usize = WRITERS + 1;
+
+type Sender = (Place, PeerKey);
+
+pub enum Event {
+    Arrives {
+        from: Sender,
+        key: PeerKey,
+        message: Rc<Message>,
+    },
+    LinkDown(PeerKey),
+    /// For the host's process with this number. It dies with it.
+    Chore(u64, Chore),
+}
+
+/// All that a host acts on.
+pub struct Outside {
+    pub genesis: Arc<Genesis>,
+    pub rng: ChaCha8Rng,
+    pub network: Network,
+    pub oracle: Oracle,
+    pub report: Report,
+    began: Instant,
+    /// Milliseconds since then, which is as finely as Tokio's clock ticks.
+    pub now: u64,
+    events: BTreeMap<u64, Vec<(Place, Event)>>,
+    places: HashMap<PeerKey, Vec<Place>>,
+    digest: DefaultHasher,
+}
+
+pub struct World {
+    pub outside: Outside,
+    pub hosts: Vec<Host>,
+    clients: BTreeMap<Place, (PeerKey, Inbox)>,
+}
+
+/// What clients have sent. A transport must be able to cross threads, though here it never does.
+#[derive(Default)]
+struct Outbox {
+    sent: Mutex<Vec<(Sender, PeerKey, Message)>>,
+    stirred: Notify,
+}
+
+struct Line {
+    from: Sender,
+    outbox: Arc<Outbox>,
+    began: Instant,
+}
+
+impl Transport for Line {
+    fn send(&self, to: &Contact, message: Message) {
+        self.outbox.sent.lock().expect("one thread").push((self.from, to.key, message));
+        self.outbox.stirred.notify_one();
+    }
+
+    fn time(&self) -> Time {
+        FOUNDED + self.began.elapsed()
+    }
+}
+
+/// The handle that faults and brokers share.
+#[derive(Clone)]
+pub struct Sim {
+    pub plan: Rc<Plan>,
+    world: Rc<RefCell<World>>,
+    outbox: Arc<Outbox>,
+}
+
+impl Outside {
+    pub fn after(&mut self, ms: u64, place: Place, event: Event) {
+        self.events.entry(self.now + ms).or_default().push((place, event));
+    }
+
+    /// What arrives is what the codec made of it.
+    pub fn send(&mut self, from: Sender, to: &[PeerKey], message: &Message) {
+        let bytes = codec::encode(message);
+        (self.now, from, to, &bytes).hash(&mut self.digest);
+        let message = Rc::new(codec::decode::<Message>(&bytes).expect("what was encoded decodes"));
+        let arrival = |key: &PeerKey| Event::Arrives { from, key: *key, message: message.clone() };
+        for key in to {
+            if *key == from.1 {
+                self.after(0, from.0, arrival(key));
+                continue;
+            }
+            for place in
+                self.places.get(key).into_iter().flatten().filter(|to| self.network.reaches(from.0, **to))
+            {
+                for delay in self.network.delays_ms(&mut self.rng).into_iter().flatten() {
+                    self.events.entry(self.now + delay).or_default().push((*place, arrival(key)));
+                }
+            }
+        }
+    }
+
+    pub fn digest(&self) -> u64 {
+        self.digest.finish()
+    }
+}
+
+impl World {
+    fn happen(&mut self, place: Place, event: Event) {
+        let outside = &mut self.outside;
+        if let Event::Arrives { from, key, message } = &event {
+            if !outside.network.reaches(from.0, place) {
+                return;
+            }
+            tracing::trace!("{} ms, {} to {place}: {:.400}", outside.now, from.0, format!("{message:?}"));
+            let client = self.clients.get(&place).map(|(key, _)| key);
+            if client != Some(key) && self.hosts.get(place).is_none_or(|host| !host.is_up()) {
+                return outside.after(1 + outside.network.weather.delay_ms, from.0, Event::LinkDown(*key));
+            }
+        }
+        match (self.hosts.get_mut(place), self.clients.get(&place), event) {
+            (Some(host), _, event) => host.happen(outside, event),
+            (_, Some((_, inbox)), Event::Arrives { from, message, .. }) => {
+                inbox.heard(from.1, Rc::unwrap_or_clone(message));
+            }
+            (_, Some((_, inbox)), Event::LinkDown(peer)) => {
+                inbox.link_down(peer, links::Fault::Unreachable("it is down".into()));
+            }
+            _ => {}
+        }
+    }
+
+    /// Does all that is due, and returns when more will be.
+    fn catch_up(&mut self) -> u64 {
+        while let Some(due) = self.outside.events.first_entry().filter(|due| *due.key() <= self.outside.now) {
+            due.remove().into_iter().for_each(|(place, event)| self.happen(place, event));
+        }
+        self.outside.events.keys().next().copied().unwrap_or(self.outside.now + 1000)
+    }
+}
+
+impl Sim {
+    pub fn new(plan: Plan) -> Self {
+        let genesis = plan.genesis();
+        let twins = (0..plan.peers.len()).filter(|peer| plan.peers[*peer].has_twin);
+        let peers = (0..plan.peers.len()).chain(twins).enumerate();
+        let hosts: Vec<_> = peers.map(|(place, peer)| Host::found(&plan, &genesis, place, peer)).collect();
+        let mut places = HashMap::<_, Vec<_>>::new();
+        hosts.iter().for_each(|host| places.entry(host.key).or_default().push(host.place));
+        let weather = Weather { delay_ms: plan.latency_ms, ..Weather::default() };
+        let outside = Outside {
+            oracle: Oracle::new(genesis.clone(), hosts.iter().map(|host| (host.key, host.is_faulty))),
+            rng: ChaCha8Rng::seed_from_u64(!plan.seed),
+            network: Network { weather, ..Network::default() },
+            report: Report::default(),
+            began: Instant::now(),
+            now: 0,
+            events: BTreeMap::new(),
+            digest: DefaultHasher::new(),
+            genesis,
+            places,
+        };
+        let world = Rc::new(RefCell::new(World { outside, hosts, clients: BTreeMap::new() }));
+        Self { plan: Rc::new(plan), world, outbox: Arc::default() }
+    }
+
+    /// Runs the hosts and the network, until something panics.
+    pub async fn turn(&self) {
+        while !crate::has_panicked() {
+            let next = {
+                let mut world = self.borrow();
+                for (from, to, message) in self.outbox.sent.lock().expect("one thread").drain(..) {
+                    world.outside.send(from, &[to], &message);
+                }
+                let next = world.catch_up();
+                world.outside.began + Duration::from_millis(next)
+            };
+            let _ = timeout_at(next, self.outbox.stirred.notified()).await;
+        }
+    }
+
+    fn borrow(&self) -> RefMut<'_, World> {
+        let mut world = self.world.borrow_mut();
+        world.outside.now = world.outside.began.elapsed().as_millis() as u64;
+        world
+    }
+
+    /// Changes the world, which may give it more to do.
+    pub fn with<T>(&self, change: impl FnOnce(&mut World) -> T) -> T {
+        self.outbox.stirred.notify_one();
+        change(&mut self.borrow())
+    }
+
+    pub fn oracle(&self) -> RefMut<'_, Oracle> {
+        RefMut::map(self.borrow(), |world| &mut world.outside.oracle)
+    }
+
+    pub fn chance(&self, of: f64) -> bool {
+        self.borrow().outside.rng.random_bool(of)
+    }
+
+    pub fn within<T: SampleUniform>(&self, range: impl SampleRange<T>) -> T {
+        self.borrow().outside.rng.random_range(range)
+    }
+
+    pub fn one_of<T: Clone>(&self, all: &[T]) -> T {
+        all[self.within(0..all.len())].clone()
+    }
+
+    pub fn count(&self, what: impl ToString) {
+        self.borrow().outside.report.add(what, 1);
+    }
+
+    pub fn now_ms(&self) -> u64 {
+        self.borrow().outside.now
+    }
+
+    pub async fn rest_ms(&self, range: std::ops::RangeInclusive<u64>) {
+        sleep(Duration::from_millis(self.within(range))).await;
+    }
+
+    /// Starts a client in `office`, in place of the one that was there.
+    pub fn connect(&self, office: usize, patience: Duration) -> client::Client {
+        let world = &mut *self.borrow();
+        let outside = &mut world.outside;
+        let from = (world.hosts.len() + office, PeerKey(outside.rng.random()));
+        let line = Line { from, outbox: self.outbox.clone(), began: outside.began };
+        let config = client::Config { patience, ..client::Config::new(outside.genesis.clone()) };
+        let (client, inbox) =
+            client::Client::over(config, line, outside.rng.random()).expect("it has no file");
+        outside.places.insert(from.1, vec![from.0]);
+        world.clients.insert(from.0, (from.1, inbox));
+        client
+    }
+}
