@@ -20,9 +20,9 @@ use crate::gateway::shapes::{
 pub const EXIT_CODES: &str = "\
 Exit codes:
   0  done
-  1  an error; nothing was saved
-  2  a mistake in the command; nothing was saved
-  3  taken, or no longer yours to release; nothing was saved
+  1  an error; this command saved nothing
+  2  a mistake in the command, which saved nothing
+  3  taken, no longer yours to release, or proved by `outcome` not to be saved
   4  undecided: it may still be saved, so look it up before booking elsewhere
   5  denied; nothing was saved";
 
@@ -130,7 +130,7 @@ pub enum Command {
 #[derive(Debug, clap::Args)]
 pub struct How {
     /// Print JSON
-    #[arg(long, env = "HARBORLINE_JSON")]
+    #[arg(long, env = "HARBORLINE_JSON", value_parser = clap::builder::FalseyValueParser::new())]
     json: bool,
     #[command(flatten)]
     whose: Whose,
@@ -176,9 +176,12 @@ pub fn run(command: Command) -> ExitCode {
             how.write("/v1/moves", &shapes::Move { from: held(key, and, value), any_of })
         }
         Command::Watch { path, from, how } => how.run(|gateway| watch(gateway, path, *from, how)),
-        Command::Outcome { ticket, how } => {
-            how.run(|gateway| how.answer(&gateway.get(&format!("/v1/outcomes/{ticket}"), &[])?))
-        }
+        Command::Outcome { ticket, how } => how.run(|gateway| {
+            let answer: Answer = gateway.get(&format!("/v1/outcomes/{ticket}"), &[])?;
+            // A script must not take a peer that is down for proof that nothing was saved.
+            how.answer(&answer)
+                .map(|code| if answer.result == Ending::Failed { ExitCode::from(3) } else { code })
+        }),
         Command::Status { how } => how.run(|gateway| status(&gateway.get("/v1/status", &[])?, how)),
     }
 }

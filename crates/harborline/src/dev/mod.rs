@@ -11,6 +11,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::value_parser;
@@ -176,6 +177,7 @@ impl Federation {
             tokio::select! {
                 height = &mut ready => return height,
                 death = self.processes.next_death() => warn!("{death}"),
+                () = tokio::time::sleep(Duration::from_secs(30)) => warn!("still starting: `harborline status` says why"),
             }
             if self.processes.live().lock().is_empty() {
                 bail!("every peer stopped before the federation was ready");

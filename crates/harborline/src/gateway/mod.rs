@@ -28,13 +28,14 @@ use self::guard::Refusal;
 
 const DOCUMENT: &str = "/openapi.json";
 
-/// Reads and bookings for one broker's programs, verified by that broker's own peer.
-///
-/// A key goes in a path as it is, slashes and all. A write that is well formed is answered with 200 whatever
-/// became of it, and its `result` says whether it was saved.
 #[derive(utoipa::OpenApi)]
 #[openapi(
-    info(title = "Harborline"),
+    info(
+        title = "Harborline",
+        description = "Reads and bookings for one broker's programs, verified by that broker's own peer. A key goes \
+            in a path as it is, slashes and all. A write that is well formed is answered with 200 whatever became \
+            of it, and its `result` says whether it was saved."
+    ),
     security(("token" = [])),
     components(schemas(shapes::Problem, shapes::Changes, shapes::Displaced))
 )]

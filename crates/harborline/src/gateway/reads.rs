@@ -9,6 +9,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use client::At;
 use proofs::committee::{QUORUM, SEATS};
+use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{Folder, Height};
 use protocol::seat::SeatStatus;
 use serde::Deserialize;
@@ -45,14 +46,23 @@ pub struct Page {
 
 impl Gateway {
     /// A read is no lower than this peer's own height, so that it is never behind what `status` has shown.
-    pub fn floor(&self, min_height: Option<u64>) -> Height {
-        self.peer.status().node.tip.height.max(Height(min_height.unwrap_or(0)))
+    pub fn floor(&self) -> Height {
+        self.peer.status().node.tip.height
+    }
+
+    /// A read waits for a height that the log will soon reach, and for no other.
+    async fn soon(&self, height: Option<u64>) -> Result<Height, Refusal> {
+        let height = Height(height.unwrap_or(0));
+        let advice =
+            |_| Refusal::bad(format!("the log is far from height {height}: name one that an answer gave"));
+        self.client().await?;
+        self.reached(height.minus(WINDOW_BLOCKS)).await.map_err(advice).map(|()| height)
     }
 
     /// Refuses a height that no peer can show yet, which would otherwise be waited for.
     pub async fn reached(&self, height: Height) -> Result<(), Refusal> {
         let client = self.client().await?;
-        if height <= self.floor(None).max(client.tip().height)
+        if height <= self.floor().max(client.tip().height)
             || matches!(timeout(REACH_TIME_MAX, client.header(height)).await, Ok(Ok(_)))
         {
             return Ok(());
@@ -124,8 +134,8 @@ pub async fn key(
     Query(fresh): Query<Fresh>,
 ) -> Reply<Reading> {
     let key = shapes::key(&key)?;
-    let read =
-        gateway.client().await?.get(std::slice::from_ref(&key), gateway.floor(fresh.min_height)).await?;
+    let lowest = gateway.soon(fresh.min_height).await?.max(gateway.floor());
+    let read = gateway.client().await?.get(std::slice::from_ref(&key), lowest).await?;
     Ok(Json(Reading { row: gateway.row(&key, read.rows[0].row()), height: read.header.height.0 }))
 }
 
@@ -142,7 +152,9 @@ pub async fn folder(
     Query(page): Query<Page>,
 ) -> Reply<Listing> {
     let (folder, after) = (Folder::new(&folder)?, page.after.as_deref().map(shapes::key).transpose()?);
-    let at = page.height.map(Height).map_or_else(|| At::AtLeast(gateway.floor(page.min_height)), At::Exactly);
+    let height = gateway.soon(page.height.or(page.min_height)).await?;
+    let at =
+        if page.height.is_some() { At::Exactly(height) } else { At::AtLeast(height.max(gateway.floor())) };
     let limit = page.limit.map_or(usize::MAX, |limit| limit.get() as usize);
     let listing = gateway.client().await?.page(&folder, after.as_ref(), at, limit).await?;
     Ok(Json(Listing {

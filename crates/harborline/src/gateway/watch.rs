@@ -61,7 +61,7 @@ pub async fn watch(
     let last = headers.get("last-event-id").map(|id| id.to_str().ok().and_then(|id| id.parse().ok()));
     let last =
         last.map(|id| id.ok_or_else(|| Refusal::bad("Last-Event-ID is a height: copy it from an event")));
-    let from = last.transpose()?.or(start.from).map_or_else(|| gateway.floor(None), Height);
+    let from = last.transpose()?.or(start.from).map_or_else(|| gateway.floor(), Height);
     let client = gateway.client().await?;
     gateway.reached(from).await?;
 

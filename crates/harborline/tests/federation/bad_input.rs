@@ -71,6 +71,7 @@ fn the_gateway_says_what_to_change() {
     refuses(&format!("GET /v1/keys/{long}"), &[], "", 400, "at most 200 bytes");
     refuses("GET /v1/keys/dock/%ff", &[], "", 400, "UTF-8");
     refuses("GET /v1/keys/dock/a?min_height=soon", &[], "", 400, "min_height");
+    refuses("GET /v1/keys/dock/a?min_height=1000000", &[], "", 400, "far from height");
     refuses("GET /v1/folders/dock/ORD-17", &[], "", 400, "ends in a slash");
     refuses("GET /v1/blocks/first", &[], "", 400, "first");
     refuses("GET /v1/outcomes/7", &[], "", 400, "ticket");

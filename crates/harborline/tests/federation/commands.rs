@@ -35,7 +35,12 @@ fn a_dispatchers_day() {
     watch.line_with(&format!("{SLOT} = \"L1\", written by b0"));
     assert!(watch.line_with("displaced").contains("deleted by b1"));
 
+    let denied = run(federation.command("put @b1/notes/a mine").env("HARBORLINE_JSON", "1")).json(5);
+    let look_up = format!("outcome {}", denied["ticket"].as_str().unwrap());
+    federation.run(&look_up).says(5, "never will be");
+
     federation.peers[0].kill();
+    federation.run(&look_up).says(1, "does not answer");
     federation.run(&format!("book {SLOT} L3")).says(1, "Nothing changed");
 }
 

@@ -55,6 +55,7 @@ fn write_skew_is_refused() {
     has(&second, json!({"outcome": "conflict"}));
     let why = second["message"].as_str().unwrap();
     assert!(why.contains(keys[0]) && why.contains(&first["height"].to_string()), "{why}");
+    federation.run(&format!("outcome {}", second["ticket"].as_str().unwrap())).says(3, "never will be");
     has(&ann.read(keys[1], &second), json!({"value": "yes"}));
 }
 
