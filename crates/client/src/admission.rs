@@ -205,9 +205,9 @@ mod tests {
         ended: Option<Duration>,
     }
 
-    /// Offers load in spells of so many milliseconds at so many a second, to a server that takes `CAPACITY` a
+    /// Offers load in spells of so many milliseconds at so many a second, to a server that takes `capacity` a
     /// second and does nothing during `stall`. One operation in 20 is broker 1's, and the rest are broker 0's.
-    async fn offer(spells: &[(u32, u32)], stall: std::ops::Range<u64>) -> Vec<Served> {
+    async fn offer(capacity: u32, spells: &[(u32, u32)], stall: std::ops::Range<u64>) -> Vec<Served> {
         let (admission, start) = (Arc::new(Admission::default()), Instant::now());
         let stall = start + Duration::from_secs(stall.start)..start + Duration::from_secs(stall.end);
         let (free_at, mut all, mut due) = (Arc::new(Mutex::new(start)), JoinSet::new(), Duration::ZERO);
@@ -224,7 +224,7 @@ mod tests {
                     let began = Instant::now();
                     let turn = began.max(*free_at.lock());
                     let turn = if stall.contains(&turn) { stall.end } else { turn };
-                    *free_at.lock() = turn + Duration::from_secs(1) / CAPACITY;
+                    *free_at.lock() = turn + Duration::from_secs(1) / capacity;
                     sleep(turn - began + UNLOADED).await;
                     admission.note(began);
                     Served { broker, due, ended: Some(start.elapsed()) }
@@ -236,7 +236,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn overload_keeps_goodput_spares_a_quiet_broker_and_leaves_no_trace() {
-        let all = offer(&[(60_000, 3 * CAPACITY), (15_000, CAPACITY / 2)], 0..0).await;
+        let all = offer(CAPACITY, &[(60_000, 3 * CAPACITY), (15_000, CAPACITY / 2)], 0..0).await;
         let (minute, second) = (Duration::from_secs(60), Duration::from_secs(1));
         let done = all.iter().filter(|each| each.ended.is_some_and(|ended| ended < minute)).count();
         assert!(done as u32 > CAPACITY * 60 * 95 / 100, "{done}");
@@ -253,19 +253,25 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_stall_and_then_a_burst_refuse_nothing() {
-        let all = offer(&[(8000, CAPACITY / 2), (10, 50_000), (3000, CAPACITY / 2)], 3..5).await;
+        let all = offer(CAPACITY, &[(8000, CAPACITY / 2), (10, 50_000), (3000, CAPACITY / 2)], 3..5).await;
         assert!(all.iter().all(|each| each.ended.is_some()));
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_burst_larger_than_the_window_waits_and_is_not_refused() {
-        let all = offer(&[(50, 100_000)], 0..0).await;
+        let all = offer(CAPACITY, &[(50, 100_000)], 0..0).await;
         assert!(all.len() > WINDOW_START && all.iter().all(|each| each.ended.is_some()));
     }
 
     #[tokio::test(start_paused = true)]
+    async fn a_peak_from_a_cold_start_and_through_a_stall_refuses_nothing() {
+        let all = offer(50_000, &[(9000, 30_000)], 4..6).await;
+        assert!(all.iter().all(|each| each.ended.is_some()));
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn nothing_is_refused_once_a_long_stalls_backlog_has_drained() {
-        let all = offer(&[(40_000, CAPACITY / 10)], 3..23).await;
+        let all = offer(CAPACITY, &[(40_000, CAPACITY / 10)], 3..23).await;
         assert!(all.iter().all(|each| each.ended.is_some() || each.due < Duration::from_secs(26)));
     }
 }
