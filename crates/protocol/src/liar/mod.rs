@@ -166,10 +166,10 @@ impl Liar {
     /// Stands in for [`Node::handle`].
     pub fn handle(&mut self, node: &mut Node, now: Now, mut input: Input, out: &mut Effects) {
         match &input {
-            Input::Heard(client, Message::Submit { transactions, .. }) => {
-                if self.swallows(*client, transactions, out) {
-                    input = Input::Woke;
-                }
+            Input::Heard(client, Message::Submit { transactions, .. })
+                if self.swallows(*client, transactions, out) =>
+            {
+                input = Input::Woke;
             }
             Input::Heard(_, Message::Seat(SeatMessage::Certificates(all))) => {
                 self.note_certificates(all, out)
@@ -199,7 +199,9 @@ impl Liar {
                 effect => out.push(effect),
             }
         }
-        while let Some((_, to, message)) = self.delayed.pop_front_if(|(at, ..)| *at <= now.tick) {
+        while self.delayed.front().is_some_and(|(at, ..)| *at <= now.tick)
+            && let Some((_, to, message)) = self.delayed.pop_front()
+        {
             out.send(to, message);
         }
     }
