@@ -13,6 +13,7 @@ macro_rules! warn {
     };
 }
 
+mod bulk;
 mod demo;
 mod desk;
 mod dev;
@@ -40,6 +41,7 @@ enum Command {
     Demo,
     Dev(dev::Args),
     Peer(serve::Args),
+    Roots(bulk::RootsArgs),
     #[command(flatten)]
     Desk(desk::Command),
     #[command(
@@ -77,6 +79,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Demo => Runtime::new()?.block_on(demo::run())?,
         Command::Dev(args) => Runtime::new()?.block_on(dev::run(&args))?,
         Command::Peer(args) => serve::run(&args)?,
+        Command::Roots(args) => bulk::print_roots(&args)?,
         Command::Desk(command) => return Ok(desk::run(command)),
         Command::Workload(args) => load::workload::run(&args)?,
         Command::Bench(args) => say!("{}", Runtime::new()?.block_on(load::bench::run(&args))?),

@@ -34,6 +34,11 @@ pub fn found(data: &Path, federation: FederationId) -> Result<(), CannotStart> {
     Store::found(data.files(), federation).map_err(|error| unusable(&data.path, error))
 }
 
+/// Where a peer keeps its rows. A founder's may be put there before it first starts.
+pub fn rows_file(data: &Path) -> PathBuf {
+    data.join("rows")
+}
+
 pub struct Data {
     path: PathBuf,
     _lock: File,
@@ -64,8 +69,7 @@ impl Data {
 
     pub fn rows(&self) -> Result<Arc<dyn keeper::Disk>, CannotStart> {
         Ok(Arc::new(
-            store::rows::RowFile::open(self.path.join("rows"))
-                .map_err(|error| unusable(&self.path, error))?,
+            store::rows::RowFile::open(rows_file(&self.path)).map_err(|error| unusable(&self.path, error))?,
         ))
     }
 

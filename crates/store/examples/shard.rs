@@ -9,7 +9,7 @@ use harborline_store::rows::RowFile;
 use proofs::row::{Path, Row};
 use proofs::tree::Tree;
 use proofs::{Key, Shard, Value};
-use protocol::keeper::{Disk, import};
+use protocol::keeper::{Disk, import, in_order};
 
 const ROWS: u32 = 2_000_000;
 const READS: u32 = 100_000;
@@ -25,7 +25,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let value = || Value::new(vec![7; 100 - key(0).as_str().len()]).ok();
         let row =
             |n| Row { key: key(n), value: value(), writer: Default::default(), position: Default::default() };
-        import(&file, Shard(0), (0..ROWS).map(row).collect())?;
+        import(&[&file], Shard(0), in_order((0..ROWS).map(row).collect()))?;
         println!("imported in {:.1?}", start.elapsed());
     } else {
         let tree = Tree::over(&*file.rows(Shard(0))?)?;

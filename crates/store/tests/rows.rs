@@ -8,7 +8,7 @@ use proofs::run::Run;
 use proofs::tree::Tree;
 use proofs::trie::Span;
 use proofs::{BrokerId, Height, Key, PeerId, Position, Shard, Writer};
-use protocol::keeper::{Change, Disk, Mark, MemoryDisk, Save, import};
+use protocol::keeper::{Change, Disk, Mark, MemoryDisk, Save, import, in_order};
 
 const SHARD: Shard = Shard(3);
 /// The hashes of these two start with the same six bytes, which is all that is stored of them.
@@ -65,9 +65,9 @@ fn it_holds_what_the_simulated_disk_holds() {
     let path = folder.path().join("rows");
     for disk in [&RowFile::open(&path).unwrap() as &dyn Disk, &memory] {
         assert_eq!((disk.marked(SHARD), scan(disk, Span::ALL)), (Ok(None), Vec::new()));
-        let root = import(disk, SHARD, rows(0)).unwrap();
+        let root = import(&[disk], SHARD, in_order(rows(0))).unwrap();
         assert_eq!(Tree::over(&*disk.rows(SHARD).unwrap()).unwrap().root(), root);
-        import(disk, Shard(4), rows(0)).unwrap();
+        import(&[disk], Shard(4), in_order(rows(0))).unwrap();
         disk.write(&[overwrites(), Change::Clear(Shard(4))]).unwrap();
     }
 
@@ -88,7 +88,7 @@ fn it_holds_what_the_simulated_disk_holds() {
 fn a_file_in_use_is_neither_opened_nor_thrown_away() {
     let folder = tempfile::tempdir().unwrap();
     let file = RowFile::open(folder.path().join("rows")).unwrap();
-    import(&file, SHARD, rows(0)).unwrap();
+    import(&[&file], SHARD, in_order(rows(0))).unwrap();
     assert!(RowFile::open(folder.path().join("rows")).is_err());
     drop(file);
     assert_eq!(RowFile::open(folder.path().join("rows")).unwrap().shards(), Ok(vec![SHARD]));
@@ -98,7 +98,7 @@ fn a_file_in_use_is_neither_opened_nor_thrown_away() {
 fn a_damaged_file_opens_with_all_of_its_rows_or_with_none() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("rows");
-    let root = import(&RowFile::open(&path).unwrap(), SHARD, rows(0)).unwrap();
+    let root = import(&[&RowFile::open(&path).unwrap()], SHARD, in_order(rows(0))).unwrap();
     let sound = std::fs::read(&path).unwrap();
     let flipped = (0..sound.len()).step_by(4096 + 97).map(|index| {
         let mut bytes = sound.clone();
@@ -113,7 +113,7 @@ fn a_damaged_file_opens_with_all_of_its_rows_or_with_none() {
             assert_eq!(Tree::over(&*file.rows(SHARD).unwrap()).unwrap().root(), root);
         } else {
             thrown_away += 1;
-            assert_eq!(import(&file, SHARD, rows(0)).unwrap(), root);
+            assert_eq!(import(&[&file], SHARD, in_order(rows(0))).unwrap(), root);
         }
     }
     assert!(thrown_away > 10);

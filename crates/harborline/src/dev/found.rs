@@ -8,13 +8,15 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use proofs::bls::VotingSecret;
+use proofs::codec::List;
 use proofs::genesis::{self, Founding};
 use proofs::registry::{Broker, Name, Namespace, Peer, Registry, Sharing, Voter};
-use proofs::{BrokerId, Genesis, Hash, SecretKey, Shards, Time};
+use proofs::{BrokerId, Genesis, Hash, PeerId, SecretKey, Shards, Time};
 use rayon::prelude::*;
 
 use super::ports::Claims;
 use super::{Args, peer_home};
+use crate::bulk::Founder;
 use crate::home::{Secrets, Settings, write_private};
 
 const PEERS_DEFAULT: u32 = 4;
@@ -58,13 +60,24 @@ pub fn found(args: &Args, dir: &Path, claims: &mut Claims) -> Result<()> {
     let place = |number: u32| (&hosts[number as usize % hosts.len()], number as usize / hosts.len());
     let addresses = (0..peers).map(place).map(|(host, nth)| format!("{host}:{}", link_ports[nth]));
 
+    let registry = Arc::new(registry(seed, addresses.collect(), brokers, settings)?);
+    let founder = |&number: &u32| {
+        let data = peer_home(dir, number).data();
+        // A founding that was cut short may have left it half made.
+        _ = fs::remove_dir_all(&data);
+        fs::create_dir_all(&data).with_context(|| format!("cannot make {}", data.display()))?;
+        Ok(Founder { data, shards: registry.shards_kept_by(PeerId(number)) })
+    };
+    let founders = local.iter().map(founder).collect::<Result<Vec<_>>>()?;
+    let imported = List::first_of(args.rows.preload(settings.shards, &founders, args.roots.as_ref())?);
+
     let genesis = Genesis::new(Founding {
         name: name("dev"),
         // Machines that share a seed do not share a clock.
         time: if args.seed.is_some() { Time(0) } else { crate::now() },
         settings,
-        registry: Arc::new(registry(seed, addresses.collect(), brokers, settings)?),
-        imported: Default::default(),
+        registry,
+        imported,
     })?;
     let file = genesis.to_file();
 
@@ -86,8 +99,6 @@ pub fn found(args: &Args, dir: &Path, claims: &mut Claims) -> Result<()> {
             token: hex::encode(rand::random::<[u8; 16]>()),
         };
         let home = peer_home(dir, number);
-        // A founding that was cut short may have left it half made.
-        _ = fs::remove_dir_all(home.data());
         home.create(&file, &settings, &secrets)?;
         anyhow::Ok(peer::found(&home.data(), genesis.id())?)
     })?;

@@ -43,6 +43,8 @@ pub struct Args {
     /// The share of the stake that misbehaves in every role: the last brokers, as many as fit within it
     #[arg(long, value_name = "PERCENT", default_value_t = 0.0)]
     pub liars: f64,
+    #[command(flatten)]
+    pub rows: crate::bulk::Source,
     /// Blocks in an epoch [default: 100, or 300 with over 300 peers]
     #[arg(long)]
     pub epoch_blocks: Option<u64>,
@@ -67,6 +69,9 @@ pub struct Args {
     /// Any text. All the keys are made from it, so whoever knows it can act as any broker
     #[arg(long, env = "HARBORLINE_SEED", hide_env_values = true, help_heading = MACHINES)]
     pub seed: Option<String>,
+    /// What `harborline roots` printed for these rows. Without it, each machine hashes every shard
+    #[arg(long, value_name = "FILE", help_heading = MACHINES)]
+    pub roots: Option<PathBuf>,
 }
 
 const MACHINES: &str = "On several machines";

@@ -5,12 +5,10 @@ use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofs::row::{Kept, Past, Path, Row};
+use proofs::row::{Kept, Path};
 use proofs::run::{Link, Run};
-use proofs::tree::{Damaged, Planter, Rows};
-use proofs::{Hash, Height, Key, Shard};
-
-use super::versions::start_of;
+use proofs::tree::{Damaged, Rows};
+use proofs::{Height, Key, Shard};
 
 /// Says what a shard's stored rows are.
 ///
@@ -66,36 +64,6 @@ pub trait Disk: Send + Sync {
 
     /// Makes all of the changes durable, in order, or none. Reads do not wait for it.
     fn write(&self, changes: &[Change]) -> io::Result<()>;
-}
-
-/// Stores a shard's rows as of genesis, in place of all that it had, and returns its tree's root.
-///
-/// The rows may come in any order, and must be at height 0. Of several with one key, the last wins.
-pub fn import(disk: &dyn Disk, shard: Shard, rows: Vec<Row>) -> io::Result<Hash> {
-    let rows = sorted(rows);
-    let root = root(&rows);
-    let save = Save { shard, rows: vec![Arc::new(rows)], runs: Vec::new(), mark: Mark::genesis() };
-    disk.write(&[Change::Clear(shard), Change::Save(save.into())]).map(|()| root)
-}
-
-/// The root that [`import`] would return, for a founder who does not keep the shard.
-pub fn imported_root(rows: Vec<Row>) -> Hash {
-    root(&sorted(rows))
-}
-
-fn sorted(rows: Vec<Row>) -> Vec<Kept> {
-    let mut rows: Vec<_> = rows.into_iter().rev().map(|row| Kept::new(row, Past::default())).collect();
-    // Numbers sort much faster than paths, and leave little for the second sort to do.
-    rows.sort_by_cached_key(|kept| start_of(&kept.path));
-    rows.sort_by(|a, b| a.path.cmp(&b.path));
-    rows.dedup_by(|a, b| a.path == b.path);
-    rows
-}
-
-fn root(sorted: &[Kept]) -> Hash {
-    let mut planter = Planter::default();
-    sorted.iter().for_each(|kept| planter.push(kept));
-    planter.finish().root()
 }
 
 /// A disk for simulations. Every write is durable at once, so to lose one, never run its job.

@@ -10,6 +10,7 @@ mod context;
 mod disk;
 mod folds;
 mod holding;
+mod import;
 mod job;
 mod message;
 mod serve;
@@ -27,8 +28,9 @@ use proofs::tree::Damaged;
 use proofs::{CertifiedHeader, Contact, Genesis, Height, PeerId, PeerKey, Shard, Shards, trie};
 
 use self::context::Context;
-pub use self::disk::{Change, Disk, Mark, MemoryDisk, Save, import, imported_root};
+pub use self::disk::{Change, Disk, Mark, MemoryDisk, Save};
 use self::holding::{Holding, Stage};
+pub use self::import::{import, in_order};
 pub use self::job::{Done, Job};
 use self::job::{Finding, Outcome, Spell};
 pub use self::message::{Answer, At, Feed, Question};

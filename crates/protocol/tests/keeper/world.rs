@@ -136,9 +136,10 @@ impl World {
         let root = |shard| {
             let rows: Vec<_> =
                 imported.iter().filter(|row| shards.of(&row.key.folder_hash()) == shard).cloned().collect();
-            let root = keeper::imported_root(rows.clone());
+            let rows = keeper::in_order(rows);
+            let root = keeper::import(&[], shard, rows.clone()).unwrap();
             for machine in machines.iter().rev().skip(1).filter(|_| !rows.is_empty()) {
-                assert_eq!(keeper::import(&*machine.disk, shard, rows.clone()).unwrap(), root);
+                assert_eq!(keeper::import(&[&*machine.disk], shard, rows.clone()).unwrap(), root);
             }
             root
         };

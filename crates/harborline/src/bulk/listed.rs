@@ -1,0 +1,67 @@
+//! Rows from a file, in any order. They are dealt into a scratch file for each shard, so that only the shards
+//! being built are ever in memory.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, BufWriter, Seek, Write};
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use proofs::codec::{decode, encode};
+use proofs::row::Row;
+use proofs::{Key, Shard, Shards, Value};
+use protocol::keeper::in_order;
+use serde::Deserialize;
+
+use super::{ByShard, InOrder};
+
+#[derive(Deserialize)]
+struct Line {
+    key: String,
+    value: String,
+}
+
+/// Only the wanted shards have a scratch file.
+pub struct Listed(Vec<Option<Mutex<Scratch>>>);
+
+/// A file, and how many rows it has.
+type Scratch = (BufWriter<File>, u32);
+
+fn parse(line: &str) -> Result<Row> {
+    let line: Line = serde_json::from_str(line)?;
+    let (key, value) = (Key::new(&line.key)?, Some(Value::new(line.value)?));
+    Ok(Row { key, value, writer: Default::default(), position: Default::default() })
+}
+
+impl Listed {
+    pub fn new(path: &Path, shards: Shards, wanted: &[bool]) -> Result<Self> {
+        let scratch = || tempfile::tempfile().map(|file| Mutex::new((BufWriter::new(file), 0)));
+        let files = wanted.iter().map(|wanted| wanted.then(scratch).transpose());
+        let mut listed = Self(files.collect::<Result<_, _>>().context("cannot make a scratch file")?);
+        let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
+        for (number, line) in (1u64..).zip(BufReader::new(file).lines()) {
+            let row = line.map_err(Into::into).and_then(|line| parse(&line));
+            let row = row.with_context(|| format!("line {number} of {} is not a row", path.display()))?;
+            listed.add(&row, shards)?;
+        }
+        Ok(listed)
+    }
+
+    fn add(&mut self, row: &Row, shards: Shards) -> Result<()> {
+        if let Some(scratch) = &mut self.0[usize::from(shards.of(&row.key.folder_hash()).0)] {
+            let (file, count) = scratch.get_mut();
+            file.write_all(&encode(row)).context("cannot write a scratch file")?;
+            *count += 1;
+        }
+        Ok(())
+    }
+}
+
+impl ByShard for Listed {
+    fn rows(&self, shard: Shard) -> Result<InOrder<'_>> {
+        let (file, count) = &mut *self.0[usize::from(shard.0)].as_ref().expect("it was wanted").lock();
+        let mut bytes = encode(count);
+        file.rewind().and_then(|()| std::io::copy(file.get_mut(), &mut bytes))?;
+        Ok(Box::new(in_order(decode(&bytes)?).into_iter()))
+    }
+}

@@ -1,0 +1,48 @@
+//! A shard's rows as of genesis, streamed onto disks. A shard whose import was cut short does not pass for whole.
+
+use std::io;
+use std::sync::Arc;
+
+use proofs::row::{Kept, Past, Row};
+use proofs::tree::Planter;
+use proofs::{Hash, Shard};
+
+use super::disk::{Change, Disk, Mark, Save};
+use super::versions::start_of;
+
+/// Each write costs two syncs, and its rows are all that is in memory.
+const WRITE_BYTES: usize = 4 << 20;
+
+/// Stores a shard's rows on each of `disks`, in place of all that it had, and returns its tree's root.
+///
+/// The rows must be at height 0, and [`in_order`].
+pub fn import(disks: &[&dyn Disk], shard: Shard, rows: impl IntoIterator<Item = Kept>) -> io::Result<Hash> {
+    let (mut planter, mut rows) = (Planter::default(), rows.into_iter().peekable());
+    let mut clear = Some(Change::Clear(shard));
+    loop {
+        let (mut taken, mut bytes) = (Vec::new(), 0);
+        while let Some(kept) = rows.next_if(|_| bytes < WRITE_BYTES) {
+            planter.push(&kept);
+            bytes += kept.bytes();
+            taken.extend((!disks.is_empty()).then_some(kept));
+        }
+        let is_last = rows.peek().is_none();
+        let mark = if is_last { Mark::genesis() } else { Mark::default() };
+        let save = Save { shard, rows: vec![Arc::new(taken)], runs: Vec::new(), mark };
+        let changes = Vec::from_iter(clear.take().into_iter().chain([Change::Save(save.into())]));
+        disks.iter().try_for_each(|disk| disk.write(&changes))?;
+        if is_last {
+            return Ok(planter.finish().root());
+        }
+    }
+}
+
+/// Puts one shard's rows in the trie's order. Of several with one key, the last wins.
+pub fn in_order(rows: Vec<Row>) -> Vec<Kept> {
+    let mut rows: Vec<_> = rows.into_iter().rev().map(|row| Kept::new(row, Past::default())).collect();
+    // Numbers sort much faster than paths, and leave little for the second sort to do.
+    rows.sort_by_cached_key(|kept| start_of(&kept.path));
+    rows.sort_by(|a, b| a.path.cmp(&b.path));
+    rows.dedup_by(|a, b| a.path == b.path);
+    rows
+}
