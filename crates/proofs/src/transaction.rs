@@ -156,7 +156,9 @@ impl Transaction {
     }
 
     fn limited(self: Arc<Self>, id: TransactionId) -> Result<SignedTransaction, BadTransaction> {
-        if self.offer.name_count() > NAMES_MAX || self.offer.writes_max() > WRITES_MAX {
+        // Every seat checks the holders while a round waits, and only names are weighed for that.
+        let shown: usize = self.offer.holders.iter().map(|(keys, _)| keys.len()).sum();
+        if !(shown..=NAMES_MAX).contains(&self.offer.name_count()) || self.offer.writes_max() > WRITES_MAX {
             return Err(BadTransaction::TooManyKeys);
         }
         match encoded_len(&self) {

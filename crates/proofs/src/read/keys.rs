@@ -47,15 +47,6 @@ impl ProvenRow {
     }
 }
 
-/// What a proof shows if, and only if, `table` is the shard table's root at `height`.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Implied<'a> {
-    pub table: Hash,
-    pub height: Height,
-    /// The newest write to each key.
-    pub rows: &'a [Option<Row>],
-}
-
 impl ReadProof {
     pub const KEYS_MAX: usize = 1024;
 
@@ -92,9 +83,12 @@ impl ReadProof {
         self.chain.entry.height
     }
 
-    /// Checks all that can be checked without a header. `keys` must be in the order that they were asked.
-    pub fn implied(&self, keys: &[Key]) -> Result<Implied<'_>, BadProof> {
+    /// One row for each of `keys`, which must be in the order that they were asked.
+    pub fn check(&self, table: Hash, keys: &[Key]) -> Result<Vec<ProvenRow>, BadProof> {
+        // Each key is looked for in each run, so the runs must be real and unfolded before that work is done.
         let entry = &self.chain.entry;
+        let folded = entry.check(table)?.folded;
+        BadProof::unless(self.chain.base.height >= folded.height, "the runs reach back past the tree")?;
         BadProof::unless(keys.len() == self.rows.len(), "it answers for other keys")?;
         let runs = self.chain.runs(&keys.first().ok_or(BadProof("no key was asked for"))?.folder_hash())?;
         let tree = self.tree.as_ref().map(|tree| self.chain.tree(tree)).transpose()?;
@@ -111,17 +105,11 @@ impl ReadProof {
             let claimed = row.as_ref().map(|row| (&row.key, row.digest()));
             BadProof::unless(claimed == newest.map(|digest| (key, digest)), "a row is not the key's newest")?;
         }
-        Ok(Implied { table: entry.table()?, height: entry.height, rows: &self.rows })
-    }
-
-    /// One row for each of `keys`, which must be in the order that they were asked.
-    pub fn check(&self, table: Hash, keys: &[Key]) -> Result<Vec<ProvenRow>, BadProof> {
-        let Implied { table: implied, height, rows } = self.implied(keys)?;
-        BadProof::unless(implied == table, "it is about another shard table")?;
-        Ok(keys
-            .iter()
-            .zip(rows)
-            .map(|(key, row)| ProvenRow { key: key.clone(), row: row.clone(), height })
-            .collect())
+        let proven = |(key, row): (&Key, &Option<Row>)| ProvenRow {
+            key: key.clone(),
+            row: row.clone(),
+            height: entry.height,
+        };
+        Ok(keys.iter().zip(&self.rows).map(proven).collect())
     }
 }

@@ -13,7 +13,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 pub use changes::{ChangesProof, ProvenChanges, Watched};
 pub use history::{HistoryProof, ProvenHistory};
-pub use keys::{Implied, ProvenRow, ReadProof};
+pub use keys::{ProvenRow, ReadProof};
 pub use list::{ListProof, ProvenPage};
 
 use crate::codec::List;

@@ -1,5 +1,7 @@
 //! What keepers are asked, what they answer, and what they are fed.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::body::Runs;
 use proofs::chunk::Chunk;
@@ -95,8 +97,9 @@ pub struct Feed(pub(super) List<(EntryProof, Option<Run>), { Shards::COUNT_MAX }
 impl Feed {
     /// `runs` may be empty: a keeper can tell from an entry what it lacks, and gets that from its fellows.
     pub fn new(table: &Table, runs: &Runs, shards: &[Shard]) -> Self {
+        let shards = BTreeSet::from_iter(shards);
         Self(List::first_of(
-            shards.iter().filter_map(|shard| Some((table.prove(*shard)?, runs.get(shard).cloned()))),
+            shards.into_iter().filter_map(|shard| Some((table.prove(*shard)?, runs.get(shard).cloned()))),
         ))
     }
 }

@@ -76,8 +76,12 @@ impl Duty {
 
     /// Takes in a vote that we cast before a restart. It is synced afresh, since it may have been read from a cache.
     pub fn recall(&mut self, cx: &mut Context, held: &mut Held, statement: Statement) {
-        self.agreement.recall(statement.round, statement.motion);
-        held.journal.vote(statement, cx.out);
+        let Statement { epoch, round, motion } = statement;
+        self.agreement.recall(round, motion);
+        // If an old disk has made us contradict ourselves, saying both again would only spread the harm.
+        if !held.journal.votes(epoch).any(|other| other.round == round && other.motion.contradicts(&motion)) {
+            held.journal.vote(statement, cx.out);
+        }
     }
 
     pub fn follow_chain(&mut self, cx: &Context) {

@@ -116,7 +116,7 @@ impl Gatherer {
             return Err(TurnedBack::Doomed { by: tip.id.height });
         }
         let broker = tip.registry.find(&transaction.signer).map(|(_, peer)| peer.broker);
-        if !self.queues.has_room(broker) {
+        if !self.queues.has_room(broker, &transaction) {
             return Err(TurnedBack::Busy { retry_after_ms: RETRY_AFTER_MS });
         }
         self.waiting.insert(transaction.id(), vec![client]);

@@ -22,6 +22,8 @@ const DOOR_WEIGHT_MAX: usize = 16 << 20;
 const QUEUE_WEIGHT: usize = 1 << 20;
 /// Keys that are not enrolled share this much, so that they can still get a certified denial.
 const STRANGERS_WEIGHT_MAX: usize = 16 << 10;
+/// What each broker may take in one turn. A heavier transaction waits for several turns.
+const TURN_WEIGHT: usize = 1 << 10;
 
 /// Who submitted something, and the height that it had reached.
 #[derive(Clone, Copy, Debug)]
@@ -111,10 +113,18 @@ impl Door {
 /// Transactions that wait for a batch, in a queue for each broker.
 #[derive(Default)]
 pub struct Queues {
-    queues: BTreeMap<Option<BrokerId>, (VecDeque<SignedTransaction>, usize)>,
+    queues: BTreeMap<Option<BrokerId>, Queue>,
     weight: usize,
     /// The broker that was served last.
     turn: Option<BrokerId>,
+}
+
+#[derive(Default)]
+struct Queue {
+    transactions: VecDeque<SignedTransaction>,
+    weight: usize,
+    /// What its turns have earned it and it has not taken yet.
+    credit: usize,
 }
 
 impl Queues {
@@ -122,21 +132,23 @@ impl Queues {
         self.weight
     }
 
-    pub fn has_room(&self, broker: Option<BrokerId>) -> bool {
-        let used = self.queues.get(&broker).map_or(0, |(_, weight)| *weight);
-        let share =
-            if broker.is_some() { QUEUE_WEIGHT / self.queues.len().max(1) } else { STRANGERS_WEIGHT_MAX };
-        self.weight < 2 * QUEUE_WEIGHT && (used < share || (broker.is_some() && self.weight < QUEUE_WEIGHT))
+    pub fn has_room(&self, broker: Option<BrokerId>, transaction: &SignedTransaction) -> bool {
+        let used = self.queues.get(&broker).map_or(0, |queue| queue.weight);
+        let is_within_share = match broker {
+            Some(_) => self.weight < QUEUE_WEIGHT || used < QUEUE_WEIGHT / self.queues.len().max(1),
+            None => used + weight(transaction) <= STRANGERS_WEIGHT_MAX,
+        };
+        is_within_share && self.weight < 2 * QUEUE_WEIGHT
     }
 
     pub fn push(&mut self, broker: Option<BrokerId>, transaction: SignedTransaction) {
-        let (queue, used) = self.queues.entry(broker).or_default();
-        *used += weight(&transaction);
+        let queue = self.queues.entry(broker).or_default();
+        queue.weight += weight(&transaction);
         self.weight += weight(&transaction);
-        queue.push_back(transaction);
+        queue.transactions.push_back(transaction);
     }
 
-    /// Takes one from each broker in turn, until they weigh `wanted` or none is left.
+    /// Takes an equal weight from each broker in turn, until they weigh `wanted` or none is left.
     pub fn take(
         &mut self,
         wanted: usize,
@@ -149,15 +161,49 @@ impl Queues {
                 break;
             };
             self.turn = *broker;
-            let Some((queue, used)) = self.queues.get_mut(&self.turn) else { break };
-            let Some(transaction) = queue.pop_front() else { break };
-            *used -= weight(&transaction);
-            self.weight -= weight(&transaction);
-            if queue.is_empty() {
+            let Some(queue) = self.queues.get_mut(&self.turn) else { break };
+            queue.credit += TURN_WEIGHT;
+            while queue.transactions.front().is_some_and(|next| weight(next) <= queue.credit)
+                && let Some(transaction) = queue.transactions.pop_front()
+            {
+                let weight = weight(&transaction);
+                queue.credit -= weight;
+                queue.weight -= weight;
+                self.weight -= weight;
+                taken.extend(is_undecided(transaction.id()).then_some(transaction));
+            }
+            if queue.transactions.is_empty() {
                 self.queues.remove(&self.turn);
             }
-            taken.extend(is_undecided(transaction.id()).then_some(transaction));
         }
         taken
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use fixtures::Log;
+
+    use super::*;
+
+    fn heavy(log: &Log) -> SignedTransaction {
+        log.sign(0, &format!("@b0/a={} ", "x".repeat(16_000)).repeat(12))
+    }
+
+    #[test]
+    fn heavy_transactions_win_a_broker_no_larger_share() {
+        let (log, mut queues) = (Log::default(), Queues::default());
+        (0..3).for_each(|_| queues.push(Some(BrokerId(0)), heavy(&log)));
+        (0..500).for_each(|_| queues.push(Some(BrokerId(1)), log.sign(1, "dock/a=1")));
+        let batch = queues.take(192 << 10, |_| true);
+        assert_eq!(batch.len(), 501);
+    }
+
+    #[test]
+    fn a_stranger_cannot_fill_blocks_with_denials() {
+        let (log, queues) = (Log::default(), Queues::default());
+        assert!(queues.has_room(None, &log.sign(0, "dock/a=1")));
+        assert!(!queues.has_room(None, &heavy(&log)));
+        assert!(queues.has_room(Some(BrokerId(0)), &heavy(&log)));
     }
 }

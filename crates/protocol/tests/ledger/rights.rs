@@ -62,7 +62,7 @@ fn the_steward_needs_no_proof_but_must_have_seen_the_row() {
 #[test]
 fn a_missing_stale_or_misplaced_proof_takes_no_held_row() {
     let (was_free, mut log) = (Log::default().prove("held/a"), taken());
-    let steal = log.draft(1, "held/a=stolen");
+    let steal = log.draft(1, "held/a=stolen @b1/note=1");
     let attempts = [
         steal.clone(),
         steal.clone().showing("held/a", was_free.clone()),
