@@ -14,6 +14,10 @@ use crate::{Hash, memo};
 const SIGNING: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const POSSESSION: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 
+/// A simulation sees each signature made, so it needs a pairing only for one that is not what it is said to be.
+const MADE_BY: &str = "made by";
+type Makers = Vec<(VotingKey, Hash)>;
+
 #[derive(Clone)]
 pub struct VotingSecret(min_sig::SecretKey);
 
@@ -32,11 +36,14 @@ impl VotingSecret {
     }
 
     pub fn key(&self) -> VotingKey {
-        VotingKey::new(self.0.sk_to_pk().compress())
+        memo::of("key", &self.0.to_bytes(), || VotingKey::new(self.0.sk_to_pk().compress()))
     }
 
     pub fn sign(&self, digest: &Hash) -> BlsSignature {
-        BlsSignature(self.0.sign(&digest.0, SIGNING, &[]).compress())
+        let sign = || BlsSignature(self.0.sign(&digest.0, SIGNING, &[]).compress());
+        let signature = memo::of("sign", &(self.0.to_bytes(), digest), sign);
+        memo::note(MADE_BY, &signature, || Some::<Makers>(vec![(self.key(), *digest)]));
+        signature
     }
 
     pub fn prove_possession(&self) -> BlsSignature {
@@ -75,9 +82,15 @@ impl BlsSignature {
 
     /// Adds signatures up without checking them. Returns nothing if one is not even a point.
     pub fn aggregate<'a>(parts: impl IntoIterator<Item = &'a Self>) -> Option<Self> {
-        let points = parts.into_iter().map(Self::point).collect::<Option<Vec<_>>>()?;
+        let parts: Vec<_> = parts.into_iter().collect();
+        let points = parts.iter().map(|part| part.point()).collect::<Option<Vec<_>>>()?;
         let sum = min_sig::AggregateSignature::aggregate(&points.iter().collect::<Vec<_>>(), false).ok()?;
-        Some(Self(sum.to_signature().compress()))
+        let sum = Self(sum.to_signature().compress());
+        memo::note(MADE_BY, &sum, || {
+            let makers = parts.iter().map(|part| memo::recall::<Makers>(MADE_BY, part));
+            makers.collect::<Option<Vec<_>>>().map(|makers| makers.concat())
+        });
+        Some(sum)
     }
 
     /// Whether this is the sum of exactly these keys' signatures of `digest`.
@@ -89,7 +102,9 @@ impl BlsSignature {
                 point.fast_aggregate_verify(true, &digest.0, SIGNING, &keys) == BLST_ERROR::BLST_SUCCESS
             })
         };
-        memo::of("is by", || (self, &keys, digest), check)
+        let is_theirs =
+            |made: Makers| made.iter().map(|(key, of)| (key, of)).eq(keys.iter().map(|key| (*key, digest)));
+        memo::recall(MADE_BY, self).is_some_and(is_theirs) || memo::of("is by", &(self, &keys, digest), check)
     }
 }
 

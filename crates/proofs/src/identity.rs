@@ -9,8 +9,11 @@ use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes, batch};
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 
-use crate::Hash;
 use crate::codec::Text;
+use crate::{Hash, memo};
+
+/// A simulation sees each signature made, and checks only those that it did not.
+const SIGNED: &str = "signed";
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct PeerKey(pub [u8; 32]);
@@ -46,7 +49,9 @@ impl SecretKey {
 
     /// Only digests are signed, and each digest says what it is for.
     pub fn sign(&self, digest: &Hash) -> Signature {
-        Signature(self.0.sign(&digest.0).into())
+        let signature = Signature(self.0.sign(&digest.0).into());
+        memo::note(SIGNED, &signature, || Some((self.peer_key(), *digest)));
+        signature
     }
 }
 
@@ -58,6 +63,10 @@ impl PeerKey {
 
 /// Whether every signature is good, at a fraction of the cost of checking each.
 pub fn all_signed(claims: &[(PeerKey, Hash, Signature)]) -> bool {
+    if claims.iter().all(|(key, digest, signature)| memo::recall(SIGNED, signature) == Some((*key, *digest)))
+    {
+        return true;
+    }
     let mut verifier = batch::Verifier::new();
     for (key, digest, signature) in claims {
         verifier.queue((key.0.into(), signature.0.into(), &digest.0));

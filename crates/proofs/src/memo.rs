@@ -1,6 +1,6 @@
 //! Lets a simulation work out once what each of its peers would work out alike. A real peer never turns it on.
 //!
-//! Only pure functions are remembered, under a digest of all their inputs, so no result is ever changed.
+//! Only what follows from a function's inputs is remembered, under a digest of them all, so no result changes.
 
 use std::any::Any;
 use std::cell::RefCell;
@@ -22,19 +22,34 @@ pub fn during<T>(run: impl FnOnce() -> T) -> T {
     result
 }
 
-/// The result of `work`, which must depend on nothing but `inputs`.
-pub(crate) fn of<T: Clone + 'static, I: BorshSerialize>(
+fn key(purpose: &'static str, inputs: &impl BorshSerialize) -> Option<Hash> {
+    MEMO.with_borrow(Option::is_some).then(|| Hash::of(purpose, inputs))
+}
+
+pub(crate) fn recall<T: Clone + 'static>(purpose: &'static str, inputs: &impl BorshSerialize) -> Option<T> {
+    let key = key(purpose, inputs)?;
+    MEMO.with_borrow(|memo| memo.as_ref()?.get(&key)?.downcast_ref().cloned())
+}
+
+pub(crate) fn note<T: 'static>(
     purpose: &'static str,
-    inputs: impl FnOnce() -> I,
+    inputs: &impl BorshSerialize,
+    fact: impl FnOnce() -> Option<T>,
+) {
+    if let Some((key, fact)) = key(purpose, inputs).and_then(|key| Some((key, fact()?))) {
+        MEMO.with_borrow_mut(|memo| memo.as_mut().map(|memo| memo.insert(key, Box::new(fact))));
+    }
+}
+
+/// The result of `work`, which must depend on nothing but `inputs`.
+pub(crate) fn of<T: Clone + 'static>(
+    purpose: &'static str,
+    inputs: &impl BorshSerialize,
     work: impl FnOnce() -> T,
 ) -> T {
-    if MEMO.with_borrow(Option::is_none) {
-        return work();
-    }
-    let key = Hash::of(purpose, &inputs());
-    MEMO.with_borrow(|memo| memo.as_ref()?.get(&key)?.downcast_ref().cloned()).unwrap_or_else(|| {
+    recall(purpose, inputs).unwrap_or_else(|| {
         let result = work();
-        MEMO.with_borrow_mut(|memo| memo.as_mut().map(|memo| memo.insert(key, Box::new(result.clone()))));
+        note(purpose, inputs, || Some(result.clone()));
         result
     })
 }
