@@ -13,11 +13,13 @@ use crate::chain::Stored;
 use crate::effect::Disk;
 use crate::message::{AskId, Message, Question};
 use crate::record::Shelved;
-use crate::time::{Tick, ms};
+use crate::time::{Now, Tick, ms};
 
 const SCAN_BLOCKS: u64 = 256;
 /// The newest blocks may still be on their way to the disk.
 const SETTLING_BLOCKS: u64 = 2;
+/// How many blocks are rebuilt at once. One at a time is slower than the log grows.
+const MENDING_MAX: usize = 16;
 const ASK_AGAIN: Duration = ms(500);
 pub const MEND_ASK: AskId = AskId(1);
 
@@ -36,7 +38,7 @@ enum Lack {
 }
 
 pub struct Mender {
-    started: Time,
+    started: Now,
     /// Everything below this is whole. It is `None` once there is no more to check.
     next: Option<Height>,
     is_scanning: bool,
@@ -44,7 +46,7 @@ pub struct Mender {
 }
 
 impl Mender {
-    pub fn new(started: Time) -> Self {
+    pub fn new(started: Now) -> Self {
         Self { started, next: Some(Height(1)), is_scanning: false, scan_at: Tick::default() }
     }
 
@@ -56,9 +58,12 @@ impl Mender {
     pub fn advance(&mut self, cx: &mut Context, rebuilder: &Rebuilder) {
         let last = cx.chain.tip().height.minus(SETTLING_BLOCKS);
         let Some(first) = self.next.filter(|first| *first <= last) else { return };
-        if !self.is_scanning && !rebuilder.is_mending() && cx.is_time(self.scan_at) {
+        if !self.is_scanning && rebuilder.mending().count() < MENDING_MAX && cx.is_time(self.scan_at) {
             self.is_scanning = true;
-            let (stored, me, started) = (cx.chain.stored.clone(), cx.me.key, self.started);
+            // A machine that is restored from an old image has an old clock too, and then the log knows better.
+            let running = cx.now.tick.since(self.started.tick).as_millis() as u64;
+            let started = self.started.wall.max(Time(cx.chain.tip().time.0.saturating_sub(running)));
+            let (stored, me) = (cx.chain.stored.clone(), cx.me.key);
             let last = last.min(first.plus(SCAN_BLOCKS));
             cx.out.work(move || Done(Finished::Scanned(scan(&stored, me, started, first, last))));
         }

@@ -108,7 +108,7 @@ impl Node {
             roles: Roles {
                 seat: Seat::start(&genesis, journal, trust_disk),
                 rebuilder: Rebuilder::default(),
-                mender: Mender::new(now.wall),
+                mender: Mender::new(now),
                 keeper_epoch: Epoch(0),
             },
             wake_at: now.tick,
@@ -138,7 +138,7 @@ impl Node {
             tip: self.chain.tip().clone(),
             moved_at: self.chain.moved_at,
             pool: self.chain.latest_pool().clone(),
-            mending: self.roles.mender.progress(),
+            mending: self.roles.rebuilder.mending().next().or(self.roles.mender.progress()),
             seat: self.roles.seat.status(),
         }
     }
@@ -171,7 +171,7 @@ impl Roles {
                 cx.me.serving -= 1;
                 messages.into_iter().for_each(|(to, message)| cx.out.send(to, message));
             }
-            Input::Done(Done(Finished::Rebuilt(rebuilt))) => rebuilt.deliver(cx),
+            Input::Done(Done(Finished::Rebuilt(rebuilt))) => self.rebuilder.deliver(cx, *rebuilt),
             Input::Done(Done(Finished::Scanned(scanned))) => {
                 self.mender.scanned(cx, &mut self.rebuilder, scanned)
             }
@@ -198,7 +198,8 @@ impl Roles {
                 self.seat.hear_receipts(cx, advance.header, &outcomes)
             }
             Message::Answer { id, advance, answer } => match (answer, advance) {
-                (Answer::Share(share), _) => _ = self.rebuilder.hear(cx, from, id, share),
+                (Answer::Share(share), _) => _ = self.rebuilder.hear(cx, from, id, Some(share)),
+                (Answer::Cannot(_), _) => _ = self.rebuilder.hear(cx, from, id, None),
                 (Answer::Headers(headers), _) => cx.chain.hear_headers(from, headers.into_vec(), cx.out),
                 (Answer::Roster(roster), _) if id != MEND_ASK => {
                     cx.chain.hear_roster(cx.now.tick, from, *roster, cx.out)

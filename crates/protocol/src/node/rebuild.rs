@@ -1,6 +1,6 @@
 //! Rebuilding a certified block from its pieces, which the seats that voted for it hold.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -42,6 +42,8 @@ struct Gathering {
     pieces: Gathered,
     /// The members that have not given their pieces, the next to ask first.
     holders: VecDeque<MemberId>,
+    /// How many more may be asked before the next timeout, so that refusals cannot keep it asking.
+    unasked: usize,
 }
 
 pub struct Rebuilt {
@@ -51,38 +53,52 @@ pub struct Rebuilt {
 }
 
 #[derive(Default)]
-pub struct Rebuilder(BTreeMap<Height, Rebuilding>);
+pub struct Rebuilder {
+    blocks: BTreeMap<Height, Rebuilding>,
+    /// Blocks whose pieces are all here, and from which our own are being made.
+    recoding: BTreeSet<Height>,
+}
 
 impl Rebuilder {
     pub fn want(&mut self, height: Height) -> &mut Wanted {
-        &mut self.0.entry(height).or_default().wanted
+        &mut self.blocks.entry(height).or_default().wanted
     }
 
-    pub fn is_mending(&self) -> bool {
-        self.0.values().any(|each| each.wanted.to_mend)
+    /// The blocks whose pieces are not back on our shelf yet.
+    pub fn mending(&self) -> impl Iterator<Item = Height> {
+        let gathering = self.blocks.iter().filter(|(_, each)| each.wanted.to_mend).map(|(height, _)| height);
+        self.recoding.iter().chain(gathering).copied()
     }
 
     pub fn advance(&mut self, cx: &mut Context) {
-        for (height, rebuilding) in &mut self.0 {
+        for (height, rebuilding) in &mut self.blocks {
             if !cx.is_time(rebuilding.ask_at) {
                 continue;
             }
             rebuilding.ask_at = cx.wake_by(cx.now.tick + ASK_AGAIN);
             rebuilding.gathering = rebuilding.gathering.take().or_else(|| Gathering::start(cx, *height));
-            rebuilding.gathering.iter_mut().for_each(|gathering| gathering.ask(cx));
+            if let Some(gathering) = &mut rebuilding.gathering {
+                gathering.unasked = gathering.holders.len();
+                // Half as many again as are needed, since up to a third did not vote.
+                gathering.ask(cx, gathering.pieces.missing() * 3 / 2 + 1);
+            }
         }
     }
 
-    /// Takes an answer, if it is to one of our questions.
-    pub fn hear(&mut self, cx: &mut Context, from: PeerKey, id: AskId, share: Share) -> Option<()> {
+    /// Takes an answer or a refusal, if it is to one of our questions.
+    pub fn hear(&mut self, cx: &mut Context, from: PeerKey, id: AskId, share: Option<Share>) -> Option<()> {
         let height = Height(id.0.checked_sub(FIRST_ASK)?);
-        let gathering = self.0.get_mut(&height)?.gathering.as_mut()?;
+        let gathering = self.blocks.get_mut(&height)?.gathering.as_mut()?;
         let holder =
             gathering.committee.pool().find(&from).filter(|holder| gathering.holders.contains(holder))?;
-        gathering.pieces.add(share).ok()?;
+        if share.is_none_or(|share| gathering.pieces.add(share).is_err()) {
+            gathering.ask(cx, gathering.committee.seats_of(holder).count());
+            return None;
+        }
         gathering.holders.retain(|other| *other != holder);
         if gathering.pieces.missing() == 0 {
-            let Rebuilding { wanted, gathering, .. } = self.0.remove(&height)?;
+            let Rebuilding { wanted, gathering, .. } = self.blocks.remove(&height)?;
+            self.recoding.extend(wanted.to_mend.then_some(height));
             let (Gathering { header, committee, pieces, .. }, me) = (gathering?, cx.me.key);
             cx.out.work(move || {
                 let pool = committee.pool();
@@ -97,6 +113,16 @@ impl Rebuilder {
         }
         Some(())
     }
+
+    pub fn deliver(&mut self, cx: &mut Context, Rebuilt { header, runs, share }: Rebuilt) {
+        if let Some(runs) = runs {
+            cx.out.push(Effect::Keeper(keeper::Input::Rebuilt { height: header.height, runs }));
+        }
+        if let Some(share) = share {
+            self.recoding.remove(&header.height);
+            cx.out.disk(Disk::Shelve(Shelved::Share(Box::new(header.leaf().clone()), share)));
+        }
+    }
 }
 
 impl Gathering {
@@ -107,31 +133,19 @@ impl Gathering {
         let mut holders = VecDeque::from(committee.members());
         let first = holders.iter().position(|holder| pool.key(*holder) == cx.me.key);
         holders.rotate_left(first.unwrap_or(cx.random() as usize % holders.len()));
-        Some(Self { pieces: Gathered::new(header.body), header, committee, holders })
+        Some(Self { pieces: Gathered::new(header.body), header, committee, holders, unasked: 0 })
     }
 
-    /// Asks half as many again as are needed, since up to a third did not vote.
-    fn ask(&mut self, cx: &mut Context) {
-        let mut wanted = self.pieces.missing() * 3 / 2 + 1;
-        for _ in 0..self.holders.len() {
-            let Some(holder) = self.holders.front().copied().filter(|_| wanted > 0) else { break };
+    /// Asks the holders of the next `wanted` pieces.
+    fn ask(&mut self, cx: &mut Context, mut wanted: usize) {
+        while let Some(holder) = self.holders.front().copied().filter(|_| wanted > 0 && self.unasked > 0) {
+            self.unasked -= 1;
             self.holders.rotate_left(1);
             wanted = wanted.saturating_sub(self.committee.seats_of(holder).count());
             let contact = &self.committee.pool().member(holder).contact;
             let (id, question) = (AskId(FIRST_ASK + self.header.height.0), Question::Share(self.header.id()));
             cx.out.push(Effect::Learn(contact.clone()));
             cx.out.send(contact.key, Message::Ask { id, known: cx.chain.tip().height, question });
-        }
-    }
-}
-
-impl Rebuilt {
-    pub fn deliver(self, cx: &mut Context) {
-        if let Some(runs) = self.runs {
-            cx.out.push(Effect::Keeper(keeper::Input::Rebuilt { height: self.header.height, runs }));
-        }
-        if let Some(share) = self.share {
-            cx.out.disk(Disk::Shelve(Shelved::Share(Box::new(self.header.leaf().clone()), share)));
         }
     }
 }
