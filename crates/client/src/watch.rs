@@ -16,7 +16,7 @@ use crate::ask::Pace;
 use crate::client::{Core, RESPITE, persist};
 use crate::{At, Broker, Client, Error, Trouble};
 
-/// How many of a folder's old blocks are rebuilt before its keepers are tried again.
+/// How many old blocks are rebuilt before the keepers are tried again.
 const REBUILT_MAX: u64 = 32;
 
 /// A place in the changes to a key or a folder. An error or a cancelled call leaves it where it was.
@@ -136,19 +136,24 @@ impl Core {
         from: Height,
         deadline: Instant,
     ) -> Result<Step, Error> {
-        let from = match watched {
-            Watched::Key(key) => self.unwritten_through(key, from, deadline).await?,
-            Watched::Folder(_) => from,
+        let (from, to) = match watched {
+            Watched::Key(key) => self.next_written(key, from, deadline).await?,
+            Watched::Folder(_) => (from, from.plus(REBUILT_MAX)),
         };
-        let blocks = if matches!(watched, Watched::Key(_)) { 1 } else { REBUILT_MAX };
-        let to = from.plus(blocks).min(self.latest(deadline).await?.height).max(from);
+        let to = to.min(self.latest(deadline).await?.height).max(from);
         let bodies =
             self.bodies(from, to, deadline).map_ok(|(header, body)| writes_in(watched, &header, &body));
         Ok((bodies.try_concat().await?, to))
     }
 
-    /// How far `key` is proved to have gone unwritten after `from`, which saves rebuilding the blocks between.
-    async fn unwritten_through(&self, key: &Key, from: Height, deadline: Instant) -> Result<Height, Error> {
+    /// How far `key` is proved to have gone unwritten after `from`, which saves rebuilding the blocks between,
+    /// and how far to rebuild from there. Each step begins with a turn round the keepers, so it takes in several writes.
+    async fn next_written(
+        &self,
+        key: &Key,
+        from: Height,
+        deadline: Instant,
+    ) -> Result<(Height, Height), Error> {
         let question = |at| Question::History { key: key.clone(), at };
         let check = |answer, table| match answer {
             Answer::History(proof) => Ok(proof.check(table, key)?),
@@ -156,11 +161,13 @@ impl Core {
         };
         let (shard, at) = (self.shard(&key.folder_hash()), At::AtLeast(from.max(self.height())));
         let (_, history) = self.ask_keepers(shard, at, Pace::Slow, deadline, question, check).await?;
-        Ok(match history.heights().iter().position(|height| *height > from) {
-            Some(0) if !history.is_whole() => from,
+        let from = match history.heights().iter().position(|height| *height > from) {
+            Some(0) if !history.is_whole() => return Ok((from, from.plus(REBUILT_MAX))),
             Some(next) => history.heights()[next].previous(),
             None => history.height(),
-        })
+        };
+        let last = history.heights().iter().rfind(|height| **height <= from.plus(REBUILT_MAX));
+        Ok((from, last.map_or(from, |last| from.max(*last))))
     }
 }
 
