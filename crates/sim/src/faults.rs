@@ -92,9 +92,9 @@ impl Fault {
             Self::ClockJump => {
                 // If a quorum's clocks were an hour fast, they would date a block then, and the log would wait for it.
                 let jump = sim.one_of(&[-3_600_000, -15_000, -5000, 5000, 15_000]);
-                sim.each(&victims, |host, _| host.skew_ms += jump);
+                sim.each(&victims, |host, _| host.jump_ms = jump);
                 sim.last().await;
-                sim.each(&victims, |host, _| host.skew_ms -= jump);
+                sim.each(&victims, |host, _| host.jump_ms = 0);
             }
             Self::SlowMachine => {
                 let more = sim.one_of(&[200, 2000]);
@@ -195,11 +195,13 @@ impl Sim {
 }
 
 impl World {
-    /// A peer has caught up once it says so. If that is not true, a later fault will show it.
-    fn pardon_the_mended(&mut self) {
+    /// A peer counts as faulty until it says that it has caught up, and is then held to its word.
+    pub fn pardon_the_mended(&mut self) {
         let oracle = &mut self.outside.oracle;
         for host in &self.hosts {
             if oracle.is_faulty(host.place)
+                && !host.is_faulty
+                && !host.is_writing()
                 && host
                     .status()
                     .is_some_and(|(status, _)| status.mending.is_none() && status.seat.has_journal)

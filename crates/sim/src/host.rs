@@ -58,7 +58,9 @@ pub struct Host {
     pub is_faulty: bool,
     pub habits: Option<Habits>,
     pub disks: Disks,
+    /// How far its clock is always out, and how much further for now.
     pub skew_ms: i64,
+    pub jump_ms: i64,
     pub slowness_ms: u64,
     pub paused_until: u64,
     /// If set, it loses power just after its next vote leaves, and is back at once.
@@ -126,6 +128,7 @@ impl Host {
             is_faulty: plan.peers[peer].is_faulty,
             habits: plan.peers[peer].habits.clone(),
             skew_ms: 0,
+            jump_ms: 0,
             slowness_ms: plan.slowness_ms,
             paused_until: 0,
             is_trapped: false,
@@ -141,6 +144,10 @@ impl Host {
 
     pub fn is_up(&self) -> bool {
         self.process.is_some()
+    }
+
+    pub fn is_writing(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| !process.writes.is_empty())
     }
 
     /// Its node's status, and whether its keeper is serving.
@@ -187,7 +194,7 @@ impl Host {
 
     fn now(&self, outside: &Outside) -> Now {
         let started = self.process.as_ref().map_or(outside.now, |process| process.started);
-        let wall = Time((FOUNDED.0 + outside.now).saturating_add_signed(self.skew_ms));
+        let wall = Time((FOUNDED.0 + outside.now).saturating_add_signed(self.skew_ms + self.jump_ms));
         Now { tick: Tick(Duration::from_millis(outside.now - started)), wall }
     }
 

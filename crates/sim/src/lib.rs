@@ -68,7 +68,7 @@ pub fn run(plan: Plan) -> Result<Report, String> {
         }));
     });
     PANICS.set(Some(Vec::new()));
-    let report = proofs::memo::during(|| panic::catch_unwind(AssertUnwindSafe(|| story::tell(plan))));
+    let report = panic::catch_unwind(AssertUnwindSafe(|| story::tell(plan)));
     match (PANICS.take().into_iter().flatten().next(), report) {
         (None, Ok(report)) => Ok(report),
         (why, _) => Err(why.unwrap_or_default()),
@@ -88,7 +88,7 @@ pub fn run_seeds(
     let work = || {
         while let Some(plan) = plans.get(next.fetch_add(1, Ordering::Relaxed)) {
             let began = Instant::now();
-            let result = run(plan.clone());
+            let result = proofs::memo::during(|| run(plan.clone()));
             each(plan, &result, began.elapsed());
             let (sum, failures) = &mut *results.lock().expect("nothing panics under the lock");
             match result {

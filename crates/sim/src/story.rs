@@ -40,6 +40,7 @@ pub fn tell(plan: Plan) -> Report {
 async fn story(sim: &Sim) {
     // Honest clocks are within 8 s of each other, and so within the 10 s that a block's time may be out.
     let (skew_ms, trouble) = (sim.one_of(&[4, 200, 4000]), sim.one_of(&[0.0, 0.002, 0.02]));
+    let trouble = if sim.plan.faults.is_empty() { 0.0 } else { trouble };
     sim.with(|World { hosts, outside, .. }| {
         let weather = &mut outside.network.weather;
         *weather = Weather { loss: trouble, duplicates: trouble, stragglers: trouble / 4.0, ..*weather };
@@ -69,6 +70,7 @@ async fn suffer(sim: &Sim) {
     while moved.0 < Height(sim.plan.blocks) || number < FAULTS_MIN {
         sim.rest_ms(200..=5000).await;
         while faults.try_join_next().is_some() {}
+        sim.with(World::pardon_the_mended);
         let height = sim.oracle().saved;
         if height > moved.0 {
             moved = (height, Instant::now());
@@ -169,6 +171,7 @@ impl World {
 
     /// An honest peer that is not back at work.
     fn lagging(&mut self) -> Option<String> {
+        self.pardon_the_mended();
         let oracle = &self.outside.oracle;
         self.hosts.iter().filter(|host| !host.is_faulty).find_map(|host| {
             let lack = match host.status() {

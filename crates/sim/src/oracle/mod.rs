@@ -7,9 +7,10 @@ mod disks;
 mod model;
 mod votes;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use proofs::body::Body;
 use proofs::certificate::{BlockId, Evidence, Motion, Statement};
 use proofs::committee::SEATS;
 use proofs::pool::Pool;
@@ -22,10 +23,13 @@ use self::disks::Disks;
 pub use self::model::Model;
 use self::votes::Votes;
 use crate::network::Place;
-use crate::plan::FAULTY_SEATS_MAX;
+use crate::plan::{FAULTY_SEATS_MAX, FOUNDED};
 
-/// The design's number, written out so that a change to the code's own does not go unseen.
+/// The design's numbers, written out so that a change to the code's own does not go unseen.
 const QUORUM: usize = 134;
+const BLOCK_GAP_MS: u64 = 200;
+/// A block may be 10 s ahead of its voters' clocks, and those are at most 19 s fast.
+const AHEAD_MS_MAX: u64 = 29_000;
 
 /// What is known of one machine.
 struct Suspect {
@@ -35,6 +39,8 @@ struct Suspect {
     is_damaged: bool,
     /// What it cast before its disk was rolled back. If the log is stuck, it may contradict these.
     forgotten: Vec<Statement>,
+    /// The blocks that it had voted for, and must have its pieces of again.
+    owed: Vec<BlockId>,
 }
 
 /// A partition in which no message crosses either way.
@@ -63,7 +69,8 @@ pub struct Oracle {
 impl Oracle {
     /// Takes each place's key, and whether it is a faulty seat.
     pub fn new(genesis: Arc<Genesis>, machines: impl Iterator<Item = (PeerKey, bool)>) -> Self {
-        let suspect = |(key, lies)| Suspect { key, lies, is_damaged: false, forgotten: Vec::new() };
+        let suspect =
+            |(key, lies)| Suspect { key, lies, is_damaged: false, forgotten: Vec::new(), owed: Vec::new() };
         Self {
             saved: Height(0),
             evidence: 0,
@@ -142,8 +149,26 @@ impl Oracle {
         let body = pieces.rebuild().and_then(|bytes| codec::decode(&bytes).ok());
         let body =
             body.unwrap_or_else(|| panic!("{block:?} is certified, but honest disks cannot rebuild it"));
+        self.check_valid(&leaf, &body);
         self.model.replay(&leaf.header, &body);
         self.log.push(block);
+    }
+
+    /// What a lying leader could have got wrong.
+    fn check_valid(&self, leaf: &Leaf, body: &Body) {
+        let (header, pool) = (&leaf.header, &self.pools[&leaf.header.epoch]);
+        let committee = pool.committee(header.round);
+        let is_leaders = header.lot.is_by([&pool.member(committee.leader()).voting], &committee.lot_digest());
+        assert!(is_leaders, "{header:?} has a lot that its leader chose");
+        let earliest =
+            self.leaves.get(&leaf.parent()).map_or(0, |(parent, _)| parent.header.time.0 + BLOCK_GAP_MS);
+        let latest = FOUNDED.0 + self.leaves[&leaf.id()].1 + AHEAD_MS_MAX;
+        assert!((earliest..=latest).contains(&header.time.0), "{header:?} has the wrong time");
+        assert_eq!(
+            BTreeSet::from_iter(&body.batches).len(),
+            body.batches.len(),
+            "{header:?} repeats a batch"
+        );
     }
 
     fn note_saved(&mut self, header: &CertifiedHeader) {
@@ -204,14 +229,28 @@ impl Oracle {
     pub fn damage(&mut self, place: Place, is_rolled_back: bool) {
         self.machines[place].is_damaged = true;
         self.disks.doubt(place);
+        let cast = self.votes.cast_by(place);
+        let notarized = cast.iter().filter(|vote| matches!(vote.motion, Motion::Notarize(_)));
+        let blocks = notarized
+            .filter_map(|vote| vote.motion.block())
+            .filter(|block| self.disks.has_share(place, *block));
+        self.machines[place].owed.extend(blocks);
         if is_rolled_back {
-            self.machines[place].forgotten = self.votes.cast_by(place);
+            self.machines[place].forgotten = cast;
         }
     }
 
     /// The peer says that it has mended its disk. That counts once it has synced.
     pub fn pardon(&mut self, place: Place) {
-        self.machines[place].is_damaged &= !self.disks.is_settled(place);
+        if self.disks.is_settled(place) {
+            let is_lost = |block: &BlockId| self.log.contains(block) && !self.disks.has_share(place, *block);
+            let lost = std::mem::take(&mut self.machines[place].owed).into_iter().find(is_lost);
+            assert_eq!(
+                lost, None,
+                "peer {place} says that it has caught up, and lacks pieces that it voted for"
+            );
+            self.machines[place].is_damaged = false;
+        }
     }
 
     /// Every certified block must still have enough pieces on honest disks.

@@ -1,0 +1,156 @@
+//! Fixed seeds, and plans that aim at one thing. Each run also checks every promise, all the way through.
+
+use std::thread;
+
+use harborline_sim::{Character, Fault, Plan, Report, Work, run, run_seeds};
+use proofs::memo;
+use protocol::liar::{Habits, Lie};
+
+fn pass(plan: Plan) -> Report {
+    let name = plan.to_string();
+    memo::during(|| run(plan)).unwrap_or_else(|why| panic!("{name}: {why}"))
+}
+
+/// Four equal, honest peers that each keep every shard, with brokers that do all but overload them, and no faults.
+fn calm(seed: u64) -> Plan {
+    let mut plan = Plan::new(seed);
+    (plan.settings.epoch_blocks, plan.settings.fold_period, plan.settings.keepers_per_shard) = (8, 4, 20);
+    Plan {
+        stakes: vec![1000; 4],
+        peers: (0..4).map(|broker| Character { broker, ..Character::default() }).collect(),
+        faults: Vec::new(),
+        work: Work::ALL.iter().copied().filter(|work| *work != Work::Overload).collect(),
+        blocks: 40,
+        latency_ms: 20,
+        slowness_ms: 5,
+        rest_ms: 300,
+        ..plan
+    }
+}
+
+/// The last peer has 65 or 66 seats.
+fn with_liar(seed: u64, lies: &[Lie]) -> Plan {
+    let mut plan = Plan { stakes: vec![4500, 4500, 4500, 6499], ..calm(seed) };
+    (plan.peers[3].is_faulty, plan.peers[3].habits) = (true, Some(Habits { lies: lies.into(), percent: 80 }));
+    plan
+}
+
+fn with_lying_keepers(seed: u64, count: usize) -> Plan {
+    let mut plan = Plan { work: vec![Work::Book, Work::Read], ..calm(seed) };
+    let lies = vec![Lie::OldValue, Lie::FalseAbsence, Lie::StaleFork];
+    plan.peers[..count]
+        .iter_mut()
+        .for_each(|peer| peer.habits = Some(Habits { lies: lies.clone(), percent: 100 }));
+    plan
+}
+
+/// A machine with 30 cores or more runs 300 seeds, of which three have 300 peers.
+#[test]
+fn the_first_seeds_keep_every_promise() {
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    let (_, failures) = run_seeds(1..=(10 * cores as u64).min(300), cores, |_, _, _| {});
+    assert!(
+        failures.is_empty(),
+        "replay one with `cargo run -p harborline-sim -- SEED --log debug`: {failures:#?}"
+    );
+}
+
+#[test]
+fn a_seed_replays_exactly_with_or_without_the_memo() {
+    let plan = |seed| Plan { faults: Fault::ALL.into(), ..with_liar(seed, &Habits::default().lies) };
+    let first = pass(plan(1));
+    assert_eq!(run(plan(1)), Ok(first.clone()));
+    assert_ne!(pass(plan(2)).digest, first.digest);
+}
+
+#[test]
+fn with_no_faults_the_log_moves_through_epochs() {
+    let report = pass(calm(1));
+    assert!(report.count("epochs") >= 5 && report.count("folds") > 0, "{report:?}");
+}
+
+/// Each run takes its chances, so `plan` is run with one seed after another until all of `sights` have been seen.
+fn expect_to_see(sights: &[String], plan: impl Fn(u64) -> Plan) {
+    let mut unseen = sights.to_vec();
+    for seed in 1..=20 {
+        let report = pass(plan(seed));
+        unseen.retain(|sight| report.count(sight) == 0);
+        if unseen.is_empty() {
+            return;
+        }
+    }
+    panic!("these never came about: {unseen:?}");
+}
+
+#[test]
+fn every_lie_is_told_and_does_no_harm() {
+    for lies in Habits::default().lies.chunks(4) {
+        expect_to_see(&Vec::from_iter(lies.iter().map(|lie| format!("lie: {lie:?}"))), |seed| {
+            // A keeper that restarts asks its fellows for what it missed.
+            let mut plan = Plan { faults: vec![Fault::Crash, Fault::LostRow], ..with_liar(seed, lies) };
+            if Lie::OF_KEEPERS.contains(&lies[0]) {
+                let habits = plan.peers[3].habits.clone();
+                plan.peers[1..].iter_mut().for_each(|peer| peer.habits = habits.clone());
+            }
+            plan
+        });
+    }
+}
+
+#[test]
+fn every_fault_strikes_and_does_no_harm() {
+    for fault in Fault::ALL {
+        let report = pass(Plan { faults: vec![*fault], rest_ms: 1000, blocks: 25, ..calm(1) });
+        assert!(report.count(&format!("fault: {fault:?}")) > 0, "{fault:?} never struck");
+    }
+}
+
+#[test]
+fn two_votes_are_kept_as_evidence_that_verifies() {
+    assert!(pass(with_liar(1, &[Lie::TwoBlocks, Lie::TwoVotes])).count("evidence kept") > 0);
+}
+
+#[test]
+fn one_key_on_both_sides_of_a_partition_cannot_fork_the_log() {
+    expect_to_see(&["undecided transactions settled".into()], |seed| {
+        let mut plan = Plan { faults: vec![Fault::Partition], blocks: 80, ..with_liar(seed, &[]) };
+        plan.peers[3].has_twin = true;
+        plan
+    });
+}
+
+#[test]
+fn a_read_needs_one_honest_keeper_and_with_none_is_an_error() {
+    let (with_one, with_none) = (pass(with_lying_keepers(1, 3)), pass(with_lying_keepers(1, 4)));
+    assert!(with_one.count("read: done") > 20 && with_one.count("read: Failed") == 0, "{with_one:?}");
+    assert!(with_none.count("read: Failed") > 20, "{with_none:?}");
+}
+
+#[test]
+fn the_window_is_exactly_64_blocks() {
+    let sights = ["commits at the window's edge", "conflicts at the window's edge", "verdict: too old"];
+    let plan = |seed| Plan { work: vec![Work::Race, Work::Dawdle], blocks: 110, ..calm(seed) };
+    expect_to_see(&sights.map(String::from), plan);
+}
+
+/// Seed 46. A peer asked itself first for the pieces that it lacked, and so mended more slowly than the log grew.
+#[test]
+fn an_empty_disk_is_mended_faster_than_the_log_grows() {
+    let (faults, stakes) = (vec![Fault::EmptyDisk], vec![4500, 4500, 4500, 6499]);
+    pass(Plan { faults, stakes, blocks: 250, work: vec![Work::Race], rest_ms: 2000, ..calm(46) });
+}
+
+/// A peer took every block that was dated after its own clock to be one that it could not have lost.
+#[test]
+fn an_empty_disk_is_mended_even_if_the_clock_is_behind() {
+    for seed in 1..=4 {
+        let faults = vec![Fault::EmptyDisk, Fault::ClockJump, Fault::ClockJump];
+        pass(Plan { faults, blocks: 150, work: vec![Work::Read], rest_ms: 4000, ..calm(seed) });
+    }
+}
+
+/// Seed 257. Each old write cost a turn round all the keepers, and a liar could hold each turn for seconds.
+#[test]
+fn a_watch_from_long_ago_is_not_held_up_by_lying_keepers() {
+    pass(Plan::new(257));
+}
