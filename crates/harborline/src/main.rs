@@ -21,6 +21,7 @@ mod gateway;
 mod home;
 mod serve;
 mod signals;
+mod torture;
 
 use std::process::ExitCode;
 use std::time::SystemTime;
@@ -52,6 +53,10 @@ enum Command {
     Bench(load::bench::Args),
     #[command(after_help = "Example:\n  harborline check trace history")]
     Check(load::check::Args),
+    Torture(torture::Args),
+    /// The forwarders that `torture` puts in front of its peers
+    #[command(hide = true)]
+    Wires,
     /// Print a script that lets a shell complete these commands
     #[command(after_help = "Example:\n  source <(harborline completions bash)")]
     Completions {
@@ -88,6 +93,8 @@ fn run(command: Command) -> Result<ExitCode> {
             say!("{verdict}");
             return Ok(if verdict.passed() { ExitCode::SUCCESS } else { ExitCode::FAILURE });
         }
+        Command::Torture(args) => Runtime::new()?.block_on(torture::run(&args))?,
+        Command::Wires => torture::wires::serve()?,
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Command::command(), "harborline", &mut script);

@@ -1,6 +1,7 @@
 //! The handle that callers hold, and the tasks behind it that dial, accept and deliver.
 
 use std::collections::VecDeque;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -55,6 +56,7 @@ pub struct Shared {
     pub greeting: Greeting,
     pub handler: Box<dyn Fn(Event) -> BoxFuture<'static, ()> + Send + Sync>,
     own: PeerKey,
+    own_ip: Option<IpAddr>,
     tls: Tls,
     runtime: Handle,
     closed: CancellationToken,
@@ -74,6 +76,7 @@ impl Links {
             greeting: Greeting::new(&config.federation),
             handler: Box::new(move |event| handler(event).boxed()),
             own,
+            own_ip: config.listener.as_ref().map(|listener| listener.address().ip()),
             tls: Tls::new(&config.secret),
             runtime: Handle::current(),
             closed: closed.clone(),
@@ -177,7 +180,8 @@ impl Shared {
     }
 
     async fn call(&self, key: PeerKey, address: &Address) -> Result<Stream, Fault> {
-        let (answered, mut stream) = self.tls.connect(tcp::connect(&address.to_string()).await?).await?;
+        let socket = tcp::connect(&address.to_string(), self.own_ip).await?;
+        let (answered, mut stream) = self.tls.connect(socket).await?;
         if answered != key {
             return Err(Fault::WrongKey);
         }

@@ -1,11 +1,11 @@
 //! Sockets that keep no long queue of their own, and that fail soon when their packets go unanswered.
 
 use std::io;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::time::Duration;
 
 use socket2::{Domain, Type};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use crate::Fault;
 
@@ -56,10 +56,27 @@ impl Listener {
     }
 }
 
-pub async fn connect(address: &str) -> Result<TcpStream, Fault> {
-    let connected = tokio::time::timeout(SILENCE_MAX, TcpStream::connect(address)).await;
+/// Within one machine, a caller that listens on `own` calls from there too, as it would if it had a machine to
+/// itself. That lets a firewall, or a fault test, tell callers apart.
+pub async fn connect(address: &str, own: Option<IpAddr>) -> Result<TcpStream, Fault> {
+    let call = async {
+        match (own, address.parse()) {
+            (Some(IpAddr::V4(own)), Ok(SocketAddr::V4(far))) if is_alias(own) && far.ip().is_loopback() => {
+                let socket = TcpSocket::new_v4()?;
+                socket.bind((own, 0).into())?;
+                socket.connect(far.into()).await
+            }
+            _ => TcpStream::connect(address).await,
+        }
+    };
+    let connected = tokio::time::timeout(SILENCE_MAX, call).await;
     let socket = connected.unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into()));
     socket.and_then(tuned).map_err(|error| Fault::Unreachable(format!("{address}: {}", error.kind())))
+}
+
+/// A loopback address that the system would not choose by itself.
+fn is_alias(address: Ipv4Addr) -> bool {
+    address.is_loopback() && address != Ipv4Addr::LOCALHOST
 }
 
 pub fn tuned(socket: TcpStream) -> io::Result<TcpStream> {

@@ -71,6 +71,20 @@ pub struct Attempt {
     /// The log's root at `height`, in hex.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub root: Option<String>,
+    /// For an unknown outcome, what it takes to look the transaction up.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub ticket: Option<String>,
+    /// What such a lookup proved later. The checker holds it against all that was read.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub looked_up: Option<LookedUp>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LookedUp {
+    /// It committed at this height.
+    In(u32),
+    Out,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

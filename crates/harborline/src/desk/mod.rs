@@ -270,9 +270,12 @@ fn watch(gateway: &Remote, path: &str, from: Option<u64>, how: &How) -> Result<E
 }
 
 fn status(status: &Status, how: &How) -> Result<ExitCode> {
-    let Status { name, broker, federation, height, root, age_ms, epoch, round, serving, trouble, stuck } =
-        status;
-    let serving = if *serving { "serving" } else { "catching up" };
+    let Status { name, broker, federation, height, root, age_ms, epoch, round, trouble, stuck, .. } = status;
+    let serving = match (status.serving, status.mending) {
+        (true, false) => "serving",
+        (true, true) => "serving while it checks its disk",
+        (false, _) => "catching up",
+    };
     let mut words = format!(
         "Peer {name} of broker {broker} is {serving}, in federation {federation}.\n\
          The log is at height {height} (epoch {epoch}, round {round}), with root {root}.\n\

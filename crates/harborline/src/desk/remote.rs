@@ -72,6 +72,11 @@ impl Remote {
         })
     }
 
+    /// Gives up after a second.
+    pub fn impatient(self) -> Self {
+        Self { wait: Duration::from_secs(1), ..self }
+    }
+
     pub fn get<T: DeserializeOwned>(&self, path: &str, query: &[(&str, Option<String>)]) -> Result<T> {
         Ok(serde_json::from_reader(io::BufReader::new(self.open(path, query, Some(self.wait))?))?)
     }

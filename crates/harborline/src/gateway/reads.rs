@@ -89,6 +89,7 @@ pub async fn status(State(gateway): Shared) -> Json<Status> {
         epoch: node.tip.epoch.0,
         round: node.tip.round.0,
         serving,
+        mending: node.mending.is_some() || (node.seat.round.is_some() && !node.seat.may_vote),
         trouble,
         stuck: (age > STUCK_AFTER).then(|| stuck(node.seat, &gateway.name)),
     })

@@ -44,6 +44,9 @@ pub struct Status {
     pub round: u32,
     /// Whether this peer has caught up, and answers for all of its shards.
     pub serving: bool,
+    /// Whether it is still making good what its disk may have lost before it started. Until it has, an old or
+    /// empty disk counts as a faulty seat.
+    pub mending: bool,
     /// What is wrong with this peer itself, such as a full disk.
     pub trouble: Option<String>,
     /// Null while the log is moving.

@@ -6,3 +6,4 @@ mod dev;
 mod harness;
 mod http;
 mod promises;
+mod torture;

@@ -35,6 +35,7 @@ use crate::{Part, lines};
 
 /// An operation that finds this many others begun and not yet recorded fails at once.
 const UNDER_WAY_MAX: usize = 500_000;
+const PATIENCE_SECONDS: u64 = 60;
 
 /// Run a trace against a local federation, and write down its history
 #[derive(Clone, Debug, clap::Args)]
@@ -59,6 +60,9 @@ pub struct Args {
     /// Try one choice in each transaction, instead of offering all that are free
     #[arg(long)]
     pub plain_retries: bool,
+    /// How long an operation goes on trying
+    #[arg(long, default_value_t = PATIENCE_SECONDS)]
+    pub patience_seconds: u64,
     /// A file for each second's figures, as JSON Lines
     #[arg(long)]
     pub timeline: Option<PathBuf>,
@@ -75,6 +79,7 @@ impl Args {
             start_at: None,
             clients: 2,
             plain_retries: false,
+            patience_seconds: PATIENCE_SECONDS,
             timeline: None,
         }
     }
@@ -115,9 +120,9 @@ async fn connect(args: &Args, plan: &Plan) -> Result<HashMap<u32, Arc<Desk>>> {
     let writers = String::from_utf8(read("writers")?).context("the file of writers' keys is damaged")?;
     let writers: Vec<_> = writers.lines().collect();
 
-    let mut connecting = JoinSet::new();
+    let (mut connecting, patience) = (JoinSet::new(), Duration::from_secs(args.patience_seconds));
     for _ in 0..args.clients {
-        let client = Client::connect(Config::new(genesis.clone()))?;
+        let client = Client::connect(Config { patience, ..Config::new(genesis.clone()) })?;
         connecting.spawn(async move { client.latest().await.map(|_| client) });
     }
     let clients: Result<Vec<_>, _> = connecting.join_all().await.into_iter().collect();

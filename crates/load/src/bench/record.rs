@@ -120,6 +120,9 @@ fn attempt(attempt: &client::Attempt, clock: Clock) -> Attempt {
         height: receipt.map(|receipt| height(receipt.position().height)),
         index: receipt.map(|receipt| receipt.position().index),
         root: receipt.map(|receipt| hex::encode(receipt.header().id().root.0)),
+        ticket: (attempt.ticket.filter(|_| attempt.outcome() == client::Outcome::Unknown))
+            .map(|ticket| ticket.to_string()),
+        looked_up: None,
     }
 }
 

@@ -7,7 +7,7 @@ use siphasher::sip::SipHasher13;
 
 use super::doubt::{ALL_WAYS, Doubt};
 use super::rules::Rules;
-use crate::history::{Attempt, Ending, Outcome, Record, folder_of};
+use crate::history::{Attempt, Ending, LookedUp, Outcome, Record, folder_of};
 use crate::trace::{Ask, Book, Op};
 
 /// The fingerprint of no value, and of a folder's own name. No string has it.
@@ -208,7 +208,13 @@ impl Gatherer<'_> {
         }
         let allowed = attempt.writes.keys().all(|key| self.rules.may_write(self.op.broker, key));
         let ways = if allowed || offered.count_ones() > 1 { offered } else { 0 };
-        self.doubts.push(Doubt::new(self.op.id, number, read_height, ways));
+        let mut doubt = Doubt::new(self.op.id, number, read_height, ways);
+        match attempt.looked_up {
+            Some(LookedUp::In(height)) => doubt.require(ALL_WAYS, height..=height),
+            Some(LookedUp::Out) => doubt.forbid(ALL_WAYS, 0..=u32::MAX),
+            None => {}
+        }
+        self.doubts.push(doubt);
     }
 
     /// The first `count` choices were passed over. Those that its reads show occupied need no more proof.

@@ -1,0 +1,226 @@
+//! Carries out a plan. Liars and damaged disks that have not caught up never hold over 66 seats together, so
+//! every promise must hold throughout.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use futures::future::join_all;
+use proofs::committee::{QUORUM, SEATS};
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rustix::process::Signal;
+use serde::Serialize;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::peers::Peer;
+use super::plan::{Fault, Plan, Step};
+use super::wires::{CLIENTS, Cut, Wires, address_of};
+use super::{PATIENCE, disk, now_us};
+
+pub struct Faults {
+    peers: Vec<Peer>,
+    wires: Option<Wires>,
+    /// By the step that made them.
+    cuts: BTreeMap<usize, Vec<Cut>>,
+    /// The honest peers whose disks were damaged, and that have not caught up since.
+    damaged: BTreeSet<usize>,
+    /// How many of those there may be.
+    damaged_max: usize,
+    /// The peers that ended by themselves.
+    pub deaths: Vec<String>,
+}
+
+/// What became of a step. It was in force from `began_us` until `ended_us`, at least.
+#[derive(Clone, Serialize)]
+pub struct Struck {
+    pub fault: Fault,
+    pub victims: Vec<usize>,
+    pub began_us: u64,
+    pub ended_us: u64,
+    pub skipped: Option<String>,
+}
+
+/// The most seats that one of `peers` equal brokers can be drawn for: the parts of the line that its stake touches.
+fn seats_max(peers: usize) -> usize {
+    (0..peers).map(|nth| ((nth + 1) * SEATS).div_ceil(peers) - nth * SEATS / peers).max().unwrap_or(SEATS)
+}
+
+impl Faults {
+    pub fn new(peers: Vec<Peer>, wires: Option<Wires>) -> Result<Self> {
+        let faulty_max = (SEATS - QUORUM) / seats_max(peers.len());
+        let Some(damaged_max) = faulty_max.checked_sub(peers.iter().filter(|peer| peer.listed.liar).count())
+        else {
+            bail!("more than {faulty_max} liars could hold a third of the seats: lower --liars");
+        };
+        let (cuts, damaged, deaths) = Default::default();
+        Ok(Self { peers, wires, cuts, damaged, damaged_max, deaths })
+    }
+
+    pub async fn follow(&mut self, plan: &Plan, start: Instant) -> Result<Vec<Struck>> {
+        let both = |(number, step): (usize, &Step)| [(step.begins, number, false), (step.ends, number, true)];
+        let mut events: Vec<_> = plan.steps.iter().enumerate().flat_map(both).collect();
+        events.sort();
+        let mut struck = BTreeMap::new();
+        for (at, number, is_end) in events {
+            sleep_until(start + at).await;
+            self.note_deaths();
+            let step = &plan.steps[number];
+            if !is_end {
+                let (fault, victims) = (step.fault, step.victims.clone());
+                let skipped = self.begin(number, step).await?;
+                struck.insert(number, Struck { fault, victims, began_us: now_us(), ended_us: 0, skipped });
+            } else if let Some(struck) = struck.get_mut(&number).filter(|struck| struck.skipped.is_none()) {
+                struck.ended_us = now_us();
+                self.end(number, step, struck).await?;
+                let (seconds, count) = (step.begins.as_secs_f32(), struck.victims.len());
+                let lasted = (step.ends - step.begins).as_secs_f32();
+                say!("{seconds:>6.1} s  {:<10} {count} peers for {lasted:.1} s", step.fault);
+            }
+        }
+        Ok(struck.into_values().collect())
+    }
+
+    /// Says why, if this fault cannot be had here.
+    async fn begin(&mut self, number: usize, step: &Step) -> Result<Option<String>> {
+        let mut random = ChaCha8Rng::seed_from_u64(step.seed);
+        match step.fault {
+            Fault::Kill | Fault::CrashLoop | Fault::KillHalf | Fault::KillAll => self.kill(&step.victims),
+            Fault::Pause | Fault::LongPause => self.signal(&step.victims, Signal::STOP),
+            Fault::CutOff | Fault::Mute | Fault::Deafen | Fault::Strand | Fault::Split => {
+                self.cuts.insert(number, cuts(step, self.peers.len()));
+                if !self.rewire().await? {
+                    return Ok(Some("this system has only one loopback address".into()));
+                }
+            }
+            Fault::FullDisk => {
+                for peer in step.victims.iter().map(|victim| &self.peers[*victim]) {
+                    // Just past the end of a file, so that a write is cut short.
+                    let end = disk::files(&peer.listed.data)?.choose(&mut random).map_or(0, |file| file.1);
+                    if let Err(why) = peer.limit_files(Some(end + random.random_range(0..100))) {
+                        return Ok(Some(why.to_string()));
+                    }
+                }
+            }
+            Fault::RollBack => {
+                for &victim in &step.victims {
+                    let (data, older) = self.folders(victim);
+                    self.peers[victim].kill();
+                    disk::copy(&data, &older)?;
+                    self.peers[victim].start()?;
+                }
+            }
+            Fault::FlipBit | Fault::Wipe => {}
+        }
+        Ok(None)
+    }
+
+    async fn end(&mut self, number: usize, step: &Step, struck: &mut Struck) -> Result<()> {
+        let mut random = ChaCha8Rng::seed_from_u64(step.seed);
+        match step.fault {
+            Fault::Kill | Fault::CrashLoop | Fault::KillHalf | Fault::KillAll => self.start(&step.victims)?,
+            Fault::Pause | Fault::LongPause => self.signal(&step.victims, Signal::CONT),
+            Fault::CutOff | Fault::Mute | Fault::Deafen | Fault::Strand | Fault::Split => {
+                self.cuts.remove(&number);
+                self.rewire().await?;
+            }
+            Fault::FullDisk => {
+                step.victims.iter().try_for_each(|each| self.peers[*each].limit_files(None))?
+            }
+            Fault::FlipBit | Fault::RollBack | Fault::Wipe => {
+                struck.victims = self.may_damage(&step.victims).await;
+                if struck.victims.is_empty() {
+                    struck.skipped = Some("liars and damaged disks already held their 66 seats".into());
+                }
+                self.kill(&struck.victims);
+                for (data, older) in struck.victims.iter().map(|victim| self.folders(*victim)) {
+                    match step.fault {
+                        Fault::FlipBit => disk::flip_bits(&data, &mut random)?,
+                        Fault::RollBack => disk::copy(&older, &data)?,
+                        _ => disk::wipe(&data)?,
+                    }
+                }
+                self.start(&struck.victims)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// As many of `victims` as there is room for, which then count as faulty.
+    async fn may_damage(&mut self, victims: &[usize]) -> Vec<usize> {
+        self.damaged = self.behind(self.damaged.iter().copied()).await;
+        let mut fits = |victim: &usize| {
+            let is_faulty = self.peers[*victim].listed.liar || self.damaged.contains(victim);
+            is_faulty || (self.damaged.len() < self.damaged_max && self.damaged.insert(*victim))
+        };
+        victims.iter().copied().filter(|victim| fits(victim)).collect()
+    }
+
+    async fn behind(&self, peers: impl Iterator<Item = usize>) -> BTreeSet<usize> {
+        let ask = async |number: usize| (!self.peers[number].has_caught_up().await).then_some(number);
+        join_all(peers.map(ask)).await.into_iter().flatten().collect()
+    }
+
+    /// Kills every peer at once, starts them all, and waits until the honest ones have caught up.
+    pub async fn restart_all(&mut self) -> Result<()> {
+        let all: Vec<_> = (0..self.peers.len()).collect();
+        self.note_deaths();
+        self.kill(&all);
+        self.start(&all)?;
+        let mut behind: BTreeSet<_> = all.into_iter().filter(|each| !self.peers[*each].listed.liar).collect();
+        let deadline = Instant::now() + PATIENCE;
+        while !behind.is_empty() {
+            sleep(Duration::from_millis(500)).await;
+            self.peers.iter_mut().try_for_each(Peer::check_alive)?;
+            if Instant::now() > deadline {
+                bail!("peers {behind:?} have not caught up {PATIENCE:?} after a restart");
+            }
+            behind = self.behind(behind.into_iter()).await;
+        }
+        Ok(())
+    }
+
+    pub fn note_deaths(&mut self) {
+        let deaths = self.peers.iter_mut().filter_map(|peer| peer.check_alive().err());
+        self.deaths.extend(deaths.map(|death| death.to_string()));
+    }
+
+    async fn rewire(&mut self) -> Result<bool> {
+        let Some(wires) = &mut self.wires else { return Ok(false) };
+        wires.set(self.cuts.values().flatten().cloned().collect()).await.map(|()| true)
+    }
+
+    /// A peer's data, and where an older copy of it is kept.
+    fn folders(&self, peer: usize) -> (std::path::PathBuf, std::path::PathBuf) {
+        let data = &self.peers[peer].listed.data;
+        (data.clone(), data.with_extension("older"))
+    }
+
+    fn signal(&self, victims: &[usize], signal: Signal) {
+        victims.iter().for_each(|victim| self.peers[*victim].signal(signal));
+    }
+
+    fn kill(&mut self, victims: &[usize]) {
+        self.signal(victims, Signal::KILL);
+        victims.iter().for_each(|victim| self.peers[*victim].kill());
+    }
+
+    fn start(&mut self, victims: &[usize]) -> Result<()> {
+        victims.iter().try_for_each(|victim| self.peers[*victim].start())
+    }
+}
+
+/// Unless they are stranded, clients reach both sides.
+fn cuts(step: &Step, peers: usize) -> Vec<Cut> {
+    let mut inside: BTreeSet<IpAddr> = step.victims.iter().copied().map(address_of).collect();
+    let outside: BTreeSet<_> = (0..peers).map(address_of).filter(|each| !inside.contains(each)).collect();
+    inside.extend((step.fault == Fault::Strand).then_some(CLIENTS));
+    let (out, into) = (Cut(inside.clone(), outside.clone()), Cut(outside, inside));
+    match step.fault {
+        Fault::Mute => vec![out],
+        Fault::Deafen => vec![into],
+        _ => vec![out, into],
+    }
+}

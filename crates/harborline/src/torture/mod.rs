@@ -1,0 +1,222 @@
+//! Holds a federation of real processes to its promises, under load and faults, from the outside.
+//!
+//! It uses only what any operator or broker has: `peers.json`, signals, files, sockets and the client library.
+//! A run passes only if nothing that a client was told is wrong, and everything works again once the faults end.
+
+mod delays;
+mod disk;
+mod faults;
+mod lookups;
+mod peers;
+mod plan;
+mod requests;
+mod traffic;
+mod watches;
+pub mod wires;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::value_parser;
+use client::{Client, Config};
+use futures::future::try_join_all;
+use load::history::{Ending, Outcome, Record};
+use proofs::SecretKey;
+use serde_json::json;
+use tokio::time::Instant;
+
+use self::faults::{Faults, Struck};
+use self::plan::{Fault, Plan};
+use self::requests::Caller;
+use self::traffic::{Traffic, write_lines};
+use self::watches::Followed;
+use crate::home;
+use crate::signals::Signals;
+
+/// With no fault in force, nothing takes this long, even on a busy machine, unless it is broken.
+const PATIENCE: Duration = Duration::from_secs(180);
+/// Time for each `bench` to read its trace and connect.
+const LEAD: Duration = Duration::from_secs(3);
+
+/// Put a test federation under load and faults, and check every answer that it gives
+#[derive(Debug, clap::Args)]
+#[command(after_help = "\
+Examples:
+  harborline torture
+  harborline torture --peers 16 --liars 20 --seed 7
+  harborline torture --timings --rounds 5
+  harborline torture --peers 24 --outside /tmp/harbor --seconds 300")]
+pub struct Args {
+    /// A new folder for the federation and the evidence [default: a temporary one, kept if the run fails]
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    #[arg(long, default_value_t = 4, value_parser = value_parser!(u32).range(4..=1000))]
+    peers: u32,
+    /// The share of the stake that misbehaves in every role
+    #[arg(long, value_name = "PERCENT", default_value_t = 0.0)]
+    liars: f64,
+    /// Blocks in an epoch [default: as for `dev`]
+    #[arg(long)]
+    epoch_blocks: Option<u64>,
+    /// Chooses the plan of faults and the traces
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(u64).range(..10_000))]
+    seed: u64,
+    /// Plain bookings a second. The other workloads add about a third
+    #[arg(long, default_value_t = 200.0)]
+    rate: f64,
+    /// Bookings a second in a burst of three seconds, halfway through
+    #[arg(long, default_value_t = 20_000.0)]
+    burst: f64,
+    /// How often each kind of fault strikes
+    #[arg(long, default_value_t = 1)]
+    rounds: u32,
+    /// The length of the long pause, in seconds. No other fault lasts longer
+    #[arg(long, default_value_t = 60, value_parser = value_parser!(u64).range(1..=600))]
+    longest: u64,
+    /// Only these kinds of fault
+    #[arg(long, value_delimiter = ',')]
+    only: Vec<Fault>,
+    /// Measure what faults cost in time: plain bookings, single victims, and calm between faults
+    #[arg(long)]
+    timings: bool,
+    /// Load and check the running federation whose folder this is. Its faults come from elsewhere, and must
+    /// end before --seconds do
+    #[arg(long, value_name = "DIR", requires = "seconds", conflicts_with_all = ["liars", "only", "timings"])]
+    outside: Option<PathBuf>,
+    /// With --outside, how long the load lasts
+    #[arg(long, requires = "outside")]
+    seconds: Option<u64>,
+}
+
+impl Args {
+    fn brokers(&self) -> u32 {
+        self.peers.max(16)
+    }
+}
+
+pub async fn run(args: &Args) -> Result<()> {
+    let dir = match &args.dir {
+        Some(dir) => fs::create_dir(dir).map(|()| dir.clone()),
+        None => tempfile::tempdir().map(tempfile::TempDir::keep),
+    };
+    let dir = dir.context("cannot make the folder: give --dir one that does not exist yet")?;
+    let result = Signals::watch()?.until_stopped(torture(args, &dir)).await.context("interrupted").flatten();
+    result.with_context(|| format!("seed {} failed, and the evidence is in {}", args.seed, dir.display()))?;
+    if args.dir.is_none() {
+        fs::remove_dir_all(dir)?;
+    }
+    Ok(())
+}
+
+async fn torture(args: &Args, dir: &Path) -> Result<()> {
+    let plan = Plan::new(args);
+    let length = args.seconds.map_or(plan.length, Duration::from_secs);
+    let federation = args.outside.clone().unwrap_or_else(|| dir.join("federation"));
+    let mut traffic = traffic::all(args, dir, length.as_secs_f64())?;
+    let mut faults = None;
+    if args.outside.is_none() {
+        let (peers, wires) = peers::found(args, federation.clone()).await?;
+        faults.insert(Faults::new(peers, wires)?).restart_all().await?;
+    }
+
+    let genesis = Arc::new(home::read_genesis(&federation)?);
+    let client = Client::connect(Config::new(genesis.clone()))?;
+    let first = client.latest().await?.height;
+    let folders: Vec<_> = traffic.iter().map(Traffic::busiest_folders).collect::<Result<_>>()?;
+    let mut watches: Vec<_> = folders.into_iter().flatten().map(|each| Followed::new(each, first)).collect();
+    let mut caller = Caller::new(genesis, first_writer(&federation)?, args.seed);
+
+    say!("Load and faults for {} s, from height {first}.", length.as_secs());
+    let (start, start_us) = (Instant::now() + LEAD, now_us() + LEAD.as_micros() as u64);
+    let benches = try_join_all(traffic.iter().map(|each| each.run(&federation, Some(start_us))));
+    let strike = async {
+        let Some(faults) = &mut faults else { return Ok(Vec::new()) };
+        faults.follow(&plan, start).await
+    };
+    let (_, struck) = tokio::select! {
+        ended = async { tokio::try_join!(benches, strike) } => ended?,
+        Err(error) = try_join_all(watches.iter_mut().map(|watch| watch.follow(&client))) => return Err(error),
+        Err(error) = caller.call() => return Err(error),
+    };
+    write_lines(&dir.join("faults"), &struck)?;
+    if let Some(faults) = &mut faults {
+        say!("Restarting every peer.");
+        faults.restart_all().await?;
+    }
+
+    say!("Asking again, looking up what was undecided, and reading everything back.");
+    let mut violations = caller.violations().await?;
+    write_lines(&dir.join("requests"), &caller.requests)?;
+    let looked_up = try_join_all(traffic.iter().map(|each| lookups::settle(&client, each))).await?;
+    let last = client.latest().await?;
+    let read_back = Traffic::read_back(dir, &traffic, last.height)?;
+    let following = try_join_all(watches.iter_mut().map(|watch| watch.follow_to(&client, last.height)));
+    tokio::try_join!(read_back.run(&federation, None), following)?;
+    write_lines(&dir.join("watches"), &watches)?;
+    if let Some(faults) = &mut faults {
+        faults.note_deaths();
+        violations.append(&mut faults.deaths);
+    }
+    drop(faults);
+
+    let unread = read_back.records()?.into_iter().filter(|record| record.result != Ending::Done).count();
+    violations.extend((unread > 0).then(|| format!("{unread} of the last reads got no answer")));
+    let records: Vec<_> = traffic.iter().map(Traffic::records).collect::<Result<_>>()?;
+    if !struck.is_empty() {
+        delays::print(&struck, &records[0]);
+    }
+    let records: Vec<_> = records.into_iter().flatten().collect();
+    violations.extend(watches.iter().flat_map(|watch| watch.violations(&records)));
+    violations.extend(struck.iter().filter_map(|each| saved_in_a_split(each, &records)));
+    traffic.push(read_back);
+    let verdict = traffic::check(dir, &traffic)?;
+    say!("{verdict}");
+    violations.iter().take(20).for_each(|words| say!("VIOLATION: {words}."));
+
+    let (mut applied, mut skipped) = (BTreeMap::<_, u32>::new(), BTreeMap::new());
+    for Struck { fault, skipped: why, .. } in &struck {
+        match why {
+            Some(why) => drop(skipped.insert(fault, why)),
+            None => *applied.entry(fault).or_default() += 1,
+        }
+    }
+    let passed = verdict.passed() && violations.is_empty() && verdict.committed > 0;
+    let summary = json!({
+        "ok": passed, "peers": args.peers, "liars": args.liars, "seed": args.seed,
+        "height": last.height.0, "epoch": last.epoch.0, "faults": applied, "skipped": skipped,
+        "ops": verdict.results.values().sum::<u64>(), "committed": verdict.committed, "reads": verdict.reads,
+        "looked_up": looked_up.iter().sum::<usize>(),
+        "watched": watches.iter().map(|watch| watch.changes.len()).sum::<usize>(),
+        "requests": caller.requests.len(), "caller_crashes": caller.crashes,
+    });
+    say!("{summary}");
+    ensure!(verdict.committed > 0, "nothing was ever saved");
+    if !passed {
+        bail!("a promise was broken");
+    }
+    Ok(())
+}
+
+/// With no side at two-thirds, nothing that is sent can be saved until the cut heals.
+fn saved_in_a_split(struck: &Struck, records: &[Record]) -> Option<String> {
+    let is_split = struck.fault == Fault::Split && struck.skipped.is_none();
+    let saved = records.iter().filter(|_| is_split).find(|record| {
+        let mut commits = record.attempts.iter().filter(|attempt| attempt.outcome == Outcome::Committed);
+        commits.any(|commit| commit.start_us > struck.began_us && commit.end_us < struck.ended_us)
+    });
+    saved.map(|record| format!("op {} was saved while no side had two-thirds", record.id))
+}
+
+fn first_writer(federation: &Path) -> Result<SecretKey> {
+    let writers = home::read(&federation.join("writers"))?;
+    let seed = hex::FromHex::from_hex(writers.get(..64).unwrap_or_default());
+    Ok(SecretKey::from_seed(seed.context("the file of writers' keys is damaged")?))
+}
+
+fn now_us() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as u64)
+}

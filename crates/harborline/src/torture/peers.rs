@@ -1,0 +1,113 @@
+//! The peer processes under test, run as any script would run them: from the lines of `peers.json`.
+
+use std::fs::{self, OpenOptions};
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+
+use anyhow::{Context, Result, bail};
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::Args;
+use super::wires::{self, Wires};
+use crate::desk::Remote;
+use crate::dev::{self, Federation, Listed};
+use crate::gateway::shapes::Status;
+use crate::home::{Home, write_private};
+
+/// It is killed when this is dropped.
+pub struct Peer {
+    pub listed: Listed,
+    child: Option<Child>,
+}
+
+/// Founds a federation and leaves it stopped, with each peer behind a forwarder if this system allows that.
+pub async fn found(args: &Args, dir: PathBuf) -> Result<(Vec<Peer>, Option<Wires>)> {
+    let (peers, brokers) = (Some(args.peers), Some(args.brokers()));
+    let flags = dev::Args { dir, peers, brokers, liars: args.liars, ..Default::default() };
+    let federation = Federation::start(&dev::Args { epoch_blocks: args.epoch_blocks, ..flags }).await?;
+    let peers: Vec<_> =
+        federation.peers.iter().map(|listed| Peer { listed: listed.clone(), child: None }).collect();
+    federation.stop().await;
+    if !Wires::are_possible() {
+        return Ok((peers, None));
+    }
+    let mut routes = Vec::new();
+    for (number, peer) in peers.iter().enumerate() {
+        let mut settings = peer.home().settings()?;
+        let known: SocketAddr = settings.listen.parse()?;
+        let hidden = SocketAddr::new(wires::address_of(number), known.port());
+        settings.listen = hidden.to_string();
+        write_private(&peer.home().dir().join("settings.toml"), toml::to_string(&settings)?.as_bytes())?;
+        routes.push((known, hidden));
+    }
+    Ok((peers, Some(Wires::start(&routes).await?)))
+}
+
+impl Peer {
+    pub fn home(&self) -> Home {
+        Home::at(self.listed.data.with_file_name(""))
+    }
+
+    /// Does nothing if it is running.
+    pub fn start(&mut self) -> Result<()> {
+        if self.child.is_none() {
+            let errors = OpenOptions::new().create(true).append(true).open(self.home().log())?;
+            // Otherwise a write past the limit on a file's size would end the process, instead of failing.
+            let mut command = Command::new("sh");
+            command.args(["-c", "trap '' XFSZ; exec \"$@\"", "sh"]).args(&self.listed.command);
+            self.child = Some(command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(errors).spawn()?);
+        }
+        Ok(())
+    }
+
+    /// No fault may make a peer end by itself.
+    pub fn check_alive(&mut self) -> Result<()> {
+        if let Some(how) = self.child.as_mut().map(Child::try_wait).transpose()?.flatten() {
+            self.child = None;
+            let log = fs::read(self.home().log()).unwrap_or_default();
+            let log = String::from_utf8_lossy(&log);
+            bail!("{} ended by itself ({how}): {}", self.listed.name, log.lines().last().unwrap_or_default());
+        }
+        Ok(())
+    }
+
+    pub fn signal(&self, signal: Signal) {
+        self.child.iter().for_each(|child| _ = kill_process(Pid::from_child(child), signal));
+    }
+
+    /// Returns once it is gone.
+    pub fn kill(&mut self) {
+        self.signal(Signal::KILL);
+        _ = self.child.take().map(|mut child| child.wait());
+    }
+
+    /// Makes every write past this offset in any file fail, until the next restart. That needs no privileges.
+    #[cfg(target_os = "linux")]
+    pub fn limit_files(&self, bytes: Option<u64>) -> Result<()> {
+        use rustix::process::{Resource, Rlimit, getrlimit, prlimit};
+        let usual = getrlimit(Resource::Fsize);
+        let limit = Rlimit { current: bytes.or(usual.current), ..usual };
+        let set = |child| prlimit(Some(Pid::from_child(child)), Resource::Fsize, limit).map(drop);
+        self.child.iter().try_for_each(set).context("cannot limit a peer's files")
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    pub fn limit_files(&self, _: Option<u64>) -> Result<()> {
+        None.context("only Linux can limit another process's files")
+    }
+
+    /// Whether it says that it holds all that it should. One that is slow to say so does not.
+    pub async fn has_caught_up(&self) -> bool {
+        let gateway = Remote::to(&self.home()).map(|gateway| gateway.impatient());
+        let ask = move || gateway?.get::<Status>("/v1/status", &[]);
+        let status = tokio::task::spawn_blocking(ask).await;
+        matches!(status, Ok(Ok(Status { serving: true, mending: false, stuck: None, .. })))
+    }
+}
+
+impl Drop for Peer {
+    fn drop(&mut self) {
+        self.kill();
+    }
+}

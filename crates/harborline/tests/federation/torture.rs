@@ -1,0 +1,13 @@
+//! A short run of `torture`. docs/promises.md records the long ones.
+
+use serde_json::json;
+
+use crate::harness::{harborline, has, run};
+
+#[test]
+fn every_promise_holds_under_every_kind_of_fault() {
+    let summary = run(&mut harborline("torture --longest 1 --rate 50 --burst 300 --epoch-blocks 30")).json(0);
+    has(&summary, json!({"ok": true}));
+    assert!(summary["faults"].as_object().unwrap().len() >= 9, "{summary}");
+    assert!(summary["watched"] != 0 && summary["caller_crashes"] != 0, "{summary}");
+}
