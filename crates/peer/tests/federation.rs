@@ -102,6 +102,12 @@ async fn stop(peers: &[Peer]) {
 }
 
 #[tokio::test]
+async fn a_peer_cannot_be_told_to_lie_unless_the_federation_is_for_tests() {
+    let federation = Federation::found();
+    assert!(matches!(Peer::start(Config { lies: true, ..federation.config(0) }), Err(CannotStart::Lies(_))));
+}
+
+#[tokio::test]
 async fn the_log_goes_on_after_every_peer_restarts() {
     let federation = Federation::found();
     let peers = federation.start();

@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use client::{Inbox, Transport};
 use proofs::{Contact, Genesis, PeerKey, Time, codec};
-use protocol::Message;
+use protocol::keeper;
+use protocol::message::{Answer, Message, SeatMessage, TurnedBack};
 use rand::distr::uniform::{SampleRange, SampleUniform};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -101,6 +102,7 @@ impl Outside {
         let bytes = codec::encode(message);
         (self.now, from, to, &bytes).hash(&mut self.digest);
         let message = Rc::new(codec::decode::<Message>(&bytes).expect("what was encoded decodes"));
+        rarity(&message).into_iter().for_each(|what| self.report.add(what, 1));
         let arrival = |key: &PeerKey| Event::Arrives { from, key: *key, message: message.clone() };
         for key in to {
             if *key == from.1 {
@@ -119,6 +121,19 @@ impl Outside {
 
     pub fn digest(&self) -> u64 {
         self.digest.finish()
+    }
+}
+
+/// Messages that show a run to have reached a seldom used path.
+fn rarity(message: &Message) -> Option<&'static str> {
+    match message {
+        Message::Seat(SeatMessage::Snapshot(_)) => Some("sent: snapshot"),
+        Message::Answer { answer: Answer::Keeper(keeper::Answer::Chunk(_)), .. } => Some("sent: chunk"),
+        Message::Answer { answer: Answer::Share(_), .. } => Some("sent: pieces"),
+        Message::TurnedBack(all) if matches!(all[..], [(_, TurnedBack::Busy { .. }), ..]) => {
+            Some("sent: busy")
+        }
+        _ => None,
     }
 }
 

@@ -133,6 +133,18 @@ fn the_window_is_exactly_64_blocks() {
     expect_to_see(&sights.map(String::from), plan);
 }
 
+#[test]
+fn overload_is_turned_back_and_breaks_no_promise() {
+    let plan = |seed| Plan { work: vec![Work::Overload], rest_ms: 50, ..calm(seed) };
+    expect_to_see(&["sent: busy", "heavy: done"].map(String::from), plan);
+}
+
+#[test]
+fn a_peer_that_is_far_behind_catches_up_from_a_snapshot() {
+    let plan = |seed| Plan { faults: vec![Fault::EmptyDisk], blocks: 80, ..calm(seed) };
+    expect_to_see(&["sent: snapshot", "sent: pieces"].map(String::from), plan);
+}
+
 /// Seed 46. A peer asked itself first for the pieces that it lacked, and so mended more slowly than the log grew.
 #[test]
 fn an_empty_disk_is_mended_faster_than_the_log_grows() {

@@ -101,11 +101,13 @@ impl Liar {
     }
 
     fn spoil_proposal(&mut self, lie: Lie, mut proposal: Proposal) -> Option<Proposal> {
-        let (content, variant) = (proposal.content.as_mut()?, self.below(2));
+        let (content, variant) = (proposal.content.as_mut()?, self.below(3));
         let tip = &self.tip.as_ref()?.leaf;
         match (lie, variant) {
             (Lie::BadLot, _) => content.lot = self.voting.as_ref()?.sign(&self.entropy),
             (Lie::BadTime, 0) => content.time = tip.header.time,
+            // Some seats will take this and some will not. If enough do, the next leader must date its block later still.
+            (Lie::BadTime, 1) => content.time = content.time + CLOCK_SKEW_MAX,
             (Lie::BadTime, _) => content.time = content.time + 3 * CLOCK_SKEW_MAX,
             // To build on an older block would undo those that came after it.
             (Lie::BadParent, 0) if tip.id() != proposal.parent.1 => {
