@@ -16,6 +16,8 @@ use tokio::time::{Instant, timeout};
 use crate::Error;
 
 const WINDOW_MIN: usize = 16;
+/// A client with fewer than this under way is not why the federation is slow, so slowness alone cuts no further.
+const WINDOW_HARMLESS: usize = 1024;
 /// What a federation is trusted to take before it has shown more.
 const WINDOW_START: usize = 4096;
 const WINDOW_MAX: usize = 1 << 16;
@@ -169,7 +171,7 @@ impl Window {
             if running <= self.size && self.cut_at.is_some() {
                 self.quickest = (self.quickest * 5 / 4).min(2 * AIM);
             }
-            self.cut(aim * rate.max(before));
+            self.cut((aim * rate.max(before)).max(WINDOW_HARMLESS as f64));
         } else if latency < aim {
             let size = match self.size as f64 {
                 size if is_full => size * (aim / latency).sqrt(),

@@ -1,7 +1,7 @@
 //! The seam between a client and the world: messages out, messages in, and the time of day.
 
 use std::sync::{Arc, Weak};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use links::{Event, Fault, Lane, Links};
 use proofs::{Contact, FederationId, PeerKey, SecretKey, Time, codec};
@@ -9,6 +9,9 @@ use protocol::message::Message;
 
 use crate::Trouble;
 use crate::client::Core;
+
+/// Questions that arrive together are answered together, which spares both ends most of their wake-ups.
+const LINK_REST: Duration = Duration::from_millis(3);
 
 pub trait Transport: Send + Sync + 'static {
     /// Must not wait, or call the [`Inbox`]. The message may be lost.
@@ -62,7 +65,10 @@ pub struct Network(Links);
 impl Network {
     pub fn start(federation: FederationId, inbox: Inbox) -> Arc<Self> {
         // One key is one process, and a signing key may be in use in several.
-        let config = links::Config::new(SecretKey::from_seed(rand::random()), federation);
+        let config = links::Config {
+            rest: LINK_REST,
+            ..links::Config::new(SecretKey::from_seed(rand::random()), federation)
+        };
         Arc::new(Self(Links::start(config, move |event| {
             inbox.take(event);
             std::future::ready(())

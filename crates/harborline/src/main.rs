@@ -33,6 +33,10 @@ use proofs::{BrokerId, Time};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Runtime;
 
+/// Most of what a peer allocates is freed by another thread, which the system's allocator does slowly.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// A transactional key-value store that its users' peers run together, though some of them may lie
 #[derive(Debug, Parser)]
 #[command(name = "harborline", version, after_help = [FIRST_STEPS, desk::EXIT_CODES].join("\n\n"))]

@@ -28,6 +28,7 @@ const IDLE_MAX: Duration = Duration::from_secs(600);
 /// How long a write, a goodbye, or the rest of a message may take.
 const STALL_MAX: Duration = Duration::from_secs(20);
 const DELIVERY_BYTES_MAX: usize = 256 << 10;
+const SHORT_WRITE_BYTES: usize = 16 << 10;
 
 /// Whatever has proved who is at its other end. Closing it must read there as an end, and losing it as an error.
 pub type Stream = Box<dyn Duplex>;
@@ -123,6 +124,9 @@ impl Connection {
             written.await.map_err(|_| Fault::Misbehaved("it stopped reading"))??;
             if write.is_empty() {
                 return Ok(());
+            }
+            if write.len() < SHORT_WRITE_BYTES && !self.shared.rest.is_zero() {
+                sleep_until(now + self.shared.rest).await;
             }
         }
     }

@@ -36,11 +36,13 @@ pub struct Config {
     pub listener: Option<Listener>,
     /// How many keys outside the address book may be connected. One more displaces the quietest.
     pub strangers_max: usize,
+    /// How long a link rests after a short write, so that a busy sender's messages share the next.
+    pub rest: Duration,
 }
 
 impl Config {
     pub fn new(secret: SecretKey, federation: FederationId) -> Self {
-        Self { secret, federation, listener: None, strangers_max: 4096 }
+        Self { secret, federation, listener: None, strangers_max: 4096, rest: Duration::ZERO }
     }
 }
 
@@ -54,6 +56,7 @@ pub struct Links {
 pub struct Shared {
     pub table: Mutex<Table>,
     pub greeting: Greeting,
+    pub rest: Duration,
     pub handler: Box<dyn Fn(Event) -> BoxFuture<'static, ()> + Send + Sync>,
     own: PeerKey,
     own_ip: Option<IpAddr>,
@@ -74,6 +77,7 @@ impl Links {
         let shared = Arc::new(Shared {
             table: Mutex::new(Table::new(own, local.clone(), config.strangers_max, news)),
             greeting: Greeting::new(&config.federation),
+            rest: config.rest,
             handler: Box::new(move |event| handler(event).boxed()),
             own,
             own_ip: config.listener.as_ref().map(|listener| listener.address().ip()),

@@ -12,10 +12,12 @@ impl Hash {
 
     /// Hashes the encoding of `value`. Each use has its own `purpose`, so no digest can stand in for another.
     pub fn of(purpose: &'static str, value: &(impl BorshSerialize + ?Sized)) -> Self {
-        let mut hasher = blake3::Hasher::new();
-        hasher.update(&[purpose.len() as u8]).update(purpose.as_bytes());
-        value.serialize(&mut hasher).expect("a hasher takes any bytes");
-        Self(hasher.finalize().into())
+        // An encoding comes a few bytes at a time, and the hasher is several times quicker given them at once.
+        let mut bytes = Vec::with_capacity(512);
+        bytes.push(purpose.len() as u8);
+        bytes.extend_from_slice(purpose.as_bytes());
+        value.serialize(&mut bytes).expect("a vector takes any bytes");
+        Self(blake3::hash(&bytes).into())
     }
 
     /// The first eight bytes, for drawing lots.

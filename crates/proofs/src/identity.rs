@@ -5,7 +5,10 @@
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes, batch};
+use commonware_codec::{Copying, DecodeExt, EncodeFixed};
+use commonware_cryptography::{BatchEntry, BatchVerifier};
+use commonware_cryptography_curve25519::signing::{SigningKey, VerifyingKey};
+use commonware_parallel::Sequential;
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 
@@ -15,6 +18,9 @@ use crate::{Hash, memo};
 /// A simulation sees each signature made, and checks only those that it did not.
 const SIGNED: &str = "signed";
 
+/// Keeps what is signed here apart from the handshakes that the same keys sign.
+const NAMESPACE: &[u8] = b"harborline";
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct PeerKey(pub [u8; 32]);
 
@@ -22,7 +28,11 @@ pub struct PeerKey(pub [u8; 32]);
 pub struct Signature(pub [u8; 64]);
 
 #[derive(Clone)]
-pub struct SecretKey(SigningKey);
+pub struct SecretKey {
+    seed: [u8; 32],
+    public: PeerKey,
+    key: SigningKey,
+}
 
 /// Where a peer listens, as `host:port`.
 pub type Address = Text<255>;
@@ -34,22 +44,28 @@ pub struct Contact {
     pub address: Address,
 }
 
+/// The library's keys and signatures are any bytes of the right length, until they are used.
+fn decoded<T: DecodeExt<()>>(bytes: &[u8]) -> T {
+    T::decode(Copying(bytes)).expect("the length is right")
+}
+
 impl SecretKey {
     pub fn from_seed(seed: [u8; 32]) -> Self {
-        Self(seed.into())
+        let key: SigningKey = decoded(&seed);
+        Self { seed, public: PeerKey(key.verifying_key().encode_fixed()), key }
     }
 
     pub fn seed(&self) -> [u8; 32] {
-        self.0.into()
+        self.seed
     }
 
     pub fn peer_key(&self) -> PeerKey {
-        PeerKey(VerificationKeyBytes::from(&self.0).into())
+        self.public
     }
 
     /// Only digests are signed, and each digest says what it is for.
     pub fn sign(&self, digest: &Hash) -> Signature {
-        let signature = Signature(self.0.sign(&digest.0).into());
+        let signature = Signature(self.key.sign(NAMESPACE, &digest.0).encode_fixed());
         memo::note(SIGNED, &signature, || Some((self.peer_key(), *digest)));
         signature
     }
@@ -57,7 +73,7 @@ impl SecretKey {
 
 impl PeerKey {
     pub fn signed(&self, digest: &Hash, signature: &Signature) -> bool {
-        VerificationKey::try_from(self.0).and_then(|key| key.verify(&signature.0.into(), &digest.0)).is_ok()
+        decoded::<VerifyingKey>(&self.0).verify(NAMESPACE, &digest.0, &decoded(&signature.0))
     }
 }
 
@@ -67,12 +83,24 @@ pub fn all_signed(claims: &[(PeerKey, Hash, Signature)]) -> bool {
     {
         return true;
     }
-    let mut verifier = batch::Verifier::new();
-    for (key, digest, signature) in claims {
-        verifier.queue((key.0.into(), signature.0.into(), &digest.0));
-    }
+    let all: Vec<_> = claims
+        .iter()
+        .map(|(key, digest, signature)| (decoded(&key.0), digest, decoded(&signature.0)))
+        .collect();
     // The weights come from the batch itself, so whoever made it could not know them in advance.
-    verifier.verify(ChaCha12Rng::from_seed(Hash::of("batch weights", claims).0)).is_ok()
+    let weights = &mut ChaCha12Rng::from_seed(Hash::of("batch weights", claims).0);
+    all.is_empty()
+        || VerifyingKey::verify_batch(
+            weights,
+            &all,
+            |_, (public_key, digest, signature)| BatchEntry {
+                namespace: NAMESPACE,
+                message: &digest.0,
+                public_key,
+                signature,
+            },
+            &Sequential,
+        )
 }
 
 impl fmt::Display for PeerKey {

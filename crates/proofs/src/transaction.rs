@@ -205,8 +205,7 @@ impl SignedTransaction {
     }
 
     fn all_signed<'a>(all: impl Iterator<Item = &'a Self>) -> bool {
-        let claims: Vec<_> = all.map(|each| (each.signer, each.id.0, each.signature)).collect();
-        claims.is_empty() || all_signed(&claims)
+        all_signed(&all.map(|each| (each.signer, each.id.0, each.signature)).collect::<Vec<_>>())
     }
 
     pub fn id(&self) -> TransactionId {

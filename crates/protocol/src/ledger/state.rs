@@ -60,7 +60,7 @@ pub struct Snapshot {
 pub struct Block {
     pub state: Arc<State>,
     pub step: Arc<Step>,
-    pub outcomes: OutcomeTree,
+    pub outcomes: Arc<OutcomeTree>,
     /// Only a seat that decided the block has its rows.
     pub runs: Option<Arc<Runs>>,
 }
@@ -104,7 +104,7 @@ impl State {
             table_before: parent.table,
             marks: changes.marks.clone(),
         });
-        let outcomes = changes.outcomes.tree();
+        let outcomes = Arc::new(changes.outcomes.tree());
 
         let header = Header {
             height,

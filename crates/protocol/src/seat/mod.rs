@@ -300,7 +300,7 @@ impl Seat {
         let (before, held) = (self.held.blocks.tip.id, &mut self.held);
         let has_jumped = held.blocks.jump(cx);
         while let Some(block) = held.blocks.promote(cx) {
-            held.outcomes.push(block.state.id.height, block.step.changes.outcomes.clone());
+            held.outcomes.push(&block);
             if let Some(header) = cx.chain.recent.get(block.state.id.height).cloned() {
                 self.gatherer.certified(cx, &header, &block);
                 certified::feed(cx, &header, &block);

@@ -1,13 +1,15 @@
 //! The outcomes of the last few hundred blocks, which answer "did it book?".
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Weak};
 
 use proofs::codec::List;
-use proofs::outcome::{Outcome, Outcomes, Search};
+use proofs::outcome::{Outcome, OutcomeTree, Outcomes, Search};
 use proofs::transaction::{TransactionId, WINDOW_BLOCKS};
 use proofs::{Height, PeerKey};
 
 use super::intake::Client;
+use crate::ledger::Block;
 use crate::message::{Answer, AskId, Cannot, Message};
 use crate::node::Context;
 
@@ -15,32 +17,46 @@ const BLOCKS_MAX: usize = 256;
 /// At the heaviest loads this bound comes first, and still leaves a whole window.
 const OUTCOMES_MAX: usize = (64 << 20) / size_of::<Outcome>();
 
+#[derive(Clone)]
+struct Kept {
+    outcomes: Outcomes,
+    /// A trie is four times the size of its outcomes, so it is kept only while the block itself is.
+    tree: Weak<OutcomeTree>,
+}
+
+impl Kept {
+    fn tree(&self) -> Arc<OutcomeTree> {
+        self.tree.upgrade().unwrap_or_else(|| Arc::new(self.outcomes.tree()))
+    }
+}
+
 #[derive(Default)]
 pub struct RecentOutcomes {
     /// Of consecutive heights.
-    blocks: VecDeque<(Height, Outcomes)>,
+    blocks: VecDeque<(Height, Kept)>,
     count: usize,
 }
 
 impl RecentOutcomes {
-    pub fn push(&mut self, height: Height, outcomes: Outcomes) {
+    pub fn push(&mut self, block: &Block) {
+        let (height, outcomes) = (block.state.id.height, block.step.changes.outcomes.clone());
         if self.blocks.back().is_some_and(|(last, _)| last.next() != height) {
             *self = Self::default();
         }
         self.count += outcomes.all().len();
-        self.blocks.push_back((height, outcomes));
+        self.blocks.push_back((height, Kept { outcomes, tree: Arc::downgrade(&block.outcomes) }));
         while self.blocks.len() > BLOCKS_MAX || self.count > OUTCOMES_MAX {
-            self.count -= self.blocks.pop_front().map_or(0, |(_, outcomes)| outcomes.all().len());
+            self.count -= self.blocks.pop_front().map_or(0, |(_, kept)| kept.outcomes.all().len());
         }
     }
 
-    fn after(&self, height: Height) -> impl Iterator<Item = &(Height, Outcomes)> {
+    fn after(&self, height: Height) -> impl Iterator<Item = &(Height, Kept)> {
         self.blocks.range(self.blocks.partition_point(|(each, _)| *each <= height)..)
     }
 
     /// The first block after `read_height` that gave `id` an outcome.
     pub fn find(&self, id: &TransactionId, read_height: Height) -> Option<Height> {
-        self.after(read_height).find(|(_, outcomes)| outcomes.get(id).is_some()).map(|(height, _)| *height)
+        self.after(read_height).find(|(_, kept)| kept.outcomes.get(id).is_some()).map(|(height, _)| *height)
     }
 
     /// Answers transactions that were submitted after they had been decided.
@@ -84,9 +100,9 @@ impl RecentOutcomes {
         after: Height,
     ) -> Result<(), Cannot> {
         let mut blocks = Vec::new();
-        for (height, outcomes) in self.after(after).take(WINDOW_BLOCKS as usize + 1) {
-            blocks.push((cx.chain.recent.get(*height).ok_or(Cannot::NotHeld)?.clone(), outcomes.clone()));
-            if outcomes.get(&id).is_some() {
+        for (height, kept) in self.after(after).take(WINDOW_BLOCKS as usize + 1) {
+            blocks.push((cx.chain.recent.get(*height).ok_or(Cannot::NotHeld)?.clone(), kept.clone()));
+            if kept.outcomes.get(&id).is_some() {
                 break;
             }
         }
