@@ -102,7 +102,7 @@ pub struct Order {
 /// A peer with this much in hand shares the work with the next.
 pub enum Load {
     Questions = 32,
-    Transactions = 512,
+    Transactions = 64,
 }
 
 impl Order {

@@ -64,6 +64,11 @@ impl VotingKey {
         self.0.1.get_or_init(|| min_sig::PublicKey::uncompress(self.bytes()).ok().map(Box::new)).as_deref()
     }
 
+    /// Does now what the key's first use would have to.
+    pub fn decode_ahead(&self) {
+        memo::of("decoded", self, || self.point().is_some());
+    }
+
     /// No key may enter the registry without this: a key made from other keys could forge their aggregate.
     pub fn is_possessed(&self, proof: &BlsSignature) -> bool {
         self.point().zip(proof.point()).is_some_and(|(key, proof)| {

@@ -44,8 +44,8 @@ pub fn found(args: &Args, dir: &Path, claims: &mut Claims) -> Result<()> {
 
     let hosts = if args.hosts.is_empty() { &["127.0.0.1".to_owned()] } else { &args.hosts[..] };
     let host_index = args.host_index.unwrap_or(0);
-    ensure!(host_index < hosts.len(), "--host-index counts from 0, so it must be less than {}", hosts.len());
-    let local: Vec<u32> = (0..peers).skip(host_index).step_by(hosts.len()).collect();
+
+    let local: Vec<u32> = (0..peers).filter(|peer| *peer as usize % hosts.len() == host_index).collect();
     let share = (peers as usize).div_ceil(hosts.len());
     let (link_ports, http_ports) = match args.base_port {
         Some(base) => {

@@ -60,7 +60,7 @@ pub struct Args {
     /// Every machine, in the same order on each. Peer i runs on machine i mod their number
     #[arg(long, value_delimiter = ',', requires_all = ["host_index", "base_port", "seed"], help_heading = MACHINES)]
     pub hosts: Vec<String>,
-    /// This machine's place in --hosts, from 0
+    /// This machine's place in --hosts, from 0. One past their end runs no peers, and can offer load
     #[arg(long, requires = "hosts", help_heading = MACHINES)]
     pub host_index: Option<usize>,
     /// Each machine's peers listen on this port and the ones after it

@@ -7,6 +7,7 @@ mod answer;
 mod context;
 mod mend;
 mod rebuild;
+mod warm;
 
 use std::sync::Arc;
 
@@ -18,6 +19,7 @@ pub(crate) use self::context::Context;
 use self::context::Me;
 use self::mend::{MEND_ASK, Mender};
 use self::rebuild::Rebuilder;
+use self::warm::Warmer;
 use crate::chain::{Chain, Stored};
 use crate::effect::{Effect, Effects, SyncId};
 use crate::keeper;
@@ -87,6 +89,7 @@ struct Roles {
     seat: Seat,
     rebuilder: Rebuilder,
     mender: Mender,
+    warmer: Warmer,
     /// The last epoch whose pool the keeper was told of.
     keeper_epoch: Epoch,
 }
@@ -109,6 +112,7 @@ impl Node {
                 seat: Seat::start(&genesis, journal, trust_disk),
                 rebuilder: Rebuilder::default(),
                 mender: Mender::new(now),
+                warmer: Warmer::default(),
                 keeper_epoch: Epoch(0),
             },
             wake_at: now.tick,
@@ -226,6 +230,9 @@ impl Roles {
         }
         self.mender.advance(cx, &self.rebuilder);
         self.rebuilder.advance(cx);
+        if has_moved {
+            self.warmer.advance(cx);
+        }
         let poll_at = cx.chain.poll(cx.now.tick, cx.out);
         cx.wake_by(poll_at);
     }

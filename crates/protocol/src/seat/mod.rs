@@ -44,7 +44,7 @@ use self::journal::Journal;
 use self::outcomes::RecentOutcomes;
 use self::pace::Pace;
 use self::standing::Standing;
-use crate::effect::{Effect, SyncId};
+use crate::effect::SyncId;
 use crate::ledger::{Block, State};
 use crate::message::{AskId, Cannot, SeatMessage, Submission, TurnedBack};
 use crate::node::Context;
@@ -346,11 +346,7 @@ impl Seat {
         let is_warming =
             member_of(tip.epoch.next()).is_some_and(|(pool, me)| tip.height >= route::warm_from(pool, me));
         let should_follow = is_warming || member_of(tip.epoch).is_some();
-        if should_follow && !self.is_following {
-            // Gatherers send to every seat, and links are too dear to open while a round waits.
-            let next = cx.chain.pool(tip.epoch.next()).map_or(&[][..], |pool| pool.gatherers(tip));
-            next.iter().for_each(|member| cx.out.push(Effect::Dial(member.contact.key)));
-        } else if !should_follow && self.is_following {
+        if !should_follow && self.is_following {
             (self.held.blocks, self.held.outcomes) =
                 (Blocks::new(self.genesis.clone()), RecentOutcomes::default());
             self.held.stock.clear(|_| true);
