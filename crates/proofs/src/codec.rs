@@ -25,6 +25,11 @@ pub fn encoded_len(value: &(impl BorshSerialize + ?Sized)) -> usize {
     borsh::object_length(value).expect("lengths fit in memory")
 }
 
+/// Decodes a field from at most `MAX` bytes, for one that takes many times more room once decoded.
+pub fn within<T: BorshDeserialize, R: Read, const MAX: usize>(reader: &mut R) -> io::Result<T> {
+    T::deserialize_reader(&mut reader.take(MAX as u64))
+}
+
 /// The error that a hand-written decoder returns.
 pub fn invalid(why: impl ToString) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, why.to_string())

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::body::BLOCK_BATCHES_MAX;
 use proofs::certificate::{Aggregate, BlockId, Vote};
-use proofs::codec::List;
+use proofs::codec::{List, within};
 use proofs::fold::Fold;
 use proofs::log::ConsistencyProof;
 use proofs::outcome::{OutcomeProof, Search};
 use proofs::pieces::Share;
 use proofs::pool::Roster;
-use proofs::transaction::{BadTransaction, Transaction, TransactionId};
+use proofs::transaction::{BadTransaction, TRANSACTION_BYTES_MAX, Transaction, TransactionId};
 use proofs::{Contact, Epoch, Height, Round, SealedHeader, Shard, Shards};
 
 use crate::keeper;
@@ -35,6 +35,7 @@ pub enum Message {
     /// From a client to a gatherer. Sending the same bytes again, to anyone, is always safe.
     Submit {
         known: Height,
+        #[borsh(deserialize_with = "within::<_, _, { 2 * TRANSACTION_BYTES_MAX }>")]
         transactions: List<Submission, 1024>,
     },
     /// From a gatherer: the outcomes that one block gave to this client's transactions.

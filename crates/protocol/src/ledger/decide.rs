@@ -23,11 +23,17 @@ use crate::seat::CheckedBatch;
 /// One cap on a block that bounds its bytes, its transactions, its marks and the work of checking it.
 pub const BLOCK_WEIGHT_MAX: usize = 8 << 20;
 const MARK_WEIGHT: usize = BLOCK_WEIGHT_MAX.div_ceil(BLOCK_MARKS_MAX - BLOCK_BATCHES_MAX);
+/// A holder's key is looked for in each of its shard's unfolded runs.
+const HOLDER_WEIGHT: usize = 1024;
 
 pub fn weight(transaction: &SignedTransaction) -> usize {
     // It marks its id, and a key and a folder for each write. Looking a name up counts as much as marking one.
     let marks = 1 + transaction.offer.writes_max() + transaction.offer.name_count();
-    transaction.encoded_len().max(marks * MARK_WEIGHT).max(BLOCK_WEIGHT_MAX / BLOCK_TRANSACTIONS_MAX)
+    let holders: usize = transaction.offer.holders.iter().map(|(keys, _)| keys.len()).sum();
+    transaction
+        .encoded_len()
+        .max(marks * MARK_WEIGHT + holders * HOLDER_WEIGHT)
+        .max(BLOCK_WEIGHT_MAX / BLOCK_TRANSACTIONS_MAX)
 }
 
 /// What the leader adds to a block, besides choosing its batches.

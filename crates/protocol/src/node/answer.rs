@@ -22,10 +22,13 @@ fn message(id: AskId, reply: Reply) -> Message {
 pub fn answer(cx: &mut Context, seat: &Seat, asker: Client, id: AskId, question: Question) {
     let reply = match question {
         Question::Outcome { id: sought, after } => seat.search(cx, asker, id, sought, after).err().map(Err),
+        Question::Feed { .. } if seat.state().registry.find(&asker.key).is_none() => {
+            Some(Err(Cannot::NotHeld))
+        }
         question => from_memory(cx, seat, asker.known, &question).or_else(|| {
             let log = Log { recent: cx.chain.recent.clone(), stored: cx.chain.stored.clone() };
-            let is_started =
-                cx.serve(move || vec![(asker.key, message(id, log.answer(asker.known, question)))]);
+            let is_started = cx
+                .serve(&asker.key, move || vec![(asker.key, message(id, log.answer(asker.known, question)))]);
             (!is_started).then_some(Err(Cannot::Busy))
         }),
     };

@@ -1,5 +1,8 @@
 //! What each of a node's roles works with while one input is handled.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use proofs::bls::VotingSecret;
 use proofs::{Federation, Hash, PeerKey, SecretKey};
 
@@ -11,6 +14,9 @@ use crate::time::{Now, Tick};
 
 /// Answers that are being worked out for others. Past this, they are told to ask elsewhere.
 const SERVING_MAX: usize = 32;
+/// Anyone can make keys, so some of those places are kept for members of the pool.
+const SERVING_STRANGERS_MAX: usize = 24;
+const FAVOURS_MAX: usize = 4096;
 
 pub struct Me {
     pub key: PeerKey,
@@ -18,6 +24,8 @@ pub struct Me {
     pub voting: Option<VotingSecret>,
     pub entropy: Hash,
     pub serving: usize,
+    /// When each peer may next be given each kind of answer that is far larger than its question.
+    pub favours: BTreeMap<(PeerKey, &'static str), Tick>,
 }
 
 pub struct Context<'a> {
@@ -57,9 +65,26 @@ impl Context<'_> {
         self.chain.catch_up(self.now.tick, peer, self.out);
     }
 
-    /// Works out messages for others in a job. Returns whether there was room for one.
-    pub fn serve(&mut self, work: impl FnOnce() -> Vec<(PeerKey, Message)> + Send + 'static) -> bool {
-        let has_room = self.me.serving < SERVING_MAX;
+    /// Whether `peer` may have such a `favour` now. If so, it may not again until `gap` has passed.
+    pub fn grants(&mut self, peer: PeerKey, favour: &'static str, gap: Duration) -> bool {
+        let (now, favours) = (self.now.tick, &mut self.me.favours);
+        if favours.len() >= FAVOURS_MAX {
+            favours.retain(|_, until| *until > now);
+        }
+        let is_granted =
+            favours.len() < FAVOURS_MAX && favours.get(&(peer, favour)).is_none_or(|until| *until <= now);
+        favours.extend(is_granted.then_some(((peer, favour), now + gap)));
+        is_granted
+    }
+
+    /// Works out messages for `asker` and the like in a job. Returns whether there was room for one.
+    pub fn serve(
+        &mut self,
+        asker: &PeerKey,
+        work: impl FnOnce() -> Vec<(PeerKey, Message)> + Send + 'static,
+    ) -> bool {
+        let has_room =
+            self.me.serving < if self.chain.is_member(asker) { SERVING_MAX } else { SERVING_STRANGERS_MAX };
         if has_room {
             self.me.serving += 1;
             self.out.work(|| Done(Finished::Served(work())));

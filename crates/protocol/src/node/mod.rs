@@ -106,7 +106,7 @@ impl Node {
         let Config { genesis, secret, voting, entropy, trust_disk } = config;
         let key = secret.peer_key();
         let mut node = Self {
-            me: Me { key, secret, voting, entropy: Hash(entropy), serving: 0 },
+            me: Me { key, secret, voting, entropy: Hash(entropy), serving: 0, favours: Default::default() },
             chain: Chain::start(now.tick, key, Stored::new(&genesis, shelf), out),
             roles: Roles {
                 seat: Seat::start(&genesis, journal, trust_disk),

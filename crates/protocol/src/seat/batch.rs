@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofs::codec::{List, encode, encoded_len};
+use proofs::codec::{List, encode, encoded_len, within};
 use proofs::fold::{Fold, FoldResult};
 use proofs::outcome::BLOCK_TRANSACTIONS_MAX;
 use proofs::transaction::{SignedTransaction, Transaction};
@@ -30,6 +30,7 @@ pub struct BatchId(pub Hash);
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Batch {
     pub expires: Height,
+    #[borsh(deserialize_with = "within::<_, _, { 2 + BLOCK_WEIGHT_MAX }>")]
     pub transactions: List<Arc<Transaction>, BLOCK_TRANSACTIONS_MAX>,
     pub folds: List<Arc<Fold>, 255>,
 }

@@ -35,6 +35,8 @@ pub struct Blocks {
     /// Steps read back from our own journal. They may hold blocks that we voted for, so none is dropped early.
     recovered: BTreeMap<BlockId, Arc<Step>>,
     applying: BTreeSet<BlockId>,
+    /// Members whose steps did not apply, since the tip last moved. Theirs are tried last.
+    failed: BTreeSet<PeerKey>,
     snapshot: Option<Box<Snapshot>>,
     gap_since: Option<Tick>,
     /// The last few members that were asked for steps, and when.
@@ -52,6 +54,7 @@ impl Blocks {
             offered: BTreeMap::new(),
             recovered: BTreeMap::new(),
             applying: BTreeSet::new(),
+            failed: BTreeSet::new(),
             snapshot: None,
             gap_since: None,
             asked: VecDeque::new(),
@@ -70,8 +73,7 @@ impl Blocks {
     /// What a journal needs to bring all of this back.
     pub fn records(&self) -> Vec<Record> {
         let steps = self.open.values().map(|block| &block.step).chain(self.recovered.values());
-        let snapshot = self.snapshot.clone().filter(|_| !self.recovered.is_empty());
-        let snapshot = Record::Snapshot(snapshot.unwrap_or_else(|| Box::new(self.tip.snapshot())));
+        let snapshot = Record::Snapshot(Box::new(self.tip.snapshot()));
         std::iter::once(snapshot).chain(steps.cloned().map(Record::Step)).collect()
     }
 
@@ -128,6 +130,7 @@ impl Blocks {
         self.open.retain(|id, _| id.height > height);
         self.offered.retain(|(id, _), _| id.height > height);
         self.recovered.retain(|id, _| id.height > height);
+        self.failed.clear();
         self.tip = tip;
     }
 
@@ -170,8 +173,9 @@ impl Blocks {
 
     pub fn applied(&mut self, cx: &mut Context, id: BlockId, from: Option<PeerKey>, block: Option<Block>) {
         self.applying.remove(&id);
-        if let Some(block) = block {
-            self.add(cx, block);
+        match block {
+            Some(block) => self.add(cx, block),
+            None => self.failed.extend(from),
         }
         match from {
             Some(from) => self.offered.remove(&(id, from)),
@@ -183,7 +187,8 @@ impl Blocks {
     fn pursue(&mut self, cx: &mut Context, target: BlockId) -> bool {
         let mut id = target;
         while id.height > self.tip.id.height && !self.open.contains_key(&id) && !self.applying.contains(&id) {
-            let offered = self.offered.range((id, PeerKey([0; 32]))..=(id, PeerKey([u8::MAX; 32]))).next();
+            let offered = self.offered.range((id, PeerKey([0; 32]))..=(id, PeerKey([u8::MAX; 32])));
+            let offered = offered.min_by_key(|((_, from), _)| self.failed.contains(from));
             let own = self.recovered.get(&id).map(|step| (None, step));
             let Some((from, step)) = own.or(offered.map(|((_, from), step)| (Some(*from), step))) else {
                 return true;

@@ -62,7 +62,9 @@ impl Collector {
         if let Some(other) = earlier.iter().find(|other| other.statement.motion.contradicts(&motion)) {
             let pool = ballot.committee.pool();
             let evidence = Evidence { voter: pool.key(voter), votes: [*other, vote] };
-            return (self.accused.insert(voter) && evidence.check(pool).is_ok()).then_some(evidence);
+            let is_proved = self.accused.insert(voter).then(|| evidence.check(pool).is_ok())?;
+            self.shunned.extend((!is_proved).then_some(voter));
+            return is_proved.then_some(evidence);
         }
         if earlier.iter().all(|other| other.statement != vote.statement) {
             earlier.push(vote);

@@ -57,6 +57,8 @@ const CHECKPOINT_BLOCKS: u64 = 128;
 const EARLY_MESSAGES_MAX: usize = 8;
 /// How long a step from a crewmate, or a block that we are still deciding, is waited for before asking.
 const STEP_GRACE: Duration = ms(40);
+/// No honest member asks for batches more often than this.
+const SERVE_GAP: Duration = ms(50);
 const LATE_GRACE: Duration = ms(600);
 
 /// The result of one of the seat's jobs.
@@ -135,8 +137,12 @@ impl Seat {
             SeatMessage::Batch(batch) if self.is_following => held.stock.hear(cx, from, batch),
             SeatMessage::Step(step) if self.is_following => held.blocks.hear_step(from, step),
             SeatMessage::Snapshot(snapshot) => held.blocks.hear_snapshot(cx, from, snapshot),
-            SeatMessage::WantBatches(ids) => held.stock.serve(cx, from, &ids),
-            SeatMessage::WantSteps { after, to } => held.blocks.serve(cx, from, after, to),
+            SeatMessage::WantBatches(ids) if cx.grants(from, "batches", SERVE_GAP) => {
+                held.stock.serve(cx, from, &ids)
+            }
+            SeatMessage::WantSteps { after, to } if cx.grants(from, "steps", 4 * SERVE_GAP) => {
+                held.blocks.serve(cx, from, after, to)
+            }
             SeatMessage::Reminder(ids) => {
                 let lacking = held.stock.lacking(&ids);
                 cx.out.send_all((!lacking.is_empty()).then_some(from), SeatMessage::WantBatches(lacking));

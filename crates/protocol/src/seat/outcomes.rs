@@ -14,6 +14,8 @@ use crate::message::{Answer, AskId, Cannot, Message};
 use crate::node::Context;
 
 const BLOCKS_MAX: usize = 256;
+/// A search stops once it has had to hash this many outcomes again. Its asker goes on from there.
+const SEARCH_HASHED_MAX: usize = 16_384;
 /// At the heaviest loads this bound comes first, and still leaves a whole window.
 const OUTCOMES_MAX: usize = (64 << 20) / size_of::<Outcome>();
 
@@ -80,7 +82,8 @@ impl RecentOutcomes {
             let advance = |(client, (known, ids))| (client, cx.chain.recent.advance(known, header), ids);
             let (clients, outcomes): (Vec<(_, _, Vec<_>)>, _) =
                 (clients.into_iter().map(advance).collect(), outcomes.clone());
-            cx.serve(move || {
+            let Some(&(first, ..)) = clients.first() else { continue };
+            cx.serve(&first, move || {
                 let tree = outcomes.tree();
                 let receipts = |(client, advance, ids): (_, _, Vec<_>)| {
                     (client, Message::Receipts { advance, outcomes: tree.prove(&ids) })
@@ -99,10 +102,11 @@ impl RecentOutcomes {
         id: TransactionId,
         after: Height,
     ) -> Result<(), Cannot> {
-        let mut blocks = Vec::new();
+        let (mut blocks, mut hashed) = (Vec::new(), 0);
         for (height, kept) in self.after(after).take(WINDOW_BLOCKS as usize + 1) {
             blocks.push((cx.chain.recent.get(*height).ok_or(Cannot::NotHeld)?.clone(), kept.clone()));
-            if kept.outcomes.get(&id).is_some() {
+            hashed += if kept.tree.strong_count() == 0 { kept.outcomes.all().len() } else { 0 };
+            if kept.outcomes.get(&id).is_some() || hashed >= SEARCH_HASHED_MAX {
                 break;
             }
         }
@@ -114,7 +118,7 @@ impl RecentOutcomes {
         }
         let (before, advance) =
             (first.leaf().before.clone(), Some(cx.chain.recent.advance(asker.known, last)));
-        let is_started = cx.serve(move || {
+        let is_started = cx.serve(&asker.key, move || {
             let blocks = blocks
                 .iter()
                 .map(|(header, outcomes)| (header.header().clone(), outcomes.tree().prove(&[id])));

@@ -41,9 +41,10 @@ impl Pace {
         (self.patience * (1 << doublings)).min(PATIENCE_MAX)
     }
 
-    /// We gave up on a leader that turned out to be there.
+    /// We gave up on a leader that turned out to be there. Liars can be late on purpose, so this never makes us
+    /// wait much longer than rounds really take.
     pub fn was_hasty(&mut self) {
-        self.patience = (self.patience * 3 / 2).min(PATIENCE_MAX / 2);
+        self.patience = (self.patience * 3 / 2).min(self.round * 3).clamp(PATIENCE_MIN, PATIENCE_MAX / 2);
     }
 
     pub fn skipped(&mut self) {
