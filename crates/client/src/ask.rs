@@ -136,7 +136,7 @@ struct Survey {
 
 impl Survey {
     fn begin(&mut self, remote: Arc<Remote>, now: Instant) {
-        self.passed.push(remote.contact.key);
+        self.passed.push(remote.key);
         self.waiting.retain(|(other, _)| !Arc::ptr_eq(other, &remote));
         self.waiting.push((remote, now));
     }
@@ -164,6 +164,6 @@ impl Survey {
             .map(|(remote, _)| remote);
         let useless =
             self.troubles.iter().filter(|(_, trouble)| trouble.is_final()).map(|(remote, _)| remote);
-        self.passed = waiting.chain(useless).map(|remote| remote.contact.key).collect();
+        self.passed = waiting.chain(useless).map(|remote| remote.key).collect();
     }
 }

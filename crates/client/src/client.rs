@@ -5,8 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
-use proofs::registry::{Name, Registry, Sharing};
-use proofs::{CertifiedHeader, Genesis, Hash, Header, Key, Writer};
+use proofs::{CertifiedHeader, Contact, Genesis, Hash, Header};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 use tokio::sync::{Notify, Semaphore};
@@ -14,6 +13,8 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use crate::admission::Admission;
+use crate::keepers::Keepers;
+use crate::registry::Known;
 use crate::standing::{Remotes, Usual};
 use crate::stored::Stored;
 use crate::submit::Outbox;
@@ -30,6 +31,10 @@ pub struct Config {
     pub patience: Duration,
     /// A read fails if the newest block that anyone can show is older than this.
     pub age_max: Duration,
+    /// Peers to ask the way, since those that the client knows of may all have gone.
+    pub contacts: Vec<Contact>,
+    /// A closing header to start from, which an invitation vouched for.
+    pub pin: Option<CertifiedHeader>,
 }
 
 /// One certified height and one set of links, for any number of brokers and tasks. Cheap to clone.
@@ -54,6 +59,8 @@ pub struct Core {
     pub fork: OnceLock<Error>,
     pub stored: Option<Stored>,
     pub remotes: Remotes,
+    pub keepers: Keepers,
+    pub known: Known,
     pub outbox: Outbox,
     /// Bounds the searches for transactions that are overdue, since a partition makes them all so at once.
     pub searches: Semaphore,
@@ -69,7 +76,14 @@ pub struct Core {
 impl Config {
     pub fn new(genesis: Arc<Genesis>) -> Self {
         let minute = Duration::from_secs(60);
-        Self { genesis, header_file: None, patience: minute, age_max: minute }
+        Self {
+            genesis,
+            header_file: None,
+            patience: minute,
+            age_max: minute,
+            contacts: Vec::new(),
+            pin: None,
+        }
     }
 }
 
@@ -94,17 +108,20 @@ impl Client {
     ) -> Result<Self, Error> {
         let open = |path| Stored::open(path, config.genesis.id());
         let (stored, tip) = config.header_file.clone().map(open).transpose()?.unzip();
+        let tip = config.pin.clone().into_iter().chain(tip.flatten()).max_by_key(|header| header.height);
         let mut random = ChaCha12Rng::from_seed(seed);
         let core = Arc::new_cyclic(|core| Core {
             transport: transport(Inbox(core.clone())),
-            trust: RwLock::new(Trust::new(&config.genesis, tip.flatten())),
+            trust: RwLock::new(Trust::new(&config.genesis, tip)),
             tip_moved: Notify::new(),
             tip_doubted: Notify::new(),
             checking: Default::default(),
             canvassed: Default::default(),
             fork: OnceLock::new(),
             stored,
-            remotes: Remotes::new(Hash(random.random()), config.genesis.federation().settings.shards),
+            remotes: Remotes::new(Hash(random.random())),
+            keepers: Keepers::new(config.genesis.federation().settings.shards),
+            known: Known::new(&config.genesis),
             outbox: Outbox::default(),
             searches: Semaphore::new(32),
             hedges: Semaphore::new(128),
@@ -120,6 +137,7 @@ impl Client {
         chores.spawn(core.clone().keep_up());
         chores.spawn(core.clone().keep_pools());
         chores.spawn(core.clone().keep_storing());
+        chores.spawn(core.clone().keep_keepers());
         Ok(Self { core, _chores: Arc::new(chores) })
     }
 
@@ -135,26 +153,9 @@ impl Client {
     pub fn age(&self, header: &Header) -> Duration {
         self.core.age(header)
     }
-
-    /// The names of the broker that wrote a row, and of the peer that signed for it.
-    pub fn names(&self, writer: Writer) -> Option<(Name, Name)> {
-        let registry = self.core.registry();
-        Some((registry.broker(writer.broker)?.name.clone(), registry.peer(writer.peer)?.name.clone()))
-    }
 }
 
 impl Core {
-    /// Where names, namespaces and keepers come from.
-    pub fn registry(&self) -> &Registry {
-        self.config.genesis.registry()
-    }
-
-    /// How `key`'s namespace is shared, if it is.
-    pub fn sharing(&self, key: &Key) -> Option<Sharing> {
-        let mut shared = self.registry().namespaces().iter();
-        shared.find(|shared| *shared.name == *key.namespace()).map(|shared| shared.sharing)
-    }
-
     pub fn age(&self, header: &Header) -> Duration {
         self.transport.time().since(header.time)
     }

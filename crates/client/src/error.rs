@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use links::Fault;
 use proofs::certificate::BlockId;
+use proofs::registry::Refusal;
 use proofs::transaction::{BadTransaction, WINDOW_BLOCKS};
 use proofs::{BadKey, BadProof, Height, Key};
 use protocol::message::Cannot;
@@ -38,6 +39,8 @@ pub enum Error {
     KeyDenied { key: String },
     #[error("Not saved: another broker holds {key}. Ask that broker, or the steward, to release it.")]
     Held { key: String },
+    #[error("Nothing changed: {0}.")]
+    Refused(Refusal),
 
     #[error("Nothing changed: {0}.")]
     BadKey(#[from] BadKey),
@@ -103,7 +106,9 @@ impl Error {
     pub fn ending(&self) -> Ending {
         match self {
             Self::Undecided { .. } => Ending::Unknown,
-            Self::SignerDenied | Self::KeyDenied { .. } | Self::Held { .. } => Ending::Denied,
+            Self::SignerDenied | Self::KeyDenied { .. } | Self::Held { .. } | Self::Refused(_) => {
+                Ending::Denied
+            }
             Self::BadKey(_)
             | Self::BadTransaction(_)
             | Self::BadRequest(_)

@@ -27,6 +27,8 @@ use crate::{Client, Error, Trouble};
 const FRESH: Duration = Duration::from_secs(2);
 /// A transaction that reads nothing may name a tip this old without asking for a newer one.
 const RECENT: Duration = Duration::from_millis(500);
+/// The pool may have changed beyond recognition since a header this old.
+const AWAY: Duration = Duration::from_secs(20);
 const CANVASS_TIME_MAX: Duration = Duration::from_millis(500);
 const CANVASS_GAP: Duration = Duration::from_secs(1);
 /// Other answers from the same peer wait behind a question about the log.
@@ -40,6 +42,13 @@ impl Client {
 
     pub async fn header(&self, height: Height) -> Result<CertifiedHeader, Error> {
         self.core.report(self.core.header(height, self.core.deadline()).await?).await
+    }
+
+    /// The block that `epoch` starts from.
+    pub async fn opening(&self, epoch: Epoch) -> Result<BlockId, Error> {
+        let (core, height) = (&self.core, self.core.settings().closing(epoch.previous()));
+        let ask = |from: Arc<Remote>| async move { core.ancestor(&from, height).await };
+        Ok(core.ask_members(Pace::Prompt, core.deadline(), ask).await?.id())
     }
 
     /// The seats whose votes `header` carries. Genesis has none.
@@ -66,11 +75,34 @@ impl Core {
     }
 
     pub async fn latest(&self, deadline: Instant) -> Result<CertifiedHeader, Error> {
-        let members = self.gatherers();
         let ask = |from: Arc<Remote>| async move { self.tip_of(&from).await };
-        persist(deadline, || self.ask_any(&members, Pace::Prompt, deadline, ask)).await?;
-        self.canvass(&members).await;
+        persist(deadline, || self.ask_members(Pace::Prompt, deadline, ask)).await?;
+        self.canvass(&self.gatherers()).await;
         Ok(self.tip())
+    }
+
+    /// Like [`Self::ask_any`], among the pool. A client that has been away first asks its contacts who that is.
+    pub async fn ask_members<T, F>(
+        &self,
+        pace: Pace,
+        deadline: Instant,
+        ask: impl Fn(Arc<Remote>) -> F,
+    ) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Trouble>>,
+    {
+        if !self.config.contacts.is_empty() && self.age(&self.tip()) > AWAY {
+            let contacts = self.remotes.strangers(&self.config.contacts);
+            let ask = |from: Arc<Remote>| async move { self.tip_of(&from).await };
+            _ = Box::pin(self.ask_any(
+                &contacts,
+                Pace::Slow,
+                deadline.min(Instant::now() + STEP_TIME_MAX),
+                ask,
+            ))
+            .await;
+        }
+        self.ask_any(&self.gatherers(), pace, deadline, ask).await
     }
 
     pub async fn recent(&self, deadline: Instant) -> Result<CertifiedHeader, Error> {
@@ -83,7 +115,7 @@ impl Core {
             return Ok(header.clone());
         }
         let ask = |from: Arc<Remote>| async move { self.certify(&from, height, None).await };
-        self.ask_any(&self.gatherers(), Pace::Prompt, deadline, ask).await
+        self.ask_members(Pace::Prompt, deadline, ask).await
     }
 
     pub async fn pool(&self, epoch: Epoch, deadline: Instant) -> Result<Arc<Pool>, Error> {
@@ -159,11 +191,11 @@ impl Core {
         claim.is_none_or(|claim| claim.header.leaf == *header.leaf()).then_some(header)
     }
 
-    async fn step(&self, from: &Remote, question: Question) -> Result<Reply, Trouble> {
+    pub async fn step(&self, from: &Remote, question: Question) -> Result<Reply, Trouble> {
         timeout(STEP_TIME_MAX, self.ask(from, question)).await.unwrap_or(Err(Trouble::Silent))
     }
 
-    async fn fetch_header(&self, from: &Remote, height: Height) -> Result<Box<Advance>, Trouble> {
+    pub async fn fetch_header(&self, from: &Remote, height: Height) -> Result<Box<Advance>, Trouble> {
         let advance = self.step(from, Question::Header(height)).await?.advance;
         // A peer leaves out the header that it knows this client to have.
         let own = || {
@@ -173,7 +205,7 @@ impl Core {
     }
 
     /// A proof that joins `block` to the log as it is now, or nothing if `from` gives a wrong one.
-    async fn fetch_tie(
+    pub async fn fetch_tie(
         &self,
         from: &Remote,
         block: BlockId,
@@ -228,7 +260,7 @@ impl Core {
     }
 
     /// A wrong proof is only a lie, unless its sender can also show a rival to the tip that is certified.
-    async fn probe_fork(&self, from: &Remote) -> Trouble {
+    pub async fn probe_fork(&self, from: &Remote) -> Trouble {
         let tip = self.tip();
         let pool = self.trust.read().pool(tip.epoch).cloned();
         if let (Some(pool), Ok(rival)) = (pool, self.fetch_header(from, tip.height).await)
@@ -239,13 +271,19 @@ impl Core {
         BadProof("its header is not shown to be on this log").into()
     }
 
-    /// The pool of `epoch`, after every closing header between the tip and there.
+    /// The pool of `epoch`, after the newest landmark and every closing header between that and there.
     async fn walk_to(&self, from: &Remote, epoch: Epoch) -> Result<Arc<Pool>, Trouble> {
-        let settings = self.settings();
+        let (settings, mut look_from) = (self.settings(), Height(0));
         loop {
             let held = |epoch| self.trust.read().pool(epoch).cloned();
             if let Some(pool) = held(epoch) {
                 return Ok(pool);
+            }
+            // Where the brokers changed too fast for any landmark to bridge, one is found again further on.
+            if self.height() >= look_from && self.may_leap_to(epoch) {
+                self.leap(from).await?;
+                look_from = self.height().plus(settings.landmark_blocks());
+                continue;
             }
             let tip = self.tip();
             let open = settings.epoch_of(tip.height.next());

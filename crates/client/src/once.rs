@@ -38,7 +38,12 @@ impl Request<'_> {
         F: Future<Output = Result<Vec<T>, Error>>,
     {
         let client = &self.broker.client;
-        let marker = &self.key.map(|name| self.marker(name, request)).transpose()?;
+        let marker = &match self.key {
+            Some(name) => {
+                Some(Self::marker(&client.broker_name(self.broker.id().await?).await?, name, request)?)
+            }
+            None => None,
+        };
         let attempt = |tx: Tx| {
             let body = body(tx.clone());
             async move {
@@ -77,14 +82,11 @@ impl Request<'_> {
         })
     }
 
-    fn marker<'a>(&self, name: &'a str, request: &impl BorshSerialize) -> Result<Marker<'a>, Error> {
-        let registry = self.broker.client.core.registry();
-        let broker = registry.find(&self.broker.key).and_then(|(_, peer)| registry.broker(peer.broker));
+    fn marker<'a>(broker: &str, name: &'a str, request: &impl BorshSerialize) -> Result<Marker<'a>, Error> {
         let digest = Hash::of("request key", name).to_string();
         // Markers are spread over folders, since a folder lies in one shard.
         let (folder, rest) = digest[..2 * DIGEST_BYTES].split_at(2);
-        let key =
-            Key::new(&format!("@{}/.requests/{folder}/{rest}", broker.ok_or(Error::SignerDenied)?.name))?;
+        let key = Key::new(&format!("@{broker}/.requests/{folder}/{rest}"))?;
         let digest = Hash::of("request", request);
         Ok(Marker { name, key, request: std::array::from_fn(|i| digest.0[i]) })
     }

@@ -186,7 +186,7 @@ impl Core {
         question: impl Fn(At) -> Question,
         check: impl Fn(Answer, Hash) -> Result<T, Trouble>,
     ) -> Result<(CertifiedHeader, T), Error> {
-        let (keepers, question, check) = (self.keepers(shard), &question, &check);
+        let (question, check) = (&question, &check);
         let (mut at, mut is_second_try) = (at, false);
         loop {
             let ask = |from: Arc<Remote>| async move {
@@ -205,10 +205,10 @@ impl Core {
                 let header = self.certify(&from, height, reply.advance).await?;
                 Ok((check(answer, header.table)?, header, from))
             };
-            let (proven, header, from) = self.ask_any(keepers, pace, deadline, ask).await?;
+            let ((proven, header, from), keepers) = self.ask_any_keeper(shard, pace, deadline, ask).await?;
             match at {
                 At::Exactly(_) => return Ok((header, proven)),
-                _ if !is_second_try && Box::pin(self.is_outdated(&header, &from, keepers)).await => {
+                _ if !is_second_try && Box::pin(self.is_outdated(&header, &from, &keepers)).await => {
                     (at, is_second_try) = (At::AtLeast(self.height()), true);
                 }
                 _ if self.age(&header) > self.config.age_max => {

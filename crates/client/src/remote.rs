@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
-use parking_lot::Mutex;
-use proofs::Contact;
+use parking_lot::{Mutex, RwLock};
 use proofs::outcome::Receipt;
 use proofs::transaction::TransactionId;
+use proofs::{Address, Contact, PeerKey};
 use protocol::message::{Advance, Answer, AskId, Message, Question, TurnedBack};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::Instant;
@@ -17,7 +17,8 @@ use crate::client::Core;
 use crate::standing::Standing;
 
 pub struct Remote {
-    pub contact: Contact,
+    pub key: PeerKey,
+    pub address: RwLock<Address>,
     pub standing: Standing,
     pub questions: Owed<AskId, Reply>,
     pub transactions: Owed<TransactionId, Word>,
@@ -98,7 +99,8 @@ impl<K: Ord, T> Drop for Claim<'_, K, T> {
 impl Remote {
     pub fn new(contact: Contact) -> Self {
         Self {
-            contact,
+            key: contact.key,
+            address: RwLock::new(contact.address),
             standing: Standing::new(),
             questions: Owed::new(),
             transactions: Owed::new(),
@@ -106,6 +108,10 @@ impl Remote {
             unchecked: Arc::new(Semaphore::new(256)),
             asked: AtomicU64::new(0),
         }
+    }
+
+    pub fn contact(&self) -> Contact {
+        Contact { key: self.key, address: self.address.read().clone() }
     }
 
     pub fn answered(&self, id: AskId, advance: Option<Box<Advance>>, answer: Answer) {
@@ -131,12 +137,12 @@ impl Core {
     pub async fn ask(&self, remote: &Remote, question: Question) -> Result<Reply, Trouble> {
         let id = AskId(remote.asked.fetch_add(1, Relaxed));
         let ask = Message::Ask { id, known: self.height(), question };
-        remote.questions.wait(id, || self.transport.send(&remote.contact, ask)).await
+        remote.questions.wait(id, || self.transport.send(&remote.contact(), ask)).await
     }
 
     pub fn name(&self, remote: &Remote) -> String {
-        let Contact { key, address } = &remote.contact;
-        match self.registry().find(key) {
+        let Contact { key, address } = &remote.contact();
+        match self.config.genesis.registry().find(key) {
             Some((_, peer)) => format!("{} at {address}", peer.name),
             None => format!("{key:?} at {address}"),
         }

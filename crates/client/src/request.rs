@@ -22,7 +22,7 @@ const BACKOFFS_MAX: u32 = 4;
 #[derive(Clone)]
 pub struct Broker {
     pub(crate) client: Client,
-    secret: Arc<SecretKey>,
+    pub(crate) secret: Arc<SecretKey>,
     pub(crate) key: PeerKey,
 }
 
@@ -189,7 +189,7 @@ impl<'a> Request<'a> {
     }
 }
 
-fn committed(fate: Fate, offer: &Offer, ticket: Ticket) -> Result<Receipt, Error> {
+pub(crate) fn committed(fate: Fate, offer: &Offer, ticket: Ticket) -> Result<Receipt, Error> {
     let name = |place: u16| offer.names().nth(place.into()).unwrap_or_default().to_owned();
     let too_old = Error::TooOld { read_height: offer.read_height };
     Err(match fate {
@@ -202,6 +202,7 @@ fn committed(fate: Fate, offer: &Offer, ticket: Ticket) -> Result<Receipt, Error
             Verdict::Denied(Denial::Signer) => Error::SignerDenied,
             Verdict::Denied(Denial::Key { name: place }) => Error::KeyDenied { key: name(place) },
             Verdict::Denied(Denial::Held { name: place }) => Error::Held { key: name(place) },
+            Verdict::Denied(Denial::Action(why)) => Error::Refused(why),
             Verdict::Full => OVERLOADED,
         },
         Fate::Doomed { key, changed_at } => Error::Conflict { name: key.to_string(), changed_at },

@@ -1,14 +1,14 @@
 //! Whom to ask first. A client keeps to few peers, and turns away from one that fails it until the blame fades.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use links::Fault;
 use parking_lot::{Mutex, RwLock};
 use proofs::transaction::TransactionId;
-use proofs::{Contact, Epoch, Hash, PeerKey, Shard, Shards};
+use proofs::{Contact, Epoch, Hash, PeerKey};
 use tokio::time::Instant;
 
 use crate::Trouble;
@@ -123,8 +123,7 @@ impl Order {
             };
             (blame + handicap, busy)
         };
-        let left =
-            self.remotes.iter().enumerate().filter(|(_, remote)| !passed.contains(&remote.contact.key));
+        let left = self.remotes.iter().enumerate().filter(|(_, remote)| !passed.contains(&remote.key));
         left.min_by_key(rank).map(|(_, remote)| remote.clone())
     }
 }
@@ -134,38 +133,52 @@ pub struct Remotes {
     /// Gives each client its own order, so that clients spread over peers.
     salt: Hash,
     by_key: RwLock<BTreeMap<PeerKey, Arc<Remote>>>,
-    keepers: Vec<OnceLock<Order>>,
     gatherers: RwLock<Option<(Epoch, Arc<Order>)>>,
 }
 
 impl Remotes {
-    pub fn new(salt: Hash, shards: Shards) -> Self {
-        let keepers = shards.all().map(|_| OnceLock::new()).collect();
-        Self { salt, by_key: RwLock::default(), keepers, gatherers: RwLock::default() }
+    pub fn new(salt: Hash) -> Self {
+        Self { salt, by_key: RwLock::default(), gatherers: RwLock::default() }
     }
 
     pub fn get(&self, key: &PeerKey) -> Option<Arc<Remote>> {
         self.by_key.read().get(key).cloned()
     }
 
+    /// For a contact that the log has proved, which replaces an older address.
     pub fn meet(&self, contact: Contact) -> Arc<Remote> {
+        let remote = self.meet_stranger(contact.clone());
+        *remote.address.write() = contact.address;
+        remote
+    }
+
+    /// For one on someone's word, which does not.
+    pub fn meet_stranger(&self, contact: Contact) -> Arc<Remote> {
         self.by_key.write().entry(contact.key).or_insert_with(|| Arc::new(Remote::new(contact))).clone()
     }
 
-    fn order(&self, contacts: impl Iterator<Item = Contact>, preferred: usize) -> Order {
+    pub fn strangers(&self, contacts: &[Contact]) -> Order {
+        let remotes = contacts.iter().map(|contact| self.meet_stranger(contact.clone())).collect();
+        Order { remotes, preferred: contacts.len() }
+    }
+
+    /// Peers come and go, so those who are on no list and have no blame to remember are not kept.
+    pub fn forget_unused(&self) {
+        let now = Instant::now();
+        self.by_key
+            .write()
+            .retain(|_, remote| Arc::strong_count(remote) > 1 || remote.standing.left_ms(now) > 0);
+    }
+
+    pub fn order(&self, contacts: impl Iterator<Item = Contact>, preferred: usize) -> Order {
         let mut remotes: Vec<_> = contacts.map(|contact| self.meet(contact)).collect();
         let preferred = preferred.min(remotes.len());
-        remotes[..preferred].sort_by_cached_key(|remote| Hash::of("order", &(self.salt, remote.contact.key)));
+        remotes[..preferred].sort_by_cached_key(|remote| Hash::of("order", &(self.salt, remote.key)));
         Order { remotes, preferred }
     }
 }
 
 impl Core {
-    pub fn keepers(&self, shard: Shard) -> &Order {
-        let order = || self.remotes.order(self.registry().keepers(shard), usize::MAX);
-        self.remotes.keepers[usize::from(shard.0)].get_or_init(order)
-    }
-
     /// The members of the newest known pool to hand transactions to, and to ask about the log.
     pub fn gatherers(&self) -> Arc<Order> {
         const SPARES: usize = 16;

@@ -131,7 +131,7 @@ impl Core {
             (Submission { transaction: signed.transaction().clone(), insist }, signed.encoded_len() + 1);
         let empty = || Parcel { to: to.clone(), submissions: Vec::new(), bytes: 0 };
         let mut parcels = self.outbox.parcels.lock();
-        let parcel = parcels.entry(to.contact.key).or_insert_with(empty);
+        let parcel = parcels.entry(to.key).or_insert_with(empty);
         let is_full =
             parcel.bytes + bytes > MESSAGE_BYTES_MAX || parcel.submissions.len() == MESSAGE_TRANSACTIONS_MAX;
         let full = is_full.then(|| std::mem::replace(parcel, empty()));
@@ -144,7 +144,7 @@ impl Core {
 
     fn send_parcel(&self, Parcel { to, submissions, .. }: Parcel) {
         let message = Message::Submit { known: self.height(), transactions: List::first_of(submissions) };
-        self.transport.send(&to.contact, message);
+        self.transport.send(&to.contact(), message);
     }
 
     pub async fn keep_sending(self: Arc<Self>) {
@@ -204,7 +204,7 @@ impl Chase<'_> {
             self.send_at = now + RESPITE;
             return;
         };
-        self.tried.push(to.contact.key);
+        self.tried.push(to.key);
         (self.awaited, self.send_at) = (Some((to.clone(), now)), now + self.patience);
         let handed = async move {
             let word = to.transactions.wait(signed.id(), || core.post(&to, signed, insist)).await;
@@ -285,8 +285,8 @@ impl Chase<'_> {
                 (None, PROOF_TIME_MAX)
             }
             // One gatherer's word must not be enough to slow a client down.
-            TurnedBack::Busy { retry_after_ms } => match self.said_busy.replace(from.contact.key) {
-                Some(first) if first != from.contact.key || self.core.gatherers().all().len() == 1 => {
+            TurnedBack::Busy { retry_after_ms } => match self.said_busy.replace(from.key) {
+                Some(first) if first != from.key || self.core.gatherers().all().len() == 1 => {
                     self.core.writes.note_busy(sent);
                     let pause = Duration::from_millis(retry_after_ms.into()).clamp(RESPITE / 2, RESEND_MIN);
                     (Some(Blame::SLIGHT), pause + self.core.up_to(pause / 2))

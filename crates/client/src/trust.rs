@@ -85,6 +85,15 @@ impl Trust {
         }
     }
 
+    /// Moves to a header that a landmark vouches for, and forgets those that it may not have been tied to.
+    pub fn leap(&mut self, header: CertifiedHeader, pool: Arc<Pool>) {
+        if header.height > self.tip().height {
+            self.headers = [(header.height, header)].into();
+            self.pools.retain(|epoch, _| *epoch < pool.epoch());
+            self.keep_pool(pool);
+        }
+    }
+
     /// Keeps `header` if its tie holds.
     pub fn adopt(&mut self, header: &CertifiedHeader, proof: Option<&(Height, ConsistencyProof)>) -> Tie {
         let tie = self.tie(header.leaf(), proof);

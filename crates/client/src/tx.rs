@@ -183,7 +183,15 @@ impl Tx {
                 tip.height
             }
         };
-        let mut offer = Offer { nonce: core.nonce(), read_height, common, choices, holders: List::default() };
+        let mut offer = Offer {
+            nonce: core.nonce(),
+            read_height,
+            common,
+            choices,
+            holders: List::default(),
+            action: None,
+        };
+        core.learn_namespaces(&offer, *deadline).await?;
         let is_held = |key: &&Key| matches!(core.sharing(key), Some(Sharing::Held { .. }));
         let written = offer.parts().flat_map(|part| &part.writes).map(|write| &write.key);
         let held: Vec<_> = written.filter(is_held).cloned().collect::<BTreeSet<_>>().into_iter().collect();

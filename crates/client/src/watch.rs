@@ -98,7 +98,7 @@ impl Broker {
     /// Waits for the end of the booking that this broker made at `key` at height `booked_at`. Returns nothing
     /// if the broker released it itself.
     pub async fn displaced(&self, key: Key, booked_at: Height) -> Result<Option<Displaced>, Error> {
-        let own = self.client.core.registry().find(&self.key).ok_or(Error::SignerDenied)?.1.broker;
+        let own = self.id().await?;
         let mut watch = self.client.watch(Watched::Key(key), booked_at);
         loop {
             let ends_it = |write: &Displaced| write.row.writer.broker != own || write.row.value.is_none();

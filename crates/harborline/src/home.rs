@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail};
 use links::{CannotListen, Listener};
-use proofs::Genesis;
+use proofs::{Address, CertifiedHeader, Contact, FederationId, Genesis, PeerKey, SecretKey, codec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -23,8 +23,16 @@ pub struct Home(PathBuf);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Settings {
-    /// Where other peers and clients reach this one, as `host:port`.
+    pub name: String,
+    /// Its broker's number.
+    pub broker: u32,
+    /// Where it listens for other peers and clients, as `host:port`.
     pub listen: String,
+    /// Where they reach it. If this is changed, the peer tells the registry.
+    pub address: Option<String>,
+    /// Peers to ask the way, each as `key@host:port`.
+    #[serde(default)]
+    pub contacts: Vec<String>,
     /// The gateway's port on loopback.
     pub http_port: u16,
     /// The most cores that the peer keeps busy.
@@ -36,12 +44,36 @@ pub struct Settings {
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Secrets {
+    /// The federation that they are for.
+    #[serde(with = "hex")]
+    pub federation: [u8; 32],
     #[serde(with = "hex")]
     pub identity: [u8; 32],
     #[serde(with = "hex")]
     pub voting: [u8; 32],
+    /// Its broker's key for landmarks, if it was given that.
+    pub witness: Option<Seed>,
     /// What programs must show to the gateway.
     pub token: String,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Seed(#[serde(with = "hex")] pub [u8; 32]);
+
+impl Secrets {
+    pub fn new(
+        federation: FederationId,
+        identity: [u8; 32],
+        voting: [u8; 32],
+        witness: Option<[u8; 32]>,
+    ) -> Self {
+        let token = hex::encode(rand::random::<[u8; 16]>());
+        Self { federation: federation.0.0, identity, voting, witness: witness.map(Seed), token }
+    }
+
+    pub fn key(&self) -> PeerKey {
+        SecretKey::from_seed(self.identity).peer_key()
+    }
 }
 
 impl Home {
@@ -72,16 +104,47 @@ impl Home {
         self.0.join("peer.log")
     }
 
-    pub fn genesis(&self) -> Result<Genesis> {
-        read_genesis(&self.0)
+    /// Only a member of the first pool reads the founders' rows, so no other peer's memory depends on their number.
+    pub fn genesis(&self, key: &PeerKey) -> Result<Genesis> {
+        let front = read_front(&self.0)?;
+        if front.pool().find(key).is_some() { read_genesis(&self.0) } else { Ok(front) }
     }
 
-    /// Whether its genesis file is `file`, which takes far less work than decoding it.
-    pub fn check_genesis(&self, file: &[u8]) -> Result<()> {
-        if read(&self.0.join("genesis"))? != file {
-            bail!("{} is a peer of another federation, {}", self.0.display(), self.genesis()?.id());
+    /// Whether its genesis file is one of `files`, which takes far less work than decoding it.
+    pub fn check_genesis(&self, files: &[Vec<u8>]) -> Result<()> {
+        if !files.contains(&read(&self.0.join("genesis"))?) {
+            bail!(
+                "{} is a peer of another federation, {}",
+                self.0.display(),
+                self.genesis(&self.secrets()?.key())?.id()
+            );
         }
         Ok(())
+    }
+
+    /// The header that its invitation pinned.
+    pub fn pin(&self) -> Result<Option<CertifiedHeader>> {
+        let path = self.0.join("pin");
+        let Some(bytes) = path.exists().then(|| read(&path)).transpose()? else { return Ok(None) };
+        let pin =
+            codec::decode(&bytes).ok().and_then(|(leaf, block)| CertifiedHeader::vouched(leaf, block).ok());
+        pin.map(Some)
+            .with_context(|| format!("{} is damaged: remove it to start from genesis", path.display()))
+    }
+
+    pub fn set_pin(&self, pin: &CertifiedHeader) -> Result<()> {
+        fs::create_dir_all(&self.0).with_context(|| format!("cannot make {}", self.0.display()))?;
+        write_private(&self.0.join("pin"), &codec::encode(&(pin.leaf(), pin.id())))
+    }
+
+    pub fn contact(&self) -> Result<Option<Contact>> {
+        let key = self.secrets()?.key();
+        Ok(self.settings()?.address()?.map(|address| Contact { key, address }))
+    }
+
+    /// The peer itself, and then those that it was told of.
+    pub fn contacts(&self) -> Result<Vec<Contact>> {
+        Ok(self.contact()?.into_iter().chain(self.settings()?.contacts()?).collect())
     }
 
     pub fn settings(&self) -> Result<Settings> {
@@ -90,11 +153,26 @@ impl Home {
 
     pub fn secrets(&self) -> Result<Secrets> {
         // The parser's own words may quote the line.
-        read_toml(&self.0.join("secrets.toml"), |_| "it should hold identity, voting and token".into())
+        read_toml(&self.0.join("secrets.toml"), |_| {
+            "it should hold federation, identity, voting and token".into()
+        })
     }
 }
 
 impl Settings {
+    pub fn address(&self) -> Result<Option<Address>> {
+        self.address
+            .as_deref()
+            .map(str::parse)
+            .transpose()
+            .context("the address in settings.toml is malformed")
+    }
+
+    pub fn contacts(&self) -> Result<Vec<Contact>> {
+        let contacts = self.contacts.iter().map(|contact| contact.parse());
+        contacts.collect::<Result<_, _>>().context("a contact in settings.toml is malformed")
+    }
+
     pub fn http_address(&self) -> String {
         format!("127.0.0.1:{}", self.http_port)
     }
@@ -156,7 +234,17 @@ pub fn read_genesis(dir: &Path) -> Result<Genesis> {
     Genesis::from_file(&read(&path)?).map_err(|why| anyhow!("cannot use {}: {why}", path.display()))
 }
 
-fn read_toml<T: DeserializeOwned>(path: &Path, explain: fn(&toml::de::Error) -> String) -> Result<T> {
+pub fn read_front(dir: &Path) -> Result<Genesis> {
+    read_front_of(&dir.join("genesis"))
+}
+
+pub fn read_front_of(path: &Path) -> Result<Genesis> {
+    let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
+    Genesis::from_front(&mut std::io::BufReader::new(file))
+        .with_context(|| format!("cannot use {}", path.display()))
+}
+
+pub fn read_toml<T: DeserializeOwned>(path: &Path, explain: fn(&toml::de::Error) -> String) -> Result<T> {
     let text = String::from_utf8_lossy(&read(path)?).into_owned();
     toml::from_str(&text).map_err(|error| {
         let line = error.span().and_then(|span| text.get(..span.start)).unwrap_or("").split('\n').count();

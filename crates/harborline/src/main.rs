@@ -19,6 +19,7 @@ mod desk;
 mod dev;
 mod gateway;
 mod home;
+mod roll;
 mod serve;
 mod signals;
 mod torture;
@@ -49,6 +50,8 @@ enum Command {
     Roots(bulk::RootsArgs),
     #[command(flatten)]
     Desk(desk::Command),
+    #[command(flatten)]
+    Roll(roll::Command),
     #[command(
         after_help = "Example:\n  harborline workload bookings --rate 200 --seconds 60 --brokers 4 --seed 1 > trace"
     )]
@@ -90,6 +93,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Peer(args) => serve::run(&args)?,
         Command::Roots(args) => bulk::print_roots(&args)?,
         Command::Desk(command) => return Ok(desk::run(command)),
+        Command::Roll(command) => Runtime::new()?.block_on(roll::run(command))?,
         Command::Workload(args) => load::workload::run(&args)?,
         Command::Bench(args) => say!("{}", Runtime::new()?.block_on(load::bench::run(&args))?),
         Command::Check(args) => {

@@ -4,7 +4,7 @@ use std::fs::{self, OpenOptions};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use axum::serve::ListenerExt;
 use peer::Peer;
 use proofs::bls::VotingSecret;
@@ -35,11 +35,21 @@ pub struct Args {
     /// How much to write to peer.log, as JSON Lines: off, error, warn, info, debug or trace
     #[arg(long, env = "HARBORLINE_LOG_LEVEL", default_value = "info")]
     log_level: LevelFilter,
+    /// Print how far it has got, until it serves its shards
+    #[arg(long)]
+    progress: bool,
+}
+
+impl Args {
+    pub fn showing_progress(dir: PathBuf) -> Self {
+        Self { dir, trust_disk: false, lie: false, log_level: LevelFilter::INFO, progress: true }
+    }
 }
 
 pub fn run(args: &Args) -> Result<()> {
     let home = Home::at(&args.dir);
-    let (mut settings, secrets, genesis) = (home.settings()?, home.secrets()?, home.genesis()?);
+    let (mut settings, secrets) = (home.settings()?, home.secrets()?);
+    let genesis = home.genesis(&secrets.key())?;
     home::lock(home.dir())?;
     settings.free_ports()?;
     start_log(&home, args.log_level)?;
@@ -62,9 +72,17 @@ async fn serve(
 ) -> Result<()> {
     let mut signals = Signals::watch()?;
     let secret = SecretKey::from_seed(secrets.identity);
-    let (_, enrolled) = genesis.registry().find(&secret.peer_key()).with_context(|| {
-        format!("the secrets and the genesis file in {} are of different federations", home.dir().display())
-    })?;
+    ensure!(
+        secrets.federation == genesis.id().0.0,
+        "the secrets and the genesis file in {} are of different federations",
+        home.dir().display()
+    );
+    let options = protocol::node::Options {
+        contacts: settings.contacts()?,
+        pin: home.pin()?,
+        witness: secrets.witness.map(|seed| VotingSecret::from_seed(seed.0)),
+        address: settings.address()?,
+    };
     let address = settings.http_address();
     let http = TcpListener::bind(&address).await.with_context(|| format!("cannot listen on {address}"))?;
     let peer = Peer::start(peer::Config {
@@ -76,21 +94,48 @@ async fn serve(
         threads: settings.threads.get(),
         trust_disk: args.trust_disk,
         lies: args.lie,
+        options: options.clone(),
     })?;
-    tracing::info!(name = %enrolled.name, listen = settings.listen, http = address, "started");
+    tracing::info!(name = settings.name, listen = settings.listen, http = address, "started");
 
     let config = client::Config {
         header_file: Some(home.data().join("gateway.header")),
         patience: settings.patience(),
+        contacts: home.contacts()?,
+        pin: options.pin,
         ..client::Config::new(genesis.clone())
     };
-    let gateway = Gateway::new(peer.clone(), enrolled, secret, &secrets.token, config);
+    let gateway = Gateway::new(peer.clone(), settings, secret, &secrets.token, config);
     let http = http.tap_io(|socket| _ = socket.set_nodelay(true));
     tokio::spawn(axum::serve(http, gateway.router()).into_future());
+    if args.progress {
+        tokio::spawn(show_progress(peer.clone(), settings.gateway_url()));
+    }
     let trouble = signals.until_stopped(peer.stopped()).await;
+    if trouble.is_none() {
+        peer.leave().await;
+    }
     peer.stop().await;
     tracing::info!(trouble, "stopped");
     trouble.map_or(Ok(()), |why| Err(anyhow!(why)))
+}
+
+async fn show_progress(peer: Peer, url: String) {
+    let mut shown = String::new();
+    loop {
+        let status = peer.status();
+        let entry =
+            status.node.enrolled.as_ref().map(|own| &own.entry).filter(|entry| entry.presence.is_present());
+        let words = match entry.map(|entry| (entry.shards.len(), entry.filling.len())) {
+            None => format!("the log is verified up to height {}", status.node.tip.height),
+            Some((shards, _)) if status.serving => return say!("serving {shards} shards, and HTTP at {url}"),
+            Some((shards, filling)) => format!("{} of {shards} shards are copied", shards - filling),
+        };
+        if std::mem::replace(&mut shown, words) != shown {
+            say!("{shown}");
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    }
 }
 
 fn start_log(home: &Home, level: LevelFilter) -> Result<()> {

@@ -9,6 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use fixtures::{secret, voting};
 use proofs::certificate::{Motion, Statement};
 use proofs::codec::List;
+use proofs::registry::Topic;
 use proofs::transaction::Offer;
 use proofs::{Epoch, Height, PeerKey, Round, Shard};
 use protocol::message::{Answer, AskId, Message, Question, SeatMessage, Submission, TurnedBack};
@@ -91,8 +92,17 @@ impl Victim {
         let genesis = HISTORY.log.genesis.clone();
         let (store, journal) = Store::open(Arc::new(disk.clone()), genesis.id()).ok()?;
         let (secret, voting) = (secret("b0.0"), Some(voting("b0.0")));
-        let (config, mut out) =
-            (Config { genesis, secret, voting, entropy: [0; 32], trust_disk: false }, Effects::default());
+        let (config, mut out) = (
+            Config {
+                genesis,
+                secret,
+                voting,
+                entropy: [0; 32],
+                trust_disk: false,
+                options: Default::default(),
+            },
+            Effects::default(),
+        );
         let node = Node::start(memory.now(), config, journal, store.shelf(), &mut out);
         let mut victim = Self { node, store, disk, memory };
         victim.settle(out);
@@ -193,7 +203,12 @@ fn answers() -> Vec<Answer> {
         Answer::Roster(Box::new(log.pool(TIP).roster().clone())),
         Answer::Share(HISTORY.coded.share((0..50).collect())),
         Answer::Consistency(log.extends(1, 3)),
-        Answer::Keepers(List::first_of(log.genesis.registry().keepers(Shard(0)))),
+        Answer::Registry(
+            Height(TIP),
+            Box::new(log.tip.registry.excerpt(Topic::Place(secret("b0.0").peer_key()))),
+        ),
+        Answer::Far,
+        Answer::Landmark { route: None, members: List::first_of(log.genesis.registry().keepers(Shard(0))) },
         Answer::Outcome(log.search(id, 0, 1)),
         Answer::Feed { height: Height(1), feed: HISTORY.feed(1) },
     ]
@@ -211,7 +226,9 @@ pub fn samples() -> Vec<Message> {
         Question::Headers { from: Height(1) },
         Question::Roster(epoch),
         Question::Consistency { old: Height(0), new: Height(1) },
-        Question::Keepers(Shard(0)),
+        Question::Registry(Topic::Keepers(Shard(0))),
+        Question::Next,
+        Question::Landmark { from: Height(0) },
         Question::Share(first),
         Question::Outcome { id, after: Height(0) },
         Question::Feed { height: Height(1), shards: List::first_of([log.shard(KEY)]) },
@@ -231,7 +248,7 @@ pub fn samples() -> Vec<Message> {
         Message::Submit { known: Height(0), transactions: List::first_of([submission]) },
         Message::Receipts { advance: advance.clone(), outcomes: log.block(1).outcomes.prove(&[id]) },
         Message::TurnedBack(List::first_of([(id, TurnedBack::NotGathering)])),
-        Message::Feed { header: Box::new(log.sealed(2)), feed: HISTORY.feed(2) },
+        Message::Feed { header: Box::new(log.sealed(2)), feed: HISTORY.feed(2), changed: Height(1) },
     ];
     let questions = questions.into_iter().chain(keeper::questions().into_iter().map(Question::Keeper));
     let answers = answers().into_iter().chain(keeper::answers().into_iter().map(Answer::Keeper));

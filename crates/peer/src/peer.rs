@@ -12,6 +12,7 @@ use std::time::Duration;
 use parking_lot::{Condvar, Mutex};
 use proofs::bls::VotingSecret;
 use proofs::pool::Pool;
+use proofs::registry::Presence;
 use proofs::{CertifiedHeader, Genesis, Height, SecretKey};
 use protocol::node;
 use tokio::runtime::Handle;
@@ -19,9 +20,12 @@ use tokio::sync::watch;
 
 use crate::CannotStart;
 use crate::data::Data;
+use crate::inbox::Rank;
 use crate::metrics::Metrics;
 use crate::roles::{Machines, Roles};
 
+/// The log may be stuck, or everyone may be leaving at once.
+const LEAVING_TIME_MAX: Duration = Duration::from_secs(2);
 const DISK_RETRY: Duration = Duration::from_secs(1);
 
 pub struct Config {
@@ -39,6 +43,7 @@ pub struct Config {
     pub trust_disk: bool,
     /// Whether to misbehave in every role. It refuses to start so unless the federation is for tests.
     pub lies: bool,
+    pub options: node::Options,
 }
 
 #[derive(Clone, Debug)]
@@ -103,7 +108,11 @@ impl Peer {
         let roles = self.shared.roles();
         // The tip may not have reached the shelf yet.
         let tip = roles.status.lock().tip.clone();
-        let header = if height == tip.height { tip } else { roles.stored.header(height)? };
+        let header = if height == tip.height {
+            tip
+        } else {
+            roles.stored.header(height).filter(CertifiedHeader::is_sealed)?
+        };
         roles.stored.pool(header.epoch).map(|pool| (header, pool))
     }
 
@@ -116,6 +125,18 @@ impl Peer {
     pub async fn stopped(&self) -> String {
         let why = self.ended.clone().wait_for(Option::is_some).await.ok().and_then(|why| why.clone());
         why.unwrap_or_default()
+    }
+
+    /// Tells the log that this peer is going, and waits a little for that to be saved. It goes on working meanwhile.
+    pub async fn leave(&self) {
+        self.shared.roles().post.node.put(Rank::Own, node::Input::Leave);
+        let is_counted_on = |own: Arc<node::Enrolled>| matches!(own.entry.presence, Presence::Present(_));
+        let said = async {
+            while self.status().node.enrolled.is_some_and(is_counted_on) {
+                tokio::time::sleep(LEAVING_TIME_MAX / 100).await;
+            }
+        };
+        _ = tokio::time::timeout(LEAVING_TIME_MAX, said).await;
     }
 
     /// Returns once its threads have ended and its folder is free.

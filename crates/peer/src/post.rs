@@ -22,7 +22,7 @@ pub struct Post {
     pub node: Inbox<node::Input>,
     pub keepers: Vec<Inbox<keeper::Input>>,
     pub metrics: Arc<Metrics>,
-    /// Until this peer first serves, the proofs that it fetches are the cost of joining.
+    /// Until this peer has read its own entry at the tip, the proofs that it fetches are the cost of joining.
     pub is_joining: AtomicBool,
     federation: Federation,
 }
@@ -129,7 +129,7 @@ impl Post {
 
 fn rank(message: &Message) -> Rank {
     match message {
-        Message::Ask { .. } | Message::Submit { .. } => Rank::Clients,
+        Message::Ask { .. } | Message::Submit { .. } | Message::Relay(_) => Rank::Clients,
         Message::Seat(_) if !message.is_bulk() => Rank::Votes,
         _ => Rank::Bulk,
     }
@@ -137,7 +137,15 @@ fn rank(message: &Message) -> Rank {
 
 fn is_proof_of_the_log(message: &Message) -> bool {
     let Message::Answer { answer, .. } = message else { return false };
-    matches!(answer, Answer::Header | Answer::Headers(_) | Answer::Roster(_) | Answer::Consistency(_))
+    matches!(
+        answer,
+        Answer::Header
+            | Answer::Headers(_)
+            | Answer::Roster(_)
+            | Answer::Consistency(_)
+            | Answer::Landmark { .. }
+            | Answer::Registry(..)
+    )
 }
 
 /// What lets the sender turn elsewhere without waiting for a timeout.

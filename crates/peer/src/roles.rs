@@ -81,6 +81,7 @@ impl Roles {
             voting: config.voting.clone(),
             entropy: rand::random(),
             trust_disk: config.trust_disk,
+            options: config.options.clone(),
         };
         let liar = config.lies.then(|| Liar::new(&node, Habits::default())).transpose()?.map(Mutex::new);
         let node = Node::start(now(started), node, journal, store.shelf(), &mut effects);
@@ -175,7 +176,9 @@ impl Roles {
                     self.carry_out(effect);
                 }
                 if has_news || now.tick.since(published) >= STATUS_PERIOD {
-                    (*self.status.lock(), published) = (node.status(), now.tick);
+                    let status = node.status();
+                    self.post.is_joining.fetch_and(status.enrolled.is_none(), Ordering::Relaxed);
+                    (*self.status.lock(), published) = (status, now.tick);
                 }
             });
             let last = match self.node_jobs.len(Rank::Own) + self.node_jobs.len(Rank::Bulk) {
@@ -275,7 +278,6 @@ impl Roles {
                 }
                 if has_news {
                     self.serving[lane].store(keeper.is_serving(), Ordering::Relaxed);
-                    self.post.is_joining.fetch_and(!self.is_serving(), Ordering::Relaxed);
                 }
             });
         }

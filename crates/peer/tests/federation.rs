@@ -37,7 +37,15 @@ impl Federation {
                 may_write: true,
                 voter: Some(Voter { key: voting.key(), possession: voting.prove_possession() }),
             };
-            (Broker { name: format!("b{number}").parse().unwrap(), root: peer.key, stake: 1 }, peer)
+            (
+                Broker {
+                    name: format!("b{number}").parse().unwrap(),
+                    root: peer.key,
+                    stake: 1,
+                    witness: None,
+                },
+                peer,
+            )
         };
         let (brokers, peers) = addresses.iter().enumerate().map(member).unzip();
         let settings = Settings { shards: Shards::new(4).unwrap(), epoch_blocks: 4, ..Settings::default() };
@@ -69,6 +77,7 @@ impl Federation {
             threads: 1 + number,
             trust_disk: false,
             lies: false,
+            options: Default::default(),
         }
     }
 

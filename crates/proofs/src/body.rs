@@ -9,6 +9,7 @@ use crate::codec::{self, List};
 use crate::fold::FoldResult;
 use crate::outcome::{BLOCK_TRANSACTIONS_MAX, Outcome, Outcomes, Verdict};
 use crate::pieces::Coded;
+use crate::registry::Deed;
 use crate::row::Row;
 use crate::run::Run;
 use crate::transaction::Transaction;
@@ -55,6 +56,13 @@ impl Body {
                 position: Position { height, index },
             })
         })
+    }
+
+    /// Every action that committed, in order. [`crate::registry::Registry::next`] replays them.
+    pub fn deeds(&self) -> impl Iterator<Item = Deed> {
+        let committed =
+            self.transactions.iter().filter(|each| matches!(each.verdict, Verdict::Committed { .. }));
+        committed.filter_map(|each| each.transaction.deed())
     }
 
     pub fn runs(&self, height: Height, shards: Shards) -> Runs {

@@ -1,5 +1,6 @@
 //! What a federation's founders agree on, and the one thing that a verifier takes on trust.
 
+use std::io::Read;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -23,6 +24,10 @@ pub struct Settings {
     /// A shard's runs are folded this many blocks apart.
     pub fold_period: u64,
     pub keepers_per_shard: u8,
+    /// A heartbeat lasts this many epochs beyond the one that it names.
+    pub presence_epochs: u8,
+    /// Brokers cosign the closing root of one epoch in this many.
+    pub landmark_epochs: u8,
     /// Only in such a federation can a peer be told to lie.
     pub for_tests: bool,
 }
@@ -67,7 +72,16 @@ pub enum BadGenesis {
 impl Default for Settings {
     fn default() -> Self {
         let shards = Shards::new(1024).expect("a power of two");
-        Self { shards, epoch_blocks: 1000, crew: 5, fold_period: 32, keepers_per_shard: 20, for_tests: false }
+        Self {
+            shards,
+            epoch_blocks: 1000,
+            crew: 5,
+            fold_period: 32,
+            keepers_per_shard: 20,
+            presence_epochs: 6,
+            landmark_epochs: 2,
+            for_tests: false,
+        }
     }
 }
 
@@ -86,13 +100,38 @@ impl Settings {
         self.closing(epoch).minus(self.epoch_blocks / 2)
     }
 
+    /// However short the epochs are, a peer has the time to send its heartbeat many times over.
+    pub fn presence_blocks(&self) -> u64 {
+        (u64::from(self.presence_epochs) * self.epoch_blocks).max(60)
+    }
+
+    /// How far apart landmarks are. However short the epochs are, brokers have the time to sign.
+    pub fn landmark_blocks(&self) -> u64 {
+        (u64::from(self.landmark_epochs) * self.epoch_blocks).max(24).next_multiple_of(self.epoch_blocks)
+    }
+
+    pub fn is_landmark(&self, height: Height) -> bool {
+        height > Height(0) && height.0.is_multiple_of(self.landmark_blocks())
+    }
+
     fn check(&self) -> Result<(), BadGenesis> {
         let need = |holds, otherwise| if holds { Ok(()) } else { Err(BadGenesis::Setting(otherwise)) };
         need((2..=1 << 20).contains(&self.epoch_blocks), "an epoch has 2 to 1,048,576 blocks")?;
         need((1..=Roster::CREW_MAX).contains(&self.crew.into()), "a crew has 1 to 5 members")?;
         need((1..=64).contains(&self.fold_period), "folds are 1 to 64 blocks apart")?;
-        need(self.keepers_per_shard > 0, "a shard needs a keeper")
+        need(self.presence_epochs >= 2, "a heartbeat lasts at least 2 epochs")?;
+        need((1..=100).contains(&self.keepers_per_shard), "a shard has 1 to 100 keepers")
     }
+}
+
+impl Founding {
+    fn digest(&self) -> Hash {
+        Hash::of("founding", &(&self.name, self.time, self.settings, self.registry.root(), &self.imported))
+    }
+}
+
+fn changed() -> BadGenesis {
+    codec::Malformed("its digest is wrong".into()).into()
 }
 
 impl Genesis {
@@ -102,27 +141,54 @@ impl Genesis {
         if ![0, settings.shards.count()].contains(&founding.imported.len()) {
             return Err(BadGenesis::Setting("an import has one root for each shard"));
         }
-        let federation = Federation { id: FederationId(Hash::of("federation", &founding)), settings };
-        let pool = Pool::draw(federation, Epoch(1), federation.id.0, &founding.registry, &[]);
-        Ok(Self { founding, federation, pool })
+        let seed = founding.digest();
+        let nameless = Federation { id: FederationId(seed), settings };
+        let pool = Pool::draw(nameless, Epoch(1), seed, &founding.registry, &[]);
+        Ok(Self::with(founding, pool.ok_or(BadGenesis::Setting("no one can vote"))?.roster().clone()))
     }
 
-    pub fn from_file(bytes: &[u8]) -> Result<Self, BadGenesis> {
+    fn with(founding: Founding, roster: Roster) -> Self {
+        let id = FederationId(Hash::of("federation", &codec::encode(&(founding.digest(), &roster))));
+        let federation = Federation { id, settings: founding.settings };
+        Self { founding, federation, pool: Pool::new(federation, roster) }
+    }
+
+    /// Reads all of a genesis file, and checks that the first pool was fairly drawn.
+    pub fn from_file(mut bytes: &[u8]) -> Result<Self, BadGenesis> {
+        let front = Self::from_front(&mut bytes)?;
+        let registry: Arc<Registry> = codec::decode(bytes)?;
+        let is_whole = registry.is_whole();
+        let genesis = Self::new(Founding { registry, ..front.founding })?;
+        if is_whole && genesis.id() == front.federation.id { Ok(genesis) } else { Err(changed()) }
+    }
+
+    /// Reads only the front of a genesis file, whose size does not depend on the number of peers. Its registry
+    /// shows the brokers and the namespaces. That is enough for anyone but the members of the first pool.
+    pub fn from_front(reader: &mut impl Read) -> Result<Self, BadGenesis> {
         let (version, name) = MAGIC.split_last().expect("not empty");
-        match bytes.strip_prefix(name).and_then(<[u8]>::split_first) {
-            Some((found, rest)) if found == version => {
-                let (founding, id): (Founding, FederationId) = codec::decode(rest)?;
-                let genesis = Self::new(founding)?;
-                let changed = || codec::Malformed("its digest is wrong".into()).into();
-                if genesis.id() == id { Ok(genesis) } else { Err(changed()) }
-            }
-            Some((found, _)) if found > version => Err(BadGenesis::TooNew(*found)),
-            _ => Err(BadGenesis::NotGenesis),
+        let magic = <[u8; MAGIC.len()]>::deserialize_reader(reader).map_err(|_| BadGenesis::NotGenesis)?;
+        match magic.strip_prefix(name) {
+            Some([found]) if found == version => {}
+            Some([found]) if found > version => return Err(BadGenesis::TooNew(*found)),
+            _ => return Err(BadGenesis::NotGenesis),
+        }
+        let front = <(Founding, Roster, FederationId)>::deserialize_reader(reader);
+        let (founding, roster, id) = front.map_err(|error| codec::Malformed(error.to_string()))?;
+        let genesis = Self::with(founding, roster);
+        if genesis.id() == id {
+            genesis.federation.settings.check().map(|()| genesis)
+        } else {
+            Err(changed())
         }
     }
 
+    pub fn to_front(&self) -> Vec<u8> {
+        let founding = Founding { registry: self.registry().only_brokers().into(), ..self.founding.clone() };
+        codec::encode(&(MAGIC, founding, self.pool.roster(), self.id()))
+    }
+
     pub fn to_file(&self) -> Vec<u8> {
-        codec::encode(&(MAGIC, &self.founding, self.id()))
+        [self.to_front(), codec::encode(self.registry())].concat()
     }
 
     pub fn id(&self) -> FederationId {
@@ -137,6 +203,7 @@ impl Genesis {
         &self.founding
     }
 
+    /// As it was at the founding. It hides its peers if only the front of the file was read.
     pub fn registry(&self) -> &Arc<Registry> {
         &self.founding.registry
     }
@@ -165,6 +232,7 @@ impl Genesis {
             outcomes: Hash::ZERO,
             window: Hash::ZERO,
             registry: self.registry().root(),
+            brokers: self.registry().brokers_root(),
             draw: Hash::ZERO,
             next_pool: Some(self.pool.digest()),
             body: Default::default(),

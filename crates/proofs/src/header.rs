@@ -27,6 +27,8 @@ pub struct Header {
     pub outcomes: Hash,
     pub window: Hash,
     pub registry: Hash,
+    /// The root of the registry's broker table, so that whoever has this header can check a later landmark.
+    pub brokers: Hash,
     /// What has been gathered towards the next draw.
     pub draw: Hash,
     /// The next epoch's pool, once it is drawn. A closing header always has one.
@@ -106,8 +108,19 @@ impl SealedHeader {
 
 impl CertifiedHeader {
     pub fn genesis(genesis: &Genesis) -> Self {
-        let leaf = Leaf { header: genesis.header(), before: Frontier::default() };
-        let statement = Statement { epoch: Epoch(0), round: Round(0), motion: Motion::Certify(leaf.id()) };
+        Self::without_votes(Leaf { header: genesis.header(), before: Frontier::default() })
+    }
+
+    /// Takes `leaf` as `block`, which something other than its own votes has shown to be saved: a landmark, an
+    /// invitation, or a later block that extends it.
+    pub fn vouched(leaf: Leaf, block: BlockId) -> Result<Self, BadProof> {
+        BadProof::unless(leaf.is_well_formed() && leaf.id() == block, "that is another block's header")?;
+        Ok(Self::without_votes(leaf))
+    }
+
+    fn without_votes(leaf: Leaf) -> Self {
+        let Header { epoch, round, .. } = leaf.header;
+        let statement = Statement { epoch, round, motion: Motion::Certify(leaf.id()) };
         let votes = Aggregate { statement, seats: Default::default(), signature: BlsSignature::NONE };
         Self::trust(SealedHeader { leaf, votes, descendant: None })
     }
@@ -157,6 +170,11 @@ impl CertifiedHeader {
 
     pub fn sealed(&self) -> &SealedHeader {
         &self.0.0
+    }
+
+    /// Whether it can be shown to others, who take no one's word for a block but genesis.
+    pub fn is_sealed(&self) -> bool {
+        self.height == Height(0) || self.sealed().votes.signature != BlsSignature::NONE
     }
 
     /// The certify votes that saved this block.

@@ -109,6 +109,27 @@ impl fmt::Display for PeerKey {
     }
 }
 
+impl fmt::Display for Contact {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}@{}", self.key, self.address)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a contact is a peer's key in hex, '@', and its host and port")]
+pub struct BadContact;
+
+impl std::str::FromStr for Contact {
+    type Err = BadContact;
+
+    fn from_str(text: &str) -> Result<Self, BadContact> {
+        let parse = |(key, address): (&str, &str)| {
+            Some(Self { key: PeerKey(key.parse::<Hash>().ok()?.0), address: address.parse().ok()? })
+        };
+        text.split_once('@').and_then(parse).ok_or(BadContact)
+    }
+}
+
 impl fmt::Debug for PeerKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         fmt::Debug::fmt(&Hash(self.0), f)

@@ -15,6 +15,7 @@ mod hash;
 mod header;
 pub mod identity;
 mod key;
+pub mod landmark;
 pub mod log;
 pub mod memo;
 mod numbers;

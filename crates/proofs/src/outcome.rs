@@ -8,6 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::codec::List;
 use crate::log::Frontier;
+use crate::registry::Refusal;
 use crate::transaction::{TransactionId, WINDOW_BLOCKS};
 use crate::trie::{PartialTree, Sorted};
 use crate::{BadProof, CertifiedHeader, Hash, Header, Height, Position};
@@ -36,9 +37,14 @@ pub enum Denial {
     /// The signer is not enrolled, or may not write.
     Signer,
     /// The key is another broker's, or in no namespace.
-    Key { name: u16 },
+    Key {
+        name: u16,
+    },
     /// The key is in a held namespace, and was not shown to be free or the signer's own.
-    Held { name: u16 },
+    Held {
+        name: u16,
+    },
+    Action(Refusal),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::bls::VotingKey;
 use crate::codec::List;
 use crate::committee::{Committee, SEATS, spread};
-use crate::registry::{Name, Registry};
+use crate::registry::{Name, Registry, Stake};
 use crate::{BadProof, BrokerId, CertifiedHeader, Contact, Epoch, Federation, Hash, Header, PeerKey, Round};
 
 /// A peer's place in a roster.
@@ -52,20 +52,22 @@ impl Roster {
 }
 
 impl Pool {
-    /// Draws `epoch`'s pool. Brokers lose the right to lead in the order of `benched`, up to a third of the stake.
+    /// Draws `epoch`'s pool, unless no one can vote. The absent may not lead, and then nor may the brokers in
+    /// `benched`, in that order and up to a third of the stake.
     pub fn draw(
         federation: Federation,
         epoch: Epoch,
         seed: Hash,
         registry: &Registry,
         benched: &[BrokerId],
-    ) -> Arc<Self> {
-        let mut line = registry.voters();
-        line.sort_by_cached_key(|(broker, ..)| Hash::of("line", &(seed, broker)));
-        let stakes: HashMap<_, _> =
-            line.iter().map(|(broker, stake, _)| (*broker, u64::from(*stake))).collect();
-        let total: u64 = stakes.values().sum();
-        let mut room = total / 3;
+    ) -> Option<Arc<Self>> {
+        let mut line = registry.line();
+        line.sort_by_cached_key(|each| Hash::of("line", &(seed, each.broker)));
+        let total =
+            Some(line.iter().map(|each| u64::from(each.stake)).sum::<u64>()).filter(|total| *total > 0)?;
+        let present = line.iter().filter(|each| each.is_present);
+        let stakes: HashMap<_, _> = present.map(|each| (each.broker, u64::from(each.stake))).collect();
+        let mut room = stakes.values().sum::<u64>() / 3;
         let mut fits = |broker: &BrokerId| {
             stakes.get(broker).and_then(|stake| room.checked_sub(*stake)).map(|left| room = left).is_some()
         };
@@ -74,8 +76,8 @@ impl Pool {
         // The line is stretched 200 times, so that each seat's part is exactly `total` long.
         let mut end = 0;
         let ends: Vec<u64> = (line.iter())
-            .map(|(_, stake, _)| {
-                end += u64::from(*stake) * SEATS as u64;
+            .map(|each| {
+                end += u64::from(each.stake) * SEATS as u64;
                 end
             })
             .collect();
@@ -86,21 +88,26 @@ impl Pool {
             let (layer, seat) = (place / SEATS, spread(place));
             let lot = |what| Hash::of(what, &(seed, layer as u8, seat as u8)).number();
             let point = seat as u64 * total + lot("stake") % total;
-            let (broker, _, peers) = &line[ends.partition_point(|end| *end <= point)];
-            let peer = peers[(lot("peer") % peers.len() as u64) as usize];
+            let Stake { broker, voters, is_present, .. } = &line[ends.partition_point(|end| *end <= point)];
+            let peer = voters[(lot("peer") % voters.len() as u64) as usize];
             crews[layer * SEATS + seat] = *ids.entry(peer.key).or_insert_with(|| {
                 members.push(Member {
                     name: peer.name.clone(),
                     contact: peer.contact().expect("voters can be reached"),
                     broker: *broker,
                     voting: peer.voter.as_ref().expect("voters have keys").key.clone(),
-                    may_lead: !benched.contains(broker),
+                    may_lead: (*is_present || stakes.is_empty()) && !benched.contains(broker),
                 });
                 MemberId(members.len() as u16 - 1)
             });
         }
         let roster = Roster { epoch, seed, members: List::first_of(members), crews: List::first_of(crews) };
-        Self::new(federation, roster)
+        Some(Self::new(federation, roster))
+    }
+
+    /// The same crews for another epoch, when there is no one else to draw.
+    pub fn again(&self, seed: Hash) -> Arc<Self> {
+        Self::new(self.federation, Roster { epoch: self.epoch().next(), seed, ..self.roster.clone() })
     }
 
     /// Accepts the roster that `header` names as the next.
@@ -114,7 +121,7 @@ impl Pool {
         Ok(pool)
     }
 
-    fn new(federation: Federation, roster: Roster) -> Arc<Self> {
+    pub(crate) fn new(federation: Federation, roster: Roster) -> Arc<Self> {
         let ids = roster.members.iter().map(|member| member.contact.key).zip((0..).map(MemberId)).collect();
         Arc::new(Self { federation, digest: Hash::of("pool", &roster), roster, ids })
     }

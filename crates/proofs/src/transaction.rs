@@ -11,6 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::codec::{List, encoded_len};
 use crate::identity::{Signature, all_signed};
 use crate::read::ReadProof;
+use crate::registry::{Action, Deed};
 use crate::{FederationId, Folder, Hash, Height, Key, PeerKey, SecretKey, Value};
 
 /// A transaction commits only if it read at most this many blocks behind its block's parent.
@@ -56,6 +57,8 @@ pub struct Offer {
     pub choices: List<Part, CHOICES_MAX>,
     /// Who held, at the read height, each key that this writes in a held namespace: one proof for each shard.
     pub holders: List<(List<Key, NAMES_MAX>, ReadProof), 255>,
+    /// What it asks of the registry. An offer that has one names no keys.
+    pub action: Option<Arc<Action>>,
 }
 
 /// A claim that `signer` signed `offer`.
@@ -86,6 +89,8 @@ pub enum BadTransaction {
     TooLarge,
     #[error("it names more than {NAMES_MAX} keys, or would write more than {WRITES_MAX}: split it")]
     TooManyKeys,
+    #[error("a signature inside its action is wrong, or it names keys as well: make it again")]
+    BadAction,
 }
 
 impl Read {
@@ -104,6 +109,11 @@ impl Part {
 }
 
 impl Offer {
+    pub fn to_act(nonce: [u8; 16], read_height: Height, action: Action) -> Self {
+        let (common, choices, holders) = Default::default();
+        Self { nonce, read_height, common, choices, holders, action: Some(Arc::new(action)) }
+    }
+
     pub fn parts(&self) -> impl Iterator<Item = &Part> {
         std::iter::once(&self.common).chain(&self.choices)
     }
@@ -155,6 +165,14 @@ impl Transaction {
         self.offer.id(federation, &self.signer)
     }
 
+    pub fn deed(&self) -> Option<Deed> {
+        Some(Deed {
+            signer: self.signer,
+            read_height: self.offer.read_height,
+            action: self.offer.action.clone()?,
+        })
+    }
+
     fn limited(self: Arc<Self>, id: TransactionId) -> Result<SignedTransaction, BadTransaction> {
         // Every seat checks the holders while a round waits, and only names are weighed for that.
         let shown: usize = self.offer.holders.iter().map(|(keys, _)| keys.len()).sum();
@@ -175,7 +193,13 @@ impl Transaction {
         if self.federation != tag(federation) {
             return Err((id, BadTransaction::OtherFederation));
         }
-        self.limited(id).map_err(|why| (id, why))
+        let limited = self.limited(id).map_err(|why| (id, why))?;
+        let is_bad = |action: &Arc<Action>| limited.offer.name_count() > 0 || !action.is_sound(federation);
+        if limited.offer.action.as_ref().is_some_and(is_bad) {
+            Err((id, BadTransaction::BadAction))
+        } else {
+            Ok(limited)
+        }
     }
 }
 

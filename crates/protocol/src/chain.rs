@@ -1,6 +1,7 @@
-//! The certified log, as every peer follows it: headers without gaps, and each epoch's pool.
+//! The certified log, as every peer follows it: header after header, and each epoch's pool.
 //!
-//! Headers come from this peer's own seat or from the seat that feeds it. When they stop, it asks around.
+//! Headers come from this peer's own seat or from the seat that feeds it. When they stop, it asks around. One
+//! that is far behind leaps instead, and has no headers from before it landed.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -20,6 +21,9 @@ use crate::time::{Tick, ms};
 const QUIET_MAX: Duration = ms(1800);
 const ASK_AGAIN: Duration = ms(400);
 const ASKED_MAX: usize = 8;
+pub const NEXT_ASK: AskId = AskId(2);
+/// How far below the shelf's tip a readable header is looked for.
+const DAMAGED_MAX: usize = 4096;
 
 /// The headers and rosters that this peer has verified, from any thread.
 #[derive(Clone)]
@@ -66,6 +70,15 @@ pub struct Chain {
     poll_at: Tick,
     polls: usize,
     is_verifying: bool,
+    /// While the joiner is at work it does all the asking, so that no roster is fetched twice.
+    pub is_joining: bool,
+    /// No header is taken one at a time below this height, which an invitation has pinned.
+    pub floor: Height,
+    /// Peers that the operator named. They are asked too, in case every member that we know of has gone.
+    pub contacts: Vec<PeerKey>,
+    /// The header that the last leap started from. It may open our epoch, and not be on disk yet.
+    anchor: Option<CertifiedHeader>,
+    extended_at: Option<Tick>,
 }
 
 impl Chain {
@@ -74,8 +87,13 @@ impl Chain {
         let readable = |height| {
             stored.header(height).filter(|tip| height == Height(0) || stored.pool(tip.epoch).is_some())
         };
-        let tip =
-            Height(0).through(stored.shelf.tip()).rev().find_map(readable).expect("genesis is always there");
+        let tip = Height(0)
+            .through(stored.shelf.tip())
+            .rev()
+            .take(DAMAGED_MAX)
+            .chain([Height(0)])
+            .find_map(readable)
+            .expect("genesis is always there");
         let mut chain = Self {
             recent: Recent::new(tip.clone()),
             me,
@@ -86,6 +104,11 @@ impl Chain {
             poll_at: now,
             polls: 0,
             is_verifying: false,
+            is_joining: false,
+            floor: Height(0),
+            contacts: Vec::new(),
+            anchor: None,
+            extended_at: None,
             stored,
         };
         let pools = [tip.epoch, tip.epoch.next()].map(|epoch| chain.stored.pool(epoch));
@@ -98,8 +121,8 @@ impl Chain {
     }
 
     pub fn header(&self, height: Height) -> Option<CertifiedHeader> {
-        (height <= self.tip().height)
-            .then(|| self.recent.get(height).cloned().or_else(|| self.stored.header(height)))?
+        let held = self.recent.get(height).or(self.anchor.as_ref().filter(|anchor| anchor.height == height));
+        (height <= self.tip().height).then(|| held.cloned().or_else(|| self.stored.header(height)))?
     }
 
     /// The epoch of the next block.
@@ -126,12 +149,47 @@ impl Chain {
     }
 
     pub fn extend(&mut self, now: Tick, header: CertifiedHeader, out: &mut Effects) {
-        if header.height != self.tip().height.next() {
+        if header.height != self.tip().height.next() || header.height <= self.floor {
             return;
         }
         if header.leaf().parent() != self.tip().id() {
             return tracing::error!(height = %header.height, "two logs are certified: over a third of a committee lied");
         }
+        self.extended_at = Some(now);
+        self.move_to(now, header, out);
+    }
+
+    /// Moves to `header`, which `pool` certified. That is the pool of the block after `anchor`.
+    pub fn leap(
+        &mut self,
+        now: Tick,
+        anchor: CertifiedHeader,
+        pool: Arc<Pool>,
+        header: CertifiedHeader,
+        out: &mut Effects,
+    ) {
+        if header.height <= self.tip().height {
+            return;
+        }
+        if anchor.height > self.tip().height {
+            out.disk(Disk::Shelve(Shelved::Header(Box::new(anchor.sealed().clone()))));
+        }
+        if self.pool(pool.epoch()).is_none_or(|known| known.digest() != pool.digest()) {
+            out.disk(Disk::Shelve(Shelved::Roster(Box::new(pool.roster().clone()))));
+            self.pools.retain(|epoch, _| *epoch < pool.epoch());
+            self.note(pool, out);
+        }
+        self.anchor = Some(anchor);
+        self.move_to(now, header, out);
+        self.poll_at = now;
+    }
+
+    /// Whether `peer` was asked for headers that we have been without for a while.
+    pub fn was_turned_away(&self, now: Tick, peer: &PeerKey) -> bool {
+        self.asked.contains_key(peer) && self.extended_at.is_none_or(|at| now.since(at) >= QUIET_MAX)
+    }
+
+    fn move_to(&mut self, now: Tick, header: CertifiedHeader, out: &mut Effects) {
         out.disk(Disk::Shelve(Shelved::Header(Box::new(header.sealed().clone()))));
         self.pools.retain(|epoch, _| epoch.next() >= header.epoch);
         self.fresh.push(header.clone());
@@ -181,6 +239,9 @@ impl Chain {
     }
 
     fn ask(&mut self, now: Tick, peer: PeerKey, out: &mut Effects) {
+        if self.is_joining {
+            return;
+        }
         self.asked.insert(peer, now);
         let known = self.tip().height;
         if self.lacks_pool() {
@@ -189,10 +250,7 @@ impl Chain {
                 Message::Ask { id: AskId(0), known, question: Question::Roster(self.tip().epoch.next()) },
             );
         }
-        out.send(
-            peer,
-            Message::Ask { id: AskId(0), known, question: Question::Headers { from: known.next() } },
-        );
+        out.send(peer, Message::Ask { id: NEXT_ASK, known, question: Question::Next });
     }
 
     pub fn hear_roster(&mut self, now: Tick, from: PeerKey, roster: Roster, out: &mut Effects) {
@@ -231,6 +289,9 @@ impl Chain {
 
     /// Asks the members in turn while the log is quiet. Returns when to call again.
     pub fn poll(&mut self, now: Tick, out: &mut Effects) -> Tick {
+        if self.is_joining {
+            return now + ASK_AGAIN;
+        }
         if now >= self.poll_at {
             let quiet = now.since(self.moved_at);
             if self.polls == 0 || self.lacks_pool() || quiet >= QUIET_MAX {
@@ -238,6 +299,8 @@ impl Chain {
                 let members = &self.latest_pool().roster().members;
                 let turn = usize::from(u16::from_le_bytes([self.me.0[0], self.me.0[1]])) + self.polls;
                 self.ask(now, members[turn % members.len()].contact.key, out);
+                let contact = turn.checked_rem(self.contacts.len()).filter(|_| quiet >= QUIET_MAX);
+                contact.into_iter().for_each(|contact| self.catch_up(now, self.contacts[contact], out));
             }
             self.poll_at = now + ASK_AGAIN;
         }

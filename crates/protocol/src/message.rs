@@ -7,12 +7,14 @@ use proofs::body::BLOCK_BATCHES_MAX;
 use proofs::certificate::{Aggregate, BlockId, Vote};
 use proofs::codec::{List, within};
 use proofs::fold::Fold;
+use proofs::landmark::Route;
 use proofs::log::ConsistencyProof;
 use proofs::outcome::{OutcomeProof, Search};
 use proofs::pieces::Share;
 use proofs::pool::Roster;
+use proofs::registry::{Excerpt, Topic};
 use proofs::transaction::{BadTransaction, TRANSACTION_BYTES_MAX, Transaction, TransactionId};
-use proofs::{Contact, Epoch, Height, Round, SealedHeader, Shard, Shards};
+use proofs::{Contact, Epoch, Height, Leaf, Round, SealedHeader, Shard, Shards};
 
 use crate::keeper;
 use crate::ledger::{Snapshot, Step};
@@ -49,8 +51,14 @@ pub enum Message {
     Feed {
         header: Box<SealedHeader>,
         feed: keeper::Feed,
+        /// When that peer's place in the registry last changed. It is only a hint to ask.
+        changed: Height,
     },
     Seat(SeatMessage),
+    /// From a peer to the seat that feeds it: an action of its own, to be passed on to a gatherer.
+    Relay(Arc<Transaction>),
+    /// From a keeper to its own node: shards that it was filling, and now serves.
+    Filled(List<Shard, { Shards::COUNT_MAX }>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -71,8 +79,8 @@ pub enum Question {
         old: Height,
         new: Height,
     },
-    /// Where a shard is kept. This needs no proof, since no keeper is trusted.
-    Keepers(Shard),
+    /// Members of the pool can tell.
+    Registry(Topic),
     /// The peer's pieces of a block.
     Share(BlockId),
     /// Looks through the blocks after `after`, as far as a transaction that read there could commit.
@@ -86,6 +94,14 @@ pub enum Question {
         shards: List<Shard, { Shards::COUNT_MAX }>,
     },
     Keeper(keeper::Question),
+    /// The headers that follow the asker's own, unless it is [`Answer::Far`] behind.
+    Next,
+    /// The way from the block at this height to the newest landmark.
+    Landmark {
+        from: Height,
+    },
+    /// The front of the genesis file, for one who has only the federation's id.
+    Genesis,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -94,7 +110,8 @@ pub enum Answer {
     Headers(List<SealedHeader, 64>),
     Roster(Box<Roster>),
     Consistency(ConsistencyProof),
-    Keepers(List<Contact, 255>),
+    /// It is as of the header at this height.
+    Registry(Height, Box<Excerpt>),
     Share(Share),
     Outcome(Search),
     Feed {
@@ -104,6 +121,13 @@ pub enum Answer {
     Keeper(keeper::Answer),
     /// Ask someone else.
     Cannot(Cannot),
+    Far,
+    /// Only members of the pool hold landmarks, so some are named, unproved, whether or not there is a route.
+    Landmark {
+        route: Option<Box<(Route, Leaf)>>,
+        members: List<Contact, 3>,
+    },
+    Genesis(Vec<u8>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
@@ -209,7 +233,9 @@ impl Message {
         match self {
             Self::Seat(message) => matches!(message, Fold(_) | Batch(_) | Step(_) | Snapshot(_)),
             Self::Answer { answer: Answer::Keeper(answer), .. } => answer.is_bulk(),
-            Self::Answer { answer, .. } => matches!(answer, Answer::Share(_) | Answer::Roster(_)),
+            Self::Answer { answer, .. } => {
+                matches!(answer, Answer::Share(_) | Answer::Roster(_) | Answer::Genesis(_))
+            }
             _ => false,
         }
     }

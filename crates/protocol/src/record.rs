@@ -27,7 +27,7 @@ pub enum Record {
 /// Something for the shelf.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Shelved {
-    /// Headers are shelved in order of height, from 1 and without gaps.
+    /// Headers are shelved in order of height. A peer that skips ahead leaves a gap, which it may fill later.
     Header(Box<SealedHeader>),
     /// An epoch's roster is shelved before its headers are.
     Roster(Box<Roster>),

@@ -66,6 +66,7 @@ pub struct Host {
     /// If set, it loses power just after its next vote leaves, and is back at once.
     pub is_trapped: bool,
     secrets: (SecretKey, VotingSecret),
+    pub options: node::Options,
     process: Option<Process>,
     /// Counts crashes, so that what a dead process was waiting for is dropped.
     life: u64,
@@ -132,6 +133,10 @@ impl Host {
             slowness_ms: plan.slowness_ms,
             paused_until: 0,
             is_trapped: false,
+            options: node::Options {
+                witness: Some(plan.witness(plan.peers[peer].broker)),
+                ..Default::default()
+            },
             process: None,
             life: 0,
             holds: 1,
@@ -246,6 +251,7 @@ impl Host {
             voting: Some(self.secrets.1.clone()),
             entropy: outside.rng.random(),
             trust_disk: false,
+            options: self.options.clone(),
         };
         let liar = self.habits.clone().map(|habits| Liar::new(&config, habits).expect("it is for tests"));
         let mut effects = Effects::default();

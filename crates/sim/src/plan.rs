@@ -82,6 +82,9 @@ impl Plan {
             crew: rng.random_range(1..=5),
             fold_period: one_of(&[1, 4, 8, 16, 32], rng),
             keepers_per_shard: one_of(&[1, 2, 3, 5, 20], rng),
+            // The liars' seats are counted from the stakes, which holds only while no honest broker lapses.
+            presence_epochs: u8::MAX,
+            landmark_epochs: 1,
             for_tests: true,
         };
         let shape = rng.random_range(0..4);
@@ -168,11 +171,20 @@ impl Plan {
         SecretKey::from_seed(Hash::of("writer", &(self.seed, broker as u64)).0)
     }
 
+    pub fn root(&self, broker: usize) -> SecretKey {
+        SecretKey::from_seed(Hash::of("root", &(self.seed, broker as u64)).0)
+    }
+
+    pub fn witness(&self, broker: usize) -> VotingSecret {
+        VotingSecret::from_seed(Hash::of("witness", &(self.seed, broker as u64)).0)
+    }
+
     pub fn genesis(&self) -> Arc<Genesis> {
         let brokers = self.stakes.iter().enumerate().map(|(broker, stake)| Broker {
             name: text(format!("b{broker}")),
-            root: proofs::PeerKey(Hash::of("root", &(broker as u64)).0),
+            root: self.root(broker).peer_key(),
             stake: *stake,
+            witness: Some(Voter::of(&self.witness(broker))),
         });
         let writer = |broker: usize| Peer {
             name: text(format!("b{broker}-writer")),
@@ -190,7 +202,7 @@ impl Plan {
                 broker: BrokerId(character.broker as u32),
                 address: Some(text(format!("p{peer}:1"))),
                 may_write: true,
-                voter: Some(Voter { key: voting.key(), possession: voting.prove_possession() }),
+                voter: Some(Voter::of(&voting)),
             }
         });
         let namespaces = [("dock", Sharing::Open), ("held", Sharing::Held { steward: Some(BrokerId(0)) })];

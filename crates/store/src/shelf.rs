@@ -20,6 +20,8 @@ use crate::Files;
 use crate::checksum::{seal, unseal};
 
 const RANGE: u64 = 1024;
+/// Holds the height of the last header that was shelved after a gap on purpose.
+const LANDING: &str = "landing";
 const ITEM_BYTES_MAX: u32 = 256 << 20;
 
 #[derive(Clone, Copy, BorshSerialize)]
@@ -111,13 +113,19 @@ pub struct Writer {
     pub reader: Arc<Reader>,
     unsynced: BTreeSet<String>,
     has_new_files: bool,
+    has_landed: bool,
 }
 
 impl Writer {
     /// Puts back those of `copies` that a crash took, and makes all that is there durable.
     pub fn open(files: Arc<dyn Files>, federation: FederationId, copies: &[Shelved]) -> io::Result<Self> {
         let reader = Arc::new(Reader { files: files.clone(), federation, tip: AtomicU64::new(0) });
-        let mut writer = Self { reader: reader.clone(), unsynced: BTreeSet::new(), has_new_files: true };
+        let mut writer = Self {
+            reader: reader.clone(),
+            unsynced: BTreeSet::new(),
+            has_new_files: true,
+            has_landed: false,
+        };
         for item in copies {
             let (title, bytes) = (Title::of(item), codec::encode(item));
             if reader.find(title).is_none_or(|found| codec::encode(&found) != bytes) {
@@ -137,6 +145,8 @@ impl Writer {
         }
         // A disk keeps unsynced writes in any order, so the tip is where the first gap is.
         let mut tip = Height(recent("blocks-").next().unwrap_or(0) * RANGE).previous();
+        let landing = files.read(LANDING, 0, 8).ok().and_then(|bytes| codec::decode(&bytes).ok());
+        tip = tip.max(landing.filter(|landing| reader.header(*landing).is_some()).unwrap_or_default());
         while reader.header(tip.next()).is_some() {
             tip = tip.next();
         }
@@ -154,8 +164,11 @@ impl Writer {
         files.write(&index, index_len.next_multiple_of(PLACE_BYTES as u64), &codec::encode(&place))?;
         self.has_new_files |= offset == 0 || index_len == 0;
         self.unsynced.insert(file);
-        if let Title::Header(height) = title {
-            self.reader.tip.fetch_max(height.0, Ordering::Release);
+        if let Title::Header(height) = title
+            && height > Height(self.reader.tip.fetch_max(height.0, Ordering::Release)).next()
+        {
+            files.write(LANDING, 0, &codec::encode(&height))?;
+            self.has_landed = true;
         }
         Ok(())
     }
@@ -165,6 +178,10 @@ impl Writer {
         for file in std::mem::take(&mut self.unsynced) {
             files.sync(&file)?;
             files.sync(&index_of(&file))?;
+        }
+        if std::mem::take(&mut self.has_landed) {
+            files.sync(LANDING)?;
+            self.has_new_files = true;
         }
         if std::mem::take(&mut self.has_new_files) { files.sync_names() } else { Ok(()) }
     }

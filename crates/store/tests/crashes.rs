@@ -28,6 +28,7 @@ fn leaf(height: u64) -> Leaf {
         outcomes: Hash::ZERO,
         window: Hash::ZERO,
         registry: Hash::ZERO,
+        brokers: Hash::ZERO,
         draw: Hash::ZERO,
         next_pool: None,
         body: Default::default(),

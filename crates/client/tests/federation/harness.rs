@@ -50,6 +50,10 @@ fn voting(number: u32) -> VotingSecret {
     VotingSecret::from_seed(Hash::of("voting", &number).0)
 }
 
+fn witness(broker: u32) -> VotingSecret {
+    VotingSecret::from_seed(Hash::of("witness", &broker).0)
+}
+
 pub fn peer_key(number: u32) -> PeerKey {
     secret("peer", number).peer_key()
 }
@@ -61,6 +65,7 @@ fn genesis(epoch_blocks: u64) -> Genesis {
         name: format!("b{number}").parse().unwrap(),
         root: secret("root", number).peer_key(),
         stake: u32::from(number < PEERS),
+        witness: Some(Voter::of(&witness(number))),
     };
     let writer = |number| Peer {
         name: format!("w{number}").parse().unwrap(),
@@ -136,6 +141,7 @@ impl Federation {
             voting: Some(voting(number)),
             entropy: Hash::of("entropy", &number).0,
             trust_disk: false,
+            options: node::Options { witness: Some(witness(number)), ..Default::default() },
         };
         let (mut effects, mut kept) = (Effects::default(), Vec::new());
         let mut node = Node::start(self.now(), config, journal, store.shelf(), &mut effects);

@@ -57,7 +57,7 @@ async fn keys_across_shards_and_long_folders_are_read_at_one_height() {
             .all(|row| row.height() == read.header.height && row.row().unwrap().position == saved)
     );
     let writer = read.rows[0].row().unwrap().writer;
-    assert_eq!(&*client.names(writer).unwrap().0, "b0");
+    assert_eq!(&*client.names(writer).await.unwrap().0, "b0");
 
     let folder = "dock/a/".parse().unwrap();
     let listed = client.list(&folder, Height(0)).await.unwrap().rows;

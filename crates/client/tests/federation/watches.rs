@@ -87,7 +87,7 @@ async fn a_broker_hears_who_displaced_its_booking() {
     let (displaced, height) = futures::join!(broker.displaced(key("dock/a/0800"), booked_at), writes);
     let displaced = displaced.unwrap().unwrap();
     assert_eq!(displaced.row.position.height, height);
-    assert_eq!(&*broker.client().names(displaced.row.writer).unwrap().1, "w1");
+    assert_eq!(&*broker.client().names(displaced.row.writer).await.unwrap().1.unwrap(), "w1");
     let Witness::Changes(from, proof) = displaced.proof else { panic!() };
     let proved = proof.check(displaced.header.table, &Watched::Key(key("dock/a/0800")), from).unwrap();
     assert!(proved.rows().contains(&displaced.row));

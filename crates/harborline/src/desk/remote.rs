@@ -11,7 +11,6 @@ use serde::de::DeserializeOwned;
 use ureq::http::Response;
 use ureq::{Agent, Body};
 
-use crate::dev::Listed;
 use crate::gateway::shapes::{Answer, Problem};
 use crate::home::{self, Home};
 
@@ -51,9 +50,7 @@ impl Whose {
         }
         let dir = self.dir.display();
         ensure!(list.exists(), "{dir} holds no peer and no federation: give --dir, or run `harborline dev`");
-        let peers: Vec<Listed> = serde_json::from_slice(&home::read(&list)?).with_context(|| {
-            format!("{} is damaged: run `harborline dev` to write it again", list.display())
-        })?;
+        let peers = crate::dev::list::read(&self.dir)?;
         match peers.iter().find(|peer| self.broker.as_ref().is_none_or(|broker| *broker == peer.broker)) {
             Some(peer) => Remote::to(&Home::at(self.dir.join(&peer.name))),
             None => bail!("that broker has no peer in {dir}: choose one from {}", list.display()),

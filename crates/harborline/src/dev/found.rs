@@ -18,6 +18,7 @@ use super::ports::Claims;
 use super::{Args, peer_home};
 use crate::bulk::Founder;
 use crate::home::{Secrets, Settings, write_private};
+use crate::roll::root::{Keys, ROOTS};
 
 const PEERS_DEFAULT: u32 = 4;
 
@@ -25,7 +26,25 @@ const PEERS_DEFAULT: u32 = 4;
 #[derive(Clone, Copy)]
 struct Seed(Hash);
 
+/// Which peers are this machine's: those whose number is `machine` modulo `machines`.
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
+pub struct Share {
+    pub founders: u32,
+    pub machines: u32,
+    pub machine: u32,
+}
+
+impl Share {
+    pub fn read(dir: &Path) -> Result<Self> {
+        crate::home::read_toml(&dir.join("share.toml"), |error| error.message().trim_end().to_owned())
+    }
+}
+
 impl Seed {
+    fn broker(self, number: u32) -> Keys {
+        Keys(self.of("broker", number))
+    }
+
     fn of(self, purpose: &'static str, number: u32) -> [u8; 32] {
         Hash::of(purpose, &(self.0, number)).0
     }
@@ -79,7 +98,7 @@ pub fn found(args: &Args, dir: &Path, claims: &mut Claims) -> Result<()> {
         registry,
         imported,
     })?;
-    let file = genesis.to_file();
+    let (file, front) = (genesis.to_file(), genesis.to_front());
 
     let cores = std::thread::available_parallelism()?.get();
     let threads = NonZero::try_from(cores.div_ceil(share))?;
@@ -88,22 +107,32 @@ pub fn found(args: &Args, dir: &Path, claims: &mut Claims) -> Result<()> {
         // A machine seldom knows itself by the name or the address that others use for it.
         let interface = if host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback()) { host } else { "0.0.0.0" };
         let settings = Settings {
+            name: format!("p{number}"),
+            broker: number % brokers,
+            address: Some(format!("{host}:{}", link_ports[nth])),
+            contacts: Vec::new(),
             listen: format!("{interface}:{}", link_ports[nth]),
             http_port: http_ports[nth],
             threads,
             patience_seconds: 30,
         };
-        let secrets = Secrets {
-            identity: seed.of("identity", number),
-            voting: seed.of("voting", number),
-            token: hex::encode(rand::random::<[u8; 16]>()),
-        };
+        let secrets = Secrets::new(
+            genesis.id(),
+            seed.of("identity", number),
+            seed.of("voting", number),
+            Some(seed.broker(number % brokers).witness_seed()),
+        );
         let home = peer_home(dir, number);
-        home.create(&file, &settings, &secrets)?;
+        let is_member = genesis.pool().find(&secrets.key()).is_some();
+        home.create(if is_member { &file } else { &front }, &settings, &secrets)?;
         anyhow::Ok(peer::found(&home.data(), genesis.id())?)
     })?;
     let writers: String = (0..brokers).map(|number| hex::encode(seed.of("writer", number)) + "\n").collect();
     write_private(&dir.join("writers"), writers.as_bytes())?;
+    let roots: String = (0..brokers).map(|number| seed.broker(number).line()).collect();
+    write_private(&dir.join(ROOTS), roots.as_bytes())?;
+    let share = Share { founders: peers, machines: hosts.len() as u32, machine: host_index as u32 };
+    write_private(&dir.join("share.toml"), toml::to_string(&share)?.as_bytes())?;
     write_private(&dir.join("genesis"), &file)
 }
 
@@ -118,6 +147,7 @@ fn settings(args: &Args, peers: u32) -> Result<genesis::Settings> {
         epoch_blocks: args.epoch_blocks.unwrap_or(if is_large { 300 } else { 100 }),
         crew: args.crew.unwrap_or(if is_large { 2 } else { usual.crew }),
         fold_period: args.fold_period.unwrap_or(usual.fold_period),
+        presence_epochs: 3,
         for_tests: true,
         ..usual
     })
@@ -130,9 +160,8 @@ fn registry(
     settings: genesis::Settings,
 ) -> Result<Registry> {
     let broker = |number: u32| Broker {
-        name: name(&format!("b{number}")),
-        root: seed.key("root", number),
         stake: u32::from((number as usize) < addresses.len()),
+        ..seed.broker(number).card(name(&format!("b{number}")))
     };
     let peer = |(number, address): (u32, &String)| {
         let voting = VotingSecret::from_seed(seed.of("voting", number));
@@ -142,7 +171,7 @@ fn registry(
             broker: BrokerId(number % brokers),
             address: Some(address.parse().context("a host's name is malformed")?),
             may_write: true,
-            voter: Some(Voter { key: voting.key(), possession: voting.prove_possession() }),
+            voter: Some(Voter::of(&voting)),
         })
     };
     let writer = |number: u32| Peer {
@@ -159,7 +188,7 @@ fn registry(
     let namespaces =
         [("dock", Sharing::Open), ("trailer", Sharing::Open), ("held", Sharing::Held { steward: None })];
     let namespaces = namespaces.map(|(text, sharing)| Namespace { name: name(text), sharing }).into();
-    let brokers = (0..brokers).map(broker).collect();
+    let brokers = (0..brokers).into_par_iter().map(broker).collect();
     Ok(Registry::found(brokers, peers, namespaces, settings.shards, settings.keepers_per_shard)?)
 }
 

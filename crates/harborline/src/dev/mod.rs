@@ -3,6 +3,8 @@
 //! This only starts and stops them. They need nothing from it, and go on if it is killed.
 
 mod found;
+mod grow;
+pub mod list;
 mod ports;
 mod process;
 mod ready;
@@ -15,22 +17,27 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::value_parser;
-use proofs::{BrokerId, Genesis, Height, PeerId};
-use serde::{Deserialize, Serialize};
+use proofs::{BrokerId, Genesis, Height};
 
-use self::ports::Claims;
+pub use self::list::Listed;
+pub use self::ports::Claims;
 use self::process::Processes;
 use crate::home::{self, Home};
 use crate::signals::Signals;
 
 /// Start a test federation of real peer processes, or resume one, and stay until interrupted
 #[derive(Clone, Debug, Default, clap::Args)]
-#[command(after_help = "\
+#[command(
+    args_conflicts_with_subcommands = true,
+    after_help = "\
 Examples:
   harborline dev
   harborline dev --dir /tmp/big --peers 300 --brokers 3000
-  harborline dev --peers 48 --hosts ann,bob,cat --host-index 1 --base-port 7400 --seed harbour")]
+  harborline dev --peers 48 --hosts ann,bob,cat --host-index 1 --base-port 7400 --seed harbour"
+)]
 pub struct Args {
+    #[command(subcommand)]
+    pub command: Option<Command>,
     /// The federation's folder
     #[arg(long, env = "HARBORLINE_DIR", default_value = home::DIR_DEFAULT)]
     pub dir: PathBuf,
@@ -57,6 +64,9 @@ pub struct Args {
     /// Blocks between one fold of a shard and the next [default: 32]
     #[arg(long)]
     pub fold_period: Option<u64>,
+    /// Replace peers with empty, newly invited ones, oldest first, at this many percent an hour
+    #[arg(long, value_name = "PERCENT", value_parser = value_parser!(u32).range(1..))]
+    pub churn: Option<u32>,
     /// Every machine, in the same order on each. Peer i runs on machine i mod their number
     #[arg(long, value_delimiter = ',', requires_all = ["host_index", "base_port", "seed"], help_heading = MACHINES)]
     pub hosts: Vec<String>,
@@ -74,20 +84,12 @@ pub struct Args {
     pub roots: Option<PathBuf>,
 }
 
-const MACHINES: &str = "On several machines";
-
-/// A line of `peers.json`.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Listed {
-    pub name: String,
-    pub broker: String,
-    pub pid: u32,
-    pub liar: bool,
-    pub http: String,
-    pub token: String,
-    pub data: PathBuf,
-    pub command: Vec<PathBuf>,
+#[derive(Clone, Debug, clap::Subcommand)]
+pub enum Command {
+    Add(grow::Add),
 }
+
+const MACHINES: &str = "On several machines";
 
 /// The peers that this process started.
 pub struct Federation {
@@ -99,14 +101,25 @@ pub struct Federation {
 }
 
 pub async fn run(args: &Args) -> Result<()> {
+    if let Some(Command::Add(add)) = &args.command {
+        return grow::add(add).await;
+    }
     let mut signals = Signals::watch()?;
     let mut federation = Federation::start(args).await?;
     let serve = async {
         let height = federation.ready().await?;
         let (count, list) = (federation.peers.len(), federation.dir.join("peers.json"));
         say!("ready at height {height}: {count} peers, listed in {}", list.display());
-        loop {
-            warn!("{}", federation.processes.next_death().await);
+        let deaths = async {
+            loop {
+                warn!("{}", federation.processes.next_death().await);
+            }
+        };
+        match args.churn {
+            Some(percent) => {
+                tokio::select! { never = deaths => never, ended = grow::churn(&federation.dir, percent.into()) => ended }
+            }
+            None => deaths.await,
         }
     };
     let result = signals.until_stopped(serve).await.unwrap_or(Ok(()));
@@ -129,44 +142,34 @@ impl Federation {
         let genesis = Arc::new(home::read_genesis(&dir)?);
         found::check_flags(args, &dir, &genesis)?;
 
-        let (mut local, file) = (Vec::new(), genesis.to_file());
-        for (PeerId(number), peer) in genesis.registry().peers() {
-            let home = peer_home(&dir, number);
-            if home.dir().exists() {
-                home.check_genesis(&file)?;
-                local.push((peer, home.settings()?, home.secrets()?, home));
-            }
+        let (mut local, files) = (homes(&dir)?, [genesis.to_file(), genesis.to_front()]);
+        // A founder's folder that lacks its settings is damaged. A newcomer's was never finished.
+        let founders = found::Share::read(&dir)?.founders;
+        local.retain(|(number, home)| *number < founders || home.exists());
+        let (liars, mut peers) = (lying_brokers(&genesis, args.liars)?, Vec::new());
+        for (_, home) in &local {
+            home.check_genesis(&files)?;
+            peers.push(Listed::of(home, liars.contains(&BrokerId(home.settings()?.broker)))?);
         }
-        process::stop_strays(local.iter().map(|(.., home)| home.dir()).collect()).await;
+        process::stop_strays(local.iter().map(|(_, home)| home.dir()).collect()).await;
         let mut ports = BTreeSet::new();
-        for (peer, settings, ..) in &local {
-            ports.extend(settings.free_ports().with_context(|| format!("{} cannot start", peer.name))?);
+        for peer in &peers {
+            ports.extend(
+                peer.home()
+                    .settings()?
+                    .free_ports()
+                    .with_context(|| format!("{} cannot start", peer.name))?,
+            );
         }
         claims.renew(&ports);
 
-        let liars = lying_brokers(&genesis, args.liars)?;
-        let program = std::env::current_exe()?;
         let processes = Processes::default();
-        let mut federation =
-            Self { genesis: genesis.clone(), peers: Vec::new(), dir, processes, _claims: claims };
-        let started = local.into_iter().try_for_each(|(peer, settings, secrets, home)| {
-            let liar = liars.contains(&peer.broker);
-            let mut command = vec![program.clone(), "peer".into(), "--dir".into(), home.dir().into()];
-            command.extend(liar.then(|| "--lie".into()));
-            federation.peers.push(Listed {
-                name: peer.name.to_string(),
-                broker: crate::broker_name(genesis.registry(), peer.broker),
-                pid: federation.processes.start(&peer.name, &command, home.log())?,
-                liar,
-                http: settings.gateway_url(),
-                token: secrets.token,
-                data: home.data(),
-                command,
-            });
+        let mut federation = Self { genesis, peers, dir, processes, _claims: claims };
+        let started = federation.peers.iter_mut().try_for_each(|peer| {
+            peer.pid = federation.processes.start(&peer.name, &peer.command, peer.home().log())?;
             Ok(())
         });
-        let list = serde_json::to_vec_pretty(&federation.peers)?;
-        match started.and_then(|()| home::write_private(&federation.dir.join("peers.json"), &list)) {
+        match started.and_then(|()| list::write(&federation.dir, &federation.peers)) {
             Ok(()) => Ok(federation),
             Err(error) => {
                 federation.stop().await;
@@ -177,7 +180,11 @@ impl Federation {
 
     /// Waits until a new block is certified, every shard can be read, and every live peer here is serving.
     pub async fn ready(&mut self) -> Result<Height> {
-        let mut ready = std::pin::pin!(ready::wait(self.genesis.clone(), &self.peers, self.processes.live()));
+        let config = client::Config {
+            contacts: load::bench::contacts(&self.dir)?,
+            ..client::Config::new(self.genesis.clone())
+        };
+        let mut ready = std::pin::pin!(ready::wait(config, &self.peers, self.processes.live()));
         loop {
             tokio::select! {
                 height = &mut ready => return height,
@@ -190,24 +197,34 @@ impl Federation {
         }
     }
 
+    /// Also stops the peers that were added since.
     pub async fn stop(self) {
-        self.processes.stop().await;
+        let mut added = homes(&self.dir).unwrap_or_default();
+        added.retain(|(_, home)| self.peers.iter().all(|peer| peer.data != home.data()));
+        tokio::join!(
+            self.processes.stop(),
+            process::stop_strays(added.iter().map(|(_, home)| home.dir()).collect())
+        );
     }
 }
 
 fn lying_brokers(genesis: &Genesis, percent: f64) -> Result<BTreeSet<BrokerId>> {
     ensure!((0.0..=100.0).contains(&percent), "--liars is a percentage, from 0 to 100");
-    let voters = genesis.registry().voters();
-    let mut room = voters.iter().map(|(_, stake, _)| f64::from(*stake)).sum::<f64>() * percent / 100.0;
-    let fitting = voters.iter().rev().take_while(|(_, stake, _)| {
-        room -= f64::from(*stake);
+    let voters = genesis.registry().line();
+    let mut room = voters.iter().map(|each| f64::from(each.stake)).sum::<f64>() * percent / 100.0;
+    let fitting = voters.iter().rev().take_while(|each| {
+        room -= f64::from(each.stake);
         room >= 0.0
     });
-    let liars: BTreeSet<_> = fitting.map(|(broker, ..)| *broker).collect();
+    let liars: BTreeSet<_> = fitting.map(|each| each.broker).collect();
     if percent > 0.0 && liars.is_empty() {
         warn!("no peer lies, since each broker has more than {percent}% of the stake: use more peers");
     }
     Ok(liars)
+}
+
+fn homes(dir: &Path) -> Result<Vec<(u32, Home)>> {
+    Ok(list::numbers(dir)?.into_iter().map(|number| (number, peer_home(dir, number))).collect())
 }
 
 fn peer_home(dir: &Path, number: u32) -> Home {

@@ -27,14 +27,16 @@ pub struct Processes {
     live: Live,
 }
 
+pub fn command(words: &[PathBuf], log: &Path) -> std::io::Result<Command> {
+    let errors = OpenOptions::new().create(true).append(true).open(log)?;
+    let mut peer = Command::new(&words[0]);
+    peer.args(&words[1..]).stdin(Stdio::null()).stdout(Stdio::null()).stderr(errors);
+    Ok(peer)
+}
+
 impl Processes {
     pub fn start(&mut self, name: &str, command: &[PathBuf], log: PathBuf) -> Result<u32> {
-        let spawn = || {
-            let errors = OpenOptions::new().create(true).append(true).open(&log)?;
-            let mut peer = Command::new(&command[0]);
-            peer.args(&command[1..]).stdin(Stdio::null()).stdout(Stdio::null()).stderr(errors);
-            peer.kill_on_drop(true).spawn()
-        };
+        let spawn = || self::command(command, &log)?.kill_on_drop(true).spawn();
         let mut child = spawn().with_context(|| format!("cannot start {name}"))?;
         let pid = child.id().expect("it has not been waited for");
         self.live.lock().insert(pid);

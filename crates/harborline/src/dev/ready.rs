@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use client::{Client, Config};
-use proofs::{Genesis, Height, Key, Shards};
+use proofs::{Height, Key, Shards};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
@@ -14,23 +14,28 @@ use super::Listed;
 use super::process::Live;
 use crate::desk::Remote;
 use crate::gateway::shapes::Status;
-use crate::home::Home;
 
 const PAUSE: Duration = Duration::from_millis(100);
 
-pub async fn wait(genesis: Arc<Genesis>, peers: &[Listed], live: Live) -> Result<Height> {
+/// Waits until `peer`'s status `is_good`, for as long as it `is_live`.
+pub async fn until(peer: &Listed, is_good: fn(Status) -> bool, is_live: impl Fn() -> bool) -> Result<()> {
+    let gateway = Arc::new(Remote::to(&peer.home())?);
+    let is_there = move || gateway.get("/v1/status", &[]).is_ok_and(is_good);
+    while is_live() && !spawn_blocking(is_there.clone()).await? {
+        sleep(PAUSE).await;
+    }
+    Ok(())
+}
+
+pub async fn wait(config: Config, peers: &[Listed], live: Live) -> Result<Height> {
     let began = crate::now();
     for peer in peers {
-        let gateway = Arc::new(Remote::to(&Home::at(peer.data.with_file_name("")))?);
-        let is_serving = move || gateway.get("/v1/status", &[]).is_ok_and(|status: Status| status.serving);
-        while live.lock().contains(&peer.pid) && !spawn_blocking(is_serving.clone()).await? {
-            sleep(PAUSE).await;
-        }
+        until(peer, |status| status.serving || status.revoked, || live.lock().contains(&peer.pid)).await?;
     }
-    let keys = a_key_in_each_shard(genesis.federation().settings.shards);
+    let keys = a_key_in_each_shard(config.genesis.federation().settings.shards);
     loop {
         // A client shuns peers that did not answer, and here that only means that they had not started.
-        let client = Client::connect(Config { patience: 50 * PAUSE, ..Config::new(genesis.clone()) })?;
+        let client = Client::connect(Config { patience: 50 * PAUSE, ..config.clone() })?;
         while let Ok(tip) = client.latest().await {
             // A resumed federation has old blocks to show before it can certify a new one.
             if tip.height > Height(0) && tip.time >= began {

@@ -10,6 +10,7 @@ pub mod shapes;
 mod watch;
 mod writes;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use axum::extract::State;
@@ -17,7 +18,7 @@ use axum::routing::get;
 use axum::{Json, Router, middleware};
 use client::Client;
 use peer::Peer;
-use proofs::{BrokerId, Hash, Key, SecretKey, registry};
+use proofs::{BrokerId, Hash, Key, SecretKey};
 use tokio::sync::OnceCell;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{ContentBuilder, OpenApi, Ref, ResponseBuilder};
@@ -57,12 +58,12 @@ type Reply<T> = Result<Json<T>, Refusal>;
 impl Gateway {
     pub fn new(
         peer: Peer,
-        enrolled: &registry::Peer,
+        settings: &crate::home::Settings,
         secret: SecretKey,
         token: &str,
         config: client::Config,
     ) -> Self {
-        let (name, broker, token) = (enrolled.name.to_string(), enrolled.broker, guard::digest(token));
+        let (name, broker, token) = (settings.name.clone(), BrokerId(settings.broker), guard::digest(token));
         Self { peer, name, broker, secret, token, config, client: OnceCell::new() }
     }
 
@@ -79,7 +80,25 @@ impl Gateway {
     }
 
     fn broker_name(&self, broker: BrokerId) -> String {
-        crate::broker_name(self.config.genesis.registry(), broker)
+        let own =
+            || Some(self.peer.status().node.enrolled.filter(|_| broker == self.broker)?.broker.name.clone());
+        let known = self.client.get().and_then(|client| client.known_name(broker)).or_else(own);
+        known.map_or_else(
+            || crate::broker_name(self.config.genesis.registry(), broker),
+            |name| name.to_string(),
+        )
+    }
+
+    /// Gets the names of any brokers that have been admitted since genesis, for [`Self::row`] to show.
+    async fn meet_writers(
+        &self,
+        rows: impl IntoIterator<Item = &proofs::row::Row>,
+    ) -> Result<(), client::Error> {
+        let writers: BTreeSet<_> = rows.into_iter().map(|row| row.writer.broker).collect();
+        for (client, broker) in self.client.get().into_iter().cycle().zip(writers) {
+            client.broker_name(broker).await?;
+        }
+        Ok(())
     }
 
     fn row(&self, key: &Key, row: Option<&proofs::row::Row>) -> shapes::Row {

@@ -90,6 +90,7 @@ pub async fn status(State(gateway): Shared) -> Json<Status> {
         round: node.tip.round.0,
         serving,
         mending: node.mending.is_some() || (node.seat.round.is_some() && !node.seat.may_vote),
+        revoked: node.seems_revoked,
         trouble,
         stuck: (age > STUCK_AFTER).then(|| stuck(node.seat, &gateway.name)),
     })
@@ -137,6 +138,7 @@ pub async fn key(
     let key = shapes::key(&key)?;
     let lowest = gateway.soon(fresh.min_height).await?.max(gateway.floor());
     let read = gateway.client().await?.get(std::slice::from_ref(&key), lowest).await?;
+    gateway.meet_writers(read.rows[0].row()).await?;
     Ok(Json(Reading { row: gateway.row(&key, read.rows[0].row()), height: read.header.height.0 }))
 }
 
@@ -158,6 +160,7 @@ pub async fn folder(
         if page.height.is_some() { At::Exactly(height) } else { At::AtLeast(height.max(gateway.floor())) };
     let limit = page.limit.map_or(usize::MAX, |limit| limit.get() as usize);
     let listing = gateway.client().await?.page(&folder, after.as_ref(), at, limit).await?;
+    gateway.meet_writers(&listing.rows).await?;
     Ok(Json(Listing {
         height: listing.header.height.0,
         rows: listing.rows.iter().map(|row| gateway.row(&row.key, Some(row))).collect(),

@@ -47,6 +47,8 @@ pub struct Status {
     /// Whether it is still making good what its disk may have lost before it started. Until it has, an old or
     /// empty disk counts as a faulty seat.
     pub mending: bool,
+    /// Whether the registry seems not to have this peer: it has been revoked, or is not enrolled yet.
+    pub revoked: bool,
     /// What is wrong with this peer itself, such as a full disk.
     pub trouble: Option<String>,
     /// Null while the log is moving.

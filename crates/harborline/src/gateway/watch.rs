@@ -78,7 +78,10 @@ pub async fn watch(
     let later = stream::unfold(Some(follower), async |follower| {
         let mut follower = follower?;
         Some(match follower.watch.next().await {
-            Ok(changes) => (follower.events(changes), Some(follower)),
+            Ok(changes) => {
+                _ = follower.gateway.meet_writers(&changes.rows).await;
+                (follower.events(changes), Some(follower))
+            }
             Err(error) => (vec![event("error", Problem { error: error.to_string() })], None),
         })
     });

@@ -138,7 +138,9 @@ async fn holders(gateway: &Gateway, call: &Call, any_of: &[Vec<Key>]) -> Vec<sha
     };
     let read = call.broker.client().get_at(&any_of.concat(), height).await;
     let rows = read.iter().flat_map(|read| &read.rows).filter(|row| row.value().is_some());
-    rows.map(|row| gateway.row(row.key(), row.row())).collect()
+    let rows: Vec<_> = rows.filter_map(|row| row.row().cloned()).collect();
+    _ = gateway.meet_writers(&rows).await;
+    rows.iter().map(|row| gateway.row(&row.key, Some(row))).collect()
 }
 
 impl Call {

@@ -170,7 +170,7 @@ async fn a_forged_or_foreign_transaction_is_turned_back() {
             transaction::Write { key: SLOT.parse().unwrap(), value: "x".parse().ok(), was_read: true };
         let common = Part { reads: List::default(), writes: List::first_of([write]) };
         let (choices, holders) = Default::default();
-        let offer = Offer { nonce: [7; 16], read_height: known, common, choices, holders };
+        let offer = Offer { nonce: [7; 16], read_height: known, common, choices, holders, action: None };
         Transaction::clone(&offer.sign(federation, &writer).unwrap())
     };
     let mut forged = sign(genesis.id());

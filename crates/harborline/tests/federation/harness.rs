@@ -169,7 +169,13 @@ impl Federation {
 
     pub fn wait_until_ready(&mut self) {
         assert!(self.dev.line_with("ready").starts_with("ready"));
+        self.list();
+    }
+
+    /// Reads `peers.json` again.
+    pub fn list(&mut self) -> &[Peer] {
         self.peers = serde_json::from_slice(&fs::read(self.path("peers.json")).unwrap()).unwrap();
+        &self.peers
     }
 
     pub fn stop(&mut self, with: Signal) -> ExitStatus {

@@ -6,4 +6,5 @@ mod dev;
 mod harness;
 mod http;
 mod promises;
+mod roll;
 mod torture;

@@ -109,6 +109,14 @@ fn create(path: &Path) -> Result<BufWriter<File>> {
     Ok(BufWriter::with_capacity(1 << 20, file))
 }
 
+/// In a test federation's folder: some peers that are running, one to a line, since the founders may have gone.
+pub const CONTACTS: &str = "contacts";
+
+pub fn contacts(dir: &std::path::Path) -> Result<Vec<proofs::Contact>> {
+    let text = fs::read_to_string(dir.join(CONTACTS)).unwrap_or_default();
+    text.lines().map(str::parse).collect::<Result<_, _>>().context("the file of contacts is damaged")
+}
+
 /// A desk for each broker of this part, at a client that has caught up with the log.
 async fn connect(args: &Args, plan: &Plan) -> Result<HashMap<u32, Arc<Desk>>> {
     let read = |name| {
@@ -122,7 +130,11 @@ async fn connect(args: &Args, plan: &Plan) -> Result<HashMap<u32, Arc<Desk>>> {
 
     let (mut connecting, patience) = (JoinSet::new(), Duration::from_secs(args.patience_seconds));
     for _ in 0..args.clients {
-        let client = Client::connect(Config { patience, ..Config::new(genesis.clone()) })?;
+        let client = Client::connect(Config {
+            patience,
+            contacts: contacts(&args.dir)?,
+            ..Config::new(genesis.clone())
+        })?;
         connecting.spawn(async move { client.latest().await.map(|_| client) });
     }
     let clients: Result<Vec<_>, _> = connecting.join_all().await.into_iter().collect();

@@ -16,7 +16,9 @@ const UNFAIR: f64 = 24.3;
 
 fn pools(genesis: &Genesis, benched: &[BrokerId]) -> impl Iterator<Item = Arc<Pool>> {
     let seeds = (0..400).map(|epoch| (Epoch(epoch), Hash::of("seed", &epoch)));
-    seeds.map(|(epoch, seed)| Pool::draw(genesis.federation(), epoch, seed, genesis.registry(), benched))
+    seeds.map(|(epoch, seed)| {
+        Pool::draw(genesis.federation(), epoch, seed, genesis.registry(), benched).unwrap()
+    })
 }
 
 fn tally(counts: &mut [u32; 8], pool: &Pool, member: MemberId) {

@@ -83,8 +83,9 @@ impl Holding {
         }
 
         let chunk = |after| Sought::Chunk { folded: entry.folded, tree: entry.tree, after };
-        let is_too_far =
-            if gap > AHEAD_MAX as u64 { rounds % 3 != 2 } else { gap > NEAR_BLOCKS && rounds % 3 == 2 };
+        // Even a few blocks may be too old for anyone to have their pieces at hand.
+        let is_far = gap > NEAR_BLOCKS || (gap > 0 && rounds > 2);
+        let is_too_far = if gap > AHEAD_MAX as u64 { rounds % 3 != 2 } else { is_far && rounds % 3 == 2 };
         let sought = match (missing, &self.mark.copied) {
             _ if !has_start || is_too_far => chunk(None),
             (Some(last), _) => Sought::Runs { last },

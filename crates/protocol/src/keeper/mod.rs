@@ -61,6 +61,8 @@ pub enum Input {
         me: PeerId,
         shards: Vec<(Shard, Vec<Contact>)>,
     },
+    /// Asks which of these shards it serves by now. The answer is a [`Message::Filled`] to this same peer.
+    Filling(Vec<Shard>),
     /// This peer ran the block itself. It comes after the block's header.
     Ran {
         height: Height,
@@ -223,6 +225,14 @@ impl Keeper {
             Input::Certified(header) => self.certified(header),
             Input::Pool(pool) => context.pool = pool,
             Input::Assigned { me, shards } => self.assign(me, shards),
+            Input::Filling(shards) => {
+                let serving = self.progress().filter(|(_, progress)| *progress == Progress::Serving);
+                let filled =
+                    List::first_of(serving.map(|(shard, _)| shard).filter(|shard| shards.contains(shard)));
+                if !filled.is_empty() {
+                    self.context.effects.push(Effect::Send(self.context.key, Message::Filled(filled)));
+                }
+            }
             Input::Ran { height, table, runs } => {
                 for (shard, holding) in holdings {
                     holding.chain.rebuilt(height, runs.get(shard).cloned());

@@ -12,9 +12,9 @@ use proofs::codec::List;
 use proofs::outcome::{BLOCK_TRANSACTIONS_MAX, Denial, Outcome, Outcomes, Verdict};
 use proofs::pieces::Coded;
 use proofs::pool::Pool;
-use proofs::registry::{Right, Sharing};
+use proofs::registry::{Action, Deed, Refusal, Right, Sharing};
 use proofs::transaction::{Offer, Part, SignedTransaction, WINDOW_BLOCKS, Write};
-use proofs::{BrokerId, Height, Key, Round, Shard, Time, Writer};
+use proofs::{BrokerId, Federation, Height, Key, Round, Shard, Time, Writer};
 
 use super::state::{Block, Changes, State};
 use super::window::{BLOCK_MARKS_MAX, Marks, Salt};
@@ -33,7 +33,12 @@ pub fn weight(transaction: &SignedTransaction) -> usize {
     transaction
         .encoded_len()
         .max(marks * MARK_WEIGHT + holders * HOLDER_WEIGHT)
-        .max(BLOCK_WEIGHT_MAX / BLOCK_TRANSACTIONS_MAX)
+        .max(checking_weight(&transaction.offer))
+}
+
+/// What it takes to check an offer's signatures, and to carry out its action.
+pub fn checking_weight(offer: &Offer) -> usize {
+    offer.action.as_ref().map_or(1, |action| action.checks()) * (BLOCK_WEIGHT_MAX / BLOCK_TRANSACTIONS_MAX)
 }
 
 /// What the leader adds to a block, besides choosing its batches.
@@ -72,10 +77,12 @@ impl State {
         let mut draft =
             Draft { salt: Salt::new("window", &opening.lot), marks: HashSet::new(), taken: BTreeMap::new() };
         let (mut transactions, mut outcomes) = (Vec::new(), Vec::new());
-        for transaction in lottery(&opening.lot, batches).filter(|transaction| self.may_include(transaction))
-        {
+        let included: Vec<_> = lottery(&opening.lot, batches).filter(|each| self.may_include(each)).collect();
+        let mut enacted = self.enact(pool.federation(), opening, &included).into_iter();
+        for transaction in included {
             let writer = self.registry.writer(&transaction.signer);
             let verdict = match self.judge(&transaction.offer, writer, Some(&draft)) {
+                _ if transaction.offer.action.is_some() => enacted.next().expect("one for each action"),
                 Verdict::Committed { choice } if !draft.write(self, transaction.offer.writes(choice)) => {
                     Verdict::Full
                 }
@@ -102,10 +109,39 @@ impl State {
             outcomes: Outcomes::new(outcomes),
             runs: List::first_of(runs.values().map(|run| run.summary())),
             folds: body.folds.clone(),
+            deeds: List::first_of(body.deeds()),
         };
         let coded = body.code();
         let block = Block { runs: Some(Arc::new(runs)), ..self.then(pool, opening, coded.coding(), changes) };
         Ran { block, coded }
+    }
+
+    /// The verdict of each action among `transactions`. No action bears on any other kind of transaction in its block.
+    fn enact(
+        &self,
+        federation: Federation,
+        opening: &Opening,
+        transactions: &[&SignedTransaction],
+    ) -> Vec<Verdict> {
+        let deeds: Vec<_> = transactions.iter().filter_map(|transaction| transaction.deed()).collect();
+        if deeds.is_empty() {
+            return Vec::new();
+        }
+        let is_in_time = |deed: &Deed| self.id.height.since(deed.read_height) <= WINDOW_BLOCKS;
+        let timely: Vec<_> = deeds.iter().filter(|deed| is_in_time(deed)).cloned().collect();
+        let mut draft = self.registry.draft(federation.settings, &self.leaf, opening.time);
+        let forged = draft.forged_cosignatures(federation.id, &timely);
+        let mut verdicts = timely.iter().enumerate().map(|(place, deed)| {
+            let done = if forged.contains(&place) { Err(Refusal::BadCosignature) } else { draft.enact(deed) };
+            done.map_or_else(
+                |why| Verdict::Denied(Denial::Action(why)),
+                |()| Verdict::Committed { choice: 0 },
+            )
+        });
+        deeds
+            .iter()
+            .map(|deed| is_in_time(deed).then(|| verdicts.next()).flatten().unwrap_or(Verdict::TooOld))
+            .collect()
     }
 
     /// One that read at a height not yet reached gets no outcome, and nor does one that has had its outcome.
@@ -114,10 +150,12 @@ impl State {
         read_height <= self.id.height && self.window.marked(&transaction.id().0.0, read_height).is_none()
     }
 
-    /// Whether each of the transaction's choices has read something that has changed already.
+    /// Whether each of the transaction's choices has read something that has changed already, or it is a spare
+    /// cosignature.
     pub fn dooms(&self, transaction: &SignedTransaction) -> bool {
         let verdict = self.judge(&transaction.offer, self.registry.writer(&transaction.signer), None);
-        matches!(verdict, Verdict::Conflict { .. })
+        let is_spare = |action: &Arc<Action>| self.registry.has_heard(&transaction.signer, action);
+        matches!(verdict, Verdict::Conflict { .. }) || transaction.offer.action.as_ref().is_some_and(is_spare)
     }
 
     fn judge(&self, offer: &Offer, writer: Option<Writer>, draft: Option<&Draft>) -> Verdict {

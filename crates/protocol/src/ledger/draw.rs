@@ -18,16 +18,29 @@ const STRIKES_MAX: u8 = 16;
 /// Only this many of the rounds skipped before a block are blamed on anyone. More is a broken network's doing.
 const BLAMED_ROUNDS_MAX: usize = 16;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Draw {
     /// A hash of every lot so far. Those since the registry was frozen are what make the seed unforeseeable.
     lots: Hash,
     strikes: BTreeMap<BrokerId, u8>,
+    /// The registry as the last epoch left it, until it is drawn from. No one can change it to suit a lot.
+    frozen: Option<Arc<Registry>>,
 }
 
 impl Draw {
     pub fn digest(&self) -> Hash {
-        if *self == Self::default() { Hash::ZERO } else { Hash::of("draw", self) }
+        match (self.lots, &self.strikes, self.frozen.as_ref().map(|frozen| frozen.root())) {
+            (Hash::ZERO, strikes, None) if strikes.is_empty() => Hash::ZERO,
+            gathered => Hash::of("draw", &gathered),
+        }
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.frozen.as_ref().is_none_or(|frozen| frozen.is_whole())
+    }
+
+    pub fn freeze(&mut self, registry: Arc<Registry>) {
+        self.frozen = Some(registry);
     }
 
     /// Takes in a block whose parent was proposed in round `after`.
@@ -43,12 +56,15 @@ impl Draw {
         self.lots = Hash::of("lots", &(self.lots, opening.lot));
     }
 
-    pub fn next_pool(&mut self, pool: &Pool, registry: &Registry) -> Arc<Pool> {
+    pub fn next_pool(&mut self, pool: &Pool) -> Arc<Pool> {
         self.strikes.retain(|_, strikes| *strikes > 0);
         let mut benched: Vec<_> = self.strikes.keys().copied().collect();
         benched.sort_by_key(|broker| std::cmp::Reverse(self.strikes[broker]));
         self.strikes.values_mut().for_each(|strikes| *strikes -= 1);
         let seed = Hash::of("seed", &(pool.roster().seed, self.lots));
-        Pool::draw(pool.federation(), pool.epoch().next(), seed, registry, &benched)
+        let draw = |frozen: Arc<Registry>| {
+            Pool::draw(pool.federation(), pool.epoch().next(), seed, &frozen, &benched)
+        };
+        self.frozen.take().and_then(draw).unwrap_or_else(|| pool.again(seed))
     }
 }

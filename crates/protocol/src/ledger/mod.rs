@@ -8,6 +8,6 @@ mod draw;
 mod state;
 mod window;
 
-pub use decide::{BLOCK_WEIGHT_MAX, Opening, Ran, weight};
+pub use decide::{BLOCK_WEIGHT_MAX, Opening, Ran, checking_weight, weight};
 pub use state::{Block, Changes, Snapshot, State, Step};
 pub use window::{WINDOW_BYTES_MAX, Window};

@@ -7,10 +7,10 @@ use proofs::body::Runs;
 use proofs::certificate::BlockId;
 use proofs::codec::List;
 use proofs::fold::FoldResult;
-use proofs::outcome::{OutcomeTree, Outcomes};
+use proofs::outcome::{BLOCK_TRANSACTIONS_MAX, OutcomeTree, Outcomes};
 use proofs::pieces::Coding;
 use proofs::pool::{Pool, Roster};
-use proofs::registry::Registry;
+use proofs::registry::{Deed, Registry};
 use proofs::run::RunSummary;
 use proofs::table::Table;
 use proofs::{BadProof, CertifiedHeader, Federation, Genesis, Header, Leaf, Round, Shards};
@@ -37,6 +37,7 @@ pub struct Changes {
     pub outcomes: Outcomes,
     pub(super) runs: List<RunSummary, { Shards::COUNT_MAX }>,
     pub(super) folds: List<FoldResult, { Shards::COUNT_MAX }>,
+    pub(super) deeds: List<Deed, BLOCK_TRANSACTIONS_MAX>,
 }
 
 /// A claim that these changes, applied to the leaf's parent, give this leaf.
@@ -90,12 +91,16 @@ impl State {
         let starts_epoch = parent.epoch != pool.epoch();
 
         let mut draw = self.draw.clone();
+        if starts_epoch {
+            draw.freeze(self.registry.clone());
+        }
         draw.record(pool, if starts_epoch { Round(0) } else { parent.round }, opening);
         let next_pool = if height == settings.drawing(pool.epoch()) {
-            Some(draw.next_pool(pool, &self.registry))
+            Some(draw.next_pool(pool))
         } else {
             self.next_pool.clone().filter(|_| !starts_epoch)
         };
+        let registry = Arc::new(self.registry.next(settings, &self.leaf, opening.time, &changes.deeds));
         let table = self.table.advance(height, settings.fold_period, &changes.runs, &changes.folds);
         let salt = Salt::new("window", &opening.lot);
         let window = self.window.with(Marked {
@@ -115,7 +120,8 @@ impl State {
             table: table.root(),
             outcomes: outcomes.root(),
             window: window.digest(),
-            registry: self.registry.root(),
+            registry: registry.root(),
+            brokers: registry.brokers_root(),
             draw: draw.digest(),
             next_pool: next_pool.as_ref().map(|pool| pool.digest()),
             body,
@@ -124,8 +130,7 @@ impl State {
         };
         let leaf = Leaf { header, before: self.leaf.after() };
         let step = Arc::new(Step { leaf: leaf.clone(), changes });
-        let state =
-            Self { id: leaf.id(), leaf, table, window, registry: self.registry.clone(), next_pool, draw };
+        let state = Self { id: leaf.id(), leaf, table, window, registry, next_pool, draw };
         Block { state: Arc::new(state), step, outcomes, runs: None }
     }
 
@@ -164,6 +169,7 @@ impl Snapshot {
             (table.root(), window.digest(), registry.root(), draw.digest(), next_pool.is_some())
                 == (header.table, header.window, header.registry, header.draw, header.next_pool.is_some());
         BadProof::unless(is_that_state, "the header names another state")?;
+        BadProof::unless(registry.is_whole() && draw.is_whole(), "some of the registry is left out")?;
         Ok(State { leaf: header.leaf().clone(), id: header.id(), table, window, registry, next_pool, draw })
     }
 }

@@ -1,16 +1,23 @@
 //! Answering the questions that anyone may ask of any peer. Whatever may need the disk is done in a job.
 
+use std::sync::Arc;
+
 use proofs::body::Runs;
 use proofs::codec::List;
 use proofs::log::{ConsistencyProof, Subtree};
-use proofs::{CertifiedHeader, Hash, Height};
+use proofs::registry::Registry;
+use proofs::{CertifiedHeader, Contact, Genesis, Hash, Height};
 
 use super::Context;
+use super::place::STALE_BLOCKS;
 use crate::chain::Stored;
 use crate::keeper::Feed;
 use crate::message::{Advance, Answer, AskId, Cannot, Message, Question};
 use crate::recent::{Recent, advance};
 use crate::seat::{Client, Seat};
+
+/// Further behind than this, it is cheaper to skip ahead than to check every header.
+const FAR_BLOCKS: u64 = 128;
 
 type Reply = Result<(Option<Box<Advance>>, Answer), Cannot>;
 
@@ -20,13 +27,31 @@ fn message(id: AskId, reply: Reply) -> Message {
 }
 
 pub fn answer(cx: &mut Context, seat: &Seat, asker: Client, id: AskId, question: Question) {
+    let tip = cx.chain.tip().height;
+    let question = match question {
+        Question::Next if tip.since(asker.known) <= FAR_BLOCKS => {
+            Question::Headers { from: asker.known.next() }
+        }
+        question => question,
+    };
     let reply = match question {
         Question::Outcome { id: sought, after } => seat.search(cx, asker, id, sought, after).err().map(Err),
         Question::Feed { .. } if seat.state().registry.find(&asker.key).is_none() => {
             Some(Err(Cannot::NotHeld))
         }
         question => from_memory(cx, seat, asker.known, &question).or_else(|| {
-            let log = Log { recent: cx.chain.recent.clone(), stored: cx.chain.stored.clone() };
+            let pool = cx.chain.latest_pool().clone();
+            let log = Log {
+                recent: cx.chain.recent.clone(),
+                stored: cx.chain.stored.clone(),
+                genesis: cx.me.genesis.clone(),
+                state: seat
+                    .fresh_state(tip.minus(STALE_BLOCKS))
+                    .map(|state| (state.id.height, state.registry.clone())),
+                members: List::first_of(std::iter::from_fn(|| {
+                    Some(cx.pick(&pool.roster().members)?.contact.clone())
+                })),
+            };
             let is_started = cx
                 .serve(&asker.key, move || vec![(asker.key, message(id, log.answer(asker.known, question)))]);
             (!is_started).then_some(Err(Cannot::Busy))
@@ -63,7 +88,7 @@ fn from_memory(cx: &Context, seat: &Seat, known: Height, question: &Question) ->
             })?)
         }
         Question::Roster(epoch) => Answer::Roster(Box::new(cx.chain.pool(epoch)?.roster().clone())),
-        Question::Keepers(shard) => Answer::Keepers(List::first_of(seat.state().registry.keepers(shard))),
+        Question::Next => Answer::Far,
         Question::Feed { height, ref shards } => {
             let state = Some(seat.state()).filter(|state| state.id.height == height);
             let feed = match seat.certified_block(height) {
@@ -77,7 +102,9 @@ fn from_memory(cx: &Context, seat: &Seat, known: Height, question: &Question) ->
             };
             Answer::Feed { height, feed }
         }
-        Question::Share(_) => return None,
+        Question::Share(_) | Question::Registry(_) | Question::Landmark { .. } | Question::Genesis => {
+            return None;
+        }
         Question::Outcome { .. } | Question::Keeper(_) => return Some(Err(Cannot::NotHeld)),
     };
     Some(Ok((None, answer)))
@@ -87,6 +114,11 @@ fn from_memory(cx: &Context, seat: &Seat, known: Height, question: &Question) ->
 struct Log {
     recent: Recent,
     stored: Stored,
+    genesis: Arc<Genesis>,
+    /// A member's registry, and its height.
+    state: Option<(Height, Arc<Registry>)>,
+    /// A few of the pool.
+    members: List<Contact, 3>,
 }
 
 impl Log {
@@ -95,22 +127,45 @@ impl Log {
             .then(|| self.recent.get(height).cloned().or_else(|| self.stored.header(height)))?
     }
 
+    fn sealed(&self, height: Height) -> Option<CertifiedHeader> {
+        self.header(height).filter(CertifiedHeader::is_sealed)
+    }
+
+    /// One that ends in a gap may still be on the edge of a header after it.
     fn subtree(&self, subtree: Subtree) -> Option<Hash> {
-        self.header(Height(subtree.end).previous())?.leaf().subtree(subtree)
+        let own = self.header(Height(subtree.end).previous());
+        own.map_or_else(|| self.recent.subtree(subtree), |header| header.leaf().subtree(subtree))
     }
 
     fn answer(&self, known: Height, question: Question) -> Reply {
         let with_header = |height| {
-            let header = self.header(height).ok_or(Cannot::NotHeld)?;
+            let header = self.sealed(height).ok_or(Cannot::NotHeld)?;
             Ok((Some(advance(known, &header, |subtree| self.subtree(subtree))), Answer::Header))
         };
         let answer = match question {
             Question::Tip => return with_header(self.recent.tip().height),
             Question::Header(height) => return with_header(height),
             Question::Headers { from } => {
-                let headers = from.through(self.recent.tip().height).map_while(|height| self.header(height));
-                Some(Answer::Headers(List::first_of(headers.map(|header| header.sealed().clone()))))
+                let headers = from.through(self.recent.tip().height).map_while(|height| self.sealed(height));
+                let headers = List::first_of(headers.map(|header| header.sealed().clone()));
+                (!headers.is_empty()).then_some(Answer::Headers(headers))
             }
+            Question::Registry(topic) => {
+                let (height, registry) = self.state.as_ref().ok_or(Cannot::NotHeld)?;
+                return Ok((
+                    with_header(*height)?.0,
+                    Answer::Registry(*height, Box::new(registry.excerpt(topic))),
+                ));
+            }
+            Question::Landmark { from } => {
+                let route = self.state.as_ref().and_then(|(_, registry)| registry.route(from));
+                let route = route.and_then(|route| {
+                    let leaf = self.header(route.end()?.height)?.leaf().clone();
+                    Some(Box::new((route, leaf)))
+                });
+                Some(Answer::Landmark { route, members: self.members.clone() })
+            }
+            Question::Genesis => Some(Answer::Genesis(self.genesis.to_front())),
             Question::Consistency { old, new } => {
                 ConsistencyProof::prove(old.next().0, new.next().0, |subtree| self.subtree(subtree))
                     .map(Answer::Consistency)

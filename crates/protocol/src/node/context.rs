@@ -1,12 +1,13 @@
 //! What each of a node's roles works with while one input is handled.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use proofs::bls::VotingSecret;
-use proofs::{Federation, Hash, PeerKey, SecretKey};
+use proofs::{Federation, Genesis, Hash, PeerKey, SecretKey};
 
-use super::{Done, Finished};
+use super::{Done, Finished, Options};
 use crate::chain::Chain;
 use crate::effect::Effects;
 use crate::message::Message;
@@ -26,6 +27,8 @@ pub struct Me {
     pub serving: usize,
     /// When each peer may next be given each kind of answer that is far larger than its question.
     pub favours: BTreeMap<(PeerKey, &'static str), Tick>,
+    pub genesis: Arc<Genesis>,
+    pub options: Options,
 }
 
 pub struct Context<'a> {

@@ -4,14 +4,16 @@
 
 use std::time::Duration;
 
+use proofs::genesis::Settings;
 use proofs::pool::{Pool, Roster};
-use proofs::{Height, PeerKey, SealedHeader, Time};
+use proofs::registry::{Entry, Presence};
+use proofs::{CertifiedHeader, Height, PeerKey, SealedHeader, Time};
 
 use super::rebuild::Rebuilder;
 use super::{Context, Done, Finished};
 use crate::chain::Stored;
 use crate::effect::Disk;
-use crate::message::{AskId, Message, Question};
+use crate::message::{Advance, AskId, Message, Question};
 use crate::record::Shelved;
 use crate::time::{Now, Tick, ms};
 
@@ -21,6 +23,8 @@ const SETTLING_BLOCKS: u64 = 2;
 /// How many blocks are rebuilt at once. One at a time is slower than the log grows.
 const MENDING_MAX: usize = 16;
 const ASK_AGAIN: Duration = ms(500);
+/// About how long it takes for what was fetched to be read back.
+const SHELVING: Duration = ms(30);
 pub const MEND_ASK: AskId = AskId(1);
 
 /// Where a scan stopped, and why.
@@ -31,6 +35,8 @@ pub struct Scanned {
 
 enum Lack {
     Header,
+    /// The header that names the epoch's pool.
+    Opening,
     Roster,
     Share,
     /// This block was made after we started, so nothing from here on can have been lost.
@@ -55,7 +61,9 @@ impl Mender {
         self.next
     }
 
-    pub fn advance(&mut self, cx: &mut Context, rebuilder: &Rebuilder) {
+    /// A peer can have held no seats before it was first present.
+    pub fn advance(&mut self, cx: &mut Context, rebuilder: &Rebuilder, own: &Entry) {
+        self.next = self.next.filter(|_| own.presence != Presence::Never).map(|next| next.max(own.arrived));
         let last = cx.chain.tip().height.minus(SETTLING_BLOCKS);
         let Some(first) = self.next.filter(|first| *first <= last) else { return };
         if !self.is_scanning && rebuilder.mending().count() < MENDING_MAX && cx.is_time(self.scan_at) {
@@ -78,30 +86,59 @@ impl Mender {
                 rebuilder.want(next).to_mend = true;
                 return self.next = Some(next.next());
             }
-            Some(Lack::Header) => Question::Header(next),
+            Some(Lack::Header) => Question::Headers { from: next },
+            Some(Lack::Opening) => Question::Header(opening(&cx.federation().settings, next)),
             Some(Lack::Roster) => Question::Roster(cx.federation().settings.epoch_of(next)),
         };
         self.scan_at = cx.now.tick + ASK_AGAIN;
         let pool = cx.chain.latest_pool().clone();
         let anyone = cx.pick(&pool.roster().members).map(|member| member.contact.key);
-        cx.out.send_all(anyone, Message::Ask { id: MEND_ASK, known: next, question });
+        cx.out.send_all(anyone, Message::Ask { id: MEND_ASK, known: cx.chain.tip().height, question });
     }
 
-    pub fn hear_header(&mut self, cx: &mut Context, sealed: SealedHeader) -> Option<()> {
-        let epoch =
-            cx.federation().settings.epoch_of(self.next.filter(|next| *next == sealed.leaf.header.height)?);
-        let header = sealed.verify(&cx.chain.stored.pool(epoch)?).ok()?;
-        cx.out.disk(Disk::Shelve(Shelved::Header(Box::new(header.sealed().clone()))));
+    pub fn hear_headers(&mut self, cx: &mut Context, headers: Vec<SealedHeader>) -> Option<()> {
+        let first = headers.first()?.leaf.header.height;
+        self.next.filter(|next| *next == first && !self.is_scanning)?;
+        let (stored, tip) = (cx.chain.stored.clone(), cx.chain.tip().height);
+        self.is_scanning = true;
+        cx.out.work(move || {
+            let pool = stored.pool(stored.federation.settings.epoch_of(first));
+            let good = headers.into_iter().map_while(|sealed| sealed.verify(pool.as_ref()?).ok());
+            Done(Finished::Mended(good.filter(|header| header.height <= tip).collect()))
+        });
+        Some(())
+    }
+
+    pub fn mended(&mut self, cx: &mut Context, headers: Vec<CertifiedHeader>) {
+        self.is_scanning = false;
+        for header in headers {
+            cx.out.disk(Disk::Shelve(Shelved::Header(Box::new(header.sealed().clone()))));
+            self.scan_at = cx.now.tick + SHELVING;
+        }
+    }
+
+    /// Its votes cannot be checked without the pool before it, but the tip can be shown to extend it.
+    pub fn hear_opening(&mut self, cx: &mut Context, Advance { header, consistency }: Advance) -> Option<()> {
+        let (id, (known, proof)) = (header.leaf.id(), consistency?);
+        let is_sought = id.height == opening(&cx.federation().settings, self.next?)
+            && cx.chain.header(id.height).is_none();
+        proof.check(id.log(), cx.chain.header(known).filter(|_| is_sought)?.id().log()).ok()?;
+        let opening = CertifiedHeader::vouched(header.leaf, id).ok()?;
+        cx.out.disk(Disk::Shelve(Shelved::Header(Box::new(opening.sealed().clone()))));
         Some(())
     }
 
     pub fn hear_roster(&mut self, cx: &mut Context, roster: Roster) -> Option<()> {
-        let settings = cx.federation().settings;
-        let closing = cx.chain.header(settings.closing(settings.epoch_of(self.next?).previous()))?;
+        let closing = cx.chain.header(opening(&cx.federation().settings, self.next?))?;
         let pool = Pool::verify(cx.federation(), roster, &closing).ok()?;
         cx.out.disk(Disk::Shelve(Shelved::Roster(Box::new(pool.roster().clone()))));
+        self.scan_at = cx.now.tick + SHELVING;
         Some(())
     }
+}
+
+fn opening(settings: &Settings, height: Height) -> Height {
+    settings.closing(settings.epoch_of(height).previous())
 }
 
 fn scan(stored: &Stored, me: PeerKey, started: Time, first: Height, last: Height) -> Scanned {
@@ -111,8 +148,13 @@ fn scan(stored: &Stored, me: PeerKey, started: Time, first: Height, last: Height
         let epoch = stored.federation.settings.epoch_of(next);
         pool =
             pool.filter(|pool: &std::sync::Arc<Pool>| pool.epoch() == epoch).or_else(|| stored.pool(epoch));
-        let Some(pool) = &pool else { return stop(Lack::Roster) };
-        let Some(header) = stored.header(next) else { return stop(Lack::Header) };
+        let Some(pool) = &pool else {
+            let is_named = stored.header(opening(&stored.federation.settings, next)).is_some();
+            return stop(if is_named { Lack::Roster } else { Lack::Opening });
+        };
+        let Some(header) = stored.header(next).filter(CertifiedHeader::is_sealed) else {
+            return stop(Lack::Header);
+        };
         if header.time > started + crate::seat::CLOCK_SKEW_MAX {
             return stop(Lack::Nothing);
         }

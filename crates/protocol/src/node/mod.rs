@@ -5,7 +5,10 @@
 
 mod answer;
 mod context;
+mod herald;
+mod joiner;
 mod mend;
+mod place;
 mod rebuild;
 mod warm;
 
@@ -13,17 +16,21 @@ use std::sync::Arc;
 
 use proofs::bls::VotingSecret;
 use proofs::pool::Pool;
-use proofs::{CertifiedHeader, Epoch, Genesis, Hash, Height, PeerKey, SecretKey};
+use proofs::{Address, CertifiedHeader, Contact, Epoch, Genesis, Hash, Height, PeerKey, SecretKey};
 
 pub(crate) use self::context::Context;
 use self::context::Me;
+use self::herald::Herald;
+use self::joiner::{JOIN_ASK, Joiner};
 use self::mend::{MEND_ASK, Mender};
+pub use self::place::Enrolled;
+use self::place::{PLACE_ASK, Place};
 use self::rebuild::Rebuilder;
 use self::warm::Warmer;
-use crate::chain::{Chain, Stored};
+use crate::chain::{Chain, NEXT_ASK, Stored};
 use crate::effect::{Effect, Effects, SyncId};
 use crate::keeper;
-use crate::message::{Answer, Message};
+use crate::message::{Answer, Cannot, Message};
 use crate::record::{Record, Shelf};
 use crate::seat::{self, Client, Seat, SeatStatus};
 use crate::time::{Now, Tick, ms};
@@ -36,6 +43,20 @@ pub struct Config {
     pub entropy: [u8; 32],
     /// The operator's word that this peer has signed nothing that its journal lacks.
     pub trust_disk: bool,
+    pub options: Options,
+}
+
+/// What not every peer has.
+#[derive(Clone, Debug, Default)]
+pub struct Options {
+    /// Peers to ask the way, for one that comes after the first pool may have gone.
+    pub contacts: Vec<Contact>,
+    /// A closing header that an invitation vouched for. Nothing that was signed before it is believed.
+    pub pin: Option<CertifiedHeader>,
+    /// Its broker's key for landmarks.
+    pub witness: Option<VotingSecret>,
+    /// Where others reach it. If the registry says otherwise, the peer corrects that.
+    pub address: Option<Address>,
 }
 
 pub enum Input {
@@ -46,6 +67,8 @@ pub enum Input {
     Done(Done),
     /// The keeper wants this block's runs.
     Rebuild(Height),
+    /// The peer is about to stop, and should say so.
+    Leave,
     Woke,
 }
 
@@ -58,6 +81,8 @@ pub(crate) enum Finished {
     Served(Vec<(PeerKey, Message)>),
     Rebuilt(Box<rebuild::Rebuilt>),
     Scanned(mend::Scanned),
+    Mended(Vec<CertifiedHeader>),
+    Landmark(PeerKey, Option<CertifiedHeader>),
 }
 
 impl From<seat::Done> for Done {
@@ -76,6 +101,9 @@ pub struct Status {
     /// How far it has got in checking and mending its shelf, unless it has finished.
     pub mending: Option<Height>,
     pub seat: SeatStatus,
+    /// Its entry in the registry, once that is known.
+    pub enrolled: Option<Arc<Enrolled>>,
+    pub seems_revoked: bool,
 }
 
 pub struct Node {
@@ -90,6 +118,9 @@ struct Roles {
     rebuilder: Rebuilder,
     mender: Mender,
     warmer: Warmer,
+    joiner: Joiner,
+    place: Place,
+    herald: Herald,
     /// The last epoch whose pool the keeper was told of.
     keeper_epoch: Epoch,
 }
@@ -103,32 +134,38 @@ impl Node {
         shelf: Arc<dyn Shelf>,
         out: &mut Effects,
     ) -> Self {
-        let Config { genesis, secret, voting, entropy, trust_disk } = config;
+        let Config { genesis, secret, voting, entropy, trust_disk, options } = config;
         let key = secret.peer_key();
+        let mut chain = Chain::start(now.tick, key, Stored::new(&genesis, shelf), out);
+        chain.floor = options.pin.as_ref().map_or(Height(0), |pin| pin.height);
+        chain.contacts = options.contacts.iter().map(|contact| contact.key).collect();
         let mut node = Self {
-            me: Me { key, secret, voting, entropy: Hash(entropy), serving: 0, favours: Default::default() },
-            chain: Chain::start(now.tick, key, Stored::new(&genesis, shelf), out),
+            me: Me {
+                key,
+                secret,
+                voting,
+                entropy: Hash(entropy),
+                serving: 0,
+                favours: Default::default(),
+                genesis: genesis.clone(),
+                options,
+            },
+            chain,
             roles: Roles {
                 seat: Seat::start(&genesis, journal, trust_disk),
                 rebuilder: Rebuilder::default(),
                 mender: Mender::new(now),
                 warmer: Warmer::default(),
+                joiner: Joiner::default(),
+                place: Place::default(),
+                herald: Herald::default(),
                 keeper_epoch: Epoch(0),
             },
             wake_at: now.tick,
         };
+        let (me, chain) = (&mut node.me, &mut node.chain);
+        node.roles.joiner.start(&mut Context { now, me, chain, out, wake_at: now.tick });
         node.handle(now, Input::Woke, out);
-
-        let registry = genesis.registry();
-        registry
-            .peers()
-            .filter_map(|(_, peer)| peer.contact())
-            .for_each(|contact| out.push(Effect::Learn(contact)));
-        if let Some((me, _)) = registry.find(&key) {
-            let shards =
-                registry.shards_kept_by(me).iter().map(|shard| (*shard, registry.keepers(*shard).collect()));
-            out.push(Effect::Keeper(keeper::Input::Assigned { me, shards: shards.collect() }));
-        }
         node
     }
 
@@ -144,6 +181,8 @@ impl Node {
             pool: self.chain.latest_pool().clone(),
             mending: self.roles.rebuilder.mending().next().or(self.roles.mender.progress()),
             seat: self.roles.seat.status(),
+            enrolled: self.roles.place.enrolled.clone(),
+            seems_revoked: self.roles.place.seems_revoked(),
         }
     }
 
@@ -165,7 +204,10 @@ impl Roles {
     fn take(&mut self, cx: &mut Context, input: Input) {
         match input {
             Input::Heard(from, message) => self.hear(cx, from, message),
-            Input::LinkDown(peer) => self.seat.link_down(cx, peer),
+            Input::LinkDown(peer) => {
+                self.seat.link_down(cx, peer);
+                self.joiner.link_down(cx, peer);
+            }
             Input::Synced(id) => self.seat.synced(cx, id),
             Input::Done(Done(Finished::Seat(done))) => self.seat.done(cx, done),
             Input::Done(Done(Finished::Headers(from, headers))) => {
@@ -179,6 +221,9 @@ impl Roles {
             Input::Done(Done(Finished::Scanned(scanned))) => {
                 self.mender.scanned(cx, &mut self.rebuilder, scanned)
             }
+            Input::Done(Done(Finished::Mended(headers))) => self.mender.mended(cx, headers),
+            Input::Done(Done(Finished::Landmark(from, landmark))) => self.joiner.checked(cx, from, landmark),
+            Input::Leave => self.herald.leave(),
             Input::Rebuild(height) => self.rebuilder.want(height).by_keeper = true,
             Input::Woke => {}
         }
@@ -193,10 +238,29 @@ impl Roles {
             Message::Ask { id, known, question } => {
                 answer::answer(cx, &self.seat, Client { key: from, known }, id, question)
             }
-            Message::Feed { header, feed } => {
+            Message::Feed { header, feed, changed } => {
                 let height = header.leaf.header.height;
                 cx.chain.hear_header(cx.now.tick, from, *header, cx.out);
+                self.place.fed(cx, from, height, changed);
                 cx.out.push(Effect::Keeper(keeper::Input::Fed { from, height, feed }));
+            }
+            Message::Relay(transaction) => herald::relay(cx, &self.seat.state().registry, from, transaction),
+            Message::Filled(shards) if from == cx.me.key => self.herald.filled(&shards),
+            Message::Answer { id: JOIN_ASK, advance, answer } => self.joiner.hear(cx, from, advance, answer),
+            Message::Answer { id: NEXT_ASK, answer: Answer::Far, .. } => {
+                self.joiner.turned_away(cx, from, true)
+            }
+            Message::Answer { id: NEXT_ASK, answer: Answer::Cannot(Cannot::NotHeld), .. } => {
+                self.joiner.turned_away(cx, from, false)
+            }
+            Message::Answer { id: NEXT_ASK, .. } if cx.chain.tip().height < cx.chain.floor => {
+                self.joiner.turned_away(cx, from, true)
+            }
+            Message::Answer { id: PLACE_ASK, answer: Answer::Registry(height, excerpt), .. } => {
+                if height > cx.chain.tip().height.next() || self.place.feeder(cx).is_none() {
+                    cx.catch_up(from);
+                }
+                self.place.hear(from, height, *excerpt);
             }
             Message::Receipts { advance, outcomes } if cx.chain.is_member(&from) => {
                 self.seat.hear_receipts(cx, advance.header, &outcomes)
@@ -204,20 +268,24 @@ impl Roles {
             Message::Answer { id, advance, answer } => match (answer, advance) {
                 (Answer::Share(share), _) => _ = self.rebuilder.hear(cx, from, id, Some(share)),
                 (Answer::Cannot(_), _) => _ = self.rebuilder.hear(cx, from, id, None),
-                (Answer::Headers(headers), _) => cx.chain.hear_headers(from, headers.into_vec(), cx.out),
+                (Answer::Headers(headers), _) if id != MEND_ASK => {
+                    cx.chain.hear_headers(from, headers.into_vec(), cx.out)
+                }
                 (Answer::Roster(roster), _) if id != MEND_ASK => {
                     cx.chain.hear_roster(cx.now.tick, from, *roster, cx.out)
                 }
                 _ if !cx.chain.is_member(&from) => {}
                 (Answer::Roster(roster), _) => _ = self.mender.hear_roster(cx, *roster),
-                (Answer::Header, Some(advance)) => _ = self.mender.hear_header(cx, advance.header),
+                (Answer::Header, Some(advance)) => _ = self.mender.hear_opening(cx, *advance),
+                (Answer::Headers(headers), _) => _ = self.mender.hear_headers(cx, headers.into_vec()),
                 _ => {}
             },
-            Message::Receipts { .. } | Message::TurnedBack(_) => {}
+            Message::Receipts { .. } | Message::TurnedBack(_) | Message::Filled(_) => {}
         }
     }
 
     fn advance(&mut self, cx: &mut Context) {
+        self.joiner.advance(cx);
         self.seat.seal(cx);
         let fresh = cx.chain.take_fresh();
         let has_moved = !fresh.is_empty();
@@ -228,7 +296,12 @@ impl Roles {
         if std::mem::replace(&mut self.keeper_epoch, pool.epoch()) != pool.epoch() {
             cx.out.push(Effect::Keeper(keeper::Input::Pool(pool.clone())));
         }
-        self.mender.advance(cx, &self.rebuilder);
+        let state = self.seat.fresh_state(cx.chain.tip().height.minus(place::STALE_BLOCKS));
+        self.place.advance(cx, state);
+        self.herald.advance(cx, &self.place);
+        if let Some(entry) = self.place.enrolled.as_ref().map(|enrolled| &enrolled.entry) {
+            self.mender.advance(cx, &self.rebuilder, entry);
+        }
         self.rebuilder.advance(cx);
         if has_moved {
             self.warmer.advance(cx);

@@ -47,6 +47,9 @@ pub struct CheckedBatch {
 
 impl Batch {
     pub fn check(self: Arc<Self>, federation: FederationId) -> Option<CheckedBatch> {
+        // An action can be far dearer to check than to send.
+        let checking = self.transactions.iter().map(|each| ledger::checking_weight(&each.offer));
+        Some(checking.sum::<usize>()).filter(|weight| *weight <= BLOCK_WEIGHT_MAX)?;
         let transactions = SignedTransaction::verify_all(federation, self.transactions.to_vec())?;
         let folds = self.folds.iter().map(|fold| fold.check().ok()).collect::<Option<_>>()?;
         Some(CheckedBatch::new(self, transactions, folds)).filter(|batch| batch.weight <= BLOCK_WEIGHT_MAX)

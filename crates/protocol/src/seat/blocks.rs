@@ -116,7 +116,10 @@ impl Blocks {
     pub fn promote(&mut self, cx: &Context) -> Option<Arc<Block>> {
         let height = self.tip.id.height.next();
         let is_held = self.open.keys().next().is_some_and(|id| id.height == height);
-        let block = self.open.remove(&is_held.then(|| cx.chain.header(height))??.id())?;
+        // A chain that has leapt lacks that header, but its tip still descends from the block.
+        let descended = || Some(self.path(self.tip.id.height, cx.chain.tip().id()).first()?.leaf.id());
+        let id = is_held.then(|| cx.chain.header(height).map(|header| header.id()).or_else(descended))??;
+        let block = self.open.remove(&Some(id).filter(|id| id.height == height)?)?;
         self.certified.push_back(block.clone());
         self.certified.drain(..self.certified.len().saturating_sub(WHOLE_BLOCKS));
         self.steps.push_back(block.step.clone());
@@ -245,7 +248,8 @@ impl Blocks {
         let mut path = self.path(after, to);
         let reaches = path.first().is_some_and(|first| first.leaf.header.height == after.next());
         let is_too_old = self.steps.front().is_none_or(|oldest| oldest.leaf.header.height > after.next());
-        if !reaches && is_too_old && self.tip.id.height > after {
+        // Only the first pool reads the whole of genesis, so no one else can take steps from there.
+        if (after == Height(0) || !reaches && is_too_old) && self.tip.id.height > after {
             cx.out.send(asker, SeatMessage::Snapshot(Box::new(self.tip.snapshot())));
             path.retain(|step| step.leaf.header.height > self.tip.id.height);
         }

@@ -1,9 +1,8 @@
 //! What follows when a round is certified: its headers are sealed, and keepers are fed.
 
+use proofs::CertifiedHeader;
 use proofs::certificate::Motion;
-use proofs::committee::SEATS;
 use proofs::log::{ConsistencyProof, Subtree};
-use proofs::{CertifiedHeader, PeerId};
 
 use super::Held;
 use super::duty::Duty;
@@ -55,16 +54,19 @@ pub fn feed(cx: &mut Context, header: &CertifiedHeader, block: &Block) -> Option
     let pool = cx.chain.pool(header.epoch)?;
     let committee = pool.committee(header.round);
     for seat in committee.seats_of(pool.find(&cx.me.key)?).iter() {
-        let ids = (seat as u32..).step_by(SEATS).map(PeerId);
-        for (id, peer) in ids.map_while(|id| Some((id, state.registry.peer(id)?))) {
-            let shards = state.registry.shards_kept_by(id);
+        for (_, entry) in state.registry.fed_by(seat) {
+            let (peer, shards) = (&entry.peer, &entry.shards);
             // Members get their headers from the collectors, and those on duty have the rows too.
             let needs_nothing =
                 pool.find(&peer.key).is_some_and(|member| shards.is_empty() || committee.has(member));
             if let Some(contact) = peer.contact().filter(|_| !needs_nothing) {
                 let feed = Feed::new(&state.table, runs, shards);
+                let changed = state.registry.place_changed(entry);
                 cx.out.push(Effect::Learn(contact));
-                cx.out.send(peer.key, Message::Feed { header: Box::new(header.sealed().clone()), feed });
+                cx.out.send(
+                    peer.key,
+                    Message::Feed { header: Box::new(header.sealed().clone()), feed, changed },
+                );
             }
         }
     }

@@ -115,7 +115,7 @@ impl Gatherer {
         if !insist && tip.dooms(&transaction) {
             return Err(TurnedBack::Doomed { by: tip.id.height });
         }
-        let broker = tip.registry.find(&transaction.signer).map(|(_, peer)| peer.broker);
+        let broker = tip.registry.sponsor(&transaction.signer, transaction.offer.action.as_deref());
         if !self.queues.has_room(broker, &transaction) {
             return Err(TurnedBack::Busy { retry_after_ms: RETRY_AFTER_MS });
         }
@@ -318,7 +318,8 @@ impl Gatherer {
                     // If it got no outcome, its id was in the window already, and its client must look there.
                     self.waiting.remove(&transaction.id());
                 } else if self.waiting.contains_key(&transaction.id()) {
-                    let broker = tip.registry.find(&transaction.signer).map(|(_, peer)| peer.broker);
+                    let broker =
+                        tip.registry.sponsor(&transaction.signer, transaction.offer.action.as_deref());
                     self.queues.push(broker, transaction.clone());
                 }
             }

@@ -7,7 +7,7 @@ use proofs::transaction::{Rejected, SignedTransaction, TransactionId};
 use proofs::{BrokerId, Height, PeerKey};
 
 use super::Done;
-use crate::ledger::weight;
+use crate::ledger::{checking_weight, weight};
 use crate::message::Submission;
 use crate::node::Context;
 use crate::time::{Tick, ms};
@@ -21,7 +21,7 @@ const DOOR_WEIGHT_MAX: usize = 16 << 20;
 /// The queue is shared equally between the brokers in it once it weighs this much, and stops at twice that.
 const QUEUE_WEIGHT: usize = 1 << 20;
 /// Keys that are not enrolled share this much, so that they can still get a certified denial.
-const STRANGERS_WEIGHT_MAX: usize = 16 << 10;
+const STRANGERS_WEIGHT_MAX: usize = 32 << 10;
 /// What each broker may take in one turn. A heavier transaction waits for several turns.
 const TURN_WEIGHT: usize = 1 << 10;
 
@@ -53,7 +53,8 @@ pub struct Door {
 impl Door {
     /// Gives the submission back if there is no room for it.
     pub fn admit(&mut self, now: Tick, client: Client, submission: Submission) -> Result<(), Submission> {
-        let weight = proofs::codec::encoded_len(&submission).max(256);
+        let weight =
+            proofs::codec::encoded_len(&submission).max(checking_weight(&submission.transaction.offer));
         let used = self.weights.get(&client.key).copied().unwrap_or(0);
         // A link that has sent little gets in even when others have filled the door.
         let room = if self.weight < DOOR_WEIGHT_MAX / 2 { LINK_WEIGHT_MAX } else { LINK_WEIGHT_MAX / 64 };

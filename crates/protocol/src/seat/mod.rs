@@ -90,6 +90,7 @@ pub(crate) struct Seat {
     epoch: Epoch,
     early: BTreeMap<PeerKey, Vec<SeatMessage>>,
     genesis: Arc<State>,
+    has_whole_genesis: bool,
     /// Whether we are following the state.
     is_following: bool,
     checkpoint: Height,
@@ -114,6 +115,7 @@ impl Seat {
             duty: None,
             epoch: Epoch(0),
             early: BTreeMap::new(),
+            has_whole_genesis: genesis.registry.is_whole(),
             genesis,
             is_following: true,
             checkpoint: Height(0),
@@ -220,6 +222,12 @@ impl Seat {
     /// The latest certified state that we hold, which is genesis unless we are in the pool.
     pub fn state(&self) -> &State {
         &self.held.blocks.tip
+    }
+
+    /// The same, if it has the whole registry and is no older than `oldest`.
+    pub fn fresh_state(&self, oldest: Height) -> Option<&State> {
+        let height = self.state().id.height;
+        (height >= oldest && (height > Height(0) || self.has_whole_genesis)).then(|| self.state())
     }
 
     pub fn link_down(&mut self, cx: &Context, peer: PeerKey) {

@@ -69,6 +69,7 @@ impl Unsure {
                 common: Default::default(),
                 choices: List::default(),
                 holders: List::default(),
+                action: None,
             };
             self.heartbeat = offer.sign(cx.federation().id, &cx.me.secret).ok();
         }

@@ -5,6 +5,7 @@
 
 mod disks;
 mod model;
+mod roll;
 mod votes;
 
 use std::collections::{BTreeMap, BTreeSet};

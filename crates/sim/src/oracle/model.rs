@@ -10,11 +10,14 @@ use proofs::row::Row;
 use proofs::transaction::{Offer, Part, Read, TransactionId};
 use proofs::{BrokerId, Folder, Genesis, Header, Height, Key, Position, Value, Writer};
 
+use super::roll::Roll;
+
 /// The design's number, written out so that a change to the code's own does not go unseen.
 const WINDOW: u64 = 64;
 
 pub struct Model {
     genesis: Arc<Genesis>,
+    roll: Roll,
     /// Each key's writes, oldest first.
     writes: BTreeMap<Key, Vec<Row>>,
     folders: BTreeMap<Folder, Height>,
@@ -38,13 +41,18 @@ enum Expected {
 impl Model {
     pub fn new(genesis: Arc<Genesis>) -> Self {
         let (writes, folders, outcomes, ruled_out, requests, counts) = Default::default();
-        Self { genesis, writes, folders, outcomes, ruled_out, requests, counts }
+        Self { roll: Roll::new(&genesis), genesis, writes, folders, outcomes, ruled_out, requests, counts }
     }
 
     pub fn replay(&mut self, header: &Header, body: &Body) {
         body.folds.iter().for_each(|_| self.count("folds"));
         for (index, decided) in (0..).zip(&body.transactions) {
             self.run(Position { height: header.height, index }, decided);
+        }
+        // Only now, since rights come from the block before.
+        for deed in body.deeds() {
+            let what = self.roll.take(&deed);
+            self.count(what);
         }
     }
 
@@ -63,8 +71,10 @@ impl Model {
         );
         self.outcomes.entry(id).or_insert((position, *verdict));
 
-        let signer = self.genesis.registry().find(&transaction.signer);
-        let writer = signer.map(|(peer, enrolled)| Writer { broker: enrolled.broker, peer });
+        if offer.action.is_some() {
+            return;
+        }
+        let writer = self.roll.writer(&transaction.signer);
         let expected = self.judge(offer, writer, age);
         let (found, name) = match *verdict {
             Verdict::Committed { choice } => (Expected::Committed(choice), "verdict: committed"),

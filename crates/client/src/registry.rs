@@ -1,0 +1,152 @@
+//! The registry, as a client sees it: a few proved rows at a time, and the actions that change it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+use proofs::outcome::Receipt;
+use proofs::registry::{Action, Name, Namespace, Order, Refusal, Registry, Sharing, Topic};
+use proofs::transaction::Offer;
+use proofs::{BrokerId, Genesis, Key, PeerId, PeerKey, Writer};
+use protocol::message::{Answer, Cannot, Question};
+use tokio::time::Instant;
+
+use crate::ask::Pace;
+use crate::client::{Core, persist};
+use crate::fate::Doubt;
+use crate::remote::Remote;
+use crate::request::committed;
+use crate::{Broker, Client, Error, Ticket, Trouble};
+
+/// What can never change once it is in the registry, and so need be asked for only once.
+pub struct Known {
+    namespaces: RwLock<Vec<Namespace>>,
+    names: RwLock<BTreeMap<BrokerId, Name>>,
+    /// Only this client's own signers are looked up.
+    signers: RwLock<BTreeMap<PeerKey, BrokerId>>,
+}
+
+impl Known {
+    pub fn new(genesis: &Genesis) -> Self {
+        let namespaces = RwLock::new(genesis.registry().namespaces().to_vec());
+        Self { namespaces, names: RwLock::default(), signers: RwLock::default() }
+    }
+}
+
+impl Client {
+    /// The registry, with only the rows of `topic` in sight. It is no older than this client's height.
+    pub async fn registry(&self, topic: Topic) -> Result<Registry, Error> {
+        let deadline = self.core.deadline();
+        match topic {
+            // That no one can show the key is an answer in itself.
+            Topic::Peer(_) | Topic::Place(_) => self.core.registry(topic, deadline).await,
+            _ => persist(deadline, || self.core.registry(topic, deadline)).await,
+        }
+    }
+
+    /// The name of a broker that this client has had proof of.
+    pub fn known_name(&self, broker: BrokerId) -> Option<Name> {
+        let founder = self.genesis().registry().broker(broker).map(|broker| broker.name.clone());
+        founder.or_else(|| self.core.known.names.read().get(&broker).cloned())
+    }
+
+    pub async fn broker_name(&self, broker: BrokerId) -> Result<Name, Error> {
+        if self.known_name(broker).is_none() {
+            self.registry(Topic::Writer(Writer { broker, peer: PeerId::default() })).await?;
+        }
+        self.known_name(broker).ok_or(Error::BadRequest("there is no such broker"))
+    }
+
+    /// The names of the broker that wrote a row, and of the peer that signed for it unless that has been revoked.
+    pub async fn names(&self, writer: Writer) -> Result<(Name, Option<Name>), Error> {
+        let peer =
+            self.registry(Topic::Writer(writer)).await?.peer(writer.peer).map(|peer| peer.name.clone());
+        Ok((self.broker_name(writer.broker).await?, peer))
+    }
+}
+
+impl Broker {
+    /// Signs `action` with this key, and sees it into the log.
+    pub async fn act(&self, action: Action) -> Result<Receipt, Error> {
+        let (core, deadline) = (&self.client.core, self.client.core.deadline());
+        let read_height = core.latest(deadline).await?.height;
+        let signed = Offer::to_act(core.nonce(), read_height, action)
+            .sign(self.client.genesis().id(), &self.secret)?;
+        let doubt = Doubt { ticket: Ticket { id: signed.id(), read_height }, absent_through: core.height() };
+        let (fate, _) = core.decide(&signed, doubt, true, deadline).await;
+        committed(fate, &signed.offer, doubt.ticket)
+    }
+
+    /// Gives `broker`'s next order. This must be its root key.
+    pub async fn order(&self, broker: BrokerId, order: Order) -> Result<Receipt, Error> {
+        let deadline = self.client.core.deadline();
+        loop {
+            let registry = self.client.registry(Topic::Broker(broker)).await?;
+            let sequence = registry.account(broker).ok_or(Error::Refused(Refusal::NoSuch))?.sequence;
+            match self.act(Action::Order { broker, sequence, order: order.clone() }).await {
+                Err(Error::Refused(Refusal::OutOfTurn)) if Instant::now() < deadline => {}
+                done => return done,
+            }
+        }
+    }
+
+    /// The broker that this key signs for.
+    pub async fn id(&self) -> Result<BrokerId, Error> {
+        let founder = self.client.genesis().registry().find(&self.key).map(|(_, peer)| peer.broker);
+        let signers = &self.client.core.known.signers;
+        if let Some(known) = founder.or_else(|| signers.read().get(&self.key).copied()) {
+            return Ok(known);
+        }
+        let registry = match self.client.registry(Topic::Peer(self.key)).await {
+            Err(Error::NotHeld) => Err(Error::SignerDenied),
+            found => found,
+        }?;
+        let broker = registry.find(&self.key).ok_or(Error::SignerDenied)?.1.broker;
+        signers.write().insert(self.key, broker);
+        Ok(broker)
+    }
+}
+
+impl Core {
+    pub async fn registry(&self, topic: Topic, deadline: Instant) -> Result<Registry, Error> {
+        let least = self.height();
+        let ask = |from: Arc<Remote>| async move {
+            let reply = self.ask(&from, Question::Registry(topic)).await?;
+            let Answer::Registry(height, excerpt) = reply.answer else { return Err(Trouble::OFF_THE_POINT) };
+            if height < least {
+                return Err(Trouble::Cannot(Cannot::Behind(height)));
+            }
+            let registry =
+                excerpt.check(self.certify(&from, height, reply.advance).await?.header(), topic)?;
+            match topic {
+                // That cannot be proved, so others must be asked too.
+                Topic::Peer(key) | Topic::Place(key) if registry.find(&key).is_none() => {
+                    Err(Trouble::Cannot(Cannot::NotHeld))
+                }
+                _ => Ok(registry),
+            }
+        };
+        let registry = self.ask_members(Pace::Prompt, deadline, ask).await?;
+        let mut namespaces = self.known.namespaces.write();
+        if namespaces.len() < registry.namespaces().len() {
+            *namespaces = registry.namespaces().to_vec();
+        }
+        self.known.names.write().extend(registry.brokers().map(|(id, broker)| (id, broker.name.clone())));
+        Ok(registry)
+    }
+
+    /// How `key`'s namespace is shared, if it is known to be.
+    pub fn sharing(&self, key: &Key) -> Option<Sharing> {
+        let namespaces = self.known.namespaces.read();
+        namespaces.iter().find(|shared| *shared.name == *key.namespace()).map(|shared| shared.sharing)
+    }
+
+    /// Makes sure that no namespace that `offer` writes in has been declared since this client last looked.
+    pub async fn learn_namespaces(&self, offer: &Offer, deadline: Instant) -> Result<(), Error> {
+        let is_unknown = |key: &Key| !key.namespace().starts_with('@') && self.sharing(key).is_none();
+        if offer.parts().flat_map(|part| &part.writes).any(|write| is_unknown(&write.key)) {
+            Box::pin(self.registry(Topic::Writer(Writer::default()), deadline)).await?;
+        }
+        Ok(())
+    }
+}

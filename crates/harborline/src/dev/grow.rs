@@ -1,0 +1,187 @@
+//! Adding peers to a test federation, and replacing them, by the same invitations that people use.
+
+use std::collections::VecDeque;
+use std::fs;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use client::Client;
+use proofs::registry::Order;
+use proofs::{BrokerId, Contact};
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+use tokio::time::{interval, sleep};
+
+use super::found::Share;
+use super::list::{self, Listed};
+use super::ports::Claims;
+use super::{peer_home, process, ready};
+use crate::home::{self, Home, Settings};
+use crate::roll::code::Rights;
+use crate::roll::root::{Keys, ROOTS, Root};
+use crate::roll::{self, join};
+
+const PAUSE: Duration = Duration::from_millis(500);
+const INVITATION_LASTS: Duration = Duration::from_secs(600);
+
+/// Invite and start one more peer, and wait until it serves its shards
+#[derive(Clone, Debug, clap::Args)]
+#[command(after_help = "Example:\n  harborline dev add --dir .harborline")]
+pub struct Add {
+    /// The federation's folder
+    #[arg(long, env = "HARBORLINE_DIR", default_value = home::DIR_DEFAULT)]
+    dir: PathBuf,
+}
+
+#[derive(Clone)]
+struct Grower {
+    dir: PathBuf,
+    share: Share,
+    client: Client,
+}
+
+pub async fn add(args: &Add) -> Result<()> {
+    let dir = std::path::absolute(&args.dir)?;
+    ensure!(
+        dir.join("peers.json").exists(),
+        "{} holds no federation: run `harborline dev` first",
+        dir.display()
+    );
+    let like = list::read(&dir)?.pop().context("this machine has no peer to ask the way")?;
+    let peer = Grower::new(&dir)?.add(&like.home(), None).await?;
+    say!("{} of {} is serving, at {}", peer.name, peer.broker, peer.http);
+    Ok(())
+}
+
+/// Replaces the oldest peer with an empty one, `percent` of this machine's peers an hour, for ever.
+pub async fn churn(dir: &Path, percent: f64) -> Result<()> {
+    let (grower, mut oldest) = (Grower::new(dir)?, VecDeque::from(list::read(dir)?));
+    let mut due = interval(Duration::try_from_secs_f64(3600.0 * 100.0 / percent / oldest.len() as f64)?);
+    // The dead keep their seats for up to two epochs, and a third of the seats would stop the log for good.
+    let dead = Arc::new(Semaphore::new(oldest.len() / 6));
+    let mut replacing = JoinSet::new();
+    due.tick().await;
+    loop {
+        tokio::select! {
+            _ = due.tick(), if !oldest.is_empty() => {
+                replacing.spawn(grower.clone().replace(oldest.pop_front().expect("not empty"), dead.clone()));
+            }
+            Some(done) = replacing.join_next() => oldest.push_back(done?),
+            else => return Ok(()),
+        }
+    }
+}
+
+impl Grower {
+    fn new(dir: &Path) -> Result<Self> {
+        Ok(Self { dir: dir.into(), share: Share::read(dir)?, client: roll::connect(dir)?.0 })
+    }
+
+    fn root(&self, broker: u32) -> Result<Root> {
+        let (keys, contacts) =
+            (Keys::read_line(&self.dir.join(ROOTS), broker as usize)?, load::bench::contacts(&self.dir)?);
+        Ok(Root { client: self.client.clone(), contacts, broker: BrokerId(broker), keys })
+    }
+
+    /// Takes the next number that is this machine's, by making its folder.
+    fn claim_number(&self) -> Result<u32> {
+        let first = list::numbers(&self.dir)?.pop().map_or(0, |last| last + 1).max(self.share.founders);
+        for number in (first..).filter(|number| number % self.share.machines == self.share.machine) {
+            match fs::create_dir(peer_home(&self.dir, number).dir()) {
+                Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
+                made => return Ok(made.map(|()| number)?),
+            }
+        }
+        bail!("there are no numbers left")
+    }
+
+    /// The new peer is set up like the one in `like`, on ports of its own.
+    async fn add(&self, like: &Home, broker: Option<u32>) -> Result<Listed> {
+        let (like, number, mut claims) = (like.settings()?, self.claim_number()?, Claims::default());
+        let (home, ports) = (peer_home(&self.dir, number), claims.choose(2, 0..0)?);
+        let broker = broker.unwrap_or(number % self.client.genesis().registry().brokers().count() as u32);
+        let moved =
+            |address: &str| format!("{}:{}", address.rsplit_once(':').unwrap_or_default().0, ports[0]);
+        let enrol = async {
+            let code = self.root(broker)?.invite(INVITATION_LASTS, Rights::All).await?;
+            let settings = Settings {
+                name: format!("p{number}"),
+                broker,
+                listen: moved(&like.listen),
+                address: Some(moved(like.address.as_ref().unwrap_or(&like.listen))),
+                contacts: code.contacts.iter().map(Contact::to_string).collect(),
+                http_port: ports[1],
+                ..like.clone()
+            };
+            join::redeem(&code, &home, &settings).await
+        };
+        enrol.await.inspect_err(|_| _ = fs::remove_dir_all(home.dir()))?;
+
+        // Those who lie are a share of the stake, and so are whole brokers.
+        let lies =
+            list::read(&self.dir)?.iter().any(|other| other.liar && other.broker == format!("b{broker}"));
+        let mut peer = Listed::of(&home, lies)?;
+        let mut child = process::command(&peer.command, &home.log())?.spawn()?;
+        peer.pid = child.id().expect("it has not been waited for");
+        list::change(&self.dir, |peers| peers.push(peer.clone()))?;
+        tokio::select! {
+            serving = ready::until(&peer, |status| status.serving, || true) => serving.map(|()| peer),
+            ended = child.wait() => bail!("{} has stopped ({}). Its log is {}", peer.name, ended?, home.log().display()),
+        }
+    }
+
+    /// Returns whichever of the two peers is left.
+    async fn replace(self, old: Listed, dead: Arc<Semaphore>) -> Listed {
+        let added = async {
+            let broker = old.home().settings()?.broker;
+            anyhow::Ok((self.add(&old.home(), Some(broker)).await?, self.root(broker)?))
+        };
+        let (new, root) = match added.await {
+            Ok(added) => added,
+            Err(error) => {
+                warn!("{} was not replaced: {error:#}", old.name);
+                return old;
+            }
+        };
+        match self.retire(&old, &root, dead).await {
+            Ok(()) => say!("{} has replaced {}", new.name, old.name),
+            Err(error) => warn!("{} has come, but {} is not gone for good: {error:#}", new.name, old.name),
+        }
+        new
+    }
+
+    /// Stops it at once if the log can spare its seats, and otherwise once it has none.
+    async fn retire(&self, old: &Listed, root: &Root, dead: Arc<Semaphore>) -> Result<()> {
+        let (home, spared) = (old.home(), dead.try_acquire_owned());
+        let stop = async || {
+            list::change(&self.dir, |peers| peers.retain(|peer| peer.name != old.name))?;
+            process::stop_strays(vec![home.dir()]).await;
+            anyhow::Ok(fs::remove_dir_all(home.dir())?)
+        };
+        let id = root.peer(&old.name).await?;
+        if spared.is_ok() {
+            stop().await?;
+        }
+        let (revoked_at, settings) =
+            (root.order(Order::Revoke(id)).await?, self.client.genesis().federation().settings);
+        // The last pool that can have it hands over to the next in a block or two.
+        let (client, unseated) =
+            (self.client.clone(), settings.closing(settings.epoch_of(revoked_at).plus(2)).plus(2));
+        let wait = async move {
+            while !client.latest().await.is_ok_and(|tip| tip.height >= unseated) {
+                sleep(PAUSE).await;
+            }
+        };
+        match spared {
+            Ok(permit) => _ = tokio::spawn(async move { (wait.await, permit) }),
+            Err(_) => {
+                wait.await;
+                stop().await?;
+            }
+        }
+        Ok(())
+    }
+}

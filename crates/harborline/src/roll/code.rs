@@ -1,0 +1,86 @@
+//! Invitations, and the text that they and cards are passed around as.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofs::certificate::BlockId;
+use proofs::codec::{self, List};
+use proofs::registry::{Invitation, Terms};
+use proofs::{Contact, FederationId, Hash, SecretKey};
+
+use super::root::Root;
+
+/// So that a code never starts with a dash, and its format can change.
+const PREFIX: &str = "hl1";
+
+/// All that a new peer needs. It is a secret until it has been used, and the witness key in it stays one.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Code {
+    pub federation: FederationId,
+    pub invitation: Invitation,
+    /// The seed of the invitation's key.
+    pub seed: [u8; 32],
+    /// The block that closed the last epoch, so that keys which were retired before it can fool no one.
+    pub pin: BlockId,
+    pub contacts: List<Contact, 4>,
+    pub witness: Option<[u8; 32]>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Rights {
+    All,
+    Kiosk,
+}
+
+impl Root {
+    pub async fn invite(&self, lasts: Duration, rights: Rights) -> Result<Code> {
+        let (federation, tip) = (self.client.genesis().federation(), self.client.latest().await?);
+        let pin = self.client.opening(tip.epoch).await?;
+        let (seed, is_full) = (rand::random(), rights == Rights::All);
+        let key = SecretKey::from_seed(seed).peer_key();
+        let terms = Terms {
+            broker: self.broker,
+            key,
+            expires: crate::now() + lasts,
+            may_write: is_full,
+            may_vote: is_full,
+        };
+        let mut contacts: Vec<_> = self.contacts.iter().take(1).cloned().collect();
+        if tip.height.0 > 0 {
+            let committee = self.client.committee(&tip).await?;
+            // Those who signed the newest block are up.
+            let mut signers = committee.holders_of(tip.sealed().votes.seats.iter());
+            signers.sort_by_cached_key(|_| rand::random::<u32>());
+            contacts.extend(signers.into_iter().map(|id| committee.pool().member(id).contact.clone()));
+        }
+        Ok(Code {
+            federation: federation.id,
+            invitation: terms.sign(federation.id, &self.keys.root()),
+            seed,
+            pin,
+            contacts: List::first_of(contacts),
+            witness: is_full.then(|| self.keys.witness_seed()),
+        })
+    }
+}
+
+fn checksum(bytes: &[u8]) -> [u8; 4] {
+    (Hash::of("code", bytes).number() as u32).to_le_bytes()
+}
+
+pub fn write(value: &impl BorshSerialize) -> String {
+    let bytes = codec::encode(value);
+    PREFIX.to_owned() + &BASE64_URL_SAFE_NO_PAD.encode([&bytes[..], &checksum(&bytes)].concat())
+}
+
+pub fn read<T: BorshDeserialize>(text: &str) -> Result<T> {
+    let decode = || {
+        let bytes = BASE64_URL_SAFE_NO_PAD.decode(text.trim().strip_prefix(PREFIX)?).ok()?;
+        let (bytes, sum) = bytes.split_last_chunk()?;
+        codec::decode(bytes).ok().filter(|_| checksum(bytes) == *sum)
+    };
+    decode().context("nothing changed: that code is cut short, mistyped or of another kind. Copy all of it")
+}

@@ -1,0 +1,216 @@
+//! Making a new peer's folder, and getting it enrolled. If that is interrupted, the same command goes on with it.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use client::{Client, Error};
+use links::{Event, Lane, Links};
+use proofs::bls::VotingSecret;
+use proofs::registry::{Action, Card, Name, Refusal, Topic, Voter};
+use proofs::{Address, BrokerId, CertifiedHeader, Contact, Genesis, Height, SecretKey, codec};
+use protocol::message::{Advance, Answer, AskId, Message, Question};
+use tokio::sync::mpsc;
+
+use super::code::{self, Code};
+use crate::home::{self, Home, Secrets, Settings};
+
+/// How long a contact gets to send what a code lacks.
+const FETCH_TIME_MAX: Duration = Duration::from_secs(5);
+
+/// Join a federation with an invitation, and run the new peer
+#[derive(Debug, clap::Args)]
+#[command(
+    after_help = "Example:\n  harborline join \"$CODE\" --dir ~/peer --name ann-laptop --listen 0.0.0.0:7400 --address ann.example:7400"
+)]
+pub struct Args {
+    /// As `harborline invite` printed it
+    #[arg(env = "HARBORLINE_CODE", hide_env_values = true)]
+    code: String,
+    #[command(flatten)]
+    new: Newcomer,
+}
+
+/// Make a peer from a genesis file and one address, and print the card that its broker enrols it by
+#[derive(Debug, clap::Args)]
+#[command(
+    after_help = "Example:\n  harborline apply acme --genesis genesis --contact \"$KEY@bob.example:7400\" --dir ~/peer --name ann-laptop"
+)]
+pub struct Apply {
+    /// The broker's name
+    broker: String,
+    #[arg(long)]
+    genesis: PathBuf,
+    /// Any peer that is running, as KEY@HOST:PORT
+    #[arg(long)]
+    contact: Contact,
+    #[command(flatten)]
+    new: Newcomer,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Newcomer {
+    /// The new peer's folder
+    #[arg(long, env = "HARBORLINE_DIR", default_value = home::DIR_DEFAULT)]
+    dir: PathBuf,
+    /// What others will know the peer as
+    #[arg(long, default_value = "laptop")]
+    name: Name,
+    /// Where it listens for other peers [default: a free port on loopback]
+    #[arg(long)]
+    listen: Option<SocketAddr>,
+    /// Where they reach it, as HOST:PORT [default: where it listens]
+    #[arg(long)]
+    address: Option<Address>,
+}
+
+impl Newcomer {
+    fn settings(&self, broker: BrokerId, contacts: &[Contact]) -> Result<Settings> {
+        ensure!(
+            !self.dir.join("peers.json").exists(),
+            "{} is a test federation's folder: choose another --dir",
+            self.dir.display()
+        );
+        let ports = crate::dev::Claims::default().choose(2, 0..0)?;
+        let listen = self.listen.unwrap_or(([127, 0, 0, 1], ports[0]).into());
+        ensure!(
+            self.address.is_some() || !listen.ip().is_unspecified(),
+            "others cannot dial {listen}: give --address too"
+        );
+        Ok(Settings {
+            name: self.name.to_string(),
+            broker: broker.0,
+            listen: listen.to_string(),
+            address: Some(self.address.as_ref().map_or(listen.to_string(), Address::to_string)),
+            contacts: contacts.iter().map(Contact::to_string).collect(),
+            http_port: ports[1],
+            threads: std::thread::available_parallelism()?,
+            patience_seconds: 30,
+        })
+    }
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let (code, home): (Code, _) = (code::read(&args.code)?, Home::at(&args.new.dir));
+    redeem(&code, &home, &args.new.settings(code.invitation.terms.broker, &code.contacts)?).await?;
+    say!("enrolled. From now on, start this peer with `harborline peer --dir {}`", home.dir().display());
+    let serve = crate::serve::Args::showing_progress(home.dir().into());
+    tokio::task::spawn_blocking(move || crate::serve::run(&serve)).await?
+}
+
+pub async fn apply(args: Apply) -> Result<()> {
+    let (genesis, home) = (Arc::new(home::read_front_of(&args.genesis)?), Home::at(&args.new.dir));
+    let contacts = vec![args.contact];
+    let client = Client::connect(client::Config {
+        contacts: contacts.clone(),
+        ..client::Config::new(genesis.clone())
+    })?;
+    let settings = args.new.settings(super::broker_named(&client, &args.broker).await?, &contacts)?;
+    if !home.exists() {
+        create(&home, &genesis, &settings, None)?;
+    }
+    say!("{}", code::write(&card(&home, true)?));
+    Ok(())
+}
+
+/// Leaves `home` ready to run, with `settings` unless it has its own already.
+pub async fn redeem(code: &Code, home: &Home, settings: &Settings) -> Result<()> {
+    if !home.exists() {
+        let genesis = fetch(code, Question::Genesis, |_, answer| {
+            let Answer::Genesis(front) = answer else { return None };
+            Genesis::from_front(&mut &front[..]).ok().filter(|genesis| genesis.id() == code.federation)
+        })
+        .await?;
+        if code.pin.height > Height(0) {
+            let pinned = |advance: Option<Box<Advance>>, _| {
+                CertifiedHeader::vouched(advance?.header.leaf, code.pin).ok()
+            };
+            home.set_pin(&fetch(code, Question::Header(code.pin.height), pinned).await?)?;
+        }
+        create(home, &genesis, settings, code.witness)?;
+    }
+    let (client, _) = super::connect(home.dir())?;
+    ensure!(
+        client.genesis().id() == code.federation,
+        "{} is a peer of another federation: choose another --dir",
+        home.dir().display()
+    );
+    let card = card(home, code.invitation.terms.may_vote)?;
+    let own = Topic::Peer(card.key);
+    match client.broker(SecretKey::from_seed(code.seed)).act(Action::Join(code.invitation, card)).await {
+        // An earlier try may have got this far.
+        Err(Error::Refused(Refusal::Spent | Refusal::Taken | Refusal::Expired))
+            if client.registry(own).await.is_ok() =>
+        {
+            Ok(())
+        }
+        done => Ok(done.map(drop)?),
+    }
+}
+
+fn create(home: &Home, genesis: &Genesis, settings: &Settings, witness: Option<[u8; 32]>) -> Result<()> {
+    let secrets = Secrets::new(genesis.id(), rand::random(), rand::random(), witness);
+    // Its keys are new, so they have signed nothing that a journal could lack.
+    peer::found(&home.data(), genesis.id())?;
+    home.create(&genesis.to_front(), settings, &secrets)
+}
+
+fn card(home: &Home, may_vote: bool) -> Result<Card> {
+    let (settings, secrets) = (home.settings()?, home.secrets()?);
+    let voter = may_vote.then(|| Voter::of(&VotingSecret::from_seed(secrets.voting)));
+    let whose = (home::read_front(home.dir())?.id(), BrokerId(settings.broker));
+    Ok(Card::sign(
+        whose,
+        &SecretKey::from_seed(secrets.identity),
+        settings.name.parse()?,
+        settings.address()?,
+        voter,
+    ))
+}
+
+/// Asks the code's contacts in turn, until one gives an answer that passes `check`.
+async fn fetch<T>(
+    code: &Code,
+    question: Question,
+    check: impl Fn(Option<Box<Advance>>, Answer) -> Option<T>,
+) -> Result<T> {
+    let (heard, mut events) = mpsc::channel(16);
+    let links = Links::start(
+        links::Config::new(SecretKey::from_seed(rand::random()), code.federation),
+        move |event| {
+            _ = heard.try_send(event);
+            std::future::ready(())
+        },
+    );
+    let ask = codec::encode(&Message::Ask { id: AskId(0), known: Height(0), question });
+    for contact in &code.contacts {
+        links.learn(contact.clone());
+        links.send(&contact.key, Lane::Urgent, ask.clone().into());
+        let reply = async {
+            loop {
+                match events.recv().await? {
+                    Event::Heard { from, messages } if from == contact.key => {
+                        return codec::decode(messages.first()?).ok();
+                    }
+                    Event::Down(key, _) if key == contact.key => return None,
+                    _ => {}
+                }
+            }
+        };
+        if let Ok(Some(Message::Answer { advance, answer, .. })) =
+            tokio::time::timeout(FETCH_TIME_MAX, reply).await
+            && let Some(found) = check(advance, answer)
+        {
+            links.close();
+            return Ok(found);
+        }
+    }
+    links.close();
+    let first = code.contacts.first().context("the code names no peer: ask for a new one")?;
+    bail!(
+        "nothing changed: no peer in the code answered, not even {}. Check your connection, or ask for a new code",
+        first.address
+    )
+}

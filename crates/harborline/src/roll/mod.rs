@@ -1,0 +1,171 @@
+//! The commands that change the registry: who is a broker, and which peers each has.
+//!
+//! They speak to the federation directly, and not through a gateway, since they sign with a broker's root key and
+//! no peer is ever given that.
+
+pub mod code;
+pub mod join;
+mod resolve;
+pub mod root;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use client::Client;
+use proofs::registry::{Card, Order, Topic};
+use proofs::{BrokerId, Contact, PeerId};
+
+use self::code::Rights;
+use self::root::{Root, Signer};
+use crate::home::{self, Home};
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// Print a code that lets one new peer join your broker
+    #[command(
+        after_help = "Examples:\n  harborline invite --root acme.root --dir ~/peer\n  harborline invite --broker b1 --kiosk"
+    )]
+    Invite {
+        /// How long the code lasts
+        #[arg(long, default_value_t = 24.0)]
+        hours: f32,
+        /// The peer may read and keep rows, but neither write nor vote
+        #[arg(long)]
+        kiosk: bool,
+        #[command(flatten)]
+        signer: Signer,
+    },
+    Join(join::Args),
+    Apply(join::Apply),
+    /// Enrol the peer whose card this is
+    #[command(
+        after_help = "Examples:\n  harborline enrol \"$CARD\" --root acme.root\n  harborline enrol \"$CARD\" --replacing ann-laptop"
+    )]
+    Enrol {
+        /// As `harborline apply` printed it
+        card: String,
+        /// Give this peer the card's keys instead. It keeps its number and its shards
+        #[arg(long, value_name = "PEER")]
+        replacing: Option<String>,
+        /// The peer may not write
+        #[arg(long, conflicts_with = "replacing")]
+        read_only: bool,
+        #[command(flatten)]
+        signer: Signer,
+    },
+    /// Take away a peer's rights, from the next block on
+    #[command(after_help = "Example:\n  harborline revoke ann-laptop --root acme.root")]
+    Revoke {
+        /// Its name, or its number if two share the name
+        peer: String,
+        #[command(flatten)]
+        signer: Signer,
+    },
+    /// List your broker's peers
+    #[command(after_help = "Example:\n  harborline peers --broker b1")]
+    Peers {
+        #[command(flatten)]
+        signer: Signer,
+    },
+    /// Make a broker's root key, and print the card that others admit it by
+    #[command(after_help = "Example:\n  harborline keygen acme.root --name acme")]
+    Keygen {
+        file: PathBuf,
+        #[arg(long)]
+        name: proofs::registry::Name,
+    },
+    /// Replace your broker's root key, and the key that its peers cosign landmarks with
+    #[command(after_help = "Example:\n  harborline rekey new.root --root acme.root")]
+    Rekey {
+        /// A file that `harborline keygen` made
+        file: PathBuf,
+        #[command(flatten)]
+        signer: Signer,
+    },
+    /// Change the brokers, their stake or the namespaces, with over two-thirds of the stake
+    #[command(
+        subcommand,
+        after_help = "Example:\n  harborline resolution propose change --declare gate\n  \
+        harborline resolution sign change --root acme.root\n  harborline resolution submit change"
+    )]
+    Resolution(resolve::Command),
+}
+
+pub async fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Invite { hours, kiosk, signer } => {
+            let lasts =
+                Duration::try_from_secs_f32(hours * 3600.0).context("--hours must be a positive number")?;
+            let rights = if kiosk { Rights::Kiosk } else { Rights::All };
+            say!("{}", code::write(&signer.open().await?.invite(lasts, rights).await?));
+        }
+        Command::Join(args) => join::run(args).await?,
+        Command::Apply(args) => join::apply(args).await?,
+        Command::Enrol { card, replacing, read_only, signer } => {
+            let (card, root): (Card, _) = (code::read(&card)?, signer.open().await?);
+            let name = card.name.clone();
+            let order = match replacing {
+                Some(old) => Order::Rotate(root.peer(&old).await?, card),
+                None => Order::Enrol { card, may_write: !read_only },
+            };
+            say!("{name} is enrolled, at height {}", root.order(order).await?);
+        }
+        Command::Revoke { peer, signer } => {
+            let root = signer.open().await?;
+            let height = root.order(Order::Revoke(root.peer(&peer).await?)).await?;
+            say!("{peer} is revoked: nothing that it signs is saved after height {height}");
+        }
+        Command::Peers { signer } => {
+            let root = signer.open().await?;
+            for (id, entry) in root.client.registry(Topic::Broker(root.broker)).await?.peers_of(root.broker) {
+                let presence = if entry.presence.is_present() { "present" } else { "absent" };
+                say!("{id}\t{}\t{presence}\t{} shards", entry.peer.name, entry.shards.len());
+            }
+        }
+        Command::Keygen { file, name } => say!("{}", code::write(&root::Keys::create(&file)?.card(name))),
+        Command::Rekey { file, signer } => {
+            let (keys, root) = (root::Keys::read(&file)?, signer.open().await?);
+            let order = Order::Rekey { root: keys.root().peer_key(), witness: Some(keys.witness()) };
+            say!(
+                "the keys are replaced, at height {}. Only peers invited from now on cosign landmarks",
+                root.order(order).await?
+            );
+        }
+        Command::Resolution(command) => resolve::run(command).await?,
+    }
+    Ok(())
+}
+
+/// A client for the federation of the peer, or the test federation, in `dir`. Also returns whom it asks first.
+pub fn connect(dir: &Path) -> Result<(Client, Vec<Contact>)> {
+    let (home, genesis) = (Home::at(dir), Arc::new(home::read_front(dir)?));
+    let (contacts, pin) =
+        if home.exists() { (home.contacts()?, home.pin()?) } else { (load::bench::contacts(dir)?, None) };
+    let config = client::Config { contacts: contacts.clone(), pin, ..client::Config::new(genesis) };
+    Ok((Client::connect(config)?, contacts))
+}
+
+async fn broker_named(client: &Client, name: &str) -> Result<BrokerId> {
+    let registry = client.registry(Topic::Brokers).await?;
+    let found = registry.brokers().find(|(_, broker)| *broker.name == *name);
+    found.map(|(id, _)| id).with_context(|| format!("there is no broker named {name}"))
+}
+
+impl Root {
+    pub async fn peer(&self, name: &str) -> Result<PeerId> {
+        let registry = self.client.registry(Topic::Broker(self.broker)).await?;
+        let mut found = registry
+            .peers_of(self.broker)
+            .filter(|(id, entry)| *entry.peer.name == *name || id.to_string() == name);
+        let Some((id, _)) = found.next() else {
+            bail!("nothing changed: this broker has no peer named {name}. `harborline peers` lists them")
+        };
+        ensure!(
+            found.next().is_none(),
+            "nothing changed: two peers are named {name}. Give the number that `harborline peers` shows"
+        );
+        Ok(id)
+    }
+}

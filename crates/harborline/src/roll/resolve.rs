@@ -1,0 +1,161 @@
+//! Resolutions, passed from broker to broker as a file until enough of the stake has signed.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use client::Client;
+use proofs::codec::List;
+use proofs::registry::{
+    Action, Approval, BROKERS_MAX, Broker, Decree, Name, Namespace, Resolution, Sharing, Topic,
+};
+use proofs::{BrokerId, SecretKey};
+
+use super::root::Signer;
+use super::{broker_named, code};
+use crate::home;
+
+type Paper = (Resolution, List<Approval, BROKERS_MAX>);
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// Write a resolution to a file, for brokers to sign
+    #[command(
+        after_help = "Examples:\n  harborline resolution propose change --admit \"$CARD=10\" --stake b0=5\n  \
+        harborline resolution propose change --declare gate --remove b3"
+    )]
+    Propose {
+        file: PathBuf,
+        /// The card that `harborline keygen` printed, and the new broker's stake
+        #[arg(long, value_name = "CARD=STAKE", value_parser = with_stake)]
+        admit: Vec<(String, u32)>,
+        #[arg(long, value_name = "BROKER=STAKE", value_parser = with_stake)]
+        stake: Vec<(String, u32)>,
+        #[arg(long, value_name = "BROKER")]
+        remove: Vec<String>,
+        /// A namespace that any broker may write
+        #[arg(long, value_name = "NAME")]
+        declare: Vec<Name>,
+        /// One where only a key's holder, or the steward, may write over it
+        #[arg(long, value_name = "NAME")]
+        declare_held: Vec<Name>,
+        #[arg(long, value_name = "BROKER", requires = "declare_held")]
+        steward: Option<String>,
+        #[command(flatten)]
+        at: At,
+    },
+    /// Show what a resolution does, and who has signed it
+    Show {
+        file: PathBuf,
+        #[command(flatten)]
+        at: At,
+    },
+    /// Add your broker's signature
+    #[command(after_help = "Example:\n  harborline resolution sign change --root acme.root")]
+    Sign {
+        file: PathBuf,
+        #[command(flatten)]
+        signer: Signer,
+    },
+    /// Put a resolution into effect
+    #[command(after_help = "Example:\n  harborline resolution submit change")]
+    Submit {
+        file: PathBuf,
+        #[command(flatten)]
+        at: At,
+    },
+}
+
+#[derive(Debug, clap::Args)]
+pub struct At {
+    /// A peer's folder, or a test federation's
+    #[arg(long, env = "HARBORLINE_DIR", default_value = home::DIR_DEFAULT)]
+    dir: PathBuf,
+}
+
+fn with_stake(text: &str) -> Result<(String, u32)> {
+    let (what, stake) = text.rsplit_once('=').context("end it with '=' and a stake")?;
+    Ok((what.to_owned(), stake.parse()?))
+}
+
+pub async fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Propose { file, admit, stake, remove, declare, declare_held, steward, at } => {
+            let ((client, _), mut decrees) = (super::connect(&at.dir)?, Vec::new());
+            for (card, stake) in admit {
+                decrees.push(Decree::Admit(Broker { stake, ..code::read(&card)? }));
+            }
+            for (name, stake) in stake {
+                decrees.push(Decree::Stake(broker_named(&client, &name).await?, stake));
+            }
+            for name in remove {
+                decrees.push(Decree::Remove(broker_named(&client, &name).await?));
+            }
+            let steward =
+                if let Some(name) = steward { Some(broker_named(&client, &name).await?) } else { None };
+            for (names, sharing) in [(declare, Sharing::Open), (declare_held, Sharing::Held { steward })] {
+                decrees.extend(names.into_iter().map(|name| Decree::Declare(Namespace { name, sharing })));
+            }
+            ensure!(
+                !decrees.is_empty(),
+                "it would change nothing: give --admit, --stake, --remove or --declare"
+            );
+            let sequence = client.registry(Topic::Brokers).await?.resolutions();
+            save(&client, &file, (Resolution { sequence, decrees: List::new(decrees)? }, List::default()))
+                .await
+        }
+        Command::Show { file, at } => show(&super::connect(&at.dir)?.0, &load(&file)?).await,
+        Command::Sign { file, signer } => {
+            let ((resolution, approvals), root) = (load(&file)?, signer.open().await?);
+            let mut approvals: Vec<_> =
+                approvals.into_iter().filter(|other| other.broker != root.broker).collect();
+            approvals.push(resolution.approve(root.client.genesis().id(), root.broker, &root.keys.root()));
+            approvals.sort_by_key(|approval| approval.broker);
+            save(&root.client, &file, (resolution, List::new(approvals)?)).await
+        }
+        Command::Submit { file, at } => {
+            let ((resolution, approvals), (client, _)) = (load(&file)?, super::connect(&at.dir)?);
+            let anyone = client.broker(SecretKey::from_seed(rand::random()));
+            let receipt = anyone.act(Action::Resolve(resolution, approvals)).await?;
+            say!("it is in effect after height {}", receipt.position().height);
+            Ok(())
+        }
+    }
+}
+
+fn load(file: &Path) -> Result<Paper> {
+    code::read(&String::from_utf8_lossy(&home::read(file)?))
+}
+
+async fn save(client: &Client, file: &Path, paper: Paper) -> Result<()> {
+    std::fs::write(file, code::write(&paper) + "\n")
+        .with_context(|| format!("cannot write {}", file.display()))?;
+    show(client, &paper).await
+}
+
+async fn show(client: &Client, (resolution, approvals): &Paper) -> Result<()> {
+    let registry = client.registry(Topic::Brokers).await?;
+    let name = |id: &BrokerId| crate::broker_name(&registry, *id);
+    for decree in &resolution.decrees {
+        let words = match decree {
+            Decree::Admit(Broker { name, root, stake, .. }) => {
+                format!("admit {name}, whose root key is {root}, with stake {stake}")
+            }
+            Decree::Remove(id) => format!("remove {}", name(id)),
+            Decree::Stake(id, stake) => format!("set the stake of {} to {stake}", name(id)),
+            Decree::Declare(Namespace { name: space, sharing }) => match sharing {
+                Sharing::Open => format!("declare {space}/, open to all"),
+                Sharing::Held { steward } => format!(
+                    "declare {space}/, held, with steward {}",
+                    steward.as_ref().map_or("no one".into(), name)
+                ),
+            },
+        };
+        say!("{words}");
+    }
+    let stake = |broker: &Broker| u64::from(broker.stake);
+    let signed: u64 =
+        approvals.iter().filter_map(|approval| registry.broker(approval.broker)).map(stake).sum();
+    let needed = registry.brokers().map(|(_, broker)| stake(broker)).sum::<u64>() * 2 / 3 + 1;
+    say!("signed by {} brokers, with stake {signed}. It needs {needed}", approvals.len());
+    Ok(())
+}

@@ -1,0 +1,119 @@
+//! A broker's own keys, which all come from the one secret in its root file.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use client::Client;
+use proofs::bls::VotingSecret;
+use proofs::registry::{Broker, Name, Order, Topic, Voter};
+use proofs::{BrokerId, Contact, Hash, Height, SecretKey};
+
+use crate::home;
+
+/// In a test federation's folder: a line for each broker, like a root file's one.
+pub const ROOTS: &str = "roots";
+
+/// Which federation, and as which broker.
+#[derive(Debug, clap::Args)]
+#[command(next_help_heading = "Who signs")]
+pub struct Signer {
+    /// A peer's folder, or a test federation's
+    #[arg(long, env = "HARBORLINE_DIR", default_value = home::DIR_DEFAULT)]
+    dir: PathBuf,
+    /// The file with the broker's root key
+    #[arg(long, env = "HARBORLINE_ROOT")]
+    root: Option<PathBuf>,
+    /// In a test federation, act as this broker [default: the first]
+    #[arg(long, env = "HARBORLINE_BROKER")]
+    broker: Option<String>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Keys(pub [u8; 32]);
+
+/// A broker's keys, and a way to the federation.
+#[derive(Clone)]
+pub struct Root {
+    pub client: Client,
+    pub contacts: Vec<Contact>,
+    pub broker: BrokerId,
+    pub keys: Keys,
+}
+
+impl Keys {
+    pub fn create(file: &Path) -> Result<Self> {
+        ensure!(
+            !file.exists(),
+            "{} exists, and may be a key that is in use: name another file",
+            file.display()
+        );
+        let keys = Self(rand::random());
+        home::write_private(&std::path::absolute(file)?, keys.line().as_bytes()).map(|()| keys)
+    }
+
+    pub fn read(file: &Path) -> Result<Self> {
+        Self::read_line(file, 0)
+    }
+
+    pub fn read_line(file: &Path, number: usize) -> Result<Self> {
+        let text = String::from_utf8_lossy(&home::read(file)?).into_owned();
+        let seed = text.lines().nth(number).and_then(|line| hex::FromHex::from_hex(line).ok());
+        seed.map(Self).ok_or_else(|| anyhow!("{} does not hold that root key: give --root", file.display()))
+    }
+
+    pub fn line(self) -> String {
+        hex::encode(self.0) + "\n"
+    }
+
+    pub fn root(self) -> SecretKey {
+        SecretKey::from_seed(Hash::of("root", &self.0).0)
+    }
+
+    /// Peers are given this, and cannot work the root key out from it.
+    pub fn witness_seed(self) -> [u8; 32] {
+        Hash::of("witness", &self.0).0
+    }
+
+    pub fn witness(self) -> Voter {
+        Voter::of(&VotingSecret::from_seed(self.witness_seed()))
+    }
+
+    /// Its stake is for the other brokers to say.
+    pub fn card(self, name: Name) -> Broker {
+        Broker { name, root: self.root().peer_key(), stake: 0, witness: Some(self.witness()) }
+    }
+}
+
+impl Signer {
+    pub async fn open(&self) -> Result<Root> {
+        let (client, contacts) = super::connect(&self.dir)?;
+        let registry = client.registry(Topic::Brokers).await?;
+        let keys = match &self.root {
+            Some(file) => Keys::read(file)?,
+            None => {
+                let named = |broker: &Broker| self.broker.as_ref().is_none_or(|name| **name == *broker.name);
+                let (id, _) = registry
+                    .brokers()
+                    .find(|(_, broker)| named(broker))
+                    .context("there is no broker of that name")?;
+                ensure!(
+                    self.dir.join(ROOTS).exists(),
+                    "only a test federation keeps its root keys: give --root"
+                );
+                Keys::read_line(&self.dir.join(ROOTS), id.0 as usize)?
+            }
+        };
+        let root = keys.root().peer_key();
+        let found = registry.brokers().find(|(_, broker)| broker.root == root);
+        let (broker, _) = found
+            .context("that is no broker's root key here: it may have been replaced, or not yet admitted")?;
+        Ok(Root { client, contacts, broker, keys })
+    }
+}
+
+impl Root {
+    /// Returns the height that saved it.
+    pub async fn order(&self, order: Order) -> Result<Height> {
+        Ok(self.client.broker(self.keys.root()).order(self.broker, order).await?.position().height)
+    }
+}

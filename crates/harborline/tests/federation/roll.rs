@@ -1,0 +1,159 @@
+//! Peers and brokers that come and go, by the commands that people use.
+
+use std::fs;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::harness::{Federation, Peer, Running, SLOT, eventually, has, signal};
+
+impl Federation {
+    /// What a command printed, which must have succeeded.
+    #[track_caller]
+    fn out(&self, words: &str) -> String {
+        let ran = self.run(words);
+        assert_eq!(ran.code, Some(0), "{ran:?}");
+        ran.out.trim().to_owned()
+    }
+
+    /// Runs the peer that `words` start, until it serves.
+    fn serving(&self, words: &str) -> Running {
+        let peer = Running::start(&mut self.command(words));
+        peer.line_with("serving");
+        peer
+    }
+
+    fn join(&self, name: &str, invite: &str) -> Running {
+        self.serving(&format!("join {} --dir {name} --name {name}", self.out(&format!("invite {invite}"))))
+    }
+}
+
+/// Whether the peer of this name holds a seat in the newest block.
+fn is_seated(asked: &Peer, name: &str) -> bool {
+    let block = asked.get(&format!("/v1/blocks/{}", asked.height()));
+    block["seats"].as_array().unwrap().contains(&json!(name))
+}
+
+fn join_proof_bytes(peer: &Peer) -> u64 {
+    let metrics = peer.send("GET /metrics", &[], "").into_body().read_to_string().unwrap();
+    metrics
+        .lines()
+        .find_map(|line| line.strip_prefix("harborline_join_proof_bytes "))
+        .unwrap()
+        .parse()
+        .unwrap()
+}
+
+#[test]
+fn an_invited_peer_books_until_it_is_revoked_and_its_code_works_once() {
+    let federation = Federation::start("--epoch-blocks 10");
+    let code = federation.out("invite --broker b1");
+    federation.run(&format!("join {} --dir cut", &code[..code.len() - 3])).says(1, "cut short");
+    let _ann = federation.serving(&format!("join {code} --dir ann --name ann"));
+    federation.run(&format!("join {code} --dir bob")).says(1, "has been used");
+    let expired = federation.out("invite --hours 0");
+    federation.run(&format!("join {expired} --dir cat")).says(1, "has expired");
+
+    federation.out(&format!("book {SLOT} mine --dir ann --request-key first"));
+    has(&federation.run(&format!("get {SLOT} --json --dir ann")).json(0), json!({"writer": "b1"}));
+    federation.run("revoke ann --broker b2").says(1, "no peer named ann");
+    federation.out("revoke ann --broker b1");
+    federation.run("put dock/D/day/0900 mine --dir ann").says(5, "may not write");
+
+    let _kiosk = federation.join("kiosk", "--kiosk");
+    federation.run(&format!("get {SLOT} --dir kiosk")).says(0, "mine");
+    federation.run("put dock/D/day/0900 mine --dir kiosk").says(5, "may not write");
+}
+
+#[test]
+fn two_thirds_of_the_stake_admit_a_broker_whose_peer_needs_only_genesis_and_one_address() {
+    let federation = Federation::start("--epoch-blocks 4");
+    let card = federation.out("keygen acme.root --name acme");
+    federation.out(&format!("resolution propose change --admit {card}=1 --declare-held gate"));
+    for broker in ["b0", "b1", "b1"] {
+        federation.out(&format!("resolution sign change --broker {broker}"));
+    }
+    federation.run("resolution submit change").says(1, "two-thirds");
+    federation.run("put gate/1 open").says(5, "may not write");
+    federation.out("resolution sign change --broker b3");
+    federation.out("resolution submit change");
+    federation.run("resolution submit change").says(1, "another change came first");
+
+    let contacts = fs::read_to_string(federation.path("contacts")).unwrap();
+    let contact = contacts.lines().next().unwrap();
+    let card =
+        federation.out(&format!("apply acme --genesis genesis --contact {contact} --dir ann --name ann"));
+    federation.out(&format!("enrol {card} --root acme.root"));
+    let _ann = federation.serving("peer --dir ann --progress");
+    let written = federation.run("put gate/1 open --dir ann --json").json(0);
+    has(&federation.peers[0].read("gate/1", &written), json!({"value": "open", "writer": "acme"}));
+    federation.run("put gate/1 shut").says(5, "another broker holds");
+    eventually("the new broker has seats", || is_seated(&federation.peers[0], "ann").then_some(()));
+
+    federation.out("keygen new.root --name acme");
+    federation.out("rekey new.root --root acme.root");
+    federation.run("revoke ann --root acme.root").says(1, "no broker's root key");
+    federation.run("peers --root new.root").says(0, "ann\tpresent");
+}
+
+#[test]
+fn an_added_peer_serves_old_rows_and_is_stopped_and_resumed_with_the_rest() {
+    let mut federation = Federation::start("--epoch-blocks 10");
+    let booked = federation.peers[0].book(SLOT, "load L1");
+    federation.out("dev add");
+    let added = federation.list()[4].clone();
+    has(&added.get("/v1/status"), json!({"name": "p4", "broker": "b0", "serving": true}));
+    has(&added.read(SLOT, &booked), json!({"value": "load L1"}));
+    assert!((1..512 << 10).contains(&join_proof_bytes(&added)));
+
+    assert!(federation.stop(Signal::TERM).success());
+    assert!(!added.is_up());
+    federation.resume();
+    has(&federation.peers[4].book(SLOT, "load L2"), json!({"result": "taken"}));
+}
+
+#[test]
+fn peers_that_leave_or_vanish_drop_out_of_the_draw_and_one_that_moves_is_found() {
+    let federation = Federation::start("--peers 8 --brokers 4 --epoch-blocks 4");
+    let [ann, .., leaving, vanishing] = &federation.peers[..] else { panic!() };
+    let is_absent = |peer: &Peer| {
+        ann.put(json!({"dock/busy": "yes"}));
+        federation.out(&format!("peers --broker {}", peer.broker)).contains(&format!("{}\tabsent", peer.name))
+    };
+    signal(leaving.pid, Signal::TERM);
+    vanishing.kill();
+    eventually("the one that said so is absent", || is_absent(leaving).then_some(()));
+    eventually("the other is absent", || is_absent(vanishing).then_some(()));
+    let is_any_seated = || is_seated(ann, &leaving.name) || is_seated(ann, &vanishing.name);
+    eventually("neither has seats", || (is_absent(leaving) && !is_any_seated()).then_some(()));
+
+    // On Linux this is another address, and elsewhere the same one by another name.
+    let host = if cfg!(target_os = "linux") { "127.0.0.9:" } else { "localhost:" };
+    let settings = leaving.data.with_file_name("settings.toml");
+    fs::write(&settings, fs::read_to_string(&settings).unwrap().replace("127.0.0.1:", host)).unwrap();
+    let _moved = leaving.restart();
+    eventually("it has seats again", || (!is_absent(leaving) && is_seated(ann, &leaving.name)).then_some(()));
+    leaving.wait_until_serving();
+}
+
+#[test]
+fn every_founder_is_replaced_under_load_and_every_booking_reads_back() {
+    let mut federation = Federation::start("--peers 4 --epoch-blocks 8 --shards 8 --churn 40000");
+    let (mut runs, mut booked) = (Vec::new(), Value::Null);
+    while booked.is_null() || federation.list().iter().any(|peer| peer.name[1..].parse::<u32>().unwrap() < 4)
+    {
+        assert!(runs.len() < 40, "the founders are still there");
+        runs.push(format!("run{}", runs.len()));
+        federation.bench(
+            &runs[runs.len() - 1],
+            &format!("bookings --rate 20 --seconds 4 --brokers 4 --seed {}", runs.len()),
+        );
+        if booked.is_null() {
+            booked = federation.peers[3].book(SLOT, "load L1");
+        }
+    }
+    federation.check(&runs.iter().map(String::as_str).collect::<Vec<_>>());
+    federation.stop(Signal::TERM);
+    federation.resume();
+    has(&federation.peers.last().unwrap().read(SLOT, &booked), json!({"value": "load L1"}));
+}

@@ -1,0 +1,262 @@
+//! Landmarks: closing roots that most brokers have cosigned, so that a newcomer can skip to them.
+//!
+//! A verifier accepts one only if brokers with over half of the stake in the table that it already trusts signed
+//! it, with the keys that that table has. The landmark then vouches for the table of its own day. No voting key
+//! counts here, so those that have been retired, or have leaked, can forge nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::bls::{BlsSignature, VotingKey};
+use crate::certificate::BlockId;
+use crate::codec::List;
+use crate::registry::{Action, BROKERS_MAX, Broker, Column, Deed, Draft, Refusal, Registry};
+use crate::{BadProof, BrokerId, CertifiedHeader, FederationId, Genesis, Hash, Header, Height, Leaf};
+
+const HOPS_MAX: usize = 255;
+/// Each new witness key costs a verifier a millisecond, so this bounds what a liar can waste.
+const NEW_KEYS_MAX: usize = 4096;
+
+type Table = Column<Broker>;
+/// The cards that differ between two tables, in order of broker.
+type Drift = List<(BrokerId, Broker), BROKERS_MAX>;
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+struct Landmark {
+    block: BlockId,
+    /// The root of the broker table at that block.
+    brokers: Hash,
+    /// A bit for each broker.
+    signers: List<u8, { BROKERS_MAX.div_ceil(8) }>,
+    signature: BlsSignature,
+}
+
+/// What a broker's card was before a block changed it. One that the block admitted had none.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+struct Amendment {
+    height: Height,
+    broker: BrokerId,
+    was: Option<Broker>,
+}
+
+/// The registry's record: the first and the last landmark of each broker table, and how the table has changed.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Landmarks {
+    /// The last is still being signed.
+    kept: Column<Landmark>,
+    amendments: Column<Amendment>,
+}
+
+/// A claim that landmarks lead from a block that the verifier trusts to a later one.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Route {
+    /// From genesis to the trusted block.
+    drift: Drift,
+    hops: List<(Drift, Landmark), HOPS_MAX>,
+}
+
+/// What a broker signs to vouch for `block`, whose header names the table `brokers`.
+pub fn digest(federation: FederationId, block: BlockId, brokers: Hash) -> Hash {
+    Hash::of("landmark", &(federation, block, brokers))
+}
+
+impl Landmark {
+    fn has(&self, broker: u32) -> bool {
+        self.signers.get(broker as usize / 8).is_some_and(|byte| byte >> (broker % 8) & 1 == 1)
+    }
+
+    /// Whether over half of `trusted`'s stake signed with the keys that it knows. `own` is the landmark's table.
+    fn convinces(&self, trusted: &Table, own: &Table) -> bool {
+        let (mut signed, mut total) = (0, 0);
+        for (id, broker) in trusted.iter() {
+            total += u64::from(broker.stake);
+            if self.has(id) && own.get(id).is_some_and(|now| now.witness == broker.witness) {
+                signed += u64::from(broker.stake);
+            }
+        }
+        2 * signed > total
+    }
+
+    fn is_signed(&self, federation: FederationId, own: &Table) -> bool {
+        let signers = (0..8 * self.signers.len() as u32).filter(|id| self.has(*id));
+        let keys: Option<Vec<_>> = signers.map(|id| Some(&own.get(id)?.witness.as_ref()?.key)).collect();
+        keys.is_some_and(|keys| self.signature.is_by(keys, &digest(federation, self.block, self.brokers)))
+    }
+}
+
+impl Landmarks {
+    pub fn root(&self) -> Hash {
+        Hash::of("landmarks", &(self.kept.root(), self.amendments.root()))
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.kept.is_whole() && self.amendments.is_whole()
+    }
+
+    pub fn hidden(&self) -> Self {
+        Self { kept: self.kept.showing([]), amendments: self.amendments.showing([]) }
+    }
+
+    pub fn amend(&mut self, height: Height, broker: BrokerId, was: Option<Broker>) {
+        self.amendments.push(Amendment { height, broker, was });
+    }
+
+    /// Starts on the next landmark, and forgets those that no newcomer needs. `table` is today's.
+    pub fn open(&mut self, block: BlockId, brokers: Hash, table: &Table) {
+        let kept: Vec<_> = self.kept.iter().collect();
+        let is_failure = |last: &Landmark| {
+            let own = self.table_at(last.block.height, table);
+            !last.convinces(&own, &own)
+        };
+        let needless = match kept[..] {
+            [.., (number, last)] if is_failure(last) => Some(number),
+            [.., (_, first), (number, _), (_, last)] if first.brokers == last.brokers => Some(number),
+            _ => None,
+        };
+        needless.into_iter().for_each(|number| self.kept.set(number, None));
+        self.kept.push(Landmark { block, brokers, signers: List::default(), signature: BlsSignature::NONE });
+    }
+
+    fn last(&self) -> Option<&Landmark> {
+        self.kept.get(self.kept.len().checked_sub(1)?)
+    }
+
+    pub fn wants(&self, broker: BrokerId, height: Height) -> bool {
+        self.last().is_some_and(|last| last.block.height == height && !last.has(broker.0))
+    }
+
+    pub fn is_signed_by(&self, broker: BrokerId, height: Height) -> bool {
+        self.last().is_some_and(|last| last.block.height == height && last.has(broker.0))
+    }
+
+    pub fn cosign(&mut self, BrokerId(broker): BrokerId, signature: &BlsSignature) -> Result<(), Refusal> {
+        let last = self.last().ok_or(Refusal::Needless)?.clone();
+        let earlier = (!last.signers.is_empty()).then_some(&last.signature);
+        let signature =
+            BlsSignature::aggregate(earlier.into_iter().chain([signature])).ok_or(Refusal::BadCosignature)?;
+        let mut signers = last.signers.to_vec();
+        signers.resize(signers.len().max(broker as usize / 8 + 1), 0);
+        signers[broker as usize / 8] |= 1 << (broker % 8);
+        self.kept
+            .set(self.kept.len() - 1, Some(Landmark { signers: List::first_of(signers), signature, ..last }));
+        Ok(())
+    }
+
+    fn amendments_after(&self, height: Height) -> impl Iterator<Item = &Amendment> {
+        let newest_first = (0..self.amendments.len()).rev().map_while(|number| self.amendments.get(number));
+        newest_first.take_while(move |amendment| amendment.height > height)
+    }
+
+    /// Today's `table` with later changes undone. It has the right cards, though not the right root.
+    fn table_at(&self, height: Height, table: &Table) -> Table {
+        let mut table = table.clone();
+        self.amendments_after(height).for_each(|each| table.set(each.broker.0, each.was.clone()));
+        table
+    }
+
+    fn drift(&self, after: Height, last: Height, at_last: &Table) -> Drift {
+        let changed = self.amendments_after(after).filter(|each| each.height <= last).map(|each| each.broker);
+        List::first_of(
+            BTreeSet::from_iter(changed).into_iter().filter_map(|id| Some((id, at_last.get(id.0)?.clone()))),
+        )
+    }
+}
+
+impl Registry {
+    /// The way from the block at `from` to the newest landmark that can be reached, if there is any.
+    pub fn route(&self, from: Height) -> Option<Route> {
+        let landmarks = self.landmarks();
+        let table_at = |height| landmarks.table_at(height, self.broker_table());
+        let all: Vec<_> =
+            landmarks.kept.iter().map(|(_, each)| each).filter(|each| each.block.height > from).collect();
+        let (mut at, mut trusted, mut ahead, mut hops) = (from, table_at(from), &all[..], Vec::new());
+        let drift = landmarks.drift(Height(0), from, &trusted);
+        while hops.len() < HOPS_MAX {
+            // The newest may have too few signers yet. Beyond that, the jump is halved until it is short enough.
+            let halves =
+                std::iter::successors(ahead.len().checked_sub(1), |count| (*count > 1).then_some(count / 2));
+            let found = [ahead.len()].into_iter().chain(halves).find_map(|count| {
+                let (landmark, own) =
+                    ahead[..count].last().map(|last| (*last, table_at(last.block.height)))?;
+                landmark.convinces(&trusted, &own).then_some((count, landmark, own))
+            });
+            let Some((count, landmark, own)) = found else { break };
+            hops.push((landmarks.drift(at, landmark.block.height, &own), landmark.clone()));
+            (at, trusted, ahead) = (landmark.block.height, own, &ahead[count..]);
+        }
+        (!hops.is_empty()).then(|| Route { drift, hops: List::first_of(hops) })
+    }
+}
+
+impl Draft<'_> {
+    /// The places among `deeds` of the cosignatures that must not be taken. Only the sum of each broker's first
+    /// is kept, so they are checked one by one only if that is wrong.
+    pub fn forged_cosignatures(&self, federation: FederationId, deeds: &[Deed]) -> Vec<usize> {
+        let Some(last) = self.registry.landmarks().last() else { return Vec::new() };
+        let mut claims = BTreeMap::<BrokerId, Vec<(usize, &VotingKey, &BlsSignature)>>::new();
+        for (place, deed) in deeds.iter().enumerate() {
+            if let Action::Cosign(height, signature) = &*deed.action
+                && let Ok(id) = self.cosigner(&deed.signer, *height)
+                && let Some(witness) = self.parent.broker(id).and_then(|broker| broker.witness.as_ref())
+            {
+                claims.entry(id).or_default().push((place, &witness.key, signature));
+            }
+        }
+        let digest = digest(federation, last.block, last.brokers);
+        let firsts = claims.values().map(|own| own[0]);
+        let sum = BlsSignature::aggregate(firsts.clone().map(|(.., signature)| signature));
+        let are_good = sum.is_some_and(|sum| sum.is_by(firsts.map(|(_, key, _)| key), &digest));
+        let doubted = claims.values().flatten().filter(|_| !are_good);
+        doubted
+            .filter(|(_, key, signature)| !signature.is_by([*key], &digest))
+            .map(|(place, ..)| *place)
+            .collect()
+    }
+}
+
+fn drifted(table: &Table, drift: &Drift, root: Hash) -> Result<Table, BadProof> {
+    let mut table = table.clone();
+    for (BrokerId(id), broker) in drift {
+        if *id == table.len() { _ = table.push(broker.clone()) } else { table.set(*id, Some(broker.clone())) }
+    }
+    BadProof::unless(table.root() == root, "those are not that block's brokers").map(|()| table)
+}
+
+impl Route {
+    /// Where it leads.
+    pub fn end(&self) -> Option<BlockId> {
+        self.hops.last().map(|(_, landmark)| landmark.block)
+    }
+
+    /// Accepts `leaf` as the route's end, for a verifier that trusts `from`.
+    pub fn verify(&self, genesis: &Genesis, from: &Header, leaf: Leaf) -> Result<CertifiedHeader, BadProof> {
+        let mut trusted = drifted(genesis.registry().broker_table(), &self.drift, from.brokers)?;
+        let (mut at, mut new_keys) = (from.height, 0);
+        for (drift, landmark) in &self.hops {
+            BadProof::unless(landmark.block.height > at, "the landmarks are out of order")?;
+            let own = drifted(&trusted, drift, landmark.brokers)?;
+            BadProof::unless(
+                landmark.convinces(&trusted, &own),
+                "too little of the stake signed the landmark",
+            )?;
+            BadProof::unless(
+                landmark.is_signed(genesis.id(), &own),
+                "the brokers named did not sign the landmark",
+            )?;
+            // Until the landmark is believed its new keys are a stranger's, and could be made to cancel the others.
+            for (BrokerId(id), broker) in drift {
+                let is_known = trusted.get(*id).is_some_and(|old| old.witness == broker.witness);
+                if let Some(witness) = broker.witness.as_ref().filter(|_| landmark.has(*id) && !is_known) {
+                    new_keys += 1;
+                    BadProof::unless(
+                        new_keys <= NEW_KEYS_MAX && witness.is_possessed(),
+                        "a witness key is not its broker's",
+                    )?;
+                }
+            }
+            (at, trusted) = (landmark.block.height, own);
+        }
+        CertifiedHeader::vouched(leaf, self.end().ok_or(BadProof("the route has no landmark"))?)
+    }
+}

@@ -1,0 +1,238 @@
+//! What a transaction may ask of the registry, in place of writing keys.
+//!
+//! Each action carries every key that its signatures are checked by. So they are checked as it arrives, like the
+//! transaction's own, and deciding the block only compares those keys with the registry's.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::{BROKERS_MAX, Broker, Name, Namespace, Voter};
+use crate::bls::BlsSignature;
+use crate::codec::List;
+use crate::identity::{Signature, all_signed};
+use crate::{
+    Address, BrokerId, Epoch, FederationId, Hash, Height, PeerId, PeerKey, SecretKey, Shard, Shards, Time,
+};
+
+/// A BLS signature takes about as long to check as this many transactions do.
+const BLS_CHECKS: usize = 48;
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Action {
+    /// Signed by the broker's root key. Its orders are numbered, so that none can be obeyed twice.
+    Order {
+        broker: BrokerId,
+        sequence: u64,
+        order: Order,
+    },
+    /// Signed by the invitation's key.
+    Join(Invitation, Card),
+    /// Signed by anyone, since the approvals are what counts. They are in order of broker.
+    Resolve(Resolution, List<Approval, BROKERS_MAX>),
+    /// A heartbeat. This and the rest are signed by the peer that they speak of.
+    Present(Epoch),
+    Leave,
+    Move(Address),
+    /// It now holds these of its shards, so the keepers that it replaces can be let go.
+    Filled(List<Shard, { Shards::COUNT_MAX }>),
+    /// Its broker's signature of the landmark at this height.
+    Cosign(Height, BlsSignature),
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Order {
+    Enrol {
+        card: Card,
+        may_write: bool,
+    },
+    Revoke(PeerId),
+    /// Gives a peer new keys. It keeps its number and its shards.
+    Rotate(PeerId, Card),
+    /// Changes the broker's own keys. A new root key voids the invitations that the old one signed.
+    Rekey {
+        root: PeerKey,
+        witness: Option<Voter>,
+    },
+}
+
+/// What a peer says of itself, to join one broker. Signing it shows that the key is the peer's own.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Card {
+    pub name: Name,
+    pub key: PeerKey,
+    pub address: Option<Address>,
+    pub voter: Option<Voter>,
+    signature: Signature,
+}
+
+/// Whoever holds `key` may enrol one peer, with these rights, until then.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Terms {
+    pub broker: BrokerId,
+    pub key: PeerKey,
+    pub expires: Time,
+    pub may_write: bool,
+    pub may_vote: bool,
+}
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Invitation {
+    pub terms: Terms,
+    pub root: PeerKey,
+    signature: Signature,
+}
+
+/// A change that brokers with over two-thirds of the stake must approve. It is made whole or not at all.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Resolution {
+    pub sequence: u64,
+    pub decrees: List<Decree, 255>,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Decree {
+    Admit(Broker),
+    /// Revokes its peers and takes its stake. Its name and its keys' values stay.
+    Remove(BrokerId),
+    Stake(BrokerId, u32),
+    Declare(Namespace),
+}
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Approval {
+    pub broker: BrokerId,
+    pub root: PeerKey,
+    signature: Signature,
+}
+
+/// An action as a block commits it: all that it takes to change the registry in the same way.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Deed {
+    pub signer: PeerKey,
+    pub read_height: Height,
+    pub action: Arc<Action>,
+}
+
+/// Why an action was not taken. Nothing changed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("it needs the broker's present root key")]
+    NotRoot,
+    #[error("its signer is not an enrolled peer that can be reached")]
+    NotEnrolled,
+    #[error("another change came first: make it again")]
+    OutOfTurn,
+    #[error("the invitation has expired: ask for a new one")]
+    Expired,
+    #[error("the invitation has been used: ask for a new one")]
+    Spent,
+    #[error("the invitation does not allow voting")]
+    MayNotVote,
+    #[error("that key or name is taken, or the name has more than letters, digits, '-', '_' and '.'")]
+    Taken,
+    #[error("there is no such broker, or it has no such peer")]
+    NoSuch,
+    #[error("the registry has no room for more of those")]
+    NoRoom,
+    #[error("brokers with over two-thirds of the stake must sign it")]
+    TooFewApprovals,
+    #[error("it would leave no broker with both stake and a peer that votes")]
+    NoVoters,
+    #[error("it is no longer needed")]
+    Needless,
+    #[error("its cosignature is wrong")]
+    BadCosignature,
+}
+
+impl Card {
+    pub fn sign(
+        (federation, broker): (FederationId, BrokerId),
+        secret: &SecretKey,
+        name: Name,
+        address: Option<Address>,
+        voter: Option<Voter>,
+    ) -> Self {
+        let card = Self { name, key: secret.peer_key(), address, voter, signature: Signature([0; 64]) };
+        Self { signature: secret.sign(&card.digest(federation, broker)), ..card }
+    }
+
+    fn digest(&self, federation: FederationId, broker: BrokerId) -> Hash {
+        Hash::of("card", &(federation, broker, &self.name, self.key, &self.address, &self.voter))
+    }
+}
+
+impl Terms {
+    pub fn sign(self, federation: FederationId, root: &SecretKey) -> Invitation {
+        Invitation { terms: self, root: root.peer_key(), signature: root.sign(&self.digest(federation)) }
+    }
+
+    fn digest(&self, federation: FederationId) -> Hash {
+        Hash::of("invitation", &(federation, self))
+    }
+}
+
+impl Resolution {
+    pub fn approve(&self, federation: FederationId, broker: BrokerId, root: &SecretKey) -> Approval {
+        Approval { broker, root: root.peer_key(), signature: root.sign(&self.digest(federation)) }
+    }
+
+    fn digest(&self, federation: FederationId) -> Hash {
+        Hash::of("resolution", &(federation, self))
+    }
+}
+
+impl Action {
+    fn card(&self) -> Option<(BrokerId, &Card)> {
+        match self {
+            Self::Order { broker, order: Order::Enrol { card, .. } | Order::Rotate(_, card), .. } => {
+                Some((*broker, card))
+            }
+            Self::Join(invitation, card) => Some((invitation.terms.broker, card)),
+            _ => None,
+        }
+    }
+
+    /// The BLS keys that it would bring into the registry.
+    fn new_keys(&self) -> Vec<&Voter> {
+        match self {
+            Self::Order { order: Order::Rekey { witness, .. }, .. } => witness.iter().collect(),
+            Self::Resolve(resolution, _) => (resolution.decrees.iter())
+                .filter_map(
+                    |decree| if let Decree::Admit(broker) = decree { broker.witness.as_ref() } else { None },
+                )
+                .collect(),
+            _ => self.card().into_iter().flat_map(|(_, card)| &card.voter).collect(),
+        }
+    }
+
+    /// Whether every signature in it is good, but for a cosignature: a block's are checked together.
+    pub(crate) fn is_sound(&self, federation: FederationId) -> bool {
+        let card = |(broker, card): (_, &Card)| (card.key, card.digest(federation, broker), card.signature);
+        let mut claims = Vec::from_iter(self.card().map(card));
+        match self {
+            Self::Join(Invitation { terms, root, signature }, _) => {
+                claims.push((*root, terms.digest(federation), *signature));
+            }
+            Self::Resolve(resolution, approvals) => {
+                let digest = resolution.digest(federation);
+                claims.extend(approvals.iter().map(|approval| (approval.root, digest, approval.signature)));
+            }
+            _ => {}
+        }
+        (claims.is_empty() || all_signed(&claims)) && self.new_keys().into_iter().all(Voter::is_possessed)
+    }
+
+    /// The most that it can cost a seat, counted in ordinary transactions.
+    pub fn checks(&self) -> usize {
+        let besides_keys = match self {
+            Self::Cosign(..) => BLS_CHECKS,
+            Self::Resolve(_, approvals) => BLS_CHECKS + approvals.len(),
+            // A revocation changes the keepers of each of a peer's shards, and the rest look through a broker's peers.
+            Self::Order { .. } | Self::Join(..) => BLS_CHECKS,
+            Self::Filled(shards) => 2 + shards.len() / 8,
+            Self::Present(_) | Self::Leave | Self::Move(_) => 2,
+        };
+        besides_keys + BLS_CHECKS * self.new_keys().len()
+    }
+}

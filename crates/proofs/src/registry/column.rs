@@ -1,0 +1,218 @@
+//! Numbered rows under a Merkle root, cheap to clone and to change.
+//!
+//! Clones share all that neither has changed, and hashes are worked out only when they are asked for, so a
+//! change costs one path. A column with most of its rows hidden has the same root, and is the proof of the rest.
+
+use std::io::{self, Read, Write};
+use std::sync::{Arc, OnceLock};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::Hash;
+use crate::codec::{encode, invalid};
+
+/// Room for a million rows, and for the gaps between them.
+const NODES_MAX: usize = 4 << 20;
+
+/// No number is ever given out twice.
+#[derive(Clone, Debug)]
+pub struct Column<T> {
+    len: u32,
+    top: Link<T>,
+}
+
+type Link<T> = Option<Arc<Node<T>>>;
+
+#[derive(Clone, Debug)]
+struct Node<T> {
+    hash: OnceLock<Hash>,
+    kind: Kind<T>,
+}
+
+#[derive(Clone, Debug)]
+enum Kind<T> {
+    Row(Box<T>),
+    Fork([Link<T>; 2]),
+    Hidden,
+}
+
+impl<T> Default for Column<T> {
+    fn default() -> Self {
+        Self { len: 0, top: None }
+    }
+}
+
+fn link<T>(kind: Kind<T>) -> Link<T> {
+    match kind {
+        Kind::Fork([None, None]) => None,
+        kind => Some(Arc::new(Node { hash: OnceLock::new(), kind })),
+    }
+}
+
+fn hidden<T>(hash: Hash) -> Link<T> {
+    Some(Arc::new(Node { hash: hash.into(), kind: Kind::Hidden }))
+}
+
+fn levels(len: u32) -> u32 {
+    u64::from(len).next_power_of_two().ilog2()
+}
+
+impl<T: Clone + BorshSerialize> Column<T> {
+    /// How many numbers have been given out.
+    pub fn len(&self) -> u32 {
+        self.len
+    }
+
+    fn find(&self, number: u32) -> Option<&Kind<T>> {
+        let (mut node, mut level) = (self.top.as_ref().filter(|_| number < self.len)?, levels(self.len));
+        while let Kind::Fork(halves) = &node.kind {
+            level -= 1;
+            node = halves[(number >> level & 1) as usize].as_ref()?;
+        }
+        Some(&node.kind)
+    }
+
+    pub fn get(&self, number: u32) -> Option<&T> {
+        if let Kind::Row(row) = self.find(number)? { Some(row) } else { None }
+    }
+
+    /// Whether it shows neither that row, nor that there is none.
+    pub fn hides(&self, number: u32) -> bool {
+        matches!(self.find(number), Some(Kind::Hidden))
+    }
+
+    pub fn push(&mut self, row: T) -> u32 {
+        let number = self.len;
+        self.len = self.len.saturating_add(1);
+        if levels(self.len) > levels(number) {
+            self.top = link(Kind::Fork([self.top.take(), None]));
+        }
+        self.set(number, Some(row));
+        number
+    }
+
+    /// A number that has not been given out, or whose row is hidden, is left alone.
+    pub fn set(&mut self, number: u32, row: Option<T>) {
+        if number < self.len {
+            self.top = Self::with(&self.top, levels(self.len), number, row);
+        }
+    }
+
+    fn with(old: &Link<T>, level: u32, number: u32, row: Option<T>) -> Link<T> {
+        let mut halves = match old.as_ref().map(|node| &node.kind) {
+            Some(Kind::Hidden) => return old.clone(),
+            Some(Kind::Fork(halves)) => halves.clone(),
+            _ if level == 0 => return link(Kind::Row(Box::new(row?))),
+            _ => [None, None],
+        };
+        let half = &mut halves[(number >> (level - 1) & 1) as usize];
+        *half = Self::with(half, level - 1, number, row);
+        link(Kind::Fork(halves))
+    }
+
+    /// Each row that can be seen, in order, and a `None` for each part that is hidden.
+    fn walk(&self) -> impl Iterator<Item = Option<(u32, &T)>> {
+        let mut ahead = vec![(&self.top, 0)];
+        std::iter::from_fn(move || {
+            loop {
+                let (Some(node), number) = ahead.pop()? else { continue };
+                match &node.kind {
+                    Kind::Row(row) => return Some(Some((number, &**row))),
+                    Kind::Hidden => return Some(None),
+                    Kind::Fork([low, high]) => ahead.extend([(high, 2 * number + 1), (low, 2 * number)]),
+                }
+            }
+        })
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (u32, &T)> {
+        self.walk().flatten()
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.walk().all(|row| row.is_some())
+    }
+
+    pub fn root(&self) -> Hash {
+        Hash::of("column", &(self.len, Self::hash(&self.top)))
+    }
+
+    fn hash(link: &Link<T>) -> Hash {
+        let Some(node) = link else { return Hash::ZERO };
+        *node.hash.get_or_init(|| match &node.kind {
+            Kind::Row(row) => Hash::of("column row", &encode(row)),
+            Kind::Fork(halves) => Hash::of("column fork", &halves.each_ref().map(Self::hash)),
+            Kind::Hidden => unreachable!("a hidden node is made from its hash"),
+        })
+    }
+
+    /// The same column, with every row hidden but these.
+    pub fn showing(&self, numbers: impl IntoIterator<Item = u32>) -> Self {
+        let mut numbers: Vec<_> = numbers.into_iter().filter(|number| *number < self.len).collect();
+        numbers.sort_unstable();
+        Self { len: self.len, top: Self::show(&self.top, levels(self.len), &numbers) }
+    }
+
+    fn show(whole: &Link<T>, level: u32, numbers: &[u32]) -> Link<T> {
+        match &whole.as_ref()?.kind {
+            _ if numbers.is_empty() => hidden(Self::hash(whole)),
+            Kind::Fork([low, high]) => {
+                let split =
+                    numbers.split_at(numbers.partition_point(|number| number >> (level - 1) & 1 == 0));
+                link(Kind::Fork([Self::show(low, level - 1, split.0), Self::show(high, level - 1, split.1)]))
+            }
+            _ => whole.clone(),
+        }
+    }
+}
+
+impl<T: Clone + BorshSerialize> FromIterator<T> for Column<T> {
+    fn from_iter<I: IntoIterator<Item = T>>(rows: I) -> Self {
+        let mut column = Self::default();
+        rows.into_iter().for_each(|row| _ = column.push(row));
+        column
+    }
+}
+
+const EMPTY: u8 = 0;
+const HIDDEN: u8 = 1;
+const SHOWN: u8 = 2;
+
+impl<T: Clone + BorshSerialize> BorshSerialize for Column<T> {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.len.serialize(writer)?;
+        let mut ahead = vec![&self.top];
+        while let Some(link) = ahead.pop() {
+            match link.as_ref().map(|node| &node.kind) {
+                None => EMPTY.serialize(writer)?,
+                Some(Kind::Hidden) => (HIDDEN, Self::hash(link)).serialize(writer)?,
+                Some(Kind::Row(row)) => (SHOWN, row).serialize(writer)?,
+                Some(Kind::Fork([low, high])) => {
+                    SHOWN.serialize(writer)?;
+                    ahead.extend([high, low]);
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl<T: Clone + BorshDeserialize> BorshDeserialize for Column<T> {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (len, mut room) = (u32::deserialize_reader(reader)?, NODES_MAX);
+        Ok(Self { len, top: read(reader, levels(len), &mut room)? })
+    }
+}
+
+fn read<T: BorshDeserialize>(reader: &mut impl Read, level: u32, room: &mut usize) -> io::Result<Link<T>> {
+    *room = room.checked_sub(1).ok_or_else(|| invalid("a column is too large"))?;
+    let node = match u8::deserialize_reader(reader)? {
+        EMPTY => return Ok(None),
+        // Otherwise an empty part could pass for a hidden one.
+        HIDDEN => Some(Hash::deserialize_reader(reader)?).filter(|hash| *hash != Hash::ZERO).and_then(hidden),
+        SHOWN if level == 0 => link(Kind::Row(T::deserialize_reader(reader)?.into())),
+        SHOWN => link(Kind::Fork([read(reader, level - 1, room)?, read(reader, level - 1, room)?])),
+        _ => None,
+    };
+    node.map(Some).ok_or_else(|| invalid("a column is malformed"))
+}

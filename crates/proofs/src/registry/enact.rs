@@ -1,0 +1,246 @@
+//! How a block changes the registry: by its actions, in order, and then by the rules for presence and keepers.
+//!
+//! The right to act comes from the parent block's registry, so a revocation bites in the next block and no
+//! sooner. An action that is refused changes nothing.
+
+use super::rows::{BROKER_PEERS_MAX, PEERS_MAX, is_plain};
+use super::{
+    Account, Action, Approval, BROKERS_MAX, Broker, Card, Decree, Deed, Entry, Invitation, Order, Peer,
+    Presence, Refusal, Registry, Resolution,
+};
+use crate::codec::List;
+use crate::genesis::Settings;
+use crate::{BrokerId, Header, Height, Leaf, PeerId, PeerKey, Time};
+
+/// The registry as the block after `parent` has changed it so far.
+pub struct Draft<'a> {
+    pub(crate) parent: &'a Registry,
+    pub(crate) registry: Registry,
+    pub(crate) settings: Settings,
+    pub(crate) height: Height,
+    time: Time,
+    /// The peers that have become present in this block.
+    pub(super) arrivals: Vec<PeerId>,
+}
+
+fn unless(holds: bool, otherwise: Refusal) -> Result<(), Refusal> {
+    if holds { Ok(()) } else { Err(otherwise) }
+}
+
+fn with<T: Clone, const MAX: usize>(list: &[T], item: T) -> Result<List<T, MAX>, Refusal> {
+    List::new([list, &[item]].concat()).map_err(|_| Refusal::NoRoom)
+}
+
+impl Registry {
+    /// Starts on the block that is made at `time`, after `last`. This must be the registry that `last` left.
+    pub fn draft(&self, settings: Settings, last: &Leaf, time: Time) -> Draft<'_> {
+        let Header { height, brokers, .. } = last.header;
+        let mut registry = self.clone();
+        if settings.is_landmark(height) {
+            registry.rows.landmarks.open(last.id(), brokers, &self.rows.brokers);
+        }
+        Draft { parent: self, registry, settings, height: height.next(), time, arrivals: Vec::new() }
+    }
+
+    /// The registry after a block that committed `deeds`.
+    pub fn next(&self, settings: Settings, last: &Leaf, time: Time, deeds: &[Deed]) -> Self {
+        let mut draft = self.draft(settings, last, time);
+        deeds.iter().for_each(|deed| _ = draft.enact(deed));
+        draft.expire();
+        draft.reassign();
+        draft.registry
+    }
+
+    /// The broker that stands behind a transaction, whether or not that will commit.
+    pub fn sponsor(&self, signer: &PeerKey, action: Option<&Action>) -> Option<BrokerId> {
+        let (broker, root) = match action {
+            Some(Action::Order { broker, .. }) => (*broker, *signer),
+            Some(Action::Join(invitation, _)) => (invitation.terms.broker, invitation.root),
+            Some(Action::Resolve(_, approvals)) => {
+                approvals.first().map(|first| (first.broker, first.root))?
+            }
+            _ => return self.index.keys.get(signer).map(|(writer, _)| writer.broker),
+        };
+        self.is_root(broker, &root).then_some(broker)
+    }
+
+    /// Whether `action` is a cosignature that its broker has given already. Each of a broker's peers may send one.
+    pub fn has_heard(&self, signer: &PeerKey, action: &Action) -> bool {
+        let (Action::Cosign(height, _), Some(broker)) = (action, self.sponsor(signer, None)) else {
+            return false;
+        };
+        self.rows.landmarks.is_signed_by(broker, *height)
+    }
+
+    fn is_root(&self, broker: BrokerId, key: &PeerKey) -> bool {
+        self.broker(broker).is_some_and(|broker| broker.root == *key)
+            && self.account(broker).is_some_and(|account| !account.is_removed)
+    }
+}
+
+impl Draft<'_> {
+    /// A cosignature is taken on trust here. [`Self::forged_cosignatures`] finds the bad ones.
+    pub fn enact(&mut self, deed: &Deed) -> Result<(), Refusal> {
+        let before = self.registry.clone();
+        self.attempt(deed).inspect_err(|_| self.registry = before)
+    }
+
+    fn attempt(&mut self, Deed { signer, read_height, action }: &Deed) -> Result<(), Refusal> {
+        let own = self.parent.find(signer).filter(|(_, peer)| peer.address.is_some());
+        let own = own.map(|(id, peer)| (id, peer.broker)).ok_or(Refusal::NotEnrolled);
+        match &**action {
+            Action::Order { broker, sequence, order } => {
+                unless(self.parent.is_root(*broker, signer), Refusal::NotRoot)?;
+                let account = self.account(*broker)?;
+                unless(account.sequence == *sequence, Refusal::OutOfTurn)?;
+                self.put_account(*broker, Account { sequence: sequence + 1, ..account });
+                self.obey(*broker, order)
+            }
+            Action::Join(invitation, card) => self.admit(signer, invitation, card),
+            Action::Resolve(resolution, approvals) => self.resolve(resolution, approvals),
+            Action::Present(epoch) => self.hear_from(own?.0, *read_height, Presence::Present(*epoch)),
+            Action::Leave => self.hear_from(own?.0, *read_height, Presence::Leaving(self.height)),
+            Action::Move(address) => self.readdress(own?.0, |peer| peer.address = Some(address.clone())),
+            Action::Filled(shards) => self.filled(own?.0, shards),
+            Action::Cosign(height, signature) => {
+                let broker = self.cosigner(signer, *height)?;
+                self.registry.rows.landmarks.cosign(broker, signature)
+            }
+        }
+    }
+
+    /// The broker that `signer` cosigns for, if its key is still the one that the landmark's table has.
+    pub(crate) fn cosigner(&self, signer: &PeerKey, height: Height) -> Result<BrokerId, Refusal> {
+        let broker = self.parent.find(signer).ok_or(Refusal::NotEnrolled)?.1.broker;
+        let has_key = self.parent.broker(broker).is_some_and(|broker| broker.witness.is_some());
+        let is_wanted = has_key && self.registry.rows.landmarks.wants(broker, height);
+        let is_unchanged = self.parent.account(broker).is_some_and(|account| account.amended <= height);
+        unless(is_wanted && is_unchanged, Refusal::Needless).map(|()| broker)
+    }
+
+    fn account(&self, broker: BrokerId) -> Result<Account, Refusal> {
+        self.registry.account(broker).filter(|account| !account.is_removed).cloned().ok_or(Refusal::NoSuch)
+    }
+
+    fn put_account(&mut self, broker: BrokerId, account: Account) {
+        self.registry.rows.accounts.set(broker.0, Some(account));
+    }
+
+    pub(super) fn edit(&mut self, id: PeerId, edit: impl FnOnce(&mut Entry)) -> Result<(), Refusal> {
+        let mut entry = self.registry.entry(id).ok_or(Refusal::NoSuch)?.clone();
+        edit(&mut entry);
+        self.registry.put(id, Some(Entry { changed: self.height, ..entry }));
+        Ok(())
+    }
+
+    /// Changes how a peer is reached, which its fellow keepers must hear of.
+    fn readdress(&mut self, id: PeerId, edit: impl FnOnce(&mut Peer)) -> Result<(), Refusal> {
+        self.stir(id);
+        self.edit(id, |entry| edit(&mut entry.peer))
+    }
+
+    fn obey(&mut self, broker: BrokerId, order: &Order) -> Result<(), Refusal> {
+        let own =
+            |id: &PeerId| self.registry.peer(*id).filter(|peer| peer.broker == broker).ok_or(Refusal::NoSuch);
+        match order {
+            Order::Enrol { card, may_write } => self.enrol(broker, card, *may_write),
+            Order::Revoke(id) => {
+                own(id)?;
+                self.revoke(*id);
+                Ok(())
+            }
+            Order::Rotate(id, Card { name, key, address, voter, .. }) => {
+                let old = own(id)?.clone();
+                unless(old.key == *key || self.registry.find(key).is_none(), Refusal::Taken)?;
+                let (name, voter, address) = (name.clone(), voter.clone(), address.clone().or(old.address));
+                self.readdress(*id, |peer| *peer = Peer { name, key: *key, address, voter, ..old })
+            }
+            Order::Rekey { root, witness } => {
+                self.amend(broker, |broker| (broker.root, broker.witness) = (*root, witness.clone()))
+            }
+        }
+    }
+
+    fn admit(&mut self, signer: &PeerKey, invitation: &Invitation, card: &Card) -> Result<(), Refusal> {
+        let Invitation { terms, root, .. } = invitation;
+        unless(self.parent.is_root(terms.broker, root) && terms.key == *signer, Refusal::NotRoot)?;
+        unless(self.time < terms.expires, Refusal::Expired)?;
+        unless(terms.may_vote || card.voter.is_none(), Refusal::MayNotVote)?;
+        let account = self.account(terms.broker)?;
+        let spent: Vec<_> =
+            account.spent.iter().copied().filter(|(_, expires)| self.time < *expires).collect();
+        unless(spent.iter().all(|(key, _)| *key != terms.key), Refusal::Spent)?;
+        self.put_account(
+            terms.broker,
+            Account { spent: with(&spent, (terms.key, terms.expires))?, ..account },
+        );
+        self.enrol(terms.broker, card, terms.may_write)
+    }
+
+    fn enrol(&mut self, broker: BrokerId, card: &Card, may_write: bool) -> Result<(), Refusal> {
+        let (registry, Card { name, key, address, voter, .. }) = (&mut self.registry, card.clone());
+        unless(registry.find(&key).is_none(), Refusal::Taken)?;
+        let has_room = registry.index.keys.len() < PEERS_MAX && registry.rows.peers.len() < u32::MAX;
+        unless(has_room && registry.peers_of(broker).count() < BROKER_PEERS_MAX, Refusal::NoRoom)?;
+        let peer = Peer { name, key, broker, address, may_write, voter };
+        registry.add(Entry { changed: self.height, ..Entry::new(peer, Presence::Never) });
+        Ok(())
+    }
+
+    fn revoke(&mut self, id: PeerId) {
+        let shards = self.registry.shards_kept_by(id).to_vec();
+        self.registry.put(id, None);
+        shards.into_iter().for_each(|shard| self.dismiss(id, shard));
+    }
+
+    fn amend(&mut self, id: BrokerId, edit: impl FnOnce(&mut Broker)) -> Result<(), Refusal> {
+        let (account, was) = (self.account(id)?, self.registry.broker(id).ok_or(Refusal::NoSuch)?.clone());
+        let mut broker = was.clone();
+        edit(&mut broker);
+        self.put_account(id, Account { amended: self.height, ..account });
+        self.registry.rows.brokers.set(id.0, Some(broker));
+        self.registry.rows.landmarks.amend(self.height, id, Some(was));
+        Ok(())
+    }
+
+    fn resolve(&mut self, resolution: &Resolution, approvals: &[Approval]) -> Result<(), Refusal> {
+        unless(self.registry.resolutions() == resolution.sequence, Refusal::OutOfTurn)?;
+        // A second in one block would be judged by stakes that the first may have changed.
+        unless(self.parent.resolutions() == resolution.sequence, Refusal::OutOfTurn)?;
+        let stake = |id: BrokerId| self.parent.broker(id).map_or(0, |broker| u64::from(broker.stake));
+        let good = approvals.iter().filter(|approval| self.parent.is_root(approval.broker, &approval.root));
+        let signed: u64 = good.map(|approval| stake(approval.broker)).sum();
+        let total: u64 = self.parent.brokers().map(|(_, broker)| u64::from(broker.stake)).sum();
+        let is_each_once = approvals.is_sorted_by(|a, b| a.broker < b.broker);
+        unless(is_each_once && 3 * signed > 2 * total, Refusal::TooFewApprovals)?;
+        self.registry.rows.head.resolutions += 1;
+        resolution.decrees.iter().try_for_each(|decree| self.decree(decree))?;
+        unless(!self.registry.line().is_empty(), Refusal::NoVoters)
+    }
+
+    fn decree(&mut self, decree: &Decree) -> Result<(), Refusal> {
+        let rows = &mut self.registry.rows;
+        match decree {
+            Decree::Admit(broker) => {
+                let is_new = rows.brokers.iter().all(|(_, other)| other.name != broker.name);
+                unless(is_new && is_plain(&broker.name), Refusal::Taken)?;
+                unless((rows.brokers.len() as usize) < BROKERS_MAX, Refusal::NoRoom)?;
+                rows.accounts.push(Account { amended: self.height, ..Account::default() });
+                rows.landmarks.amend(self.height, BrokerId(rows.brokers.push(broker.clone())), None);
+            }
+            Decree::Remove(id) => {
+                self.amend(*id, |broker| (broker.stake, broker.witness) = (0, None))?;
+                self.put_account(*id, Account { is_removed: true, ..self.account(*id)? });
+                let peers: Vec<_> = self.registry.peers_of(*id).map(|(peer, _)| peer).collect();
+                peers.into_iter().for_each(|peer| self.revoke(peer));
+            }
+            Decree::Stake(id, stake) => self.amend(*id, |broker| broker.stake = *stake)?,
+            Decree::Declare(namespace) => {
+                let is_new = rows.head.namespaces.iter().all(|other| other.name != namespace.name);
+                unless(is_new && is_plain(&namespace.name), Refusal::Taken)?;
+                rows.head.namespaces = with(&rows.head.namespaces, namespace.clone())?;
+            }
+        }
+        Ok(())
+    }
+}

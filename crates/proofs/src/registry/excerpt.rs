@@ -1,0 +1,96 @@
+//! A few of the registry's rows, with the proof that a certified header commits to them.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::{Registry, Rows};
+use crate::{BadProof, BrokerId, Header, PeerId, PeerKey, Shard, Writer};
+
+/// What an excerpt is about. Every one also shows the namespaces, and the next resolution's number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Topic {
+    /// The peer with this key, and its broker.
+    Peer(PeerKey),
+    /// The same, and every keeper of that peer's shards.
+    Place(PeerKey),
+    Keepers(Shard),
+    Writer(Writer),
+    /// A broker, its account and all of its peers.
+    Broker(BrokerId),
+    Brokers,
+}
+
+/// A claim about some rows.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Excerpt(Rows);
+
+/// The rows of a topic.
+#[derive(Default)]
+struct Wanted {
+    brokers: Vec<u32>,
+    accounts: Vec<u32>,
+    peers: BTreeSet<PeerId>,
+    shards: Vec<Shard>,
+}
+
+impl Registry {
+    fn wanted(&self, topic: Topic) -> Wanted {
+        let mut wanted = Wanted::default();
+        match topic {
+            Topic::Peer(key) | Topic::Place(key) => {
+                if let Some((id, peer)) = self.find(&key) {
+                    (wanted.brokers, wanted.peers) = (vec![peer.broker.0], [id].into());
+                    wanted
+                        .shards
+                        .extend(self.shards_kept_by(id).iter().filter(|_| topic == Topic::Place(key)));
+                }
+            }
+            Topic::Keepers(shard) => wanted.shards.push(shard),
+            Topic::Writer(Writer { broker, peer }) => {
+                (wanted.brokers, wanted.peers) = (vec![broker.0], [peer].into())
+            }
+            Topic::Broker(broker) => {
+                (wanted.brokers, wanted.accounts) = (vec![broker.0], vec![broker.0]);
+                wanted.peers.extend(self.peers_of(broker).map(|(id, _)| id));
+            }
+            Topic::Brokers => {
+                wanted.brokers.extend(0..self.rows.brokers.len().min(super::BROKERS_MAX as u32))
+            }
+        }
+        wanted.peers.extend(wanted.shards.iter().flat_map(|shard| self.keeper_ids(*shard)));
+        wanted
+    }
+
+    pub fn excerpt(&self, topic: Topic) -> Excerpt {
+        let (wanted, rows) = (self.wanted(topic), &self.rows);
+        Excerpt(Rows {
+            head: rows.head.clone(),
+            brokers: rows.brokers.showing(wanted.brokers),
+            accounts: rows.accounts.showing(wanted.accounts),
+            peers: rows.peers.showing(wanted.peers.iter().map(|id| id.0)),
+            keepers: rows.keepers.showing(wanted.shards.iter().map(|shard| shard.0.into())),
+            landmarks: rows.landmarks.hidden(),
+        })
+    }
+
+    /// The same registry, with only its brokers in sight.
+    pub(crate) fn only_brokers(&self) -> Self {
+        Self::of(self.excerpt(Topic::Brokers).0)
+    }
+}
+
+impl Excerpt {
+    /// Rows are found by number, so that a key is *not* enrolled cannot be proved, and nor can it that a
+    /// broker has no more peers. Every other row of the topic is shown, or is shown not to exist.
+    pub fn check(self, header: &Header, topic: Topic) -> Result<Registry, BadProof> {
+        let registry = Registry::of(self.0);
+        BadProof::unless(registry.root() == header.registry, "these rows are of another registry")?;
+        let (wanted, rows) = (registry.wanted(topic), &registry.rows);
+        let is_all_there = wanted.brokers.iter().all(|id| !rows.brokers.hides(*id))
+            && wanted.accounts.iter().all(|id| !rows.accounts.hides(*id))
+            && wanted.peers.iter().all(|id| !rows.peers.hides(id.0))
+            && wanted.shards.iter().all(|shard| !rows.keepers.hides(shard.0.into()));
+        BadProof::unless(is_all_there, "a row that was asked for is left out").map(|()| registry)
+    }
+}

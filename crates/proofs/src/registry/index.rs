@@ -1,0 +1,82 @@
+//! Ways to find peers without looking at them all. They follow from the rows, and are changed only with them.
+
+use imbl::{HashMap, OrdSet};
+
+use super::{Entry, Presence, Registry, Rows};
+use crate::committee::SEATS;
+use crate::{BrokerId, PeerId, PeerKey, Writer};
+
+pub const ANYONE: [PeerId; 2] = [PeerId(0), PeerId(u32::MAX)];
+
+#[derive(Clone, Debug, Default)]
+pub struct Index {
+    /// With whether each may write, so that a booking needs one look.
+    pub keys: HashMap<PeerKey, (Writer, bool)>,
+    by_broker: OrdSet<(BrokerId, PeerId)>,
+    /// These three hold only the peers that are present.
+    pub by_presence: OrdSet<(Presence, PeerId)>,
+    pub by_load: OrdSet<(BrokerId, u32, PeerId)>,
+    by_seat: OrdSet<(u8, PeerId)>,
+}
+
+fn seat(id: PeerId) -> u8 {
+    (id.0 as usize % SEATS) as u8
+}
+
+/// Moves one item, if it has changed.
+fn refile<T: Ord + Clone>(set: &mut OrdSet<T>, [old, new]: [Option<T>; 2]) {
+    if old != new {
+        old.and_then(|old| set.remove(&old));
+        new.and_then(|new| set.insert(new));
+    }
+}
+
+impl Index {
+    fn change(&mut self, id: PeerId, entries: [Option<&Entry>; 2]) {
+        let keys = entries.map(|entry| {
+            entry.map(|Entry { peer, .. }| {
+                (peer.key, (Writer { broker: peer.broker, peer: id }, peer.may_write))
+            })
+        });
+        if let [old, new] = keys
+            && old != new
+        {
+            old.and_then(|(key, _)| self.keys.remove(&key));
+            self.keys.extend(new);
+        }
+        refile(&mut self.by_broker, entries.map(|entry| Some((entry?.peer.broker, id))));
+        let present = entries.map(|entry| entry.filter(|entry| entry.presence.is_present()));
+        refile(&mut self.by_presence, present.map(|entry| Some((entry?.presence, id))));
+        refile(&mut self.by_load, present.map(|entry| Some((entry?.peer.broker, entry?.load(), id))));
+        refile(&mut self.by_seat, present.map(|entry| entry.map(|_| (seat(id), id))));
+    }
+}
+
+impl Registry {
+    pub(super) fn of(rows: Rows) -> Self {
+        let mut index = Index::default();
+        rows.peers.iter().for_each(|(id, entry)| index.change(PeerId(id), [None, Some(entry)]));
+        Self { rows, index }
+    }
+
+    pub(super) fn add(&mut self, entry: Entry) {
+        self.index.change(PeerId(self.rows.peers.len()), [None, Some(&entry)]);
+        self.rows.peers.push(entry);
+    }
+
+    pub(super) fn put(&mut self, id: PeerId, entry: Option<Entry>) {
+        self.index.change(id, [self.rows.peers.get(id.0), entry.as_ref()]);
+        self.rows.peers.set(id.0, entry);
+    }
+
+    pub fn peers_of(&self, broker: BrokerId) -> impl Iterator<Item = (PeerId, &Entry)> {
+        let ids = self.index.by_broker.range((broker, ANYONE[0])..=(broker, ANYONE[1]));
+        ids.filter_map(|(_, id)| Some((*id, self.entry(*id)?)))
+    }
+
+    /// The present peers that `seat` passes each block to.
+    pub fn fed_by(&self, seat: usize) -> impl Iterator<Item = (PeerId, &Entry)> {
+        let ids = self.index.by_seat.range((seat as u8, ANYONE[0])..=(seat as u8, ANYONE[1]));
+        ids.filter_map(|(_, id)| Some((*id, self.entry(*id)?)))
+    }
+}

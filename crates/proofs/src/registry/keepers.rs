@@ -1,0 +1,221 @@
+//! Who keeps each shard. No peer has a say in it.
+//!
+//! Each block looks at a few shards in turn. One that is short of present keepers gets more at once. Otherwise
+//! a keeper is added if it would spread the shard over more brokers, or take work from a busier peer, and the
+//! keeper that it replaces is let go only once it has said that it holds the shard.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use super::index::ANYONE;
+use super::{Draft, Entry, Keepers, Peer, Refusal};
+use crate::codec::List;
+use crate::{BrokerId, Hash, PeerId, Shard, Shards};
+
+/// How many shards each block looks at, and how many brokers' peers it considers for them.
+const SHARDS_A_BLOCK: usize = 64;
+const BROKERS_A_BLOCK: usize = 64;
+/// Bounds on the moves that only even the load out: in a block, and to one peer at a time.
+const MOVES_A_BLOCK: usize = 16;
+const FILLING_MAX: usize = 8;
+
+/// A keeper, or a peer that could be one.
+#[derive(Clone, Copy)]
+struct Hand {
+    id: PeerId,
+    broker: BrokerId,
+    load: u32,
+    filling: usize,
+}
+
+impl Entry {
+    /// A peer that takes shards and never fills them goes to the back of the queue.
+    pub(super) fn load(&self) -> u32 {
+        self.shards.len() as u32 + u32::from(self.lapses)
+    }
+
+    fn hand(&self, id: PeerId) -> Hand {
+        Hand { id, broker: self.peer.broker, load: self.load(), filling: self.filling.len() }
+    }
+}
+
+/// How ill a keeper suits a shard: by how many places its broker has there, and then by how much it keeps.
+fn strain(hand: &Hand, keepers: &[Hand]) -> (usize, u32) {
+    (keepers.iter().filter(|other| other.broker == hand.broker).count(), hand.load)
+}
+
+impl Draft<'_> {
+    fn set_keepers(&mut self, shard: Shard, peers: impl IntoIterator<Item = PeerId>) {
+        let keepers = Keepers { peers: List::first_of(peers), changed: self.height };
+        self.registry.rows.keepers.set(shard.0.into(), Some(keepers));
+    }
+
+    /// Lets the other keepers of `id`'s shards know that something about it has changed.
+    pub(super) fn stir(&mut self, id: PeerId) {
+        for shard in self.registry.shards_kept_by(id).to_vec() {
+            self.set_keepers(shard, self.registry.keeper_ids(shard).to_vec());
+        }
+    }
+
+    fn appoint(&mut self, id: PeerId, shard: Shard) {
+        let height = self.height;
+        self.set_keepers(shard, [self.registry.keeper_ids(shard), &[id]].concat());
+        _ = self.edit(id, |entry| {
+            entry.shards = List::first_of(BTreeSet::from_iter(entry.shards.iter().copied().chain([shard])));
+            entry.filling = List::first_of(entry.filling.iter().copied().chain([(shard, height)]));
+        });
+    }
+
+    pub(super) fn dismiss(&mut self, id: PeerId, shard: Shard) {
+        let others: Vec<_> =
+            self.registry.keeper_ids(shard).iter().copied().filter(|other| *other != id).collect();
+        self.set_keepers(shard, others);
+        _ = self.edit(id, |entry| {
+            entry.shards = List::first_of(entry.shards.iter().copied().filter(|other| *other != shard));
+            entry.filling =
+                List::first_of(entry.filling.iter().copied().filter(|(other, _)| *other != shard));
+        });
+    }
+
+    pub(super) fn filled(&mut self, id: PeerId, shards: &[Shard]) -> Result<(), Refusal> {
+        let (filled, mut is_news) = (BTreeSet::from_iter(shards), false);
+        self.edit(id, |entry| {
+            let left =
+                List::first_of(entry.filling.iter().copied().filter(|(shard, _)| !filled.contains(shard)));
+            is_news = left != entry.filling;
+            (entry.filling, entry.lapses) = (left, 0);
+        })?;
+        if is_news { Ok(()) } else { Err(Refusal::Needless) }
+    }
+
+    pub(super) fn reassign(&mut self) {
+        let (count, mut moves) = (self.settings.shards.count(), MOVES_A_BLOCK);
+        let mut hands = self.candidates();
+        let first = (self.height.0 % count as u64) as usize * SHARDS_A_BLOCK;
+        for shard in (first..first + SHARDS_A_BLOCK.min(count)).map(|turn| Shard((turn % count) as u16)) {
+            let mut keepers = self.thin_out(shard);
+            let places = usize::from(self.settings.keepers_per_shard);
+            while let Some((best, hand)) =
+                self.best_for(shard, &keepers, &hands, moves > 0 && keepers.len() == places)
+            {
+                moves -= usize::from(keepers.len() == places);
+                self.appoint(hand.id, shard);
+                hands[best] = Hand { load: hand.load + 1, filling: hand.filling + 1, ..hand };
+                keepers.push(hands[best]);
+            }
+        }
+    }
+
+    /// Those who have just arrived, and the least busy peers of the next few brokers. A broker that enrols more
+    /// peers has no more of them considered.
+    fn candidates(&mut self) -> Vec<Hand> {
+        let (by_load, head) = (&self.registry.index.by_load, &mut self.registry.rows.head);
+        let mut brokers = BTreeSet::new();
+        while brokers.len() < BROKERS_A_BLOCK
+            && let Some((next, ..)) =
+                by_load.get_next(&(head.considered, u32::MAX, ANYONE[1])).or(by_load.get_min())
+            && brokers.insert(*next)
+        {
+            head.considered = *next;
+        }
+        let each = usize::from(self.settings.keepers_per_shard) / brokers.len().max(1) + 1;
+        let idlest =
+            |broker| by_load.range((broker, 0, ANYONE[0])..=(broker, u32::MAX, ANYONE[1])).take(each);
+        let arrivals = self.arrivals.iter().take(BROKERS_A_BLOCK).copied();
+        let ids =
+            BTreeSet::from_iter(brokers.into_iter().flat_map(idlest).map(|(.., id)| *id).chain(arrivals));
+        let present =
+            |id| Some(self.registry.entry(id).filter(|entry| entry.presence.is_present())?.hand(id));
+        let mut hands: Vec<_> = ids.into_iter().filter_map(present).collect();
+        hands.sort_by_cached_key(|hand| Hash::of("keeper", &(self.height, hand.id)));
+        hands
+    }
+
+    /// Lets go of the keepers that `shard` can spare, and returns the present ones that are left.
+    fn thin_out(&mut self, shard: Shard) -> Vec<Hand> {
+        let (mut full, mut filling, mut absent, mut overdue) =
+            (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+        for (id, entry) in
+            self.registry.keeper_ids(shard).iter().filter_map(|id| Some((*id, self.registry.entry(*id)?)))
+        {
+            match entry.filling.iter().find(|(other, _)| *other == shard) {
+                _ if !entry.presence.is_present() => absent.push((entry.presence, id)),
+                Some((_, since)) if self.height.since(*since) > self.settings.presence_blocks() => {
+                    overdue.push(id)
+                }
+                Some(_) => filling.push(entry.hand(id)),
+                None => full.push(entry.hand(id)),
+            }
+        }
+        let places = usize::from(self.settings.keepers_per_shard);
+        // The absent may come back with their rows, so they stay for as long as no one has replaced them.
+        absent.sort_unstable();
+        absent.truncate(absent.len().saturating_sub(places.saturating_sub(full.len())));
+        absent.into_iter().for_each(|(_, id)| self.dismiss(id, shard));
+        for id in overdue {
+            self.dismiss(id, shard);
+            _ = self.edit(id, |entry| entry.lapses = entry.lapses.saturating_add(1));
+        }
+        while full.len() > places
+            && let Some(worst) = (0..full.len()).rev().max_by_key(|place| strain(&full[*place], &full))
+        {
+            self.dismiss(full.remove(worst).id, shard);
+        }
+        [full, filling].concat()
+    }
+
+    /// The candidate that `shard` should gain, if it is short, or if it `may_move` and would be better off.
+    fn best_for(
+        &self,
+        shard: Shard,
+        keepers: &[Hand],
+        hands: &[Hand],
+        may_move: bool,
+    ) -> Option<(usize, Hand)> {
+        let (listed, is_short) =
+            (self.registry.keeper_ids(shard), keepers.len() < self.settings.keepers_per_shard.into());
+        if !(is_short || may_move) || listed.len() == usize::from(u8::MAX) {
+            return None;
+        }
+        // Each broker's places here, and the load of its busiest keeper.
+        let mut brokers = BTreeMap::<BrokerId, (usize, u32)>::new();
+        for keeper in keepers {
+            let (places, load) = brokers.entry(keeper.broker).or_default();
+            (*places, *load) = (*places + 1, keeper.load.max(*load));
+        }
+        let worst = brokers.values().copied().max().unwrap_or_default();
+        let suited = hands.iter().enumerate().filter_map(|(place, hand)| {
+            let (places, load) = brokers.get(&hand.broker).copied().unwrap_or_default();
+            let strain = (places + 1, hand.load + 1);
+            let is_better = hand.filling < FILLING_MAX && strain < worst.max((places + 1, load));
+            ((is_short || is_better) && !listed.contains(&hand.id)).then_some((strain, place))
+        });
+        suited.min().map(|(_, place)| (place, hands[place]))
+    }
+}
+
+/// Fills each shard's first places with the peers that keep least. A broker gets a second place in a shard only
+/// once every broker has had a first, so enrolling many peers buys it nothing.
+pub fn first(peers: &[Peer], shards: Shards, places: usize) -> Vec<List<PeerId, 255>> {
+    let reachable = (0..).map(PeerId).zip(peers).filter(|(_, peer)| peer.address.is_some());
+    let mut queue: BTreeSet<_> =
+        reachable.map(|(id, peer)| (0, Hash::of("keeper", &id), id, peer.broker)).collect();
+    let fill = |shard: Shard| {
+        let mut chosen = Vec::new();
+        let mut placed = HashMap::<BrokerId, usize>::new();
+        for turn in 0..places {
+            let free = queue.iter().filter(|(.., broker)| {
+                let count = placed.entry(*broker).or_default();
+                let has_a_turn = *count == turn;
+                *count += usize::from(has_a_turn);
+                has_a_turn
+            });
+            let picked: Vec<_> = free.take(places - chosen.len()).copied().collect();
+            picked.iter().for_each(|candidate| _ = queue.remove(candidate));
+            chosen.extend(picked);
+        }
+        let requeued = |&(load, _, id, broker)| (load + 1, Hash::of("keeper", &(id, shard)), id, broker);
+        queue.extend(chosen.iter().map(requeued));
+        List::first_of(chosen.iter().map(|(_, _, id, _)| *id))
+    };
+    shards.all().map(fill).collect()
+}

@@ -1,0 +1,258 @@
+//! The brokers, their stake, their peers, who is present, who keeps what, and who may write what.
+//!
+//! It changes only by certified [`Action`]s and by rules that every block applies, so all who follow the log
+//! derive the same one. Only the pool holds it whole. Anyone else is sent an [`Excerpt`] of the rows that it
+//! needs, which is the same registry with the other rows hidden.
+
+mod action;
+mod column;
+mod enact;
+mod excerpt;
+mod index;
+mod keepers;
+mod presence;
+mod rows;
+
+use std::collections::BTreeSet;
+use std::io::{self, Read, Write};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+pub use self::action::{Action, Approval, Card, Decree, Deed, Invitation, Order, Refusal, Resolution, Terms};
+pub(crate) use self::column::Column;
+pub use self::enact::Draft;
+pub use self::excerpt::{Excerpt, Topic};
+use self::index::Index;
+pub use self::presence::{Presence, Stake};
+use self::rows::Keepers;
+pub use self::rows::{Account, BROKERS_MAX, Broker, Entry, Name, Namespace, Peer, Right, Sharing, Voter};
+use crate::codec::List;
+use crate::landmark::Landmarks;
+use crate::{BrokerId, Contact, Epoch, Hash, Height, Key, PeerId, PeerKey, Shard, Shards, Writer};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadRegistry {
+    #[error("{0} is listed twice")]
+    Twice(String),
+    #[error("peer {0} belongs to a broker that is not listed")]
+    NoSuchBroker(Name),
+    #[error("{0} cannot be a broker's or a namespace's name: use letters, digits, '-', '_' and '.'")]
+    BadName(Name),
+    #[error("no broker with stake has a peer that can vote and be reached")]
+    NoVoters,
+    #[error("{0} has not proved that its voting or witness key is its own")]
+    NotPossessed(Name),
+    #[error("there are too many brokers, peers or namespaces")]
+    TooLarge,
+}
+
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+struct Head {
+    namespaces: List<Namespace, 255>,
+    /// The number that the next resolution must bear.
+    resolutions: u64,
+    /// The last broker whose peers were considered for shards.
+    considered: BrokerId,
+}
+
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+struct Rows {
+    head: Head,
+    brokers: Column<Broker>,
+    accounts: Column<Account>,
+    peers: Column<Entry>,
+    keepers: Column<Keepers>,
+    landmarks: Landmarks,
+}
+
+/// Cheap to clone. One that came of an [`Excerpt`] knows only the rows that were shown.
+#[derive(Clone, Debug, Default)]
+pub struct Registry {
+    rows: Rows,
+    index: Index,
+}
+
+impl Registry {
+    /// Makes a first registry, in which every peer that can be reached is present, and every shard has its keepers.
+    pub fn found(
+        brokers: Vec<Broker>,
+        peers: Vec<Peer>,
+        namespaces: Vec<Namespace>,
+        shards: Shards,
+        keepers_per_shard: u8,
+    ) -> Result<Self, BadRegistry> {
+        check_names(brokers.iter().map(|broker| &broker.name))?;
+        check_names(namespaces.iter().map(|namespace| &namespace.name))?;
+        if brokers.len() > BROKERS_MAX || peers.len() > rows::PEERS_MAX {
+            return Err(BadRegistry::TooLarge);
+        }
+        let witnesses = brokers.iter().map(|broker| (&broker.name, &broker.witness));
+        let mut keys = witnesses.chain(peers.iter().map(|peer| (&peer.name, &peer.voter)));
+        if let Some((name, _)) = keys.find(|(_, key)| key.as_ref().is_some_and(|key| !key.is_possessed())) {
+            return Err(BadRegistry::NotPossessed(name.clone()));
+        }
+
+        let keepers = keepers::first(&peers, shards, keepers_per_shard.into());
+        let mut kept = vec![Vec::new(); peers.len()];
+        for (shard, keepers) in shards.all().zip(&keepers) {
+            keepers.iter().for_each(|keeper| kept[keeper.0 as usize].push(shard));
+        }
+        let namespaces = List::new(namespaces).map_err(|_| BadRegistry::TooLarge)?;
+        let rows = Rows {
+            head: Head { namespaces, ..Head::default() },
+            accounts: brokers.iter().map(|_| Account::default()).collect(),
+            brokers: brokers.into_iter().collect(),
+            keepers: keepers.into_iter().map(|peers| Keepers { peers, changed: Height(0) }).collect(),
+            ..Rows::default()
+        };
+        let mut registry = Self { rows, index: Index::default() };
+        for (peer, shards) in peers.into_iter().zip(kept) {
+            if registry.broker(peer.broker).is_none() {
+                return Err(BadRegistry::NoSuchBroker(peer.name));
+            }
+            if registry.find(&peer.key).is_some() {
+                return Err(BadRegistry::Twice(peer.key.to_string()));
+            }
+            let presence = if peer.address.is_some() { Presence::Present(Epoch(0)) } else { Presence::Never };
+            registry.add(Entry { shards: List::first_of(shards), ..Entry::new(peer, presence) });
+        }
+        if registry.line().is_empty() { Err(BadRegistry::NoVoters) } else { Ok(registry) }
+    }
+
+    pub fn root(&self) -> Hash {
+        let Rows { head, brokers, accounts, peers, keepers, landmarks } = &self.rows;
+        let columns = [brokers.root(), accounts.root(), peers.root(), keepers.root(), landmarks.root()];
+        Hash::of("registry", &(head, columns))
+    }
+
+    /// Whether no row is hidden. This looks at them all.
+    pub fn is_whole(&self) -> bool {
+        let Rows { head: _, brokers, accounts, peers, keepers, landmarks } = &self.rows;
+        brokers.is_whole()
+            && accounts.is_whole()
+            && peers.is_whole()
+            && keepers.is_whole()
+            && landmarks.is_whole()
+    }
+
+    pub fn broker(&self, id: BrokerId) -> Option<&Broker> {
+        self.rows.brokers.get(id.0)
+    }
+
+    pub fn brokers(&self) -> impl Iterator<Item = (BrokerId, &Broker)> {
+        self.rows.brokers.iter().map(|(id, broker)| (BrokerId(id), broker))
+    }
+
+    /// The root of the broker table alone, which is all that a landmark is checked against.
+    pub fn brokers_root(&self) -> Hash {
+        self.rows.brokers.root()
+    }
+
+    pub(crate) fn broker_table(&self) -> &Column<Broker> {
+        &self.rows.brokers
+    }
+
+    pub(crate) fn landmarks(&self) -> &Landmarks {
+        &self.rows.landmarks
+    }
+
+    pub fn account(&self, id: BrokerId) -> Option<&Account> {
+        self.rows.accounts.get(id.0)
+    }
+
+    /// A revoked peer has none, and its number is never used again.
+    pub fn entry(&self, id: PeerId) -> Option<&Entry> {
+        self.rows.peers.get(id.0)
+    }
+
+    pub fn peer(&self, id: PeerId) -> Option<&Peer> {
+        self.entry(id).map(|entry| &entry.peer)
+    }
+
+    pub fn peers(&self) -> impl Iterator<Item = (PeerId, &Peer)> {
+        self.rows.peers.iter().map(|(id, entry)| (PeerId(id), &entry.peer))
+    }
+
+    pub fn namespaces(&self) -> &[Namespace] {
+        &self.rows.head.namespaces
+    }
+
+    /// The number that the next [`Resolution`] must bear.
+    pub fn resolutions(&self) -> u64 {
+        self.rows.head.resolutions
+    }
+
+    pub fn find(&self, key: &PeerKey) -> Option<(PeerId, &Peer)> {
+        let (Writer { peer: id, .. }, _) = *self.index.keys.get(key)?;
+        Some((id, self.peer(id)?))
+    }
+
+    /// Who `key` writes as, if it may write at all.
+    pub fn writer(&self, key: &PeerKey) -> Option<Writer> {
+        self.index.keys.get(key).and_then(|(writer, may_write)| may_write.then_some(*writer))
+    }
+
+    pub fn right(&self, broker: BrokerId, key: &Key) -> Right {
+        let namespace = key.namespace();
+        match namespace.strip_prefix('@') {
+            Some(owner) if self.broker(broker).is_some_and(|broker| *broker.name == *owner) => Right::Own,
+            Some(_) => Right::None,
+            None => (self.namespaces().iter().find(|shared| *shared.name == *namespace))
+                .map_or(Right::None, |shared| Right::Shared(shared.sharing)),
+        }
+    }
+
+    /// The keepers of `shard` that are present or, if none is, all of them.
+    pub fn keepers(&self, shard: Shard) -> impl Iterator<Item = Contact> {
+        let all = self.keeper_ids(shard).iter().filter_map(|id| self.entry(*id));
+        let is_deserted = !all.clone().any(|entry| entry.presence.is_present());
+        all.filter(move |entry| is_deserted || entry.presence.is_present())
+            .filter_map(|entry| entry.peer.contact())
+    }
+
+    /// The keepers of every shard whose keepers have changed at `height` or since, each once.
+    pub fn keepers_changed_from(&self, height: Height) -> impl Iterator<Item = Contact> {
+        let changed = self.rows.keepers.iter().filter(|(_, keepers)| keepers.changed >= height);
+        let ids: BTreeSet<_> = changed.flat_map(|(_, keepers)| &keepers.peers).collect();
+        ids.into_iter().filter_map(|id| self.peer(*id)?.contact())
+    }
+
+    fn keeper_ids(&self, shard: Shard) -> &[PeerId] {
+        self.rows.keepers.get(shard.0.into()).map_or(&[], |keepers| &keepers.peers)
+    }
+
+    pub fn shards_kept_by(&self, peer: PeerId) -> &[Shard] {
+        self.entry(peer).map_or(&[], |entry| &entry.shards)
+    }
+
+    /// The last block that changed `entry`, or who else keeps its shards.
+    pub fn place_changed(&self, entry: &Entry) -> Height {
+        let shards = entry.shards.iter().filter_map(|shard| self.rows.keepers.get(shard.0.into()));
+        shards.map(|keepers| keepers.changed).fold(entry.changed, Height::max)
+    }
+}
+
+fn check_names<'a>(names: impl Iterator<Item = &'a Name>) -> Result<(), BadRegistry> {
+    let mut seen = BTreeSet::new();
+    for name in names {
+        if !rows::is_plain(name) {
+            return Err(BadRegistry::BadName(name.clone()));
+        }
+        if !seen.insert(name) {
+            return Err(BadRegistry::Twice(name.to_string()));
+        }
+    }
+    Ok(())
+}
+
+impl BorshSerialize for Registry {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.rows.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Registry {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        Rows::deserialize_reader(reader).map(Self::of)
+    }
+}

@@ -1,0 +1,130 @@
+//! What the registry says of each broker, peer and namespace.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::Presence;
+use crate::bls::{BlsSignature, VotingKey, VotingSecret};
+use crate::codec::{List, Text};
+use crate::{Address, BrokerId, Contact, Height, PeerId, PeerKey, Shard, Shards, Time};
+
+pub const BROKERS_MAX: usize = 65_535;
+pub const PEERS_MAX: usize = 1_000_000;
+/// So that no one broker can fill the registry.
+pub const BROKER_PEERS_MAX: usize = 4096;
+
+pub type Name = Text<64>;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Broker {
+    pub name: Name,
+    pub root: PeerKey,
+    pub stake: u32,
+    /// The long-lived key that it cosigns landmarks with.
+    pub witness: Option<Voter>,
+}
+
+/// A key that a broker has enrolled. One that only writes, as a program's does, needs no address.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Peer {
+    pub name: Name,
+    pub key: PeerKey,
+    pub broker: BrokerId,
+    pub address: Option<Address>,
+    pub may_write: bool,
+    pub voter: Option<Voter>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Voter {
+    pub key: VotingKey,
+    pub possession: BlsSignature,
+}
+
+/// A namespace that any broker may write.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Namespace {
+    pub name: Name,
+    pub sharing: Sharing,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Sharing {
+    Open,
+    /// Only a live row's own broker, or the steward, may write over it.
+    Held {
+        steward: Option<BrokerId>,
+    },
+}
+
+/// What a broker may do with a key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Right {
+    Own,
+    Shared(Sharing),
+    None,
+}
+
+/// A broker's card is seldom changed, since newcomers must be told of each change. The rest is here.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Account {
+    /// The number that its next order must bear.
+    pub sequence: u64,
+    pub is_removed: bool,
+    /// The block that last changed its card.
+    pub(crate) amended: Height,
+    /// Invitations that have been used, each until it would have expired anyway.
+    pub(super) spent: List<(PeerKey, Time), BROKER_PEERS_MAX>,
+}
+
+/// A peer, and what the log has made of it.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Entry {
+    pub peer: Peer,
+    pub presence: Presence,
+    /// The block in which it was first present.
+    pub arrived: Height,
+    /// The block that last changed this entry.
+    pub changed: Height,
+    /// In order.
+    pub shards: List<Shard, { Shards::COUNT_MAX }>,
+    /// Those of its shards that it has not yet said that it holds, each with the block that assigned it.
+    pub filling: List<(Shard, Height), { Shards::COUNT_MAX }>,
+    /// How many shards it has been given in vain since it last filled one.
+    pub(super) lapses: u16,
+    /// The read height of its last word on its presence, so that an older word cannot overrule it.
+    pub(super) spoke_at: Height,
+}
+
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct Keepers {
+    pub peers: List<PeerId, 255>,
+    pub changed: Height,
+}
+
+impl Peer {
+    pub fn contact(&self) -> Option<Contact> {
+        Some(Contact { key: self.key, address: self.address.clone()? })
+    }
+}
+
+impl Voter {
+    pub fn of(secret: &VotingSecret) -> Self {
+        Self { key: secret.key(), possession: secret.prove_possession() }
+    }
+
+    pub fn is_possessed(&self) -> bool {
+        self.key.is_possessed(&self.possession)
+    }
+}
+
+impl Entry {
+    pub(super) fn new(peer: Peer, presence: Presence) -> Self {
+        let (arrived, changed, shards, filling, lapses, spoke_at) = Default::default();
+        Self { peer, presence, arrived, changed, shards, filling, lapses, spoke_at }
+    }
+}
+
+/// Whether a broker or a namespace may have this name.
+pub(super) fn is_plain(name: &Name) -> bool {
+    !name.is_empty() && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte))
+}

@@ -1,0 +1,161 @@
+//! What a peer tells the log of itself: that it is present or leaving, where it listens, which shards it has
+//! filled, and its broker's signature of each landmark.
+//!
+//! It says whatever its entry does not show yet, and says it again every few blocks until the entry does. So it
+//! needs no receipts, and says nothing more while the log stands still.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use proofs::codec::List;
+use proofs::registry::{Action, Presence};
+use proofs::transaction::{Offer, Transaction};
+use proofs::{Hash, Height, PeerKey, Shard, landmark};
+
+use super::Context;
+use super::place::{Enrolled, Place};
+use crate::effect::Effect;
+use crate::keeper;
+use crate::message::{Message, Submission};
+
+const REPEAT_BLOCKS: u64 = 4;
+/// Nothing shows a peer that its cosignature counted, so it is sent this often. Gatherers drop the spare one.
+const COSIGNINGS: u32 = 2;
+
+#[derive(Default)]
+pub struct Herald {
+    pub is_leaving: bool,
+    filled: BTreeSet<Shard>,
+    /// The height at which it last looked for something to say.
+    looked_at: Option<(Height, Height)>,
+    presence: Said,
+    address: Said,
+    shards: Said,
+    landmark: (Height, Said),
+}
+
+/// When something was last said, and how often running.
+#[derive(Default)]
+struct Said(Height, u32);
+
+/// A number below `bound`, which spreads what many peers would otherwise do at once.
+fn stagger(what: &impl borsh::BorshSerialize, bound: u64) -> u64 {
+    Hash::of("stagger", what).number() % bound.max(1)
+}
+
+impl Herald {
+    pub fn leave(&mut self) {
+        (self.is_leaving, self.looked_at, self.presence) = (true, None, Said::default());
+    }
+
+    /// The keeper's word that it serves these shards.
+    pub fn filled(&mut self, shards: &[Shard]) {
+        self.filled.extend(shards);
+    }
+
+    pub fn advance(&mut self, cx: &mut Context, place: &Place) {
+        let Some(enrolled) = place.enrolled.as_deref().filter(|_| !cx.chain.is_joining) else { return };
+        let (tip, entry) = (cx.chain.tip().height, &enrolled.entry);
+        if self.looked_at.replace((tip, entry.changed)) == Some((tip, entry.changed))
+            || entry.peer.address.is_none()
+        {
+            return;
+        }
+        let presence = self.presence_due(cx, enrolled);
+        self.presence.say(cx, place, presence);
+
+        let moved =
+            cx.me.options.address.clone().filter(|address| entry.peer.address.as_ref() != Some(address));
+        self.address.say(cx, place, moved.map(Action::Move));
+
+        let filling = entry.filling.iter().map(|(shard, _)| *shard);
+        let filled = std::mem::take(&mut self.filled);
+        let filled = List::first_of(filling.clone().filter(|shard| filled.contains(shard)));
+        self.shards.say(cx, place, (!filled.is_empty()).then_some(Action::Filled(filled)));
+        if !entry.filling.is_empty() {
+            cx.out.push(Effect::Keeper(keeper::Input::Filling(filling.collect())));
+        }
+        self.cosign(cx, place, enrolled);
+    }
+
+    /// A heartbeat is renewed in the middle third of its life, which leaves a third for it to get through.
+    fn presence_due(&self, cx: &Context, enrolled: &Enrolled) -> Option<Action> {
+        let (settings, tip) = (cx.federation().settings, cx.chain.tip().height);
+        let third = settings.presence_blocks() / 3;
+        match enrolled.entry.presence {
+            Presence::Present(_) if self.is_leaving => Some(Action::Leave),
+            _ if self.is_leaving => None,
+            Presence::Present(epoch)
+                if tip < settings.closing(epoch).plus(third + stagger(&cx.me.key, third)) =>
+            {
+                None
+            }
+            _ => Some(Action::Present(cx.chain.epoch())),
+        }
+    }
+
+    /// Brokers take turns, and then so do a broker's peers, of whom only the first need be heard.
+    fn cosign(&mut self, cx: &mut Context, place: &Place, enrolled: &Enrolled) -> Option<()> {
+        let (period, tip) = (cx.federation().settings.landmark_blocks(), cx.chain.tip().height);
+        let height = Height(tip.0 - tip.0 % period);
+        if self.landmark.0 != height {
+            self.landmark = (height, Said::default());
+        }
+        let turn =
+            stagger(&(enrolled.entry.peer.broker, height), period / 4) + 2 * stagger(&(cx.me.key, height), 4);
+        let said = &mut self.landmark.1;
+        let is_due =
+            height > Height(0) && tip.since(height) >= turn && said.1 < COSIGNINGS && said.may_repeat(tip);
+        let secret = cx.me.options.witness.as_ref().filter(|_| is_due && enrolled.broker.stake > 0)?;
+        enrolled.broker.witness.as_ref().filter(|witness| witness.key == secret.key())?;
+        let header = cx.chain.header(height)?;
+        let signature = secret.sign(&landmark::digest(cx.federation().id, header.id(), header.brokers));
+        said.say(cx, place, Some(Action::Cosign(height, signature)));
+        Some(())
+    }
+}
+
+impl Said {
+    fn may_repeat(&self, tip: Height) -> bool {
+        self.1 == 0 || tip.since(self.0) >= REPEAT_BLOCKS
+    }
+
+    fn say(&mut self, cx: &mut Context, place: &Place, action: Option<Action>) {
+        let tip = cx.chain.tip().height;
+        let Some(action) = action else { return self.1 = 0 };
+        if !self.may_repeat(tip) {
+            return;
+        }
+        let nonce = (u128::from(cx.random()) << 64 | u128::from(cx.random())).to_le_bytes();
+        let Ok(signed) = Offer::to_act(nonce, tip, action).sign(cx.federation().id, &cx.me.secret) else {
+            return;
+        };
+        // The seat that feeds us has a link to us and to the gatherers. It may be lying, so every other try avoids it.
+        match place.feeder(cx).filter(|_| self.1.is_multiple_of(2) && !cx.chain.is_member(&cx.me.key)) {
+            Some(feeder) => cx.out.send(feeder, Message::Relay(signed.transaction().clone())),
+            None => submit(cx, signed.transaction().clone(), self.1),
+        }
+        *self = Self(tip, self.1 + 1);
+    }
+}
+
+/// Hands it to one of the usual gatherers, or after many `tries` to any member.
+fn submit(cx: &mut Context, transaction: Arc<Transaction>, tries: u32) {
+    let (pool, known) = (cx.chain.latest_pool().clone(), cx.chain.tip().height);
+    let members = &pool.roster().members;
+    let gatherer = cx.pick(&members[..members.len().min(4 << tries.min(8))]).map(|member| member.contact.key);
+    let transactions = List::first_of([Submission { transaction, insist: false }]);
+    cx.out.send_all(gatherer, Message::Submit { known, transactions });
+}
+
+/// Passes on an enrolled peer's word about itself. Were each seat to gather these, each would send a batch a block.
+pub fn relay(
+    cx: &mut Context,
+    registry: &proofs::registry::Registry,
+    from: PeerKey,
+    transaction: Arc<Transaction>,
+) {
+    if transaction.signer == from && transaction.offer.action.is_some() && registry.find(&from).is_some() {
+        submit(cx, transaction, 0);
+    }
+}

@@ -1,0 +1,151 @@
+//! This peer's own place in the registry: its entry, its broker, and who else keeps its shards.
+//!
+//! A member of the pool reads that from its own state. Anyone else holds only those rows, proved, and asks for
+//! them again when the seat that feeds it says that they have changed. An older place never replaces a newer.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use proofs::registry::{Broker, Entry, Excerpt, Presence, Registry, Topic};
+use proofs::{Hash, Height, PeerId, PeerKey};
+
+use super::Context;
+use crate::effect::Effect;
+use crate::keeper;
+use crate::ledger::State;
+use crate::message::{AskId, Message, Question};
+use crate::time::{Tick, ms};
+
+pub const PLACE_ASK: AskId = AskId(3);
+const ASK_AGAIN: Duration = ms(400);
+/// A registry this far behind the tip is not believed, since it might have us free a shard that is ours.
+pub const STALE_BLOCKS: u64 = 8;
+/// No one feeds a peer that counts as absent, so one that goes unfed for this long asks how it stands.
+const UNFED_BLOCKS: u64 = 2;
+
+/// What the registry says of this peer.
+#[derive(Clone, Debug)]
+pub struct Enrolled {
+    pub id: PeerId,
+    pub entry: Entry,
+    pub broker: Broker,
+}
+
+#[derive(Default)]
+pub struct Place {
+    pub enrolled: Option<Arc<Enrolled>>,
+    /// The height of the last registry that was read, and of the last change to the place by then.
+    as_of: Height,
+    changed: Height,
+    /// Who fed us last, with which block, and when it said that the place had last changed.
+    feeder: Option<(PeerKey, Height, Height)>,
+    asked: Option<PeerKey>,
+    /// An answer that waits for its header.
+    offered: Option<(Height, Excerpt)>,
+    ask_at: Tick,
+    tries: u32,
+    /// How many registries running have lacked this peer.
+    omissions: u32,
+    /// The state whose keepers' addresses a member has learned, and the next pool by then.
+    learned: Option<(Height, Option<Hash>)>,
+}
+
+impl Place {
+    /// That cannot be proved, so nothing is done about it but to tell the operator.
+    pub fn seems_revoked(&self) -> bool {
+        self.omissions >= 4
+    }
+
+    pub fn fed(&mut self, cx: &Context, from: PeerKey, height: Height, changed: Height) {
+        if height <= cx.chain.tip().height && cx.chain.is_member(&from) {
+            self.feeder = Some((from, height, changed.min(height)));
+        }
+    }
+
+    /// A member that this peer has a link to already.
+    pub fn feeder(&self, cx: &Context) -> Option<PeerKey> {
+        self.feeder
+            .filter(|(_, height, _)| cx.chain.tip().height.since(*height) <= UNFED_BLOCKS)
+            .map(|(key, ..)| key)
+    }
+
+    pub fn hear(&mut self, from: PeerKey, height: Height, excerpt: Excerpt) {
+        if self.asked.take_if(|asked| *asked == from).is_some() {
+            self.offered = Some((height, excerpt));
+        }
+    }
+
+    /// `state` is the seat's, if it has one that is fresh.
+    pub fn advance(&mut self, cx: &mut Context, state: Option<&State>) {
+        if let Some(state) = state {
+            if self.learned.is_none_or(|(height, _)| height != state.id.height) {
+                self.learn_keepers(cx, state);
+                self.read(cx, &state.registry, state.id.height);
+            }
+            return;
+        }
+        let (tip, topic) = (cx.chain.tip().height, Topic::Place(cx.me.key));
+        if let Some((height, excerpt)) = self.offered.take_if(|(height, _)| *height <= tip)
+            && let Some(header) = cx.chain.header(height).filter(|_| tip.since(height) <= STALE_BLOCKS)
+            && let Ok(registry) = excerpt.check(&header, topic)
+        {
+            self.read(cx, &registry, height);
+        }
+        let feeder = self.feeder(cx);
+        let is_current = match self.feeder.filter(|_| feeder.is_some()) {
+            Some((.., changed)) => changed <= self.as_of,
+            None => tip.since(self.as_of) <= UNFED_BLOCKS,
+        };
+        if self.enrolled.is_some() && is_current {
+            self.tries = 0;
+        } else if !cx.chain.is_joining && (self.tries == 0 || cx.is_time(self.ask_at)) {
+            let pool = cx.chain.latest_pool().clone();
+            let anyone = cx.pick(&pool.roster().members).map(|member| member.contact.key);
+            self.asked = feeder.filter(|_| self.tries == 0).or(anyone);
+            self.ask_at = cx.wake_by(cx.now.tick + ASK_AGAIN * (1 + self.tries / 8).min(25));
+            self.tries += 1;
+            cx.out.send_all(
+                self.asked,
+                Message::Ask { id: PLACE_ASK, known: tip, question: Question::Registry(topic) },
+            );
+        }
+    }
+
+    /// A fold is too large for a link to take from a stranger. A roster may bring an old address back, so each
+    /// new one is followed by all of them.
+    fn learn_keepers(&mut self, cx: &mut Context, state: &State) {
+        let next_pool = state.header().next_pool;
+        let since = self.learned.replace((state.id.height, next_pool)).filter(|(_, old)| *old == next_pool);
+        let contacts =
+            state.registry.keepers_changed_from(since.map_or(Height(0), |(height, _)| height.next()));
+        contacts.for_each(|contact| cx.out.push(Effect::Learn(contact)));
+    }
+
+    fn read(&mut self, cx: &mut Context, registry: &Registry, height: Height) -> Option<()> {
+        let found = (height >= self.as_of).then(|| registry.find(&cx.me.key))?;
+        self.omissions = if found.is_some() { 0 } else { self.omissions.saturating_add(1) };
+        let (id, peer) = found?;
+        let (entry, broker) = (registry.entry(id)?, registry.broker(peer.broker)?);
+        let changed = registry.place_changed(entry);
+        self.as_of = height;
+        let is_same =
+            self.enrolled.as_ref().is_some_and(|old| old.broker == *broker) && changed == self.changed;
+        if is_same {
+            return None;
+        }
+        (self.changed, self.enrolled) =
+            (changed, Some(Arc::new(Enrolled { id, entry: entry.clone(), broker: broker.clone() })));
+        // A newcomer gets its first shards with its first heartbeat, and must not claim to serve before then.
+        if entry.presence != Presence::Never {
+            let shards: Vec<(_, Vec<_>)> =
+                entry.shards.iter().map(|shard| (*shard, registry.keepers(*shard).collect())).collect();
+            let mut met = BTreeSet::new();
+            let fellows =
+                shards.iter().flat_map(|(_, keepers)| keepers).filter(|fellow| met.insert(fellow.key));
+            fellows.for_each(|fellow| cx.out.push(Effect::Learn(fellow.clone())));
+            cx.out.push(Effect::Keeper(keeper::Input::Assigned { me: id, shards }));
+        }
+        Some(())
+    }
+}

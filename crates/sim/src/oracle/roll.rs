@@ -1,0 +1,63 @@
+//! Who is enrolled, by the actions that have committed. It checks that each was its signer's to take.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use proofs::registry::{Action, Deed, Order};
+use proofs::{BrokerId, Genesis, PeerId, PeerKey, Writer};
+
+pub struct Roll {
+    roots: Vec<PeerKey>,
+    /// With whether each may write.
+    peers: BTreeMap<PeerKey, (Writer, bool)>,
+    enrolled: u32,
+    invitations: BTreeSet<PeerKey>,
+}
+
+impl Roll {
+    pub fn new(genesis: &Genesis) -> Self {
+        let roots = genesis.registry().brokers().map(|(_, broker)| broker.root).collect();
+        let mut roll = Self { roots, peers: BTreeMap::new(), enrolled: 0, invitations: BTreeSet::new() };
+        genesis.registry().peers().for_each(|(_, peer)| roll.enrol(peer.broker, peer.key, peer.may_write));
+        roll
+    }
+
+    pub fn writer(&self, key: &PeerKey) -> Option<Writer> {
+        self.peers.get(key).and_then(|(writer, may_write)| may_write.then_some(*writer))
+    }
+
+    fn enrol(&mut self, broker: BrokerId, key: PeerKey, may_write: bool) {
+        let writer = Writer { broker, peer: PeerId(self.enrolled) };
+        assert!(self.peers.insert(key, (writer, may_write)).is_none(), "{key} is enrolled twice");
+        self.enrolled += 1;
+    }
+
+    /// Returns what kind of action it was.
+    pub fn take(&mut self, Deed { signer, action, .. }: &Deed) -> &'static str {
+        match &**action {
+            Action::Join(invitation, card) => {
+                let terms = invitation.terms;
+                assert_eq!(
+                    (invitation.root, terms.key),
+                    (self.roots[terms.broker.0 as usize], *signer),
+                    "a stranger joined"
+                );
+                assert!(self.invitations.insert(terms.key), "an invitation was used twice");
+                self.enrol(terms.broker, card.key, terms.may_write);
+                "action: join"
+            }
+            Action::Order { broker, order: Order::Revoke(peer), .. } => {
+                assert_eq!(self.roots[broker.0 as usize], *signer, "a stranger revoked a peer");
+                let revoked = self
+                    .peers
+                    .extract_if(.., |_, (writer, _)| *writer == Writer { broker: *broker, peer: *peer });
+                assert_eq!(revoked.count(), 1, "a broker revoked a peer that was not its own");
+                "action: revoke"
+            }
+            Action::Present(_) => "action: heartbeat",
+            Action::Leave => "action: leave",
+            Action::Filled(_) => "action: filled",
+            Action::Cosign(..) => "action: cosign",
+            other => panic!("no one in the simulation asks for {other:?}"),
+        }
+    }
+}
