@@ -133,6 +133,35 @@ fn the_window_is_exactly_64_blocks() {
     expect_to_see(&sights.map(String::from), plan);
 }
 
+/// Some seats give up on a round that others notarize. It is then not certified, and a leader can try to undo it.
+#[test]
+fn a_leader_cannot_pass_over_a_notarized_block() {
+    for seed in 1..=3 {
+        let plan = with_liar(seed, &[Lie::BadParent, Lie::NoVote]);
+        let faults = vec![Fault::Storm, Fault::OneWayPartition, Fault::CrashAfterVote];
+        pass(Plan { faults, blocks: 100, latency_ms: 400, rest_ms: 4000, ..plan });
+    }
+}
+
+#[test]
+fn a_peer_with_no_journal_never_falls_back_on_it() {
+    for seed in 1..=3 {
+        pass(Plan { faults: vec![Fault::EmptyDisk, Fault::Partition], rest_ms: 2000, ..calm(seed) });
+    }
+}
+
+/// Members with little stake come into the pool and leave it, and each time need its state.
+#[test]
+fn a_wrong_snapshot_is_not_taken() {
+    for seed in 1..=3 {
+        let mut plan = Plan { blocks: 100, rest_ms: 2000, ..with_liar(seed, &[Lie::Garbled]) };
+        plan.stakes.extend([60; 6]);
+        plan.peers.extend((4..10).map(|broker| Character { broker, ..Character::default() }));
+        (plan.settings.crew, plan.settings.epoch_blocks) = (1, 4);
+        assert!(pass(plan).count("sent: snapshot") > 0);
+    }
+}
+
 #[test]
 fn overload_is_turned_back_and_breaks_no_promise() {
     let plan = |seed| Plan { work: vec![Work::Overload], rest_ms: 50, ..calm(seed) };

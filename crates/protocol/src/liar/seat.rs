@@ -110,7 +110,7 @@ impl Liar {
             (Lie::BadTime, 1) => content.time = content.time + CLOCK_SKEW_MAX,
             (Lie::BadTime, _) => content.time = content.time + 3 * CLOCK_SKEW_MAX,
             // To build on an older block would undo those that came after it.
-            (Lie::BadParent, 0) if tip.id() != proposal.parent.1 => {
+            (Lie::BadParent, _) if tip.id() != proposal.parent.1 => {
                 proposal.parent = (tip.header.round, tip.id())
             }
             (Lie::BadParent, _) => proposal.parent = (tip.header.round.previous(), tip.parent()),

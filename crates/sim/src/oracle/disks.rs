@@ -20,6 +20,8 @@ struct Stored {
     unsynced: Vec<Written>,
     /// Its files have been tampered with since it was last opened.
     is_in_doubt: bool,
+    /// Its journal is known to lack no vote.
+    has_journal: bool,
 }
 
 enum Written {
@@ -38,6 +40,14 @@ impl Disks {
 
     pub fn has_share(&self, place: Place, block: BlockId) -> bool {
         self.0[&place].shares.contains_key(&block)
+    }
+
+    pub fn has_journal(&self, place: Place) -> bool {
+        self.0[&place].has_journal
+    }
+
+    pub fn complete(&mut self, place: Place) {
+        self.0.entry(place).or_default().has_journal = true;
     }
 
     pub fn is_settled(&self, place: Place) -> bool {
@@ -104,7 +114,8 @@ impl Oracle {
             let lost = stored.votes.difference(&votes).find(|vote| Some((vote.epoch, vote.round)) >= tip);
             assert_eq!(lost, None, "peer {place} lost a vote that it had synced");
         }
-        if std::mem::replace(stored, Stored { shares, votes, ..Stored::default() }).is_in_doubt {
+        let has_journal = journal.iter().any(|record| matches!(record, Record::Complete));
+        if std::mem::replace(stored, Stored { shares, votes, has_journal, ..Stored::default() }).is_in_doubt {
             self.audit();
         }
     }

@@ -15,7 +15,7 @@ use proofs::body::Body;
 use proofs::certificate::{BlockId, Evidence, Motion, Statement};
 use proofs::committee::SEATS;
 use proofs::pool::Pool;
-use proofs::{CertifiedHeader, Epoch, Genesis, Height, Leaf, PeerKey, codec};
+use proofs::{CertifiedHeader, Epoch, Genesis, Hash, Height, Leaf, PeerKey, codec};
 use protocol::effect::{Disk, Effect};
 use protocol::message::{Message, SeatMessage};
 use protocol::record::{Record, Shelved};
@@ -95,14 +95,14 @@ impl Oracle {
             }
             // Only a peer that the log is stuck without falls back on its journal.
             Effect::Send(_, Message::Seat(SeatMessage::Recall { .. })) => {
+                assert!(self.disks.has_journal(place), "peer {place} has no journal, and falls back on it");
                 self.votes.excuse(place, &std::mem::take(&mut self.machines[place].forgotten));
             }
             Effect::Send(_, Message::Receipts { advance, .. }) if !lies => {
                 self.expect_certified(advance.header.leaf.id(), "a gatherer sent a receipt");
             }
-            Effect::Disk(Disk::Shelve(Shelved::Share(leaf, _))) => {
-                self.leaves.entry(leaf.id()).or_insert_with(|| ((**leaf).clone(), now));
-            }
+            Effect::Disk(Disk::Shelve(Shelved::Share(leaf, _))) => self.note_decided(now, leaf),
+            Effect::Disk(Disk::Append(Record::Complete)) => self.disks.complete(place),
             Effect::Disk(Disk::Append(Record::Evidence(evidence))) => self.check_evidence(evidence),
             Effect::Keeper(protocol::keeper::Input::Certified(header)) => self.note_saved(header),
             Effect::Keeper(protocol::keeper::Input::Pool(pool)) => {
@@ -118,6 +118,22 @@ impl Oracle {
         assert_eq!(certified, Some(&block), "{who} for a block that {QUORUM} seats have not certified");
     }
 
+    /// A seat that had been given a wrong state would make another header of the same block.
+    fn note_decided(&mut self, now: u64, leaf: &Leaf) {
+        let inputs = |leaf: &Leaf| (leaf.parent(), leaf.header.round, leaf.header.time, leaf.header.body);
+        let id = leaf.id();
+        if !self.leaves.contains_key(&id) {
+            let mut rivals =
+                self.leaves.range(BlockId { root: Hash::ZERO, ..id }..).map(|(_, (rival, _))| rival);
+            assert_eq!(
+                rivals.find(|rival| inputs(rival) == inputs(leaf)),
+                None,
+                "seats disagree on {leaf:?}"
+            );
+            self.leaves.insert(id, (leaf.clone(), now));
+        }
+    }
+
     fn vote(&mut self, place: Place, statement: Statement) {
         let Suspect { key, lies, is_damaged, .. } = self.machines[place];
         if !lies {
@@ -128,8 +144,15 @@ impl Oracle {
             );
             // A closing block is notarized again without its contents. A vote that others recall has lost its piece.
             if let Motion::Notarize(block) = statement.motion
-                && self.leaves.get(&block).is_none_or(|(leaf, _)| leaf.header.round == statement.round)
+                && let (leaf, _) = self.leaves.get(&block).expect("an honest peer votes for what it decided")
+                && leaf.header.round == statement.round
             {
+                let parent = self.leaves.get(&leaf.parent()).map(|(parent, _)| &parent.header);
+                let is_justified = self.votes.has_skipped_between(parent, &leaf.header);
+                assert!(
+                    is_justified,
+                    "peer {place} sent {statement:?}, which passes over a round that was not skipped"
+                );
                 let has_pieces = is_damaged || self.disks.has_share(place, block);
                 assert!(has_pieces, "peer {place} sent {statement:?} before its pieces were synced");
             }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use proofs::certificate::{Motion, Statement};
 use proofs::pool::Pool;
-use proofs::{Epoch, PeerKey, Round};
+use proofs::{Epoch, Header, PeerKey, Round};
 
 use crate::network::Place;
 
@@ -54,6 +54,16 @@ impl Votes {
             assert_eq!(first, statement.motion, "round {} notarized two blocks", statement.round);
         }
         *seats
+    }
+
+    /// Whether a quorum has voted to skip each round between `parent`'s and `header`'s.
+    pub fn has_skipped_between(&self, parent: Option<&Header>, header: &Header) -> bool {
+        let after =
+            parent.filter(|parent| parent.epoch == header.epoch).map_or(Round(0), |parent| parent.round);
+        after.next().through(header.round.previous()).all(|round| {
+            let skip = Statement { epoch: header.epoch, round, motion: Motion::Skip };
+            self.tallies.get(&skip).is_some_and(|(_, seats)| *seats >= super::QUORUM)
+        })
     }
 
     pub fn cast_by(&self, place: Place) -> Vec<Statement> {
