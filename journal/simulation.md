@@ -1,0 +1,94 @@
+# The simulation
+
+## The problem
+
+The promises must hold through any mix of crashes, partitions and lies, and most mixes are too rare to meet with real
+processes. So `crates/sim` runs the code that ships in one thread, from a seed: nodes, keepers, the store on simulated
+files, and the client library on a paused Tokio clock. Every message goes through the codec.
+
+    cargo run --release -p harborline-sim -- 1 10000     # seeds 1 to 10,000; every hundredth has 300 peers
+    cargo run --release -p harborline-sim -- 46 --log debug
+
+A seed replays exactly, but only on the same code: any change to what peers send gives it another story. So a failing
+seed becomes a named test with a plan aimed at its cause, and that test must fail before the fix.
+
+## What the oracle believes
+
+The plain way is to check certificates and replay the clients' history. But a certificate is checked by the code under
+test, so a quorum of 100 would pass, and a history shows nothing of disks. The oracle instead watches every vote leave
+and counts seats itself, with 134, 64 and 200 ms written out again. At the first moment that a block has the votes,
+before anyone can hold its certificate, it rebuilds the block from honest disks and replays it in a plain model. Every
+header that a peer takes, and every read, listing, watch and receipt, is then compared with that.
+
+"Durable" could mean copying each disk, cutting its power and opening it, for each block. That is quadratic in a run's
+length, so we did not try it. The oracle notes what a store has called synced, and holds it to that each time that it is
+opened. Every run ends with a power loss on every machine.
+
+It shares with the system the draw, the coding of pieces and the signatures. A bug in those is for other tests to find.
+
+## Counting faulty seats
+
+A later epoch's crews are not known when the liars are cast. But a broker's stake is one stretch of the line, so it
+touches at most one more of the 200 parts than it fills. Liars get as much stake as that bound allows, a disk is
+spoiled only while the bound has room, and the oracle counts the real crews at every block. In 13 of the first 86 runs
+to pass, the count reached exactly 66. The price is that a disk is never spoiled while the liars are at their limit.
+
+## Liars
+
+A liar is a layer around an honest node and keeper, so the same 28 lies run in the simulator and in `dev --liars`.
+To split a vote, liars must all sign both of a leader's blocks. We could have given them a channel of their own. Instead
+the two blocks differ only in the last bit of their time, so whoever decides one can work out the other's root.
+
+## Speed
+
+Measured on an Intel Xeon (Emerald Rapids) VM that was busy with other work. With each distinct BLS check remembered,
+field arithmetic was still about half of a profile of 20 seeds. A stand-in signature scheme would be faster, but would
+not be the code that ships. So the memo notes who made each signature, and which signatures went into each sum: one that
+is what it claims to be needs no pairing, and any other gets the real check. Pairings fell to 2.5% of the profile, and
+real signing is now the largest part, at 25%. The memo is switched on for one thread at run time. A Cargo feature
+would have reached the shipped binary whenever the workspace was built as a whole. A test runs one plan with and without
+it, and compares every message.
+
+## What it found
+
+| seed | what went wrong | the fix |
+| --- | --- | --- |
+| 46 | A peer with an empty disk mended one block at a time, and asked itself first for the pieces that it lacked. It waited out a timeout for each, and after a minute had still not caught up with a log of 216 blocks. | 16 blocks at once, and a refusal moves on to the next holder. |
+| 257 | A watch from long ago went round all of a shard's keepers for each old write, and liars held each turn. It covered 39 heights in two minutes. | Each step takes every write in the next 32 blocks. |
+| none | A peer stopped mending at the first block dated after its own start. With its clock behind, as on a machine restored from an image, it said that it had caught up while it lacked pieces. | It also reckons its start from the tip's time. |
+
+We saw the third while reading the code for the first. About 400 seeds had passed over it, since nothing checked a
+peer's word that it had caught up. The oracle now does. No seed has broken one of the four promises.
+
+One check of ours was wrong: that every honest peer may vote again after the faults. It failed 12 of the first 99 seeds.
+A peer outside the pool has no need to, and did not try until it was drawn. The check is now of the pool's members.
+
+## Can it fail?
+
+A first trial of 13 planted bugs, each for a minute of the first seeds (32 to 60 of them):
+
+| planted bug | seeds that failed |
+| --- | --- |
+| a seat may contradict its own vote | 56 of 60 |
+| a restart forgets its votes | 11 of 42 |
+| a restarted peer votes at once | 1 of 34 |
+| a notarization passes for a certificate | 19 of 41 |
+| the leader's lot is not checked | 4 of 37 |
+| a block's time is not checked against the clock | 5 of 36 |
+| a read need not show the newest runs | 7 of 34 |
+| an id may be in the log twice | 59 of 60 |
+| the window is one block short | 7 of 38 |
+| a block may pass over a round that was not skipped | none; now `a_leader_cannot_pass_over_a_notarized_block` |
+| a peer with no journal falls back on it | none; now `a_peer_with_no_journal_never_falls_back_on_it` |
+| a snapshot is not checked | none; now `a_wrong_snapshot_is_not_taken` |
+| a step's changes are not compared with its header | none. The result has another root, so it is never used |
+
+Our wrong guess was that checking the promises is enough. Three of these bugs break one only after a further coincidence,
+so the oracle now also checks the rule that each of them broke. The first of the three still went unseen until messages
+took 400 ms: on a quick network, a block is certified before the next leader can pass over it.
+
+## What it leaves out
+
+Links, threads and redb, which the torture test covers. Rows imported at genesis. A client's header file, so a client's
+height is checked only within one life. A quorum whose clocks are far ahead: it would date a block then, and the log
+would wait for that time.
