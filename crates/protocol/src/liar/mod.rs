@@ -45,6 +45,7 @@ pub enum Lie {
     Garbled,
     BatchToSome,
     ForgedBatch,
+    FalseFold,
     NoCertificate,
     CertificateToSome,
     ForgedCertificate,
@@ -67,7 +68,7 @@ pub enum Lie {
 
 impl Lie {
     /// A peer that tells one of these counts towards the 66 faulty seats.
-    pub const OF_MEMBERS: [Self; 20] = {
+    pub const OF_MEMBERS: [Self; 21] = {
         use Lie::*;
         [
             TwoBlocks,
@@ -83,6 +84,7 @@ impl Lie {
             Garbled,
             BatchToSome,
             ForgedBatch,
+            FalseFold,
             NoCertificate,
             CertificateToSome,
             ForgedCertificate,

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use proofs::certificate::{BlockId, Motion, Statement, Vote};
 use proofs::codec::List;
+use proofs::fold::FoldResult;
 use proofs::{Hash, Leaf, PeerKey, Time};
 
 use super::{Liar, Lie};
@@ -27,7 +28,7 @@ impl Liar {
                 self.note_certificates(all, out);
                 &[NoCertificate, CertificateToSome, ForgedCertificate]
             }
-            Message::Seat(SeatMessage::Batch(_)) => &[BatchToSome, BatchToSome, ForgedBatch],
+            Message::Seat(SeatMessage::Batch(_)) => &[BatchToSome, BatchToSome, ForgedBatch, FalseFold],
             Message::Seat(SeatMessage::Step(_) | SeatMessage::Snapshot(_) | SeatMessage::Recalled { .. })
             | Message::Feed { .. }
             | Message::Receipts { .. }
@@ -79,13 +80,20 @@ impl Liar {
                 forged.statement.round = forged.statement.round.plus(self.below(2) as u32);
                 SeatMessage::Certificates(List::first_of([forged])).into()
             }
+            (Lie::FalseFold, Message::Seat(SeatMessage::Batch(batch))) => {
+                // Only seats that see its witness could tell.
+                let fold = batch.hearsay.first().copied().or_else(|| batch.folds.first()?.check().ok())?;
+                let hearsay = List::first_of([FoldResult { tree: fold.old_tree, ..fold }]);
+                SeatMessage::Batch(Arc::new(Batch { folds: List::default(), hearsay, ..Batch::clone(batch) }))
+                    .into()
+            }
             (_, Message::Seat(SeatMessage::Batch(batch))) => {
                 let forged = Batch {
                     transactions: List::first_of(
                         batch.transactions.iter().filter_map(|each| self.garble(each)),
                     ),
                     folds: List::first_of(batch.folds.iter().filter_map(|each| self.garble(each))),
-                    expires: batch.expires,
+                    ..Batch::clone(batch)
                 };
                 SeatMessage::Batch(Arc::new(forged)).into()
             }

@@ -1,10 +1,14 @@
 //! Batches: how transactions and folds reach the seats without passing through a leader.
+//!
+//! A fold's witness is most of what a seat is sent, and a block needs only its result. So only 133 of the seats
+//! get the witness, and the rest take the result as hearsay. Any quorum has 67 of those 133, and so an honest one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::codec::{List, encode, encoded_len, within};
+use proofs::committee::{QUORUM, SEATS, Seats};
 use proofs::fold::{Fold, FoldResult};
 use proofs::outcome::BLOCK_TRANSACTIONS_MAX;
 use proofs::transaction::{SignedTransaction, Transaction};
@@ -24,6 +28,9 @@ const STOCK_BYTES_MAX: usize = 128 << 20;
 const SENDER_BYTES_ASSURED: usize = 128 << 10;
 const SENDER_BATCHES_MAX: usize = 2048;
 
+/// Enough that more of them are in any quorum than may be faulty.
+const CHECKERS: usize = 2 * (SEATS - QUORUM) + 1;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct BatchId(pub Hash);
 
@@ -33,9 +40,11 @@ pub struct Batch {
     #[borsh(deserialize_with = "within::<_, _, { 2 + BLOCK_WEIGHT_MAX }>")]
     pub transactions: List<Arc<Transaction>, BLOCK_TRANSACTIONS_MAX>,
     pub folds: List<Arc<Fold>, 255>,
+    /// The results of more folds, without their witnesses.
+    pub hearsay: List<FoldResult, 255>,
 }
 
-/// A batch in which every signature and every fold is good.
+/// A batch in which every signature and every witness is good.
 #[derive(Debug)]
 pub struct CheckedBatch {
     id: BatchId,
@@ -45,13 +54,22 @@ pub struct CheckedBatch {
     weight: usize,
 }
 
+impl BatchId {
+    /// Whether the holder of `seats` must see this batch's witnesses before it votes for it.
+    pub fn is_checked_by(&self, seats: Seats) -> bool {
+        let first = (self.0.number() % SEATS as u64) as usize;
+        (first..first + CHECKERS).any(|seat| seats.contains(seat % SEATS))
+    }
+}
+
 impl Batch {
     pub fn check(self: Arc<Self>, federation: FederationId) -> Option<CheckedBatch> {
         // An action can be far dearer to check than to send.
         let checking = self.transactions.iter().map(|each| ledger::checking_weight(&each.offer));
         Some(checking.sum::<usize>()).filter(|weight| *weight <= BLOCK_WEIGHT_MAX)?;
         let transactions = SignedTransaction::verify_all(federation, self.transactions.to_vec())?;
-        let folds = self.folds.iter().map(|fold| fold.check().ok()).collect::<Option<_>>()?;
+        let folds = self.folds.iter().map(|fold| fold.check().ok());
+        let folds = folds.chain(self.hearsay.iter().copied().map(Some)).collect::<Option<_>>()?;
         Some(CheckedBatch::new(self, transactions, folds)).filter(|batch| batch.weight <= BLOCK_WEIGHT_MAX)
     }
 }
@@ -59,11 +77,8 @@ impl Batch {
 impl CheckedBatch {
     pub fn of(expires: Height, transactions: Vec<SignedTransaction>) -> Self {
         let sent = List::first_of(transactions.iter().map(|each| each.transaction().clone()));
-        Self::new(
-            Arc::new(Batch { expires, transactions: sent, folds: List::default() }),
-            transactions,
-            Vec::new(),
-        )
+        let batch = Batch { expires, transactions: sent, folds: List::default(), hearsay: List::default() };
+        Self::new(Arc::new(batch), transactions, Vec::new())
     }
 
     fn new(batch: Arc<Batch>, transactions: Vec<SignedTransaction>, folds: Vec<FoldResult>) -> Self {
@@ -92,6 +107,17 @@ impl CheckedBatch {
 
     pub fn weight(&self) -> usize {
         self.weight
+    }
+
+    /// Whether the holder of `seats` may vote for it, having checked this much.
+    pub fn suffices_for(&self, seats: Seats) -> bool {
+        self.batch.hearsay.is_empty() || !self.id.is_checked_by(seats)
+    }
+
+    /// The same batch, for seats that need not check its folds.
+    pub fn as_hearsay(&self) -> Arc<Batch> {
+        let hearsay = List::first_of(self.folds.iter().copied());
+        Arc::new(Batch { folds: List::default(), hearsay, ..Batch::clone(&self.batch) })
     }
 
     /// Whether `state`'s block, or one before it, took this batch.
@@ -128,8 +154,13 @@ impl Stock {
         self.batches.values()
     }
 
-    pub fn lacking(&self, ids: &[BatchId]) -> BatchIds {
-        List::first_of(ids.iter().copied().filter(|id| !self.batches.contains_key(id)))
+    /// The batch, if we have checked as much of it as the holder of `seats` must.
+    pub fn checked_for(&self, id: &BatchId, seats: Seats) -> Option<&Arc<CheckedBatch>> {
+        self.get(id).map(|stocked| &stocked.batch).filter(|batch| batch.suffices_for(seats))
+    }
+
+    pub fn lacking(&self, ids: &[BatchId], seats: Seats) -> BatchIds {
+        List::first_of(ids.iter().copied().filter(|id| self.checked_for(id, seats).is_none()))
     }
 
     pub fn hear(&mut self, cx: &mut Context, from: PeerKey, batch: Arc<Batch>) {
@@ -161,10 +192,12 @@ impl Stock {
     }
 
     pub fn add(&mut self, from: PeerKey, bytes: usize, batch: Arc<CheckedBatch>) {
-        if !self.batches.contains_key(&batch.id) {
+        if self.get(&batch.id).is_none_or(|held| batch.batch.hearsay.len() < held.batch.batch.hearsay.len()) {
             self.charge(from, bytes);
             self.arrivals += 1;
-            self.batches.insert(batch.id, Stocked { batch, from, bytes });
+            if let Some(replaced) = self.batches.insert(batch.id, Stocked { batch, from, bytes }) {
+                self.refund(replaced.from, replaced.bytes);
+            }
         }
     }
 
@@ -197,5 +230,19 @@ impl Stock {
 
     pub fn forgive(&mut self) {
         self.shunned.clear();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_quorum_can_be_made_of_liars_and_seats_that_did_not_check() {
+        for number in 0..1000u32 {
+            let id = BatchId(Hash::of("test", &number));
+            let unchecking = (0..SEATS).filter(|seat| !id.is_checked_by(Seats::from_iter([*seat]))).count();
+            assert_eq!(unchecking + 66, QUORUM - 1);
+        }
     }
 }

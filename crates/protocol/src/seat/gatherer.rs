@@ -1,6 +1,6 @@
 //! Gathering: from a client's submission to a batch at the seats, and from the certified block back to a receipt.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -36,7 +36,8 @@ struct Outgoing {
     /// The round that it was last offered to, and the one in which its holders were last sent word of it.
     offered: (Epoch, Round),
     reminded: (Epoch, Round),
-    sent_to: BTreeSet<PeerKey>,
+    /// Who has been sent it, and whether with its witnesses.
+    sent_to: BTreeMap<PeerKey, bool>,
 }
 
 #[derive(Default)]
@@ -141,8 +142,12 @@ impl Gatherer {
         {
             self.folding.insert(key, encoded_len(&fold));
             let (expires, federation) = (cx.chain.tip().height.plus(BATCH_LIFE_BLOCKS), cx.federation().id);
-            let batch =
-                Arc::new(Batch { expires, transactions: List::default(), folds: List::first_of([fold]) });
+            let batch = Arc::new(Batch {
+                expires,
+                transactions: List::default(),
+                folds: List::first_of([fold]),
+                hearsay: List::default(),
+            });
             cx.out.work(move || Done::Fold { shard: key.0, from, batch: batch.check(federation) });
         }
     }
@@ -176,7 +181,8 @@ impl Gatherer {
         let round = (committee.pool().epoch(), committee.round());
         let batch = Arc::new(batch);
         held.stock.add(cx.me.key, bytes, batch.clone());
-        let mut outgoing = Outgoing { batch, offered: round, reminded: round, sent_to: [cx.me.key].into() };
+        let mut outgoing =
+            Outgoing { batch, offered: round, reminded: round, sent_to: [(cx.me.key, true)].into() };
         outgoing.send(cx, committee);
         self.outgoing.push(outgoing);
     }
@@ -341,10 +347,19 @@ impl Gatherer {
 
 impl Outgoing {
     fn send(&mut self, cx: &mut Context, committee: &Committee) {
-        let seats = committee.members().into_iter().map(|id| committee.pool().key(id));
-        cx.out.send_all(
-            seats.filter(|seat| self.sent_to.insert(*seat)),
-            SeatMessage::Batch(self.batch.batch().clone()),
-        );
+        let (mut whole, mut hearsay) = (Vec::new(), Vec::new());
+        for member in committee.members() {
+            let needs_whole =
+                self.batch.folds().is_empty() || self.batch.id().is_checked_by(committee.seats_of(member));
+            let key = committee.pool().key(member);
+            if self.sent_to.get(&key).is_none_or(|has_whole| needs_whole && !has_whole) {
+                self.sent_to.insert(key, needs_whole);
+                if needs_whole { &mut whole } else { &mut hearsay }.push(key);
+            }
+        }
+        if !hearsay.is_empty() {
+            cx.out.send_all(hearsay, SeatMessage::Batch(self.batch.as_hearsay()));
+        }
+        cx.out.send_all(whole, SeatMessage::Batch(self.batch.batch().clone()));
     }
 }

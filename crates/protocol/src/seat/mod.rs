@@ -146,7 +146,9 @@ impl Seat {
                 held.blocks.serve(cx, from, after, to)
             }
             SeatMessage::Reminder(ids) => {
-                let lacking = held.stock.lacking(&ids);
+                let lacking = held
+                    .stock
+                    .lacking(&ids, self.duty.as_ref().map(|duty| duty.turn.seats).unwrap_or_default());
                 cx.out.send_all((!lacking.is_empty()).then_some(from), SeatMessage::WantBatches(lacking));
             }
             _ if message.epoch() == Some(self.epoch) => self.hear_on_duty(cx, from, message),

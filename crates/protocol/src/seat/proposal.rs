@@ -91,15 +91,21 @@ impl Proposed {
     /// Starts deciding the block once its parent's state and all of its batches are here.
     pub fn advance(&mut self, cx: &mut Context, blocks: &Blocks, stock: &Stock) {
         let (Stage::Waiting { ask_at }, Some(content)) = (self.stage, &self.proposal.content) else { return };
-        let batches =
-            content.batches.iter().map(|id| Some(stock.get(id)?.batch.clone())).collect::<Option<Vec<_>>>();
+        let batches = content
+            .batches
+            .iter()
+            .map(|id| stock.checked_for(id, self.seats).cloned())
+            .collect::<Option<Vec<_>>>();
         let (pool, leader) = (self.committee.pool().clone(), self.committee.leader());
         let Some(batches) = batches else {
             if cx.is_time(ask_at) {
                 // The leader first, and then whoever else may have told it that they hold them.
                 let is_first = ask_at == self.heard_at + BATCH_GRACE;
                 let holder = cx.pick(self.committee.holders()).filter(|_| !is_first).unwrap_or(&leader);
-                cx.out.send(pool.key(*holder), SeatMessage::WantBatches(stock.lacking(&content.batches)));
+                cx.out.send(
+                    pool.key(*holder),
+                    SeatMessage::WantBatches(stock.lacking(&content.batches, self.seats)),
+                );
                 self.stage = Stage::Waiting { ask_at: cx.wake_by(cx.now.tick + ASK_AGAIN) };
             }
             return;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofs::codec::List;
-use proofs::committee::Committee;
+use proofs::committee::{Committee, Seats};
 use proofs::pool::MemberId;
 use proofs::{PeerKey, Round};
 
@@ -25,6 +25,7 @@ pub struct Turn {
     pub committee: Committee,
     pub leader: PeerKey,
     pub is_on_duty: bool,
+    pub seats: Seats,
     pub entered_at: Tick,
     /// The block that this round should extend, once we have its state.
     pub parent: Option<Parent>,
@@ -55,6 +56,7 @@ impl Turn {
         Self {
             leader: committee.pool().key(committee.leader()),
             is_on_duty: committee.has(me),
+            seats: committee.seats_of(me),
             committee,
             entered_at: now,
             parent: None,
@@ -100,7 +102,10 @@ impl Turn {
             return;
         }
         (self.arrivals_told, self.tell_at) = (Some(stock.arrivals), None);
-        let untold = stock.all().map(|each| &each.batch).filter(|batch| self.told.insert(batch.id()));
+        let untold = stock
+            .all()
+            .map(|each| &each.batch)
+            .filter(|batch| batch.suffices_for(self.seats) && self.told.insert(batch.id()));
         let fresh =
             untold.filter(|batch| self.parent.as_ref().is_none_or(|parent| !batch.is_in(&parent.state)));
         let batches = List::first_of(fresh.map(|batch| batch.id()));
