@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use links::Incoming;
+use proofs::certificate::{Motion, Statement};
 use proofs::codec::{decode, encode};
 use proofs::genesis::Founding;
 use proofs::{Epoch, Genesis, Height, Round};
@@ -105,7 +106,14 @@ pub fn files(bytes: &[u8]) {
 
 pub fn file_seeds() -> Vec<Vec<u8>> {
     let genesis = &HISTORY.log.genesis;
-    let whole = [File::Genesis(genesis.to_file()), File::Founding(genesis.founding().clone())];
+    let certify = HISTORY.tip().sealed().votes.statement;
+    let contradicted = [certify, Statement { motion: Motion::Skip, ..certify }].map(Record::Vote);
+    let whole = [
+        File::Genesis(genesis.to_file()),
+        File::Founding(genesis.founding().clone()),
+        File::Journal(journal()),
+        File::Journal(contradicted.into()),
+    ];
     let damage = (0..5).map(|file| File::Damage(file, 20, vec![0xff; 8]));
-    whole.into_iter().chain(damage).chain([File::Journal(journal())]).map(|file| encode(&file)).collect()
+    whole.into_iter().chain(damage).map(|file| encode(&file)).collect()
 }

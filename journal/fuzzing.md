@@ -1,0 +1,63 @@
+# Fuzzing
+
+`cargo xtask fuzz` runs every target for ten minutes. All figures were measured, on an Intel Xeon (Emerald Rapids)
+VM that was busy with other work.
+
+## The problem
+
+Any peer may send any bytes. A decoder that is only fed noise is soon exhausted, while the dangerous code lies behind
+hashes and signatures that no fuzzer can forge. And a verifier that accepts a lie does not panic.
+
+## What we chose
+
+- **One true history.** `crates/hostile` makes six real blocks, with folds, a skipped round and an epoch's end. Every
+  seed is made from it by code, and whatever a verifier accepts is compared with it.
+- **The target signs for the fuzzer.** Offers, votes and proposals get a real signature from an enrolled liar, and
+  journals get real checksums. A build that skipped those checks would have been faster, but would not be what ships.
+- **Scripts for live roles.** A node hears the true history mixed with lies, waits and restarts, and must never
+  contradict its own vote or certify another log. A keeper's every answer must verify.
+- **The targets are a library**, so `cargo test` runs each on its seeds and 300 changes to them, in 3 s.
+
+## The last run
+
+At commit 03d2697, one core each for 600 s, with AddressSanitizer and overflow checks. An input is at most 16 KiB,
+one allocation 32 MB and the process 2 GB. Nothing failed.
+
+| target | starts from | runs |
+| --- | --- | --- |
+| frames | a link's fragments, cut anywhere | 4,738,452 |
+| messages | nearly every kind of message | 3,543,364 |
+| files | genesis, journal records and a damaged shelf, on which a node then starts | 1,865,783 |
+| headers | sealed headers, rosters, evidence, receipts, searches, consistency proofs | 3,238,580 |
+| transactions | batches and offers, which are then decided | 3,063,095 |
+| reads | proofs of keys, listings, changes and histories | 3,832,843 |
+| copies | folds, chunks, shares and bodies | 3,768,984 |
+| states | steps and snapshots, which are then applied | 2,780,322 |
+| keeper | scripts | 217,434 |
+| node | scripts | 11,628 |
+
+The five from `headers` to `states` share one function and differ in their seeds, so each strays into the others.
+The node manages about 20 runs a second, since each checks real BLS signatures. Ten more cores for 270 s added 58,665
+runs and found nothing, but that is still thin: the simulation is the better test of a seat.
+
+## What was found
+
+An earlier run of the same length found one thing. A journal that held both a certify and a skip vote for one round
+had both sent again at start. Only a peer that has voted twice already can have such a journal. It now sends
+neither, and that journal is a seed. No decoder or verifier panicked or accepted a lie.
+
+We had expected the memory limit to find small messages that cost a great deal. It found none, and reading found three:
+
+| input | cost | now |
+| --- | --- | --- |
+| a stranger's 8 KB question that names one shard 4,096 times | that shard's run, 4,096 times | once |
+| a broker's block of made-up proofs of holders, 1,024 keys through 1,024 runs each | 5.4 s for every seat | the table's root is checked first, and an offer shows no more holders than it has names |
+| heavy transactions, in queues that took turns by count | a light broker got one transaction in for each heavy one | turns by weight, and strangers are held to 16 KiB |
+
+True proofs can still cost a block 0.35 s with 32 unfolded runs, and 1.6 s with 190. The fuzzer missed all of these
+because its history is tiny and its inputs are short: it finds crashes, not costs.
+
+## Not fuzzed
+
+TLS and the greeting, redb's file and the rows in it, the HTTP gateway, settings files, and a live client, though
+every verifier that a client calls is.
