@@ -20,6 +20,7 @@ use crate::{At, Broker, Client, Error, Trouble};
 const REBUILT_MAX: u64 = 32;
 
 /// A place in the changes to a key or a folder. An error or a cancelled call leaves it where it was.
+#[derive(Clone)]
 pub struct Watch {
     client: Client,
     watched: Watched,

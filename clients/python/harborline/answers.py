@@ -1,0 +1,61 @@
+"""What the calls return. All of it has been proved against a certified block."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import Generic, TypeVar
+
+T = TypeVar("T")
+
+
+@dataclass(frozen=True)
+class Row:
+    key: str
+    value: bytes | None
+    """None only in a watch, where it means that the key was deleted."""
+    writer: str
+    """The broker that wrote it."""
+    written_at: int
+    """The height of the block that it was written in."""
+
+    @property
+    def text(self) -> str | None:
+        return None if self.value is None else self.value.decode()
+
+
+@dataclass(frozen=True)
+class Rows:
+    """A folder's rows or a watch's changes, with none left out up to `height`."""
+
+    height: int
+    rows: tuple[Row, ...]
+
+    def __iter__(self) -> Iterator[Row]:
+        return iter(self.rows)
+
+    def __len__(self) -> int:
+        return len(self.rows)
+
+
+@dataclass(frozen=True)
+class Receipt:
+    """Where in the log a write was saved."""
+
+    height: int
+    index: int
+    repeat: bool
+    """Whether an earlier call with the same request key had saved it already."""
+
+
+@dataclass(frozen=True)
+class Booking:
+    keys: tuple[str, ...]
+    value: bytes
+    receipt: Receipt
+
+
+@dataclass(frozen=True)
+class Done(Generic[T]):
+    value: T
+    """What the transaction's function returned."""
+    receipt: Receipt | None
+    """None if there was nothing to write."""

@@ -1,0 +1,193 @@
+"""One broker's connection to a federation. Any number of threads may share it."""
+
+import json
+import tomllib
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from contextlib import suppress
+from datetime import timedelta
+from os import PathLike
+from pathlib import Path
+from typing import Self, TypeVar
+
+from . import _core
+from .answers import Booking, Done, Receipt, Row, Rows
+from .errors import HarborlineError, Taken
+
+T = TypeVar("T")
+Slot = str | Sequence[str]
+"""One key, or several that are booked all together or not at all."""
+Value = str | bytes
+
+
+def connect(peer: str | PathLike[str], *, patience: float = 60) -> "Broker":
+    """Acts for the broker whose peer's folder this is. That peer need not be running.
+
+    A call goes on trying for `patience` seconds.
+    """
+    folder = Path(peer)
+    settings = tomllib.loads((folder / "settings.toml").read_text())
+    secrets = tomllib.loads((folder / "secrets.toml").read_text())
+    pin = folder / "pin"
+    return Broker(
+        (folder / "genesis").read_bytes(),
+        bytes.fromhex(secrets["identity"]),
+        contacts=settings.get("contacts", ()),
+        pin=pin.read_bytes() if pin.exists() else None,
+        # The peer's gateway keeps this file too, so a program starts from the highest block that either has seen.
+        header_file=folder / "data" / "gateway.header",
+        patience=patience,
+    )
+
+
+class Transaction:
+    """One attempt. Its reads are all of one height, and it commits only if none of them has changed."""
+
+    def __init__(self, core: _core.Transaction) -> None:
+        self._core = core
+
+    def get(self, key: str) -> bytes | None:
+        return self._core.get([key])[0]
+
+    def get_all(self, keys: Iterable[str]) -> Sequence[bytes | None]:
+        """Reads them all in one round trip."""
+        return self._core.get(tuple(keys))
+
+    def list(self, folder: str) -> dict[str, bytes]:
+        """Every key directly in `folder`. Any other write there before this commits is a conflict."""
+        return dict(self._core.list(folder))
+
+    def put(self, key: str, value: Value) -> None:
+        self._core.put(key, _bytes(value))
+
+    def delete(self, key: str) -> None:
+        self._core.delete(key)
+
+
+class Watch:
+    """The changes to a key or a folder, in order. An exception leaves it where it was."""
+
+    def __init__(self, core: _core.Watch, height: int) -> None:
+        self._core = core
+        self.height = height
+        """A new watch after this height misses nothing and repeats nothing."""
+
+    def next(self, timeout: float | None = None) -> Rows:
+        """Waits for at least one change, and raises `TimeoutError` after `timeout` seconds without one."""
+        changes = self._core.next(None if timeout is None else timedelta(seconds=timeout))
+        if changes is None:
+            raise TimeoutError(f"no change was heard of in {timeout} s")
+        self.height = changes[0]
+        return _rows(changes)
+
+    def __iter__(self) -> Self:
+        return self
+
+    def __next__(self) -> Rows:
+        return self.next()
+
+
+class Broker:
+    """A write that is given a `request_key` takes effect once, however often and wherever it is asked for."""
+
+    def __init__(
+        self,
+        genesis: bytes,
+        secret: bytes,
+        *,
+        contacts: Sequence[str] = (),
+        pin: bytes | None = None,
+        header_file: str | PathLike[str] | None = None,
+        patience: float = 60,
+    ) -> None:
+        """For a program that has a genesis file and an enrolled key's 32-byte seed. Most use `connect`."""
+        kept = None if header_file is None else Path(header_file)
+        self._core = _core.Connection(genesis, secret, contacts, pin, kept, timedelta(seconds=patience))
+
+    def height(self) -> int:
+        """The newest certified block that peers can show."""
+        return self._core.height()
+
+    def get(self, key: str, *, min_height: int = 0) -> Row | None:
+        """The key's newest value. That it has none is proved too."""
+        return next(iter(_rows(self._core.get([key], min_height, False))), None)
+
+    def list(self, folder: str, *, min_height: int = 0) -> Rows:
+        """Every key directly in `folder`, in order."""
+        return _rows(self._core.list(folder, min_height))
+
+    def watch(self, path: str, *, after: int | None = None) -> Watch:
+        """Follows a key, or a folder with its final slash, from just after a height or from now."""
+        after = self.height() if after is None else after
+        return Watch(self._core.watch(path, after), after)
+
+    def book(
+        self,
+        slot: Slot,
+        value: Value,
+        *,
+        or_else: Sequence[Slot] = (),
+        also: Mapping[str, Value | None] | None = None,
+        replaces: Booking | None = None,
+        request_key: str | None = None,
+    ) -> Booking:
+        """Books `slot` or else the first of `or_else` that is free, and raises `Taken` if none is.
+
+        Only if one is booked is `also` written, and the booking that it `replaces` released.
+        """
+        if isinstance(or_else, str):
+            raise TypeError("or_else is a list of slots, so put this one in a list")
+        choices = [(keys,) if isinstance(keys, str) else tuple(keys) for keys in (slot, *or_else)]
+        writes = [(key, None if new is None else _bytes(new)) for key, new in (also or {}).items()]
+        old = None if replaces is None else (replaces.keys, replaces.value)
+        choice, saved, read_height = self._core.book(choices, _bytes(value), writes, old, request_key)
+        if choice is None or saved is None:
+            raise self._taken([key for keys in choices for key in keys], read_height)
+        return Booking(choices[choice], _bytes(value), Receipt(*saved))
+
+    def move(
+        self, booking: Booking, to: Slot, *, or_else: Sequence[Slot] = (), request_key: str | None = None
+    ) -> Booking:
+        """If this raises `Taken`, the booking stands where it was."""
+        return self.book(to, booking.value, or_else=or_else, replaces=booking, request_key=request_key)
+
+    def release(self, booking: Booking, *, request_key: str | None = None) -> bool:
+        """Deletes those of its keys that still hold its value, and says whether any did."""
+        return self._core.release(booking.keys, booking.value, request_key)
+
+    def transact(self, body: Callable[[Transaction], T], *, request_key: str | None = None) -> Done[T]:
+        """Runs `body` and commits what it wrote, running it afresh after each conflict.
+
+        If `body` raises, nothing is saved. Under a `request_key` its result is stored in the log, where other brokers
+        can read it, and so must be something that JSON can hold.
+        """
+        value: T
+
+        def attempt(core: _core.Transaction) -> bytes:
+            nonlocal value
+            value = body(Transaction(core))
+            return b"" if request_key is None else json.dumps(value).encode()
+
+        stored, saved = self._core.transact(attempt, request_key)
+        if request_key is not None:
+            value = json.loads(stored)
+        return Done(value, None if saved is None else Receipt(*saved))
+
+    def outcome(self, ticket: str) -> Receipt:
+        """Settles an `Undecided`: returns if it was saved, and raises `NotSaved` or `Undecided` if not, or not yet."""
+        return Receipt(*self._core.outcome(ticket))
+
+    def _taken(self, keys: Sequence[str], height: int | None) -> Taken:
+        holders: tuple[Row, ...] = ()
+        with suppress(HarborlineError):
+            holders = _rows(self._core.get(keys, height or 0, height is not None)).rows
+        who = f"{holders[0].writer} has {holders[0].key}" if holders else "every choice was taken"
+        return Taken(f"Not booked: {who}. Nothing changed. Choose another slot.", holders)
+
+
+def _bytes(value: Value) -> bytes:
+    return value.encode() if isinstance(value, str) else value
+
+
+def _rows(proved: "_core._Rows") -> Rows:
+    height, rows = proved
+    return Rows(height, tuple(Row(*row) for row in rows))

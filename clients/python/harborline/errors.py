@@ -1,0 +1,55 @@
+"""Every exception says whether the write was saved. `Undecided` is the only one that is not a `NotSaved`."""
+
+from .answers import Row
+
+
+class HarborlineError(Exception):
+    saved: bool | None
+    """False if the call certainly wrote nothing, and None if that is not known yet."""
+
+    def __str__(self) -> str:
+        return str(self.args[0])
+
+
+class Undecided(HarborlineError):
+    """It may still be saved. Before booking elsewhere, give `ticket` to `Broker.outcome`."""
+
+    saved = None
+
+    def __init__(self, message: str, ticket: str) -> None:
+        super().__init__(message, ticket)
+        self.ticket = ticket
+
+
+class NotSaved(HarborlineError):
+    """The call wrote nothing, and never will."""
+
+    saved = False
+
+
+class Taken(NotSaved):
+    """No choice was free. `holders` are the rows that were in the way, if they could still be read."""
+
+    def __init__(self, message: str, holders: tuple[Row, ...]) -> None:
+        super().__init__(message, holders)
+        self.holders = holders
+
+
+class Conflict(NotSaved):
+    """What it read kept changing until its patience ran out."""
+
+
+class Denied(NotSaved):
+    """This broker, or this key of its, may not write there."""
+
+
+class Invalid(NotSaved, ValueError):
+    """The request is malformed, or over a limit."""
+
+
+class Unavailable(NotSaved):
+    """The federation is overloaded, stuck or out of reach. Try again."""
+
+
+class Untrustworthy(NotSaved):
+    """The only peers that answered lied or are of another federation, or the log has forked."""

@@ -1,0 +1,220 @@
+//! The Rust client, as Python calls it. It passes plain tuples, which the package's Python half gives names to.
+//!
+//! Every proof is checked in this process. A call lets go of the interpreter while it waits, and Ctrl-C ends it.
+
+mod errors;
+mod transaction;
+mod waiter;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use client::{Booked, Booking, Broker, Client, Config, Done, Error, Fate, Request, Ticket, Won};
+use proofs::outcome::Verdict;
+use proofs::read::Watched;
+use proofs::{CertifiedHeader, Folder, Genesis, Height, Key, Position, SecretKey, Value, codec};
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+
+use crate::errors::{NotSaved, invalid};
+use crate::waiter::Waiter;
+
+/// A key, its value, the broker that wrote it, and the height at which it did.
+type Row = (String, Option<Vec<u8>>, String, u64);
+/// A height, and rows that were proved at it.
+type Rows = (u64, Vec<Row>);
+/// A height, the place in that block, and whether an earlier call had saved it.
+type Saved = (u64, u32, bool);
+
+#[pymodule]
+mod _core {
+    #[pymodule_export]
+    use crate::{Connection, Watch, transaction::Transaction};
+}
+
+#[pyclass(frozen)]
+struct Connection {
+    waiter: Waiter,
+    broker: Broker,
+}
+
+#[pyclass]
+struct Watch {
+    waiter: Waiter,
+    client: Client,
+    watch: client::Watch,
+}
+
+#[pymethods]
+impl Connection {
+    #[new]
+    fn new(
+        genesis: &[u8],
+        secret: [u8; 32],
+        contacts: Vec<String>,
+        pin: Option<&[u8]>,
+        header_file: Option<PathBuf>,
+        patience: Duration,
+    ) -> PyResult<Self> {
+        let vouched = |bytes| {
+            let (leaf, block) = codec::decode(bytes).map_err(invalid)?;
+            CertifiedHeader::vouched(leaf, block).map_err(invalid)
+        };
+        let config = Config {
+            contacts: contacts.iter().map(|text| text.parse().map_err(invalid)).collect::<PyResult<_>>()?,
+            pin: pin.map(vouched).transpose()?,
+            header_file,
+            patience,
+            ..Config::new(Genesis::from_front(&mut { genesis }).map_err(invalid)?.into())
+        };
+        let waiter = Waiter::for_this_process()?;
+        let client = waiter.inside(|| Client::connect(config)).map_err(errors::raise)?;
+        Ok(Self { waiter, broker: client.broker(SecretKey::from_seed(secret)) })
+    }
+
+    fn height(&self, py: Python) -> PyResult<u64> {
+        Ok(self.waiter.call(py, self.broker.client().latest())?.height.0)
+    }
+
+    /// The rows of those of `keys` that hold a value.
+    fn get(&self, py: Python, keys: Vec<String>, height: u64, exactly: bool) -> PyResult<Rows> {
+        let (client, keys, height) = (self.broker.client(), parse_keys(&keys)?, Height(height));
+        self.waiter.call(py, async {
+            let read =
+                if exactly { client.get_at(&keys, height).await? } else { client.get(&keys, height).await? };
+            let held =
+                read.rows.iter().filter(|row| row.value().is_some()).filter_map(|row| row.row().cloned());
+            name_writers(client, read.header.height, held.collect()).await
+        })
+    }
+
+    fn list(&self, py: Python, folder: &str, min_height: u64) -> PyResult<Rows> {
+        let (client, folder) = (self.broker.client(), Folder::new(folder).map_err(invalid)?);
+        self.waiter.call(py, async {
+            let listing = client.list(&folder, Height(min_height)).await?;
+            name_writers(client, listing.header.height, listing.rows).await
+        })
+    }
+
+    fn watch(&self, path: &str, after: u64) -> PyResult<Watch> {
+        let watched = match path.ends_with('/') {
+            true => Watched::Folder(Folder::new(path).map_err(invalid)?),
+            false => Watched::Key(parse_key(path)?),
+        };
+        let client = self.broker.client().clone();
+        Ok(Watch { waiter: self.waiter, watch: client.watch(watched, Height(after)), client })
+    }
+
+    /// Which choice was booked, if any; where that was saved; and the height that the choices were last read at.
+    fn book(
+        &self,
+        py: Python,
+        any_of: Vec<Vec<String>>,
+        value: &[u8],
+        also: Vec<(String, Option<Vec<u8>>)>,
+        replaces: Option<(Vec<String>, Vec<u8>)>,
+        request_key: Option<&str>,
+    ) -> PyResult<(Option<usize>, Option<Saved>, Option<u64>)> {
+        let write = |(key, value): (String, Option<Vec<u8>>)| {
+            Ok((parse_key(&key)?, value.as_deref().map(parse_value).transpose()?))
+        };
+        let booking = Booking {
+            any_of: any_of.iter().map(|keys| parse_keys(keys)).collect::<PyResult<_>>()?,
+            value: parse_value(value)?,
+            also: also.into_iter().map(write).collect::<PyResult<_>>()?,
+            replaces: replaces.map(|(keys, value)| won(&keys, &value)).transpose()?,
+        };
+        let mut attempts = Vec::new();
+        let done = self.waiter.call(py, self.request(request_key).record(&mut attempts).book(&booking))?;
+        let choice = if let Booked::Choice(choice) = done.value { Some(choice) } else { None };
+        let read_height = attempts.last().and_then(|attempt| attempt.read_height);
+        Ok((choice, saved(&done), read_height.map(|height| height.0)))
+    }
+
+    fn release(
+        &self,
+        py: Python,
+        keys: Vec<String>,
+        value: &[u8],
+        request_key: Option<&str>,
+    ) -> PyResult<bool> {
+        Ok(self.waiter.call(py, self.request(request_key).release(&won(&keys, value)?))?.value)
+    }
+
+    fn transact(&self, body: &Bound<PyAny>, request_key: Option<&str>) -> PyResult<(Vec<u8>, Option<Saved>)> {
+        let done = transaction::run(self.waiter, self.request(request_key), body)?;
+        Ok((done.value.clone(), saved(&done)))
+    }
+
+    fn outcome(&self, py: Python, ticket: &str) -> PyResult<Saved> {
+        // A mistyped ticket is no `NotSaved`, on which a caller would book again.
+        let ticket: Ticket = ticket.parse().map_err(|why| PyValueError::new_err(format!("{why}")))?;
+        match self.waiter.wait(py, self.broker.client().look_up(ticket))? {
+            Ok(Fate::Included(receipt)) if matches!(receipt.verdict(), Verdict::Committed { .. }) => {
+                Ok((receipt.position().height.0, receipt.position().index, false))
+            }
+            // A search that failed proves nothing, whatever it failed with.
+            Ok(Fate::Undecided) | Err(_) => Err(errors::raise(Error::Undecided { ticket })),
+            Ok(_) => Err(NotSaved::new_err("Not saved, and it never will be. You may ask again.")),
+        }
+    }
+}
+
+impl Connection {
+    fn request<'a>(&'a self, key: Option<&'a str>) -> Request<'a> {
+        key.into_iter().fold(self.broker.request(), Request::key)
+    }
+}
+
+#[pymethods]
+impl Watch {
+    /// Returns nothing if `timeout` passes first. A call that ends early loses no change.
+    fn next(&mut self, py: Python, timeout: Option<Duration>) -> PyResult<Option<Rows>> {
+        // The watch moves on before its writers are named, so a copy goes ahead.
+        let (client, mut watch) = (&self.client, self.watch.clone());
+        let next = async {
+            let changes = watch.next().await?;
+            name_writers(client, changes.to, changes.rows).await
+        };
+        let next =
+            async { tokio::time::timeout(timeout.unwrap_or(Duration::MAX), next).await.ok().transpose() };
+        let rows = self.waiter.call(py, next)?;
+        if rows.is_some() {
+            self.watch = watch;
+        }
+        Ok(rows)
+    }
+}
+
+async fn name_writers(client: &Client, height: Height, rows: Vec<proofs::row::Row>) -> Result<Rows, Error> {
+    let mut named = Vec::new();
+    for row in rows {
+        let writer = client.broker_name(row.writer.broker).await?.to_string();
+        named.push((row.key.to_string(), row.value.as_ref().map(bytes), writer, row.position.height.0));
+    }
+    Ok((height.0, named))
+}
+
+fn saved<T>(done: &Done<T>) -> Option<Saved> {
+    done.position.map(|Position { height, index }| (height.0, index, done.is_repeat))
+}
+
+fn won(keys: &[String], value: &[u8]) -> PyResult<Won> {
+    Ok(Won { keys: parse_keys(keys)?, value: parse_value(value)? })
+}
+
+fn parse_key(text: &str) -> PyResult<Key> {
+    Key::new(text).map_err(invalid)
+}
+
+fn parse_keys(texts: &[String]) -> PyResult<Vec<Key>> {
+    texts.iter().map(|text| parse_key(text)).collect()
+}
+
+fn parse_value(bytes: &[u8]) -> PyResult<Value> {
+    Value::new(bytes.to_vec()).map_err(invalid)
+}
+
+fn bytes(value: &Value) -> Vec<u8> {
+    value.as_bytes().to_vec()
+}
