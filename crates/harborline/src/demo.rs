@@ -14,15 +14,29 @@ use crate::dev::{self, Federation};
 use crate::home::Home;
 use crate::signals::Signals;
 
-const SLOT: &str = "dock/ORD-17-door3/2027-01-04/0800";
+const DOCK: &str = "ORD-17-door3";
+const DAY: &str = "2027-01-04";
 
-pub async fn run() -> Result<()> {
+/// Watch brokers race for one slot, and see why the result can be trusted
+#[derive(Debug, clap::Args)]
+#[command(after_help = "Examples:\n  harborline demo\n  harborline demo --stay")]
+pub struct Args {
+    /// Stay up until interrupted, so that you can race for slots yourself in the brokers' consoles
+    #[arg(long)]
+    stay: bool,
+}
+
+pub async fn run(args: &Args) -> Result<()> {
     let mut signals = Signals::watch()?;
     let dir = tempfile::Builder::new().prefix("harborline-demo-").tempdir()?;
     say!("Four rival brokers each start a peer on this machine. No one of them is in charge.");
     let mut federation =
         Federation::start(&dev::Args { dir: dir.path().into(), ..Default::default() }).await?;
-    let told = signals.until_stopped(tell(&mut federation, dir.path())).await;
+    let show = async {
+        tell(&mut federation, dir.path()).await?;
+        tell_consoles(&federation, dir.path(), args.stay).await
+    };
+    let told = signals.until_stopped(show).await;
     federation.stop().await;
     dir.close()?;
     told.transpose()?;
@@ -34,7 +48,7 @@ pub async fn run() -> Result<()> {
 
 async fn tell(federation: &mut Federation, dir: &Path) -> Result<()> {
     federation.ready().await?;
-    let slot: Key = SLOT.parse()?;
+    let slot: Key = format!("dock/{DOCK}/{DAY}/0800").parse()?;
     let connect = || Client::connect(Config::new(federation.genesis.clone()));
     let mut rivals = Vec::new();
     for (peer, load) in federation.peers.iter().zip(101..) {
@@ -82,6 +96,20 @@ async fn tell(federation: &mut Federation, dir: &Path) -> Result<()> {
         row.position.height,
         read.header.height
     );
+    Ok(())
+}
+
+async fn tell_consoles(federation: &Federation, dir: &Path, stay: bool) -> Result<()> {
+    say!("\nTHE CONSOLE\nEach broker's own peer shows it the dock's day, live, in a browser:\n");
+    for peer in &federation.peers {
+        let link = || crate::console::link(&Home::at(dir.join(&peer.name)), Some(DOCK), Some(DAY));
+        say!("  {}: {}", peer.broker, if stay { link()? } else { format!("{}/", peer.http) });
+    }
+    if stay {
+        say!("\nOpen two side by side, and race for a slot. Ctrl-C stops the peers.");
+        std::future::pending::<()>().await;
+    }
+    say!("\nTo try them, run `harborline demo --stay`.");
     Ok(())
 }
 

@@ -14,6 +14,7 @@ macro_rules! warn {
 }
 
 mod bulk;
+mod console;
 mod demo;
 mod desk;
 mod dev;
@@ -42,11 +43,10 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Debug, Parser)]
 #[command(name = "harborline", version, after_help = [FIRST_STEPS, desk::EXIT_CODES].join("\n\n"))]
 enum Command {
-    /// Watch brokers race for one slot, and see why the result can be trusted
-    #[command(after_help = "Example:\n  harborline demo")]
-    Demo,
+    Demo(demo::Args),
     Dev(dev::Args),
     Peer(serve::Args),
+    Console(console::Args),
     Roots(bulk::RootsArgs),
     #[command(flatten)]
     Desk(desk::Command),
@@ -77,7 +77,8 @@ First steps:
   harborline dev    # and then, in another terminal:
   harborline book dock/ORD-17/2027-01-04/0800 'load L123'
   harborline book dock/ORD-17/2027-01-04/0800 'load L999' --broker b1
-  harborline list dock/ORD-17/2027-01-04/";
+  harborline list dock/ORD-17/2027-01-04/
+  harborline console --open --dock ORD-17 --day 2027-01-04";
 
 fn main() -> ExitCode {
     // A member of the pool has a link to every other, and most systems start a process with too few files for that.
@@ -88,7 +89,8 @@ fn main() -> ExitCode {
 
 fn run(command: Command) -> Result<ExitCode> {
     match command {
-        Command::Demo => Runtime::new()?.block_on(demo::run())?,
+        Command::Demo(args) => Runtime::new()?.block_on(demo::run(&args))?,
+        Command::Console(args) => console::run(&args)?,
         Command::Dev(args) => Runtime::new()?.block_on(dev::run(&args))?,
         Command::Peer(args) => serve::run(&args)?,
         Command::Roots(args) => bulk::print_roots(&args)?,

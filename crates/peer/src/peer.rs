@@ -13,7 +13,8 @@ use parking_lot::{Condvar, Mutex};
 use proofs::bls::VotingSecret;
 use proofs::pool::Pool;
 use proofs::registry::Presence;
-use proofs::{CertifiedHeader, Genesis, Height, SecretKey};
+use proofs::{CertifiedHeader, Genesis, Height, SecretKey, Shard};
+use protocol::keeper::Progress;
 use protocol::node;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -49,6 +50,8 @@ pub struct Config {
 #[derive(Clone, Debug)]
 pub struct Status {
     pub node: node::Status,
+    /// How long ago its tip last moved.
+    pub still_for: Duration,
     /// Whether it can answer for all of its shards.
     pub serving: bool,
     /// Why the peer has stopped its work for now, and what its operator can do.
@@ -100,7 +103,16 @@ impl Peer {
     pub fn status(&self) -> Status {
         let State { roles, trouble, .. } = &*self.shared.state.lock();
         let node = roles.status.lock().clone();
-        Status { node, serving: trouble.is_none() && roles.is_serving(), trouble: trouble.clone() }
+        let (still_for, serving) = (roles.since(node.moved_at), trouble.is_none() && roles.is_serving());
+        Status { node, still_for, serving, trouble: trouble.clone() }
+    }
+
+    /// The shards that it keeps, in order, and how far it has got with each.
+    pub fn shards(&self) -> Vec<(Shard, Progress)> {
+        let mut all: Vec<_> =
+            self.shared.roles().progress.iter().flat_map(|lane| lane.lock().clone()).collect();
+        all.sort_by_key(|(shard, _)| *shard);
+        all
     }
 
     /// A certified block's header, and the pool that its committee was drawn from. This reads the disk.

@@ -41,6 +41,8 @@ pub struct Roles {
     pub stored: Stored,
     pub status: Mutex<node::Status>,
     serving: Vec<AtomicBool>,
+    /// For each lane, how far it has got with each of its shards.
+    pub progress: Vec<Mutex<Vec<(proofs::Shard, keeper::Progress)>>>,
     writes: Inbox<Disk>,
     /// Those that a round waits for rank as the peer's own, and the rest as bulk.
     node_jobs: Inbox<Job>,
@@ -97,6 +99,7 @@ impl Roles {
             stored: Stored::new(genesis, store.shelf()),
             status: Mutex::new(node.status()),
             serving: (0..count).map(|_| AtomicBool::new(false)).collect(),
+            progress: (0..count).map(|_| Mutex::default()).collect(),
             writes: Inbox::default(),
             node_jobs: Inbox::default(),
             keeper_jobs: Inbox::default(),
@@ -105,6 +108,10 @@ impl Roles {
         };
         let keepers = (0..count).map(keeper).collect();
         Ok((roles, Machines { node, effects, keepers, store, workers: config.threads.max(1) }))
+    }
+
+    pub fn since(&self, tick: Tick) -> Duration {
+        Tick(self.started.elapsed()).since(tick)
     }
 
     pub fn is_serving(&self) -> bool {
@@ -261,6 +268,7 @@ impl Roles {
             self.post.metrics.keeper_time.time(|| {
                 let now = now(self.started);
                 let mut has_news = !matches!(input, keeper::Input::Heard(_, Message::Ask { .. }));
+                let is_assigned = matches!(input, keeper::Input::Assigned { .. });
                 self.tell_keeper(&mut keeper, now, input, &mut effects);
                 if keeper.wake_at().is_some_and(|tick| tick <= now.tick) {
                     self.tell_keeper(&mut keeper, now, keeper::Input::Woke, &mut effects);
@@ -277,7 +285,10 @@ impl Roles {
                     }
                 }
                 if has_news {
-                    self.serving[lane].store(keeper.is_serving(), Ordering::Relaxed);
+                    let is_serving = keeper.is_serving();
+                    if !self.serving[lane].swap(is_serving, Ordering::Relaxed) || !is_serving || is_assigned {
+                        *self.progress[lane].lock() = keeper.progress().collect();
+                    }
                 }
             });
         }

@@ -11,8 +11,7 @@ use anyhow::{Result, bail};
 use proofs::{Folder, Key, Value};
 use serde::Serialize;
 
-pub use self::remote::Remote;
-use self::remote::Whose;
+pub use self::remote::{IN_URL, Remote, Whose};
 use crate::gateway::shapes::{
     self, Answer, Changes, Displaced, Ending, Listing, Outcome, Problem, Reading, Status,
 };

@@ -14,7 +14,7 @@ use ureq::{Agent, Body};
 use crate::gateway::shapes::{Answer, Problem};
 use crate::home::{self, Home};
 
-const IN_URL: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'-');
+pub const IN_URL: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'-');
 
 /// Which peer to ask.
 #[derive(Debug, clap::Args)]
@@ -42,17 +42,21 @@ pub struct NoAnswer(ureq::Error);
 
 impl Whose {
     pub fn gateway(&self) -> Result<Remote> {
+        Remote::to(&self.home()?)
+    }
+
+    pub fn home(&self) -> Result<Home> {
         let list = self.dir.join("peers.json");
         let home = Home::at(&self.dir);
         if home.exists() {
             ensure!(self.broker.is_none(), "a peer acts only for its own broker: leave out --broker");
-            return Remote::to(&home);
+            return Ok(home);
         }
         let dir = self.dir.display();
         ensure!(list.exists(), "{dir} holds no peer and no federation: give --dir, or run `harborline dev`");
         let peers = crate::dev::list::read(&self.dir)?;
         match peers.iter().find(|peer| self.broker.as_ref().is_none_or(|broker| *broker == peer.broker)) {
-            Some(peer) => Remote::to(&Home::at(self.dir.join(&peer.name))),
+            Some(peer) => Ok(Home::at(self.dir.join(&peer.name))),
             None => bail!("that broker has no peer in {dir}: choose one from {}", list.display()),
         }
     }

@@ -15,7 +15,7 @@ use proofs::{BadKey, Hash};
 use serde::de::DeserializeOwned;
 
 use super::shapes::Problem;
-use super::{DOCUMENT, Shared};
+use super::{DOCUMENT, Shared, console};
 
 /// JSON may spell one byte with six, so this fits any transaction that is within the limits.
 const BODY_BYTES_MAX: usize = 8 * TRANSACTION_BYTES_MAX;
@@ -39,7 +39,11 @@ impl From<BadKey> for Refusal {
 
 impl From<client::Error> for Refusal {
     fn from(error: client::Error) -> Self {
+        use client::Error::{KeyReused, TooNew};
         match error.ending() {
+            _ if matches!(error, KeyReused { .. } | TooNew { .. }) => {
+                Self(StatusCode::CONFLICT, error.to_string())
+            }
             Ending::Invalid => Self::bad(error),
             _ => Self(StatusCode::SERVICE_UNAVAILABLE, error.to_string()),
         }
@@ -72,7 +76,7 @@ pub async fn admit(State(gateway): Shared, request: Request, next: Next) -> Resu
     let shown = header(AUTHORIZATION).and_then(|text| text.split_once(' '));
     let token =
         shown.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")).map(|(_, token)| digest(token));
-    if token != Some(gateway.token) && path != DOCUMENT {
+    if token != Some(gateway.token) && path != DOCUMENT && !console::has(path) {
         let advice = "send 'Authorization: Bearer TOKEN', with the token in this peer's secrets.toml";
         return Err(Refusal(StatusCode::UNAUTHORIZED, advice.into()));
     }

@@ -4,8 +4,11 @@
 //! checks, and that client's certified height is on disk. The client starts with the first request that needs
 //! it, so a gateway that no one uses holds one socket and does no work.
 
+mod console;
 mod guard;
+mod health;
 mod reads;
+mod rules;
 pub mod shapes;
 mod watch;
 mod writes;
@@ -70,7 +73,7 @@ impl Gateway {
     pub fn router(self) -> Router {
         let gateway = Arc::new(self);
         let (router, _) = routes();
-        (router.route(DOCUMENT, get(async || Json(document()))))
+        (router.route(DOCUMENT, get(async || Json(document()))).merge(console::routes()))
             .layer(middleware::from_fn_with_state(gateway.clone(), guard::admit))
             .with_state(gateway)
     }
@@ -114,6 +117,7 @@ impl Gateway {
 fn routes() -> (Router<Arc<Gateway>>, OpenApi) {
     OpenApiRouter::with_openapi(<Preface as utoipa::OpenApi>::openapi())
         .routes(routes!(reads::status))
+        .routes(routes!(health::health))
         .routes(routes!(reads::key))
         .routes(routes!(reads::folder))
         .routes(routes!(reads::block))
@@ -128,12 +132,16 @@ fn routes() -> (Router<Arc<Gateway>>, OpenApi) {
 }
 
 /// What the handlers say of themselves, and what is true of them all.
-fn document() -> OpenApi {
+fn document() -> serde_json::Value {
     let (_, mut document) = routes();
     let token = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     document.components.get_or_insert_default().add_security_scheme("token", token);
     let problem = ContentBuilder::new().schema(Some(Ref::from_schema_name("Problem"))).build();
-    let refusals = [("4XX", "Nothing changed: the request is wrong"), ("503", "Nothing changed: try again")];
+    let refusals = [
+        ("409", "Nothing changed: the request is well formed, but does not fit what the log holds"),
+        ("4XX", "Nothing changed: the request is wrong"),
+        ("503", "Nothing changed: try again"),
+    ];
     for (path, mut item) in std::mem::take(&mut document.paths.paths) {
         for operation in item.get.iter_mut().chain(&mut item.post) {
             for (status, meaning) in refusals {
@@ -145,5 +153,7 @@ fn document() -> OpenApi {
         // The star is how the router is told that a key has slashes in it.
         document.paths.paths.insert(path.replace("{*", "{"), item);
     }
+    let mut document = serde_json::json!(document);
+    rules::add_to(&mut document);
     document
 }

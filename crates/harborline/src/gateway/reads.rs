@@ -53,10 +53,10 @@ impl Gateway {
     /// A read waits for a height that the log will soon reach, and for no other.
     async fn soon(&self, height: Option<u64>) -> Result<Height, Refusal> {
         let height = Height(height.unwrap_or(0));
-        let advice =
-            |_| Refusal::bad(format!("the log is far from height {height}: name one that an answer gave"));
+        let advice = format!("the log is far from height {height}: name one that an answer gave");
         self.client().await?;
-        self.reached(height.minus(WINDOW_BLOCKS)).await.map_err(advice).map(|()| height)
+        self.reached(height.minus(WINDOW_BLOCKS)).await.map_err(|_| Refusal(StatusCode::CONFLICT, advice))?;
+        Ok(height)
     }
 
     /// Refuses a height that no peer can show yet, which would otherwise be waited for.
@@ -77,7 +77,7 @@ impl Gateway {
 /// How far this peer has got, and why the log is stuck if it is.
 #[utoipa::path(get, path = "/v1/status", responses((status = 200, description = "The status", body = Status)))]
 pub async fn status(State(gateway): Shared) -> Json<Status> {
-    let peer::Status { node, serving, trouble } = gateway.peer.status();
+    let peer::Status { node, serving, trouble, .. } = gateway.peer.status();
     let age = crate::now().since(node.tip.time);
     Json(Status {
         name: gateway.name.clone(),
@@ -185,7 +185,7 @@ pub async fn block(State(gateway): Shared, Path(height): Path<u64>) -> Reply<Blo
     };
     let seats =
         committee.iter().flat_map(|seats| seats.holders().map(|id| seats.pool().member(id).name.to_string()));
-    let votes = header.sealed().votes;
+    let (seats, votes) = (seats.collect::<Vec<_>>(), header.sealed().votes);
     Ok(Json(Block {
         height: height.0,
         epoch: header.epoch.0,
@@ -193,7 +193,8 @@ pub async fn block(State(gateway): Shared, Path(height): Path<u64>) -> Reply<Blo
         root: header.id().root.to_string(),
         time: header.time.0,
         transactions: header.transactions,
-        seats: seats.collect(),
+        signed: (0..seats.len()).map(|seat| votes.seats.contains(seat)).collect(),
+        seats,
         signed_seats: votes.seats.count(),
     }))
 }

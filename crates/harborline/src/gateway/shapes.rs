@@ -73,6 +73,8 @@ pub struct Block {
     pub transactions: u32,
     /// The peer in each of the round's 200 seats. Block 0 is the founding, and has none.
     pub seats: Vec<String>,
+    /// For each seat, whether its signature is in this peer's copy of the certificate.
+    pub signed: Vec<bool>,
     pub signed_seats: usize,
 }
 
@@ -122,6 +124,7 @@ pub struct Displaced {
 #[serde(deny_unknown_fields)]
 pub struct Transaction {
     /// The height that `reads` were read at. Without it, `writes` are made whatever the keys hold now.
+    #[serde(default, deserialize_with = "whole")]
     pub read_height: Option<u64>,
     /// Keys, and folders (which end in a slash), that must not have changed since.
     #[serde(default)]
@@ -256,6 +259,16 @@ impl fmt::Display for Row {
             None => Ok(()),
         }
     }
+}
+
+/// In JSON Schema 7.0 is a whole number too, and some languages write every number so.
+fn whole<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Option<u64>, D::Error> {
+    let whole = |number: serde_json::Number| {
+        let float = number.as_f64().filter(|float| float.fract() == 0.0 && *float >= 0.0);
+        let whole = number.as_u64().or(float.map(|float| float as u64));
+        whole.ok_or_else(|| serde::de::Error::custom("a height is a whole number"))
+    };
+    Option::deserialize(from)?.map(whole).transpose()
 }
 
 pub fn key(text: &str) -> Result<Key, Refusal> {

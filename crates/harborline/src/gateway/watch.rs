@@ -41,7 +41,7 @@ struct Follower {
     get,
     path = "/v1/watch/{*path}",
     params(
-        ("path" = String, Path, description = "A key, or a folder with its final slash"),
+        ("path" = String, Path, description = "A key, or a folder with its final slash", example = "dock/ORD-17/2027-01-04/"),
         Start,
         ("Last-Event-ID" = Option<u64>, Header, description = "Takes the place of `from`")
     ),

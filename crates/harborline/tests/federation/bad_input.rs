@@ -52,7 +52,7 @@ fn the_gateway_says_what_to_change() {
         (write(many(1025, "x")), 400, "split it"),
         (write(many(60, &"x".repeat(16_000))), 400, "split it"),
         (write(many(600, &"x".repeat(16_000))), 413, "split it"),
-        (json!({"read_height": u64::MAX, "writes": {SLOT: "x"}}).to_string(), 400, "has not reached"),
+        (json!({"read_height": u64::MAX, "writes": {SLOT: "x"}}).to_string(), 409, "has not reached"),
         (json!({"reads": [SLOT], "writes": {SLOT: "x"}}).to_string(), 400, "read_height"),
         (json!({"write": {SLOT: "x"}}).to_string(), 400, "unknown field `write`"),
         ("{\"writes\": ".into(), 400, "line 1"),
@@ -71,7 +71,7 @@ fn the_gateway_says_what_to_change() {
     refuses(&format!("GET /v1/keys/{long}"), &[], "", 400, "at most 200 bytes");
     refuses("GET /v1/keys/dock/%ff", &[], "", 400, "UTF-8");
     refuses("GET /v1/keys/dock/a?min_height=soon", &[], "", 400, "min_height");
-    refuses("GET /v1/keys/dock/a?min_height=1000000", &[], "", 400, "far from height");
+    refuses("GET /v1/keys/dock/a?min_height=1000000", &[], "", 409, "far from height");
     refuses("GET /v1/folders/dock/ORD-17", &[], "", 400, "ends in a slash");
     refuses("GET /v1/blocks/first", &[], "", 400, "first");
     refuses("GET /v1/outcomes/7", &[], "", 400, "ticket");

@@ -77,7 +77,7 @@ fn a_repeated_request_takes_effect_once_even_through_another_peer() {
         let same = json!({"result": "booked", "choice": 0, "repeat": true, "height": first["height"], "root": first["root"]});
         has(&book(peer, "load L1").1, same);
     }
-    assert_eq!(book(ann, "load L2").0, 400);
+    assert_eq!(book(ann, "load L2").0, 409);
     assert_eq!(ann.get(&format!("/v1/folders/{DAY}"))["rows"].as_array().unwrap().len(), 1);
 }
 

@@ -1,0 +1,35 @@
+// Makes elements. Rivals write much of what is shown, so text is only ever put in as text.
+
+export const $ = (id) => document.getElementById(id);
+
+/** `h("p.quiet", { title }, "words")`. An attribute or a child that is null or false is left out. */
+export function h(name, ...rest) {
+  const [tag, ...classes] = name.split(".");
+  const element = ["svg", "path", "line", "text"].includes(tag)
+    ? document.createElementNS("http://www.w3.org/2000/svg", tag)
+    : document.createElement(tag);
+  element.classList.add(...classes.filter(Boolean));
+  const attributes = rest[0]?.constructor === Object ? rest.shift() : {};
+  for (const [key, value] of Object.entries(attributes)) {
+    if (key.startsWith("on")) element.addEventListener(key.slice(2), value);
+    else if (key === "style") Object.entries(value).forEach((rule) => element.style.setProperty(...rule));
+    else if (isShown(value)) element.setAttribute(key, value);
+  }
+  return fill(element, ...rest);
+}
+
+export function fill(element, ...children) {
+  element.replaceChildren(...children.flat(Infinity).filter(isShown));
+  return element;
+}
+
+const isShown = (value) => value !== false && value != null;
+
+export const number = (value, digits = 0) => value.toLocaleString("en", { maximumFractionDigits: digits });
+
+export const count = (value, noun) => `${number(value)} ${noun}${value === 1 ? "" : "s"}`;
+
+export const moment = (time) => new Date(time).toLocaleString([], { dateStyle: "medium", timeStyle: "medium" });
+
+/** A row's value, in words. */
+export const text = (value) => (typeof value === "string" ? value || "(empty)" : "(binary data)");
