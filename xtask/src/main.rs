@@ -1,6 +1,7 @@
 //! One command for every check. It passes only if all that it ran passed, and it names what it could not run.
 
 mod fuzz;
+mod outside;
 
 use std::env;
 use std::path::{Path, PathBuf};
@@ -28,9 +29,12 @@ enum Task {
 /// Cargo runs as many tests at once as there are cores, and a federation's peers size their threads likewise.
 const STEPS: [(&str, &str); 3] = [
     ("format", "fmt --all --check"),
-    ("lints", "clippy --workspace --all-targets --locked -- --deny warnings"),
-    ("tests", "test --workspace --locked --no-fail-fast"),
+    ("lints", "clippy --all-targets --locked -- --deny warnings"),
+    ("tests", "test --locked --no-fail-fast"),
 ];
+
+/// What is checked, and the command that checks it.
+type Step = (&'static str, Command);
 
 fn main() -> Result<()> {
     match Task::parse() {
@@ -48,19 +52,27 @@ fn test(skip_nothing: bool) -> Result<()> {
             "the Merkle log's outside test cases, since {VECTORS} does not name the folder that holds them"
         ));
     }
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("..").canonicalize()?;
+    let mut steps = Vec::from(STEPS.map(|(name, arguments)| (name, cargo(arguments))));
+    steps.extend(outside::steps(&root, &mut skipped));
     ensure!(!skip_nothing || skipped.is_empty(), "this would skip {}", skipped.join("; and "));
 
     let mut report = Vec::new();
-    for (name, arguments) in STEPS {
-        eprintln!("==> cargo {arguments}");
+    for (name, mut command) in steps {
+        eprintln!("==> {name}");
         let start = Instant::now();
-        let mut cargo = Command::new(env::var_os("CARGO").unwrap_or("cargo".into()));
-        cargo.args(arguments.split(' ')).current_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join(".."));
-        cargo.env_remove(VECTORS).envs(vectors.iter().map(|dir| (VECTORS, dir)));
-        ensure!(cargo.status().context("cannot run cargo")?.success(), "failed: {name} (cargo {arguments})");
+        command.current_dir(&root).env_remove(VECTORS).envs(vectors.iter().map(|dir| (VECTORS, dir)));
+        let status = command.status().with_context(|| format!("cannot run {command:?}"))?;
+        ensure!(status.success(), "failed: {name} ({command:?})");
         report.push(format!("passed: {name}, in {} s", start.elapsed().as_secs()));
     }
     report.extend(skipped.iter().map(|what| format!("SKIPPED: {what}")));
     println!("\n{}", report.join("\n"));
     Ok(())
+}
+
+fn cargo(arguments: &str) -> Command {
+    let mut cargo = Command::new(env::var_os("CARGO").unwrap_or("cargo".into()));
+    cargo.args(arguments.split(' '));
+    cargo
 }

@@ -1,0 +1,62 @@
+"""Real federations for the tests that come from outside Rust. `cargo xtask test` runs them."""
+
+import json
+import os
+import signal
+import subprocess
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+
+PROGRAM = os.environ.get("HARBORLINE_TEST_PROGRAM", Path(__file__).parents[1] / "target/debug/harborline")
+ENVIRONMENT = {name: value for name, value in os.environ.items() if not name.startswith("HARBORLINE_")}
+
+
+@contextmanager
+def running(*words, **environment):
+    """The program, which is stopped however the test ends."""
+    command = [PROGRAM, *words]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True, env=ENVIRONMENT | environment) as process:
+        try:
+            yield process
+        finally:
+            process.terminate()
+
+
+class Federation:
+    def __init__(self, folder):
+        self.folder = folder
+
+    @property
+    def peers(self):
+        return json.loads((self.folder / "peers.json").read_text())
+
+    def run(self, *words, **environment):
+        environment = ENVIRONMENT | {"HARBORLINE_DIR": str(self.folder)} | environment
+        return subprocess.check_output([PROGRAM, *words], text=True, env=environment).strip()
+
+    @contextmanager
+    def pausing(self, *numbers):
+        pids = [self.peers[number]["pid"] for number in numbers]
+        try:
+            for pid in pids:
+                os.kill(pid, signal.SIGSTOP)
+            yield
+        finally:
+            for pid in pids:
+                os.kill(pid, signal.SIGCONT)
+
+
+@pytest.fixture(scope="module")
+def federation(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("federation") / ".harborline"
+    with running("dev", "--dir", folder) as dev:
+        assert any(line.startswith("ready") for line in dev.stdout)
+        yield Federation(folder)
+
+
+@pytest.fixture
+def dock(request):
+    """A dock that no other test uses."""
+    return request.node.name[5:45]

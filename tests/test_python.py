@@ -1,0 +1,178 @@
+"""The Python package, as pip installed it, against a real federation."""
+
+import doctest
+import os
+import pickle
+import signal
+import subprocess
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import harborline
+import pytest
+from conftest import running
+
+
+@pytest.fixture(scope="module")
+def brokers(federation):
+    return [harborline.connect(federation.folder / peer["name"]) for peer in federation.peers]
+
+
+@pytest.fixture
+def day(dock):
+    return f"dock/{dock}/2027-01-04/"
+
+
+def test_the_readme_is_true(federation, monkeypatch):
+    monkeypatch.chdir(federation.folder.parent)
+    readme = Path(__file__).parents[1] / "clients/python/README.md"
+    results = doctest.testfile(str(readme), module_relative=False)
+    assert results.attempted and not results.failed
+
+
+def test_the_types_are_complete_and_match_the_rust(tmp_path):
+    for check in ["mypy --strict --package harborline", "mypy.stubtest harborline._core"]:
+        subprocess.run([sys.executable, "-m", *check.split()], cwd=tmp_path, check=True)
+
+
+def test_one_of_many_threads_wins_a_slot_and_the_rest_learn_who(brokers, day):
+    def book(number):
+        try:
+            return brokers[number % 4].book(day + "0800", f"load {number}")
+        except harborline.Taken as taken:
+            return taken
+
+    with ThreadPoolExecutor(12) as threads:
+        results = list(threads.map(book, range(12)))
+    [winner] = [number for number, result in enumerate(results) if isinstance(result, harborline.Booking)]
+    won = results.pop(winner)
+    row = harborline.Row(day + "0800", won.value, f"b{winner % 4}", won.receipt.height)
+    assert [(taken.saved, taken.holders) for taken in results] == [(False, (row,))] * 11
+    assert pickle.loads(pickle.dumps(results[0])).holders == (row,)
+
+
+def test_a_transaction_runs_again_after_a_conflict_and_on_its_callers_thread(brokers, day):
+    ann, bob, *_ = brokers
+    seen = []
+
+    def count_rows(tx):
+        rows = tx.list(day)
+        if not seen:
+            bob.book(day + "0800", b"\xff\x00")
+        seen.append((rows, threading.current_thread(), tx))
+        tx.put(day + "count", str(len(rows)))
+        return len(rows)
+
+    done = ann.transact(count_rows)
+    assert (done.value, seen[0][0], seen[-1][0]) == (1, {}, {day + "0800": b"\xff\x00"})
+    assert {thread for _, thread, _ in seen} == {threading.current_thread()}
+    assert bob.get(day + "count", min_height=done.receipt.height).text == "1"
+    with pytest.raises(harborline.Invalid, match="has ended"):
+        seen[0][2].put(day + "late", "lost")
+
+
+def test_a_body_that_raises_saves_nothing(brokers, day):
+    def fail(tx):
+        tx.put(day + "0800", "half done")
+        raise KeyError("mine")
+
+    with pytest.raises(KeyError, match="mine"):
+        brokers[0].transact(fail)
+    later = brokers[0].book(day + "0900", "L1", also={day + "note": "with it"})
+    assert [row.key for row in brokers[0].list(day)] == [*later.keys, day + "note"]
+
+
+def test_a_booking_is_made_once_and_stands_if_it_cannot_move(brokers, day):
+    ann, bob, *_ = brokers
+    first, again = (ann.book(day + "0800", "L1", or_else=[day + "0830"], request_key=day) for _ in range(2))
+    assert (again.keys, again.receipt.height, again.receipt.repeat) == (first.keys, first.receipt.height, True)
+    bob.book(day + "0900", "L2")
+    with pytest.raises(harborline.Taken, match="b1 has"):
+        ann.move(first, day + "0900")
+    assert (ann.release(first), ann.release(first), ann.get(day + "0800")) == (True, False, None)
+
+
+def test_a_watch_times_out_is_interrupted_and_resumes_without_a_gap(brokers, day):
+    ann, bob, *_ = brokers
+    watch = bob.watch(day)
+    with pytest.raises(TimeoutError):
+        watch.next(timeout=0.3)
+    with pytest.raises(KeyboardInterrupt):
+        threading.Timer(0.3, os.kill, [os.getpid(), signal.SIGINT]).start()
+        next(watch)
+    booking = ann.book(day + "0800", "L1")
+    assert [row.text for row in next(watch)] == ["L1"]
+    ann.release(booking)
+    assert [(row.writer, row.value) for row in next(ann.watch(day, after=watch.height))] == [("b0", None)]
+
+
+def test_refusals_have_their_own_classes(brokers, day):
+    ann = brokers[0]
+    with pytest.raises(harborline.Denied, match="@b1/notes/a"):
+        ann.transact(lambda tx: tx.put("@b1/notes/a", "mine"))
+    for key, value in [("no-folder", "L1"), (day + "0800", "x" * 20_000)]:
+        with pytest.raises(harborline.Invalid):
+            ann.book(key, value)
+    with pytest.raises(ValueError) as mistyped:
+        ann.outcome("7")
+    assert not isinstance(mistyped.value, harborline.NotSaved)
+
+
+def test_a_stuck_log_leaves_a_write_undecided_until_it_moves(federation, brokers, day):
+    hasty = harborline.connect(federation.folder / "p0", patience=8)
+    paused = federation.pausing(1, 2, 3)
+
+    def write_as_the_log_stops(tx):
+        tx.get(day + "0800")
+        paused.__enter__()
+        tx.put(day + "0800", "L1")
+
+    try:
+        with pytest.raises(harborline.Undecided) as undecided:
+            hasty.transact(write_as_the_log_stops)
+        assert undecided.value.saved is None
+        with pytest.raises(harborline.Undecided):
+            hasty.outcome(undecided.value.ticket)
+    finally:
+        paused.__exit__(None, None, None)
+    while True:
+        try:
+            saved_at = brokers[1].outcome(undecided.value.ticket).height
+            break
+        except harborline.NotSaved:
+            saved_at = None
+            break
+        except harborline.Undecided:
+            brokers[1].transact(lambda tx: tx.put(day + "tick", ""))
+    row = brokers[1].get(day + "0800")
+    assert (row and row.written_at) == saved_at
+
+
+def test_a_forked_child_is_told_to_connect_again(federation, day):
+    script = f"""if True:
+        import harborline, os
+        parent = harborline.connect("p0")
+        parent.height()
+        if os.fork():
+            exit(os.wait()[1] != 0)
+        try:
+            parent.height()
+        except RuntimeError:
+            print(harborline.connect("p0").book("{day}0800", "L1").keys[0], flush=True)
+        os._exit(0)
+    """
+    assert subprocess.check_output([sys.executable, "-c", script], cwd=federation.folder, text=True) == f"{day}0800\n"
+
+
+def test_lying_peers_are_not_believed(tmp_path, day):
+    with running("dev", "--dir", tmp_path, "--peers", "8", "--liars", "13") as dev:
+        assert any(line.startswith("ready") for line in dev.stdout)
+        readers = [harborline.connect(tmp_path / f"p{number}") for number in range(8)]
+        writer = harborline.connect(tmp_path / "p0")
+        for load in ["L1", "L2", "L3"]:
+            height = writer.transact(lambda tx: tx.put(day + "0800", load)).receipt.height
+            for reader in readers:
+                assert reader.get(day + "0800", min_height=height).text == load
+                assert [row.text for row in reader.list(day)] == [load]

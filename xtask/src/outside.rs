@@ -1,0 +1,62 @@
+//! The tests that come from outside Rust: the Python package, the console in a browser, and the OpenAPI document.
+//!
+//! What they need from PyPI goes into a virtual environment in the target folder, and nowhere else.
+
+use std::env;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use crate::{Step, cargo};
+
+const BROWSER: &str = "HARBORLINE_TEST_BROWSER";
+const BROWSERS: [&str; 4] = ["chromium", "chromium-browser", "google-chrome", "google-chrome-stable"];
+const PYTHONS: [&str; 5] = ["python3", "python3.14", "python3.13", "python3.12", "python3.11"];
+
+/// The steps that this machine can run. What it cannot is added to `skipped`.
+pub fn steps(root: &Path, skipped: &mut Vec<String>) -> Vec<Step> {
+    let Some(python) = PYTHONS.into_iter().find(is_fit) else {
+        let what = "the tests of the Python package, the console and the OpenAPI document";
+        skipped.push(format!("{what}, for lack of Python 3.11 or later with its venv module"));
+        return Vec::new();
+    };
+    let target = root.join(env::var_os("CARGO_TARGET_DIR").unwrap_or("target".into()));
+    let mut make = Command::new(python);
+    make.args(["-m", "venv"]).arg(target.join("python"));
+    let own_python = target.join("python/bin/python");
+    let module = |words: &str| {
+        let mut command = Command::new(&own_python);
+        command.arg("-m").args(words.split(' ')).env("PYTHONDONTWRITEBYTECODE", "1");
+        command
+    };
+
+    let mut lints = cargo("clippy --package harborline-python --locked -- --deny warnings");
+    lints.env("PYO3_PYTHON", &own_python);
+    // Built as the tests were, the package shares most of their work.
+    let mut install =
+        module("pip install --quiet --disable-pip-version-check -r tests/requirements.txt ./clients/python");
+    install.env("MATURIN_PEP517_ARGS", "--profile dev --locked");
+    let mut tests = module("pytest tests");
+    tests.env("HARBORLINE_TEST_PROGRAM", target.join("debug/harborline"));
+    match env::var_os(BROWSER).map(PathBuf::from).or_else(|| BROWSERS.into_iter().find_map(on_path)) {
+        Some(browser) => _ = tests.env(BROWSER, browser),
+        None => {
+            skipped.push(format!("the console's tests, since there is no Chromium on PATH or in {BROWSER}"));
+            tests.arg("--ignore=tests/test_console.py");
+        }
+    }
+    vec![
+        ("a virtual environment", make),
+        ("lints of the Python package", lints),
+        ("installing the Python package", install),
+        ("tests from outside", tests),
+    ]
+}
+
+fn is_fit(python: &&str) -> bool {
+    let check = "import ensurepip, sys; assert sys.version_info >= (3, 11)";
+    Command::new(python).args(["-c", check]).output().is_ok_and(|ran| ran.status.success())
+}
+
+fn on_path(name: &str) -> Option<PathBuf> {
+    env::split_paths(&env::var_os("PATH")?).map(|dir| dir.join(name)).find(|path| path.is_file())
+}
