@@ -106,7 +106,7 @@ impl Client {
         seed: [u8; 32],
         transport: impl FnOnce(Inbox) -> Arc<dyn Transport>,
     ) -> Result<Self, Error> {
-        let open = |path| Stored::open(path, config.genesis.id());
+        let open = |path| Stored::open(path, &config.genesis);
         let (stored, tip) = config.header_file.clone().map(open).transpose()?.unzip();
         let tip = config.pin.clone().into_iter().chain(tip.flatten()).max_by_key(|header| header.height);
         let mut random = ChaCha12Rng::from_seed(seed);

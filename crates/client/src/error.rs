@@ -62,7 +62,10 @@ pub enum Error {
          connection, and whether the log has stopped."
     )]
     Stale { height: Height },
-    #[error("Nothing changed: {peer} is of another federation. Check which genesis file you are using.")]
+    #[error(
+        "Nothing changed: {peer} is of another federation. Check which genesis file you are using. If the \
+         federation has been recovered, you must accept its new one."
+    )]
     OtherFederation { peer: String },
     #[error("Nothing changed: {peer} lied ({why}), and no honest peer answered. Report it, and try again.")]
     Lied { peer: String, why: BadProof },

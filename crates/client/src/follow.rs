@@ -53,7 +53,7 @@ impl Client {
 
     /// The seats whose votes `header` carries. Genesis has none.
     pub async fn committee(&self, header: &CertifiedHeader) -> Result<Committee, Error> {
-        if header.height == Height(0) {
+        if header.epoch == Epoch(0) {
             return Err(Error::BadRequest("genesis has no committee: ask for a later block"));
         }
         let pool = self.core.pool(header.epoch, self.core.deadline()).await?;

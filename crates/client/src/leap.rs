@@ -21,9 +21,7 @@ const REFERRAL_TIME_MAX: Duration = Duration::from_secs(1);
 impl Core {
     /// Whether there may be a landmark between the tip and `epoch`.
     pub fn may_leap_to(&self, epoch: Epoch) -> bool {
-        let (opening, period) =
-            (self.settings().closing(epoch.previous()).0, self.settings().landmark_blocks());
-        opening - opening % period > self.height().0
+        self.settings().landmark_by(self.settings().closing(epoch.previous())) > self.height()
     }
 
     /// Moves the tip past the newest landmark that `from`, or a member that it names, can show.
@@ -56,7 +54,7 @@ impl Core {
         }?;
         let header = advance.header.verify(&pool)?;
         // Everything that is signed names the federation, which is all that genesis could add.
-        if tip.height.0 > 0 {
+        if tip.epoch > Epoch(0) {
             match self.fetch_tie(from, header.id()).await {
                 Ok(Some(_)) | Err(Trouble::Cannot(Cannot::NotHeld)) => {}
                 Ok(None) => return Err(self.probe_fork(from).await),

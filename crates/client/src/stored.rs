@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use parking_lot::Mutex;
-use proofs::{CertifiedHeader, FederationId, Hash, Height, SealedHeader, codec};
+use proofs::{CertifiedHeader, FederationId, Genesis, Hash, Height, SealedHeader, codec};
 use tokio::sync::Notify;
 
 use crate::Error;
@@ -28,8 +28,12 @@ pub struct Stored {
 }
 
 impl Stored {
-    pub fn open(path: PathBuf, federation: FederationId) -> Result<(Self, Option<CertifiedHeader>), Error> {
-        let slots = create(&path).and_then(|mut file| read_slots(&mut file, federation));
+    pub fn open(path: PathBuf, genesis: &Genesis) -> Result<(Self, Option<CertifiedHeader>), Error> {
+        let federation = genesis.id();
+        let slots = create(&path).and_then(|mut file| {
+            leave_predecessor(&mut file, genesis)?;
+            read_slots(&mut file, federation)
+        });
         let newest =
             slots.map_err(|error| failed(&path, error))?.into_iter().flatten().max_by_key(|h| h.height);
         let tried = Mutex::new((newest.as_ref().map_or(Height(0), |header| header.height), Ok(())));
@@ -64,6 +68,21 @@ fn create(path: &Path) -> io::Result<File> {
         File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()?;
     }
     Ok(file)
+}
+
+/// Being given a recovered federation's genesis is how a client accepts it. It must still lose nothing by that.
+fn leave_predecessor(file: &mut File, genesis: &Genesis) -> io::Result<()> {
+    let Some(old) = genesis.predecessor() else { return Ok(()) };
+    let slots = read_slots(file, old.id).unwrap_or_default();
+    if let Some(last) = slots.into_iter().flatten().max_by_key(|header| header.height) {
+        let refused = |why: &dyn ToString| {
+            io::Error::other(format!("the new genesis is refused, since {}", why.to_string()))
+        };
+        genesis.check_succeeds(old.id, last.leaf()).map_err(|why| refused(&why))?;
+        genesis.check_signed().map_err(|why| refused(&why))?;
+        file.set_len(0)?;
+    }
+    file.rewind()
 }
 
 fn read_slots(file: &mut File, federation: FederationId) -> io::Result<[Option<CertifiedHeader>; 2]> {

@@ -41,7 +41,7 @@ impl Trust {
     }
 
     pub fn header(&self, height: Height) -> Option<&CertifiedHeader> {
-        self.headers.get(&height).or((height == Height(0)).then_some(&self.genesis))
+        self.headers.get(&height).or((height == self.genesis.height).then_some(&self.genesis))
     }
 
     pub fn pool(&self, epoch: Epoch) -> Option<&Arc<Pool>> {

@@ -2,13 +2,13 @@
 //!
 //! Secrets are readable only by their owner, and no error repeats one. One folder runs one process at a time.
 
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use links::{CannotListen, Listener};
 use proofs::{Address, CertifiedHeader, Contact, FederationId, Genesis, PeerKey, SecretKey, codec};
 use serde::de::DeserializeOwned;
@@ -37,6 +37,8 @@ pub struct Settings {
     pub http_port: u16,
     /// The most cores that the peer keeps busy.
     pub threads: std::num::NonZero<usize>,
+    /// The most that it sends to other peers and their clients, in kilobytes a second.
+    pub upload_kb_per_s: Option<std::num::NonZero<u32>>,
     /// How long the gateway tries before it gives up on a read, or calls a write undecided.
     pub patience_seconds: u16,
 }
@@ -82,10 +84,34 @@ impl Home {
     }
 
     pub fn create(&self, genesis: &[u8], settings: &Settings, secrets: &Secrets) -> Result<()> {
-        fs::create_dir_all(self.data()).with_context(|| format!("cannot make {}", self.0.display()))?;
-        write_private(&self.0.join("genesis"), genesis)?;
+        make_private(&self.data())?;
+        self.set_genesis(genesis)?;
+        self.set_up(settings, secrets)
+    }
+
+    pub fn set_up(&self, settings: &Settings, secrets: &Secrets) -> Result<()> {
+        make_private(&self.0)?;
         write_private(&self.0.join("secrets.toml"), toml::to_string(secrets)?.as_bytes())?;
         write_private(&self.0.join("settings.toml"), toml::to_string(settings)?.as_bytes())
+    }
+
+    pub fn set_genesis(&self, genesis: &[u8]) -> Result<()> {
+        write_private(&self.0.join("genesis"), genesis)
+    }
+
+    /// A founder's has none until it accepts one.
+    pub fn has_genesis(&self) -> bool {
+        self.0.join("genesis").exists()
+    }
+
+    /// Where all that is left of its present federation goes, if that is recovered.
+    pub fn retired(&self) -> Result<PathBuf> {
+        Ok(self.0.join(format!("retired-{}", hex::encode(&read_front(&self.0)?.id().0.0[..4]))))
+    }
+
+    /// Once this file exists, the peer has retired from its present federation.
+    pub fn salvage(&self) -> Result<PathBuf> {
+        Ok(self.retired()?.with_extension(format!("{}.salvage", hex::encode(&self.secrets()?.key().0[..4]))))
     }
 
     pub fn exists(&self) -> bool {
@@ -106,8 +132,31 @@ impl Home {
 
     /// Only a member of the first pool reads the founders' rows, so no other peer's memory depends on their number.
     pub fn genesis(&self, key: &PeerKey) -> Result<Genesis> {
+        ensure!(
+            self.has_genesis(),
+            "{} has no genesis file: give it one with `harborline accept`",
+            self.0.display()
+        );
         let front = read_front(&self.0)?;
         if front.pool().find(key).is_some() { read_genesis(&self.0) } else { Ok(front) }
+    }
+
+    /// The same, if the peer may run with it.
+    pub fn fit_genesis(&self, secrets: &Secrets) -> Result<Genesis> {
+        let (genesis, salvage) = (self.genesis(&secrets.key())?, self.salvage()?);
+        ensure!(
+            !salvage.exists(),
+            "this peer has retired, so that its federation can be recovered: give it the new genesis with `harborline \
+             accept`. Only if no broker will sign one, remove {} to go back",
+            salvage.display()
+        );
+        ensure!(
+            secrets.federation == genesis.id().0.0,
+            "the secrets and the genesis file in {} are of different federations: put back the genesis file of {}",
+            self.0.display(),
+            hex::encode(secrets.federation)
+        );
+        Ok(genesis)
     }
 
     /// Whether its genesis file is one of `files`, which takes far less work than decoding it.
@@ -133,7 +182,7 @@ impl Home {
     }
 
     pub fn set_pin(&self, pin: &CertifiedHeader) -> Result<()> {
-        fs::create_dir_all(&self.0).with_context(|| format!("cannot make {}", self.0.display()))?;
+        make_private(&self.0)?;
         write_private(&self.0.join("pin"), &codec::encode(&(pin.leaf(), pin.id())))
     }
 
@@ -152,6 +201,7 @@ impl Home {
     }
 
     pub fn secrets(&self) -> Result<Secrets> {
+        check_private(&self.0.join("secrets.toml"))?;
         // The parser's own words may quote the line.
         read_toml(&self.0.join("secrets.toml"), |_| {
             "it should hold federation, identity, voting and token".into()
@@ -229,9 +279,38 @@ pub fn read(path: &Path) -> Result<Vec<u8>> {
     fs::read(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
+/// A secret that other users could have read is refused, so that its owner finds out.
+pub fn read_private(path: &Path) -> Result<Vec<u8>> {
+    check_private(path).and_then(|()| read(path))
+}
+
+fn check_private(path: &Path) -> Result<()> {
+    let is_shared = fs::metadata(path).is_ok_and(|file| file.is_file() && file.mode() & 0o077 != 0);
+    ensure!(
+        !is_shared,
+        "other users can open {0}, which holds a secret: run `chmod 600 {0}`",
+        path.display()
+    );
+    Ok(())
+}
+
+fn make_private(dir: &Path) -> Result<()> {
+    DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(dir)
+        .with_context(|| format!("cannot make {}", dir.display()))
+}
+
 pub fn read_genesis(dir: &Path) -> Result<Genesis> {
     let path = dir.join("genesis");
-    Genesis::from_file(&read(&path)?).map_err(|why| anyhow!("cannot use {}: {why}", path.display()))
+    let genesis = read_draft(&path)?;
+    genesis.check_signed().with_context(|| format!("cannot use {}", path.display())).map(|()| genesis)
+}
+
+/// A whole genesis file, whoever has signed it.
+pub fn read_draft(path: &Path) -> Result<Genesis> {
+    Genesis::from_file(&read(path)?).map_err(|why| anyhow!("cannot use {}: {why}", path.display()))
 }
 
 pub fn read_front(dir: &Path) -> Result<Genesis> {
@@ -255,13 +334,15 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path, explain: fn(&toml::de::Error)
 
 /// Replaces the file whole, so that neither a reader nor a crash finds half of it.
 pub fn write_private(path: &Path, bytes: &[u8]) -> Result<()> {
-    let draft = path.with_extension("draft");
+    let draft = path.with_added_extension("draft");
     let write = || {
-        let mut file = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+        // One that is there already may be another user's, or open to them.
+        _ = fs::remove_file(&draft);
+        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&draft)?;
         file.write_all(bytes)?;
         file.sync_all()?;
         fs::rename(&draft, path)?;
-        File::open(path.parent().unwrap_or(Path::new(".")))?.sync_all()
+        File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()
     };
     write().with_context(|| format!("cannot write {}", path.display()))
 }

@@ -14,12 +14,15 @@ macro_rules! warn {
 }
 
 mod bulk;
+mod care;
 mod console;
 mod demo;
 mod desk;
 mod dev;
+mod found;
 mod gateway;
 mod home;
+mod recover;
 mod roll;
 mod serve;
 mod signals;
@@ -51,7 +54,17 @@ enum Command {
     #[command(flatten)]
     Desk(desk::Command),
     #[command(flatten)]
+    Care(care::Command),
+    #[command(flatten)]
     Roll(roll::Command),
+    #[command(flatten)]
+    Found(found::Command),
+    /// Start again under a new identity, when a third of the seats are gone for good
+    #[command(
+        subcommand,
+        after_help = "Example, which docs/runbook.md goes on with:\n  harborline recover salvage --dir ~/peer"
+    )]
+    Recover(recover::Command),
     #[command(
         after_help = "Example:\n  harborline workload bookings --rate 200 --seconds 60 --brokers 4 --seed 1 > trace"
     )]
@@ -96,6 +109,9 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Roots(args) => bulk::print_roots(&args)?,
         Command::Desk(command) => return Ok(desk::run(command)),
         Command::Roll(command) => Runtime::new()?.block_on(roll::run(command))?,
+        Command::Care(command) => return Runtime::new()?.block_on(care::run(command)),
+        Command::Found(command) => found::run(command)?,
+        Command::Recover(command) => recover::run(command)?,
         Command::Workload(args) => load::workload::run(&args)?,
         Command::Bench(args) => say!("{}", Runtime::new()?.block_on(load::bench::run(&args))?),
         Command::Check(args) => {

@@ -4,7 +4,7 @@ use std::fs::{self, OpenOptions};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow};
 use axum::serve::ListenerExt;
 use peer::Peer;
 use proofs::bls::VotingSecret;
@@ -49,8 +49,8 @@ impl Args {
 pub fn run(args: &Args) -> Result<()> {
     let home = Home::at(&args.dir);
     let (mut settings, secrets) = (home.settings()?, home.secrets()?);
-    let genesis = home.genesis(&secrets.key())?;
     home::lock(home.dir())?;
+    let genesis = home.fit_genesis(&secrets)?;
     settings.free_ports()?;
     start_log(&home, args.log_level)?;
     settings.threads = settings.threads.min(std::thread::available_parallelism()?);
@@ -72,11 +72,6 @@ async fn serve(
 ) -> Result<()> {
     let mut signals = Signals::watch()?;
     let secret = SecretKey::from_seed(secrets.identity);
-    ensure!(
-        secrets.federation == genesis.id().0.0,
-        "the secrets and the genesis file in {} are of different federations",
-        home.dir().display()
-    );
     let options = protocol::node::Options {
         contacts: settings.contacts()?,
         pin: home.pin()?,
@@ -92,6 +87,9 @@ async fn serve(
         listen: settings.listen.clone(),
         data: home.data(),
         threads: settings.threads.get(),
+        sent_bytes_per_s: settings
+            .upload_kb_per_s
+            .and_then(|kb| (u64::from(kb.get()) * 1000).try_into().ok()),
         trust_disk: args.trust_disk,
         lies: args.lie,
         options: options.clone(),

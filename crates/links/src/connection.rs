@@ -115,6 +115,9 @@ impl Connection {
                 self.line.wake.notified().await;
                 continue;
             }
+            if let Some(limit) = &self.shared.limit {
+                limit.admit(write.len()).await;
+            }
             let now = Instant::now();
             *self.used.lock() = now;
             let written = timeout_at(now + STALL_MAX, async {

@@ -15,7 +15,9 @@ pub enum Fault {
     Broken(String),
     #[error("another peer answers at that address: ask for the current one")]
     WrongKey,
-    #[error("that peer is of another federation: check the genesis file or the invitation")]
+    #[error(
+        "that peer is of another federation: check the genesis file or the invitation, and whether it was recovered"
+    )]
     OtherFederation,
     #[error("that peer speaks version {0} of the protocol, which is too new for this program: upgrade it")]
     TooNew(u16),

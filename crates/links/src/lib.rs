@@ -11,6 +11,7 @@ mod connection;
 mod fault;
 mod frame;
 mod greeting;
+mod limit;
 mod links;
 mod queue;
 mod table;

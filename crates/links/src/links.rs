@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::net::IpAddr;
+use std::num::NonZero;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,6 +20,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::connection::{Connection, Stream};
 use crate::greeting::Greeting;
+use crate::limit::Limit;
 use crate::table::{Line, Table};
 use crate::tls::Tls;
 use crate::{Counters, Event, Fault, Lane, Listener, tcp};
@@ -38,11 +40,20 @@ pub struct Config {
     pub strangers_max: usize,
     /// How long a link rests after a short write, so that a busy sender's messages share the next.
     pub rest: Duration,
+    /// The most to send, over all connections together.
+    pub sent_bytes_per_s: Option<NonZero<u64>>,
 }
 
 impl Config {
     pub fn new(secret: SecretKey, federation: FederationId) -> Self {
-        Self { secret, federation, listener: None, strangers_max: 4096, rest: Duration::ZERO }
+        Self {
+            secret,
+            federation,
+            listener: None,
+            strangers_max: 4096,
+            rest: Duration::ZERO,
+            sent_bytes_per_s: None,
+        }
     }
 }
 
@@ -57,6 +68,7 @@ pub struct Shared {
     pub table: Mutex<Table>,
     pub greeting: Greeting,
     pub rest: Duration,
+    pub limit: Option<Limit>,
     pub handler: Box<dyn Fn(Event) -> BoxFuture<'static, ()> + Send + Sync>,
     own: PeerKey,
     own_ip: Option<IpAddr>,
@@ -78,6 +90,7 @@ impl Links {
             table: Mutex::new(Table::new(own, local.clone(), config.strangers_max, news)),
             greeting: Greeting::new(&config.federation),
             rest: config.rest,
+            limit: config.sent_bytes_per_s.map(Limit::new),
             handler: Box::new(move |event| handler(event).boxed()),
             own,
             own_ip: config.listener.as_ref().map(|listener| listener.address().ip()),

@@ -289,3 +289,17 @@ fn a_port_in_use_is_a_clear_error() {
     assert!(matches!(Listener::bind(&first.address().to_string()), Err(CannotListen::InUse(_))));
     assert!(matches!(Listener::bind("no port"), Err(CannotListen::Other(..))));
 }
+
+#[tokio::test]
+async fn a_limit_is_shared_by_all_connections() {
+    let mut peers = [1, 2].map(|seed| End::start(listening(seed)));
+    let limited = Config { sent_bytes_per_s: 1_000_000.try_into().ok(), ..config(3) };
+    let (sender, began) =
+        (End::start(limited).knowing(&peers[0]).knowing(&peers[1]), std::time::Instant::now());
+    peers.iter().for_each(|peer| sender.send(peer, vec![7; 500_000]));
+    for peer in &mut peers {
+        assert_eq!(peer.hear(sender.key).await.len(), 500_000);
+    }
+    // A busy machine can only make this longer.
+    assert!(began.elapsed() >= Duration::from_millis(750));
+}

@@ -6,9 +6,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use links::CannotListen;
-use proofs::FederationId;
-use protocol::keeper;
-use protocol::record::Record;
+use proofs::{CertifiedHeader, FederationId, Genesis, SecretKey};
+use protocol::record::{Record, Shelved};
+use protocol::recovery::{LastBlocks, Salvage};
+use protocol::{Stored, keeper};
 use store::{CannotOpen, Directory, Files, Store};
 
 /// A peer that stopped for want of room waits for this much, or it would only stop again.
@@ -37,6 +38,26 @@ pub fn found(data: &Path, federation: FederationId) -> Result<(), CannotStart> {
 /// Where a peer keeps its rows. A founder's may be put there before it first starts.
 pub fn rows_file(data: &Path) -> PathBuf {
     data.join("rows")
+}
+
+/// Reads what a stopped peer holds of the end of the log.
+pub fn salvage(data: &Path, genesis: &Genesis, secret: &SecretKey) -> Result<Salvage, CannotStart> {
+    let data = Data::lock(data)?;
+    let (store, journal) = data.store(genesis.id())?;
+    Ok(Salvage::gather(genesis, secret, &Stored::new(genesis, store.shelf()), journal))
+}
+
+/// Like [`found`], for a federation that is recovered from another. The rows are taken out of `old`.
+pub fn inherit(data: &Path, old: &Path, genesis: &Genesis, blocks: LastBlocks) -> Result<(), CannotStart> {
+    let data = Data::lock(data)?;
+    if rows_file(old).exists() {
+        fs::rename(rows_file(old), rows_file(&data.path)).map_err(|error| unusable(old, error))?;
+    }
+    // The shelf finds its tip by counting up from a header that it knows to be there.
+    let first = Shelved::Header(Box::new(CertifiedHeader::genesis(genesis).sealed().clone()));
+    let shares = blocks.into_iter().map(|(leaf, share)| Shelved::Share(Box::new(leaf), share));
+    Store::found_with(data.files(), genesis.id(), shares.chain([first]))
+        .map_err(|error| unusable(&data.path, error))
 }
 
 pub struct Data {

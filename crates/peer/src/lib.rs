@@ -17,5 +17,5 @@ mod peer;
 mod post;
 mod roles;
 
-pub use data::{CannotStart, found, rows_file};
+pub use data::{CannotStart, found, inherit, rows_file, salvage};
 pub use peer::{Config, Peer, Status};

@@ -3,9 +3,11 @@
 //! It then stops as a crashed one would, which others notice at once, and says why in its status. When the disk
 //! takes writes again, it starts again from what the disk holds. So it never votes on a write that was refused.
 
+use std::num::NonZero;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::thread;
 use std::time::Duration;
 
@@ -40,6 +42,8 @@ pub struct Config {
     pub data: PathBuf,
     /// About how many cores the peer may keep busy.
     pub threads: usize,
+    /// The most that it sends to others.
+    pub sent_bytes_per_s: Option<NonZero<u64>>,
     /// The operator's word that a peer with no journal may vote again while the log is stuck.
     pub trust_disk: bool,
     /// Whether to misbehave in every role. It refuses to start so unless the federation is for tests.
@@ -56,6 +60,8 @@ pub struct Status {
     pub serving: bool,
     /// Why the peer has stopped its work for now, and what its operator can do.
     pub trouble: Option<String>,
+    /// Whether one of its federation's peers has answered as one of another, as they do after a recovery.
+    pub has_met_another: bool,
 }
 
 /// Cheap to clone. The peer runs until [`Peer::stop`].
@@ -104,7 +110,8 @@ impl Peer {
         let State { roles, trouble, .. } = &*self.shared.state.lock();
         let node = roles.status.lock().clone();
         let (still_for, serving) = (roles.since(node.moved_at), trouble.is_none() && roles.is_serving());
-        Status { node, still_for, serving, trouble: trouble.clone() }
+        let has_met_another = roles.post.has_met_another.load(Ordering::Relaxed);
+        Status { node, still_for, serving, trouble: trouble.clone(), has_met_another }
     }
 
     /// The shards that it keeps, in order, and how far it has got with each.

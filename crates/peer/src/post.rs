@@ -24,6 +24,8 @@ pub struct Post {
     pub metrics: Arc<Metrics>,
     /// Until this peer has read its own entry at the tip, the proofs that it fetches are the cost of joining.
     pub is_joining: AtomicBool,
+    /// Whether a peer in the address book has answered as one of another federation.
+    pub has_met_another: AtomicBool,
     federation: Federation,
 }
 
@@ -43,6 +45,7 @@ impl Post {
                 keepers: (0..keepers).map(|_| Inbox::default()).collect(),
                 metrics,
                 is_joining: AtomicBool::new(true),
+                has_met_another: AtomicBool::new(false),
                 federation,
             }
         })
@@ -65,6 +68,7 @@ impl Post {
                 if !matches!(fault, Fault::Unreachable(_) | Fault::Broken(_)) {
                     tracing::warn!(?peer, "{fault}");
                 }
+                post.has_met_another.fetch_or(fault == Fault::OtherFederation, Ordering::Relaxed);
                 // These rank with that peer's votes, so that a link that flaps can crowd out no one else.
                 let _ = post.node.offer(Rank::Votes, peer, node::Input::LinkDown(peer), 0);
                 for keeper in &post.keepers {

@@ -93,7 +93,11 @@ impl Roles {
         let keeper = |index| {
             Keeper::new(genesis, config.secret.peer_key(), keeper::Lane { index, count }, rows.clone())
         };
-        let links = links::Config { listener, ..links::Config::new(config.secret.clone(), genesis.id()) };
+        let links = links::Config {
+            listener,
+            sent_bytes_per_s: config.sent_bytes_per_s,
+            ..links::Config::new(config.secret.clone(), genesis.id())
+        };
         let roles = Self {
             post: Post::new(links, genesis.federation(), count, metrics),
             stored: Stored::new(genesis, store.shelf()),

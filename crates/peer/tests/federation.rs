@@ -55,6 +55,7 @@ impl Federation {
             settings,
             registry: Arc::new(Registry::found(brokers, peers, Vec::new(), settings.shards, 4).unwrap()),
             imported: Default::default(),
+            predecessor: None,
         };
         let genesis = Arc::new(Genesis::new(founding).unwrap());
         let federation = Self { genesis, addresses, folder: TempDir::new().unwrap() };
@@ -75,6 +76,7 @@ impl Federation {
             listen: self.addresses[number].clone(),
             data: self.data(number),
             threads: 1 + number,
+            sent_bytes_per_s: None,
             trust_disk: false,
             lies: false,
             options: Default::default(),

@@ -1,5 +1,6 @@
 //! What a federation's founders agree on, and the one thing that a verifier takes on trust.
 
+use std::collections::BTreeMap;
 use std::io::Read;
 use std::sync::Arc;
 
@@ -7,10 +8,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::bls::BlsSignature;
 use crate::codec::{self, List};
+use crate::identity::Signature;
 use crate::pool::{Pool, Roster};
 use crate::registry::{Name, Registry};
+use crate::succession::Predecessor;
 use crate::table::Table;
-use crate::{Epoch, FederationId, Hash, Header, Height, Round, Shards, Time};
+use crate::{BrokerId, Epoch, FederationId, Hash, Header, Height, Leaf, Round, Shards, Time};
 
 /// A genesis file starts with this. The last byte is the format's version.
 const MAGIC: &[u8; 12] = b"harborline\0\x01";
@@ -30,6 +33,8 @@ pub struct Settings {
     pub landmark_epochs: u8,
     /// Only in such a federation can a peer be told to lie.
     pub for_tests: bool,
+    /// The height of genesis: 0, unless the federation was recovered from another.
+    pub origin: Height,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -40,6 +45,7 @@ pub struct Founding {
     pub registry: Arc<Registry>,
     /// The root of each shard's imported rows, or none at all if the store starts empty.
     pub imported: List<Hash, { Shards::COUNT_MAX }>,
+    pub predecessor: Option<Box<Predecessor>>,
 }
 
 /// A founding that makes sense, and what follows from it.
@@ -48,6 +54,8 @@ pub struct Genesis {
     founding: Founding,
     federation: Federation,
     pool: Arc<Pool>,
+    /// All good. The front of a file has none.
+    pub(crate) signatures: BTreeMap<BrokerId, Signature>,
 }
 
 /// The part of genesis that every check needs.
@@ -67,6 +75,13 @@ pub enum BadGenesis {
     Damaged(#[from] codec::Malformed),
     #[error("{0}")]
     Setting(&'static str),
+    #[error("{0} has not signed it, and every founder must: pass it on for `harborline sign`")]
+    Unsigned(Name),
+    #[error(
+        "brokers with only {signed} of the {total} stake have signed it, and a recovery needs over two-thirds: \
+         pass it on for `harborline sign`"
+    )]
+    TooLittleStake { signed: u64, total: u64 },
 }
 
 impl Default for Settings {
@@ -81,18 +96,19 @@ impl Default for Settings {
             presence_epochs: 6,
             landmark_epochs: 2,
             for_tests: false,
+            origin: Height(0),
         }
     }
 }
 
 impl Settings {
     pub fn epoch_of(&self, height: Height) -> Epoch {
-        Epoch(height.0.div_ceil(self.epoch_blocks).try_into().unwrap_or(u32::MAX))
+        Epoch(height.since(self.origin).div_ceil(self.epoch_blocks).try_into().unwrap_or(u32::MAX))
     }
 
     /// The height of `epoch`'s closing block.
     pub fn closing(&self, epoch: Epoch) -> Height {
-        Height(u64::from(epoch.0) * self.epoch_blocks)
+        self.origin.plus(u64::from(epoch.0) * self.epoch_blocks)
     }
 
     /// The height whose block draws the pool that follows `epoch`.
@@ -111,7 +127,12 @@ impl Settings {
     }
 
     pub fn is_landmark(&self, height: Height) -> bool {
-        height > Height(0) && height.0.is_multiple_of(self.landmark_blocks())
+        height > self.origin && self.landmark_by(height) == height
+    }
+
+    /// The height of the last landmark up to `height`, or of genesis if there has been none.
+    pub fn landmark_by(&self, height: Height) -> Height {
+        height.minus(height.since(self.origin) % self.landmark_blocks()).max(self.origin)
     }
 
     fn check(&self) -> Result<(), BadGenesis> {
@@ -126,7 +147,10 @@ impl Settings {
 
 impl Founding {
     fn digest(&self) -> Hash {
-        Hash::of("founding", &(&self.name, self.time, self.settings, self.registry.root(), &self.imported))
+        Hash::of(
+            "founding",
+            &(&self.name, self.time, self.settings, self.registry.root(), &self.imported, &self.predecessor),
+        )
     }
 }
 
@@ -141,6 +165,14 @@ impl Genesis {
         if ![0, settings.shards.count()].contains(&founding.imported.len()) {
             return Err(BadGenesis::Setting("an import has one root for each shard"));
         }
+        let last = founding.predecessor.as_ref().map(|old| (&old.last, old.table.root()));
+        if !last.map_or(settings.origin == Height(0), |(last, table)| {
+            last.is_well_formed()
+                && last.header.height.next() == settings.origin
+                && last.header.table == table
+        }) {
+            return Err(BadGenesis::Setting("a recovered log goes on from its predecessor's last block"));
+        }
         let seed = founding.digest();
         let nameless = Federation { id: FederationId(seed), settings };
         let pool = Pool::draw(nameless, Epoch(1), seed, &founding.registry, &[]);
@@ -150,16 +182,19 @@ impl Genesis {
     fn with(founding: Founding, roster: Roster) -> Self {
         let id = FederationId(Hash::of("federation", &codec::encode(&(founding.digest(), &roster))));
         let federation = Federation { id, settings: founding.settings };
-        Self { founding, federation, pool: Pool::new(federation, roster) }
+        Self { founding, federation, pool: Pool::new(federation, roster), signatures: BTreeMap::new() }
     }
 
     /// Reads all of a genesis file, and checks that the first pool was fairly drawn.
     pub fn from_file(mut bytes: &[u8]) -> Result<Self, BadGenesis> {
         let front = Self::from_front(&mut bytes)?;
-        let registry: Arc<Registry> = codec::decode(bytes)?;
+        let (registry, signatures): (Arc<Registry>, _) = codec::decode(bytes)?;
         let is_whole = registry.is_whole();
-        let genesis = Self::new(Founding { registry, ..front.founding })?;
-        if is_whole && genesis.id() == front.federation.id { Ok(genesis) } else { Err(changed()) }
+        let genesis = Self::new(Founding { registry, ..front.founding.clone() })?;
+        genesis
+            .with_signatures(signatures)
+            .filter(|genesis| is_whole && genesis.id() == front.id())
+            .ok_or_else(changed)
     }
 
     /// Reads only the front of a genesis file, whose size does not depend on the number of peers. Its registry
@@ -188,7 +223,7 @@ impl Genesis {
     }
 
     pub fn to_file(&self) -> Vec<u8> {
-        [self.to_front(), codec::encode(self.registry())].concat()
+        [self.to_front(), codec::encode(&(self.registry(), &self.signatures))].concat()
     }
 
     pub fn id(&self) -> FederationId {
@@ -213,17 +248,30 @@ impl Genesis {
         &self.pool
     }
 
+    pub fn predecessor(&self) -> Option<&Predecessor> {
+        self.founding.predecessor.as_deref()
+    }
+
     pub fn table(&self) -> Table {
-        match &self.founding.imported[..] {
-            [] => Table::empty(self.federation.settings.shards),
-            roots => Table::new(roots.to_vec()),
+        let Settings { shards, origin, fold_period, .. } = self.federation.settings;
+        match (self.predecessor(), &self.founding.imported[..]) {
+            (Some(old), _) => old.table.advance(origin, fold_period, &[], &[]),
+            (None, []) => Table::empty(shards),
+            (None, roots) => Table::new(roots.to_vec()),
         }
     }
 
-    /// The log's first leaf, which closes epoch 0.
+    pub fn leaf(&self) -> Leaf {
+        Leaf {
+            header: self.header(),
+            before: self.predecessor().map(|old| old.last.after()).unwrap_or_default(),
+        }
+    }
+
+    /// This federation's first header, which closes epoch 0.
     pub fn header(&self) -> Header {
         Header {
-            height: Height(0),
+            height: self.federation.settings.origin,
             epoch: Epoch(0),
             round: Round(0),
             time: self.founding.time,

@@ -108,7 +108,7 @@ impl SealedHeader {
 
 impl CertifiedHeader {
     pub fn genesis(genesis: &Genesis) -> Self {
-        Self::without_votes(Leaf { header: genesis.header(), before: Frontier::default() })
+        Self::without_votes(genesis.leaf())
     }
 
     /// Takes `leaf` as `block`, which something other than its own votes has shown to be saved: a landmark, an
@@ -174,7 +174,7 @@ impl CertifiedHeader {
 
     /// Whether it can be shown to others, who take no one's word for a block but genesis.
     pub fn is_sealed(&self) -> bool {
-        self.height == Height(0) || self.sealed().votes.signature != BlsSignature::NONE
+        self.epoch == Epoch(0) || self.sealed().votes.signature != BlsSignature::NONE
     }
 
     /// The certify votes that saved this block.

@@ -41,11 +41,18 @@ impl Stored {
     }
 
     pub fn header(&self, height: Height) -> Option<CertifiedHeader> {
-        if height == Height(0) {
+        if height == self.genesis.height {
             Some(self.genesis.clone())
         } else {
             self.shelf.header(height).map(CertifiedHeader::trust)
         }
+    }
+
+    /// What cannot be read back is fetched again, like anything else that is missing.
+    pub fn tip(&self) -> CertifiedHeader {
+        let readable = |height| self.header(height).filter(|tip| self.pool(tip.epoch).is_some());
+        let mut shelved = self.genesis.height.next().through(self.shelf.tip()).rev().take(DAMAGED_MAX);
+        shelved.find_map(readable).unwrap_or_else(|| self.genesis.clone())
     }
 
     pub fn pool(&self, epoch: Epoch) -> Option<Arc<Pool>> {
@@ -83,17 +90,7 @@ pub struct Chain {
 
 impl Chain {
     pub fn start(now: Tick, me: PeerKey, stored: Stored, out: &mut Effects) -> Self {
-        // What cannot be read back is fetched again, like anything else that is missing.
-        let readable = |height| {
-            stored.header(height).filter(|tip| height == Height(0) || stored.pool(tip.epoch).is_some())
-        };
-        let tip = Height(0)
-            .through(stored.shelf.tip())
-            .rev()
-            .take(DAMAGED_MAX)
-            .chain([Height(0)])
-            .find_map(readable)
-            .expect("genesis is always there");
+        let tip = stored.tip();
         let mut chain = Self {
             recent: Recent::new(tip.clone()),
             me,

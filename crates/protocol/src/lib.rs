@@ -14,6 +14,7 @@ pub mod message;
 pub mod node;
 pub mod recent;
 pub mod record;
+pub mod recovery;
 pub mod seat;
 pub mod time;
 

@@ -86,6 +86,7 @@ impl Plan {
             presence_epochs: u8::MAX,
             landmark_epochs: 1,
             for_tests: true,
+            origin: proofs::Height(0),
         };
         let shape = rng.random_range(0..4);
         let stake = |broker| match shape {
@@ -219,6 +220,7 @@ impl Plan {
             settings: self.settings,
             registry: Arc::new(registry.expect("a plan's registry is sound")),
             imported: List::default(),
+            predecessor: None,
         };
         Arc::new(Genesis::new(founding).expect("a plan's settings are sound"))
     }

@@ -39,10 +39,22 @@ pub struct Store {
 impl Store {
     /// Writes a founder's first journal, which says that it has never voted.
     pub fn found(files: Arc<dyn Files>, federation: FederationId) -> Result<(), CannotOpen> {
+        Self::found_with(files, federation, [])
+    }
+
+    /// The same, once `inherited` is on the shelf.
+    pub fn found_with(
+        files: Arc<dyn Files>,
+        federation: FederationId,
+        inherited: impl IntoIterator<Item = Shelved>,
+    ) -> Result<(), CannotOpen> {
         if Journal::exists(&*files)? {
             return Err(CannotOpen::NotEmpty);
         }
-        Ok(Self::open(files, federation)?.0.apply(Disk::Replace(vec![Record::Complete]))?)
+        let (mut store, _) = Self::open(files, federation)?;
+        let mut writes =
+            inherited.into_iter().map(Disk::Shelve).chain([Disk::Replace(vec![Record::Complete])]);
+        Ok(writes.try_for_each(|write| store.apply(write))?)
     }
 
     /// Returns the journal's records too: none if it was missing or damaged.

@@ -87,7 +87,15 @@ fn genesis(epoch_blocks: u64) -> Genesis {
     let namespaces = namespaces.map(|(name, sharing)| Namespace { name: name.parse().unwrap(), sharing });
     let registry = Registry::found((0..BROKERS).map(broker).collect(), peers, namespaces.into(), shards, 20);
     let (name, registry) = ("test".parse().unwrap(), Arc::new(registry.unwrap()));
-    Genesis::new(Founding { name, time: Time(0), settings, registry, imported: Default::default() }).unwrap()
+    Genesis::new(Founding {
+        name,
+        time: Time(0),
+        settings,
+        registry,
+        imported: Default::default(),
+        predecessor: None,
+    })
+    .unwrap()
 }
 
 impl Federation {

@@ -3,9 +3,12 @@
 //! With `--json` they print what the gateway said, so a script can move between the two unchanged.
 
 mod remote;
+mod sheet;
 
 use std::io::{BufRead, BufReader, Write, stdout};
+use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use proofs::{Folder, Key, Value};
@@ -74,6 +77,16 @@ pub enum Command {
         #[command(flatten)]
         how: HowOnce,
     },
+    /// Book every row of a CSV file with the columns `key` and `value`, and print a result for each
+    #[command(after_help = "Example:\n  harborline book-csv monday.csv --dry-run")]
+    BookCsv {
+        file: PathBuf,
+        /// Say what would happen now, and change nothing
+        #[arg(long)]
+        dry_run: bool,
+        #[command(flatten)]
+        how: How,
+    },
     /// Give up a slot, if it still holds the value that it was booked with
     #[command(after_help = "Example:\n  harborline release dock/ORD-17/2027-01-04/0800 'load L123'")]
     Release {
@@ -121,6 +134,9 @@ pub enum Command {
     /// Show how far the log has got and, if it is stuck, why and for whom it waits
     #[command(after_help = "Example:\n  harborline status --broker b2 --json")]
     Status {
+        /// First wait up to this long, until the peer serves and the log moves. It is an error if they do not
+        #[arg(long, value_name = "SECONDS")]
+        wait: Option<u16>,
         #[command(flatten)]
         how: How,
     },
@@ -181,7 +197,15 @@ pub fn run(command: Command) -> ExitCode {
             how.answer(&answer)
                 .map(|code| if answer.result == Ending::Failed { ExitCode::from(3) } else { code })
         }),
-        Command::Status { how } => how.run(|gateway| status(&gateway.get("/v1/status", &[])?, how)),
+        Command::BookCsv { file, dry_run, how } => {
+            how.run(|gateway| sheet::run(gateway, file, *dry_run, how))
+        }
+        Command::Status { wait, how } => {
+            let is_well =
+                wait.is_none_or(|seconds| wait_until_well(&how.whose, Duration::from_secs(seconds.into())));
+            let code = how.run(|gateway| status(&gateway.get("/v1/status", &[])?, how));
+            if is_well { code } else { ExitCode::FAILURE }
+        }
     }
 }
 
@@ -268,6 +292,21 @@ fn watch(gateway: &Remote, path: &str, from: Option<u64>, how: &How) -> Result<E
     bail!("the watch has ended: start it again{resume}")
 }
 
+/// The peer may not have started yet, or even have a folder.
+fn wait_until_well(whose: &Whose, patience: Duration) -> bool {
+    let (deadline, mut first) = (Instant::now() + patience, None);
+    while Instant::now() < deadline {
+        if let Ok(Status { serving: true, stuck: None, height, .. }) =
+            whose.gateway().and_then(|gateway| gateway.get("/v1/status", &[]))
+            && *first.get_or_insert(height) < height
+        {
+            return true;
+        }
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    false
+}
+
 fn status(status: &Status, how: &How) -> Result<ExitCode> {
     let Status { name, broker, federation, height, root, age_ms, epoch, round, trouble, stuck, .. } = status;
     let serving = match (status.serving, status.mending) {
@@ -287,7 +326,10 @@ fn status(status: &Status, how: &How) -> Result<ExitCode> {
     if let Some(stuck) = stuck {
         words += &format!("\nThe log is stuck: {}.", stuck.why);
         if !stuck.waiting_for.is_empty() {
-            words += &format!("\nIt is waiting for {}.", stuck.waiting_for.join(", "));
+            words += &format!(
+                "\nIt is waiting for {}. If they are gone for good, see `harborline recover`.",
+                stuck.waiting_for.join(", ")
+            );
         }
     }
     how.show(status, words)

@@ -22,7 +22,7 @@ pub const IN_URL: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'-');
 pub struct Whose {
     /// A peer's folder, or a test federation's
     #[arg(long, env = "HARBORLINE_DIR", default_value = home::DIR_DEFAULT)]
-    dir: PathBuf,
+    pub dir: PathBuf,
     /// In a test federation, act as this broker [default: the first]
     #[arg(long, env = "HARBORLINE_BROKER")]
     broker: Option<String>,

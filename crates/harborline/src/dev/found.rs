@@ -97,6 +97,7 @@ pub fn found(args: &Args, dir: &Path, claims: &mut Claims) -> Result<()> {
         settings,
         registry,
         imported,
+        predecessor: None,
     })?;
     let (file, front) = (genesis.to_file(), genesis.to_front());
 
@@ -114,6 +115,7 @@ pub fn found(args: &Args, dir: &Path, claims: &mut Claims) -> Result<()> {
             listen: format!("{interface}:{}", link_ports[nth]),
             http_port: http_ports[nth],
             threads,
+            upload_kb_per_s: None,
             patience_seconds: 30,
         };
         let secrets = Secrets::new(

@@ -8,6 +8,7 @@ pub mod list;
 mod ports;
 mod process;
 mod ready;
+mod recover;
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -22,6 +23,7 @@ use proofs::{BrokerId, Genesis, Height};
 pub use self::list::Listed;
 pub use self::ports::Claims;
 use self::process::Processes;
+pub use self::process::stop_strays;
 use crate::home::{self, Home};
 use crate::signals::Signals;
 
@@ -87,6 +89,7 @@ pub struct Args {
 #[derive(Clone, Debug, clap::Subcommand)]
 pub enum Command {
     Add(grow::Add),
+    Recover(recover::Args),
 }
 
 const MACHINES: &str = "On several machines";
@@ -101,8 +104,10 @@ pub struct Federation {
 }
 
 pub async fn run(args: &Args) -> Result<()> {
-    if let Some(Command::Add(add)) = &args.command {
-        return grow::add(add).await;
+    match &args.command {
+        Some(Command::Add(add)) => return grow::add(add).await,
+        Some(Command::Recover(recover)) => return recover::run(recover).await,
+        None => {}
     }
     let mut signals = Signals::watch()?;
     let mut federation = Federation::start(args).await?;

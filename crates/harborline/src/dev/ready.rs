@@ -38,7 +38,7 @@ pub async fn wait(config: Config, peers: &[Listed], live: Live) -> Result<Height
         let client = Client::connect(Config { patience: 50 * PAUSE, ..config.clone() })?;
         while let Ok(tip) = client.latest().await {
             // A resumed federation has old blocks to show before it can certify a new one.
-            if tip.height > Height(0) && tip.time >= began {
+            if tip.epoch.0 > 0 && tip.time >= began {
                 match client.get(&keys, tip.height).await {
                     Ok(rows) => return Ok(rows.header.height),
                     Err(_) => break,

@@ -77,7 +77,7 @@ impl Gateway {
 /// How far this peer has got, and why the log is stuck if it is.
 #[utoipa::path(get, path = "/v1/status", responses((status = 200, description = "The status", body = Status)))]
 pub async fn status(State(gateway): Shared) -> Json<Status> {
-    let peer::Status { node, serving, trouble, .. } = gateway.peer.status();
+    let peer::Status { node, serving, trouble, has_met_another, .. } = gateway.peer.status();
     let age = crate::now().since(node.tip.time);
     Json(Status {
         name: gateway.name.clone(),
@@ -92,24 +92,37 @@ pub async fn status(State(gateway): Shared) -> Json<Status> {
         mending: node.mending.is_some() || (node.seat.round.is_some() && !node.seat.may_vote),
         revoked: node.seems_revoked,
         trouble,
-        stuck: (age > STUCK_AFTER).then(|| stuck(node.seat, &gateway.name)),
+        stuck: (age > STUCK_AFTER).then(|| {
+            let Stuck { why, waiting_for } = stuck(node.seat);
+            let moved = "some peers are now of another federation. If it was recovered, give this peer the new \
+                genesis with `harborline accept`. Otherwise, ";
+            Stuck { why: if has_met_another { moved.to_owned() + &why } else { why }, waiting_for }
+        }),
     })
 }
 
 /// All that this peer can tell from the votes that have reached it.
-fn stuck(seat: SeatStatus, own_name: &str) -> Stuck {
-    let SeatStatus { round, may_vote, has_journal, seats_heard, mut unheard, .. } = seat;
+fn stuck(seat: SeatStatus) -> Stuck {
+    let SeatStatus { round, may_vote, has_journal, is_on_duty, seats_heard, mut unheard, .. } = seat;
     let Some(round) = round else {
         let why = "this peer hears of no new block, and is not in the pool: check its connection, and ask one that is";
         return Stuck { why: why.into(), waiting_for: Vec::new() };
     };
+    if !is_on_duty {
+        let holders: Vec<_> = unheard.iter().take(5).map(|(name, _)| name.to_string()).collect();
+        let why = format!(
+            "this peer has no seat in round {round}, so it hears no votes: ask one of {}",
+            holders.join(", ")
+        );
+        return Stuck { why, waiting_for: Vec::new() };
+    }
     let mut why = if seats_heard < QUORUM {
         format!(
             "round {round} needs {QUORUM} of its {SEATS} seats, and this peer has heard from only {seats_heard}"
         )
     } else {
         format!(
-            "enough seats vote in round {round}, but they agree on no block: check their clocks and their links"
+            "enough seats are up in round {round}, but they agree on no block: run `harborline doctor` on each"
         )
     };
     if !may_vote && has_journal {
@@ -118,7 +131,6 @@ fn stuck(seat: SeatStatus, own_name: &str) -> Stuck {
     } else if !may_vote {
         why += ". This peer's data was lost, so it will not vote unless it is started with --trust-disk";
     }
-    unheard.retain(|(name, _)| **name != *own_name);
     unheard.sort();
     Stuck { why, waiting_for: unheard.iter().map(|(name, _)| name.to_string()).collect() }
 }
@@ -171,9 +183,14 @@ pub async fn folder(
 /// A certified block, with its committee.
 #[utoipa::path(get, path = "/v1/blocks/{height}", responses((status = 200, description = "The block", body = Block)))]
 pub async fn block(State(gateway): Shared, Path(height): Path<u64>) -> Reply<Block> {
-    let height = Height(height);
+    let (height, origin) = (Height(height), gateway.config.genesis.federation().settings.origin);
     let (header, committee) = match gateway.peer.block(height) {
-        _ if height == Height(0) => (proofs::CertifiedHeader::genesis(&gateway.config.genesis), None),
+        _ if height < origin => {
+            let words =
+                format!("block {height} is from before the recovery at height {origin}: ask for a later one");
+            return Err(Refusal(StatusCode::NOT_FOUND, words));
+        }
+        _ if height == origin => (proofs::CertifiedHeader::genesis(&gateway.config.genesis), None),
         Some((header, pool)) => (header.clone(), Some(pool.committee(header.sealed().votes.statement.round))),
         // A receipt can be ahead of this peer, and a peer that joined late lacks the early blocks.
         None => {

@@ -18,7 +18,7 @@ pub struct Problem {
 }
 
 /// A value of at most 16 KiB: a string if it is UTF-8, and otherwise its bytes in base64.
-#[derive(Clone, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(untagged, expecting = "a value is a string, or {\"base64\": string}")]
 pub enum Content {
     Text(String),

@@ -49,7 +49,7 @@ impl Root {
             may_vote: is_full,
         };
         let mut contacts: Vec<_> = self.contacts.iter().take(1).cloned().collect();
-        if tip.height.0 > 0 {
+        if tip.epoch.0 > 0 {
             let committee = self.client.committee(&tip).await?;
             // Those who signed the newest block are up.
             let mut signers = committee.holders_of(tip.sealed().votes.seats.iter());

@@ -54,7 +54,7 @@ pub struct Apply {
 pub struct Newcomer {
     /// The new peer's folder
     #[arg(long, env = "HARBORLINE_DIR", default_value = home::DIR_DEFAULT)]
-    dir: PathBuf,
+    pub dir: PathBuf,
     /// What others will know the peer as
     #[arg(long, default_value = "laptop")]
     name: Name,
@@ -67,7 +67,7 @@ pub struct Newcomer {
 }
 
 impl Newcomer {
-    fn settings(&self, broker: BrokerId, contacts: &[Contact]) -> Result<Settings> {
+    pub fn settings(&self, broker: BrokerId, contacts: &[Contact]) -> Result<Settings> {
         ensure!(
             !self.dir.join("peers.json").exists(),
             "{} is a test federation's folder: choose another --dir",
@@ -87,6 +87,7 @@ impl Newcomer {
             contacts: contacts.iter().map(Contact::to_string).collect(),
             http_port: ports[1],
             threads: std::thread::available_parallelism()?,
+            upload_kb_per_s: None,
             patience_seconds: 30,
         })
     }
@@ -123,7 +124,7 @@ pub async fn redeem(code: &Code, home: &Home, settings: &Settings) -> Result<()>
             Genesis::from_front(&mut &front[..]).ok().filter(|genesis| genesis.id() == code.federation)
         })
         .await?;
-        if code.pin.height > Height(0) {
+        if code.pin.height > genesis.federation().settings.origin {
             let pinned = |advance: Option<Box<Advance>>, _| {
                 CertifiedHeader::vouched(advance?.header.leaf, code.pin).ok()
             };

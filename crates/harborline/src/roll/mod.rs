@@ -5,6 +5,7 @@
 
 pub mod code;
 pub mod join;
+mod passphrase;
 mod resolve;
 pub mod root;
 

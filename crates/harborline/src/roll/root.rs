@@ -5,9 +5,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, ensure};
 use client::Client;
 use proofs::bls::VotingSecret;
-use proofs::registry::{Broker, Name, Order, Topic, Voter};
+use proofs::registry::{Broker, Name, Order, Registry, Topic, Voter};
 use proofs::{BrokerId, Contact, Hash, Height, SecretKey};
 
+use super::passphrase;
 use crate::home;
 
 /// In a test federation's folder: a line for each broker, like a root file's one.
@@ -48,7 +49,9 @@ impl Keys {
             file.display()
         );
         let keys = Self(rand::random());
-        home::write_private(&std::path::absolute(file)?, keys.line().as_bytes()).map(|()| keys)
+        home::write_private(file, &passphrase::lock(file, keys.line().into())?)?;
+        warn!("The new root key is in {}. Keep a copy offline: no one can make it again.", file.display());
+        Ok(keys)
     }
 
     pub fn read(file: &Path) -> Result<Self> {
@@ -56,9 +59,17 @@ impl Keys {
     }
 
     pub fn read_line(file: &Path, number: usize) -> Result<Self> {
-        let text = String::from_utf8_lossy(&home::read(file)?).into_owned();
-        let seed = text.lines().nth(number).and_then(|line| hex::FromHex::from_hex(line).ok());
-        seed.map(Self).ok_or_else(|| anyhow!("{} does not hold that root key: give --root", file.display()))
+        let keys = Self::read_lines(file)?.get(number).copied();
+        keys.ok_or_else(|| anyhow!("{} does not hold that root key: give --root", file.display()))
+    }
+
+    pub fn read_lines(file: &Path) -> Result<Vec<Self>> {
+        let text = passphrase::unlock(file, home::read_private(file)?)?;
+        Ok(String::from_utf8_lossy(&text)
+            .lines()
+            .map_while(|line| hex::FromHex::from_hex(line).ok())
+            .map(Self)
+            .collect())
     }
 
     pub fn line(self) -> String {
@@ -85,24 +96,23 @@ impl Keys {
 }
 
 impl Signer {
+    pub fn keys(&self, registry: &Registry) -> Result<Keys> {
+        if let Some(file) = &self.root {
+            return Keys::read(file);
+        }
+        ensure!(self.dir.join(ROOTS).exists(), "only a test federation keeps its root keys: give --root");
+        let named = |broker: &Broker| self.broker.as_ref().is_none_or(|name| **name == *broker.name);
+        let (id, _) = registry
+            .brokers()
+            .find(|(_, broker)| named(broker))
+            .context("there is no broker of that name")?;
+        Keys::read_line(&self.dir.join(ROOTS), id.0 as usize)
+    }
+
     pub async fn open(&self) -> Result<Root> {
         let (client, contacts) = super::connect(&self.dir)?;
         let registry = client.registry(Topic::Brokers).await?;
-        let keys = match &self.root {
-            Some(file) => Keys::read(file)?,
-            None => {
-                let named = |broker: &Broker| self.broker.as_ref().is_none_or(|name| **name == *broker.name);
-                let (id, _) = registry
-                    .brokers()
-                    .find(|(_, broker)| named(broker))
-                    .context("there is no broker of that name")?;
-                ensure!(
-                    self.dir.join(ROOTS).exists(),
-                    "only a test federation keeps its root keys: give --root"
-                );
-                Keys::read_line(&self.dir.join(ROOTS), id.0 as usize)?
-            }
-        };
+        let keys = self.keys(&registry)?;
         let root = keys.root().peer_key();
         let found = registry.brokers().find(|(_, broker)| broker.root == root);
         let (broker, _) = found

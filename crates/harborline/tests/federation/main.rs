@@ -3,8 +3,11 @@
 mod bad_input;
 mod commands;
 mod dev;
+mod founding;
 mod harness;
 mod http;
+mod laptops;
 mod promises;
+mod recovery;
 mod roll;
 mod torture;

@@ -187,7 +187,7 @@ impl Draft<'_> {
         Ok(())
     }
 
-    fn revoke(&mut self, id: PeerId) {
+    pub(super) fn revoke(&mut self, id: PeerId) {
         let shards = self.registry.shards_kept_by(id).to_vec();
         self.registry.put(id, None);
         shards.into_iter().for_each(|shard| self.dismiss(id, shard));
@@ -218,7 +218,7 @@ impl Draft<'_> {
         unless(!self.registry.line().is_empty(), Refusal::NoVoters)
     }
 
-    fn decree(&mut self, decree: &Decree) -> Result<(), Refusal> {
+    pub(super) fn decree(&mut self, decree: &Decree) -> Result<(), Refusal> {
         let rows = &mut self.registry.rows;
         match decree {
             Decree::Admit(broker) => {

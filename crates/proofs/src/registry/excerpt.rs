@@ -75,7 +75,7 @@ impl Registry {
     }
 
     /// The same registry, with only its brokers in sight.
-    pub(crate) fn only_brokers(&self) -> Self {
+    pub fn only_brokers(&self) -> Self {
         Self::of(self.excerpt(Topic::Brokers).0)
     }
 }

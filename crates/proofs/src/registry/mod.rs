@@ -11,6 +11,7 @@ mod excerpt;
 mod index;
 mod keepers;
 mod presence;
+mod recover;
 mod rows;
 
 use std::collections::BTreeSet;
@@ -24,6 +25,7 @@ pub use self::enact::Draft;
 pub use self::excerpt::{Excerpt, Topic};
 use self::index::Index;
 pub use self::presence::{Presence, Stake};
+pub use self::recover::Dropped;
 use self::rows::Keepers;
 pub use self::rows::{Account, BROKERS_MAX, Broker, Entry, Name, Namespace, Peer, Right, Sharing, Voter};
 use crate::codec::List;

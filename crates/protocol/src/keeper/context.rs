@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use proofs::committee::SEATS;
 use proofs::pool::Pool;
+use proofs::succession::LAST_BLOCKS_MAX;
 use proofs::{Contact, Height, PeerId, PeerKey, Shard, Shards};
 
 use super::disk::Disk;
@@ -26,6 +27,7 @@ pub struct Context {
     pub id: PeerId,
     pub recent: Recent,
     pub pool: Arc<Pool>,
+    pub origin: Height,
     pub rebuilding: BTreeSet<Height>,
     /// Numbers spells and questions.
     pub serial: u64,
@@ -78,7 +80,12 @@ impl Context {
 
     pub fn rebuild(&mut self, heights: impl Iterator<Item = Height>) {
         for height in heights {
-            if self.rebuilding.len() < REBUILDS_MAX && self.rebuilding.insert(height) {
+            // A block from before a recovery may never come, and must not take the place of one that would.
+            let has_room = match height > self.origin {
+                true => self.rebuilding.range(self.origin.next()..).count() < REBUILDS_MAX,
+                false => self.origin.since(height) <= LAST_BLOCKS_MAX as u64,
+            };
+            if has_room && self.rebuilding.insert(height) {
                 self.effects.push(Effect::Rebuild(height));
             }
         }

@@ -166,6 +166,7 @@ impl Keeper {
             id: PeerId::default(),
             recent: Recent::new(CertifiedHeader::genesis(genesis)),
             pool: genesis.pool().clone(),
+            origin: table.height(),
             rebuilding: BTreeSet::new(),
             serial: 0,
             now: Tick::default(),

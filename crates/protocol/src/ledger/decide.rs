@@ -13,7 +13,7 @@ use proofs::outcome::{BLOCK_TRANSACTIONS_MAX, Denial, Outcome, Outcomes, Verdict
 use proofs::pieces::Coded;
 use proofs::pool::Pool;
 use proofs::registry::{Action, Deed, Refusal, Right, Sharing};
-use proofs::transaction::{Offer, Part, SignedTransaction, WINDOW_BLOCKS, Write};
+use proofs::transaction::{Offer, Part, SignedTransaction, Write};
 use proofs::{BrokerId, Federation, Height, Key, Round, Shard, Time, Writer};
 
 use super::state::{Block, Changes, State};
@@ -127,7 +127,7 @@ impl State {
         if deeds.is_empty() {
             return Vec::new();
         }
-        let is_in_time = |deed: &Deed| self.id.height.since(deed.read_height) <= WINDOW_BLOCKS;
+        let is_in_time = |deed: &Deed| self.is_in_window(deed.read_height);
         let timely: Vec<_> = deeds.iter().filter(|deed| is_in_time(deed)).cloned().collect();
         let mut draft = self.registry.draft(federation.settings, &self.leaf, opening.time);
         let forged = draft.forged_cosignatures(federation.id, &timely);
@@ -142,6 +142,11 @@ impl State {
             .iter()
             .map(|deed| is_in_time(deed).then(|| verdicts.next()).flatten().unwrap_or(Verdict::TooOld))
             .collect()
+    }
+
+    /// The window is short just after a recovery, and knows nothing of what was written before that.
+    fn is_in_window(&self, read_height: Height) -> bool {
+        self.id.height.since(read_height) <= self.window.blocks()
     }
 
     /// One that read at a height not yet reached gets no outcome, and nor does one that has had its outcome.
@@ -160,7 +165,7 @@ impl State {
 
     fn judge(&self, offer: &Offer, writer: Option<Writer>, draft: Option<&Draft>) -> Verdict {
         let Some(Writer { broker, .. }) = writer else { return Verdict::Denied(Denial::Signer) };
-        if self.id.height.since(offer.read_height) > WINDOW_BLOCKS {
+        if !self.is_in_window(offer.read_height) {
             return Verdict::TooOld;
         }
         let judge = Judge { parent: self, draft, offer, broker };

@@ -103,6 +103,10 @@ impl Window {
         if self.0.is_empty() { Hash::ZERO } else { Hash::of("window", &encode(&blocks.collect::<Vec<_>>())) }
     }
 
+    pub fn blocks(&self) -> u64 {
+        self.0.len() as u64
+    }
+
     pub fn bytes(&self) -> usize {
         self.0.iter().map(|block| size_of::<Marked>() + size_of_val(&*block.marks.sorted)).sum()
     }

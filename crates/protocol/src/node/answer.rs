@@ -134,7 +134,12 @@ impl Log {
     /// One that ends in a gap may still be on the edge of a header after it.
     fn subtree(&self, subtree: Subtree) -> Option<Hash> {
         let own = self.header(Height(subtree.end).previous());
-        own.map_or_else(|| self.recent.subtree(subtree), |header| header.leaf().subtree(subtree))
+        let on_an_edge = || {
+            self.recent
+                .subtree(subtree)
+                .or_else(|| self.header(self.stored.federation.settings.origin)?.leaf().subtree(subtree))
+        };
+        own.map_or_else(on_an_edge, |header| header.leaf().subtree(subtree))
     }
 
     fn answer(&self, known: Height, question: Question) -> Reply {

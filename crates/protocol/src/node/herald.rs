@@ -96,16 +96,18 @@ impl Herald {
 
     /// Brokers take turns, and then so do a broker's peers, of whom only the first need be heard.
     fn cosign(&mut self, cx: &mut Context, place: &Place, enrolled: &Enrolled) -> Option<()> {
-        let (period, tip) = (cx.federation().settings.landmark_blocks(), cx.chain.tip().height);
-        let height = Height(tip.0 - tip.0 % period);
+        let (settings, tip) = (cx.federation().settings, cx.chain.tip().height);
+        let (period, height) = (settings.landmark_blocks(), settings.landmark_by(tip));
         if self.landmark.0 != height {
             self.landmark = (height, Said::default());
         }
         let turn =
             stagger(&(enrolled.entry.peer.broker, height), period / 4) + 2 * stagger(&(cx.me.key, height), 4);
         let said = &mut self.landmark.1;
-        let is_due =
-            height > Height(0) && tip.since(height) >= turn && said.1 < COSIGNINGS && said.may_repeat(tip);
+        let is_due = height > settings.origin
+            && tip.since(height) >= turn
+            && said.1 < COSIGNINGS
+            && said.may_repeat(tip);
         let secret = cx.me.options.witness.as_ref().filter(|_| is_due && enrolled.broker.stake > 0)?;
         enrolled.broker.witness.as_ref().filter(|witness| witness.key == secret.key())?;
         let header = cx.chain.header(height)?;

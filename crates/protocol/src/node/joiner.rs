@@ -59,7 +59,7 @@ impl Joiner {
         let contacts = cx.me.options.contacts.clone();
         self.meet(cx, &contacts);
         let tip = cx.chain.tip().height;
-        if !contacts.is_empty() && (tip == Height(0) || tip < cx.chain.floor) {
+        if !contacts.is_empty() && (tip == cx.federation().settings.origin || tip < cx.chain.floor) {
             self.set_out(cx);
         }
     }

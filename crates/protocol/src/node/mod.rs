@@ -224,6 +224,9 @@ impl Roles {
             Input::Done(Done(Finished::Mended(headers))) => self.mender.mended(cx, headers),
             Input::Done(Done(Finished::Landmark(from, landmark))) => self.joiner.checked(cx, from, landmark),
             Input::Leave => self.herald.leave(),
+            Input::Rebuild(height) if height <= cx.federation().settings.origin => {
+                _ = rebuild::inherited(cx, height)
+            }
             Input::Rebuild(height) => self.rebuilder.want(height).by_keeper = true,
             Input::Woke => {}
         }

@@ -8,7 +8,7 @@ use proofs::body::{Body, Runs};
 use proofs::committee::{Committee, Seats};
 use proofs::pieces::{Gathered, Share};
 use proofs::pool::MemberId;
-use proofs::{CertifiedHeader, Height, PeerKey, codec};
+use proofs::{CertifiedHeader, Height, Leaf, PeerKey, codec};
 
 use super::{Context, Done, Finished};
 use crate::effect::{Disk, Effect};
@@ -47,9 +47,9 @@ struct Gathering {
 }
 
 pub struct Rebuilt {
-    header: CertifiedHeader,
+    height: Height,
     runs: Option<Arc<Runs>>,
-    share: Option<Share>,
+    share: Option<(Leaf, Share)>,
 }
 
 #[derive(Default)]
@@ -107,22 +107,45 @@ impl Rebuilder {
                 let runs = body(wanted.by_keeper)
                     .map(|body| Arc::new(body.runs(height, pool.federation().settings.shards)));
                 let seats = pool.find(&me).map_or(Seats::default(), |me| committee.seats_of(me));
-                let share = body(wanted.to_mend).map(|body| body.code().share(seats));
-                Done(Finished::Rebuilt(Box::new(Rebuilt { header, runs, share })))
+                let share =
+                    body(wanted.to_mend).map(|body| (header.leaf().clone(), body.code().share(seats)));
+                Done(Finished::Rebuilt(Box::new(Rebuilt { height, runs, share })))
             });
         }
         Some(())
     }
 
-    pub fn deliver(&mut self, cx: &mut Context, Rebuilt { header, runs, share }: Rebuilt) {
+    pub fn deliver(&mut self, cx: &mut Context, Rebuilt { height, runs, share }: Rebuilt) {
         if let Some(runs) = runs {
-            cx.out.push(Effect::Keeper(keeper::Input::Rebuilt { height: header.height, runs }));
+            cx.out.push(Effect::Keeper(keeper::Input::Rebuilt { height, runs }));
         }
-        if let Some(share) = share {
-            self.recoding.remove(&header.height);
-            cx.out.disk(Disk::Shelve(Shelved::Share(Box::new(header.leaf().clone()), share)));
+        if let Some((leaf, share)) = share {
+            self.recoding.remove(&height);
+            cx.out.disk(Disk::Shelve(Shelved::Share(Box::new(leaf), share)));
         }
     }
+}
+
+/// Rebuilds one of the last blocks from before a recovery. Its committee is gone, so each peer was given all of it.
+pub fn inherited(cx: &mut Context, height: Height) -> Option<()> {
+    let (settings, shelf) = (cx.federation().settings, cx.chain.stored.shelf.clone());
+    let block =
+        match cx.me.genesis.predecessor()?.last_blocks.iter().find(|(block, _)| block.height == height) {
+            Some((block, has_transactions)) => has_transactions.then_some(*block),
+            None if height == settings.origin => None,
+            None => return None,
+        };
+    cx.out.work(move || {
+        let body = block.map_or(Some(Body::default()), |block| {
+            let (leaf, share) = shelf.share(block)?;
+            let mut pieces = Gathered::new(leaf.header.body);
+            pieces.add(share).ok()?;
+            codec::decode(&pieces.rebuild()?).ok()
+        });
+        let runs = body.map(|body| Arc::new(body.runs(height, settings.shards)));
+        Done(Finished::Rebuilt(Box::new(Rebuilt { height, runs, share: None })))
+    });
+    Some(())
 }
 
 impl Gathering {

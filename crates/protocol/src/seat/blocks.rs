@@ -249,7 +249,8 @@ impl Blocks {
         let reaches = path.first().is_some_and(|first| first.leaf.header.height == after.next());
         let is_too_old = self.steps.front().is_none_or(|oldest| oldest.leaf.header.height > after.next());
         // Only the first pool reads the whole of genesis, so no one else can take steps from there.
-        if (after == Height(0) || !reaches && is_too_old) && self.tip.id.height > after {
+        if (after == cx.federation().settings.origin || !reaches && is_too_old) && self.tip.id.height > after
+        {
             cx.out.send(asker, SeatMessage::Snapshot(Box::new(self.tip.snapshot())));
             path.retain(|step| step.leaf.header.height > self.tip.id.height);
         }

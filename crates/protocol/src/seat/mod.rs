@@ -21,13 +21,13 @@ mod standing;
 mod status;
 mod turn;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 pub use batch::{Batch, BatchId, CheckedBatch};
 pub(crate) use intake::Client;
-pub(crate) use pace::CLOCK_SKEW_MAX;
+pub use pace::CLOCK_SKEW_MAX;
 use proofs::certificate::BlockId;
 use proofs::codec::List;
 use proofs::outcome::OutcomeProof;
@@ -96,6 +96,8 @@ pub(crate) struct Seat {
     checkpoint: Height,
     /// Since when a block has been known to be certified without our being able to seal it.
     unsealed_since: Option<Tick>,
+    /// Restarted members that are up, though they do not vote until the log moves or a quorum is back.
+    recalling: BTreeSet<PeerKey>,
 }
 
 impl Seat {
@@ -120,6 +122,7 @@ impl Seat {
             is_following: true,
             checkpoint: Height(0),
             unsealed_since: None,
+            recalling: BTreeSet::new(),
         }
     }
 
@@ -166,6 +169,9 @@ impl Seat {
         else {
             return;
         };
+        if matches!(message, SeatMessage::Recall { .. } | SeatMessage::Recalled { .. }) {
+            self.recalling.insert(key);
+        }
         match message {
             SeatMessage::Recall { epoch, nonce } => {
                 let certificates = duty.certificates(cx, &self.held, Round(0));
@@ -229,7 +235,8 @@ impl Seat {
     /// The same, if it has the whole registry and is no older than `oldest`.
     pub fn fresh_state(&self, oldest: Height) -> Option<&State> {
         let height = self.state().id.height;
-        (height >= oldest && (height > Height(0) || self.has_whole_genesis)).then(|| self.state())
+        (height >= oldest && (height > self.genesis.id.height || self.has_whole_genesis))
+            .then(|| self.state())
     }
 
     pub fn link_down(&mut self, cx: &Context, peer: PeerKey) {
@@ -291,6 +298,7 @@ impl Seat {
     pub fn advance(&mut self, cx: &mut Context, chain_has_moved: bool) {
         self.follow_state(cx);
         if chain_has_moved {
+            self.recalling.clear();
             self.held.journal.prune(cx.chain.tip());
             let tip = cx.chain.tip().height;
             self.held.stock.clear(|batch| batch.batch().expires < tip);

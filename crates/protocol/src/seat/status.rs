@@ -16,7 +16,9 @@ pub struct SeatStatus {
     pub may_vote: bool,
     /// Whether its journal could vouch for it, should the log be stuck without it.
     pub has_journal: bool,
-    /// The seats of the present round whose votes this peer has collected.
+    /// Only then is it sent the round's votes.
+    pub is_on_duty: bool,
+    /// The seats of the present round that this peer knows to be up.
     pub seats_heard: usize,
     /// The round's other members, each with the number of seats that it holds.
     pub unheard: Vec<(Name, usize)>,
@@ -35,10 +37,16 @@ impl Seat {
         };
         if let Some(duty) = &self.duty {
             let (committee, mut heard) = (&duty.turn.committee, Seats::default());
-            status.round = Some(committee.round());
+            (status.round, status.is_on_duty) = (Some(committee.round()), duty.turn.is_on_duty);
             for member in committee.members() {
                 let seats = committee.seats_of(member);
-                if duty.collector.votes_of(member).any(|vote| vote.statement.round == committee.round()) {
+                let key = duty.pool.key(member);
+                let has_voted =
+                    duty.collector.votes_of(member).any(|vote| vote.statement.round == committee.round());
+                // One that voted and then died is waited for too, since a round takes more than one vote.
+                if member == duty.me
+                    || (has_voted || self.recalling.contains(&key)) && !self.held.pace.silent.contains(&key)
+                {
                     heard |= seats;
                 } else {
                     status.unheard.push((duty.pool.member(member).name.clone(), seats.count()));

@@ -1,0 +1,154 @@
+//! Booking every row of a CSV file. Each row is its own booking and gets its own result, and running the same
+//! file again books only what is still missing.
+
+use std::collections::HashMap;
+use std::io::stdout;
+use std::path::Path;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, ensure};
+use proofs::registry::{Registry, Right, Topic};
+use proofs::{BrokerId, Key, Value};
+use rayon::prelude::*;
+use serde::Serialize;
+
+use super::{How, Remote};
+use crate::gateway::shapes::{Booking, Content, Ending, Reading, Row, Status};
+
+const ROWS_AT_ONCE: usize = 64;
+
+/// From best to worst, since the worst gives the exit code.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+enum Verdict {
+    Booked,
+    /// This broker had it already, with the same value.
+    Already,
+    /// In a dry run, it would have been booked.
+    Free,
+    Taken,
+    Denied,
+    Invalid,
+    Failed,
+    Unknown,
+}
+
+#[derive(Serialize)]
+struct Line<'a> {
+    /// As a spreadsheet counts them.
+    row: u64,
+    key: &'a str,
+    result: Verdict,
+    message: String,
+}
+
+struct Clerk<'a> {
+    gateway: &'a Remote,
+    broker: String,
+    /// Only a dry run has to work out for itself what would be denied.
+    dry_run: Option<(Registry, BrokerId)>,
+}
+
+pub fn run(gateway: &Remote, file: &Path, is_dry_run: bool, how: &How) -> Result<ExitCode> {
+    let unread = || format!("nothing changed: cannot read {}", file.display());
+    let mut reader = csv::ReaderBuilder::new().flexible(true).from_path(file).with_context(unread)?;
+    let headers = reader.headers().with_context(unread)?.clone();
+    let column = |name: &str| headers.iter().position(|header| header.trim().eq_ignore_ascii_case(name));
+    let columns = column("key").zip(column("value"));
+    let (key_at, value_at) =
+        columns.context("nothing changed: the first row must name the columns `key` and `value`")?;
+    let rows: Vec<_> = reader.records().collect::<Result<_, _>>().with_context(unread)?;
+    let line_of = |row: &csv::StringRecord| row.position().map_or(0, |at| at.record() + 1);
+    let first_lines: HashMap<_, _> = rows.iter().rev().map(|row| (row.get(key_at), line_of(row))).collect();
+
+    let Status { broker, .. } = gateway.get("/v1/status", &[])?;
+    let dry_run = is_dry_run.then(|| rights(&how.whose.dir, &broker)).transpose()?;
+    let clerk = Clerk { gateway, broker, dry_run };
+    let judge = |row| {
+        let (line, key) = (line_of(row), row.get(key_at).unwrap_or_default());
+        let parse = || {
+            ensure!(
+                row.len() == headers.len(),
+                "it has {} fields, and the first row has {}",
+                row.len(),
+                headers.len()
+            );
+            let first = first_lines[&Some(key)];
+            ensure!(first == line, "row {first} has the same key");
+            Ok((Key::new(key)?, row[value_at].parse()?))
+        };
+        let (result, message) = match parse() {
+            Ok((key, value)) => {
+                clerk.book(&key, &value).unwrap_or_else(|why| (Verdict::Failed, format!("{why:#}")))
+            }
+            Err(why) => (Verdict::Invalid, why.to_string()),
+        };
+        Line { row: line, key, result, message }
+    };
+
+    let threads = rayon::ThreadPoolBuilder::new().num_threads(ROWS_AT_ONCE).build()?;
+    let (mut out, mut worst) = (csv::Writer::from_writer(stdout()), Verdict::Booked);
+    for rows in rows.chunks(16 * ROWS_AT_ONCE) {
+        for line in threads.install(|| rows.par_iter().with_max_len(1).map(judge).collect::<Vec<_>>()) {
+            worst = worst.max(line.result);
+            // The exit code must tell the truth even if no one reads the words.
+            if how.json { say!("{}", serde_json::json!(line)) } else { _ = out.serialize(line) }
+        }
+        _ = out.flush();
+    }
+    Ok(ExitCode::from(match worst {
+        Verdict::Booked | Verdict::Already | Verdict::Free => 0,
+        Verdict::Invalid | Verdict::Failed => 1,
+        Verdict::Taken => 3,
+        Verdict::Unknown => 4,
+        Verdict::Denied => 5,
+    }))
+}
+
+fn rights(dir: &Path, broker: &str) -> Result<(Registry, BrokerId)> {
+    let read = async { anyhow::Ok(crate::roll::connect(dir)?.0.registry(Topic::Brokers).await?) };
+    let registry = tokio::runtime::Runtime::new()?.block_on(read)?;
+    let (id, _) =
+        registry.brokers().find(|(_, each)| *each.name == *broker).context("this peer is not enrolled")?;
+    Ok((Registry::clone(&registry), id))
+}
+
+impl Clerk<'_> {
+    fn book(&self, key: &Key, value: &Value) -> Result<(Verdict, String)> {
+        let value = Content::from(value);
+        let held = |row: &Row| {
+            let is_own = row.writer.as_ref() == Some(&self.broker) && row.value.as_ref() == Some(&value);
+            (if is_own { Verdict::Already } else { Verdict::Taken }, row.to_string())
+        };
+        if let Some((registry, broker)) = &self.dry_run {
+            if registry.right(*broker, key) == Right::None {
+                return Ok((Verdict::Denied, format!("{} may not write it", self.broker)));
+            }
+            let Reading { row, height } = self.gateway.get(&format!("/v1/keys/{key}"), &[])?;
+            return Ok(if row.value.is_some() {
+                held(&row)
+            } else {
+                (Verdict::Free, format!("It is free at height {height}."))
+            });
+        }
+        let booking = Booking {
+            any_of: vec![vec![key.to_string()]],
+            value: value.clone(),
+            also: Default::default(),
+            replaces: None,
+        };
+        let answer = match self.gateway.write("/v1/bookings", None, &booking)? {
+            Ok(answer) => answer,
+            Err(why) => return Ok((Verdict::Unknown, format!("Not confirmed: {why}. Run this file again."))),
+        };
+        let verdict = match (answer.result, answer.holders.first()) {
+            (Ending::Taken, Some(row)) => return Ok(held(row)),
+            (Ending::Booked | Ending::Done, _) => Verdict::Booked,
+            (Ending::Taken | Ending::Skipped, _) => Verdict::Taken,
+            (Ending::Denied, _) => Verdict::Denied,
+            (Ending::Failed, _) => Verdict::Failed,
+            (Ending::Unknown, _) => Verdict::Unknown,
+        };
+        Ok((verdict, answer.message))
+    }
+}

@@ -1,0 +1,57 @@
+//! Recovering a test federation, by the same steps that brokers take. One person holds every root key here.
+
+use std::fs;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+
+use super::{homes, list, process};
+use crate::home;
+use crate::recover::{self, Drops};
+use crate::roll::root::{Keys, ROOTS};
+
+/// Recover a stopped test federation without some of its peers. `harborline dev` then resumes it
+#[derive(Clone, Debug, clap::Args)]
+#[command(after_help = "Example:\n  harborline dev recover --drop-peer p2,p3")]
+pub struct Args {
+    /// The federation's folder
+    #[arg(long, env = "HARBORLINE_DIR", default_value = home::DIR_DEFAULT)]
+    dir: PathBuf,
+    #[command(flatten)]
+    drops: Drops,
+}
+
+pub async fn run(Args { dir, drops }: &Args) -> Result<()> {
+    let dir = std::path::absolute(dir)?;
+    home::lock(&dir)?;
+    let (mut left, mut lost) = (Vec::new(), Vec::new());
+    for (number, home) in homes(&dir)? {
+        let is_dropped = |settings: home::Settings| {
+            drops.peers.contains(&settings.name) || drops.brokers.contains(&format!("b{}", settings.broker))
+        };
+        if home.settings().map_or(true, is_dropped) { lost.push((number, home)) } else { left.push(home) }
+    }
+    process::stop_strays(
+        left.iter().chain(lost.iter().map(|(_, home)| home)).map(|home| home.dir()).collect(),
+    )
+    .await;
+    let salvages: Vec<_> =
+        left.iter().map(|home| recover::salvage(home).and_then(|_| home.salvage())).collect::<Result<_>>()?;
+
+    let draft = dir.join("recovered.genesis");
+    let mut genesis =
+        recover::draft(left.first().context("no peer would be left")?, &salvages, drops, &draft)?;
+    for keys in Keys::read_lines(&dir.join(ROOTS))? {
+        genesis.sign(&keys.root());
+    }
+    // A peer that has accepted cannot draft again, so from here the steps can be finished by hand.
+    home::write_private(&draft, &genesis.to_file())?;
+    left.iter()
+        .try_for_each(|home| recover::accept(home, &genesis, Some(&draft.with_extension("blocks"))))?;
+    lost.iter()
+        .try_for_each(|(number, home)| fs::rename(home.dir(), dir.join(format!("dropped-p{number}"))))?;
+    list::change(&dir, |peers| peers.retain(|peer| peer.home().exists()))?;
+    fs::rename(&draft, dir.join("genesis"))?;
+    say!("{} peers are now in federation {}. `harborline dev` resumes it.", left.len(), genesis.id());
+    Ok(())
+}

@@ -1,0 +1,153 @@
+//! A founder's card, which holds only public keys and an address, and the genesis that the cards make.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofs::bls::VotingSecret;
+use proofs::codec::List;
+use proofs::genesis::{Founding, Settings};
+use proofs::registry::{Broker, Name, Namespace, Peer, Registry, Sharing, Voter};
+use proofs::{BrokerId, FederationId, Genesis, Hash, Shards, Time};
+
+use crate::bulk::Source;
+use crate::home::{self, Home, Secrets};
+use crate::roll::code;
+use crate::roll::join::Newcomer;
+use crate::roll::root::Keys;
+
+/// Make a founding broker's keys and first peer, and print the public card that it sends to the other founders
+#[derive(Debug, clap::Args)]
+#[command(after_help = "Example:\n  harborline card acme --root acme.root --dir ~/peer --name acme-office \
+    --listen 0.0.0.0:7400 --address acme.example:7400 > acme.card")]
+pub struct Args {
+    /// The broker's name. The keys under @NAME/ will be its own
+    broker: Name,
+    /// The file with the broker's root key. It is made if it does not exist
+    #[arg(long, env = "HARBORLINE_ROOT")]
+    root: PathBuf,
+    #[command(flatten)]
+    new: Newcomer,
+}
+
+/// Make a genesis file from the founders' cards. Each founder runs this with the same cards and flags
+#[derive(Debug, clap::Args)]
+#[command(
+    after_help = "Example:\n  harborline found midwest acme.card bolt.card cargo.card --stake acme=2 --out acme.genesis"
+)]
+pub struct Found {
+    /// The federation's name
+    name: Name,
+    #[arg(required = true)]
+    cards: Vec<PathBuf>,
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+    /// A broker's stake, if it is not 1
+    #[arg(long, value_name = "BROKER=STAKE", value_parser = stake)]
+    stake: Vec<(String, u32)>,
+    /// Shared namespaces in which only a key's holder may change it
+    #[arg(long, value_name = "NAMES", value_delimiter = ',', default_value = "dock")]
+    held: Vec<Name>,
+    /// Shared namespaces in which any broker may change any key
+    #[arg(long, value_name = "NAMES", value_delimiter = ',', default_value = "trailer")]
+    open: Vec<Name>,
+    /// A power of two that can never be changed. Allow one for every two million keys
+    #[arg(long, default_value_t = 64)]
+    shards: usize,
+    /// Start with the rows in this file, which every founder must have. Each line is {"key": ..., "value": ...}
+    #[arg(long, value_name = "FILE")]
+    import: Option<PathBuf>,
+    /// Blocks in an epoch
+    #[arg(long, default_value_t = Settings::default().epoch_blocks)]
+    epoch_blocks: u64,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Card {
+    broker: Broker,
+    peer: Peer,
+}
+
+fn stake(text: &str) -> Result<(String, u32)> {
+    let (broker, stake) = text.split_once('=').context("write it as BROKER=STAKE")?;
+    Ok((broker.into(), stake.parse()?))
+}
+
+/// Run again, it prints the same card.
+pub fn make(args: &Args) -> Result<()> {
+    let home = Home::at(&args.new.dir);
+    ensure!(!home.has_genesis(), "{} is in a federation already: choose another --dir", home.dir().display());
+    let settings = if home.exists() { home.settings()? } else { args.new.settings(BrokerId(0), &[])? };
+    let keys = if args.root.exists() { Keys::read(&args.root)? } else { Keys::create(&args.root)? };
+    if !home.exists() {
+        let none_yet = FederationId(Hash::ZERO);
+        home.set_up(
+            &settings,
+            &Secrets::new(none_yet, rand::random(), rand::random(), Some(keys.witness_seed())),
+        )?;
+    }
+    let secrets = home.secrets()?;
+    let is_own = secrets.witness.is_some_and(|seed| seed.0 == keys.witness_seed());
+    ensure!(is_own, "{} was made with another root key: choose another --dir", home.dir().display());
+    let peer = Peer {
+        name: settings.name.parse()?,
+        key: secrets.key(),
+        broker: BrokerId(0),
+        address: settings.address()?,
+        may_write: true,
+        voter: Some(Voter::of(&VotingSecret::from_seed(secrets.voting))),
+    };
+    say!("{}", code::write(&Card { broker: keys.card(args.broker.clone()), peer }));
+    Ok(())
+}
+
+pub fn found(args: &Found) -> Result<()> {
+    let read = |path: &PathBuf| {
+        code::read::<Card>(&String::from_utf8_lossy(&home::read(path)?))
+            .with_context(|| format!("cannot use {}", path.display()))
+    };
+    let mut cards: Vec<_> = args.cards.iter().map(read).collect::<Result<_>>()?;
+    cards.sort_by_key(|card| (card.broker.name.clone(), card.peer.key));
+    // A broker with several peers sends a card for each.
+    let (mut brokers, mut peers) = (Vec::<Broker>::new(), Vec::new());
+    for Card { broker, peer } in cards {
+        let broker = Broker { stake: 1, ..broker };
+        if brokers.last() != Some(&broker) {
+            ensure!(
+                brokers.iter().all(|other| other.root != broker.root),
+                "{}'s root key is on another's card too",
+                broker.name
+            );
+            brokers.push(broker);
+        }
+        peers.push(Peer { broker: BrokerId(brokers.len() as u32 - 1), ..peer });
+    }
+    for (name, stake) in &args.stake {
+        match brokers.iter_mut().find(|broker| *broker.name == **name) {
+            Some(broker) => broker.stake = *stake,
+            None => bail!("--stake names {name}, who has no card here"),
+        }
+    }
+    let shared = |sharing| move |name: &Name| Namespace { name: name.clone(), sharing };
+    let held = args.held.iter().map(shared(Sharing::Held { steward: None }));
+    let namespaces = held.chain(args.open.iter().map(shared(Sharing::Open))).collect();
+    let shards = Shards::new(args.shards).context("--shards must be a power of two, up to 4096")?;
+    let settings = Settings { shards, epoch_blocks: args.epoch_blocks, ..Settings::default() };
+    let genesis = Genesis::new(Founding {
+        name: args.name.clone(),
+        // The founders do not share a clock, and their new keys make the identity unique.
+        time: Time(0),
+        settings,
+        registry: Arc::new(Registry::found(brokers, peers, namespaces, shards, settings.keepers_per_shard)?),
+        imported: List::first_of(Source { keys: None, import: args.import.clone() }.preload(
+            shards,
+            &[],
+            None,
+        )?),
+        predecessor: None,
+    })?;
+    home::write_private(&args.out, &genesis.to_file())?;
+    say!("{}", super::describe(&genesis));
+    Ok(())
+}

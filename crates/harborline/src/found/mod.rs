@@ -1,0 +1,141 @@
+//! Founding a federation among rivals, none of whom ever sees another's secrets.
+//!
+//! The same cards always make the same genesis. So each broker builds its own copy and signs only that, and the
+//! copies' signatures add up only if no one was shown anything different.
+
+mod card;
+mod describe;
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use proofs::Genesis;
+use rayon::prelude::*;
+
+pub use self::describe::describe;
+use crate::bulk::{Founder, Source};
+use crate::home::{self, Home, Secrets};
+use crate::roll::root::Signer;
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    Card(card::Args),
+    Found(card::Found),
+    /// Show what a genesis file says, who could stop or fork its log, and who has signed it
+    #[command(after_help = "Example:\n  harborline inspect acme.genesis")]
+    Inspect {
+        genesis: PathBuf,
+    },
+    /// Add your broker's signature to a genesis file that you made. It needs no network
+    #[command(after_help = "Example:\n  harborline sign acme.genesis --root acme.root")]
+    Sign {
+        genesis: PathBuf,
+        #[command(flatten)]
+        signer: Signer,
+    },
+    /// Make a peer part of the federation that these signed copies of a genesis file found or recover
+    #[command(
+        after_help = "Examples:\n  harborline accept acme.genesis bolt.genesis cargo.genesis --dir ~/peer\n  \
+        harborline accept *.genesis --blocks acme.blocks --dir ~/peer"
+    )]
+    Accept {
+        #[arg(required = true)]
+        copies: Vec<PathBuf>,
+        /// For a recovery, the old log's last blocks, as `harborline recover draft` wrote them
+        #[arg(long, value_name = "FILE")]
+        blocks: Option<PathBuf>,
+        /// For a founding, the file of first rows that `harborline found` was given
+        #[arg(long, value_name = "FILE", conflicts_with = "blocks")]
+        import: Option<PathBuf>,
+        /// The peer's folder
+        #[arg(long, env = "HARBORLINE_DIR", default_value = home::DIR_DEFAULT)]
+        dir: PathBuf,
+    },
+}
+
+pub fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Card(args) => card::make(&args)?,
+        Command::Found(args) => card::found(&args)?,
+        Command::Inspect { genesis } => say!("{}", describe(&read(&genesis)?)),
+        Command::Sign { genesis: path, signer } => {
+            let mut genesis = read(&path)?;
+            let keys = signer.keys(genesis.registry())?;
+            let id = genesis
+                .sign(&keys.root())
+                .context("nothing changed: no broker in that file has this root key")?;
+            home::write_private(&path, &genesis.to_file())?;
+            let name = crate::broker_name(genesis.registry(), id);
+            say!("{name} has signed federation {}. Send {} to the others.", genesis.id(), path.display());
+        }
+        Command::Accept { copies, blocks, import, dir } => {
+            let (genesis, home) = (combine(&copies)?, Home::at(dir));
+            ensure!(
+                home.exists(),
+                "{} holds no peer: give the --dir that `harborline card` made",
+                home.dir().display()
+            );
+            home::lock(home.dir())?;
+            match genesis.predecessor() {
+                Some(_) => crate::recover::accept(&home, &genesis, blocks.as_deref())?,
+                None => accept(&home, &genesis, import)?,
+            }
+            say!(
+                "Accepted federation {}. Start the peer with `harborline peer --dir {}`.",
+                genesis.id(),
+                home.dir().display()
+            );
+        }
+    }
+    Ok(())
+}
+
+/// Whoever made the file could have put in a key that cancels others', and so forges their votes.
+fn read(path: &Path) -> Result<Genesis> {
+    let genesis = home::read_draft(path)?;
+    let witnesses = genesis.registry().brokers().map(|(_, broker)| &broker.witness);
+    let keys: Vec<_> =
+        witnesses.chain(genesis.registry().peers().map(|(_, peer)| &peer.voter)).flatten().collect();
+    ensure!(
+        keys.par_iter().all(|key| key.is_possessed()),
+        "{} is forged: a key in it is not its owner's",
+        path.display()
+    );
+    Ok(genesis)
+}
+
+fn combine(copies: &[PathBuf]) -> Result<Genesis> {
+    let name = |path: &Path| path.display().to_string();
+    let mut genesis = read(&copies[0])?;
+    for copy in &copies[1..] {
+        ensure!(
+            genesis.combine(&home::read_draft(copy)?),
+            "nothing changed: {} and {} were made from different files or flags. Compare them with `harborline inspect`",
+            name(&copies[0]),
+            name(copy)
+        );
+    }
+    Ok(genesis)
+}
+
+fn accept(home: &Home, genesis: &Genesis, import: Option<PathBuf>) -> Result<()> {
+    ensure!(!home.has_genesis(), "nothing changed: {} is in a federation already", home.dir().display());
+    ensure!(!genesis.federation().settings.for_tests, "nothing changed: that is a test federation's genesis");
+    genesis.check_signed().context("nothing changed")?;
+    let (secrets, mut settings) = (home.secrets()?, home.settings()?);
+    let (id, peer) =
+        genesis.registry().find(&secrets.key()).context("nothing changed: this peer's card was left out")?;
+    settings.broker = peer.broker.0;
+    // It cannot have voted without a genesis file, so whatever is here was left by a try that was cut short.
+    _ = std::fs::remove_dir_all(home.data());
+    peer::found(&home.data(), genesis.id())?;
+    let founder = Founder { data: home.data(), shards: genesis.registry().shards_kept_by(id) };
+    let roots =
+        Source { keys: None, import }.preload(genesis.federation().settings.shards, &[founder], None)?;
+    ensure!(
+        roots == genesis.founding().imported[..],
+        "not accepted: give --import the same file that `harborline found` was given"
+    );
+    home.set_up(&settings, &Secrets { federation: genesis.id().0.0, ..secrets })?;
+    home.set_genesis(&genesis.to_file())
+}

@@ -1,0 +1,197 @@
+//! Starting again when a third of the seats are gone for good. [`protocol::recovery`] decides what is kept.
+//!
+//! A peer that has given its salvage never runs in the old federation again, so once a third of the seats have,
+//! the old log can confirm nothing that the new one lacks. Nothing is deleted: the old data is set aside.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofs::committee::{QUORUM, SEATS};
+use proofs::pieces::Gathered;
+use proofs::registry::Dropped;
+use proofs::{Genesis, SecretKey, codec};
+use protocol::recovery::{LastBlocks, Remains, Salvage};
+
+use crate::home::{self, Home, Secrets};
+
+/// The files that brokers send each other start with this. The last byte is the format's version.
+const MAGIC: &[u8] = b"harborline recovery\0\x01";
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// Retire a stopped peer from the old federation, and write what it holds of the log's end to a public file
+    #[command(after_help = "Example:\n  harborline recover salvage --dir ~/peer")]
+    Salvage {
+        /// The peer's folder
+        #[arg(long, env = "HARBORLINE_DIR", default_value = home::DIR_DEFAULT)]
+        dir: PathBuf,
+    },
+    /// Make the new genesis file. Each broker that will sign runs this with the same salvages and flags
+    #[command(
+        after_help = "Example:\n  harborline recover draft *.salvage --drop-peer bolt-office --dir ~/peer --out acme.genesis"
+    )]
+    Draft {
+        /// As many peers' as can be had. Only those peers hold seats at first
+        salvages: Vec<PathBuf>,
+        #[command(flatten)]
+        drops: Drops,
+        /// The folder of your own peer, which the others' salvages are checked against
+        #[arg(long, env = "HARBORLINE_DIR", default_value = home::DIR_DEFAULT)]
+        dir: PathBuf,
+        /// The old log's last blocks are written beside it, to a file that ends in .blocks
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
+}
+
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct Drops {
+    /// Revoke these peers, each given by its name or its key
+    #[arg(long = "drop-peer", value_name = "PEERS", value_delimiter = ',')]
+    pub peers: Vec<String>,
+    /// Remove these brokers, with their stake and their peers. Their rows stay
+    #[arg(long = "drop-broker", value_name = "BROKERS", value_delimiter = ',')]
+    pub brokers: Vec<String>,
+}
+
+pub fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Salvage { dir } => {
+            let home = Home::at(dir);
+            home::lock(home.dir())?;
+            let (file, height) = (home.salvage()?, salvage(&home)?.tip.header.height);
+            say!("This peer has retired at height {height}. Send {} to the other brokers.", file.display());
+        }
+        Command::Draft { salvages, drops, dir, out } => {
+            let home = Home::at(dir);
+            home::lock(home.dir())?;
+            say!("{}", crate::found::describe(&draft(&home, &salvages, &drops, &out)?));
+        }
+    }
+    Ok(())
+}
+
+fn write(path: &Path, value: &impl BorshSerialize) -> Result<()> {
+    home::write_private(path, &[MAGIC, &codec::encode(value)].concat())
+}
+
+fn read<T: BorshDeserialize>(path: &Path) -> Result<T> {
+    let found = home::read(path)?.strip_prefix(MAGIC).and_then(|bytes| codec::decode(bytes).ok());
+    found.with_context(|| {
+        format!("{} is damaged, or of another kind or version: get it again", path.display())
+    })
+}
+
+pub fn salvage(home: &Home) -> Result<Salvage> {
+    let (file, secrets) = (home.salvage()?, home.secrets()?);
+    if !file.exists() {
+        let genesis = home.genesis(&secrets.key())?;
+        write(&file, &peer::salvage(&home.data(), &genesis, &SecretKey::from_seed(secrets.identity))?)?;
+    }
+    read(&file)
+}
+
+/// Writes the unsigned genesis to `out`, and the last blocks beside it.
+pub fn draft(home: &Home, files: &[PathBuf], drops: &Drops, out: &Path) -> Result<Genesis> {
+    ensure!(
+        home.salvage()?.exists(),
+        "nothing changed: run `harborline recover salvage` for this peer first"
+    );
+    let (old, own) = (home::read_front(home.dir())?, salvage(home)?);
+    let mut salvages = vec![own];
+    for file in files {
+        let salvage: Salvage = read(file)?;
+        ensure!(salvage.is_of(old.id()), "{} is not from a peer of federation {}", file.display(), old.id());
+        salvages.push(salvage);
+    }
+    let remains = Remains::of(&old, &salvages[0], &salvages)?;
+    let genesis = remains.successor(&old, &drops.find(&remains)?)?;
+    write(&out.with_extension("blocks"), &remains.last_blocks)?;
+    home::write_private(out, &genesis.to_file())?;
+
+    let Remains { certified, kept, abandoned, unrebuilt, seats_heard, .. } = remains;
+    say!(
+        "The log is certified up to height {}, and is kept up to height {}.",
+        certified.id.height,
+        kept.id.height
+    );
+    if seats_heard <= SEATS - QUORUM {
+        say!(
+            "Warning: these salvages speak for only {seats_heard} seats of a last round. With fewer than {}, a booking \
+             may have been confirmed without any of them knowing. Get more salvages if you can.",
+            SEATS - QUORUM + 1
+        );
+    }
+    if let Some(height) = abandoned {
+        say!(
+            "Warning: block {height} may have been confirmed, but too few of its pieces are here. Get more salvages if you can."
+        );
+    }
+    if let Some(height) = unrebuilt.last() {
+        say!(
+            "Warning: {} certified blocks, up to {height}, have too few pieces here. A shard can be read only if one of \
+             its keepers has their rows. Get more salvages if you can.",
+            unrebuilt.len()
+        );
+    }
+    Ok(genesis)
+}
+
+impl Drops {
+    fn find(&self, remains: &Remains) -> Result<Dropped> {
+        let (registry, mut dropped) = (&remains.kept.registry, Dropped::default());
+        for name in &self.peers {
+            let named =
+                registry.peers().filter(|(_, peer)| *peer.name == **name || peer.key.to_string() == *name);
+            match named.collect::<Vec<_>>()[..] {
+                [(id, _)] => dropped.peers.push(id),
+                [] => bail!("there is no peer named {name}"),
+                _ => bail!(
+                    "several peers are named {name}: give its key, which a draft without this flag shows"
+                ),
+            }
+        }
+        for name in &self.brokers {
+            let found = registry.brokers().find(|(_, broker)| *broker.name == **name);
+            dropped.brokers.push(found.with_context(|| format!("there is no broker named {name}"))?.0);
+        }
+        Ok(dropped)
+    }
+}
+
+/// Moves a stopped peer to the recovered federation. If that is cut short, it can be run again.
+pub fn accept(home: &Home, genesis: &Genesis, blocks: Option<&Path>) -> Result<()> {
+    let (old, secrets) = (home::read_front(home.dir())?, home.secrets()?);
+    ensure!(old.id() != genesis.id(), "nothing changed: this peer has accepted that federation already");
+    let tip = match home.salvage()?.exists() {
+        true => salvage(home)?.tip,
+        false => peer::salvage(&home.data(), &old, &SecretKey::from_seed(secrets.identity))?.tip,
+    };
+    let refused = "nothing changed: that genesis cannot be accepted";
+    genesis.check_succeeds(old.id(), &tip).context(refused)?;
+    genesis.check_signed().context(refused)?;
+    genesis.registry().find(&secrets.key()).context("it drops this peer").context(refused)?;
+    let blocks: LastBlocks = read(blocks.context("nothing changed: a recovery needs --blocks")?)?;
+    let kept = genesis.predecessor().map_or(&[][..], |old| &old.last_blocks);
+    ensure!(
+        blocks.iter().all(|(leaf, share)| kept.contains(&(leaf.id(), true))
+            && Gathered::new(leaf.header.body).add(share.clone()).is_ok()),
+        "nothing changed: those are not the blocks that go with that genesis"
+    );
+
+    salvage(home)?;
+    let retired = home.retired()?;
+    if !retired.join("data").exists() {
+        fs::create_dir_all(&retired)?;
+        home::write_private(&retired.join("genesis"), &home::read(&home.dir().join("genesis"))?)?;
+        fs::rename(home.data(), retired.join("data"))?;
+    }
+    // It has not run since it retired, so any journal here was left by an earlier try.
+    _ = fs::remove_file(home.data().join("journal"));
+    peer::inherit(&home.data(), &retired.join("data"), genesis, blocks)?;
+    _ = fs::remove_file(home.dir().join("pin"));
+    home.set_up(&home.settings()?, &Secrets { federation: genesis.id().0.0, ..secrets })?;
+    home.set_genesis(&genesis.to_file())
+}

@@ -1,0 +1,66 @@
+//! What founders are refused, and what is kept from other users.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+
+use crate::harness::{Running, SLOT, harborline, run};
+
+const FIRMS: [&str; 3] = ["acme", "bolt", "cargo"];
+
+#[test]
+fn three_firms_book_only_once_all_have_signed_the_same_genesis() {
+    let dir = tempfile::tempdir().unwrap();
+    let command = |words: &str| {
+        let mut command = harborline(words);
+        command.current_dir(dir.path()).stdin(std::process::Stdio::null());
+        command
+    };
+    let (path, ran) = (|name: &str| dir.path().join(name), |words: &str| run(&mut command(words)));
+    for firm in FIRMS {
+        let card = format!("card {firm} --root {firm}.root --dir {firm} --name {firm}-office");
+        fs::write(path(&format!("{firm}.card")), ran(&card).out).unwrap();
+        assert_eq!(ran(&card).out, fs::read_to_string(path(&format!("{firm}.card"))).unwrap());
+    }
+    fs::write(path("rows"), r#"{"key": "@acme/loads/L0", "value": "old"}"#).unwrap();
+    ran("peer --dir acme").says(1, "harborline accept");
+    ran("found west acme.card bolt.card cargo.card --import rows --out all").says(0, "acme alone holds 33%");
+    ran("found west cargo.card acme.card bolt.card --import rows --out copy").says(0, "has not signed");
+    ran("found west acme.card bolt.card cargo.card --stake cargo=9 --out greedy")
+        .says(0, "cargo alone holds 81%");
+    for (genesis, firm) in [("all", "acme"), ("all", "bolt"), ("greedy", "cargo")] {
+        ran(&format!("sign {genesis} --root {firm}.root")).says(0, "has signed");
+    }
+    ran("accept all --dir acme").says(1, "cargo has not signed");
+    ran("accept all greedy --dir acme").says(1, "different files or flags");
+    fs::copy(path("all"), path("acme/genesis")).unwrap();
+    ran("peer --dir acme").says(1, "cargo has not signed");
+    fs::remove_file(path("acme/genesis")).unwrap();
+
+    ran("sign copy --root cargo.root").says(0, "has signed");
+    ran("accept all copy --dir acme").says(1, "give --import");
+    let _peers = FIRMS.map(|firm| {
+        ran(&format!("accept all copy --import rows --dir {firm}")).says(0, "Accepted");
+        Running::start(&mut command(&format!("peer --dir {firm}")))
+    });
+    ran("status --wait 100 --dir acme").says(0, "is serving");
+    ran(&format!("book {SLOT} L1 --dir acme")).says(0, "");
+    ran("get @acme/loads/L0 --dir cargo").says(0, "\"old\"");
+    ran(&format!("put {SLOT} L2 --dir bolt")).says(5, "another broker holds");
+    ran("accept all copy --dir none").says(1, "holds no peer");
+
+    for secret in ["acme.root", "acme", "acme/secrets.toml"] {
+        assert_eq!(fs::metadata(path(secret)).unwrap().permissions().mode() & 0o077, 0, "{secret}");
+    }
+    for (secret, words) in
+        [("acme.root", "sign all --root acme.root"), ("acme/secrets.toml", "status --dir acme")]
+    {
+        fs::set_permissions(path(secret), Permissions::from_mode(0o640)).unwrap();
+        ran(words).says(1, "chmod 600");
+    }
+
+    let with = |passphrase: &str, words: &str| run(command(words).env("HARBORLINE_PASSPHRASE", passphrase));
+    with("right", "keygen locked.root --name late").says(0, "hl1");
+    ran("sign all --root locked.root").says(1, "has a passphrase");
+    with("wrong", "sign all --root locked.root").says(1, "not the passphrase");
+    with("right", "sign all --root locked.root").says(1, "no broker in that file");
+}

@@ -1,0 +1,119 @@
+//! Peers that sleep, move and are set up wrongly, and a dispatcher's spreadsheet.
+
+use std::fs;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::harness::{Federation, Peer, SLOT, eventually, has, signal};
+
+fn change_settings(peer: &Peer, changes: Value) {
+    let path = peer.data.with_file_name("settings.toml");
+    let mut settings: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
+    settings.extend(toml::Table::try_from(changes).unwrap());
+    fs::write(path, settings.to_string()).unwrap();
+}
+
+#[test]
+fn a_peer_that_slept_until_it_was_absent_and_then_moved_is_needed_for_a_quorum_and_gives_it() {
+    let federation = Federation::start("--epoch-blocks 8");
+    let [ann, bob, _, dan] = &federation.peers[..] else { panic!() };
+    let busy_until = |words: &str| {
+        eventually(words, || {
+            ann.put(json!({"@b0/clock/tick": "tock"}));
+            federation.run("peers --broker b3").out.contains(words).then_some(())
+        })
+    };
+    signal(dan.pid, Signal::STOP);
+    let booked = ann.book(SLOT, "load L1");
+    busy_until("p3\tabsent");
+    signal(dan.pid, Signal::CONT);
+    has(&dan.read(SLOT, &booked), json!({"value": "load L1"}));
+    busy_until("p3\tpresent");
+
+    dan.kill();
+    let moved = dan.setting("listen").replace("127.0.0.1", "127.0.0.2");
+    change_settings(dan, json!({"listen": moved, "address": moved, "upload_kb_per_s": 200}));
+    let _dan = dan.restart();
+    dan.wait_until_serving();
+    // Rosters are drawn ahead, and have the old address for two more epochs.
+    let from = dan.put(json!({"@b3/clock/tick": "tock"}))["height"].as_u64().unwrap();
+    while ann.put(json!({"@b0/clock/tick": "tock"}))["height"].as_u64().unwrap() < from + 24 {}
+    bob.kill();
+    has(&ann.book("dock/D/day/0900", "load L2"), json!({"result": "booked"}));
+}
+
+#[test]
+fn the_doctor_explains_a_closed_port_a_full_disk_and_the_wrong_federation() {
+    let (federation, other) = (Federation::start(""), Federation::start("--peers 1"));
+    let ann = &federation.peers[0];
+    let wrong = |peer: &str, check: &str| {
+        let findings = federation.run(&format!("doctor --json --dir {peer}")).json(1);
+        let finding = findings.as_array().unwrap().iter().find(|finding| finding["check"] == check).unwrap();
+        has(finding, json!({"ok": false}));
+        finding["words"].as_str().unwrap().to_owned()
+    };
+    federation.run("doctor --dir p0").says(0, "3 of the 3 peers");
+
+    change_settings(ann, json!({"address": "127.0.0.1:1"}));
+    assert!(wrong("p0", "port").contains("open or forward that port"));
+    federation.run("stop --dir p0").says(0, "");
+    assert!(wrong("p0", "peer").contains("it is not running"));
+    if cfg!(target_os = "linux") {
+        // No file system has less room than this one.
+        fs::remove_dir_all(&ann.data).unwrap();
+        std::os::unix::fs::symlink("/proc", &ann.data).unwrap();
+        assert!(wrong("p0", "disk").contains("only 0 MB are free"));
+    }
+    fs::copy(other.path("genesis"), federation.path("p0/genesis")).unwrap();
+    assert!(wrong("p0", "folder").contains("different federations"));
+
+    let key = proofs::SecretKey::from_seed(seed(&federation.peers[1])).peer_key();
+    change_settings(
+        &other.peers[0],
+        json!({"contacts": [format!("{key}@{}", federation.peers[1].setting("listen"))]}),
+    );
+    assert!(wrong(other.path("p0").to_str().unwrap(), "others").contains("is of another federation"));
+}
+
+fn seed(peer: &Peer) -> [u8; 32] {
+    let secrets: toml::Table =
+        fs::read_to_string(peer.data.with_file_name("secrets.toml")).unwrap().parse().unwrap();
+    hex::FromHex::from_hex(secrets["identity"].as_str().unwrap()).unwrap()
+}
+
+#[test]
+fn each_row_of_a_csv_file_gets_its_own_result_and_a_dry_run_changes_nothing() {
+    let federation = Federation::start("");
+    let taken = federation.peers[1].book(SLOT, "load L9");
+    federation.peers[0].read(SLOT, &taken);
+    let rows = [
+        "a,dock/D/day/0900,\"L1, \"\"urgent\"\"\"",
+        &format!("b,{SLOT},L2"),
+        "c,@b1/x/y,L3",
+        "d,dock/D/day/0900,L4",
+        "e,,L5",
+        "f",
+    ];
+    fs::write(federation.path("day.csv"), format!("\u{feff}note,Key,value\r\n{}\r\n", rows.join("\r\n")))
+        .unwrap();
+    let results = |flags: &str| {
+        let ran = federation.run(&format!("book-csv day.csv --json {flags}"));
+        assert_eq!(ran.code, Some(1), "{ran:?}");
+        let lines = ran.out.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+        lines
+            .map(|line| format!("{} {}", line["row"], line["result"].as_str().unwrap()))
+            .collect::<Vec<_>>()
+            .join(", ")
+    };
+    for (flags, first) in [
+        ("--dry-run", "free"),
+        ("--dry-run", "free"),
+        ("", "booked"),
+        ("", "already"),
+        ("--dry-run", "already"),
+    ] {
+        assert_eq!(results(flags), format!("2 {first}, 3 taken, 4 denied, 5 invalid, 6 invalid, 7 invalid"));
+    }
+    has(&federation.peers[0].get("/v1/keys/dock/D/day/0900"), json!({"value": "L1, \"urgent\""}));
+}

@@ -1,0 +1,135 @@
+//! A third of the seats gone for good, under load, and the brokers' way back.
+
+use std::time::Duration;
+use std::{fs, thread};
+
+use rustix::process::Signal;
+use serde_json::json;
+
+use crate::harness::{Federation, Peer, SLOT, eventually, has, run, signal};
+
+fn workload(federation: &Federation, name: &str, words: &str) {
+    fs::write(federation.path(&format!("{name}.trace")), federation.run(&format!("workload {words}")).out)
+        .unwrap();
+}
+
+fn salvage(federation: &Federation, peer: &Peer) -> String {
+    let said = federation.run(&format!("recover salvage --dir {}", peer.name));
+    said.says(0, "retired");
+    said.out.split_whitespace().find(|word| word.ends_with(".salvage")).unwrap().to_owned()
+}
+
+/// Asks as a program does, which has the federation's genesis file and a file for its certified height.
+fn latest(federation: &Federation, seconds: u64) -> Result<u64, client::Error> {
+    let genesis = proofs::Genesis::from_file(&fs::read(federation.path("genesis")).unwrap()).unwrap();
+    let (header_file, patience) = (Some(federation.path("header")), Duration::from_secs(seconds));
+    let config = client::Config { header_file, patience, ..client::Config::new(genesis.into()) };
+    let ask = async { Ok(client::Client::connect(config)?.latest().await?.height.0) };
+    tokio::runtime::Runtime::new().unwrap().block_on(ask)
+}
+
+#[test]
+fn brokers_with_two_thirds_of_the_stake_recover_every_confirmed_booking_and_fewer_cannot() {
+    let mut federation = Federation::start("--peers 5 --epoch-blocks 16 --fold-period 8");
+    let peers = federation.peers.clone();
+    let (left, lost) = peers.split_at(3);
+    let booked = lost[0].book(SLOT, "load L1");
+    latest(&federation, 60).unwrap();
+    let old = left[0].get("/v1/status")["federation"].clone();
+    workload(&federation, "before", "bookings --rate 100 --seconds 12 --brokers 5 --seed 1");
+
+    let mut bench = federation
+        .command("bench --dir . --trace before.trace --history before.history --patience-seconds 10");
+    let start = left[0].height();
+    let bench = thread::spawn(move || run(&mut bench));
+    eventually("an epoch has passed", || (left[0].height() > start + 24).then_some(()));
+    // The survivors crash too, and so lose the rows that they had not flushed.
+    peers.iter().for_each(|peer| signal(peer.pid, Signal::KILL));
+    lost.iter().for_each(|peer| {
+        peer.kill();
+        fs::remove_dir_all(peer.data.with_file_name("")).unwrap();
+    });
+    let mut running: Vec<_> = left.iter().map(Peer::restart).collect();
+    eventually("it says whom it waits for", || {
+        let status = federation.run("status --json");
+        (status.code == Some(0) && status.json(0)["stuck"]["waiting_for"] == json!(["p3", "p4"]))
+            .then_some(())
+    });
+    federation.run("status").says(0, "needs 134 of its 200 seats");
+    federation.run("status").says(0, "harborline recover");
+
+    federation.run("recover salvage --dir p0").says(1, "stop it first");
+    // p2 sleeps through all this.
+    running.drain(..2).for_each(drop);
+    let salvages = [&left[0], &left[1]].map(|peer| salvage(&federation, peer)).join(" ");
+    federation.run("peer --dir p0").says(1, "has retired");
+    for peer in ["p0", "p1"] {
+        let draft = format!(
+            "recover draft {salvages} --drop-peer p3 --drop-broker b4 --dir {peer} --out {peer}.genesis"
+        );
+        federation.run(&draft).says(0, "It recovers");
+    }
+    let accept =
+        |peer: &str| federation.run(&format!("accept p0.genesis p1.genesis --blocks p0.blocks --dir {peer}"));
+    for (copy, broker) in [("p0", "b0"), ("p1", "b1"), ("p1", "b2"), ("p0", "b2")] {
+        federation.run(&format!("sign {copy}.genesis --broker {broker}")).says(0, "has signed");
+    }
+    accept("p0").says(1, "only 3 of the 5 stake");
+    federation.run("sign p1.genesis --broker b3").says(0, "has signed");
+    ["p0", "p1"].into_iter().for_each(|peer| accept(peer).says(0, "Accepted"));
+    running.extend(left[..2].iter().map(Peer::restart));
+    left[..2].iter().for_each(Peer::wait_until_serving);
+
+    let status = left[0].get("/v1/status");
+    assert!(status["federation"] != old && status["height"].as_u64().unwrap() > start + 24, "{status}");
+    has(
+        &left[0].read(SLOT, &status),
+        json!({"value": "load L1", "writer": "b3", "written_at": booked["height"]}),
+    );
+    has(&left[1].book(SLOT, "load L2"), json!({"result": "taken"}));
+    // The new window knows nothing of the old log's writes, so it must not judge a read from then.
+    let stale = left[1].transact(&(start + 20).into(), &[SLOT], json!({SLOT: "load L3"}));
+    has(&stale, json!({"outcome": "too_old"}));
+
+    eventually("the sleeper is told", || {
+        federation.run("status --dir p2").out.contains("harborline accept").then_some(())
+    });
+    drop(running.remove(0));
+    accept("p2").says(0, "Accepted");
+    running.push(left[2].restart());
+    left[2].wait_until_serving();
+    has(&left[2].read(SLOT, &stale), json!({"value": "load L1"}));
+
+    assert!(bench.join().unwrap().json(0)["committed_per_s"].as_f64().unwrap() > 0.0);
+    fs::write(federation.path("contacts"), "").unwrap();
+    let refused = latest(&federation, 3).unwrap_err().to_string();
+    assert!(refused.contains("you must accept its new one"), "{refused}");
+    fs::copy(federation.path("p0.genesis"), federation.path("genesis")).unwrap();
+    assert!(latest(&federation, 3).unwrap_err().to_string().contains("only 2 of the 5 stake"));
+    fs::copy(federation.path("p0/genesis"), federation.path("genesis")).unwrap();
+    assert!(latest(&federation, 60).unwrap() > start + 24);
+    federation.bench("read-back", "read-back --rate 500 --history before.history");
+    federation.bench("after", "bookings --rate 100 --seconds 8 --brokers 4 --seed 2");
+    let verdict = federation.check(&["before", "read-back", "after"]);
+    assert!(verdict["results"]["booked"].as_u64().unwrap() > 300, "{verdict}");
+    drop(running);
+    federation.stop(Signal::TERM);
+}
+
+#[test]
+fn a_test_federation_is_recovered_twice_and_then_grows() {
+    let mut federation = Federation::start("--peers 5 --epoch-blocks 12 --fold-period 4");
+    let mut runs = Vec::new();
+    for (seed, (name, dropped)) in [("first", "p3,p4"), ("second", "p2")].into_iter().enumerate() {
+        federation.bench(name, &format!("bookings --rate 50 --seconds 4 --brokers 5 --seed {seed}"));
+        runs.push(name);
+        federation.peers.iter().filter(|peer| dropped.contains(&peer.name)).for_each(Peer::kill);
+        federation.stop(Signal::TERM);
+        federation.run(&format!("dev recover --drop-peer {dropped}")).says(0, "resumes it");
+        federation.resume();
+    }
+    federation.bench("third", "bookings --rate 50 --seconds 8 --brokers 5 --seed 2");
+    federation.run("dev add").says(0, "is serving");
+    federation.bench("read-back", "read-back --rate 500 --history first.history --history second.history");
+    federation.check(&["first", "second", "third", "read-back"]);
+}

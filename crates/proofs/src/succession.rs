@@ -1,0 +1,59 @@
+//! How a federation whose log has stopped for good is succeeded by another.
+//!
+//! The new genesis is the next leaf of the same log, and carries the shard table over. So heights go on rising
+//! and every row keeps its proof. Only the identity is new, so nothing signed for the one counts in the other.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::certificate::BlockId;
+use crate::codec::List;
+use crate::registry::Registry;
+use crate::table::Table;
+use crate::{FederationId, Genesis, Height, Leaf};
+
+/// Keepers flush lazily, so the writes of this many of the old log's last blocks are handed on with it.
+pub const LAST_BLOCKS_MAX: usize = 128;
+
+/// What a recovered federation's genesis says of the one before it.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Predecessor {
+    pub id: FederationId,
+    /// The last block that is kept, which may only have been notarized.
+    pub last: Leaf,
+    /// The blocks up to that one, oldest first, each with whether it has any transaction.
+    pub last_blocks: List<(BlockId, bool), LAST_BLOCKS_MAX>,
+    /// As the last block left it.
+    pub table: Table,
+    /// The brokers of the last certified block. It is their stake that must sign.
+    pub signers: Arc<Registry>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadSuccession {
+    #[error("it does not recover federation {0}")]
+    OtherFederation(FederationId),
+    #[error("it leaves out block {0}, which is certified: draft it again, with this peer's salvage")]
+    Drops(Height),
+    #[error(
+        "it counts the stake of other brokers than those of block {0}: it is forged, unless the brokers have \
+         changed since, and then a new invitation is the way in"
+    )]
+    OtherBrokers(Height),
+}
+
+impl Genesis {
+    /// Whether one who believes in `trusted`, a block of `federation`, loses nothing by moving to this genesis,
+    /// and would have its signatures counted by the stake that it knows of.
+    pub fn check_succeeds(&self, federation: FederationId, trusted: &Leaf) -> Result<(), BadSuccession> {
+        let old = self.predecessor().filter(|old| old.id == federation);
+        let (old, id) = (old.ok_or(BadSuccession::OtherFederation(federation))?, trusted.id());
+        let mut kept = old.last_blocks.iter().map(|(block, _)| *block).chain([old.last.id()]);
+        if id.height > old.last.header.height || kept.any(|kept| kept.height == id.height && kept != id) {
+            return Err(BadSuccession::Drops(id.height));
+        }
+        let is_known = old.signers.brokers_root() == trusted.header.brokers;
+        if is_known { Ok(()) } else { Err(BadSuccession::OtherBrokers(id.height)) }
+    }
+}

@@ -1,0 +1,208 @@
+//! The end of a stopped log, pieced together from salvages of which only one's own is trusted.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use proofs::certificate::BlockId;
+use proofs::codec::List;
+use proofs::genesis::{BadGenesis, Founding, Settings};
+use proofs::pieces::{Coded, Gathered, PIECES_NEEDED, Share};
+use proofs::pool::Pool;
+use proofs::registry::{Dropped, Refusal};
+use proofs::succession::{LAST_BLOCKS_MAX, Predecessor};
+use proofs::{CertifiedHeader, Epoch, Genesis, Height, Leaf, PeerKey, Round};
+
+use super::Salvage;
+use crate::ledger::State;
+
+/// Each of the last blocks that has transactions, with enough of its pieces to rebuild it.
+pub type LastBlocks = Vec<(Leaf, Share)>;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CannotRecover {
+    #[error("no salvage has the state after block {0}: get one from a peer that was in the pool")]
+    NoState(Height),
+    #[error("dropping those is refused: {0}")]
+    Dropping(#[from] Refusal),
+    #[error(transparent)]
+    Genesis(#[from] BadGenesis),
+}
+
+pub struct Remains {
+    /// After the last block that a salvage shows to be certified, and after the last that is kept.
+    pub certified: Arc<State>,
+    pub kept: Arc<State>,
+    /// A later block that was notarized, and may have been certified, but that cannot be rebuilt.
+    pub abandoned: Option<Height>,
+    /// Certified blocks that cannot be rebuilt. They are kept, but only their keepers can supply their rows.
+    pub unrebuilt: Vec<Height>,
+    /// The fewest seats that the salvages speak for in any of the last rounds. With 67, none was certified unseen.
+    pub seats_heard: usize,
+    pub last_blocks: LastBlocks,
+    last_leaves: Vec<Leaf>,
+    alive: BTreeSet<PeerKey>,
+}
+
+struct Heap<'a> {
+    genesis: &'a Genesis,
+    salvages: &'a [Salvage],
+    log: BTreeMap<Height, CertifiedHeader>,
+    pools: BTreeMap<Epoch, Arc<Pool>>,
+}
+
+impl Remains {
+    /// `own` must be among `salvages`.
+    pub fn of(genesis: &Genesis, own: &Salvage, salvages: &[Salvage]) -> Result<Self, CannotRecover> {
+        let pools = [(genesis.pool().epoch(), genesis.pool().clone())].into();
+        let mut heap = Heap { genesis, salvages, log: BTreeMap::new(), pools };
+        own.headers.iter().for_each(|sealed| heap.trust(CertifiedHeader::trust(sealed.clone())));
+        while let Some(header) = heap.next_header() {
+            heap.trust(header);
+        }
+        let tip = heap.tip().id();
+        let certified = heap.state_at(tip).ok_or(CannotRecover::NoState(tip.height))?;
+
+        let pool = heap.pool_after(tip).ok_or(CannotRecover::NoState(tip.height))?;
+        let votes = salvages.iter().flat_map(|salvage| &salvage.certificates);
+        let mut statements = BTreeSet::new();
+        for votes in votes.filter(|votes| votes.statement.epoch == pool.epoch()) {
+            if !statements.contains(&votes.statement) && votes.verify(pool).is_ok() {
+                statements.insert(votes.statement);
+            }
+        }
+        let notarized = statements.iter().rev().filter_map(|statement| statement.motion.block());
+        let notarized: Vec<_> = notarized.filter(|block| block.height > tip.height).collect();
+        let is_rebuilt = |leaf: &Leaf| leaf.header.transactions == 0 || heap.rebuild(leaf).is_some();
+        let kept = notarized.iter().find_map(|block| heap.reach(&certified, *block, is_rebuilt));
+        let kept = kept.unwrap_or_else(|| certified.clone());
+
+        let alive: BTreeSet<_> = salvages.iter().map(|salvage| salvage.peer).collect();
+        let first =
+            if certified.header().epoch == pool.epoch() { certified.header().round } else { Round(0) };
+        let last = statements.last().map_or(first, |statement| statement.round.max(first));
+        let heard = |round| {
+            pool.committee(round).holders().iter().filter(|id| alive.contains(&pool.key(**id))).count()
+        };
+
+        let back = std::iter::successors(Some(&kept.leaf), |leaf| {
+            heap.leaf(leaf.parent()).filter(|_| leaf.header.epoch > Epoch(0))
+        });
+        let mut last_leaves: Vec<_> = back.take(LAST_BLOCKS_MAX).cloned().collect();
+        last_leaves.reverse();
+        let (mut last_blocks, mut unrebuilt) = (Vec::new(), Vec::new());
+        for leaf in last_leaves.iter().filter(|leaf| leaf.header.transactions > 0) {
+            match heap.rebuild(leaf) {
+                Some(body) => {
+                    last_blocks.push((leaf.clone(), Coded::new(body).share((0..PIECES_NEEDED).collect())))
+                }
+                None => unrebuilt.push(leaf.header.height),
+            }
+        }
+        Ok(Self {
+            abandoned: notarized.first().filter(|block| **block != kept.id).map(|block| block.height),
+            seats_heard: first.next().through(last.next()).map(heard).min().unwrap_or(0),
+            certified,
+            kept,
+            unrebuilt,
+            last_blocks,
+            last_leaves,
+            alive,
+        })
+    }
+
+    /// The genesis that follows from these remains. It is the same for everyone, and is yet to be signed.
+    pub fn successor(&self, old: &Genesis, dropped: &Dropped) -> Result<Genesis, CannotRecover> {
+        let (last, settings) = (&self.kept.leaf, old.federation().settings);
+        let registry =
+            self.kept.registry.recovered(settings, last, |peer| self.alive.contains(peer), dropped)?;
+        let predecessor = Predecessor {
+            id: old.id(),
+            last: last.clone(),
+            last_blocks: List::first_of(
+                self.last_leaves.iter().map(|leaf| (leaf.id(), leaf.header.transactions > 0)),
+            ),
+            table: self.kept.table.clone(),
+            signers: Arc::new(self.certified.registry.only_brokers()),
+        };
+        Ok(Genesis::new(Founding {
+            name: old.founding().name.clone(),
+            time: last.header.time,
+            settings: Settings { origin: last.header.height.next(), ..settings },
+            registry: Arc::new(registry),
+            imported: List::default(),
+            predecessor: Some(Box::new(predecessor)),
+        })?)
+    }
+}
+
+impl Heap<'_> {
+    fn tip(&self) -> &CertifiedHeader {
+        self.log.values().next_back().expect("a salvage has its own tip")
+    }
+
+    fn trust(&mut self, header: CertifiedHeader) {
+        let (epoch, federation) = (header.epoch.next(), self.genesis.federation());
+        if header.next_pool.is_some() && !self.pools.contains_key(&epoch) {
+            let rosters = self.salvages.iter().flat_map(|salvage| &salvage.rosters);
+            let mut named = rosters.filter(|roster| roster.epoch == epoch);
+            let pool = named.find_map(|roster| Pool::verify(federation, roster.clone(), &header).ok());
+            self.pools.extend(pool.map(|pool| (epoch, pool)));
+        }
+        self.log.insert(header.height, header);
+    }
+
+    fn pool_after(&self, block: BlockId) -> Option<&Arc<Pool>> {
+        self.pools.get(&self.genesis.federation().settings.epoch_of(block.height.next()))
+    }
+
+    fn next_header(&self) -> Option<CertifiedHeader> {
+        let tip = self.tip().id();
+        let (pool, headers) =
+            (self.pool_after(tip)?, self.salvages.iter().flat_map(|salvage| &salvage.headers));
+        headers
+            .filter(|sealed| sealed.leaf.parent() == tip)
+            .find_map(|sealed| sealed.clone().verify(pool).ok())
+    }
+
+    fn leaf(&self, id: BlockId) -> Option<&Leaf> {
+        let headers = self.salvages.iter().flat_map(|salvage| &salvage.headers).map(|sealed| &sealed.leaf);
+        let steps = self.salvages.iter().flat_map(|salvage| &salvage.steps).map(|step| &step.leaf);
+        headers
+            .chain(steps)
+            .find(|leaf| leaf.header.height == id.height && leaf.is_well_formed() && leaf.id() == id)
+    }
+
+    fn state_at(&self, tip: BlockId) -> Option<Arc<State>> {
+        self.salvages.iter().find_map(|salvage| {
+            let header = self.log.get(&salvage.snapshot.height())?;
+            let state = salvage.snapshot.clone().verify(self.genesis.federation(), header).ok()?;
+            self.reach(&Arc::new(state), tip, |_| true)
+        })
+    }
+
+    /// The state after `block`, if it extends `from` by blocks that are all `usable`.
+    fn reach(&self, from: &Arc<State>, block: BlockId, usable: impl Fn(&Leaf) -> bool) -> Option<Arc<State>> {
+        let (mut path, mut id) = (Vec::new(), block);
+        while id.height > from.id.height {
+            let leaf = self.leaf(id).filter(|leaf| usable(leaf))?;
+            path.push(leaf);
+            id = leaf.parent();
+        }
+        path.into_iter().rev().try_fold((id == from.id).then(|| from.clone())?, |state, leaf| {
+            let steps = self.salvages.iter().flat_map(|salvage| &salvage.steps);
+            let pool = self.pool_after(state.id)?;
+            Some(steps.filter(|step| step.leaf == *leaf).find_map(|step| state.apply(pool, step).ok())?.state)
+        })
+    }
+
+    fn rebuild(&self, leaf: &Leaf) -> Option<Vec<u8>> {
+        let (id, mut pieces) = (leaf.id(), Gathered::new(leaf.header.body));
+        for (_, share) in self.salvages.iter().flat_map(|salvage| &salvage.shares).filter(|(of, _)| *of == id)
+        {
+            if pieces.add(share.clone()).is_ok() && pieces.missing() == 0 {
+                return pieces.rebuild();
+            }
+        }
+        None
+    }
+}

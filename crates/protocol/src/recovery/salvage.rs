@@ -1,0 +1,87 @@
+//! What one stopped peer holds of the end of the log. None of it is secret.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofs::certificate::{Aggregate, BlockId};
+use proofs::identity::Signature;
+use proofs::pieces::Share;
+use proofs::pool::Roster;
+use proofs::succession::LAST_BLOCKS_MAX;
+use proofs::{FederationId, Genesis, Hash, Leaf, PeerKey, SealedHeader, SecretKey};
+
+use crate::Stored;
+use crate::ledger::{Snapshot, State, Step};
+use crate::record::Record;
+
+/// Decoding one allocates no more than its file holds.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Salvage {
+    /// Who gave it, and so is known to be alive.
+    pub peer: PeerKey,
+    signature: Signature,
+    pub tip: Leaf,
+    /// The last few, and those that name their pools.
+    pub(super) headers: Vec<SealedHeader>,
+    pub(super) rosters: Vec<Roster>,
+    /// The last certified state that it holds, and the steps beyond that.
+    pub(super) snapshot: Snapshot,
+    pub(super) steps: Vec<Arc<Step>>,
+    pub(super) certificates: Vec<Aggregate>,
+    pub(super) shares: Vec<(BlockId, Share)>,
+}
+
+fn digest(federation: FederationId) -> Hash {
+    Hash::of("salvage", &federation)
+}
+
+impl Salvage {
+    pub fn gather(genesis: &Genesis, secret: &SecretKey, stored: &Stored, journal: Vec<Record>) -> Self {
+        let (mut state, mut steps, mut certificates) = (State::genesis(genesis), BTreeMap::new(), Vec::new());
+        for record in journal {
+            match record {
+                Record::Snapshot(snapshot) => {
+                    let header = stored.header(snapshot.height());
+                    let found = header.and_then(|header| snapshot.verify(stored.federation, &header).ok());
+                    state = found.unwrap_or(state);
+                }
+                Record::Step(step) => _ = steps.insert(step.leaf.id(), step),
+                Record::Certificate(votes) => certificates.push(votes),
+                _ => {}
+            }
+        }
+        let next = |state: &State| {
+            let header = stored.header(state.id.height.next())?;
+            Some(state.apply(&stored.pool(header.epoch)?, steps.get(&header.id())?).ok()?.state)
+        };
+        let state =
+            std::iter::successors(Some(Arc::new(state)), |state| next(state)).last().expect("not empty");
+        steps.retain(|id, _| id.height > state.id.height);
+
+        let (tip, settings) = (stored.tip(), stored.federation.settings);
+        let epochs = tip.epoch.previous().through(tip.epoch.next());
+        let openings = epochs.clone().map(|epoch| settings.closing(epoch.previous()));
+        let heights = tip.height.minus(LAST_BLOCKS_MAX as u64).through(tip.height).chain(openings);
+        let headers: Vec<_> =
+            BTreeSet::from_iter(heights).into_iter().filter_map(|at| stored.header(at)).collect();
+        let blocks =
+            BTreeSet::from_iter(headers.iter().map(|header| header.id()).chain(steps.keys().copied()));
+        Self {
+            peer: secret.peer_key(),
+            signature: secret.sign(&digest(genesis.id())),
+            tip: tip.leaf().clone(),
+            headers: headers.iter().map(|header| header.sealed().clone()).collect(),
+            rosters: epochs.filter_map(|epoch| stored.shelf.roster(epoch)).collect(),
+            snapshot: state.snapshot(),
+            steps: steps.into_values().collect(),
+            certificates,
+            shares: blocks.into_iter().filter_map(|id| Some((id, stored.shelf.share(id)?.1))).collect(),
+        }
+    }
+
+    /// Whether its peer has said that it is stopping in this federation.
+    pub fn is_of(&self, federation: FederationId) -> bool {
+        self.peer.signed(&digest(federation), &self.signature)
+    }
+}

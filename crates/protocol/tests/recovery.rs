@@ -1,0 +1,175 @@
+//! What a recovery keeps, whatever the survivors happen to hold, and who can have one accepted.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use fixtures::{Log, found, secret, settings};
+use harborline_protocol::Stored;
+use harborline_protocol::record::{Record, Shelf};
+use harborline_protocol::recovery::{Remains, Salvage};
+use proofs::certificate::{Aggregate, BlockId, Motion};
+use proofs::genesis::{BadGenesis, Founding};
+use proofs::pieces::{Coded, Share};
+use proofs::pool::Roster;
+use proofs::registry::Dropped;
+use proofs::succession::{BadSuccession, Predecessor};
+use proofs::{BrokerId, Epoch, Genesis, Height, Leaf, SealedHeader};
+
+/// Twelve blocks, the eighth of which closes an epoch.
+struct Stopped {
+    log: Log,
+    coded: Vec<Coded>,
+}
+
+struct Disk {
+    headers: Vec<SealedHeader>,
+    rosters: Vec<Roster>,
+    shares: Vec<(Leaf, Share)>,
+}
+
+impl Shelf for Disk {
+    fn tip(&self) -> Height {
+        Height(self.headers.len() as u64)
+    }
+
+    fn header(&self, height: Height) -> Option<SealedHeader> {
+        self.headers.iter().find(|sealed| sealed.leaf.header.height == height).cloned()
+    }
+
+    fn roster(&self, epoch: Epoch) -> Option<Roster> {
+        self.rosters.iter().find(|roster| roster.epoch == epoch).cloned()
+    }
+
+    fn share(&self, block: BlockId) -> Option<(Leaf, Share)> {
+        self.shares.iter().find(|(leaf, _)| leaf.id() == block).cloned()
+    }
+}
+
+impl Stopped {
+    fn new() -> Self {
+        let (mut log, mut coded) = (Log::default(), Vec::new());
+        for _ in 0..12 {
+            let ran = log.decide(&log.traffic());
+            log.push(ran.block);
+            coded.push(ran.coded);
+        }
+        Self { log, coded }
+    }
+
+    fn notarization(&self, height: u64) -> Aggregate {
+        self.log.quorum(height, Motion::Notarize(self.log.block(height).state.id))
+    }
+
+    /// It has seen blocks up to `certified` saved, and holds `seats`' pieces of those up to `voted`.
+    fn salvage(
+        &self,
+        broker: u32,
+        certified: u64,
+        voted: u64,
+        seats: Range<usize>,
+        seen: &[Aggregate],
+    ) -> Salvage {
+        let share = |height: u64| self.coded[height as usize - 1].share(seats.clone().collect());
+        let disk = Disk {
+            headers: (1..=certified).map(|height| self.log.sealed(height)).collect(),
+            rosters: vec![self.log.pool(9).roster().clone()],
+            shares: (1..=voted)
+                .map(|height| (self.log.block(height).state.leaf.clone(), share(height)))
+                .collect(),
+        };
+        let steps = (1..=voted).map(|height| Record::Step(self.log.block(height).step.clone()));
+        let journal = steps.chain(seen.iter().copied().map(Record::Certificate)).collect();
+        let genesis = &self.log.genesis;
+        Salvage::gather(
+            genesis,
+            &secret(&format!("b{broker}.0")),
+            &Stored::new(genesis, Arc::new(disk)),
+            journal,
+        )
+    }
+
+    fn remains(&self, salvages: &[Salvage]) -> Remains {
+        Remains::of(&self.log.genesis, &salvages[0], salvages).unwrap()
+    }
+
+    fn successor(&self, salvages: &[Salvage]) -> Genesis {
+        self.remains(salvages).successor(&self.log.genesis, &Dropped::default()).unwrap()
+    }
+}
+
+fn heights(remains: &Remains) -> (u64, u64, Option<Height>) {
+    (remains.certified.id.height.0, remains.kept.id.height.0, remains.abandoned)
+}
+
+#[test]
+fn a_block_that_one_survivor_saw_notarized_is_kept_if_their_pieces_add_up() {
+    let old = Stopped::new();
+    let seen = [10, 11].map(|height| old.notarization(height));
+    let (ann, bob) = (old.salvage(0, 6, 12, 0..25, &[]), old.salvage(1, 9, 12, 100..125, &seen));
+    let remains = old.remains(&[ann.clone(), bob.clone()]);
+    assert_eq!((heights(&remains), remains.last_blocks.len(), remains.seats_heard), ((9, 11, None), 11, 100));
+    let genesis = old.successor(&[ann.clone(), bob.clone()]);
+    assert_eq!(genesis.id(), old.successor(&[bob.clone(), ann]).id());
+    assert_eq!(genesis.leaf().parent(), old.log.block(11).state.id);
+
+    let short = old.remains(&[old.salvage(0, 6, 10, 0..25, &[]), bob.clone()]);
+    assert_eq!(heights(&short), (9, 10, Some(Height(11))));
+    let alone = old.remains(&[bob]);
+    assert_eq!(
+        (heights(&alone), alone.unrebuilt.len(), alone.seats_heard),
+        ((9, 9, Some(Height(11))), 9, 50)
+    );
+}
+
+#[test]
+fn a_rivals_word_adds_no_block_and_hides_none() {
+    let old = Stopped::new();
+    let mut forged = old.notarization(12);
+    forged.signature = old.notarization(11).signature;
+    let own = old.salvage(0, 9, 12, 0..50, &[old.notarization(10)]);
+    assert_eq!(
+        heights(&old.remains(&[own.clone(), old.salvage(1, 3, 12, 50..100, &[forged])])),
+        (9, 10, None)
+    );
+
+    // Another federation's log is certified further, by keys that this one never had.
+    let mut other = Stopped { log: Log::new(found(&[(1, 1); 5], settings())), coded: Vec::new() };
+    other.log.idle(12);
+    let stranger = other.salvage(1, 12, 0, 0..0, &[]);
+    assert!(!stranger.is_of(old.log.genesis.id()));
+    assert_eq!(heights(&old.remains(&[own, stranger])), (9, 10, None));
+}
+
+#[test]
+fn a_recovery_needs_over_two_thirds_of_the_stake_that_its_acceptor_knows_and_drops_nothing_that_it_saw() {
+    let old = Stopped::new();
+    let (id, leaf) = (old.log.genesis.id(), |height| &old.log.block(height).state.leaf);
+    let salvages = [old.salvage(0, 9, 9, 0..50, &[])];
+    let dropped = Dropped { brokers: [1, 2, 3].map(BrokerId).into(), peers: Vec::new() };
+    let mut coup = old.remains(&salvages).successor(&old.log.genesis, &dropped).unwrap();
+    for (broker, signed) in [("b0", 1), ("b0", 1), ("b1", 2)] {
+        coup.sign(&secret(broker));
+        assert_eq!(coup.check_signed(), Err(BadGenesis::TooLittleStake { signed, total: 4 }));
+    }
+
+    let mut genesis = old.successor(&salvages);
+    assert!(!genesis.combine(&coup));
+    ["b0", "b1", "b3"].into_iter().for_each(|broker| _ = genesis.sign(&secret(broker)));
+    let mut file = genesis.to_file();
+    assert_eq!(Genesis::from_file(&file).unwrap().check_signed(), Ok(()));
+    *file.last_mut().unwrap() ^= 1;
+    assert!(Genesis::from_file(&file).is_err());
+    assert_eq!([2, 9].map(|height| genesis.check_succeeds(id, leaf(height))), [Ok(()); 2]);
+    assert_eq!(genesis.check_succeeds(id, leaf(10)), Err(BadSuccession::Drops(Height(10))));
+    let mut fork = leaf(8).clone();
+    fork.header.load += 1;
+    assert_eq!(genesis.check_succeeds(id, &fork), Err(BadSuccession::Drops(Height(8))));
+
+    // A minority writes a table of its own, in which it has all the stake.
+    let signers = Arc::new(found(&[(1, 1)], settings()).registry().only_brokers());
+    let predecessor = Some(Box::new(Predecessor { signers, ..genesis.predecessor().unwrap().clone() }));
+    let mut forged = Genesis::new(Founding { predecessor, ..genesis.founding().clone() }).unwrap();
+    forged.sign(&secret("b0"));
+    assert_eq!(forged.check_signed(), Ok(()));
+    assert_eq!(forged.check_succeeds(id, leaf(9)), Err(BadSuccession::OtherBrokers(Height(9))));
+}
