@@ -3,6 +3,7 @@
 mod bad_input;
 mod commands;
 mod dev;
+mod documents;
 mod founding;
 mod harness;
 mod http;
