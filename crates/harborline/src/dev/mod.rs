@@ -196,7 +196,7 @@ impl Federation {
                 death = self.processes.next_death() => warn!("{death}"),
                 () = tokio::time::sleep(Duration::from_secs(30)) => warn!("still starting: `harborline status` says why"),
             }
-            if self.processes.live().lock().is_empty() {
+            if self.processes.live().lock().is_empty() && !self.peers.is_empty() {
                 bail!("every peer stopped before the federation was ready");
             }
         }

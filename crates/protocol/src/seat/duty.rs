@@ -31,6 +31,8 @@ const ROUNDS_NEAR: u32 = 4;
 const CUT_TO_PROPOSAL_MAX: Duration = ms(150);
 /// A notarized closing block is usually certified within this time, and so need not be proposed again.
 const CLOSING_WAIT: Duration = ms(300);
+/// Soon enough after a partition heals, and seldom enough not to keep a starved network starved.
+const RESEND_MAX: Duration = ms(2000);
 
 pub struct Duty {
     pub pool: Arc<Pool>,
@@ -281,7 +283,10 @@ impl Duty {
             if self.gave_up == left && self.proposals.contains_key(&left) {
                 held.pace.was_hasty();
             }
-            held.pace.notarized(self.turn.is_busy().then(|| cx.now.tick.since(self.turn.entered_at)));
+            // An idle leader waits on purpose, so then only the time since it proposed says anything.
+            let proposed_at = self.proposals.get(&left).map(|proposed| proposed.heard_at);
+            let since = if self.turn.is_busy() { Some(self.turn.entered_at) } else { proposed_at };
+            held.pace.notarized(since.map(|since| cx.now.tick.since(since)));
         }
         self.turn = Turn::new(cx.now.tick, self.pool.committee(round), self.me, &held.pace);
         let oldest = round.minus(ROUNDS_NEAR);
@@ -391,14 +396,14 @@ impl Duty {
     fn resend(&mut self, cx: &mut Context, held: &Held) {
         self.turn.resends += 1;
         self.turn.resend_at =
-            cx.wake_by(cx.now.tick + (held.pace.patience() * self.turn.resends).min(ms(1000)));
+            cx.wake_by(cx.now.tick + (held.pace.patience() * self.turn.resends).min(RESEND_MAX));
         let round = self.turn.round();
         let votes: Vec<_> = self.sent.iter().filter(|vote| vote.statement.round == round).collect();
         if votes.is_empty() {
             let anyone = cx.pick(self.turn.committee.holders()).map(|id| self.pool.key(*id));
             return self.want_certificates(cx, anyone);
         }
-        let to = route::resent_vote(&self.turn.committee, self.me, self.turn.resends);
+        let to = route::resent_vote(&self.turn.committee, self.turn.resends);
         self.share_certificates(cx, held, to.iter().copied(), round.previous());
         for vote in votes {
             cx.out.send_all(to.iter().copied(), SeatMessage::Vote { vote: *vote, is_resent: true });

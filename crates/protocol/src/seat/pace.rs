@@ -51,11 +51,11 @@ impl Pace {
         self.skips = self.skips.saturating_add(1);
     }
 
-    pub fn notarized(&mut self, busy_for: Option<Duration>) {
+    pub fn notarized(&mut self, took: Option<Duration>) {
         self.skips = 0;
         self.patience = (self.patience * 15 / 16).max(PATIENCE_MIN);
-        if let Some(took) = busy_for {
-            self.round = (self.round * 3 + took.min(self.round * 2)) / 4;
+        if let Some(took) = took {
+            self.round = ((self.round * 3 + took.min(self.round * 3)) / 4).max(BLOCK_GAP);
         }
     }
 }

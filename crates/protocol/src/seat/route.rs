@@ -1,7 +1,5 @@
 //! Who is sent what. A block takes a few thousand votes and certificates, however large the network is.
 
-use std::collections::BTreeSet;
-
 use proofs::certificate::{Motion, Statement};
 use proofs::committee::{Committee, SEATS};
 use proofs::pool::{MemberId, Pool};
@@ -12,17 +10,20 @@ use crate::ledger::State;
 
 /// With a tenth of them silent, all three are once in a thousand rounds.
 pub const COLLECTORS: usize = 3;
-const COLLECTORS_MAX: usize = 24;
+/// With a third of them silent, all twelve are once in half a million rounds.
+pub const COLLECTORS_MAX: usize = 12;
 
-/// Who a vote goes to after `resends` timeouts: more collectors, and a few more of the committee each time,
-/// so that in the end every honest seat has heard it.
-pub fn resent_vote(committee: &Committee, me: MemberId, resends: u32) -> Vec<PeerKey> {
-    let members = committee.members();
-    let first = members.partition_point(|id| *id <= me) + 4 * resends as usize;
-    let others = (first..first + 4).map(|place| members[place % members.len()]);
-    let collectors = committee.collectors((COLLECTORS << resends.min(8)).min(COLLECTORS_MAX));
-    let to: BTreeSet<_> = collectors.into_iter().chain(others).collect();
-    to.into_iter().map(|id| committee.pool().key(id)).collect()
+/// Who a vote goes to after `resends` timeouts: more collectors, and then the rest of the committee a few at a
+/// time, so that in the end every honest seat has heard it. Seats go in the same order, since each new link costs
+/// a handshake just when the network may be slow.
+pub fn resent_vote(committee: &Committee, resends: u32) -> Vec<PeerKey> {
+    let all = committee.collectors(SEATS);
+    let (usual, rest) = all.split_at(all.len().min(COLLECTORS_MAX).min(COLLECTORS * (1 + resends as usize)));
+    let turn = (resends as usize).checked_sub(COLLECTORS_MAX / COLLECTORS);
+    let others = turn.into_iter().flat_map(|turn| {
+        rest.iter().cycle().skip(turn * COLLECTORS % SEATS).take(COLLECTORS.min(rest.len()))
+    });
+    usual.iter().chain(others).map(|id| committee.pool().key(*id)).collect()
 }
 
 /// Who a collector sends a certificate to. Those who wait for it hear from every collector, and the rest of
@@ -37,10 +38,8 @@ pub fn certificate(
     let collectors = committee.collectors(COLLECTORS);
     let closing = pool.federation().settings.closing(pool.epoch());
     let mut waiting = committee.members();
-    let place = match statement.motion {
-        Motion::Certify(block) if block.height == closing => None,
-        _ => collectors.iter().position(|id| *id == me),
-    };
+    let place = collectors.iter().position(|id| *id == me);
+    let is_awaited_by_all = matches!(statement.motion, Motion::Certify(block) if block.height == closing);
     if !matches!(statement.motion, Motion::Certify(_)) {
         waiting.extend(pool.committee(statement.round.next()).members());
         waiting.sort_unstable();
@@ -48,7 +47,8 @@ pub fn certificate(
     let gatherers = pool.gatherers(tip).len();
     let is_ours = |id: MemberId| {
         let number = usize::from(id.0);
-        place.is_none_or(|place| number % collectors.len() == place)
+        is_awaited_by_all
+            || place == Some(number % collectors.len())
             || number < gatherers
             || waiting.binary_search(&id).is_ok()
     };

@@ -9,14 +9,13 @@ use std::time::Duration;
 
 use proofs::certificate::Vote;
 use proofs::codec::List;
-use proofs::committee::Seats;
 use proofs::outcome::OutcomeProof;
 use proofs::pool::MemberId;
 use proofs::transaction::{Offer, SignedTransaction, WINDOW_BLOCKS};
 use proofs::{Epoch, Round, SealedHeader};
 
-use super::Held;
 use super::duty::Duty;
+use super::{Held, route};
 use crate::message::{Message, SeatMessage, Submission};
 use crate::node::Context;
 use crate::time::{Tick, ms};
@@ -40,6 +39,7 @@ pub struct Unsure {
     /// The members of this epoch's pool that have said what they remember.
     recalled: (Epoch, Vec<MemberId>),
     recall_at: Tick,
+    recalls: usize,
 }
 
 impl Standing {
@@ -101,7 +101,7 @@ impl Unsure {
         Some(Standing::Sure(header.epoch, header.certified_by().statement.round.next()))
     }
 
-    /// Asks the committee what it remembers, if the log is stuck. Once a quorum of it has answered, that and
+    /// Asks the collectors what they remember, if the log is stuck. Once two-thirds have answered, that and
     /// the journal are all that can be known.
     pub fn recall(&mut self, cx: &mut Context, duty: &Duty) -> Option<Standing> {
         let (committee, epoch) = (&duty.turn.committee, duty.pool.epoch());
@@ -111,18 +111,25 @@ impl Unsure {
         if self.recalled.0 != epoch {
             self.recalled = (epoch, vec![duty.me]);
         }
-        let mut answered = Seats::default();
-        self.recalled.1.iter().for_each(|member| answered |= committee.seats_of(*member));
-        if answered.is_quorum() {
+        // Votes go only to collectors, so they are who might remember ours. In the end that is the whole committee.
+        let asked = committee.collectors(route::COLLECTORS_MAX * (1 + self.recalls / 4));
+        let (heard, unheard): (Vec<_>, Vec<_>) =
+            asked.into_iter().partition(|member| self.recalled.1.contains(member));
+        let seats = |members: &[MemberId]| {
+            members.iter().map(|member| committee.seats_of(*member).count()).sum::<usize>()
+        };
+        if seats(&heard) > 2 * seats(&unheard) {
             tracing::info!("the log was stuck, so this peer votes again on the word of its journal");
             return Some(Standing::Sure(epoch, Round(1)));
         }
         if cx.is_time(self.recall_at) {
             self.recall_at = cx.wake_by(cx.now.tick + 2 * ASK_AGAIN);
             let nonce = *self.nonce.get_or_insert_with(|| cx.random());
-            let unheard = committee.members().into_iter().filter(|member| !self.recalled.1.contains(member));
-            cx.out
-                .send_all(unheard.map(|member| duty.pool.key(member)), SeatMessage::Recall { epoch, nonce });
+            self.recalls += 1;
+            cx.out.send_all(
+                unheard.into_iter().map(|member| duty.pool.key(member)),
+                SeatMessage::Recall { epoch, nonce },
+            );
         }
         None
     }
