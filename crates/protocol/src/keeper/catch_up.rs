@@ -86,8 +86,10 @@ impl Holding {
         // Even a few blocks may be too old for anyone to have their pieces at hand.
         let is_far = gap > NEAR_BLOCKS || (gap > 0 && rounds > 2);
         let is_too_far = if gap > AHEAD_MAX as u64 { rounds % 3 != 2 } else { is_far && rounds % 3 == 2 };
+        // A tree that is no newer than ours would be copied with ease, and the search would start over for ever.
+        let is_newer = entry.folded.height > self.chain.through();
         let sought = match (missing, &self.mark.copied) {
-            _ if !has_start || is_too_far => chunk(None),
+            _ if !has_start || is_too_far && is_newer => chunk(None),
             (Some(last), _) => Sought::Runs { last },
             (None, Some((_, after))) => chunk(Some(after.clone())),
             (None, None) => {

@@ -176,3 +176,22 @@ fn a_full_disk_stops_a_keeper_only_until_there_is_room() {
     world.machines[0].disk.is_full.store(false, Ordering::Relaxed);
     world.traffic_until_serving(0);
 }
+
+/// Found by the simulation. It kept copying its fellow's old tree, and each copy made it start its search over.
+#[test]
+fn a_run_that_no_fellow_gives_is_rebuilt_though_they_give_their_tree() {
+    let mut world = World::new(2, Vec::new());
+    (0..50).for_each(|_| world.block([]));
+    world.stop(0);
+    world.block([(key("dock/1/1"), Some("lost".into()))]);
+    world.machines[1].lie = Some(Box::new(|message| match message {
+        Message::Answer { id, answer: Answer::Keeper(keeper::Answer::Runs { .. }), .. } => {
+            Some(Message::Answer { id, advance: None, answer: Answer::Cannot(Cannot::NotHeld) })
+        }
+        message => Some(message),
+    }));
+    world.start(0);
+    world.wait(600);
+    assert!(world.is_serving(0));
+    world.assert_right(0);
+}
