@@ -150,7 +150,14 @@ impl Survey {
     /// Whether all have lied, or the only ones who answer do not hold what is wanted.
     fn is_hopeless(&self, peers: &Order) -> bool {
         let troubles = || self.troubles.iter().map(|(_, trouble)| trouble);
-        let may_answer = self.waiting.iter().any(|(_, asked)| asked.elapsed() < self.parked + SILENCE / 2)
+        // Those who have refused are asked again, and on slow links one of them is always still to answer.
+        let has_refused = |remote| {
+            self.troubles.iter().any(|(other, trouble)| {
+                Arc::ptr_eq(other, remote) && *trouble == Trouble::Cannot(Cannot::NotHeld)
+            })
+        };
+        let mut unheard = self.waiting.iter().filter(|(remote, _)| !has_refused(remote));
+        let may_answer = unheard.any(|(_, asked)| asked.elapsed() < self.parked + SILENCE / 2)
             || troubles().any(|trouble| matches!(trouble, Trouble::Cannot(Cannot::Behind(_) | Cannot::Busy)));
         troubles().filter(|trouble| trouble.is_final()).count() == peers.all().len()
             || !may_answer && troubles().any(|trouble| *trouble == Trouble::Cannot(Cannot::NotHeld))

@@ -1,6 +1,6 @@
 //! The one log that a client believes in. A header joins it only with proof that it lies on that log.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use proofs::certificate::BlockId;
@@ -9,12 +9,16 @@ use proofs::pool::Pool;
 use proofs::{CertifiedHeader, Epoch, Genesis, Height, Leaf};
 
 const HEADERS_MAX: usize = 256;
-const POOLS_MAX: usize = 6;
+const POOLS_MAX: usize = 16;
+/// The pools of the newest epochs are never dropped to make room for one that a search of old blocks needs.
+const NEWEST_POOLS: usize = 3;
 
 pub struct Trust {
     /// Never empty. The last extends all the others.
     headers: BTreeMap<Height, CertifiedHeader>,
     pools: BTreeMap<Epoch, Arc<Pool>>,
+    /// Their epochs, in the order that they were fetched.
+    fetched: VecDeque<Epoch>,
     genesis: CertifiedHeader,
 }
 
@@ -33,7 +37,12 @@ impl Trust {
         let first = CertifiedHeader::genesis(genesis);
         let tip = stored.unwrap_or_else(|| first.clone());
         let pools = [(genesis.pool().epoch(), genesis.pool().clone())].into();
-        Self { headers: [(tip.height, tip)].into(), pools, genesis: first }
+        Self {
+            headers: [(tip.height, tip)].into(),
+            pools,
+            fetched: [genesis.pool().epoch()].into(),
+            genesis: first,
+        }
     }
 
     pub fn tip(&self) -> &CertifiedHeader {
@@ -54,10 +63,15 @@ impl Trust {
     }
 
     pub fn keep_pool(&mut self, pool: Arc<Pool>) {
-        if self.pools.len() == POOLS_MAX {
-            self.pools.pop_first();
-        }
+        self.fetched.retain(|epoch| *epoch != pool.epoch() && self.pools.contains_key(epoch));
+        self.fetched.push_back(pool.epoch());
         self.pools.insert(pool.epoch(), pool);
+        let is_old = |epoch: &Epoch| self.pools.range(epoch..).count() > NEWEST_POOLS;
+        if let Some(stale) =
+            self.fetched.iter().copied().find(is_old).filter(|_| self.pools.len() > POOLS_MAX)
+        {
+            self.pools.remove(&stale);
+        }
     }
 
     /// `proof` is between `leaf` and the log at the height that comes with it.

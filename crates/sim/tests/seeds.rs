@@ -134,6 +134,7 @@ fn the_window_is_exactly_64_blocks() {
 }
 
 /// Some seats give up on a round that others notarize. It is then not certified, and a leader can try to undo it.
+/// Links this slow also showed that a client could take over a minute to look up an old transaction.
 #[test]
 fn a_leader_cannot_pass_over_a_notarized_block() {
     for seed in 1..=3 {
