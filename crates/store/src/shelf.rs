@@ -77,7 +77,9 @@ impl Reader {
 
     fn find(&self, title: Title) -> Option<Shelved> {
         let (file, digest) = (title.file(), self.digest(title));
-        let index = self.files.read(&index_of(&file), 0, u64::MAX).ok()?;
+        let mut index = self.files.read(&index_of(&file), 0, u64::MAX).ok()?;
+        // A torn line is read as the next write will leave it, or its item could be missing now and there later.
+        index.resize(index.len().next_multiple_of(PLACE_BYTES), 0);
         let mut lines = index.chunks_exact(PLACE_BYTES).rev().filter(|line| line[..4] == digest[..4]);
         lines.find_map(|line| {
             let place = codec::decode::<Place>(line).ok().filter(|place| place.len <= ITEM_BYTES_MAX)?;

@@ -204,3 +204,16 @@ fn a_real_directory_keeps_it_all() {
     let shelf = reopen(files, 8).0.shelf();
     assert_eq!((shelf.roster(Epoch(2)), shelf.roster(Epoch(3))), (Some(roster), None));
 }
+
+/// Found by the simulation. The next write filled the line out with zeros, and a lost item came back.
+#[test]
+fn a_torn_line_of_an_index_reads_the_same_before_and_after_the_next_write() {
+    let disk = Simulated::default();
+    let open = || Store::open(Arc::new(disk.clone()), FEDERATION).unwrap().0;
+    open().apply(shelve_header(1)).unwrap();
+    disk.truncate("blocks-0.index", 12).unwrap();
+    let mut store = open();
+    let before = store.shelf().header(Height(1));
+    store.apply(shelve_header(2)).unwrap();
+    assert_eq!(store.shelf().header(Height(1)), before);
+}
