@@ -10,7 +10,8 @@ files, and the client library on a paused Tokio clock. Every message goes throug
     cargo run --release -p harborline-sim -- 46 --log debug
 
 A seed replays exactly, but only on the same code: any change to what peers send gives it another story. So a failing
-seed becomes a named test with a plan aimed at its cause, and that test must fail before the fix.
+seed becomes a named test with a plan aimed at its cause, and that test must fail before the fix. Where
+the cause is one part's alone, the test is with that part.
 
 ## What the oracle believes
 
@@ -56,6 +57,10 @@ it, and compares every message.
 | 46 | A peer with an empty disk mended one block at a time, and asked itself first for the pieces that it lacked. It waited out a timeout for each, and after a minute had still not caught up with a log of 216 blocks. | 16 blocks at once, and a refusal moves on to the next holder. |
 | 257 | A watch from long ago went round all of a shard's keepers for each old write, and liars held each turn. It covered 39 heights in two minutes. | Each step takes every write in the next 32 blocks. |
 | none | A peer stopped mending at the first block dated after its own start. With its clock behind, as on a machine restored from an image, it said that it had caught up while it lacked pieces. | It also reckons its start from the tip's time. |
+| 3341, 3675 | Every keeper of a shard lost one run in a power cut. They copied each other's old tree, which counted as progress, so none went on to rebuild the block, and the shard stayed unreadable. One liar could do the same. | A tree is copied only if it is newer. |
+| 400 ms links | A client looking up an old transaction kept asking peers that had all refused, since one was always still to answer. | A peer that has refused is not waited for. |
+| 400 ms links | The client had room for one old pool, so two lookups fetched each roster again and again: 317 rosters in a minute. | It drops the old pool that it fetched first, and keeps 16. |
+| 88 | A torn line of the shelf's index was ignored at start, and made whole by the next write's padding, so a lost piece came back. It did no harm. | A torn line is always read as padded. |
 
 We saw the third while reading the code for the first. About 400 seeds had passed over it, since nothing checked a
 peer's word that it had caught up. The oracle now does. No seed has broken one of the four promises.
