@@ -50,6 +50,9 @@ real signing is now the largest part, at 25%. The memo is switched on for one th
 would have reached the shipped binary whenever the workspace was built as a whole. A test runs one plan with and without
 it, and compares every message.
 
+Seeds 1 to 300, three of them with 300 peers, took 506 s of processor time: 1.7 s each, so 10,000 should take about
+14 minutes on 20 cores.
+
 ## What it found
 
 | seed | what went wrong | the fix |
@@ -94,6 +97,7 @@ took 400 ms: on a quick network, a block is certified before the next leader can
 
 ## What it leaves out
 
-Links, threads and redb, which the torture test covers. Rows imported at genesis. A client's header file, so a client's
+Links, threads and redb, which the torture test covers. Rows imported at genesis, and brokers that join, leave or lapse.
+A client's header file, so a client's
 height is checked only within one life. A quorum whose clocks are far ahead: it would date a block then, and the log
 would wait for that time.
