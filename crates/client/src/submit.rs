@@ -28,7 +28,7 @@ use crate::{Fate, Trouble};
 const SEND_GAP: Duration = Duration::from_millis(4);
 const MESSAGE_BYTES_MAX: usize = links::STRANGER_MESSAGE_BYTES_MAX - (4 << 10);
 const MESSAGE_TRANSACTIONS_MAX: usize = 1024;
-const RESEND_MIN: Duration = Duration::from_millis(600);
+const RESEND_MIN: Duration = Duration::from_millis(500);
 const RESEND_MAX: Duration = Duration::from_secs(3);
 /// How often a late transaction is resent with nothing to show that it was lost.
 const PROBE_GAP: Duration = Duration::from_millis(20);
@@ -107,7 +107,7 @@ impl Core {
             tried: Vec::new(),
             awaited: None,
             send_at: Instant::now(),
-            patience: (2 * self.receipt_time.get()).clamp(RESEND_MIN, RESEND_MAX),
+            patience: (self.receipt_time.get() * 3 / 2).clamp(RESEND_MIN, RESEND_MAX),
             insist,
             said_busy: None,
             is_proving: false,

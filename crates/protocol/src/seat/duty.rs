@@ -14,7 +14,7 @@ use proofs::{PeerKey, Round, Time};
 use super::Held;
 use super::collector::{Collector, Counted};
 use super::leader::Desk;
-use super::pace::BLOCK_GAP;
+use super::pace::{BLOCK_GAP, CUT_TO_PROPOSAL_MAX};
 use super::proposal::{Content, Decided, Proposal, Proposed, Stage};
 use super::route::{self, COLLECTORS};
 use super::turn::Turn;
@@ -23,12 +23,10 @@ use crate::effect::Disk;
 use crate::message::SeatMessage;
 use crate::node::Context;
 use crate::record::Shelved;
-use crate::time::ms;
+use crate::time::{Tick, ms};
 
 /// Votes and proposals for rounds further than this from ours are of no use, and are dropped.
 const ROUNDS_NEAR: u32 = 4;
-/// A block is dated when its batches were cut, which is taken to be at most this long before it is proposed.
-const CUT_TO_PROPOSAL_MAX: Duration = ms(150);
 /// A notarized closing block is usually certified within this time, and so need not be proposed again.
 const CLOSING_WAIT: Duration = ms(300);
 /// Soon enough after a partition heals, and seldom enough not to keep a starved network starved.
@@ -216,7 +214,7 @@ impl Duty {
     pub fn decided(&mut self, cx: &mut Context, held: &mut Held, decided: Decided) {
         let stage = decided.block.as_ref().map_or(Stage::Invalid, |(block, _)| Stage::Valid(block.state.id));
         let Some(proposed) = self.proposals.get_mut(&decided.round) else { return };
-        proposed.stage = stage;
+        (proposed.stage, proposed.decided_at) = (stage, cx.now.tick);
         if let Some((block, share)) = decided.block {
             cx.out.disk(Disk::Shelve(Shelved::Share(Box::new(block.state.leaf.clone()), share)));
             let crewmates = route::step(&proposed.committee, self.me, &block.state, cx.chain);
@@ -257,7 +255,7 @@ impl Duty {
             && let Some((parent, state)) =
                 parent.and_then(|parent| Some((parent, held.blocks.state(parent.1)?)))
         {
-            self.turn.set_parent(cx, parent, state.clone());
+            self.turn.set_parent(cx, &mut held.pace, parent, state.clone());
         }
         self.proposals.values_mut().for_each(|proposed| proposed.advance(cx, &held.blocks, &held.stock));
         self.certify(cx, held);
@@ -273,12 +271,12 @@ impl Duty {
 
     fn enter_round(&mut self, cx: &mut Context, held: &mut Held) {
         let (left, round) = (self.turn.round(), self.agreement.round());
-        if self.agreement.parent().is_some_and(|(notarized, _)| notarized < left) {
+        let was_skipped = self.agreement.parent().is_some_and(|(notarized, _)| notarized < left);
+        if was_skipped {
             held.pace.skipped();
             if self.turn.is_on_duty && !self.proposals.contains_key(&left) {
                 held.pace.silent.insert(self.turn.leader);
             }
-            tracing::debug!(epoch = %self.pool.epoch(), round = %left, "skipped");
         } else {
             if self.gave_up == left && self.proposals.contains_key(&left) {
                 held.pace.was_hasty();
@@ -288,6 +286,17 @@ impl Duty {
             let since = if self.turn.is_busy() { Some(self.turn.entered_at) } else { proposed_at };
             held.pace.notarized(since.map(|since| cx.now.tick.since(since)));
         }
+        let (proposed, after) =
+            (self.proposals.get(&left), |tick: Tick| tick.since(self.turn.entered_at).as_millis());
+        tracing::debug!(
+            round = left.0,
+            was_skipped,
+            due_ms = after(self.turn.due()),
+            proposed_ms = proposed.map(|proposed| after(proposed.heard_at)),
+            decided_ms = proposed.map(|proposed| after(proposed.decided_at)),
+            ended_ms = after(cx.now.tick),
+            "a round ended"
+        );
         self.turn = Turn::new(cx.now.tick, self.pool.committee(round), self.me, &held.pace);
         let oldest = round.minus(ROUNDS_NEAR);
         self.collector.forget_before(oldest);

@@ -3,14 +3,16 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use proofs::PeerKey;
+use proofs::{Header, Height, PeerKey};
 
-use crate::time::ms;
+use crate::time::{Now, Tick, ms};
 
 /// Blocks are at least this far apart, so that a window of 64 is a usable time.
 pub const BLOCK_GAP: Duration = ms(200);
 /// With nothing to do, a leader waits this much longer, and then proposes anyway so that staleness shows.
 pub const IDLE_WAIT: Duration = ms(800);
+/// A block is dated when its batches were cut, which is taken to be at most this long before it is proposed.
+pub const CUT_TO_PROPOSAL_MAX: Duration = ms(150);
 /// A block's time is this close to every voter's clock.
 pub const CLOCK_SKEW_MAX: Duration = ms(10_000);
 
@@ -22,6 +24,8 @@ const SKIPS_BY_CHANCE: u32 = 3;
 pub struct Pace {
     patience: Duration,
     skips: u32,
+    /// The last block's height, and when its child was due.
+    last_due: (Height, Tick),
     /// A moving average of how long a busy round takes.
     pub round: Duration,
     /// Peers whose link broke, or who did not propose, and that have not been heard from since.
@@ -30,7 +34,13 @@ pub struct Pace {
 
 impl Default for Pace {
     fn default() -> Self {
-        Self { patience: PATIENCE_MIN, skips: 0, round: BLOCK_GAP, silent: BTreeSet::new() }
+        Self {
+            patience: PATIENCE_MIN,
+            skips: 0,
+            last_due: Default::default(),
+            round: BLOCK_GAP,
+            silent: BTreeSet::new(),
+        }
     }
 }
 
@@ -39,6 +49,20 @@ impl Pace {
     pub fn patience(&self) -> Duration {
         let doublings = (self.skips.saturating_sub(SKIPS_BY_CHANCE).div_ceil(2)).min(5);
         (self.patience * (1 << doublings)).min(PATIENCE_MAX)
+    }
+
+    /// When the batches for `parent`'s child are cut, in a round that was entered at `entered_at`.
+    ///
+    /// That is one gap after the parent's time. But a liar can date a block seconds ahead, and later ones must
+    /// follow it. Members then keep to the beat that its time sets, which they still all share.
+    pub fn due(&mut self, now: Now, entered_at: Tick, parent: &Header) -> Tick {
+        let mut due = now.tick_of(parent.time + BLOCK_GAP, 2 * CLOCK_SKEW_MAX);
+        let after_last = if self.last_due.0 == parent.height { Duration::ZERO } else { BLOCK_GAP / 2 };
+        let earliest =
+            Tick(entered_at.0.saturating_sub(CUT_TO_PROPOSAL_MAX)).max(self.last_due.1 + after_last);
+        due.0 -= BLOCK_GAP * (due.since(earliest).as_micros() / BLOCK_GAP.as_micros()) as u32;
+        self.last_due = (parent.height, due);
+        due
     }
 
     /// We gave up on a leader that turned out to be there. Liars can be late on purpose, so this never makes us

@@ -59,6 +59,8 @@ pub enum Stage {
 pub struct Proposed {
     pub proposal: Arc<Proposal>,
     pub heard_at: Tick,
+    /// The same, until its block has been decided.
+    pub decided_at: Tick,
     pub stage: Stage,
     /// A block with a wrong time is still decided, since others may notarize it, but gets no vote of ours.
     pub is_timely: bool,
@@ -85,7 +87,7 @@ impl Proposed {
         };
         let skew = |content: &Content| content.time.since(cx.now.wall).max(cx.now.wall.since(content.time));
         let is_timely = proposal.content.as_ref().is_none_or(|content| skew(content) <= CLOCK_SKEW_MAX);
-        Self { proposal, heard_at: cx.now.tick, stage, is_timely, committee, seats }
+        Self { proposal, heard_at: cx.now.tick, decided_at: cx.now.tick, stage, is_timely, committee, seats }
     }
 
     /// Starts deciding the block once its parent's state and all of its batches are here.

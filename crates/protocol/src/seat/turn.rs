@@ -85,8 +85,8 @@ impl Turn {
         self.parent.as_ref().is_some_and(|parent| parent.state.header().transactions > 0)
     }
 
-    pub fn set_parent(&mut self, cx: &Context, notarized: Notarized, state: Arc<State>) {
-        let due = cx.now.tick_of(state.header().time + BLOCK_GAP, BLOCK_GAP);
+    pub fn set_parent(&mut self, cx: &Context, pace: &mut Pace, notarized: Notarized, state: Arc<State>) {
+        let due = pace.due(cx.now, self.entered_at, state.header());
         self.parent = Some(Parent { notarized, state, due });
     }
 
@@ -122,8 +122,9 @@ impl Turn {
         match (proposed, self.told_at) {
             (Some(proposed), _) => match proposed.stage {
                 Stage::Invalid => proposed.heard_at,
+                _ if !proposed.is_timely => proposed.heard_at,
                 Stage::Deciding => proposed.heard_at + 6 * patience,
-                _ => proposed.heard_at + 2 * patience,
+                Stage::Waiting { .. } | Stage::Valid(_) => proposed.decided_at + patience,
             },
             (None, None) => self.due() + IDLE_WAIT + patience,
             (None, Some((first, last))) => {
