@@ -54,7 +54,7 @@ impl Duty {
         let opening = cx.chain.header(settings.closing(epoch.previous()))?;
         let mut duty = Self {
             agreement: Agreement::new(opening.id(), settings.closing(epoch)),
-            turn: Turn::new(cx.now.tick, pool.committee(Round(1)), me, &held.pace),
+            turn: Turn::new(cx.now.tick, &pool, Round(1), me, &held.pace),
             collector: Collector::default(),
             proposals: BTreeMap::new(),
             desks: BTreeMap::new(),
@@ -259,7 +259,10 @@ impl Duty {
         }
         self.proposals.values_mut().for_each(|proposed| proposed.advance(cx, &held.blocks, &held.stock));
         self.certify(cx, held);
-        if self.turn.is_on_duty {
+        if !parent.is_some_and(|parent| self.agreement.is_closing(parent.1)) {
+            self.turn.tell_leaders(cx, &held.stock, self.proposals.get(&self.turn.round()));
+        }
+        if self.turn.holder.is_on_duty() {
             self.lead(cx, held);
             self.vote(cx, held);
         }
@@ -274,8 +277,8 @@ impl Duty {
         let was_skipped = self.agreement.parent().is_some_and(|(notarized, _)| notarized < left);
         if was_skipped {
             held.pace.skipped();
-            if self.turn.is_on_duty && !self.proposals.contains_key(&left) {
-                held.pace.silent.insert(self.turn.leader);
+            if self.turn.holder.is_on_duty() && !self.proposals.contains_key(&left) {
+                held.pace.silent.insert(self.turn.holder.leader);
             }
         } else {
             if self.gave_up == left && self.proposals.contains_key(&left) {
@@ -297,7 +300,7 @@ impl Duty {
             ended_ms = after(cx.now.tick),
             "a round ended"
         );
-        self.turn = Turn::new(cx.now.tick, self.pool.committee(round), self.me, &held.pace);
+        self.turn.give_way(Turn::new(cx.now.tick, &self.pool, round, self.me, &held.pace));
         let oldest = round.minus(ROUNDS_NEAR);
         self.collector.forget_before(oldest);
         self.sent.retain(|vote| vote.statement.round >= oldest);
@@ -318,7 +321,7 @@ impl Duty {
     }
 
     fn lead(&mut self, cx: &mut Context, held: &mut Held) {
-        if self.turn.leader != cx.me.key || self.turn.has_proposed {
+        if self.turn.holder.leader != cx.me.key || self.turn.has_proposed {
             return;
         }
         let Some(parent) = self.agreement.parent() else { return };
@@ -334,7 +337,7 @@ impl Duty {
         self.turn.has_proposed = true;
         let (epoch, round) = (self.pool.epoch(), self.turn.round());
         let certificates = self.certificates(cx, held, parent.0.max(round.minus(ROUNDS_NEAR)));
-        let seats = self.turn.committee.members().into_iter().map(|id| self.pool.key(id));
+        let seats = self.turn.committee().members().into_iter().map(|id| self.pool.key(id));
         cx.out.send_all(
             seats,
             SeatMessage::Proposal(Arc::new(Proposal { epoch, round, parent, certificates, content })),
@@ -356,7 +359,7 @@ impl Duty {
         }
         let batches = desk.choose(&held.stock, &state);
         let cut = Time(cx.now.wall.0.saturating_sub(CUT_TO_PROPOSAL_MAX.as_millis() as u64));
-        let lot = cx.me.voting.as_ref()?.sign(&self.turn.committee.lot_digest());
+        let lot = cx.me.voting.as_ref()?.sign(&self.turn.committee().lot_digest());
         Some(Content { time: cut.max(state.header().time + BLOCK_GAP), lot, batches })
     }
 
@@ -364,14 +367,9 @@ impl Duty {
         let round = self.turn.round();
         let proposed = self.proposals.get(&round);
         let skip_at = self.turn.skip_at(proposed, &held.pace);
-        match proposed {
-            None if self.agreement.parent().is_some_and(|parent| self.agreement.is_closing(parent.1)) => {}
-            None => self.turn.tell_leader(cx, &held.stock),
-            Some(Proposed { proposal, stage: Stage::Valid(block), is_timely: true, .. }) => {
-                let motion = self.agreement.notarize(round, proposal.parent, *block);
-                self.cast(cx, held, round, motion);
-            }
-            Some(_) => {}
+        if let Some(Proposed { proposal, stage: Stage::Valid(block), is_timely: true, .. }) = proposed {
+            let motion = self.agreement.notarize(round, proposal.parent, *block);
+            self.cast(cx, held, round, motion);
         }
         if self.gave_up < round
             && self.agreement.is_voting()
@@ -391,8 +389,11 @@ impl Duty {
             proposal.is_some_and(|proposal| !self.agreement.may_extend(round, proposal.parent));
         if (is_unjustified || self.agreement.parent().is_none()) && cx.is_time(self.turn.ask_at) {
             self.turn.ask_at = cx.wake_by(cx.now.tick + BLOCK_GAP);
-            let anyone = cx.pick(self.turn.committee.holders()).map(|id| self.pool.key(*id));
-            self.want_certificates(cx, anyone.into_iter().chain(is_unjustified.then_some(self.turn.leader)));
+            let anyone = cx.pick(self.turn.committee().holders()).map(|id| self.pool.key(*id));
+            self.want_certificates(
+                cx,
+                anyone.into_iter().chain(is_unjustified.then_some(self.turn.holder.leader)),
+            );
         }
     }
 
@@ -409,10 +410,10 @@ impl Duty {
         let round = self.turn.round();
         let votes: Vec<_> = self.sent.iter().filter(|vote| vote.statement.round == round).collect();
         if votes.is_empty() {
-            let anyone = cx.pick(self.turn.committee.holders()).map(|id| self.pool.key(*id));
+            let anyone = cx.pick(self.turn.committee().holders()).map(|id| self.pool.key(*id));
             return self.want_certificates(cx, anyone);
         }
-        let to = route::resent_vote(&self.turn.committee, self.turn.resends);
+        let to = route::resent_vote(self.turn.committee(), self.turn.resends);
         self.share_certificates(cx, held, to.iter().copied(), round.previous());
         for vote in votes {
             cx.out.send_all(to.iter().copied(), SeatMessage::Vote { vote: *vote, is_resent: true });

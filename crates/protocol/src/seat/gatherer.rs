@@ -28,7 +28,7 @@ const FOLD_BYTES_MAX: usize = 16 << 20;
 const CLIENTS_MAX: usize = 4;
 const RETRY_AFTER_MS: u32 = 250;
 /// About how long a batch takes to reach the seats and be acknowledged.
-const DELIVERY: Duration = ms(120);
+const DELIVERY: Duration = ms(80);
 
 /// A batch of ours that no certified block has taken yet.
 struct Outgoing {
@@ -198,7 +198,7 @@ impl Gatherer {
         let now = (duty.pool.epoch(), duty.turn.round());
         if self.topped_up < now {
             self.topped_up = now;
-            self.top_up(cx, &duty.turn.committee, &parent.state);
+            self.top_up(cx, duty.turn.committee(), &parent.state);
         }
 
         // Once this round's batches are cut, the next round's go out while this one is still voting.

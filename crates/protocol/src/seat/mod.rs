@@ -10,6 +10,7 @@ mod certified;
 mod collector;
 mod duty;
 mod gatherer;
+mod holding;
 mod intake;
 mod journal;
 mod leader;
@@ -151,7 +152,7 @@ impl Seat {
             SeatMessage::Reminder(ids) => {
                 let lacking = held
                     .stock
-                    .lacking(&ids, self.duty.as_ref().map(|duty| duty.turn.seats).unwrap_or_default());
+                    .lacking(&ids, self.duty.as_ref().map(|duty| duty.turn.holder.seats).unwrap_or_default());
                 cx.out.send_all((!lacking.is_empty()).then_some(from), SeatMessage::WantBatches(lacking));
             }
             _ if message.epoch() == Some(self.epoch) => self.hear_on_duty(cx, from, message),
@@ -289,7 +290,7 @@ impl Seat {
         } else if cx.is_time(*self.unsealed_since.get_or_insert(cx.now.tick) + 4 * STEP_GRACE) {
             self.unsealed_since = Some(cx.now.tick);
             cx.wake_by(cx.now.tick + 4 * STEP_GRACE);
-            let anyone = cx.pick(duty.turn.committee.holders()).map(|id| duty.pool.key(*id));
+            let anyone = cx.pick(duty.turn.committee().holders()).map(|id| duty.pool.key(*id));
             anyone.into_iter().for_each(|peer| cx.catch_up(peer));
         }
     }

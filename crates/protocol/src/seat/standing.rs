@@ -104,8 +104,8 @@ impl Unsure {
     /// Asks the collectors what they remember, if the log is stuck. Once two-thirds have answered, that and
     /// the journal are all that can be known.
     pub fn recall(&mut self, cx: &mut Context, duty: &Duty) -> Option<Standing> {
-        let (committee, epoch) = (&duty.turn.committee, duty.pool.epoch());
-        if !duty.turn.is_on_duty || !cx.is_time(cx.chain.moved_at + STUCK_AFTER) {
+        let (committee, epoch) = (duty.turn.committee(), duty.pool.epoch());
+        if !duty.turn.holder.is_on_duty() || !cx.is_time(cx.chain.moved_at + STUCK_AFTER) {
             return None;
         }
         if self.recalled.0 != epoch {

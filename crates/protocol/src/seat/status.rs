@@ -36,8 +36,8 @@ impl Seat {
             ..SeatStatus::default()
         };
         if let Some(duty) = &self.duty {
-            let (committee, mut heard) = (&duty.turn.committee, Seats::default());
-            (status.round, status.is_on_duty) = (Some(committee.round()), duty.turn.is_on_duty);
+            let (committee, mut heard) = (duty.turn.committee(), Seats::default());
+            (status.round, status.is_on_duty) = (Some(committee.round()), duty.turn.holder.is_on_duty());
             for member in committee.members() {
                 let seats = committee.seats_of(member);
                 let key = duty.pool.key(member);

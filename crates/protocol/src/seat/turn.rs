@@ -1,20 +1,18 @@
 //! One round, as a member of the pool lives through it: when it is due, and when to give up on it.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofs::codec::List;
-use proofs::committee::{Committee, Seats};
-use proofs::pool::MemberId;
-use proofs::{PeerKey, Round};
+use proofs::Round;
+use proofs::committee::Committee;
+use proofs::pool::{MemberId, Pool};
 
-use super::batch::{BatchId, Stock};
+use super::batch::{CheckedBatch, Stock};
+use super::holding::Holder;
 use super::pace::{BLOCK_GAP, IDLE_WAIT, Pace};
 use super::proposal::{Proposed, Stage};
 use crate::agreement::Notarized;
 use crate::ledger::State;
-use crate::message::SeatMessage;
 use crate::node::Context;
 use crate::time::{Tick, ms};
 
@@ -22,10 +20,9 @@ use crate::time::{Tick, ms};
 const SILENT_PATIENCE: Duration = ms(60);
 
 pub struct Turn {
-    pub committee: Committee,
-    pub leader: PeerKey,
-    pub is_on_duty: bool,
-    pub seats: Seats,
+    pub holder: Holder,
+    /// Our place in the round after.
+    next: Holder,
     pub entered_at: Tick,
     /// The block that this round should extend, once we have its state.
     pub parent: Option<Parent>,
@@ -36,12 +33,6 @@ pub struct Turn {
     pub resend_at: Tick,
     pub resends: u32,
     pub ask_at: Tick,
-    /// The batches that the leader has been told of, or need not be.
-    told: BTreeSet<BatchId>,
-    arrivals_told: Option<u64>,
-    tell_at: Option<Tick>,
-    /// When the leader was first and last told of any.
-    told_at: Option<(Tick, Tick)>,
 }
 
 pub struct Parent {
@@ -52,12 +43,10 @@ pub struct Parent {
 }
 
 impl Turn {
-    pub fn new(now: Tick, committee: Committee, me: MemberId, pace: &Pace) -> Self {
+    pub fn new(now: Tick, pool: &Arc<Pool>, round: Round, me: MemberId, pace: &Pace) -> Self {
         Self {
-            leader: committee.pool().key(committee.leader()),
-            is_on_duty: committee.has(me),
-            seats: committee.seats_of(me),
-            committee,
+            holder: Holder::new(pool.committee(round), me),
+            next: Holder::new(pool.committee(round.next()), me),
             entered_at: now,
             parent: None,
             has_proposed: false,
@@ -65,15 +54,24 @@ impl Turn {
             resend_at: now + BLOCK_GAP + IDLE_WAIT + 2 * pace.patience(),
             resends: 0,
             ask_at: now + ms(80),
-            told: BTreeSet::new(),
-            arrivals_told: None,
-            tell_at: None,
-            told_at: None,
         }
     }
 
+    /// Begins `turn` in this one's place.
+    pub fn give_way(&mut self, turn: Self) {
+        let mut ahead = std::mem::replace(self, turn).next;
+        if ahead.committee.round() == self.round() {
+            ahead.reconsider();
+            self.holder = ahead;
+        }
+    }
+
+    pub fn committee(&self) -> &Committee {
+        &self.holder.committee
+    }
+
     pub fn round(&self) -> Round {
-        self.committee.round()
+        self.committee().round()
     }
 
     /// When the proposal is due.
@@ -90,36 +88,32 @@ impl Turn {
         self.parent = Some(Parent { notarized, state, due });
     }
 
-    /// Tells the leader which batches we hold. A large committee does so less often, to spare the leader.
-    pub fn tell_leader(&mut self, cx: &mut Context, stock: &Stock) {
-        if self.arrivals_told == Some(stock.arrivals) {
-            return;
+    /// Tells this round's leader what we hold until it has `proposed`, and the next round's from then on.
+    pub fn tell_leaders(&mut self, cx: &mut Context, stock: &Stock, proposed: Option<&Proposed>) {
+        let parent = self.parent.as_ref();
+        let is_untaken = |batch: &CheckedBatch| parent.is_none_or(|parent| !batch.is_in(&parent.state));
+        if proposed.is_none() && self.holder.is_on_duty() {
+            return self.holder.tell(
+                cx,
+                stock,
+                parent.map_or(self.entered_at, |parent| parent.due),
+                is_untaken,
+            );
         }
-        let gap = Duration::from_micros(100) * self.committee.pool().members().len().min(200) as u32;
-        let first = if self.arrivals_told.is_none() { cx.now.tick } else { cx.now.tick + gap };
-        let due = self.parent.as_ref().map_or(self.entered_at, |parent| parent.due);
-        if !cx.is_time(due.max(*self.tell_at.get_or_insert(first))) {
-            return;
-        }
-        (self.arrivals_told, self.tell_at) = (Some(stock.arrivals), None);
-        let untold = stock
-            .all()
-            .map(|each| &each.batch)
-            .filter(|batch| batch.suffices_for(self.seats) && self.told.insert(batch.id()));
-        let fresh =
-            untold.filter(|batch| self.parent.as_ref().is_none_or(|parent| !batch.is_in(&parent.state)));
-        let batches = List::first_of(fresh.map(|batch| batch.id()));
-        if !batches.is_empty() {
-            self.told_at = Some((self.told_at.map_or(cx.now.tick, |(first, _)| first), cx.now.tick));
-            let epoch = self.committee.pool().epoch();
-            cx.out.send(self.leader, SeatMessage::Holding { epoch, round: self.round(), batches });
+        let named = proposed
+            .and_then(|proposed| proposed.proposal.content.as_ref())
+            .map_or(&[][..], |content| &content.batches);
+        if let Some(parent) = parent {
+            self.next.tell(cx, stock, parent.due + BLOCK_GAP, |batch| {
+                !named.contains(&batch.id()) && is_untaken(batch)
+            });
         }
     }
 
     /// When to vote to skip, as things stand.
     pub fn skip_at(&self, proposed: Option<&Proposed>, pace: &Pace) -> Tick {
         let patience = pace.patience();
-        match (proposed, self.told_at) {
+        match (proposed, self.holder.told_at) {
             (Some(proposed), _) => match proposed.stage {
                 Stage::Invalid => proposed.heard_at,
                 _ if !proposed.is_timely => proposed.heard_at,
@@ -129,7 +123,7 @@ impl Turn {
             (None, None) => self.due() + IDLE_WAIT + patience,
             (None, Some((first, last))) => {
                 let busy_since = first.max(self.due());
-                if pace.silent.contains(&self.leader) {
+                if pace.silent.contains(&self.holder.leader) {
                     busy_since + SILENT_PATIENCE
                 } else {
                     // Batches that are still arriving show a slow network more than a dead leader.

@@ -1,0 +1,83 @@
+//! Telling a round's leader which batches we hold. That can begin before the round does, so that its leader is
+//! ready to propose the moment that the round before is notarized.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use proofs::PeerKey;
+use proofs::codec::List;
+use proofs::committee::{Committee, SEATS, Seats};
+use proofs::pool::MemberId;
+
+use super::batch::{BatchId, CheckedBatch, Stock};
+use crate::message::SeatMessage;
+use crate::node::Context;
+use crate::time::Tick;
+
+/// What each member of a committee adds to the time between one word to the leader and the next.
+const GAP_A_MEMBER: Duration = Duration::from_micros(100);
+
+/// Our place in one round.
+pub struct Holder {
+    pub committee: Committee,
+    pub leader: PeerKey,
+    pub seats: Seats,
+    /// When the leader was first and last told of any batch.
+    pub told_at: Option<(Tick, Tick)>,
+    /// The batches that the leader has been told of.
+    told: BTreeSet<BatchId>,
+    /// How many had come to the stock when it was last looked through.
+    arrivals: Option<u64>,
+    tell_at: Option<Tick>,
+}
+
+impl Holder {
+    pub fn new(committee: Committee, me: MemberId) -> Self {
+        Self {
+            leader: committee.pool().key(committee.leader()),
+            seats: committee.seats_of(me),
+            committee,
+            told_at: None,
+            told: BTreeSet::new(),
+            arrivals: None,
+            tell_at: None,
+        }
+    }
+
+    pub fn is_on_duty(&self) -> bool {
+        self.seats != Seats::default()
+    }
+
+    /// Has the whole stock looked through again, since what is wanted of it has changed.
+    pub fn reconsider(&mut self) {
+        self.arrivals = None;
+    }
+
+    /// Names the batches that are `wanted`, but not before they are `due`.
+    pub fn tell(
+        &mut self,
+        cx: &mut Context,
+        stock: &Stock,
+        due: Tick,
+        wanted: impl Fn(&CheckedBatch) -> bool,
+    ) {
+        if self.arrivals == Some(stock.arrivals) || !self.is_on_duty() {
+            return;
+        }
+        let gap = GAP_A_MEMBER * self.committee.pool().members().len().min(SEATS) as u32;
+        let soonest = if self.arrivals.is_none() { cx.now.tick } else { cx.now.tick + gap };
+        if !cx.is_time(due.max(*self.tell_at.get_or_insert(soonest))) {
+            return;
+        }
+        (self.arrivals, self.tell_at) = (Some(stock.arrivals), None);
+        let untold = stock.all().map(|each| &each.batch).filter(|batch| !self.told.contains(&batch.id()));
+        let fresh = untold.filter(|batch| batch.suffices_for(self.seats) && wanted(batch));
+        let batches = List::first_of(fresh.map(|batch| batch.id()));
+        if !batches.is_empty() {
+            self.told.extend(&batches);
+            self.told_at = Some((self.told_at.map_or(cx.now.tick, |(first, _)| first), cx.now.tick));
+            let (epoch, round) = (self.committee.pool().epoch(), self.committee.round());
+            cx.out.send(self.leader, SeatMessage::Holding { epoch, round, batches });
+        }
+    }
+}
