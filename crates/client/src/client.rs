@@ -13,6 +13,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use crate::admission::Admission;
+use crate::archive::Archive;
 use crate::keepers::Keepers;
 use crate::registry::Known;
 use crate::standing::{Remotes, Usual};
@@ -60,6 +61,7 @@ pub struct Core {
     pub stored: Option<Stored>,
     pub remotes: Remotes,
     pub keepers: Keepers,
+    pub archive: Archive,
     pub known: Known,
     pub outbox: Outbox,
     /// Bounds the searches for transactions that are overdue, since a partition makes them all so at once.
@@ -121,6 +123,7 @@ impl Client {
             stored,
             remotes: Remotes::new(Hash(random.random())),
             keepers: Keepers::new(config.genesis.federation().settings.shards),
+            archive: Archive::default(),
             known: Known::new(&config.genesis),
             outbox: Outbox::default(),
             searches: Semaphore::new(32),

@@ -115,7 +115,9 @@ impl Core {
             return Ok(header.clone());
         }
         let ask = |from: Arc<Remote>| async move { self.certify(&from, height, None).await };
-        self.ask_members(Pace::Prompt, deadline, ask).await
+        let from_pool = |deadline| self.ask_members(Pace::Prompt, deadline, ask);
+        self.pool_or_archive(height, deadline, from_pool, |deadline| self.archived_header(height, deadline))
+            .await
     }
 
     pub async fn pool(&self, epoch: Epoch, deadline: Instant) -> Result<Arc<Pool>, Error> {
@@ -123,7 +125,12 @@ impl Core {
             let _turn = from.catching_up.lock().await;
             self.walk_to(&from, epoch).await
         };
-        self.ask_any(&self.gatherers(), Pace::Slow, deadline, ask).await
+        let from_pool =
+            |deadline| async move { self.ask_any(&self.gatherers(), Pace::Slow, deadline, ask).await };
+        let from_archive = |deadline| async move {
+            self.open(epoch, None, deadline).await?.1.pool().cloned().ok_or(Error::NotHeld)
+        };
+        self.pool_or_archive(self.settings().closing(epoch), deadline, from_pool, from_archive).await
     }
 
     async fn tip_of(&self, from: &Remote) -> Result<CertifiedHeader, Trouble> {

@@ -22,6 +22,7 @@
 //! depends on a hash map's order, so a paused runtime with one thread replays it exactly.
 
 mod admission;
+mod archive;
 mod ask;
 mod attempt;
 mod booking;
@@ -29,6 +30,7 @@ mod client;
 mod error;
 mod fate;
 mod follow;
+mod history;
 mod keepers;
 mod leap;
 mod once;
@@ -37,6 +39,7 @@ mod rebuild;
 mod registry;
 mod remote;
 mod request;
+mod shard;
 mod standing;
 mod stored;
 mod submit;
@@ -50,6 +53,7 @@ pub use booking::{Booked, Booking, Won};
 pub use client::{Client, Config};
 pub use error::{Ending, Error, Trouble};
 pub use fate::{BadTicket, Fate, Ticket};
+pub use history::Written;
 pub use read::{At, Listing, Rows};
 pub use request::{Broker, Done, Request};
 pub use transport::{Inbox, Transport};

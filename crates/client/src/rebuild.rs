@@ -39,9 +39,18 @@ impl Core {
         if header.transactions == 0 {
             return Ok((header, Body::default()));
         }
-        let pool = self.pool(header.epoch, deadline).await?;
-        let bytes = self.gather(&header, &pool, deadline).await.and_then(|pieces| pieces.rebuild());
-        Ok((header, bytes.and_then(|bytes| codec::decode(&bytes).ok()).ok_or(Error::NotHeld)?))
+        self.body_of(&header, deadline).await.map(|body| (header, body))
+    }
+
+    pub async fn body_of(&self, header: &CertifiedHeader, deadline: Instant) -> Result<Body, Error> {
+        let from_seats = |deadline| async move {
+            self.gather(header, &self.pool(header.epoch, deadline).await?, deadline)
+                .await
+                .ok_or(Error::NotHeld)
+        };
+        let from_archive = |deadline| self.archived_pieces(header.height, deadline);
+        let pieces = self.pool_or_archive(header.height, deadline, from_seats, from_archive).await?;
+        pieces.rebuild().and_then(|bytes| codec::decode(&bytes).ok()).ok_or(Error::NotHeld)
     }
 
     /// Asks just enough of the block's committee, and more of it whenever some let us down.

@@ -155,13 +155,7 @@ impl Core {
         from: Height,
         deadline: Instant,
     ) -> Result<(Height, Height), Error> {
-        let question = |at| Question::History { key: key.clone(), at };
-        let check = |answer, table| match answer {
-            Answer::History(proof) => Ok(proof.check(table, key)?),
-            _ => Err(Trouble::OFF_THE_POINT),
-        };
-        let (shard, at) = (self.shard(&key.folder_hash()), At::AtLeast(from.max(self.height())));
-        let (_, history) = self.ask_keepers(shard, at, Pace::Slow, deadline, question, check).await?;
+        let history = self.history(key, At::AtLeast(from.max(self.height())), deadline).await?;
         let from = match history.heights().iter().position(|height| *height > from) {
             Some(0) if !history.is_whole() => return Ok((from, from.plus(REBUILT_MAX))),
             Some(next) => history.heights()[next].previous(),

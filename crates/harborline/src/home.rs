@@ -41,6 +41,9 @@ pub struct Settings {
     pub upload_kb_per_s: Option<std::num::NonZero<u32>>,
     /// How long the gateway tries before it gives up on a read, or calls a write undecided.
     pub patience_seconds: u16,
+    /// The most disk that its part of the archive may take. What does not fit goes to other peers.
+    #[serde(default = "Settings::archive_megabytes")]
+    pub archive_megabytes: u32,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -210,6 +213,10 @@ impl Home {
 }
 
 impl Settings {
+    pub fn archive_megabytes() -> u32 {
+        20_000
+    }
+
     pub fn address(&self) -> Result<Option<Address>> {
         self.address
             .as_deref()

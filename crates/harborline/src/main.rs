@@ -22,6 +22,7 @@ mod dev;
 mod found;
 mod gateway;
 mod home;
+mod past;
 mod recover;
 mod roll;
 mod serve;
@@ -65,6 +66,8 @@ enum Command {
         after_help = "Example, which docs/runbook.md goes on with:\n  harborline recover salvage --dir ~/peer"
     )]
     Recover(recover::Command),
+    #[command(flatten)]
+    Past(past::Command),
     #[command(
         after_help = "Example:\n  harborline workload bookings --rate 200 --seconds 60 --brokers 4 --seed 1 > trace"
     )]
@@ -112,6 +115,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Care(command) => return Runtime::new()?.block_on(care::run(command)),
         Command::Found(command) => found::run(command)?,
         Command::Recover(command) => recover::run(command)?,
+        Command::Past(command) => Runtime::new()?.block_on(past::run(command))?,
         Command::Workload(args) => load::workload::run(&args)?,
         Command::Bench(args) => say!("{}", Runtime::new()?.block_on(load::bench::run(&args))?),
         Command::Check(args) => {

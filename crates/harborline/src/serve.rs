@@ -77,6 +77,7 @@ async fn serve(
         pin: home.pin()?,
         witness: secrets.witness.map(|seed| VotingSecret::from_seed(seed.0)),
         address: settings.address()?,
+        archive_bytes_max: Some(u64::from(settings.archive_megabytes) * 1_000_000),
     };
     let address = settings.http_address();
     let http = TcpListener::bind(&address).await.with_context(|| format!("cannot listen on {address}"))?;

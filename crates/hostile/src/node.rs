@@ -7,11 +7,13 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use fixtures::{secret, voting};
+use proofs::bundle::{Bundle, Contents};
 use proofs::certificate::{Motion, Statement};
 use proofs::codec::List;
 use proofs::registry::Topic;
 use proofs::transaction::Offer;
 use proofs::{Epoch, Height, PeerKey, Round, Shard};
+use protocol::archive::{self, Parcel, Volume};
 use protocol::message::{Answer, AskId, Message, Question, SeatMessage, Submission, TurnedBack};
 use protocol::node::{Config, Input};
 use protocol::seat::Proposal;
@@ -220,6 +222,12 @@ pub fn samples() -> Vec<Message> {
     let (id, first) = (log.block(1).step.changes.outcomes.all()[0].id, log.block(1).state.id);
     let (batch, advance) = (log.traffic().remove(0), protocol::recent::Recent::new(log.certified(1)));
     let (batches, advance) = (List::first_of([batch.id()]), advance.advance(Height(0), advance.tip()));
+    let (bundle, share) =
+        (Bundle::Epoch(epoch), proofs::body::Body::default().code().share([3].into_iter().collect()));
+    let (volume, pieces) =
+        (Volume { vault: Shard(0), bundle, post: Height(1) }, List::first_of([(0, share)]));
+    let contents =
+        Contents::of_epoch(HISTORY.headers[0].leaf().clone(), log.pool(1).roster().clone(), [log.sealed(1)]);
     let questions = [
         Question::Tip,
         Question::Header(Height(1)),
@@ -230,6 +238,9 @@ pub fn samples() -> Vec<Message> {
         Question::Next,
         Question::Landmark { from: Height(0) },
         Question::Share(first),
+        Question::Registry(Topic::Archivists(Shard(0))),
+        Question::Archive(archive::Question::Contents(bundle)),
+        Question::Archive(archive::Question::Pieces { bundle, first: 0, count: 2 }),
         Question::Outcome { id, after: Height(0) },
         Question::Feed { height: Height(1), shards: List::first_of([log.shard(KEY)]) },
     ];
@@ -247,11 +258,16 @@ pub fn samples() -> Vec<Message> {
     let others = [
         Message::Submit { known: Height(0), transactions: List::first_of([submission]) },
         Message::Receipts { advance: advance.clone(), outcomes: log.block(1).outcomes.prove(&[id]) },
+        Message::Parcel(Parcel { volume, first: 0, pieces: pieces.clone() }),
+        Message::Restore(Shard(0), Default::default()),
         Message::TurnedBack(List::first_of([(id, TurnedBack::NotGathering)])),
         Message::Feed { header: Box::new(log.sealed(2)), feed: HISTORY.feed(2), changed: Height(1) },
     ];
     let questions = questions.into_iter().chain(keeper::questions().into_iter().map(Question::Keeper));
-    let answers = answers().into_iter().chain(keeper::answers().into_iter().map(Answer::Keeper));
+    let answers = answers()
+        .into_iter()
+        .chain(keeper::answers().into_iter().map(Answer::Keeper))
+        .chain([Answer::Contents(contents.into()), Answer::Pieces(pieces)]);
     (questions.map(|question| Message::Ask { id: AskId(7), known: Height(0), question }))
         .chain(answers.map(|answer| Message::Answer { id: AskId(1), advance: Some(advance.clone()), answer }))
         .chain(seat.map(Message::Seat))

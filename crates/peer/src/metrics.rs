@@ -47,13 +47,19 @@ pub struct Metrics {
 
 impl Metrics {
     pub fn text(&self, status: &Status, links: links::Counters) -> String {
-        let node = &status.node;
+        let (node, archive) = (&status.node, status.node.archive.health);
         #[rustfmt::skip]
         let all = [
             ("height", node.tip.height.0 as f64, "The highest certified block that this peer knows."),
             ("serving", f64::from(status.serving), "1 if this peer can answer for all of its shards."),
             ("window_bytes", node.seat.window_bytes as f64, "Memory that the window of recent writes takes."),
             ("join_proof_bytes", self.join_proof_bytes.get(), "Headers and rosters fetched before first serving."),
+            ("archived_epoch", f64::from(archive.archived.0), "Every epoch up to this one is in the archive."),
+            ("archive_weakest_places", archive.weakest.map_or(f64::NAN, f64::from), "Sound places in the weakest vault. It needs 50."),
+            ("archive_repairing_vaults", f64::from(archive.repairing), "Vaults with 170 sound places or fewer."),
+            ("archive_snapshots", f64::from(archive.snapshots), "Shards that have a snapshot in the archive."),
+            ("archive_bytes", node.archive.bytes as f64, "Disk that this peer's part of the archive takes."),
+            ("archive_filling_vaults", node.archive.filling.unwrap_or(0) as f64, "Vaults in which this peer has work left."),
             ("connections", links.connections as f64, "Open connections, clients' included."),
             ("handshakes_total", links.handshakes as f64, "Connections made."),
             ("vote_messages_sent_total", self.vote_messages_sent.get(), "Votes and certificates sent to others."),

@@ -47,6 +47,14 @@ impl FromIterator<usize> for Seats {
     }
 }
 
+impl std::ops::BitAnd for Seats {
+    type Output = Self;
+
+    fn bitand(self, other: Self) -> Self {
+        Self(std::array::from_fn(|index| self.0[index] & other.0[index]))
+    }
+}
+
 impl std::ops::BitOrAssign for Seats {
     fn bitor_assign(&mut self, other: Self) {
         self.0.iter_mut().zip(other.0).for_each(|(ours, theirs)| *ours |= theirs);

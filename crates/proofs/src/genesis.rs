@@ -135,6 +135,11 @@ impl Settings {
         height.minus(height.since(self.origin) % self.landmark_blocks()).max(self.origin)
     }
 
+    /// How many blocks an archivist may go without progress, and a snapshot may take.
+    pub fn archive_patience(&self) -> u64 {
+        (2 * self.presence_blocks()).max(256)
+    }
+
     fn check(&self) -> Result<(), BadGenesis> {
         let need = |holds, otherwise| if holds { Ok(()) } else { Err(BadGenesis::Setting(otherwise)) };
         need((2..=1 << 20).contains(&self.epoch_blocks), "an epoch has 2 to 1,048,576 blocks")?;

@@ -115,6 +115,16 @@ impl Shards {
         (0..1 << self.bits).map(Shard)
     }
 
+    /// A key in each shard, in order. No one may write them.
+    pub fn probes(self) -> Vec<Key> {
+        let mut found = std::collections::BTreeMap::new();
+        let mut keys = (0u32..).filter_map(|number| Key::new(&format!("?/{number}/key")).ok());
+        while found.len() < self.count() {
+            found.extend(keys.next().map(|key| (self.of(&key.folder_hash()), key)));
+        }
+        found.into_values().collect()
+    }
+
     pub fn of(self, folder_hash: &Hash) -> Shard {
         Shard((folder_hash.number() >> 48 >> (16 - self.bits)) as u16)
     }

@@ -5,6 +5,7 @@
 
 pub mod bls;
 pub mod body;
+pub mod bundle;
 pub mod certificate;
 pub mod chunk;
 pub mod codec;
@@ -23,6 +24,7 @@ mod numbers;
 pub mod outcome;
 pub mod pieces;
 pub mod pool;
+pub mod provenance;
 pub mod read;
 pub mod registry;
 pub mod row;

@@ -1,6 +1,6 @@
 //! What the state machines ask the world to do. They never do it themselves.
 
-use proofs::{Contact, PeerKey};
+use proofs::{Contact, Epoch, Height, PeerKey};
 
 use crate::message::Message;
 use crate::record::{Record, Shelved};
@@ -33,9 +33,11 @@ pub enum Disk {
     Replace(Vec<Record>),
     /// Answered by [`node::Input::Synced`] once all that came before is durable, and never otherwise.
     Sync(SyncId),
+    /// The shelf may drop the blocks before this height, and the rosters before its epoch. The archive has them.
+    Prune(Height, Epoch),
 }
 
-/// Work that is too slow to keep votes waiting for. It is pure, except that it may read the shelf.
+/// Work that is too slow to keep votes waiting for. It is pure, except that it may read the shelf and use the archive.
 pub struct Job {
     work: Box<dyn FnOnce() -> node::Done + Send>,
     is_urgent: bool,

@@ -5,6 +5,7 @@
 //! [`keeper`] holds rows beside it.
 
 pub mod agreement;
+pub mod archive;
 mod chain;
 pub mod effect;
 pub mod keeper;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::body::BLOCK_BATCHES_MAX;
+use proofs::bundle::Contents;
 use proofs::certificate::{Aggregate, BlockId, Vote};
 use proofs::codec::{List, within};
 use proofs::fold::Fold;
@@ -16,9 +17,9 @@ use proofs::registry::{Excerpt, Topic};
 use proofs::transaction::{BadTransaction, TRANSACTION_BYTES_MAX, Transaction, TransactionId};
 use proofs::{Contact, Epoch, Height, Leaf, Round, SealedHeader, Shard, Shards};
 
-use crate::keeper;
 use crate::ledger::{Snapshot, Step};
 use crate::seat::{Batch, BatchId, Proposal};
+use crate::{archive, keeper};
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Message {
@@ -59,6 +60,9 @@ pub enum Message {
     Relay(Arc<Transaction>),
     /// From a keeper to its own node: shards that it was filling, and now serves.
     Filled(List<Shard, { Shards::COUNT_MAX }>),
+    /// From a keeper to its own node: it wants this chunk of the shard's snapshot.
+    Restore(Shard, archive::Bookmark),
+    Parcel(archive::Parcel),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -102,6 +106,7 @@ pub enum Question {
     },
     /// The front of the genesis file, for one who has only the federation's id.
     Genesis,
+    Archive(archive::Question),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -128,6 +133,8 @@ pub enum Answer {
         members: List<Contact, 3>,
     },
     Genesis(Vec<u8>),
+    Contents(Box<Contents>),
+    Pieces(archive::Pieces),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
@@ -232,9 +239,17 @@ impl Message {
         use SeatMessage::{Batch, Fold, Snapshot, Step};
         match self {
             Self::Seat(message) => matches!(message, Fold(_) | Batch(_) | Step(_) | Snapshot(_)),
+            Self::Parcel(_) => true,
             Self::Answer { answer: Answer::Keeper(answer), .. } => answer.is_bulk(),
             Self::Answer { answer, .. } => {
-                matches!(answer, Answer::Share(_) | Answer::Roster(_) | Answer::Genesis(_))
+                matches!(
+                    answer,
+                    Answer::Share(_)
+                        | Answer::Roster(_)
+                        | Answer::Genesis(_)
+                        | Answer::Contents(_)
+                        | Answer::Pieces(_)
+                )
             }
             _ => false,
         }

@@ -10,6 +10,7 @@ use proofs::pieces::Share;
 use proofs::pool::Roster;
 use proofs::{Epoch, Height, Leaf, SealedHeader};
 
+use crate::archive;
 use crate::ledger::{Snapshot, Step};
 
 /// An entry in the journal.
@@ -42,4 +43,6 @@ pub trait Shelf: Send + Sync {
     fn header(&self, height: Height) -> Option<SealedHeader>;
     fn roster(&self, epoch: Epoch) -> Option<Roster>;
     fn share(&self, block: BlockId) -> Option<(Leaf, Share)>;
+    /// Where the archivist's jobs read and write, without going through the journal.
+    fn archive(&self) -> &dyn archive::Disk;
 }

@@ -40,6 +40,10 @@ impl Shelf for Disk {
         self.rosters.iter().find(|roster| roster.epoch == epoch).cloned()
     }
 
+    fn archive(&self) -> &dyn harborline_protocol::archive::Disk {
+        unreachable!("only a running peer uses its archive")
+    }
+
     fn share(&self, block: BlockId) -> Option<(Leaf, Share)> {
         self.shares.iter().find(|(leaf, _)| leaf.id() == block).cloned()
     }

@@ -1,6 +1,7 @@
 //! The faults. Each strikes, lasts a while and is undone, and several may be under way at once.
 
 use proofs::Shard;
+use protocol::keeper::{Change, Disk};
 use rand::RngExt;
 
 use crate::host::{Disks, Host};
@@ -28,6 +29,9 @@ pub enum Fault {
     LostRow,
     OldDisk,
     EmptyDisk,
+    /// Every keeper of a shard loses all of it at once. Only aimed plans have this, since it takes a long log to
+    /// reach a snapshot.
+    LostShard,
 }
 
 impl Fault {
@@ -50,8 +54,11 @@ impl Fault {
 
     /// `number` tells this strike from all others.
     pub(crate) async fn strike(self, sim: Sim, number: u64) {
-        let victims =
-            sim.victims(if self == Self::Blackout { 1.0 } else { sim.one_of(&[0.0, 0.0, 0.2, 0.5]) });
+        let victims = sim.victims(if matches!(self, Self::Blackout | Self::LostShard) {
+            1.0
+        } else {
+            sim.one_of(&[0.0, 0.0, 0.2, 0.5])
+        });
         tracing::debug!("{} ms: fault {number} is {self:?}, of {victims:?}", sim.now_ms());
         match self {
             Self::Crash | Self::Blackout => {
@@ -111,6 +118,15 @@ impl Fault {
             Self::LostRow => {
                 let shard = Shard(sim.within(0..sim.plan.settings.shards.count() as u16));
                 sim.each(&victims, |host, _| _ = host.disks.rows.rows.damage(shard));
+            }
+            Self::LostShard => {
+                let clear = [Change::Clear(Shard(sim.within(0..sim.plan.settings.shards.count() as u16)))];
+                sim.each(&victims, |host, outside| {
+                    host.kill(outside, false);
+                    host.disks.rows.rows.write(&clear).expect("memory takes any write");
+                    host.release(outside, 0);
+                });
+                sim.rest_ms(20_000..=20_000).await;
             }
             Self::FlippedBit | Self::OldDisk | Self::EmptyDisk => {
                 if !sim.spoil_disk(self, victims[0]).await {

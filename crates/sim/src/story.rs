@@ -10,6 +10,7 @@ use client::{Booked, Booking, Error, Fate, Ticket};
 use futures::future::{Either, join_all, select};
 use proofs::Height;
 use proofs::read::Watched;
+use proofs::registry::Health;
 use rand::RngExt;
 use tokio::task::{JoinSet, LocalSet};
 use tokio::time::{Instant, sleep};
@@ -62,6 +63,12 @@ async fn story(sim: &Sim) {
     expect(sim, "every honest peer to catch up", World::lagging).await;
     join_all((0..WRITERS).map(|office| recover(sim, office, books[office].clone()))).await;
     read_back(sim).await;
+    let closed = sim.plan.settings.epoch_of(sim.oracle().saved).previous();
+    let unarchived = |world: &mut World| Some(world.archive().archived).filter(|epoch| *epoch < closed);
+    expect(sim, "the archive", |world| {
+        unarchived(world).map(|epoch| format!("it has {epoch} epochs of {closed}"))
+    })
+    .await;
 }
 
 /// Strikes until the log has passed the plan's height. If it stalls, the faults are let end, and it must move.
@@ -192,17 +199,28 @@ impl World {
         })
     }
 
+    /// The most that any peer has read of it in the log.
+    fn archive(&self) -> Health {
+        let read = self.hosts.iter().filter_map(|host| Some(host.status()?.0.archive.health));
+        read.max_by_key(|health| health.archived).unwrap_or_default()
+    }
+
     /// Cuts the power to all, and checks what their disks then hold.
     fn report(&mut self) -> Report {
+        let (archive, mut shelves) = (self.archive(), Vec::new());
         let Self { hosts, outside, .. } = self;
         for host in hosts {
             host.kill(outside, true);
             let files = Arc::new(host.disks.files.clone());
             let (store, journal) = store::Store::open(files, outside.genesis.id()).expect("the disk works");
             outside.oracle.reopened(host.place, &journal, &*store.shelf());
+            shelves.extend((!outside.oracle.is_faulty(host.place)).then(|| store.shelf()));
         }
         let (oracle, mut report) = (&outside.oracle, std::mem::take(&mut outside.report));
         oracle.audit();
+        oracle.audit_archive(outside.genesis.federation().settings, archive.archived, &shelves);
+        report.add("epochs archived", archive.archived.0.into());
+        report.add("snapshots", archive.snapshots.into());
         oracle.model.counts.iter().for_each(|(what, count)| report.add(what, *count));
         report.add("blocks", oracle.saved.0);
         report.add("epochs", oracle.saved.0 / outside.genesis.federation().settings.epoch_blocks);

@@ -106,6 +106,16 @@ fn every_fault_strikes_and_does_no_harm() {
 }
 
 #[test]
+fn a_shard_that_every_keeper_loses_comes_back_from_the_archive() {
+    let faults = vec![Fault::LostShard, Fault::Crash];
+    let mut plan =
+        Plan { faults, work: vec![Work::Book, Work::Read], blocks: 500, ..with_liar(1, &[Lie::Garbled]) };
+    (plan.settings.shards, plan.settings.epoch_blocks) = (proofs::Shards::new(2).unwrap(), 8);
+    let report = pass(plan);
+    assert!(report.count("fault: LostShard") > 0 && report.count("snapshots") == 2, "{report:?}");
+}
+
+#[test]
 fn two_votes_are_kept_as_evidence_that_verifies() {
     assert!(pass(with_liar(1, &[Lie::TwoBlocks, Lie::TwoVotes])).count("evidence kept") > 0);
 }

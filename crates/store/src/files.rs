@@ -16,6 +16,7 @@ pub trait Files: Send + Sync {
     fn sync(&self, name: &str) -> io::Result<()>;
     /// After a crash, `to` is either the old file or the new.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    fn remove(&self, name: &str) -> io::Result<()>;
     fn sync_names(&self) -> io::Result<()>;
 }
 
@@ -67,6 +68,10 @@ impl Files for Directory {
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         fs::rename(self.0.join(from), self.0.join(to))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        or_empty(fs::remove_file(self.0.join(name)))
     }
 
     fn sync_names(&self) -> io::Result<()> {

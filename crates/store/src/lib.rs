@@ -2,6 +2,7 @@
 //!
 //! What was reported durable survives a power loss. What was damaged is never returned as data.
 
+mod archive;
 mod checksum;
 mod files;
 mod journal;

@@ -1,6 +1,6 @@
 //! Headers, rosters and pieces, found on disk without an index in memory.
 //!
-//! Each range of 1,024 heights, or epochs, has a file of sealed items and a small file that says where each is.
+//! Each range of heights, or of epochs, has a file of sealed items and a small file that says where each is.
 //! Both only grow, so no crash can harm what was synced, and a flipped bit costs one item. A reader believes
 //! only the item's checksum, and so needs no lock against the writer.
 
@@ -17,9 +17,11 @@ use proofs::{Epoch, FederationId, Hash, Height, Leaf, SealedHeader, codec};
 use protocol::record::{Shelf, Shelved};
 
 use crate::Files;
+use crate::archive::Volumes;
 use crate::checksum::{seal, unseal};
 
 const RANGE: u64 = 1024;
+const ROSTER_RANGE: u64 = 16;
 /// Holds the height of the last header that was shelved after a gap on purpose.
 const LANDING: &str = "landing";
 const ITEM_BYTES_MAX: u32 = 256 << 20;
@@ -55,7 +57,7 @@ impl Title {
             Self::Header(height) | Self::Share(BlockId { height, .. }) => {
                 format!("blocks-{}", height.0 / RANGE)
             }
-            Self::Roster(epoch) => format!("rosters-{}", u64::from(epoch.0) / RANGE),
+            Self::Roster(epoch) => format!("rosters-{}", u64::from(epoch.0) / ROSTER_RANGE),
         }
     }
 }
@@ -68,6 +70,7 @@ pub struct Reader {
     files: Arc<dyn Files>,
     federation: FederationId,
     tip: AtomicU64,
+    archive: Volumes,
 }
 
 impl Reader {
@@ -102,6 +105,10 @@ impl Shelf for Reader {
         if let Shelved::Roster(roster) = self.find(Title::Roster(epoch))? { Some(*roster) } else { None }
     }
 
+    fn archive(&self) -> &dyn protocol::archive::Disk {
+        &self.archive
+    }
+
     fn share(&self, block: BlockId) -> Option<(Leaf, Share)> {
         if let Shelved::Share(leaf, share) = self.find(Title::Share(block))? {
             Some((*leaf, share))
@@ -121,7 +128,8 @@ pub struct Writer {
 impl Writer {
     /// Puts back those of `copies` that a crash took, and makes all that is there durable.
     pub fn open(files: Arc<dyn Files>, federation: FederationId, copies: &[Shelved]) -> io::Result<Self> {
-        let reader = Arc::new(Reader { files: files.clone(), federation, tip: AtomicU64::new(0) });
+        let archive = Volumes::open(files.clone(), federation)?;
+        let reader = Arc::new(Reader { files: files.clone(), federation, tip: AtomicU64::new(0), archive });
         let mut writer = Self {
             reader: reader.clone(),
             unsynced: BTreeSet::new(),
@@ -173,6 +181,19 @@ impl Writer {
             self.has_landed = true;
         }
         Ok(())
+    }
+
+    /// Drops whole ranges. The last three of blocks stay, since that is where the tip is looked for.
+    pub fn prune(&mut self, height: Height, epoch: Epoch) -> io::Result<()> {
+        let blocks = (height.0 / RANGE).min((self.reader.tip().0 / RANGE).saturating_sub(2));
+        let is_old = |name: &String| {
+            let range = |series| name.trim_end_matches(".index").strip_prefix(series)?.parse::<u64>().ok();
+            range("blocks-").is_some_and(|range| range < blocks)
+                || range("rosters-").is_some_and(|range| range < u64::from(epoch.0) / ROSTER_RANGE)
+        };
+        self.unsynced.retain(|name| !is_old(name));
+        let files = &self.reader.files;
+        files.names()?.into_iter().filter(is_old).try_for_each(|name| files.remove(&name))
     }
 
     pub fn sync(&mut self) -> io::Result<()> {

@@ -183,6 +183,11 @@ impl Files for Simulated {
         Ok(())
     }
 
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.alive()?.names.remove(name);
+        Ok(())
+    }
+
     fn sync_names(&self) -> io::Result<()> {
         let state = &mut *self.alive()?;
         state.syncs += 1;

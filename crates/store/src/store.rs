@@ -101,6 +101,7 @@ impl Store {
                     store.sync_shelf()?;
                     store.journal.replace(records.into_iter().map(encode))?;
                 }
+                Disk::Prune(height, epoch) => store.shelf.prune(height, epoch)?,
                 Disk::Sync(id) => {
                     store.copy_to_journal();
                     store.asked = Some(id);

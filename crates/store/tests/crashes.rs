@@ -217,3 +217,20 @@ fn a_torn_line_of_an_index_reads_the_same_before_and_after_the_next_write() {
     store.apply(shelve_header(2)).unwrap();
     assert_eq!(store.shelf().header(Height(1)), before);
 }
+
+#[test]
+fn pruning_frees_old_blocks_and_keeps_the_tip() {
+    let files = Simulated::default();
+    let open = || Store::open(Arc::new(files.clone()), FEDERATION).unwrap().0;
+    let mut store = open();
+    (1..=4200).for_each(|height| store.apply(shelve_header(height)).unwrap());
+    for (below, first_kept) in [(1023, 1), (1500, 1024), (4200, 2048)] {
+        store.apply(Disk::Prune(Height(below), Epoch(1))).unwrap();
+        let shelf = open().shelf();
+        assert_eq!(
+            Height(1).through(shelf.tip()).find(|height| shelf.header(*height).is_some()),
+            Some(Height(first_kept))
+        );
+        assert_eq!(shelf.tip(), Height(4200));
+    }
+}

@@ -9,16 +9,18 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use proofs::codec::{decode, encode};
 use proofs::row::Row;
-use proofs::{Key, Shard, Shards, Value};
+use proofs::{BrokerId, Key, Shard, Shards, Value, Writer};
 use protocol::keeper::in_order;
 use serde::Deserialize;
 
-use super::{ByShard, InOrder};
+use super::{ByShard, InOrder, snapshot};
 
 #[derive(Deserialize)]
 struct Line {
     key: String,
     value: String,
+    #[serde(default)]
+    broker: u32,
 }
 
 /// Only the wanted shards have a scratch file.
@@ -29,8 +31,12 @@ type Scratch = (BufWriter<File>, u32);
 
 fn parse(line: &str) -> Result<Row> {
     let line: Line = serde_json::from_str(line)?;
-    let (key, value) = (Key::new(&line.key)?, Some(Value::new(line.value)?));
-    Ok(Row { key, value, writer: Default::default(), position: Default::default() })
+    Ok(first_row(Key::new(&line.key)?, Some(Value::new(line.value)?), BrokerId(line.broker)))
+}
+
+/// Its broker matters in a held namespace, where no other may write over it.
+fn first_row(key: Key, value: Option<Value>, broker: BrokerId) -> Row {
+    Row { key, value, writer: Writer { broker, ..Writer::default() }, position: Default::default() }
 }
 
 impl Listed {
@@ -38,6 +44,11 @@ impl Listed {
         let scratch = || tempfile::tempfile().map(|file| Mutex::new((BufWriter::new(file), 0)));
         let files = wanted.iter().map(|wanted| wanted.then(scratch).transpose());
         let mut listed = Self(files.collect::<Result<_, _>>().context("cannot make a scratch file")?);
+        if snapshot::is_one(path) {
+            let add = |row: Row| listed.add(&first_row(row.key, row.value, row.writer.broker), shards);
+            snapshot::read(path, add).with_context(|| format!("cannot import {}", path.display()))?;
+            return Ok(listed);
+        }
         let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
         for (number, line) in (1u64..).zip(BufReader::new(file).lines()) {
             let row = line.map_err(Into::into).and_then(|line| parse(&line));

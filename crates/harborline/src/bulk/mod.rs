@@ -1,10 +1,11 @@
-//! Rows in bulk: those that a federation is founded with.
+//! Rows in bulk: those that a federation is founded with, and those that it exports.
 //!
 //! Genesis holds only each shard's root. A machine builds the shards that its own peers keep, each of them once.
 
 mod listed;
 mod made;
 mod roots;
+pub mod snapshot;
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -28,7 +29,8 @@ pub struct Source {
     /// Start with this many made-up rows of 100 bytes, in the folders under dock/past/
     #[arg(long, value_parser = clap::value_parser!(u64).range(..=made::KEYS_MAX))]
     pub keys: Option<u64>,
-    /// Start with the rows in this file. Each line is {"key": ..., "value": ...}
+    /// Start with the rows in this file. It is a snapshot from `export`, or has lines of {"key": ..., "value": ...},
+    /// with "broker": NUMBER for the rows that are not the first broker's
     #[arg(long, value_name = "FILE")]
     pub import: Option<PathBuf>,
 }

@@ -10,11 +10,12 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
-use proofs::{Folder, Key, Value};
+use anyhow::{Context, Result, bail};
+use proofs::{Folder, Key, Time, Value};
 use serde::Serialize;
 
 pub use self::remote::{IN_URL, Remote, Whose};
+use crate::gateway::history::{History, Written};
 use crate::gateway::shapes::{
     self, Answer, Changes, Displaced, Ending, Listing, Outcome, Problem, Reading, Status,
 };
@@ -131,6 +132,24 @@ pub enum Command {
         #[command(flatten)]
         how: How,
     },
+    /// Show who wrote what to a key and when, with proof that nothing is left out
+    #[command(after_help = "Example:\n  harborline history dock/ORD-17/2027-01-04/0800")]
+    History {
+        key: Key,
+        #[command(flatten)]
+        how: How,
+    },
+    /// Save a file that proves a write to anyone who has the genesis file
+    #[command(after_help = "Example:\n  harborline receipt dock/ORD-17/2027-01-04/0800 0800.receipt")]
+    Receipt {
+        key: Key,
+        file: PathBuf,
+        /// The height of the write, as `history` shows it [default: the newest]
+        #[arg(long)]
+        height: Option<u64>,
+        #[command(flatten)]
+        how: How,
+    },
     /// Show how far the log has got and, if it is stuck, why and for whom it waits
     #[command(after_help = "Example:\n  harborline status --broker b2 --json")]
     Status {
@@ -206,6 +225,17 @@ pub fn run(command: Command) -> ExitCode {
             let code = how.run(|gateway| status(&gateway.get("/v1/status", &[])?, how));
             if is_well { code } else { ExitCode::FAILURE }
         }
+        Command::History { key, how } => how.run(|gateway| history(gateway, key, how)),
+        Command::Receipt { key, file, height, how } => how.run(|gateway| {
+            let query = [("height", height.map(|height| height.to_string()))];
+            let (receipt, shown) =
+                (gateway.download(&format!("/v1/receipts/{key}"), &query)?, file.display());
+            std::fs::write(file, receipt).with_context(|| format!("cannot write {shown}"))?;
+            how.show(
+                &serde_json::json!({ "file": file }),
+                format!("Saved. Anyone can check it with `harborline verify {shown}`."),
+            )
+        }),
     }
 }
 
@@ -260,6 +290,27 @@ fn list(gateway: &Remote, folder: &Folder, how: &How) -> Result<ExitCode> {
     }
     let rows: String = all.rows.iter().map(|row| format!("{row}\n")).collect();
     how.show(&all, format!("{rows}{} in all (proved complete at height {})", all.rows.len(), all.height))
+}
+
+fn history(gateway: &Remote, key: &Key, how: &How) -> Result<ExitCode> {
+    let path = format!("/v1/history/{key}");
+    let mut all: History = gateway.get(&path, &[])?;
+    while let Some(after) = all.next {
+        let page: History = gateway.get(&path, &[("after", Some(after.to_string()))])?;
+        all = History { writes: all.writes.into_iter().chain(page.writes).collect(), ..page };
+    }
+    let mut words =
+        String::from(if all.imported { "It had a value when the federation was founded.\n" } else { "" });
+    for Written { height, time, writer, value, .. } in &all.writes {
+        let what = value.as_ref().map_or("deleted it".into(), |value| format!("wrote {value}"));
+        words += &format!("{}  height {height}  {writer} {what}\n", crate::past::date(Time(*time)));
+    }
+    let (count, height) = (all.writes.len(), all.height);
+    words += &match all.complete {
+        true => format!("{count} in all (proved complete at height {height})"),
+        false => format!("These are the newest {count} at height {height}. There were earlier ones."),
+    };
+    how.show(&all, words)
 }
 
 fn watch(gateway: &Remote, path: &str, from: Option<u64>, how: &How) -> Result<ExitCode> {
@@ -320,6 +371,13 @@ fn status(status: &Status, how: &How) -> Result<ExitCode> {
          Its newest block is {:.1} s old.",
         *age_ms as f64 / 1000.0
     );
+    if let shapes::Archive { archived_epoch, weakest_places: Some(weakest), bytes, .. } = status.archive {
+        words += &format!(
+            "\nThe archive has every epoch up to {archived_epoch}. Its weakest vault has {weakest} sound places of 200, \
+             and needs 50. This peer holds {:.1} MB of it.",
+            bytes as f64 / 1e6
+        );
+    }
     if let Some(trouble) = trouble {
         words += &format!("\nThis peer needs attention: {trouble}.");
     }

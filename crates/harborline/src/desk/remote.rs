@@ -82,6 +82,12 @@ impl Remote {
         Ok(serde_json::from_reader(io::BufReader::new(self.open(path, query, Some(self.wait))?))?)
     }
 
+    pub fn download(&self, path: &str, query: &[(&str, Option<String>)]) -> Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        self.open(path, query, Some(self.wait))?.read_to_end(&mut bytes)?;
+        Ok(bytes)
+    }
+
     /// An answer that has no end.
     pub fn follow(&self, path: &str, query: &[(&str, Option<String>)]) -> Result<impl Read + use<>> {
         self.open(path, query, None)

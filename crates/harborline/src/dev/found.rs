@@ -117,6 +117,7 @@ pub fn found(args: &Args, dir: &Path, claims: &mut Claims) -> Result<()> {
             threads,
             upload_kb_per_s: None,
             patience_seconds: 30,
+            archive_megabytes: Settings::archive_megabytes(),
         };
         let secrets = Secrets::new(
             genesis.id(),
@@ -150,6 +151,7 @@ fn settings(args: &Args, peers: u32) -> Result<genesis::Settings> {
         crew: args.crew.unwrap_or(if is_large { 2 } else { usual.crew }),
         fold_period: args.fold_period.unwrap_or(usual.fold_period),
         presence_epochs: 3,
+        keepers_per_shard: args.keepers.unwrap_or(usual.keepers_per_shard),
         for_tests: true,
         ..usual
     })
@@ -202,11 +204,12 @@ fn name(text: &str) -> Name {
 pub fn check_flags(args: &Args, dir: &Path, genesis: &Genesis) -> Result<()> {
     let (registry, settings) = (genesis.registry(), genesis.federation().settings);
     let peers = registry.peers().filter(|(_, peer)| peer.address.is_some()).count();
-    let flags: [(_, Option<u64>, u64); 6] = [
+    let flags: [(_, Option<u64>, u64); 7] = [
         ("peers", args.peers.map(u64::from), peers as u64),
         ("brokers", args.brokers.map(u64::from), registry.brokers().count() as u64),
         ("epoch-blocks", args.epoch_blocks, settings.epoch_blocks),
         ("shards", args.shards.map(|count| count as u64), settings.shards.count() as u64),
+        ("keepers", args.keepers.map(u64::from), settings.keepers_per_shard.into()),
         ("crew", args.crew.map(u64::from), settings.crew.into()),
         ("fold-period", args.fold_period, settings.fold_period),
     ];

@@ -60,6 +60,9 @@ pub struct Args {
     /// Shards, a power of two [default: one for every four peers, from 64 to 1024]
     #[arg(long)]
     pub shards: Option<usize>,
+    /// Keepers for each shard [default: 20]
+    #[arg(long)]
+    pub keepers: Option<u8>,
     /// Candidates for each seat in an epoch [default: 5, or 2 with over 300 peers]
     #[arg(long)]
     pub crew: Option<u8>,

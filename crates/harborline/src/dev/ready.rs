@@ -1,12 +1,11 @@
 //! Finds out that a federation works the way a broker would: by reading from it, with proofs.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use client::{Client, Config};
-use proofs::{Height, Key, Shards};
+use proofs::Height;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
@@ -32,7 +31,7 @@ pub async fn wait(config: Config, peers: &[Listed], live: Live) -> Result<Height
     for peer in peers {
         until(peer, |status| status.serving || status.revoked, || live.lock().contains(&peer.pid)).await?;
     }
-    let keys = a_key_in_each_shard(config.genesis.federation().settings.shards);
+    let keys = config.genesis.federation().settings.shards.probes();
     loop {
         // A client shuns peers that did not answer, and here that only means that they had not started.
         let client = Client::connect(Config { patience: 50 * PAUSE, ..config.clone() })?;
@@ -48,13 +47,4 @@ pub async fn wait(config: Config, peers: &[Listed], live: Live) -> Result<Height
         }
         sleep(PAUSE).await;
     }
-}
-
-fn a_key_in_each_shard(shards: Shards) -> Vec<Key> {
-    let mut found = BTreeMap::new();
-    let mut keys = (0u32..).filter_map(|number| Key::new(&format!("ready/{number}/key")).ok());
-    while found.len() < shards.count() {
-        found.extend(keys.next().map(|key| (shards.of(&key.folder_hash()), key)));
-    }
-    found.into_values().collect()
 }

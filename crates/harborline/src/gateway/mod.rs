@@ -7,6 +7,7 @@
 mod console;
 mod guard;
 mod health;
+pub mod history;
 mod reads;
 mod rules;
 pub mod shapes;
@@ -121,6 +122,8 @@ fn routes() -> (Router<Arc<Gateway>>, OpenApi) {
         .routes(routes!(reads::key))
         .routes(routes!(reads::folder))
         .routes(routes!(reads::block))
+        .routes(routes!(history::history))
+        .routes(routes!(history::receipt))
         .routes(routes!(reads::metrics))
         .routes(routes!(writes::transact))
         .routes(routes!(writes::book))

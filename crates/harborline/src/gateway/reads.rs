@@ -91,6 +91,15 @@ pub async fn status(State(gateway): Shared) -> Json<Status> {
         serving,
         mending: node.mending.is_some() || (node.seat.round.is_some() && !node.seat.may_vote),
         revoked: node.seems_revoked,
+        shards: node.enrolled.iter().flat_map(|own| &own.entry.shards).map(|shard| shard.0).collect(),
+        archive: shapes::Archive {
+            archived_epoch: node.archive.health.archived.0,
+            weakest_places: node.archive.health.weakest,
+            repairing_vaults: node.archive.health.repairing,
+            snapshots: node.archive.health.snapshots,
+            bytes: node.archive.bytes,
+            filling: node.archive.filling,
+        },
         trouble,
         stuck: (age > STUCK_AFTER).then(|| {
             let Stuck { why, waiting_for } = stuck(node.seat);

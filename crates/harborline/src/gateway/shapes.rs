@@ -53,6 +53,25 @@ pub struct Status {
     pub trouble: Option<String>,
     /// Null while the log is moving.
     pub stuck: Option<Stuck>,
+    /// The shards that it is to keep.
+    pub shards: Vec<u16>,
+    pub archive: Archive,
+}
+
+/// How the archive stood when this peer last read the registry.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Archive {
+    /// Every epoch up to this one is held by 134 of its 200 places.
+    pub archived_epoch: u32,
+    /// The sound places of the weakest vault: it needs 50, and is repaired at 170. Null while there is no vault.
+    pub weakest_places: Option<u8>,
+    pub repairing_vaults: u16,
+    /// How many shards have a snapshot there.
+    pub snapshots: u16,
+    /// The disk that this peer's own part takes.
+    pub bytes: u64,
+    /// How many vaults this peer has work left in. Null until it knows its duties.
+    pub filling: Option<usize>,
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]

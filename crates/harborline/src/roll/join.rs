@@ -89,6 +89,7 @@ impl Newcomer {
             threads: std::thread::available_parallelism()?,
             upload_kb_per_s: None,
             patience_seconds: 30,
+            archive_megabytes: Settings::archive_megabytes(),
         })
     }
 }

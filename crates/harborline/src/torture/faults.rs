@@ -112,6 +112,12 @@ impl Faults {
                     self.peers[victim].start()?;
                 }
             }
+            Fault::LoseRows => {
+                self.kill(&step.victims);
+                step.victims
+                    .iter()
+                    .for_each(|victim| _ = std::fs::remove_file(peer::rows_file(&self.folders(*victim).0)));
+            }
             Fault::FlipBit | Fault::Wipe => {}
         }
         Ok(None)
@@ -120,7 +126,9 @@ impl Faults {
     async fn end(&mut self, number: usize, step: &Step, struck: &mut Struck) -> Result<()> {
         let mut random = ChaCha8Rng::seed_from_u64(step.seed);
         match step.fault {
-            Fault::Kill | Fault::CrashLoop | Fault::KillHalf | Fault::KillAll => self.start(&step.victims)?,
+            Fault::Kill | Fault::CrashLoop | Fault::KillHalf | Fault::KillAll | Fault::LoseRows => {
+                self.start(&step.victims)?
+            }
             Fault::Pause | Fault::LongPause => self.signal(&step.victims, Signal::CONT),
             Fault::CutOff | Fault::Mute | Fault::Deafen | Fault::Strand | Fault::Split => {
                 self.cuts.remove(&number);

@@ -25,7 +25,8 @@ use clap::value_parser;
 use client::{Client, Config};
 use futures::future::try_join_all;
 use load::history::{Ending, Outcome, Record};
-use proofs::SecretKey;
+use proofs::registry::Topic;
+use proofs::{Epoch, SecretKey, Shard};
 use serde_json::json;
 use tokio::time::Instant;
 
@@ -35,6 +36,7 @@ use self::requests::Caller;
 use self::traffic::{Traffic, write_lines};
 use self::watches::Followed;
 use crate::home;
+use crate::past::audit;
 use crate::signals::Signals;
 
 /// With no fault in force, nothing takes this long, even on a busy machine, unless it is broken.
@@ -157,6 +159,9 @@ async fn torture(args: &Args, dir: &Path) -> Result<()> {
     let following = try_join_all(watches.iter_mut().map(|watch| watch.follow_to(&client, last.height)));
     tokio::try_join!(read_back.run(&federation, None), following)?;
     write_lines(&dir.join("watches"), &watches)?;
+    say!("Waiting for the archive, and auditing every block.");
+    violations
+        .extend(audit(&client, &federation, last.epoch.previous()).await.err().map(|why| format!("{why:#}")));
     if let Some(faults) = &mut faults {
         faults.note_deaths();
         violations.append(&mut faults.deaths);
@@ -199,6 +204,16 @@ async fn torture(args: &Args, dir: &Path) -> Result<()> {
         bail!("a promise was broken");
     }
     Ok(())
+}
+
+/// Every epoch up to `epoch` must reach the archive, and every block must replay.
+async fn audit(client: &Client, federation: &Path, epoch: Epoch) -> Result<()> {
+    let deadline = Instant::now() + PATIENCE;
+    while client.registry(Topic::Vault(Shard(0))).await?.archive().archived < epoch {
+        ensure!(Instant::now() < deadline, "epoch {epoch} has not reached the archive");
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
+    audit::run(&audit::Args { dir: federation.into(), ..Default::default() }).await
 }
 
 /// With no side at two-thirds, nothing that is sent can be saved until the cut heals.

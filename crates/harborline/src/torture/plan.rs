@@ -47,6 +47,8 @@ pub enum Fault {
     RollBack,
     /// A restart with an empty disk
     Wipe,
+    /// Every keeper of every shard loses its rows at once, so they must come from the blocks and the archive
+    LoseRows,
 }
 
 #[derive(Clone, Debug)]
@@ -72,7 +74,7 @@ impl Plan {
         let (peers, longest_ms) = (args.peers as usize, args.longest * 1000);
         let mut faults = match &args.only[..] {
             [] if args.timings => vec![Fault::Kill, Fault::Pause, Fault::Split, Fault::KillAll],
-            [] => Fault::value_variants().to_vec(),
+            [] => Fault::value_variants().iter().copied().filter(|fault| *fault != Fault::LoseRows).collect(),
             only => only.to_vec(),
         };
         let (mut steps, mut at_ms, mut end_ms) = (Vec::new(), CALM_MS, 0);
@@ -82,7 +84,7 @@ impl Plan {
             let unlucky = index::sample(&mut random, peers, (peers - 1) / 3).into_vec();
             for &fault in &faults {
                 let count = match fault {
-                    Fault::KillAll => peers,
+                    Fault::KillAll | Fault::LoseRows => peers,
                     Fault::KillHalf | Fault::Split => peers / 2,
                     _ if args.timings => 1,
                     _ => random.random_range(1..=(peers - 1) / 3),
@@ -117,6 +119,18 @@ impl Plan {
                     _ => end_ms + random.random_range(500..=longest_ms.min(5000)),
                 };
             }
+        }
+        // It comes last, when there is the most to rebuild.
+        if args.only.is_empty() && !args.timings {
+            end_ms = at_ms.max(end_ms) + CALM_MS;
+            let at = Duration::from_millis(end_ms);
+            steps.push(Step {
+                fault: Fault::LoseRows,
+                victims: (0..peers).collect(),
+                begins: at,
+                ends: at,
+                seed: 0,
+            });
         }
         Self { steps, length: Duration::from_millis(at_ms.max(end_ms) + CALM_MS) }
     }

@@ -1,5 +1,6 @@
 //! The built program from the outside: real peer processes, real sockets and real files.
 
+mod archive;
 mod bad_input;
 mod commands;
 mod dev;

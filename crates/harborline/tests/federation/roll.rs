@@ -156,4 +156,7 @@ fn every_founder_is_replaced_under_load_and_every_booking_reads_back() {
     federation.stop(Signal::TERM);
     federation.resume();
     has(&federation.peers.last().unwrap().read(SLOT, &booked), json!({"value": "load L1"}));
+    federation.run("audit").says(0, "The audit passed: blocks 1 to");
+    federation.run(&format!("receipt {SLOT} receipt")).says(0, "Saved");
+    federation.run("verify receipt --genesis genesis").says(0, "load L1");
 }

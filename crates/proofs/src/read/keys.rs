@@ -83,6 +83,11 @@ impl ReadProof {
         self.chain.entry.height
     }
 
+    /// What it claims of its shard, which is true if [`Self::check`] passes.
+    pub fn entry(&self) -> &crate::table::EntryProof {
+        &self.chain.entry
+    }
+
     /// One row for each of `keys`, which must be in the order that they were asked.
     pub fn check(&self, table: Hash, keys: &[Key]) -> Result<Vec<ProvenRow>, BadProof> {
         // Each key is looked for in each run, so the runs must be real and unfolded before that work is done.

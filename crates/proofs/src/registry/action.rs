@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{BROKERS_MAX, Broker, Name, Namespace, Voter};
+use super::{BROKERS_MAX, Broker, Name, Namespace, Report, Voter};
 use crate::bls::BlsSignature;
 use crate::codec::List;
 use crate::identity::{Signature, all_signed};
@@ -38,6 +38,8 @@ pub enum Action {
     Filled(List<Shard, { Shards::COUNT_MAX }>),
     /// Its broker's signature of the landmark at this height.
     Cosign(Height, BlsSignature),
+    /// What it has done for this vault.
+    Archive(Shard, Report),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -231,6 +233,7 @@ impl Action {
             // A revocation changes the keepers of each of a peer's shards, and the rest look through a broker's peers.
             Self::Order { .. } | Self::Join(..) => BLS_CHECKS,
             Self::Filled(shards) => 2 + shards.len() / 8,
+            Self::Archive(..) => 8,
             Self::Present(_) | Self::Leave | Self::Move(_) => 2,
         };
         besides_keys + BLS_CHECKS * self.new_keys().len()

@@ -3,6 +3,8 @@
 //! The right to act comes from the parent block's registry, so a revocation bites in the next block and no
 //! sooner. An action that is refused changes nothing.
 
+use std::collections::BTreeSet;
+
 use super::rows::{BROKER_PEERS_MAX, PEERS_MAX, is_plain};
 use super::{
     Account, Action, Approval, BROKERS_MAX, Broker, Card, Decree, Deed, Entry, Invitation, Order, Peer,
@@ -10,7 +12,7 @@ use super::{
 };
 use crate::codec::List;
 use crate::genesis::Settings;
-use crate::{BrokerId, Header, Height, Leaf, PeerId, PeerKey, Time};
+use crate::{BrokerId, Header, Height, Leaf, PeerId, PeerKey, Shard, Time};
 
 /// The registry as the block after `parent` has changed it so far.
 pub struct Draft<'a> {
@@ -21,6 +23,8 @@ pub struct Draft<'a> {
     time: Time,
     /// The peers that have become present in this block.
     pub(super) arrivals: Vec<PeerId>,
+    /// The vaults that have had reports in this block.
+    pub(super) reported: BTreeSet<Shard>,
 }
 
 fn unless(holds: bool, otherwise: Refusal) -> Result<(), Refusal> {
@@ -39,7 +43,15 @@ impl Registry {
         if settings.is_landmark(height) {
             registry.rows.landmarks.open(last.id(), brokers, &self.rows.brokers);
         }
-        Draft { parent: self, registry, settings, height: height.next(), time, arrivals: Vec::new() }
+        Draft {
+            parent: self,
+            registry,
+            settings,
+            height: height.next(),
+            time,
+            arrivals: Vec::new(),
+            reported: BTreeSet::new(),
+        }
     }
 
     /// The registry after a block that committed `deeds`.
@@ -48,6 +60,7 @@ impl Registry {
         deeds.iter().for_each(|deed| _ = draft.enact(deed));
         draft.expire();
         draft.reassign();
+        draft.tend_archive(last);
         draft.registry
     }
 
@@ -102,6 +115,7 @@ impl Draft<'_> {
             Action::Leave => self.hear_from(own?.0, *read_height, Presence::Leaving(self.height)),
             Action::Move(address) => self.readdress(own?.0, |peer| peer.address = Some(address.clone())),
             Action::Filled(shards) => self.filled(own?.0, shards),
+            Action::Archive(vault, report) => self.hear_report(own?.0, *vault, report),
             Action::Cosign(height, signature) => {
                 let broker = self.cosigner(signer, *height)?;
                 self.registry.rows.landmarks.cosign(broker, signature)

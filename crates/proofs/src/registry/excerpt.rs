@@ -19,6 +19,9 @@ pub enum Topic {
     /// A broker, its account and all of its peers.
     Broker(BrokerId),
     Brokers,
+    Vault(Shard),
+    /// A vault, and every peer that has a part in it.
+    Archivists(Shard),
 }
 
 /// A claim about some rows.
@@ -32,6 +35,7 @@ struct Wanted {
     accounts: Vec<u32>,
     peers: BTreeSet<PeerId>,
     shards: Vec<Shard>,
+    vault: Option<u32>,
 }
 
 impl Registry {
@@ -54,6 +58,11 @@ impl Registry {
                 (wanted.brokers, wanted.accounts) = (vec![broker.0], vec![broker.0]);
                 wanted.peers.extend(self.peers_of(broker).map(|(id, _)| id));
             }
+            Topic::Vault(vault) => wanted.vault = Some(vault.0.into()),
+            Topic::Archivists(vault) => {
+                wanted.vault = Some(vault.0.into());
+                wanted.peers.extend(self.vault(vault).into_iter().flat_map(|vault| vault.peers()));
+            }
             Topic::Brokers => {
                 wanted.brokers.extend(0..self.rows.brokers.len().min(super::BROKERS_MAX as u32))
             }
@@ -71,6 +80,7 @@ impl Registry {
             peers: rows.peers.showing(wanted.peers.iter().map(|id| id.0)),
             keepers: rows.keepers.showing(wanted.shards.iter().map(|shard| shard.0.into())),
             landmarks: rows.landmarks.hidden(),
+            vaults: rows.vaults.showing(wanted.vault),
         })
     }
 
@@ -90,6 +100,7 @@ impl Excerpt {
         let is_all_there = wanted.brokers.iter().all(|id| !rows.brokers.hides(*id))
             && wanted.accounts.iter().all(|id| !rows.accounts.hides(*id))
             && wanted.peers.iter().all(|id| !rows.peers.hides(id.0))
+            && wanted.vault.is_none_or(|vault| !rows.vaults.hides(vault))
             && wanted.shards.iter().all(|shard| !rows.keepers.hides(shard.0.into()));
         BadProof::unless(is_all_there, "a row that was asked for is left out").map(|()| registry)
     }

@@ -74,6 +74,10 @@ impl Registry {
         ids.filter_map(|(_, id)| Some((*id, self.entry(*id)?)))
     }
 
+    pub(super) fn present_of(&self, broker: BrokerId) -> impl Iterator<Item = PeerId> {
+        self.index.by_load.range((broker, 0, ANYONE[0])..=(broker, u32::MAX, ANYONE[1])).map(|(.., id)| *id)
+    }
+
     /// The present peers that `seat` passes each block to.
     pub fn fed_by(&self, seat: usize) -> impl Iterator<Item = (PeerId, &Entry)> {
         let ids = self.index.by_seat.range((seat as u8, ANYONE[0])..=(seat as u8, ANYONE[1]));

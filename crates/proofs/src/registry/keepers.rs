@@ -151,6 +151,10 @@ impl Draft<'_> {
         absent.sort_unstable();
         absent.truncate(absent.len().saturating_sub(places.saturating_sub(full.len())));
         absent.into_iter().for_each(|(_, id)| self.dismiss(id, shard));
+        // With no one to copy from, a shard comes from the archive, which takes as long as it takes.
+        if full.is_empty() {
+            filling.extend(overdue.drain(..).filter_map(|id| Some(self.registry.entry(id)?.hand(id))));
+        }
         for id in overdue {
             self.dismiss(id, shard);
             _ = self.edit(id, |entry| entry.lapses = entry.lapses.saturating_add(1));

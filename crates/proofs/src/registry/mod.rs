@@ -5,6 +5,7 @@
 //! needs, which is the same registry with the other rows hidden.
 
 mod action;
+mod archivists;
 mod column;
 mod enact;
 mod excerpt;
@@ -13,6 +14,7 @@ mod keepers;
 mod presence;
 mod recover;
 mod rows;
+mod vault;
 
 use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
@@ -28,6 +30,7 @@ pub use self::presence::{Presence, Stake};
 pub use self::recover::Dropped;
 use self::rows::Keepers;
 pub use self::rows::{Account, BROKERS_MAX, Broker, Entry, Name, Namespace, Peer, Right, Sharing, Voter};
+pub use self::vault::{Duty, Health, Post, Renewal, Report, Vault, panel};
 use crate::codec::List;
 use crate::landmark::Landmarks;
 use crate::{BrokerId, Contact, Epoch, Hash, Height, Key, PeerId, PeerKey, Shard, Shards, Writer};
@@ -55,6 +58,7 @@ struct Head {
     resolutions: u64,
     /// The last broker whose peers were considered for shards.
     considered: BrokerId,
+    archive: Health,
 }
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -65,6 +69,7 @@ struct Rows {
     peers: Column<Entry>,
     keepers: Column<Keepers>,
     landmarks: Landmarks,
+    vaults: Column<Vault>,
 }
 
 /// Cheap to clone. One that came of an [`Excerpt`] knows only the rows that were shown.
@@ -122,19 +127,21 @@ impl Registry {
     }
 
     pub fn root(&self) -> Hash {
-        let Rows { head, brokers, accounts, peers, keepers, landmarks } = &self.rows;
-        let columns = [brokers.root(), accounts.root(), peers.root(), keepers.root(), landmarks.root()];
+        let Rows { head, brokers, accounts, peers, keepers, landmarks, vaults } = &self.rows;
+        let columns =
+            [brokers.root(), accounts.root(), peers.root(), keepers.root(), landmarks.root(), vaults.root()];
         Hash::of("registry", &(head, columns))
     }
 
     /// Whether no row is hidden. This looks at them all.
     pub fn is_whole(&self) -> bool {
-        let Rows { head: _, brokers, accounts, peers, keepers, landmarks } = &self.rows;
+        let Rows { head: _, brokers, accounts, peers, keepers, landmarks, vaults } = &self.rows;
         brokers.is_whole()
             && accounts.is_whole()
             && peers.is_whole()
             && keepers.is_whole()
             && landmarks.is_whole()
+            && vaults.is_whole()
     }
 
     pub fn broker(&self, id: BrokerId) -> Option<&Broker> {

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::Presence;
+use super::{Duty, Presence};
 use crate::bls::{BlsSignature, VotingKey, VotingSecret};
 use crate::codec::{List, Text};
 use crate::{Address, BrokerId, Contact, Height, PeerId, PeerKey, Shard, Shards, Time};
@@ -89,6 +89,8 @@ pub struct Entry {
     pub shards: List<Shard, { Shards::COUNT_MAX }>,
     /// Those of its shards that it has not yet said that it holds, each with the block that assigned it.
     pub filling: List<(Shard, Height), { Shards::COUNT_MAX }>,
+    /// The vaults that it has a part in.
+    pub duties: List<Duty, { Shards::COUNT_MAX }>,
     /// How many shards it has been given in vain since it last filled one.
     pub(super) lapses: u16,
     /// The read height of its last word on its presence, so that an older word cannot overrule it.
@@ -119,8 +121,8 @@ impl Voter {
 
 impl Entry {
     pub(super) fn new(peer: Peer, presence: Presence) -> Self {
-        let (arrived, changed, shards, filling, lapses, spoke_at) = Default::default();
-        Self { peer, presence, arrived, changed, shards, filling, lapses, spoke_at }
+        let (arrived, changed, shards, filling, duties, lapses, spoke_at) = Default::default();
+        Self { peer, presence, arrived, changed, shards, filling, duties, lapses, spoke_at }
     }
 }
 

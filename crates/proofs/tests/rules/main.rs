@@ -1,5 +1,6 @@
 //! What a verifier accepts and refuses, with real keys.
 
+mod archive;
 mod certificates;
 mod draw;
 mod outcomes;

@@ -1,7 +1,7 @@
 //! Getting what a shard lacks, by the cheapest way that works.
 //!
 //! First the missing runs, from fellow keepers. If they no longer have them, a copy of the tree, chunk by chunk.
-//! If no keeper answers at all, the blocks themselves are rebuilt. A copy only overwrites rows with newer ones,
+//! If no keeper answers at all, the archive's snapshot and the blocks since. A copy only overwrites rows with newer ones,
 //! so a liar who starts one and falls silent destroys nothing.
 
 use std::sync::Arc;
@@ -15,6 +15,7 @@ use super::Context;
 use super::chain::AHEAD_MAX;
 use super::holding::{Holding, REPLAY_RUNS, Stage};
 use super::message::{Answer, Question};
+use super::restore::Restoring;
 use crate::message::AskId;
 use crate::time::{Tick, ms};
 
@@ -28,7 +29,7 @@ const COPY_ROUNDS_MAX: usize = 6;
 const REST: Duration = Duration::from_secs(60);
 /// The next fellow takes over after this many chunks, to spread the load.
 const CHUNKS_IN_A_ROW: usize = 8;
-const UNWRITTEN_CHUNKS_MAX: usize = 2;
+pub const UNWRITTEN_CHUNKS_MAX: usize = 2;
 
 #[derive(Default)]
 pub struct Search {
@@ -39,6 +40,7 @@ pub struct Search {
     /// Since the last good answer.
     misses: usize,
     quiet_until: Tick,
+    pub restoring: Restoring,
 }
 
 struct Asked {
@@ -67,6 +69,9 @@ impl Holding {
         let (missing, rounds) = (self.chain.missing(entry.head), self.failed_rounds());
         let has_start = self.mark.whole.is_some() || self.mark.copied.is_some();
         let gap = missing.map_or(0, |last| last.height.since(self.chain.through()));
+        if self.restore(rounds >= 3, gap, context) {
+            return self.search.asked = None;
+        }
         if let Some(last) = missing
             && has_start
             && rounds >= if gap > NEAR_BLOCKS { 3 } else { 2 }
@@ -168,7 +173,7 @@ impl Holding {
     }
 
     /// Takes a chunk of the tree as of `folded`, unless the shard has moved on since it was asked for.
-    fn copy(&mut self, folded: Link, is_first: bool, chunk: ProvenChunk, context: &mut Context) -> bool {
+    pub fn copy(&mut self, folded: Link, is_first: bool, chunk: ProvenChunk, context: &mut Context) -> bool {
         if is_first && matches!(self.stage, Stage::Serving(_)) {
             // Its trees stand on the stored rows, which are about to change.
             self.spell = context.spell(self.spell.shard);

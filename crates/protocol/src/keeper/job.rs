@@ -6,12 +6,14 @@ use proofs::codec::encoded_len;
 use proofs::fold::Fold;
 use proofs::row::{Kept, Path};
 use proofs::run::{Link, Run};
+use proofs::table::EntryProof;
 use proofs::tree::{self, Damaged, Tree};
 use proofs::trie::Span;
 use proofs::{Height, Shard};
 
 use super::disk::{Change, Disk, Mark, Save};
 use super::versions::{Layer, Layered, Version};
+use crate::archive::Commission;
 
 /// Jobs may run on any threads, in any order, and at the same time.
 pub struct Job(Box<dyn FnOnce() -> Outcome + Send>);
@@ -31,7 +33,7 @@ pub struct Spell {
 pub enum Outcome {
     Stored(Vec<(Spell, Result<Finding, Damaged>)>),
     NotStored(String),
-    Freed,
+    Nothing,
     Found(Spell, Result<Finding, Damaged>),
 }
 
@@ -136,7 +138,24 @@ impl Job {
     pub(super) fn free(layers: Vec<Layer>) -> Self {
         Self(Box::new(|| {
             drop(layers);
-            Outcome::Freed
+            Outcome::Nothing
+        }))
+    }
+
+    /// If the disk has passed `version` by the time that this starts, it fails, and another is asked for.
+    pub(super) fn snapshot(
+        disk: &Arc<dyn Disk>,
+        version: Version,
+        entry: EntryProof,
+        commission: Arc<Commission>,
+    ) -> Self {
+        let (disk, tree, layers) = (disk.clone(), version.tree.clone(), version.layers.to_vec());
+        Self(Box::new(move || {
+            let rows = Layered::new(&layers, &*disk, entry.shard).map_err(std::io::Error::other);
+            if let Err(error) = rows.and_then(|rows| commission.carry_out(entry, &tree, &rows)) {
+                tracing::warn!(shard = %commission.shard, "a snapshot could not be made ({error})");
+            }
+            Outcome::Nothing
         }))
     }
 

@@ -13,6 +13,7 @@ mod holding;
 mod import;
 mod job;
 mod message;
+mod restore;
 mod serve;
 mod versions;
 
@@ -35,6 +36,7 @@ pub use self::job::{Done, Job};
 use self::job::{Finding, Outcome, Spell};
 pub use self::message::{Answer, At, Feed, Question};
 use self::serve::Request;
+use crate::archive::{Commission, Restored};
 use crate::message::{self as wire, AskId, Cannot, Message};
 use crate::recent::Recent;
 use crate::time::{Now, Tick, ms};
@@ -80,6 +82,10 @@ pub enum Input {
         height: Height,
         runs: Arc<Runs>,
     },
+    /// Answers a [`Message::Restore`], unless the archive has no snapshot to give.
+    Restored(Box<Restored>),
+    /// The archive wants a snapshot. A keeper that cannot make one now ignores this.
+    Snapshot(Arc<Commission>),
     /// A message that [`Lane::of`] gives to this keeper.
     Heard(PeerKey, Message),
     LinkDown(PeerKey),
@@ -259,6 +265,15 @@ impl Keeper {
                     );
                 }
             }
+            Input::Restored(restored) => {
+                let holding = holdings.find(|(shard, _)| **shard == restored.shard);
+                holding.into_iter().for_each(|(_, holding)| holding.restored(&restored, context));
+            }
+            Input::Snapshot(commission) => {
+                holdings
+                    .find(|(shard, _)| **shard == commission.shard)
+                    .and_then(|(_, holding)| holding.take_snapshot(commission, context));
+            }
             Input::LinkDown(peer) => holdings.for_each(|(_, holding)| holding.link_down(peer, context)),
             Input::Done(Done(Outcome::Found(spell, finding))) => self.found(spell, finding),
             Input::Done(Done(Outcome::Stored(findings))) => {
@@ -272,7 +287,7 @@ impl Keeper {
                 self.is_storing = false;
                 holdings.for_each(|(_, holding)| holding.close(false, DISK_PAUSE, context));
             }
-            Input::Done(Done(Outcome::Freed)) | Input::Heard(..) | Input::Woke => {}
+            Input::Done(Done(Outcome::Nothing)) | Input::Heard(..) | Input::Woke => {}
         }
     }
 

@@ -5,6 +5,7 @@
 
 mod decide;
 mod draw;
+mod replay;
 mod state;
 mod window;
 

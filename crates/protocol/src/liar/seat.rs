@@ -32,6 +32,7 @@ impl Liar {
             Message::Seat(SeatMessage::Step(_) | SeatMessage::Snapshot(_) | SeatMessage::Recalled { .. })
             | Message::Feed { .. }
             | Message::Receipts { .. }
+            | Message::Parcel(_)
             | Message::Answer { .. } => &[Garbled],
             _ => &[],
         };

@@ -102,7 +102,11 @@ fn from_memory(cx: &Context, seat: &Seat, known: Height, question: &Question) ->
             };
             Answer::Feed { height, feed }
         }
-        Question::Share(_) | Question::Registry(_) | Question::Landmark { .. } | Question::Genesis => {
+        Question::Share(_)
+        | Question::Registry(_)
+        | Question::Landmark { .. }
+        | Question::Genesis
+        | Question::Archive(_) => {
             return None;
         }
         Question::Outcome { .. } | Question::Keeper(_) => return Some(Err(Cannot::NotHeld)),
@@ -178,6 +182,7 @@ impl Log {
             Question::Roster(epoch) => {
                 self.stored.pool(epoch).map(|pool| Answer::Roster(Box::new(pool.roster().clone())))
             }
+            Question::Archive(question) => crate::archive::answer(&self.stored, question),
             Question::Share(block) => self.stored.shelf.share(block).map(|(_, share)| Answer::Share(share)),
             _ => None,
         };

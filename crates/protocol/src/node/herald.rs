@@ -128,16 +128,22 @@ impl Said {
         if !self.may_repeat(tip) {
             return;
         }
-        let nonce = (u128::from(cx.random()) << 64 | u128::from(cx.random())).to_le_bytes();
-        let Ok(signed) = Offer::to_act(nonce, tip, action).sign(cx.federation().id, &cx.me.secret) else {
-            return;
-        };
-        // The seat that feeds us has a link to us and to the gatherers. It may be lying, so every other try avoids it.
-        match place.feeder(cx).filter(|_| self.1.is_multiple_of(2) && !cx.chain.is_member(&cx.me.key)) {
-            Some(feeder) => cx.out.send(feeder, Message::Relay(signed.transaction().clone())),
-            None => submit(cx, signed.transaction().clone(), self.1),
-        }
+        tell(cx, place, action, self.1);
         *self = Self(tip, self.1 + 1);
+    }
+}
+
+/// Signs `action` and sends it on its way, as it has been `tries` times before.
+pub fn tell(cx: &mut Context, place: &Place, action: Action, tries: u32) {
+    let tip = cx.chain.tip().height;
+    let nonce = (u128::from(cx.random()) << 64 | u128::from(cx.random())).to_le_bytes();
+    let Ok(signed) = Offer::to_act(nonce, tip, action).sign(cx.federation().id, &cx.me.secret) else {
+        return;
+    };
+    // The seat that feeds us has a link to us and to the gatherers. It may be lying, so every other try avoids it.
+    match place.feeder(cx).filter(|_| tries.is_multiple_of(2) && !cx.chain.is_member(&cx.me.key)) {
+        Some(feeder) => cx.out.send(feeder, Message::Relay(signed.transaction().clone())),
+        None => submit(cx, signed.transaction().clone(), tries),
     }
 }
 

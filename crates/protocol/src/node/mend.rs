@@ -61,9 +61,12 @@ impl Mender {
         self.next
     }
 
-    /// A peer can have held no seats before it was first present.
-    pub fn advance(&mut self, cx: &mut Context, rebuilder: &Rebuilder, own: &Entry) {
-        self.next = self.next.filter(|_| own.presence != Presence::Never).map(|next| next.max(own.arrived));
+    /// A peer can have held no seats before it was first present, and owes nothing of the blocks up to `pruned`.
+    pub fn advance(&mut self, cx: &mut Context, rebuilder: &Rebuilder, own: &Entry, pruned: Height) {
+        self.next = self
+            .next
+            .filter(|_| own.presence != Presence::Never)
+            .map(|next| next.max(own.arrived).max(pruned.next()));
         let last = cx.chain.tip().height.minus(SETTLING_BLOCKS);
         let Some(first) = self.next.filter(|first| *first <= last) else { return };
         if !self.is_scanning && rebuilder.mending().count() < MENDING_MAX && cx.is_time(self.scan_at) {

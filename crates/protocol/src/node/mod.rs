@@ -16,6 +16,7 @@ use std::sync::Arc;
 
 use proofs::bls::VotingSecret;
 use proofs::pool::Pool;
+use proofs::registry::Action;
 use proofs::{Address, CertifiedHeader, Contact, Epoch, Genesis, Hash, Height, PeerKey, SecretKey};
 
 pub(crate) use self::context::Context;
@@ -27,13 +28,16 @@ pub use self::place::Enrolled;
 use self::place::{PLACE_ASK, Place};
 use self::rebuild::Rebuilder;
 use self::warm::Warmer;
+use crate::archive::{self, Archivist};
 use crate::chain::{Chain, NEXT_ASK, Stored};
-use crate::effect::{Effect, Effects, SyncId};
+use crate::effect::{Disk, Effect, Effects, SyncId};
 use crate::keeper;
 use crate::message::{Answer, Cannot, Message};
 use crate::record::{Record, Shelf};
 use crate::seat::{self, Client, Seat, SeatStatus};
 use crate::time::{Now, Tick, ms};
+
+const SHELVED_BLOCKS_MIN: u64 = 1024;
 
 pub struct Config {
     pub genesis: Arc<Genesis>,
@@ -57,6 +61,8 @@ pub struct Options {
     pub witness: Option<VotingSecret>,
     /// Where others reach it. If the registry says otherwise, the peer corrects that.
     pub address: Option<Address>,
+    /// It leaves to others whatever would make its part of the archive larger.
+    pub archive_bytes_max: Option<u64>,
 }
 
 pub enum Input {
@@ -77,6 +83,7 @@ pub struct Done(pub(crate) Finished);
 
 pub(crate) enum Finished {
     Seat(seat::Done),
+    Archive(archive::Done),
     Headers(PeerKey, Vec<CertifiedHeader>),
     Served(Vec<(PeerKey, Message)>),
     Rebuilt(Box<rebuild::Rebuilt>),
@@ -98,12 +105,13 @@ pub struct Status {
     pub moved_at: Tick,
     /// The pool that makes the next block or, until that is known, the one that made the last.
     pub pool: Arc<Pool>,
-    /// How far it has got in checking and mending its shelf, unless it has finished.
+    /// How far it has got in checking and mending its shelf and its part of the archive, unless it has finished.
     pub mending: Option<Height>,
     pub seat: SeatStatus,
     /// Its entry in the registry, once that is known.
     pub enrolled: Option<Arc<Enrolled>>,
     pub seems_revoked: bool,
+    pub archive: archive::Status,
 }
 
 pub struct Node {
@@ -121,6 +129,9 @@ struct Roles {
     joiner: Joiner,
     place: Place,
     herald: Herald,
+    archivist: Archivist,
+    /// The last height below which the shelf was pruned.
+    pruned: Height,
     /// The last epoch whose pool the keeper was told of.
     keeper_epoch: Epoch,
 }
@@ -159,6 +170,8 @@ impl Node {
                 joiner: Joiner::default(),
                 place: Place::default(),
                 herald: Herald::default(),
+                archivist: Archivist::default(),
+                pruned: Height(0),
                 keeper_epoch: Epoch(0),
             },
             wake_at: now.tick,
@@ -179,9 +192,18 @@ impl Node {
             tip: self.chain.tip().clone(),
             moved_at: self.chain.moved_at,
             pool: self.chain.latest_pool().clone(),
-            mending: self.roles.rebuilder.mending().next().or(self.roles.mender.progress()),
+            mending: (self.roles.rebuilder.mending().next().or(self.roles.mender.progress())).or(self
+                .roles
+                .archivist
+                .is_mending()
+                .then_some(self.roles.pruned)),
             seat: self.roles.seat.status(),
             enrolled: self.roles.place.enrolled.clone(),
+            archive: archive::Status {
+                health: self.roles.place.archive,
+                bytes: self.chain.stored.shelf.archive().bytes(),
+                filling: self.roles.archivist.filling(),
+            },
             seems_revoked: self.roles.place.seems_revoked(),
         }
     }
@@ -223,6 +245,7 @@ impl Roles {
             }
             Input::Done(Done(Finished::Mended(headers))) => self.mender.mended(cx, headers),
             Input::Done(Done(Finished::Landmark(from, landmark))) => self.joiner.checked(cx, from, landmark),
+            Input::Done(Done(Finished::Archive(done))) => self.archivist.done(cx, done),
             Input::Leave => self.herald.leave(),
             Input::Rebuild(height) if height <= cx.federation().settings.origin => {
                 _ = rebuild::inherited(cx, height)
@@ -249,6 +272,13 @@ impl Roles {
             }
             Message::Relay(transaction) => herald::relay(cx, &self.seat.state().registry, from, transaction),
             Message::Filled(shards) if from == cx.me.key => self.herald.filled(&shards),
+            Message::Restore(shard, bookmark) if from == cx.me.key => {
+                self.archivist.restore(cx, shard, bookmark)
+            }
+            Message::Parcel(parcel) => self.archivist.hear_parcel(cx, parcel),
+            Message::Answer { id, answer, .. } if Archivist::asked(id) => {
+                self.archivist.hear(cx, from, id, answer)
+            }
             Message::Answer { id: JOIN_ASK, advance, answer } => self.joiner.hear(cx, from, advance, answer),
             Message::Answer { id: NEXT_ASK, answer: Answer::Far, .. } => {
                 self.joiner.turned_away(cx, from, true)
@@ -283,7 +313,8 @@ impl Roles {
                 (Answer::Headers(headers), _) => _ = self.mender.hear_headers(cx, headers.into_vec()),
                 _ => {}
             },
-            Message::Receipts { .. } | Message::TurnedBack(_) | Message::Filled(_) => {}
+            Message::Receipts { .. } | Message::TurnedBack(_) | Message::Filled(_) | Message::Restore(..) => {
+            }
         }
     }
 
@@ -302,8 +333,14 @@ impl Roles {
         let state = self.seat.fresh_state(cx.chain.tip().height.minus(place::STALE_BLOCKS));
         self.place.advance(cx, state);
         self.herald.advance(cx, &self.place);
-        if let Some(entry) = self.place.enrolled.as_ref().map(|enrolled| &enrolled.entry) {
-            self.mender.advance(cx, &self.rebuilder, entry);
+        let archived = cx.federation().settings.closing(self.place.archive.archived);
+        self.pruned = prune(cx, self.pruned, archived);
+        self.rebuilder.hand_over(cx, archived).into_iter().for_each(|height| self.archivist.rebuild(height));
+        if let Some(own) = &self.place.enrolled {
+            self.mender.advance(cx, &self.rebuilder, &own.entry, self.pruned);
+            for (vault, report, tries) in self.archivist.advance(cx, own, state) {
+                herald::tell(cx, &self.place, Action::Archive(vault, report), tries);
+            }
         }
         self.rebuilder.advance(cx);
         if has_moved {
@@ -312,4 +349,16 @@ impl Roles {
         let poll_at = cx.chain.poll(cx.now.tick, cx.out);
         cx.wake_by(poll_at);
     }
+}
+
+/// Returns how far the shelf is pruned now. Newcomers and sleepy clients need the headers since the last few
+/// landmarks, archived or not.
+fn prune(cx: &mut Context, pruned: Height, archived: Height) -> Height {
+    let settings = cx.federation().settings;
+    let lately = cx.chain.tip().height.minus((3 * settings.landmark_blocks()).max(SHELVED_BLOCKS_MIN));
+    let epoch = settings.epoch_of(archived.min(lately)).previous();
+    if settings.closing(epoch) > pruned {
+        cx.out.disk(Disk::Prune(settings.closing(epoch), epoch));
+    }
+    settings.closing(epoch)
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofs::registry::{Broker, Entry, Excerpt, Presence, Registry, Topic};
+use proofs::registry::{Broker, Entry, Excerpt, Health, Presence, Registry, Topic};
 use proofs::{Hash, Height, PeerId, PeerKey};
 
 use super::Context;
@@ -35,6 +35,8 @@ pub struct Enrolled {
 #[derive(Default)]
 pub struct Place {
     pub enrolled: Option<Arc<Enrolled>>,
+    /// As of the last registry that was read.
+    pub archive: Health,
     /// The height of the last registry that was read, and of the last change to the place by then.
     as_of: Height,
     changed: Height,
@@ -128,7 +130,7 @@ impl Place {
         let (id, peer) = found?;
         let (entry, broker) = (registry.entry(id)?, registry.broker(peer.broker)?);
         let changed = registry.place_changed(entry);
-        self.as_of = height;
+        (self.as_of, self.archive) = (height, registry.archive());
         let is_same =
             self.enrolled.as_ref().is_some_and(|old| old.broker == *broker) && changed == self.changed;
         if is_same {

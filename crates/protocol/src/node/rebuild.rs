@@ -20,6 +20,10 @@ use crate::time::{Tick, ms};
 const ASK_AGAIN: Duration = ms(700);
 /// Questions about pieces are numbered by their block's height, from here.
 const FIRST_ASK: u64 = 1 << 62;
+/// After this many tries, a block whose epoch has closed is looked for in the archive.
+const TRIES_MAX: u32 = 3;
+/// After this many, its seats seem to have gone, and our own pieces are done without if the archive has the block.
+const MENDING_TRIES_MAX: u32 = 32;
 
 /// Why a block is being rebuilt.
 #[derive(Clone, Copy, Debug, Default)]
@@ -34,6 +38,8 @@ struct Rebuilding {
     wanted: Wanted,
     gathering: Option<Gathering>,
     ask_at: Tick,
+    /// At how many heights it has been tried, and the last of them.
+    tries: (u32, Height),
 }
 
 struct Gathering {
@@ -70,11 +76,27 @@ impl Rebuilder {
         self.recoding.iter().chain(gathering).copied()
     }
 
+    /// Gives up the blocks that the archive is the better source of, and returns those that the keeper wants.
+    pub fn hand_over(&mut self, cx: &Context, archived: Height) -> Vec<Height> {
+        let is_for_archive = |height: &Height, each: &mut Rebuilding| {
+            let is_closed = cx.federation().settings.epoch_of(*height) < cx.chain.tip().epoch;
+            let has_failed = each.tries.0 > if each.gathering.is_some() { TRIES_MAX } else { 0 };
+            match each.wanted.to_mend {
+                true => *height <= archived && each.tries.0 > MENDING_TRIES_MAX,
+                false => *height <= archived || is_closed && has_failed,
+            }
+        };
+        let given = self.blocks.extract_if(.., is_for_archive);
+        given.filter(|(_, each)| each.wanted.by_keeper).map(|(height, _)| height).collect()
+    }
+
     pub fn advance(&mut self, cx: &mut Context) {
         for (height, rebuilding) in &mut self.blocks {
             if !cx.is_time(rebuilding.ask_at) {
                 continue;
             }
+            let (tip, (tries, last)) = (cx.chain.tip().height, rebuilding.tries);
+            rebuilding.tries = (tries + u32::from(last < tip), tip);
             rebuilding.ask_at = cx.wake_by(cx.now.tick + ASK_AGAIN);
             rebuilding.gathering = rebuilding.gathering.take().or_else(|| Gathering::start(cx, *height));
             if let Some(gathering) = &mut rebuilding.gathering {

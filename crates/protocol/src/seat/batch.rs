@@ -81,6 +81,14 @@ impl CheckedBatch {
         Self::new(Arc::new(batch), transactions, Vec::new())
     }
 
+    /// Stands in for a batch of an old block. It cannot be sent.
+    pub(crate) fn recalled(
+        id: BatchId,
+        (transactions, folds): (Vec<SignedTransaction>, Vec<FoldResult>),
+    ) -> Self {
+        Self { id, transactions, folds, ..Self::of(Height(0), Vec::new()) }
+    }
+
     fn new(batch: Arc<Batch>, transactions: Vec<SignedTransaction>, folds: Vec<FoldResult>) -> Self {
         // Signatures go into the block, so two batches that differ only in those must not share an id.
         let signed: Vec<_> = transactions.iter().map(|each| (each.id(), each.signature)).collect();

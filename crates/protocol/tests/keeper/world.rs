@@ -246,6 +246,8 @@ impl World {
                 let message = Message::Answer { id, advance: None, answer: Answer::Feed { height, feed } };
                 self.inputs.push_back((from, Input::Heard(SEAT, message)));
             }
+            // There is no archive here, so the blocks are all that there is to fall back on.
+            (_, Message::Restore(..)) => {}
             (_, message) => {
                 assert_eq!(Lane::of(&message, self.table().shards(), 1), Some(0));
                 if let Message::Ask { question: Question::Keeper(question), .. } = &message {

@@ -2,10 +2,15 @@
 //! whatever a crash or a power loss did to its files, it is held to its word.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use proofs::Leaf;
+use proofs::bundle::Bundle;
 use proofs::certificate::{BlockId, Statement};
+use proofs::codec::decode;
+use proofs::genesis::Settings;
 use proofs::pieces::{Gathered, Share};
+use proofs::{Epoch, Leaf};
+use protocol::archive::{Page, Pieces};
 use protocol::effect::Disk;
 use protocol::record::{Record, Shelf, Shelved};
 
@@ -97,6 +102,33 @@ impl Oracle {
                 Written::Vote(statement) => _ = stored.votes.insert(statement),
                 Written::Complete => {}
             }
+        }
+    }
+
+    /// Whatever the log calls archived must be in the archive on these honest disks, with no help from any seat.
+    pub fn audit_archive(&self, settings: Settings, archived: Epoch, honest: &[Arc<dyn Shelf>]) {
+        for epoch in Epoch(1).through(archived) {
+            let (bundle, opening) = (Bundle::Epoch(epoch), settings.closing(epoch.previous()).0 as usize);
+            let blocks = &self.log[opening + 1..][..settings.epoch_blocks as usize];
+            let mut gathered: Vec<_> =
+                blocks.iter().map(|block| Gathered::new(self.leaves[block].0.header.body)).collect();
+            for disk in honest.iter().map(|shelf| shelf.archive()) {
+                for volume in disk.volumes(bundle.vault(settings.shards), Some(bundle)) {
+                    let pages = (0..blocks.len())
+                        .filter_map(|first| Some((first, disk.read(volume, Page::Stripe(first as u32))?)));
+                    for (first, page) in pages {
+                        for (nth, share) in decode::<Pieces>(&page).expect("a page decodes") {
+                            gathered[first + usize::from(nth)]
+                                .add(share)
+                                .expect("an honest peer stores the right pieces");
+                        }
+                    }
+                }
+            }
+            assert!(
+                gathered.iter().all(|block| block.missing() == 0),
+                "honest archivists lack pieces of {bundle}"
+            );
         }
     }
 

@@ -57,6 +57,10 @@ impl Roll {
             Action::Leave => "action: leave",
             Action::Filled(_) => "action: filled",
             Action::Cosign(..) => "action: cosign",
+            Action::Archive(..) => {
+                assert!(self.peers.contains_key(signer), "a stranger reported on the archive");
+                "action: archive"
+            }
             other => panic!("no one in the simulation asks for {other:?}"),
         }
     }

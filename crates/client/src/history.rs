@@ -1,0 +1,123 @@
+//! The past: old blocks, all that was ever written to a key, and proofs that can be kept.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use proofs::body::Body;
+use proofs::codec::List;
+use proofs::log::{ConsistencyProof, Subtree};
+use proofs::provenance::{Provenance, ReceiptFile};
+use proofs::read::ProvenHistory;
+use proofs::row::Row;
+use proofs::transaction::TransactionId;
+use proofs::{CertifiedHeader, Epoch, Hash, Height, Key, Time};
+use protocol::keeper::{self, At};
+use protocol::message::{Answer, Cannot, Question};
+use tokio::time::Instant;
+
+use crate::ask::Pace;
+use crate::client::persist;
+use crate::remote::Remote;
+use crate::{Client, Error, Trouble};
+
+const BLOCKS_AT_ONCE: usize = 4;
+/// A federation may have no landmark, and no one can prove that.
+const LANDMARK_TIME_MAX: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Debug)]
+pub struct Written {
+    pub row: Row,
+    pub time: Time,
+    pub id: TransactionId,
+}
+
+impl Client {
+    /// A block with all that it holds, from its seats or from the archive.
+    pub async fn block(&self, height: Height) -> Result<(CertifiedHeader, Body), Error> {
+        let (core, deadline) = (&self.core, self.core.deadline());
+        let header = persist(deadline, || core.header(height, deadline)).await?;
+        persist(deadline, || core.body_of(&header, deadline)).await.map(|body| (header.clone(), body))
+    }
+
+    /// The heights at which `key` was written, as of `min_height` or later, with none left out.
+    pub async fn history(&self, key: &Key, min_height: Height) -> Result<ProvenHistory, Error> {
+        let (core, deadline) = (&self.core, self.core.deadline());
+        let at = At::AtLeast(min_height.max(core.height()));
+        persist(deadline, || core.history(key, at, deadline)).await
+    }
+
+    /// What the blocks at `heights` wrote to `key`, in order.
+    pub async fn writes(&self, key: &Key, heights: Vec<Height>) -> Result<Vec<Written>, Error> {
+        let mut blocks = stream::iter(heights).map(|height| self.block(height)).buffered(BLOCKS_AT_ONCE);
+        let mut writes = Vec::new();
+        while let Some((header, body)) = blocks.try_next().await? {
+            writes.extend(body.rows(header.height).filter(|row| row.key == *key).map(|row| {
+                let id = body.transactions[row.position.index as usize].transaction.id(self.genesis().id());
+                Written { row, time: header.time, id }
+            }));
+        }
+        Ok(writes)
+    }
+
+    /// A receipt for the last write to `key` in the block at `height`, if there is one.
+    pub async fn receipt(&self, key: &Key, height: Height) -> Result<Option<ReceiptFile>, Error> {
+        let (header, body) = self.block(height).await?;
+        let Some(row) = body.rows(height).filter(|row| row.key == *key).last() else { return Ok(None) };
+        Ok(Some(ReceiptFile { provenance: self.provenance(&header).await?, body, index: row.position.index }))
+    }
+
+    /// What shows that `block` is saved, to one who has only the genesis file.
+    pub async fn provenance(&self, block: &CertifiedHeader) -> Result<Provenance, Error> {
+        let (core, first) = (&self.core, CertifiedHeader::genesis(self.genesis()));
+        let (settings, deadline, first) = (core.settings(), core.deadline(), &first);
+        let ask = |from: Arc<Remote>| async move {
+            let answer = core.ask(&from, Question::Landmark { from: first.height }).await?.answer;
+            let Answer::Landmark { route, .. } = answer else { return Err(Trouble::OFF_THE_POINT) };
+            let found = route.ok_or(Trouble::Cannot(Cannot::NotHeld))?;
+            Ok((found.0.verify(self.genesis(), first, found.1.clone())?, Some(found)))
+        };
+        let found =
+            core.ask_members(Pace::Prompt, deadline.min(Instant::now() + LANDMARK_TIME_MAX), ask).await;
+        let ((mut last, landmark), mut epochs) = (found.unwrap_or((first.clone(), None)), Vec::new());
+        while last.height < block.height {
+            let epoch: Epoch = last.epoch.next();
+            last = core.header(block.height.min(settings.closing(epoch)), deadline).await?;
+            epochs.push((core.pool(epoch, deadline).await?.roster().clone(), last.sealed().clone()));
+        }
+
+        // Each header has the subtrees that end with it, and no one peer need have all of those headers.
+        let (old, new, mut wanted) = (block.id().log().0, last.id().log().0, Vec::new());
+        ConsistencyProof::prove(old, new, |subtree| {
+            wanted.push(subtree);
+            Some(Hash::ZERO)
+        });
+        let mut headers = vec![block.clone(), last];
+        let find = |headers: &[CertifiedHeader], subtree: Subtree| {
+            headers.iter().find_map(|header| header.leaf().subtree(subtree))
+        };
+        for subtree in wanted {
+            if find(&headers, subtree).is_none() {
+                headers.push(core.header(Height(subtree.end).previous(), core.deadline()).await?);
+            }
+        }
+        let tie =
+            ConsistencyProof::prove(old, new, |subtree| find(&headers, subtree)).ok_or(Error::NotHeld)?;
+        let epochs = List::new(epochs).map_err(|_| Error::NotHeld)?;
+        Ok(Provenance { landmark, epochs, leaf: block.leaf().clone(), tie })
+    }
+}
+
+impl crate::client::Core {
+    pub async fn history(&self, key: &Key, at: At, deadline: Instant) -> Result<ProvenHistory, Error> {
+        let question = |at| keeper::Question::History { key: key.clone(), at };
+        let check = |answer, table| match answer {
+            keeper::Answer::History(proof) => Ok(proof.check(table, key)?),
+            _ => Err(Trouble::OFF_THE_POINT),
+        };
+        Ok(self
+            .ask_keepers(self.shard(&key.folder_hash()), at, Pace::Slow, deadline, question, check)
+            .await?
+            .1)
+    }
+}

@@ -1,0 +1,129 @@
+//! Requests about the past.
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use proofs::{Epoch, Height};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::guard::Refusal;
+use super::shapes::{self, Content};
+use super::{Reply, Shared};
+
+/// Each block is rebuilt whole, so a page has only a few.
+const PAGE_BLOCKS: usize = 32;
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct History {
+    pub key: String,
+    /// The certified height up to which this is proved.
+    pub height: u64,
+    /// False only for a key that has been written in over 10,000 blocks. Its oldest writes are then left out.
+    pub complete: bool,
+    /// Whether the federation was founded with a value for this key.
+    pub imported: bool,
+    /// Oldest first.
+    pub writes: Vec<Written>,
+    /// Null on the last page. Otherwise ask again with this as `after`.
+    pub next: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Written {
+    pub height: u64,
+    /// The transaction's place in its block.
+    pub index: u32,
+    /// The block's time, in Unix milliseconds.
+    pub time: u64,
+    pub writer: String,
+    /// Null if the key was deleted.
+    pub value: Option<Content>,
+    pub id: String,
+}
+
+#[derive(Deserialize, IntoParams)]
+pub struct Page {
+    /// Start after this height.
+    after: Option<u64>,
+}
+
+#[derive(Deserialize, IntoParams)]
+pub struct Which {
+    /// The height of the write. Without it, the newest.
+    height: Option<u64>,
+}
+
+/// Who wrote what to a key, and when, with nothing left out.
+#[utoipa::path(
+    get,
+    path = "/v1/history/{*key}",
+    params(("key" = String, Path, example = "dock/ORD-17/2027-01-04/0800"), Page),
+    responses((status = 200, description = "One page", body = History))
+)]
+pub async fn history(
+    State(gateway): Shared,
+    Path(key): Path<String>,
+    Query(page): Query<Page>,
+) -> Reply<History> {
+    let (key, client) = (shapes::key(&key)?, gateway.client().await?);
+    let (proven, origin) = (client.history(&key, gateway.floor()).await?, gateway.origin());
+    let after = page.after.map_or(origin, Height).max(origin);
+    let later = &proven.heights()[proven.heights().partition_point(|height| *height <= after)..];
+    let writes = client.writes(&key, later.iter().copied().take(PAGE_BLOCKS).collect()).await?;
+    gateway.meet_writers(Vec::from_iter(writes.iter().map(|write| &write.row))).await?;
+    let shown = writes.iter().map(|client::Written { row, time, id }| Written {
+        height: row.position.height.0,
+        index: row.position.index,
+        time: time.0,
+        writer: gateway.broker_name(row.writer.broker),
+        value: row.value.as_ref().map(Into::into),
+        id: id.to_string(),
+    });
+    Ok(Json(History {
+        key: key.to_string(),
+        height: proven.height().0,
+        complete: proven.is_whole(),
+        imported: proven.heights().first().is_some_and(|first| *first <= origin),
+        writes: shown.collect(),
+        next: (later.len() > PAGE_BLOCKS).then(|| later[PAGE_BLOCKS - 1].0),
+    }))
+}
+
+/// A file that proves a write to anyone who has the genesis file. `harborline verify` checks it.
+#[utoipa::path(
+    get,
+    path = "/v1/receipts/{*key}",
+    params(("key" = String, Path, example = "dock/ORD-17/2027-01-04/0800"), Which),
+    responses((status = 200, description = "The file", content_type = "application/octet-stream"))
+)]
+pub async fn receipt(
+    State(gateway): Shared,
+    Path(key): Path<String>,
+    Query(which): Query<Which>,
+) -> Result<impl IntoResponse, Refusal> {
+    let (key, client) = (shapes::key(&key)?, gateway.client().await?);
+    let proven = client.history(&key, gateway.floor()).await?;
+    let none = || {
+        Refusal(
+            StatusCode::NOT_FOUND,
+            format!("no such write to {key} was made: its history shows those that were"),
+        )
+    };
+    let height = which.height.map(Height).or(proven.heights().last().copied());
+    let height =
+        height.filter(|height| gateway.origin() < *height && *height <= proven.height()).ok_or_else(none)?;
+    Ok((
+        [(CONTENT_TYPE, "application/octet-stream")],
+        client.receipt(&key, height).await?.ok_or_else(none)?.to_file(),
+    ))
+}
+
+impl super::Gateway {
+    /// The height of the rows that the federation was founded with.
+    fn origin(&self) -> Height {
+        self.config.genesis.federation().settings.closing(Epoch(0))
+    }
+}

@@ -1,0 +1,117 @@
+//! Runs old blocks again, to see that the seats decided each as the rules say.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use client::Client;
+use futures::{StreamExt, TryStreamExt, stream};
+use proofs::body::Body;
+use proofs::pool::Pool;
+use proofs::transaction::SignedTransaction;
+use proofs::{CertifiedHeader, Epoch, Genesis, Height};
+use protocol::ledger::State;
+use tokio::task::spawn_blocking;
+
+use crate::{home, roll};
+
+const BLOCKS_AT_ONCE: usize = 16;
+
+/// Replay blocks from the archive, and check every certificate, signature, outcome and root
+#[derive(Debug, Default, clap::Args)]
+#[command(after_help = "Examples:\n  harborline audit\n  harborline audit --from 4000 --to 5000")]
+pub struct Args {
+    /// The first block. Only from the very first can transactions be judged again; from any other, their outcomes
+    /// are checked against the certified headers [default: the first]
+    #[arg(long, value_name = "HEIGHT")]
+    pub from: Option<u64>,
+    /// The last block [default: the newest]
+    #[arg(long, value_name = "HEIGHT")]
+    pub to: Option<u64>,
+    /// The whole genesis file, for a peer that joined later and has only its front [default: the one in --dir]
+    #[arg(long, value_name = "FILE")]
+    pub genesis: Option<PathBuf>,
+    /// A peer's folder, or a test federation's
+    #[arg(long, env = "HARBORLINE_DIR", default_value = home::DIR_DEFAULT)]
+    pub dir: PathBuf,
+}
+
+struct Checked {
+    header: CertifiedHeader,
+    pool: Arc<Pool>,
+    body: Body,
+    signed: Vec<SignedTransaction>,
+}
+
+pub async fn run(args: &Args) -> Result<()> {
+    let (client, _) = roll::connect(&args.dir)?;
+    let (first, tip) =
+        (client.genesis().federation().settings.closing(Epoch(0)).next(), client.latest().await?);
+    let (from, to) = (args.from.map_or(first, Height), args.to.map_or(tip.height, Height));
+    ensure!(
+        first <= from && from <= to && to <= tip.height,
+        "choose blocks from {first} to {}, in order",
+        tip.height
+    );
+    let mut state = (from == first)
+        .then(|| whole_genesis(args, &client))
+        .transpose()?
+        .map(|genesis| Arc::new(State::genesis(&genesis)));
+
+    let (mut last, mut transactions) = (None, 0);
+    let mut blocks =
+        stream::iter(from.through(to)).map(|height| check(&client, height)).buffered(BLOCKS_AT_ONCE);
+    while let Some(Checked { header, pool, body, signed }) = blocks.try_next().await? {
+        let failed = || format!("the audit FAILED at block {}", header.height);
+        let follows = last.replace(header.id()).is_none_or(|last| last == header.leaf().parent());
+        ensure!(follows, "{}: it does not follow the block before", failed());
+        if let Some(state) = &mut state {
+            *state = state.replay(&pool, &header, &signed, &body).with_context(failed)?;
+        }
+        transactions += signed.len();
+    }
+    let how = match state {
+        Some(_) => {
+            "Every certificate and signature is good, and running them again gave the same outcomes and roots"
+        }
+        None => {
+            "Every certificate and signature is good, and every outcome is the certified one. None was judged again"
+        }
+    };
+    say!("The audit passed: blocks {from} to {to}, with {transactions} transactions. {how}.");
+    Ok(())
+}
+
+fn whole_genesis(args: &Args, client: &Client) -> Result<Genesis> {
+    let path = args.genesis.clone().unwrap_or(args.dir.join("genesis"));
+    let genesis = Genesis::from_file(&home::read(&path)?).with_context(|| {
+        format!("{} is not the whole genesis file: name a founder's with --genesis", path.display())
+    })?;
+    ensure!(genesis.id() == client.genesis().id(), "{} is another federation's", path.display());
+    Ok(genesis)
+}
+
+/// All that can be checked of a block without the ones before it.
+async fn check(client: &Client, height: Height) -> Result<Checked> {
+    let unfetched = || format!("the audit stopped, since block {height} cannot be fetched");
+    let (header, body) = client.block(height).await.with_context(unfetched)?;
+    let pool = client.committee(&header).await.with_context(unfetched)?.pool().clone();
+    let check = move || {
+        let federation = pool.federation().id;
+        let header = header.sealed().clone().verify(&pool)?;
+        let (committee, transactions) = (pool.committee(header.round), body.transactions.iter());
+        let leader = &pool.member(committee.leader()).voting;
+        ensure!(header.lot.is_by([leader], &committee.lot_digest()), "its lot is not its leader's");
+        let signed = SignedTransaction::verify_all(
+            federation,
+            transactions.map(|each| each.transaction.clone()).collect(),
+        );
+        ensure!(
+            body.outcomes(federation).tree().root() == header.outcomes,
+            "its outcomes are not its header's"
+        );
+        ensure!(body.code().coding() == header.body, "its pieces are not its header's");
+        Ok(Checked { header, pool, body, signed: signed.context("a transaction is badly signed")? })
+    };
+    spawn_blocking(check).await?.with_context(|| format!("the audit FAILED at block {height}"))
+}

@@ -1,0 +1,102 @@
+//! History, receipts and rows in bulk, and what is left of them when peers are destroyed.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::harness::{Federation, SLOT, eventually, has};
+
+/// Changes one bit in each of many places, one at a time. No such file may pass.
+fn refuses_every_forgery(federation: &Federation, name: &str) {
+    let true_words = federation.run(&format!("verify {name} --genesis genesis")).out;
+    let file = fs::read(federation.path(name)).unwrap();
+    let mut refused = 0;
+    for place in (0..40).map(|step| step * (file.len() - 1) / 39) {
+        let mut forged = file.clone();
+        forged[place] ^= 1;
+        fs::write(federation.path(name), forged).unwrap();
+        let ran = federation.run(&format!("verify {name} --genesis genesis"));
+        // A frontier that nothing is proved by, or a peer's spare field, may change and say nothing new.
+        assert!(ran.code == Some(1) || ran.out == true_words, "byte {place}: {ran:?}");
+        refused += usize::from(ran.code == Some(1));
+    }
+    assert!(refused >= 35, "only {refused} were refused");
+    fs::write(federation.path(name), file).unwrap();
+}
+
+#[test]
+fn the_past_can_be_shown_proved_and_carried_to_another_federation() {
+    let federation = Federation::start("--peers 4 --epoch-blocks 6 --shards 4 --keys 3000 --fold-period 4");
+    let (old, peers) = ("dock/past/000000003/0700", &federation.peers);
+    let first = peers[1].book(SLOT, "load L1");
+    peers[2].put(json!({SLOT: null, old: "moved"}));
+    federation.bench("run", "bookings --rate 50 --seconds 4 --brokers 4 --seed 1");
+    let last = peers[3].book(SLOT, "load L2");
+    eventually("the first write is archived", || {
+        let archived = peers[0].get("/v1/status")["archive"]["archived_epoch"].as_u64()?;
+        (6 * archived >= first["height"].as_u64()? && peers[0].height() >= last["height"].as_u64()?)
+            .then_some(())
+    });
+
+    let history = federation.run(&format!("history {SLOT} --json")).json(0);
+    has(&history, json!({"complete": true, "imported": false}));
+    let who_and_what = |write: &Value| json!([write["writer"], write["value"]]);
+    let writes: Value = history["writes"].as_array().unwrap().iter().map(who_and_what).collect();
+    assert_eq!(writes, json!([["b1", "load L1"], ["b2", null], ["b3", "load L2"]]));
+    has(&history["writes"][0], json!({"height": first["height"], "id": first["id"]}));
+    federation.run(&format!("history {old}")).says(0, "when the federation was founded");
+
+    federation.run(&format!("receipt {SLOT} receipt --height {}", first["height"])).says(0, "Saved");
+    federation.run("receipt dock/never/written receipt").says(1, "no such write");
+    federation.run("audit").says(0, "running them again gave the same outcomes");
+    federation.run("audit --from 2 --to 5").says(0, "blocks 2 to 5");
+    federation.run("export snapshot").says(0, "Verified");
+
+    let (mut federation, snapshot) = (federation, tempfile::NamedTempFile::new().unwrap());
+    federation.stop(rustix::process::Signal::TERM);
+    federation.run("verify receipt --genesis genesis").says(0, "broker b1 saved");
+    refuses_every_forgery(&federation, "receipt");
+    refuses_every_forgery(&federation, "snapshot");
+
+    fs::copy(federation.path("snapshot"), &snapshot).unwrap();
+    let heir = Federation::start(&format!("--shards 2 --import {}", snapshot.path().display()));
+    has(&heir.peers[0].get(&format!("/v1/keys/{SLOT}")), json!({"value": "load L2", "writer": "b3"}));
+    has(&heir.peers[0].get(&format!("/v1/keys/{old}")), json!({"value": "moved"}));
+    assert_eq!(heir.peers[0].get("/v1/folders/dock/past/000000100/")["rows"].as_array().unwrap().len(), 16);
+    let verify = format!("verify {} --genesis genesis", federation.path("receipt").display());
+    heir.run(&verify).says(1, "proves nothing");
+}
+
+#[test]
+fn imported_rows_outlive_every_keeper_of_their_shard() {
+    let mut rows = tempfile::NamedTempFile::new().unwrap();
+    let row = |number| {
+        json!({"key": format!("dock/old/{number}"), "value": format!("{number:>500}")}).to_string() + "\n"
+    };
+    std::io::Write::write_all(&mut rows, (0..4000).map(row).collect::<String>().as_bytes()).unwrap();
+    let flags =
+        format!("--peers 8 --keepers 2 --shards 1 --epoch-blocks 4 --import {}", rows.path().display());
+    let federation = Federation::start(&flags);
+    let peers = &federation.peers;
+    eventually("the rows are archived", || {
+        (peers[0].get("/v1/status")["archive"]["snapshots"] == 1).then_some(())
+    });
+    let written = peers[0].put(json!({"dock/old/7": "newer than the snapshot"}));
+
+    let (keepers, others): (Vec<_>, Vec<_>) =
+        peers.iter().partition(|peer| peer.get("/v1/status")["shards"] == json!([0]));
+    assert_eq!(keepers.len(), 2);
+    for keeper in keepers {
+        keeper.kill();
+        fs::remove_dir_all(&keeper.data).unwrap();
+    }
+    eventually("another peer serves the shard", || {
+        // Blocks that have something to do come sooner, and it takes blocks for the dead to be missed.
+        others[0].put(json!({format!("@{}/busy/key", others[0].broker): "work"}));
+        let mut statuses = others.iter().map(|peer| peer.get("/v1/status"));
+        statuses.any(|status| status["shards"] == json!([0]) && status["serving"] == true).then_some(())
+    });
+    has(&others[0].read("dock/old/7", &written), json!({"value": "newer than the snapshot"}));
+    has(&others[0].read("dock/old/3999", &written), json!({"value": format!("{:>500}", 3999)}));
+    federation.run("export snapshot").says(0, "all 4001 keys");
+}

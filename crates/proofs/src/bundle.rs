@@ -1,0 +1,198 @@
+//! What the archive holds: an epoch's blocks or a shard's snapshot, as items that are each cut into 200 pieces.
+//!
+//! A bundle's contents commit to every piece of every item, and the log commits to the contents. So a piece can be
+//! checked by itself, whoever sends it. Every archivist keeps the contents whole.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::certificate::Aggregate;
+use crate::codec::List;
+use crate::pieces::Coding;
+use crate::pool::{Pool, Roster};
+use crate::table::EntryProof;
+use crate::{
+    BadProof, Descendant, Epoch, Federation, Hash, Header, Height, Leaf, SealedHeader, Shard, Shards,
+};
+
+/// Items travel and rest in stripes: as many together as these allow, or a larger one alone.
+pub const STRIPE_ITEMS_MAX: usize = 64;
+const STRIPE_BYTES: u64 = 1 << 20;
+
+pub const CHUNKS_MAX: usize = 1 << 14;
+const CHUNK_BYTES_MAX: u32 = 2 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Bundle {
+    /// Its items are the blocks' bodies, in the pieces that their headers commit to.
+    Epoch(Epoch),
+    /// Its items are the chunks of one of the shard's trees. It is known by the block that asked for it.
+    Snapshot(Shard, Height),
+}
+
+/// A claim about what a bundle holds.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Contents {
+    Epoch {
+        /// The block before the first, which names the roster.
+        opening: Box<Leaf>,
+        roster: Roster,
+        blocks: List<(Header, Aggregate, Option<Box<Descendant>>), { 1 << 20 }>,
+    },
+    Snapshot {
+        entry: Box<EntryProof>,
+        chunks: List<Coding, CHUNKS_MAX>,
+    },
+}
+
+/// Contents that the log commits to. It does not commit to their votes, of which there can be many good sets.
+#[derive(Debug)]
+pub struct Catalog {
+    bundle: Bundle,
+    contents: Contents,
+    pool: Option<Arc<Pool>>,
+    codings: Vec<Coding>,
+    stripes: Vec<Range<u32>>,
+}
+
+impl Bundle {
+    /// There is a vault for each shard. It takes that shard's snapshots, and its turn at the epochs.
+    pub fn vault(self, shards: Shards) -> Shard {
+        match self {
+            Self::Epoch(epoch) => Shard((epoch.previous().0 as usize % shards.count()) as u16),
+            Self::Snapshot(shard, _) => shard,
+        }
+    }
+}
+
+impl std::fmt::Display for Bundle {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Epoch(epoch) => write!(f, "epoch {epoch}"),
+            Self::Snapshot(shard, _) => write!(f, "the snapshot of shard {shard}"),
+        }
+    }
+}
+
+impl Contents {
+    pub fn of_epoch(opening: Leaf, roster: Roster, headers: impl IntoIterator<Item = SealedHeader>) -> Self {
+        let blocks = headers.into_iter().map(|sealed| (sealed.leaf.header, sealed.votes, sealed.descendant));
+        Self::Epoch { opening: opening.into(), roster, blocks: List::first_of(blocks) }
+    }
+
+    /// What the registry knows the bundle by. An epoch's is the log's root at its closing block.
+    pub fn digest(&self) -> Hash {
+        match self {
+            Self::Epoch { opening, blocks, .. } => {
+                blocks.iter().fold(opening.after(), |log, (header, ..)| log.with(header.leaf_hash())).root()
+            }
+            Self::Snapshot { .. } => Hash::of("snapshot", self),
+        }
+    }
+
+    pub fn check(self, federation: Federation, bundle: Bundle, digest: Hash) -> Result<Catalog, BadProof> {
+        let settings = federation.settings;
+        let (pool, codings): (_, Vec<_>) = match (&self, bundle) {
+            (Self::Epoch { opening, roster, blocks }, Bundle::Epoch(epoch)) => {
+                let is_that_epoch = opening.is_well_formed()
+                    && opening.header.height == settings.closing(epoch.previous())
+                    && blocks.len() as u64 == settings.epoch_blocks;
+                BadProof::unless(is_that_epoch, "these are not that epoch's blocks")?;
+                let pool = Pool::new(federation, roster.clone());
+                BadProof::unless(
+                    opening.header.next_pool == Some(pool.digest()),
+                    "the log names another pool",
+                )?;
+                (Some(pool), blocks.iter().map(|(header, ..)| header.body).collect())
+            }
+            (Self::Snapshot { entry, chunks }, Bundle::Snapshot(shard, since)) => {
+                let is_that_shard = entry.shard == shard && entry.height >= since && !chunks.is_empty();
+                BadProof::unless(is_that_shard, "this is not that shard's snapshot")?;
+                BadProof::unless(
+                    chunks.iter().all(|chunk| chunk.len <= CHUNK_BYTES_MAX),
+                    "a chunk is too large",
+                )?;
+                (None, chunks.to_vec())
+            }
+            _ => return Err(BadProof("the contents are of another kind of bundle")),
+        };
+        BadProof::unless(self.digest() == digest, "the log names other contents")?;
+        Ok(Catalog { bundle, contents: self, pool, stripes: stripes(&codings), codings })
+    }
+}
+
+fn stripes(codings: &[Coding]) -> Vec<Range<u32>> {
+    let (mut stripes, mut bytes) = (Vec::<Range<u32>>::new(), 0);
+    for (item, coding) in (0..).zip(codings) {
+        bytes += u64::from(coding.len);
+        match stripes.last_mut().filter(|last| last.len() < STRIPE_ITEMS_MAX && bytes <= STRIPE_BYTES) {
+            Some(last) => last.end += 1,
+            None => {
+                stripes.push(item..item + 1);
+                bytes = coding.len.into();
+            }
+        }
+    }
+    stripes
+}
+
+impl Catalog {
+    pub fn bundle(&self) -> Bundle {
+        self.bundle
+    }
+
+    pub fn contents(&self) -> &Contents {
+        &self.contents
+    }
+
+    /// The pool that made an epoch's blocks.
+    pub fn pool(&self) -> Option<&Arc<Pool>> {
+        self.pool.as_ref()
+    }
+
+    /// What a snapshot's keeper claims that it is of.
+    pub fn entry(&self) -> Option<&EntryProof> {
+        if let Contents::Snapshot { entry, .. } = &self.contents { Some(entry) } else { None }
+    }
+
+    /// Each stripe's items. There is at least one.
+    pub fn stripes(&self) -> &[Range<u32>] {
+        &self.stripes
+    }
+
+    pub fn stripe_of(&self, item: u32) -> Option<Range<u32>> {
+        self.stripes.get(self.stripes.partition_point(|stripe| stripe.end <= item)).cloned()
+    }
+
+    /// `items` must be one of the stripes.
+    pub fn codings(&self, items: &Range<u32>) -> &[Coding] {
+        &self.codings[items.start as usize..items.end as usize]
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.codings.iter().map(|coding| u64::from(coding.len)).sum()
+    }
+
+    /// An epoch's blocks, with votes that are yet to be checked.
+    pub fn headers(&self) -> impl Iterator<Item = SealedHeader> {
+        let (mut log, blocks) = match &self.contents {
+            Contents::Epoch { opening, blocks, .. } => (opening.after(), &blocks[..]),
+            Contents::Snapshot { .. } => Default::default(),
+        };
+        blocks.iter().cloned().map(move |(header, votes, descendant)| {
+            let after = log.with(header.leaf_hash());
+            SealedHeader {
+                leaf: Leaf { header, before: std::mem::replace(&mut log, after) },
+                votes,
+                descendant,
+            }
+        })
+    }
+
+    pub fn check_votes(&self) -> Result<(), BadProof> {
+        let Some(pool) = &self.pool else { return Ok(()) };
+        self.headers().try_for_each(|sealed| sealed.verify(pool).map(drop))
+    }
+}

@@ -1,0 +1,174 @@
+//! The log's record of the archive: who holds which pieces of what.
+//!
+//! Bundles are filed in a fixed number of vaults, and it is vaults that have archivists, so the record grows by one
+//! hash an epoch. A vault has 200 places, and the holder of place `p` keeps piece `p` of everything in it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::{Entry, Registry};
+use crate::bundle::Bundle;
+use crate::codec::List;
+use crate::committee::{SEATS, Seats};
+use crate::{Epoch, Hash, Height, PeerId, Shard, Shards};
+
+pub(super) const POSTS_MAX: usize = 4 * SEATS;
+/// Audits and inspections are made by a panel of this many places, of which most must agree.
+pub(super) const PANEL: usize = 20;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Vault {
+    /// Those that have not been relieved share out the places between them.
+    pub posts: List<Post, POSTS_MAX>,
+    /// The digests of its epochs, oldest first.
+    pub(super) epochs: List<Hash, { (1 << 24) - 1 }>,
+    /// How many of them a quorum of places has held.
+    pub safe: u32,
+    /// The newest snapshot that a quorum has held, and a panel has found to be right.
+    pub snapshot: Option<(Height, Hash)>,
+    pub renewal: Option<Renewal>,
+    /// When the last audit began, and which of its panel have reported.
+    pub audit: Option<(Height, Seats)>,
+    /// How many places hold all that is safe, with a holder who is present and has not failed its audits.
+    pub(super) sound: u8,
+}
+
+/// The places that one peer was given at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Post {
+    pub peer: PeerId,
+    pub since: Height,
+    pub places: Seats,
+    /// It holds this many of the vault's epochs, from the first.
+    pub epochs: u32,
+    pub has_snapshot: bool,
+    pub has_renewal: bool,
+    /// Its places have gone to others. It keeps what it has until they have it too.
+    pub is_relieved: bool,
+    /// How many of the last audit's panel it failed, and whether it failed most of the one before.
+    pub(super) faults: (u8, bool),
+    /// Since when it has lacked something, and made no progress.
+    pub(super) stalled: Option<Height>,
+}
+
+/// A snapshot that one of the shard's keepers has been asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Renewal {
+    pub keeper: PeerId,
+    pub since: Height,
+    pub digest: Option<Hash>,
+}
+
+/// A line in a peer's entry, which tells it when to look at a vault again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Duty {
+    pub vault: Shard,
+    /// Not counting those of which it has been relieved.
+    pub places: u8,
+    /// The low bits of the height at which the vault last had news for this peer.
+    pub(super) called: u32,
+}
+
+/// What a peer tells the log about a vault.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Report {
+    /// All of the pieces for the post that it got at that height have been checked, and are on its disk.
+    Held { post: Height, epochs: u32, snapshots: List<Height, 2> },
+    /// From the keeper that was asked for the snapshot at that height: the digest of its contents.
+    Snapshot(Height, Hash),
+    /// From the panel of the audit that began at that height: the places that could not show a piece.
+    Faults(Height, Seats),
+}
+
+/// How the whole archive stands. Every excerpt shows it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Health {
+    /// Every epoch up to this one is safe, so its seats may drop their pieces.
+    pub archived: Epoch,
+    /// The fewest sound places in a vault that has anything safe. It takes 50 to read one.
+    pub weakest: Option<u8>,
+    pub repairing: u16,
+    pub snapshots: u16,
+    pub(super) renewals: u16,
+    /// Whether there are rows that no block wrote.
+    pub(super) began_with_rows: bool,
+}
+
+/// The places that inspect the snapshot, or make the audit, that began at `since`.
+pub fn panel(since: Height) -> Seats {
+    let step = SEATS / PANEL;
+    (Hash::of("panel", &since).number() as usize % step..SEATS).step_by(step).collect()
+}
+
+fn order(epoch: Epoch, shards: Shards) -> Option<u32> {
+    Some(epoch.0.checked_sub(1)? / shards.count() as u32)
+}
+
+impl Duty {
+    /// When it was last called. `entry` is the one that has it.
+    pub fn called(&self, entry: &Entry) -> Height {
+        entry.changed.minus((entry.changed.0 as u32).wrapping_sub(self.called).into())
+    }
+}
+
+impl Vault {
+    pub fn epochs(&self) -> u32 {
+        self.epochs.len() as u32
+    }
+
+    /// Its epoch that has `order` others before it. `own` is this vault's number.
+    pub fn epoch(own: Shard, order: u32, shards: Shards) -> Bundle {
+        Bundle::Epoch(Epoch(order * shards.count() as u32 + u32::from(own.0) + 1))
+    }
+
+    /// The digest of `bundle`, which belongs in this vault, if it is there.
+    pub fn digest(&self, bundle: Bundle, shards: Shards) -> Option<Hash> {
+        match bundle {
+            Bundle::Epoch(epoch) => self.epochs.get(order(epoch, shards)? as usize).copied(),
+            Bundle::Snapshot(_, since) => {
+                self.snapshots().find(|(at, _)| *at == since).map(|(_, digest)| digest)
+            }
+        }
+    }
+
+    /// The safe one, and then its renewal.
+    pub fn snapshots(&self) -> impl Iterator<Item = (Height, Hash)> + use<> {
+        self.snapshot
+            .into_iter()
+            .chain(self.renewal.and_then(|renewal| Some((renewal.since, renewal.digest?))))
+    }
+
+    pub fn is_safe(&self, bundle: Bundle, shards: Shards) -> bool {
+        match bundle {
+            Bundle::Epoch(epoch) => order(epoch, shards).is_some_and(|order| order < self.safe),
+            Bundle::Snapshot(_, since) => self.snapshot.is_some_and(|(at, _)| at == since),
+        }
+    }
+
+    /// Whether `post` has said that it holds `bundle`.
+    pub fn holds(&self, post: &Post, bundle: Bundle, shards: Shards) -> bool {
+        match bundle {
+            Bundle::Epoch(epoch) => order(epoch, shards).is_some_and(|order| order < post.epochs),
+            _ if self.is_safe(bundle, shards) => post.has_snapshot,
+            Bundle::Snapshot(..) => post.has_renewal,
+        }
+    }
+
+    pub fn peers(&self) -> impl Iterator<Item = PeerId> {
+        self.posts.iter().map(|post| post.peer).chain(self.renewal.map(|renewal| renewal.keeper))
+    }
+}
+
+impl Registry {
+    pub fn vault(&self, vault: Shard) -> Option<&Vault> {
+        self.rows.vaults.get(vault.0.into())
+    }
+
+    pub fn archive(&self) -> Health {
+        self.rows.head.archive
+    }
+
+    pub(super) fn is_safe(&self, epoch: Epoch, shards: Shards) -> bool {
+        let bundle = Bundle::Epoch(epoch);
+        self.vault(bundle.vault(shards)).is_some_and(|vault| vault.is_safe(bundle, shards))
+    }
+}

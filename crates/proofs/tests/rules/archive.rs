@@ -1,0 +1,206 @@
+//! The log's rules for the archive: what is safe, who is replaced, and when.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use fixtures::{Log, found};
+use harborline_proofs::bundle::{Bundle, Contents};
+use harborline_proofs::codec::List;
+use harborline_proofs::committee::Seats;
+use harborline_proofs::genesis::Settings;
+use harborline_proofs::registry::{Action, Deed, Post, Registry, Report, Vault, panel};
+use harborline_proofs::{CertifiedHeader, Epoch, Hash, Height, Leaf, PeerId, Shard, Shards};
+
+const VAULT: Shard = Shard(0);
+
+/// A registry with one vault, moved on block by block.
+struct Archive {
+    registry: Registry,
+    settings: Settings,
+    last: Leaf,
+    dead: BTreeSet<PeerId>,
+    /// Whether those who are alive say that they hold every epoch.
+    is_diligent: bool,
+}
+
+impl Archive {
+    /// The first epoch has closed, and no one has reported.
+    fn new(brokers: &[(u32, u32)]) -> Self {
+        let settings =
+            Settings { shards: Shards::new(1).unwrap(), presence_epochs: 2, ..fixtures::settings() };
+        let genesis = found(brokers, settings);
+        let (registry, last) =
+            ((**genesis.registry()).clone(), CertifiedHeader::genesis(&genesis).leaf().clone());
+        let mut archive = Self { registry, settings, last, dead: BTreeSet::new(), is_diligent: false };
+        archive.idle(9);
+        archive
+    }
+
+    fn vault(&self) -> Vault {
+        self.registry.vault(VAULT).cloned().unwrap_or_default()
+    }
+
+    fn block(&mut self, reports: impl IntoIterator<Item = (PeerId, Report)>) {
+        let (height, vault) = (self.last.header.height, self.vault());
+        let is_alive = |id: &PeerId| !self.dead.contains(id);
+        let held = vault
+            .posts
+            .iter()
+            .filter(|post| self.is_diligent && is_alive(&post.peer) && post.epochs < vault.epochs());
+        let reports = reports.into_iter().chain(held.map(|post| holds(post, vault.epochs(), None)));
+        let heartbeats =
+            self.registry.peers().map(|(id, _)| id).filter(|id| height.0 % 8 == 1 && is_alive(id));
+        let heartbeats = heartbeats.map(|id| (id, Action::Present(self.last.header.epoch)));
+        let deed = |(id, action)| Deed {
+            signer: self.registry.peer(id).unwrap().key,
+            read_height: height,
+            action: Arc::new(action),
+        };
+        let deeds: Vec<_> = reports
+            .map(|(id, report)| (id, Action::Archive(VAULT, report)))
+            .chain(heartbeats)
+            .map(deed)
+            .collect();
+        self.registry = self.registry.next(self.settings, &self.last, self.last.header.time, &deeds);
+        self.last.before = self.last.after();
+        let header = &mut self.last.header;
+        (header.height, header.epoch) = (height.next(), self.settings.epoch_of(height.next()));
+        header.lot.0[..8].copy_from_slice(&height.0.to_le_bytes());
+    }
+
+    fn idle(&mut self, blocks: u64) {
+        (0..blocks).for_each(|_| self.block([]));
+    }
+
+    fn work(&mut self, blocks: u64) {
+        self.is_diligent = true;
+        self.idle(blocks);
+    }
+
+    fn serving(&self) -> Vec<Post> {
+        self.vault().posts.iter().copied().filter(|post| !post.is_relieved).collect()
+    }
+
+    fn places_of(&self, is_counted: impl Fn(PeerId) -> bool) -> usize {
+        self.serving().iter().filter(|post| is_counted(post.peer)).map(|post| post.places.count()).sum()
+    }
+}
+
+fn holds(post: &Post, epochs: u32, snapshot: Option<Height>) -> (PeerId, Report) {
+    (post.peer, Report::Held { post: post.since, epochs, snapshots: List::first_of(snapshot) })
+}
+
+#[test]
+fn an_epoch_is_safe_at_134_places_and_no_sooner() {
+    let mut archive = Archive::new(&[(1, 1); 200]);
+    let posts = archive.serving();
+    assert_eq!(posts.len(), 200);
+    // A second word counts once, a word for no post not at all, and no one holds what is yet to come.
+    let twice = posts[..133].iter().chain(&posts[..133]).map(|post| holds(post, 9, None));
+    let unknown = Report::Held { post: Height(3), epochs: 1, snapshots: List::default() };
+    archive.block(twice.chain([(posts[133].peer, unknown)]));
+    assert_eq!(archive.registry.archive().archived, Epoch(0));
+    archive.block([holds(&posts[133], 1, None)]);
+    archive.idle(16);
+    assert_eq!(archive.registry.archive().archived, Epoch(1));
+}
+
+#[test]
+fn places_follow_stake_however_many_peers_a_broker_has() {
+    let archive = Archive::new(&[(5, 1), (3, 2), (2, 60)]);
+    let of = |broker| archive.places_of(|id| archive.registry.peer(id).unwrap().broker.0 == broker);
+    assert_eq!([0, 1, 2].map(of), [100, 60, 40]);
+}
+
+#[test]
+fn absence_is_waited_out_until_30_places_are_weak_and_no_one_is_let_go_before_its_heirs_are_full() {
+    let mut archive = Archive::new(&[(1, 1); 200]);
+    archive.work(2);
+    archive.dead = (0..29).map(PeerId).collect();
+    archive.work(60);
+    assert_eq!((archive.places_of(|id| id.0 < 29), archive.registry.archive().weakest), (29, Some(171)));
+
+    archive.dead.insert(PeerId(29));
+    while archive.places_of(|id| id.0 < 30) > 0 {
+        assert!(archive.last.header.height < Height(120), "nothing is repaired");
+        archive.work(1);
+    }
+    archive.is_diligent = false;
+    archive.idle(4);
+    let relieved = |archive: &Archive| archive.vault().posts.iter().filter(|post| post.is_relieved).count();
+    assert_eq!((relieved(&archive), archive.registry.archive().repairing), (30, 1));
+    archive.work(2);
+    assert_eq!((relieved(&archive), archive.registry.archive().weakest), (0, Some(200)));
+    assert!(archive.registry.entry(PeerId(0)).unwrap().duties.is_empty());
+}
+
+#[test]
+fn those_who_never_leave_gain_no_places_by_it() {
+    let mut archive = Archive::new(&[(1, 12); 5]);
+    let is_stayer = |id: PeerId| id.0 < 12;
+    for generation in 0..8 {
+        archive.dead.extend((12..60).filter(|id| id % 12 == generation).map(PeerId));
+        archive.work(32);
+    }
+    assert!(archive.places_of(|id| archive.dead.contains(&id)) < 30);
+    assert_eq!(archive.places_of(is_stayer), 40);
+}
+
+#[test]
+fn it_takes_most_of_a_panel_in_two_audits_running_to_replace_a_holder() {
+    let mut archive = Archive::new(&[(1, 1); 200]);
+    archive.work(2);
+    let accused: Seats = (0..40).collect();
+    let audit = |archive: &mut Archive, accusers| {
+        let before = archive.vault().audit.map(|(since, _)| since);
+        while archive.vault().audit.map(|(since, _)| since) == before {
+            archive.work(1);
+        }
+        let since = archive.vault().audit.unwrap().0;
+        let (on, off): (Vec<_>, Vec<_>) =
+            archive.serving().into_iter().partition(|post| (post.places & panel(since)).count() > 0);
+        let voices = on[..accusers].iter().chain(&on[..accusers]).chain(&off);
+        archive.block(voices.map(|post| (post.peer, Report::Faults(since, accused))));
+        archive.vault().posts.iter().filter(|post| post.is_relieved).count()
+    };
+    assert_eq!([10, 10, 11, 0, 11, 11].map(|accusers| audit(&mut archive, accusers)), [0, 0, 0, 0, 0, 40]);
+}
+
+#[test]
+fn a_snapshot_is_safe_only_once_most_of_its_panel_holds_it() {
+    let mut archive = Archive::new(&[(1, 1); 200]);
+    archive.work(32 * 8);
+    let renewal = archive.vault().renewal.unwrap();
+    let made = |digest| Report::Snapshot(renewal.since, Hash([digest; 32]));
+    archive.block([
+        (PeerId((renewal.keeper.0 + 1) % 200), made(1)),
+        (renewal.keeper, made(2)),
+        (renewal.keeper, made(3)),
+    ]);
+    let (on, off): (Vec<_>, Vec<_>) =
+        archive.serving().into_iter().partition(|post| (post.places & panel(renewal.since)).count() > 0);
+    archive.block(on[..10].iter().chain(&off).map(|post| holds(post, 0, Some(renewal.since))));
+    assert_eq!(archive.vault().snapshot, None);
+    archive.block([holds(&on[10], 0, Some(renewal.since))]);
+    assert_eq!(archive.vault().snapshot, Some((renewal.since, Hash([2; 32]))));
+}
+
+#[test]
+fn no_change_to_an_epochs_contents_goes_unnoticed() {
+    let mut log =
+        Log::new(found(&[(1, 1); 2], Settings { epoch_blocks: 2, crew: 1, ..fixtures::settings() }));
+    log.idle(5);
+    let (federation, bundle) = (log.genesis.federation(), Bundle::Epoch(Epoch(2)));
+    let digest =
+        log.tip.registry.vault(Shard(1)).unwrap().digest(bundle, federation.settings.shards).unwrap();
+    let contents = Contents::of_epoch(
+        log.sealed(2).leaf,
+        log.pool(3).roster().clone(),
+        [3, 4].map(|height| log.sealed(height)),
+    );
+    let passes = |contents: Contents| {
+        contents.check(federation, bundle, digest).and_then(|catalog| catalog.check_votes()).is_ok()
+    };
+    assert!(passes(contents.clone()));
+    assert_eq!(fixtures::damaged(&contents).filter(|contents| passes(contents.clone())).count(), 0);
+}

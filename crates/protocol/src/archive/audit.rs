@@ -1,0 +1,61 @@
+//! One panel member's part in an audit: it asks every holder for its pieces of a stripe of its own choosing.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use proofs::bundle::Catalog;
+use proofs::committee::Seats;
+use proofs::registry::Post;
+use proofs::{Contact, PeerKey};
+
+use super::fill::are_whole;
+use super::view::View;
+use super::{Pieces, Question, fetch};
+use crate::message::AskId;
+use crate::node::Context;
+use crate::time::{Tick, ms};
+
+/// A holder that is busy or restarting is asked this often, this far apart.
+const TRIES: u8 = 3;
+const PATIENCE: Duration = ms(3000);
+
+pub struct Audit {
+    pub id: AskId,
+    catalog: Arc<Catalog>,
+    items: Range<u32>,
+    /// The posts that have yet to pass.
+    doubted: Vec<(Contact, Post)>,
+    tries: u8,
+    ask_at: Tick,
+}
+
+impl Audit {
+    pub fn new(cx: &mut Context, id: AskId, view: &View, catalog: Arc<Catalog>) -> Self {
+        let items = cx.pick(catalog.stripes()).expect("a bundle has a stripe").clone();
+        let holders =
+            view.vault.posts.iter().filter(|post| !post.is_relieved && view.holds(post, catalog.bundle()));
+        let doubted = holders.filter_map(|post| Some((view.present(post.peer)?.clone(), *post))).collect();
+        Self { id, catalog, items, doubted, tries: 0, ask_at: cx.now.tick }
+    }
+
+    /// The places that have failed, once that is known.
+    pub fn advance(&mut self, cx: &mut Context) -> Option<Seats> {
+        let is_over = self.doubted.is_empty() || cx.is_time(self.ask_at) && self.tries == TRIES;
+        if !is_over && cx.is_time(self.ask_at) {
+            (self.tries, self.ask_at) = (self.tries + 1, cx.wake_by(cx.now.tick + PATIENCE));
+            let mut peers: Vec<_> = self.doubted.iter().map(|(peer, _)| peer.clone()).collect();
+            peers.sort_by_key(|peer| peer.key);
+            peers.dedup();
+            let (first, count) = (self.items.start, self.items.len() as u8);
+            fetch::ask(cx, peers, self.id, Question::Pieces { bundle: self.catalog.bundle(), first, count });
+        }
+        is_over.then(|| self.doubted.iter().flat_map(|(_, post)| post.places.iter()).collect())
+    }
+
+    pub fn hear(&mut self, from: PeerKey, pieces: &Pieces) {
+        self.doubted.retain(|(peer, post)| {
+            peer.key != from || !are_whole(pieces, &self.catalog, &self.items, post.places)
+        });
+    }
+}

@@ -1,0 +1,323 @@
+//! All that one vault wants of this peer: to free what is no longer its own, to fill its posts, to make a snapshot
+//! and to audit the others. It says what it has done until the vault's record shows that.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use proofs::bundle::{Bundle, Contents};
+use proofs::codec::{List, decode};
+use proofs::committee::Seats;
+use proofs::registry::{Post, Report, Vault, panel};
+use proofs::{Hash, Height, PeerId, Shard};
+
+use super::audit::Audit;
+use super::disk::{Disk, Page, Volume};
+use super::fill::{Filling, Step};
+use super::snapshot::Commission;
+use super::view::View;
+use super::{Done, Tools};
+use crate::effect::Effect;
+use crate::keeper;
+use crate::ledger::State;
+use crate::node::Context;
+use crate::time::{Tick, ms};
+
+/// How long a report gets to reach the log.
+const REPORT_BLOCKS: u64 = 4;
+/// While there is more to fill, progress is reported this seldom.
+const PROGRESS_BLOCKS: u64 = 32;
+const LOOK_AGAIN: Duration = ms(500);
+
+/// What one post has been seen to have on disk, since this peer started.
+#[derive(Default)]
+pub struct Held {
+    epochs: u32,
+    snapshots: Vec<Height>,
+}
+
+/// A vault's posts, by the height at which each was given.
+pub type Holdings = BTreeMap<Height, Held>;
+
+pub struct Chore {
+    number: Shard,
+    /// The height of the call that this answers.
+    pub called: Height,
+    pub progressed: Tick,
+    pub is_working: bool,
+    view: Option<Arc<View>>,
+    swept: Height,
+    filling: Option<Filling>,
+    snapshot: Making,
+    audited: Option<Bundle>,
+    pub audit: Option<Audit>,
+    faults: Option<(Height, Seats)>,
+    /// When it last reported, and how often it has.
+    reported: (Height, u32),
+}
+
+#[derive(Default)]
+struct Making {
+    commission: Weak<Commission>,
+    look_at: Tick,
+    made: Option<(Height, Hash)>,
+}
+
+pub enum Outcome {
+    Swept,
+    Filled(Step),
+    Looked(Height, Option<Hash>),
+}
+
+impl Chore {
+    pub fn new(number: Shard, called: Height, now: Tick) -> Self {
+        let (view, swept, filling, snapshot, audited, audit, faults, reported) = Default::default();
+        Self {
+            number,
+            called,
+            progressed: now,
+            is_working: false,
+            view,
+            swept,
+            filling,
+            snapshot,
+            audited,
+            audit,
+            faults,
+            reported,
+        }
+    }
+
+    fn work(
+        &mut self,
+        cx: &mut Context,
+        work: impl FnOnce(&dyn Disk) -> io::Result<Outcome> + Send + 'static,
+    ) {
+        let (number, shelf) = (self.number, cx.chain.stored.shelf.clone());
+        self.is_working = true;
+        cx.out.work(move || Done::Chore(number, work(shelf.archive())));
+    }
+
+    /// Returns whether nothing is left to do.
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        tools: &mut Tools,
+        state: Option<&State>,
+        me: PeerId,
+        held: &mut Holdings,
+    ) -> bool {
+        let confirmable = if self.reported.1 > 0 { self.reported.0.plus(REPORT_BLOCKS) } else { Height(0) };
+        let newest = tools.fetcher.view(cx, state, self.number, (confirmable.max(self.called), self.called));
+        let is_current = newest.is_some();
+        self.view = newest.or(self.view.take());
+        let Some(view) = self.view.clone() else { return false };
+        let is_audited = self.audit(cx, tools, &view, me);
+        if self.is_working {
+            return false;
+        }
+        if self.swept < view.height {
+            self.sweep(cx, &view, me, held);
+        }
+        let is_made = self.is_working || self.make_snapshot(cx, &view, me);
+        let is_filled = self.is_working || self.fill(cx, tools, &view, me, held);
+
+        let (tip, is_done) = (cx.chain.tip().height, is_filled && !self.is_working);
+        let mut reports = self.reports(&view, me, held);
+        let is_settled = is_current && is_done && is_audited && is_made && reports.is_empty();
+        // Until an epoch is safe its seats must keep it, so that is never kept waiting.
+        let is_awaited =
+            |report: &Report| !matches!(report, Report::Held { epochs, .. } if *epochs <= view.vault.safe);
+        reports.retain(|report| {
+            is_done || is_awaited(report) || tip.since(self.reported.0.max(self.called)) >= PROGRESS_BLOCKS
+        });
+        if is_current && !reports.is_empty() {
+            tools.reports.extend(reports.into_iter().map(|report| (self.number, report, self.reported.1)));
+            self.reported = (tip, self.reported.1 + 1);
+        }
+        is_settled
+    }
+
+    /// Nothing is removed on the word of a record that is older than it.
+    fn sweep(&mut self, cx: &mut Context, view: &View, me: PeerId, held: &mut Holdings) {
+        let is_own = |since| {
+            since > view.height || view.vault.posts.iter().any(|post| (post.peer, post.since) == (me, since))
+        };
+        let renewal = view.vault.renewal.map(|renewal| Volume::own_snapshot(self.number, renewal.since));
+        let is_needed = |volume: &Volume| match volume.bundle {
+            Bundle::Snapshot(_, since) if since > view.height || Some(*volume) == renewal => true,
+            bundle @ Bundle::Snapshot(..) if view.digest(bundle).is_none() => false,
+            _ => is_own(volume.post),
+        };
+        let mut spent = cx.chain.stored.shelf.archive().volumes(self.number, None);
+        spent.retain(|volume| !is_needed(volume));
+        held.retain(|since, _| is_own(*since));
+        let is_wanted = |filling: &Filling| {
+            view.digest(filling.bundle()).is_some()
+                && filling.own.iter().all(|own| view.posts_of(me).any(|post| post.since == own.since))
+        };
+        self.filling.take_if(|filling| !is_wanted(filling));
+        self.swept = view.height;
+        if !spent.is_empty() {
+            self.work(cx, move |disk| {
+                spent.into_iter().try_for_each(|volume| disk.remove(volume)).map(|()| Outcome::Swept)
+            });
+        }
+    }
+
+    fn make_snapshot(&mut self, cx: &mut Context, view: &View, me: PeerId) -> bool {
+        let asked = view.vault.renewal.filter(|renewal| renewal.keeper == me && renewal.digest.is_none());
+        let Some(since) = asked.map(|renewal| renewal.since) else { return true };
+        if self.snapshot.commission.strong_count() > 0 {
+            self.progressed = cx.now.tick;
+            cx.wake_by(cx.now.tick + LOOK_AGAIN);
+        } else if self.snapshot.made.is_none_or(|(made, _)| made != since)
+            && cx.is_time(self.snapshot.look_at)
+        {
+            let volume = Volume::own_snapshot(self.number, since);
+            self.work(cx, move |disk| {
+                let contents =
+                    disk.read(volume, Page::Contents).and_then(|bytes| decode::<Contents>(&bytes).ok());
+                Ok(Outcome::Looked(since, contents.map(|contents| contents.digest())))
+            });
+        }
+        false
+    }
+
+    fn fill(
+        &mut self,
+        cx: &mut Context,
+        tools: &mut Tools,
+        view: &Arc<View>,
+        me: PeerId,
+        held: &mut Holdings,
+    ) -> bool {
+        if self.filling.is_none() {
+            let mut next = |post: &Post| {
+                let held = held.entry(post.since).or_default();
+                let epoch = (held.epochs < view.vault.epochs())
+                    .then(|| Vault::epoch(self.number, held.epochs, view.shards));
+                let snapshot = view.vault.snapshots().find(|(since, _)| !held.snapshots.contains(since));
+                Some((epoch.or(snapshot.map(|(since, _)| Bundle::Snapshot(self.number, since)))?, *post))
+            };
+            let wants: Vec<_> = view.posts_of(me).filter_map(&mut next).collect();
+            let Some(bundle) = wants.iter().map(|(bundle, _)| *bundle).min() else { return true };
+            let own =
+                wants.into_iter().filter(|(wanted, _)| *wanted == bundle).map(|(_, post)| post).collect();
+            self.filling = tools
+                .fetcher
+                .catalog(cx, view, bundle)
+                .map(|catalog| Filling::new(view.clone(), catalog, own));
+        }
+        if let Some(work) = self.filling.as_mut().and_then(|filling| filling.advance(cx, tools)) {
+            self.work(cx, |disk| work(disk).map(Outcome::Filled));
+        }
+        false
+    }
+
+    /// The audit that waits for this peer's word, if there is one.
+    fn open_audit(view: &View, me: PeerId) -> Option<Height> {
+        let (since, heard) = view.vault.audit?;
+        let is_unheard =
+            |post: &Post| (post.places & panel(since)).iter().any(|place| !heard.contains(place));
+        view.posts_of(me).any(|post| post.since < since && is_unheard(post)).then_some(since)
+    }
+
+    fn audit(&mut self, cx: &mut Context, tools: &mut Tools, view: &View, me: PeerId) -> bool {
+        let is_new = |since: &Height| self.faults.is_none_or(|(done, _)| done != *since);
+        let Some(since) = Self::open_audit(view, me).filter(is_new) else { return true };
+        if self.audit.is_none() {
+            let epochs = (0..view.vault.safe).map(|order| Vault::epoch(self.number, order, view.shards));
+            let safe = Vec::from_iter(
+                epochs.chain(view.vault.snapshot.map(|(since, _)| Bundle::Snapshot(self.number, since))),
+            );
+            self.audited =
+                self.audited.filter(|bundle| safe.contains(bundle)).or_else(|| cx.pick(&safe).copied());
+            let catalog = self.audited.and_then(|bundle| tools.fetcher.catalog(cx, view, bundle));
+            self.audit = catalog.map(|catalog| Audit::new(cx, tools.fetcher.new_id(), view, catalog));
+        }
+        if let Some(faults) = self.audit.as_mut().and_then(|audit| audit.advance(cx)) {
+            (self.faults, self.audit, self.audited) = (Some((since, faults)), None, None);
+        }
+        false
+    }
+
+    /// What this peer has done that `view` does not show.
+    fn reports(&self, view: &View, me: PeerId, held: &Holdings) -> Vec<Report> {
+        let holding = |post: &Post| {
+            let held = held.get(&post.since)?;
+            let current =
+                view.vault.snapshots().map(|(since, _)| since).filter(|since| held.snapshots.contains(since));
+            let snapshots: List<_, 2> = List::first_of(current);
+            let is_news = held.epochs > post.epochs
+                || snapshots.iter().any(|since| !view.holds(post, Bundle::Snapshot(self.number, *since)));
+            is_news.then_some(Report::Held { post: post.since, epochs: held.epochs, snapshots })
+        };
+        let is_awaited = |since| {
+            view.vault.renewal.is_some_and(|renewal| renewal.since == since && renewal.digest.is_none())
+        };
+        let made = self
+            .snapshot
+            .made
+            .filter(|(since, _)| is_awaited(*since))
+            .map(|(since, digest)| Report::Snapshot(since, digest));
+        let faults = self.faults.filter(|(since, _)| Self::open_audit(view, me) == Some(*since));
+        view.posts_of(me)
+            .filter_map(holding)
+            .chain(made)
+            .chain(faults.map(|(since, places)| Report::Faults(since, places)))
+            .collect()
+    }
+
+    /// Whether the disk has been seen to hold all that the log says.
+    pub fn has_kept_its_word(&self, me: PeerId, held: &Holdings) -> bool {
+        let Some(view) = &self.view else { return false };
+        view.posts_of(me).all(|post| {
+            let nothing = Held::default();
+            let held = held.get(&post.since).unwrap_or(&nothing);
+            let lacks = |since| {
+                view.holds(post, Bundle::Snapshot(self.number, since)) && !held.snapshots.contains(&since)
+            };
+            held.epochs >= post.epochs && !view.vault.snapshots().any(|(since, _)| lacks(since))
+        })
+    }
+
+    /// What it is filling, for an operator's log.
+    pub fn bundle(&self) -> Option<Bundle> {
+        self.filling.as_ref().map(Filling::bundle)
+    }
+
+    pub fn done(&mut self, cx: &mut Context, tools: &mut Tools, held: &mut Holdings, outcome: Outcome) {
+        self.is_working = false;
+        match outcome {
+            Outcome::Swept => {}
+            Outcome::Looked(since, Some(digest)) => self.snapshot.made = Some((since, digest)),
+            Outcome::Looked(since, None) => {
+                let (federation, shelf) = (cx.federation(), cx.chain.stored.shelf.clone());
+                let commission = Arc::new(Commission { shard: self.number, since, federation, shelf });
+                (self.snapshot.commission, self.snapshot.look_at) =
+                    (Arc::downgrade(&commission), cx.now.tick + LOOK_AGAIN);
+                cx.out.push(Effect::Keeper(keeper::Input::Snapshot(commission)));
+            }
+            Outcome::Filled(step) => {
+                self.progressed = cx.now.tick;
+                let Some(filling) = self.filling.take_if(|filling| filling.done(cx, tools, step)) else {
+                    return;
+                };
+                for post in &filling.own {
+                    let held = held.entry(post.since).or_default();
+                    match filling.bundle() {
+                        Bundle::Epoch(_) => held.epochs += 1,
+                        Bundle::Snapshot(_, since) => {
+                            held.snapshots.retain(|old| {
+                                self.view.iter().any(|view| view.vault.snapshots().any(|(at, _)| at == *old))
+                            });
+                            held.snapshots.push(since);
+                        }
+                    }
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,238 @@
+//! Fetching what the archive's work needs: a vault's record, a bundle's contents, a stripe's pieces. All are proved.
+//!
+//! Each is asked for again and again until it is there. What no one asks for any more is forgotten.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use proofs::bundle::{Bundle, Catalog};
+use proofs::pieces::Gathered;
+use proofs::registry::{Excerpt, Topic};
+use proofs::{Contact, Hash, Height, PeerKey, Shard};
+
+use super::gather::Gathering;
+use super::view::View;
+use super::{Done, FIRST_ASK, Question};
+use crate::effect::Effect;
+use crate::ledger::State;
+use crate::message::{self, Answer, AskId, Message};
+use crate::node::Context;
+use crate::time::{Tick, ms};
+
+const ASK_AGAIN: Duration = ms(1000);
+const UNWANTED: Duration = ms(4000);
+
+#[derive(Default)]
+pub struct Fetcher {
+    serial: u64,
+    views: BTreeMap<Shard, Fetch<Viewing>>,
+    catalogs: BTreeMap<Bundle, Fetch<Cataloguing>>,
+    stripes: BTreeMap<(Bundle, u32), Fetch<Gathering>>,
+}
+
+struct Fetch<T> {
+    id: AskId,
+    ask_at: Tick,
+    wanted_at: Tick,
+    state: T,
+}
+
+#[derive(Default)]
+struct Viewing {
+    view: Option<Arc<View>>,
+    /// The height that its contacts are from.
+    met_at: Height,
+    asked: Option<(PeerKey, Topic)>,
+    /// An answer that waits for its header.
+    offered: Option<(Height, Topic, Excerpt)>,
+}
+
+struct Cataloguing {
+    digest: Hash,
+    catalog: Option<Arc<Catalog>>,
+    /// The next to ask is first.
+    sources: VecDeque<Contact>,
+    misses: usize,
+    is_checking: bool,
+}
+
+pub fn ask(cx: &mut Context, peers: Vec<Contact>, id: AskId, question: Question) {
+    let keys: Vec<_> = peers.iter().map(|peer| peer.key).collect();
+    learn(cx, peers);
+    cx.out.send_all(
+        keys,
+        Message::Ask { id, known: cx.chain.tip().height, question: message::Question::Archive(question) },
+    );
+}
+
+/// An old roster's address must not displace the one in the newest.
+pub fn learn(cx: &mut Context, peers: impl IntoIterator<Item = Contact>) {
+    let others = peers.into_iter().filter(|peer| !cx.chain.is_member(&peer.key));
+    others.collect::<Vec<_>>().into_iter().for_each(|peer| cx.out.push(Effect::Learn(peer)));
+}
+
+fn wanted<'a, K: Ord, T>(
+    (all, serial): (&'a mut BTreeMap<K, Fetch<T>>, &mut u64),
+    key: K,
+    now: Tick,
+    state: impl FnOnce() -> T,
+) -> &'a mut Fetch<T> {
+    *serial += 1;
+    let new = || Fetch { id: AskId(FIRST_ASK + *serial), ask_at: now, wanted_at: now, state: state() };
+    let fetch = all.entry(key).or_insert_with(new);
+    fetch.wanted_at = now;
+    fetch
+}
+
+impl Fetcher {
+    pub fn new_id(&mut self) -> AskId {
+        self.serial += 1;
+        AskId(FIRST_ASK + self.serial)
+    }
+
+    /// The vault as of `least` or later, with its archivists as of `met` or later. `state` is the seat's, if it has one.
+    pub fn view(
+        &mut self,
+        cx: &mut Context,
+        state: Option<&State>,
+        number: Shard,
+        (least, met): (Height, Height),
+    ) -> Option<Arc<View>> {
+        let (tip, shards) = (cx.chain.tip().height, cx.federation().settings.shards);
+        let fetch = wanted((&mut self.views, &mut self.serial), number, cx.now.tick, Viewing::default);
+        let own = &mut fetch.state;
+        if let Some((height, topic, excerpt)) = own.offered.take_if(|(height, ..)| *height <= tip)
+            && own.view.as_ref().is_none_or(|old| old.height <= height)
+            && let Some(registry) =
+                cx.chain.header(height).and_then(|header| excerpt.check(&header, topic).ok())
+            && let Some(mut view) = View::of(&registry, height, number, shards)
+        {
+            match own.view.as_ref().filter(|_| topic == Topic::Vault(number)) {
+                Some(old) => view.contacts = old.contacts.clone(),
+                None => own.met_at = height,
+            }
+            own.view = Some(view.into());
+        }
+        let is_good =
+            |own: &Viewing| own.met_at >= met && own.view.as_ref().is_some_and(|view| view.height >= least);
+        if let Some(state) = state.filter(|state| !is_good(own) && state.id.height >= least.max(met)) {
+            own.view = View::of(&state.registry, state.id.height, number, shards).map(Arc::new);
+            own.met_at = state.id.height;
+        }
+        if is_good(own) {
+            return own.view.clone();
+        }
+        if state.is_none() && tip >= least.max(met) && cx.is_time(fetch.ask_at) {
+            fetch.ask_at = cx.wake_by(cx.now.tick + ASK_AGAIN / 2);
+            let has_met = own.view.is_some() && own.met_at >= met;
+            let topic = if has_met { Topic::Vault(number) } else { Topic::Archivists(number) };
+            let pool = cx.chain.latest_pool().clone();
+            let member = cx.pick(&pool.roster().members)?.contact.key;
+            own.asked = Some((member, topic));
+            cx.out.send(
+                member,
+                Message::Ask { id: fetch.id, known: tip, question: message::Question::Registry(topic) },
+            );
+        }
+        None
+    }
+
+    /// This peer is asked first, since it nearly always has a new epoch's headers, and need not check them again.
+    pub fn catalog(&mut self, cx: &mut Context, view: &View, bundle: Bundle) -> Option<Arc<Catalog>> {
+        let digest = view.digest(bundle)?;
+        let new =
+            || Cataloguing { digest, catalog: None, sources: VecDeque::new(), misses: 0, is_checking: false };
+        let fetch = wanted((&mut self.catalogs, &mut self.serial), bundle, cx.now.tick, new);
+        let own = &mut fetch.state;
+        if own.catalog.is_none() && !own.is_checking && cx.is_time(fetch.ask_at) {
+            fetch.ask_at = cx.wake_by(cx.now.tick + ASK_AGAIN);
+            let question = Question::Contents(bundle);
+            if own.misses == 0 {
+                let question = message::Question::Archive(question);
+                cx.out.send(cx.me.key, Message::Ask { id: fetch.id, known: Height(0), question });
+            } else {
+                if own.sources.is_empty() {
+                    let archivists =
+                        view.archivists(bundle, cx.random() as usize).into_iter().map(|(peer, _)| peer);
+                    let pool = cx.chain.latest_pool().clone();
+                    let member = cx.pick(&pool.roster().members).map(|member| member.contact.clone());
+                    let origin = view.maker(bundle).or(member).filter(|_| !view.is_safe(bundle));
+                    own.sources = origin.into_iter().chain(archivists.take(3)).collect();
+                }
+                ask(cx, Vec::from_iter(own.sources.pop_front()), fetch.id, question);
+            }
+            own.misses += 1;
+        }
+        own.catalog.clone()
+    }
+
+    /// Enough pieces of each of `items`. `is_filed` says whether the archivists are likely to have them yet.
+    pub fn stripe(
+        &mut self,
+        cx: &mut Context,
+        (view, catalog): (&View, &Catalog),
+        items: &Range<u32>,
+        is_filed: bool,
+    ) -> Option<Vec<Gathered>> {
+        let (key, now) = ((catalog.bundle(), items.start), cx.now.tick);
+        let new =
+            || Gathering::new(catalog, items, view.sources(catalog, items, is_filed, cx.random() as usize));
+        let fetch = wanted((&mut self.stripes, &mut self.serial), key, now, new);
+        if fetch.state.missing() == 0 {
+            return Some(fetch.state.items.clone());
+        }
+        if cx.is_time(fetch.ask_at) {
+            fetch.ask_at = cx.wake_by(now + fetch.state.patience);
+            fetch.state.lose_patience();
+        }
+        ask(cx, fetch.state.to_ask(), fetch.id, fetch.state.question);
+        None
+    }
+
+    pub fn forget_stripe(&mut self, bundle: Bundle, items: &Range<u32>) {
+        self.stripes.remove(&(bundle, items.start));
+    }
+
+    pub fn forget_unwanted(&mut self, now: Tick) {
+        self.views.retain(|_, fetch| now.since(fetch.wanted_at) < UNWANTED);
+        self.catalogs.retain(|_, fetch| now.since(fetch.wanted_at) < UNWANTED);
+        self.stripes.retain(|_, fetch| now.since(fetch.wanted_at) < UNWANTED);
+    }
+
+    pub fn hear(&mut self, cx: &mut Context, from: PeerKey, id: AskId, answer: Answer) {
+        if let Some(fetch) = self.stripes.values_mut().find(|fetch| fetch.id == id) {
+            fetch.state.hear(from, if let Answer::Pieces(pieces) = answer { Some(pieces) } else { None });
+        } else if let Some(Fetch { state, .. }) = self.views.values_mut().find(|fetch| fetch.id == id) {
+            if let (Some((_, topic)), Answer::Registry(height, excerpt)) =
+                (state.asked.take_if(|(of, _)| *of == from), answer)
+            {
+                state.offered = Some((height, topic, *excerpt));
+            }
+        } else if let Some((&bundle, fetch)) = self.catalogs.iter_mut().find(|(_, fetch)| fetch.id == id) {
+            let (own, federation, is_own) = (&mut fetch.state, cx.federation(), from == cx.me.key);
+            match answer {
+                Answer::Contents(contents) if own.catalog.is_none() && !own.is_checking => {
+                    let digest = own.digest;
+                    own.is_checking = true;
+                    cx.out.work(move || {
+                        let catalog = contents.check(federation, bundle, digest).ok();
+                        Done::Catalogued(
+                            bundle,
+                            catalog.filter(|catalog| is_own || catalog.check_votes().is_ok()).map(Arc::new),
+                        )
+                    });
+                }
+                _ if own.misses < 8 => fetch.ask_at = cx.now.tick,
+                _ => {}
+            }
+        }
+    }
+
+    pub fn catalogued(&mut self, bundle: Bundle, catalog: Option<Arc<Catalog>>) {
+        if let Some(Fetch { state, .. }) = self.catalogs.get_mut(&bundle) {
+            (state.catalog, state.is_checking) = (catalog, false);
+        }
+    }
+}

@@ -1,0 +1,315 @@
+//! Getting this peer's pieces of one bundle onto its disk, whether the bundle is new, repaired or merely checked.
+//!
+//! A piece can only be made from 50 others. So each stripe has a courier, one of those who lack it, who rebuilds it
+//! once and sends all the others their pieces. When nothing has come for a while, other couriers take a turn, and
+//! in the end each peer fends for itself. One stripe is in memory at a time.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use proofs::bundle::{Bundle, Catalog};
+use proofs::codec::{List, encode};
+use proofs::committee::Seats;
+use proofs::pieces::{Coded, Gathered, PIECES_NEEDED};
+use proofs::registry::{Post, panel};
+use proofs::{Hash, Key, PeerId, PeerKey};
+
+use super::disk::{Disk, Page, Volume};
+use super::snapshot::inspect;
+use super::view::View;
+use super::{Parcel, Pieces, Tools, fetch, time_for};
+use crate::message::Message;
+use crate::node::Context;
+use crate::time::{Tick, ms};
+
+const COURIER_TURNS: u8 = 3;
+/// A bundle has a courier for each this many bytes, since each costs a link to every archivist.
+const COURIER_BYTES: u64 = 4 << 20;
+/// A new snapshot all comes from one keeper.
+const SNAPSHOT_COURIERS_MAX: usize = 4;
+const QUIET: Duration = ms(1500);
+const SURVEY_BYTES: usize = 8 << 20;
+/// More than this left unsynced would make a vote's sync wait, in the end.
+const UNSYNCED_BYTES_MAX: usize = 256 << 10;
+
+pub struct Filling {
+    view: Arc<View>,
+    catalog: Arc<Catalog>,
+    /// This peer's posts that need the bundle.
+    pub own: Vec<Post>,
+    /// The first item of each stripe that one of them lacks, and that post's volume.
+    lacking: BTreeSet<(u32, Volume)>,
+    stage: Stage,
+}
+
+enum Stage {
+    /// Looks at what the disk has, from this stripe on.
+    Surveying(usize),
+    Receiving {
+        turn: u8,
+        quiet_since: Tick,
+        rebuilding: Option<Range<u32>>,
+    },
+    /// Rebuilds a new snapshot, stripe by stripe, to see that it is the shard's tree.
+    Inspecting {
+        stripe: usize,
+        after: Option<Key>,
+        is_begun: bool,
+    },
+    Syncing,
+}
+
+/// What a job did.
+pub enum Step {
+    Surveyed { next: usize, lacking: Vec<(u32, Volume)>, bytes: usize },
+    Stored { written: Vec<(u32, Volume)>, to_send: Vec<(PeerKey, Message)> },
+    Inspected(Option<Key>),
+    Synced,
+}
+
+pub type Work = Box<dyn FnOnce(&dyn Disk) -> io::Result<Step> + Send>;
+
+fn write(disk: &dyn Disk, volume: Volume, first: u32, pieces: &Pieces) -> io::Result<()> {
+    let bytes = encode(pieces);
+    let is_large = bytes.len() > UNSYNCED_BYTES_MAX;
+    disk.write(volume, Page::Stripe(first), bytes)?;
+    if is_large { disk.sync(volume) } else { Ok(()) }
+}
+
+/// Whether `pieces` are all that `places` should hold of `items`.
+pub fn are_whole(pieces: &Pieces, catalog: &Catalog, items: &Range<u32>, places: Seats) -> bool {
+    let places: Seats = places.iter().take(PIECES_NEEDED).collect();
+    (0..).zip(catalog.codings(items)).all(|(nth, coding)| {
+        let theirs = pieces.iter().find(|(at, share)| *at == nth && share.seats() == places);
+        theirs.is_some_and(|(_, share)| share.check(*coding).is_ok())
+    })
+}
+
+fn stripe_bytes(catalog: &Catalog, items: &Range<u32>) -> usize {
+    catalog.codings(items).iter().map(|coding| coding.len as usize).sum()
+}
+
+/// Rebuilds `items`, and codes them again. Pieces that pass one by one may still be no code at all.
+pub fn recode(catalog: &Catalog, items: &Range<u32>, gathered: &[Gathered]) -> io::Result<Vec<Coded>> {
+    let recode = |(gathered, coding): (&Gathered, _)| {
+        Some(Coded::new(gathered.rebuild()?)).filter(|coded| coded.coding() == coding)
+    };
+    let coded: Option<_> = gathered.iter().zip(catalog.codings(items).iter().copied()).map(recode).collect();
+    coded.ok_or_else(|| io::Error::other("whoever made it coded it wrongly"))
+}
+
+impl Filling {
+    pub fn new(view: Arc<View>, catalog: Arc<Catalog>, own: Vec<Post>) -> Self {
+        Self { view, catalog, own, lacking: BTreeSet::new(), stage: Stage::Surveying(0) }
+    }
+
+    pub fn bundle(&self) -> Bundle {
+        self.catalog.bundle()
+    }
+
+    fn volume(&self, post: &Post) -> Volume {
+        Volume { vault: self.view.number, bundle: self.bundle(), post: post.since }
+    }
+
+    /// The next job, if one can be started.
+    pub fn advance(&mut self, cx: &mut Context, tools: &mut Tools) -> Option<Work> {
+        let (catalog, volumes) =
+            (self.catalog.clone(), Vec::from_iter(self.own.iter().map(|post| self.volume(post))));
+        match &mut self.stage {
+            &mut Stage::Surveying(from) => {
+                let places: usize = self.own.iter().map(|post| post.places.count().min(PIECES_NEEDED)).sum();
+                let (needed, budget) = (
+                    catalog.bytes() * places as u64 / PIECES_NEEDED as u64,
+                    cx.me.options.archive_bytes_max.unwrap_or(u64::MAX),
+                );
+                let survey = move |disk: &dyn Disk| {
+                    survey(disk, &catalog, &volumes, from, budget.saturating_sub(needed))
+                };
+                tools.may_go(cx).then(|| Box::new(survey) as Work)
+            }
+            Stage::Receiving { .. } => self.unpack(tools).or_else(|| self.rebuild(cx, tools)),
+            Stage::Inspecting { stripe, after, is_begun } => {
+                let items = catalog.stripes()[*stripe].clone();
+                *is_begun = *is_begun || tools.take_turn(cx, stripe_bytes(&catalog, &items));
+                let gathered =
+                    is_begun.then(|| tools.fetcher.stripe(cx, (&self.view, &catalog), &items, true))??;
+                tools.fetcher.forget_stripe(catalog.bundle(), &items);
+                let (after, header) =
+                    (after.clone(), catalog.entry().and_then(|entry| cx.chain.header(entry.height)));
+                Some(Box::new(move |_| {
+                    inspect(&catalog, header, &items, &gathered, after).map(Step::Inspected)
+                }))
+            }
+            Stage::Syncing => Some(Box::new(move |disk| {
+                volumes.iter().try_for_each(|volume| disk.sync(*volume)).map(|()| Step::Synced)
+            })),
+        }
+    }
+
+    /// Returns whether the bundle is now safely on disk.
+    pub fn done(&mut self, cx: &mut Context, tools: &mut Tools, step: Step) -> bool {
+        let (now, stripes) = (cx.now.tick, self.catalog.stripes().len());
+        match (step, &mut self.stage) {
+            (Step::Surveyed { next, lacking, bytes }, stage) => {
+                // Reading costs far less than sending.
+                tools.take_turn(cx, bytes / 8);
+                self.lacking.extend(lacking);
+                // No courier comes to one that is thought to have its pieces.
+                let is_alone = self.own.iter().all(|post| self.view.holds(post, self.catalog.bundle()));
+                let turn = if is_alone { COURIER_TURNS } else { 0 };
+                let receiving = Stage::Receiving { turn, quiet_since: now, rebuilding: None };
+                *stage = if next < stripes { Stage::Surveying(next) } else { receiving };
+            }
+            (Step::Stored { written, to_send }, Stage::Receiving { quiet_since, .. }) => {
+                to_send.into_iter().for_each(|(to, message)| cx.out.send(to, message));
+                for stripe in written {
+                    self.lacking.remove(&stripe);
+                    *quiet_since = now;
+                }
+            }
+            (Step::Inspected(after), &mut Stage::Inspecting { stripe, .. }) if stripe + 1 < stripes => {
+                self.stage = Stage::Inspecting { stripe: stripe + 1, after, is_begun: false };
+            }
+            (Step::Inspected(_), stage) => *stage = Stage::Syncing,
+            (step, _) => return matches!(step, Step::Synced),
+        }
+        if self.lacking.is_empty() && matches!(self.stage, Stage::Receiving { .. }) {
+            let is_on_panel = |since| self.own.iter().any(|post| (post.places & panel(since)).count() > 0);
+            self.stage = match self.bundle() {
+                bundle @ Bundle::Snapshot(_, since) if !self.view.is_safe(bundle) && is_on_panel(since) => {
+                    Stage::Inspecting { stripe: 0, after: None, is_begun: false }
+                }
+                _ => Stage::Syncing,
+            };
+        }
+        false
+    }
+
+    /// Checks and stores what couriers have sent.
+    fn unpack(&self, tools: &mut Tools) -> Option<Work> {
+        let places =
+            |parcel: &Parcel| Some(self.own.iter().find(|post| self.volume(post) == parcel.volume)?.places);
+        let parcels = tools.parcels.extract_if(.., |(_, parcel)| parcel.volume.bundle == self.bundle());
+        let parcels = parcels.filter(|(_, parcel)| self.lacking.contains(&(parcel.first, parcel.volume)));
+        let parcels: Vec<_> = parcels.filter_map(|(_, parcel)| Some((places(&parcel)?, parcel))).collect();
+        let catalog = parcels.first().map(|_| self.catalog.clone())?;
+        Some(Box::new(move |disk| {
+            let mut written = Vec::new();
+            for (places, Parcel { volume, first, pieces }) in parcels {
+                let is_right = |items| {
+                    pieces.len() == Range::len(&items) && are_whole(&pieces, &catalog, &items, places)
+                };
+                if !written.contains(&(first, volume)) && catalog.stripe_of(first).is_some_and(is_right) {
+                    write(disk, volume, first, &pieces)?;
+                    written.push((first, volume));
+                }
+            }
+            Ok(Step::Stored { written, to_send: Vec::new() })
+        }))
+    }
+
+    /// The other posts that were present, and lacked the bundle, when this began.
+    fn others(&self) -> impl Iterator<Item = &Post> {
+        let (view, me) = (&self.view, self.own[0].peer);
+        let lacks = |post: &&Post| {
+            !post.is_relieved && !view.holds(post, self.bundle()) && view.present(post.peer).is_some()
+        };
+        view.vault.posts.iter().filter(lacks).filter(move |post| post.peer != me)
+    }
+
+    /// A stripe that this peer lacks, and is to rebuild in `turn`.
+    fn next_own(&self, turn: u8) -> Option<Range<u32>> {
+        let (me, stripes) = (self.own[0].peer, self.catalog.stripes());
+        let peers =
+            Vec::from_iter(BTreeSet::<PeerId>::from_iter(self.others().map(|post| post.peer).chain([me])));
+        let most =
+            if self.view.maker(self.bundle()).is_some() { SNAPSHOT_COURIERS_MAX } else { stripes.len() };
+        let couriers = (1 + (self.catalog.bytes() / COURIER_BYTES) as usize).min(most).min(peers.len());
+        let first = Hash::of("couriers", &(self.bundle(), turn)).number() as usize % peers.len();
+        let is_own =
+            |nth: usize| turn == COURIER_TURNS || peers[(first + nth % couriers) % peers.len()] == me;
+        let nth_of = |item: u32| stripes.partition_point(|stripe| stripe.start < item);
+        self.lacking
+            .iter()
+            .map(|(item, _)| nth_of(*item))
+            .find(|nth| is_own(*nth))
+            .map(|nth| stripes[nth].clone())
+    }
+
+    fn rebuild(&mut self, cx: &mut Context, tools: &mut Tools) -> Option<Work> {
+        let Stage::Receiving { mut turn, mut quiet_since, ref rebuilding } = self.stage else { return None };
+        let (catalog, bundle) = (self.catalog.clone(), self.bundle());
+        let lacks = |items: &Range<u32>| {
+            self.own.iter().any(|post| self.lacking.contains(&(items.start, self.volume(post))))
+        };
+        let mut rebuilding = rebuilding.clone().filter(lacks);
+        while rebuilding.is_none() {
+            let Some(items) = self.next_own(turn) else {
+                let usual = catalog.bytes() as usize / catalog.stripes().len();
+                if turn == COURIER_TURNS || !cx.is_time(quiet_since + QUIET + time_for(10 * usual)) {
+                    break;
+                }
+                (turn, quiet_since) = (turn + 1, cx.now.tick);
+                continue;
+            };
+            let sent =
+                if turn < COURIER_TURNS { self.others().map(|post| post.places.count()).sum() } else { 0 };
+            if !tools.take_turn(cx, stripe_bytes(&catalog, &items) * (PIECES_NEEDED + sent) / PIECES_NEEDED) {
+                break;
+            }
+            rebuilding = Some(items);
+        }
+        self.stage = Stage::Receiving { turn, quiet_since, rebuilding: rebuilding.clone() };
+
+        let items = rebuilding?;
+        let gathered = tools.fetcher.stripe(cx, (&self.view, &catalog), &items, self.view.is_safe(bundle))?;
+        tools.fetcher.forget_stripe(bundle, &items);
+        let others = self.others().filter(|_| turn < COURIER_TURNS);
+        let others: Vec<_> = others.filter_map(|post| Some((self.view.present(post.peer)?, post))).collect();
+        fetch::learn(cx, others.iter().map(|(contact, _)| (*contact).clone()));
+        let others: Vec<_> =
+            others.iter().map(|(contact, post)| (contact.key, self.volume(post), post.places)).collect();
+        let own: Vec<_> = self.own.iter().map(|post| (self.volume(post), post.places)).collect();
+        Some(Box::new(move |disk| {
+            let (coded, first) = (recode(&catalog, &items, &gathered)?, items.start);
+            let pieces =
+                |places| List::first_of((0..).zip(&coded).map(|(nth, coded)| (nth, coded.share(places))));
+            own.iter().try_for_each(|(volume, places)| write(disk, *volume, first, &pieces(*places)))?;
+            let parcel = |(to, volume, places)| {
+                (to, Message::Parcel(Parcel { volume, first, pieces: pieces(places) }))
+            };
+            let written = own.iter().map(|(volume, _)| (first, *volume)).collect();
+            Ok(Step::Stored { written, to_send: others.into_iter().map(parcel).collect() })
+        }))
+    }
+}
+
+/// A volume is begun only while the disk holds no more than `bytes_max`.
+fn survey(
+    disk: &dyn Disk,
+    catalog: &Catalog,
+    volumes: &[Volume],
+    mut next: usize,
+    bytes_max: u64,
+) -> io::Result<Step> {
+    for volume in volumes.iter().filter(|volume| next == 0 && disk.read(**volume, Page::Contents).is_none()) {
+        if disk.bytes() >= bytes_max {
+            return Err(io::Error::other("it would pass archive_megabytes in settings.toml"));
+        }
+        disk.write(*volume, Page::Contents, encode(catalog.contents()))?;
+    }
+    let (mut lacking, mut bytes) = (Vec::new(), 0);
+    while let Some(items) = catalog.stripes().get(next).filter(|_| bytes < SURVEY_BYTES) {
+        for volume in volumes {
+            match disk.read(*volume, Page::Stripe(items.start)) {
+                Some(found) => bytes += found.len(),
+                None => lacking.push((items.start, *volume)),
+            }
+        }
+        next += 1;
+    }
+    Ok(Step::Surveyed { next, lacking, bytes })
+}

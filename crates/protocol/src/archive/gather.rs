@@ -1,0 +1,88 @@
+//! Getting enough pieces of a stripe out of peers of which most may be gone or lying, and asking no more than it takes.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
+
+use proofs::bundle::Catalog;
+use proofs::pieces::Gathered;
+use proofs::{Contact, PeerKey};
+
+use super::view::Source;
+use super::{Pieces, Question};
+use crate::time::ms;
+
+pub struct Gathering {
+    pub question: Question,
+    /// How long those who are asked get, before others are asked as well.
+    pub patience: Duration,
+    pub items: Vec<Gathered>,
+    /// Those who have given nothing yet, the next to ask first.
+    sources: VecDeque<Source>,
+    awaited: BTreeSet<PeerKey>,
+    /// How many more may be asked before patience runs out, so that refusals cannot keep it asking.
+    unasked: usize,
+}
+
+impl Gathering {
+    pub fn new(catalog: &Catalog, items: &Range<u32>, sources: Vec<Source>) -> Self {
+        let codings = catalog.codings(items);
+        let bytes: u64 = codings.iter().map(|coding| u64::from(coding.len)).sum();
+        Self {
+            question: Question::Pieces {
+                bundle: catalog.bundle(),
+                first: items.start,
+                count: items.len() as u8,
+            },
+            patience: ms(700 + bytes / 2000),
+            items: codings.iter().map(|coding| Gathered::new(*coding)).collect(),
+            unasked: sources.len(),
+            sources: sources.into(),
+            awaited: BTreeSet::new(),
+        }
+    }
+
+    pub fn missing(&self) -> usize {
+        self.items.iter().map(Gathered::missing).sum()
+    }
+
+    pub fn lose_patience(&mut self) {
+        (self.awaited, self.unasked) = (BTreeSet::new(), self.sources.len());
+    }
+
+    /// Whom to ask now. Where it takes many, a quarter more are asked, since some are sure to be silent.
+    pub fn to_ask(&mut self) -> Vec<Contact> {
+        let (mut asked, mut expected) = (Vec::new(), 0);
+        let scarcest = self.items.iter().map(Gathered::missing).max().filter(|_| self.awaited.is_empty());
+        let wanted = scarcest.unwrap_or(0) * self.items.len();
+        while expected < if asked.len() > 4 { wanted + wanted / 4 } else { wanted }
+            && asked.len() < self.unasked.min(self.sources.len())
+        {
+            let (peer, pieces) = &self.sources[0];
+            expected += pieces;
+            asked.push(peer.clone());
+            self.sources.rotate_left(1);
+        }
+        self.unasked -= asked.len();
+        self.awaited.extend(asked.iter().map(|peer| peer.key));
+        asked
+    }
+
+    /// Takes an answer, or `None` for a refusal.
+    pub fn hear(&mut self, from: PeerKey, pieces: Option<Pieces>) {
+        self.awaited.remove(&from);
+        let Some(place) = self.sources.iter().position(|(peer, _)| peer.key == from) else { return };
+        let before = self.missing();
+        for (nth, share) in pieces.into_iter().flatten() {
+            let item = self.items.get_mut(usize::from(nth)).filter(|item| item.missing() > 0);
+            if item.is_some_and(|item| item.add(share).is_err()) {
+                break;
+            }
+        }
+        // One that had some of them may have been filling, and have more by the time that all have been asked.
+        if self.missing() < before {
+            let source = self.sources.remove(place);
+            self.sources.extend(source);
+        }
+    }
+}

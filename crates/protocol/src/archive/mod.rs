@@ -1,0 +1,302 @@
+//! The archivist: holds pieces of old blocks and of shards' snapshots, so that seats and keepers may forget.
+//!
+//! It tells the log that it holds a bundle only once every piece has been checked and synced, and frees nothing
+//! until a certified record says that others have it. Nothing waits for it: it works a stripe at a time, at a
+//! fixed pace, in jobs that rank below a round's.
+
+mod audit;
+mod chore;
+mod disk;
+mod fetch;
+mod fill;
+mod gather;
+mod read;
+mod snapshot;
+mod view;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofs::bundle::{Bundle, Catalog};
+use proofs::codec::{List, encoded_len};
+use proofs::pieces::Share;
+use proofs::registry::{Health, Report};
+use proofs::{Height, PeerKey, Shard};
+
+use self::chore::{Chore, Holdings, Outcome};
+pub(crate) use self::disk::answer;
+pub use self::disk::{Disk, Page, Volume};
+use self::fetch::Fetcher;
+pub use self::gather::Gathering;
+use self::read::Reader;
+pub use self::read::{Bookmark, Restored};
+pub use self::snapshot::Commission;
+pub use self::view::View;
+use crate::effect::Effect;
+use crate::keeper;
+use crate::ledger::State;
+use crate::message::{Answer, AskId};
+use crate::node::{self, Context, Enrolled, Finished};
+use crate::time::{Tick, ms};
+
+/// What a peer fetches and sends to fill the archive. At 40,000 bookings a second a courier needs a twentieth.
+const BYTES_A_SECOND: u64 = 8 << 20;
+const CHORES_MAX: usize = 8;
+/// A chore that has got nowhere for this long gives way to others for as long.
+const STUCK: Duration = ms(20_000);
+/// Pieces that come before their bundle has been opened wait, within these bounds.
+const PARCELS_BYTES_MAX: usize = 16 << 20;
+const PARCELS_MAX: usize = 1024;
+const PARCEL_WAIT: Duration = ms(10_000);
+/// The archivist's questions are numbered from here.
+const FIRST_ASK: u64 = 1 << 61;
+
+/// Anyone may ask these.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Question {
+    Contents(Bundle),
+    /// All that the peer has of one stripe.
+    Pieces {
+        bundle: Bundle,
+        first: u32,
+        count: u8,
+    },
+}
+
+/// Shares of a stripe's items, each with its item's place in the stripe.
+pub type Pieces = List<(u8, Share), { 1 << 14 }>;
+
+/// From a courier: one post's pieces of the stripe that starts with item `first`.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Parcel {
+    pub volume: Volume,
+    pub first: u32,
+    pub pieces: Pieces,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Status {
+    /// Of the whole archive, when this peer last read the registry.
+    pub health: Health,
+    pub bytes: u64,
+    /// How many vaults this peer has work left in, once it knows its duties.
+    pub filling: Option<usize>,
+}
+
+pub(crate) enum Done {
+    Catalogued(Bundle, Option<Arc<Catalog>>),
+    Chore(Shard, io::Result<Outcome>),
+    Read(Vec<keeper::Input>),
+}
+
+impl From<Done> for node::Done {
+    fn from(done: Done) -> Self {
+        Self(Finished::Archive(done))
+    }
+}
+
+/// What all the chores share.
+#[derive(Default)]
+pub(crate) struct Tools {
+    fetcher: Fetcher,
+    /// Oldest first, each with when it came and its size.
+    parcels: Vec<((Tick, usize), Parcel)>,
+    /// For the log, each with how often its vault has been reported on already.
+    reports: Vec<(Shard, Report, u32)>,
+    free_at: Tick,
+}
+
+fn time_for(bytes: usize) -> Duration {
+    Duration::from_micros(bytes as u64 * 1_000_000 / BYTES_A_SECOND)
+}
+
+impl Tools {
+    fn may_go(&self, cx: &mut Context) -> bool {
+        cx.is_time(self.free_at)
+    }
+
+    /// Whether the pace allows more work now. If so, the next must wait for as long as `bytes` take.
+    fn take_turn(&mut self, cx: &mut Context, bytes: usize) -> bool {
+        let may_go = self.may_go(cx);
+        if may_go {
+            self.free_at = cx.now.tick + time_for(bytes);
+        }
+        may_go
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Archivist {
+    tools: Tools,
+    reader: Reader,
+    vaults: BTreeMap<Shard, Standing>,
+    chores: BTreeMap<Shard, Chore>,
+    /// The last block that changed this peer's entry, as far as its duties have been read.
+    called: Option<Height>,
+    /// The tip at which it last did all that it could, and when to look again. Any news clears it.
+    rest: Option<(Height, Tick)>,
+}
+
+/// How this peer stands with a vault in which it has a part, or had one.
+#[derive(Default)]
+struct Standing {
+    /// The call that has not been answered yet.
+    called: Option<Height>,
+    answered: Option<Height>,
+    is_listed: bool,
+    /// This peer had a part in it when it started, and its disk may lack what the log says that it holds.
+    is_in_doubt: bool,
+    rest_until: Tick,
+    held: Holdings,
+}
+
+impl Archivist {
+    pub fn asked(id: AskId) -> bool {
+        (FIRST_ASK..2 * FIRST_ASK).contains(&id.0)
+    }
+
+    pub fn filling(&self) -> Option<usize> {
+        self.called.map(|_| self.vaults.values().filter(|standing| standing.called.is_some()).count())
+    }
+
+    pub fn is_mending(&self) -> bool {
+        self.vaults.values().any(|standing| standing.is_in_doubt)
+    }
+
+    /// The keeper wants this block's runs. Its epoch has closed.
+    pub fn rebuild(&mut self, height: Height) {
+        self.rest = None;
+        self.reader.blocks.insert(height);
+    }
+
+    pub fn restore(&mut self, cx: &Context, shard: Shard, from: Bookmark) {
+        self.rest = None;
+        self.reader.chunks.insert(shard, (from, cx.chain.tip().height));
+    }
+
+    pub fn hear(&mut self, cx: &mut Context, from: PeerKey, id: AskId, answer: Answer) {
+        self.rest = None;
+        match (
+            self.chores.values_mut().filter_map(|chore| chore.audit.as_mut()).find(|audit| audit.id == id),
+            answer,
+        ) {
+            (Some(audit), Answer::Pieces(pieces)) => audit.hear(from, &pieces),
+            (_, answer) => self.tools.fetcher.hear(cx, from, id, answer),
+        }
+    }
+
+    pub fn hear_parcel(&mut self, cx: &Context, parcel: Parcel) {
+        let (parcels, bytes) = (&mut self.tools.parcels, encoded_len(&parcel));
+        if parcels.len() < PARCELS_MAX
+            && parcels.iter().map(|((_, bytes), _)| bytes).sum::<usize>() < PARCELS_BYTES_MAX
+        {
+            self.rest = None;
+            parcels.push(((cx.now.tick, bytes), parcel));
+        }
+    }
+
+    pub fn done(&mut self, cx: &mut Context, done: Done) {
+        self.rest = None;
+        match done {
+            Done::Catalogued(bundle, catalog) => self.tools.fetcher.catalogued(bundle, catalog),
+            Done::Read(inputs) => inputs.into_iter().for_each(|input| cx.out.push(Effect::Keeper(input))),
+            Done::Chore(vault, outcome) => {
+                let Some((chore, standing)) = self.chores.get_mut(&vault).zip(self.vaults.get_mut(&vault))
+                else {
+                    return;
+                };
+                match outcome {
+                    Ok(outcome) => chore.done(cx, &mut self.tools, &mut standing.held, outcome),
+                    Err(error) => {
+                        let what = chore.bundle().map_or("a bundle".into(), |bundle| bundle.to_string());
+                        tracing::warn!(
+                            "{what} cannot be archived here ({error}). No booking is lost: others hold it too"
+                        );
+                        standing.rest_until = cx.now.tick + STUCK;
+                        self.chores.remove(&vault);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Does whatever has become possible, and returns what is to be told to the log.
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        own: &Enrolled,
+        state: Option<&State>,
+    ) -> Vec<(Shard, Report, u32)> {
+        let (tip, now) = (cx.chain.tip().height, cx.now.tick);
+        if self.called != Some(own.entry.changed) {
+            self.read_duties(cx, own);
+        } else if self.rest.is_some_and(|(at, until)| at == tip && !cx.is_time(until)) {
+            return Vec::new();
+        }
+        let others_wake_at = std::mem::replace(&mut cx.wake_at, now + STUCK);
+        self.reader.advance(cx, &mut self.tools.fetcher, state);
+        while self.do_chores(cx, own, state) {}
+        self.tools.fetcher.forget_unwanted(now);
+        self.tools.parcels.retain(|((came, _), _)| now.since(*came) < PARCEL_WAIT);
+        self.rest = Some((tip, cx.wake_at));
+        cx.wake_by(others_wake_at);
+        std::mem::take(&mut self.tools.reports)
+    }
+
+    /// A vault that its entry no longer lists is looked at once more, to free it.
+    fn read_duties(&mut self, cx: &Context, Enrolled { entry, .. }: &Enrolled) {
+        if self.called.replace(entry.changed).is_none() {
+            let stored = cx.chain.stored.shelf.archive().vaults().into_iter();
+            self.vaults
+                .extend(stored.map(|vault| (vault, Standing { is_listed: true, ..Standing::default() })));
+            entry
+                .duties
+                .iter()
+                .for_each(|duty| self.vaults.entry(duty.vault).or_default().is_in_doubt = true);
+        }
+        let mut calls: BTreeMap<_, _> =
+            entry.duties.iter().map(|duty| (duty.vault, duty.called(entry))).collect();
+        calls.keys().for_each(|vault| _ = self.vaults.entry(*vault).or_default());
+        for (vault, standing) in &mut self.vaults {
+            let call = calls.remove(vault);
+            let was_listed = std::mem::replace(&mut standing.is_listed, call.is_some());
+            let call = call.or(was_listed.then_some(entry.changed));
+            standing.called = call.filter(|call| standing.answered < Some(*call)).or(standing.called);
+        }
+    }
+
+    /// Returns whether one has ended, which makes room for another.
+    fn do_chores(&mut self, cx: &mut Context, own: &Enrolled, state: Option<&State>) -> bool {
+        let waiting = self.vaults.iter().filter(|(vault, _)| !self.chores.contains_key(vault));
+        let waiting =
+            waiting.filter(|(_, standing)| standing.called.is_some() && cx.is_time(standing.rest_until));
+        let mut waiting: Vec<_> = waiting
+            .filter_map(|(vault, standing)| Some((standing.rest_until, standing.called?, *vault)))
+            .collect();
+        waiting.sort_unstable();
+        for (_, called, vault) in waiting.into_iter().take(CHORES_MAX - self.chores.len()) {
+            self.chores.insert(vault, Chore::new(vault, called, cx.now.tick));
+        }
+        let count = self.chores.len();
+        self.chores.retain(|vault, chore| {
+            let Some(standing) = self.vaults.get_mut(vault) else { return false };
+            chore.called = standing.called.unwrap_or(chore.called);
+            let is_settled = chore.advance(cx, &mut self.tools, state, own.id, &mut standing.held);
+            standing.is_in_doubt = standing.is_in_doubt && !chore.has_kept_its_word(own.id, &standing.held);
+            if is_settled {
+                (standing.called, standing.answered) = (None, Some(chore.called));
+                return false;
+            }
+            let is_stuck = !chore.is_working && cx.is_time(chore.progressed + STUCK);
+            if is_stuck {
+                standing.rest_until = cx.now.tick + STUCK / 4;
+            }
+            !is_stuck
+        });
+        self.vaults.retain(|_, standing| standing.is_listed || standing.called.is_some());
+        self.chores.len() < count
+    }
+}

@@ -1,0 +1,117 @@
+//! An archivist's volumes. Each is a file of sealed pages that only grows, and a small file that says where each is.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use proofs::bundle::Bundle;
+use proofs::codec::{decode, encode};
+use proofs::{Epoch, FederationId, Height, Shard};
+use protocol::archive::{Disk, Page, Volume};
+
+use crate::Files;
+use crate::checksum::{seal, unseal};
+
+/// A line of an index: an offset and a length.
+const LINE_BYTES: u64 = 12;
+const PAGE_BYTES_MAX: u32 = 256 << 20;
+
+pub struct Volumes {
+    files: Arc<dyn Files>,
+    federation: FederationId,
+    /// Where the next page of each goes.
+    ends: Mutex<BTreeMap<Volume, u64>>,
+}
+
+fn line(page: Page) -> u64 {
+    LINE_BYTES * if let Page::Stripe(first) = page { u64::from(first) + 1 } else { 0 }
+}
+
+impl Volumes {
+    pub fn open(files: Arc<dyn Files>, federation: FederationId) -> io::Result<Self> {
+        let volumes = Self { files, federation, ends: Mutex::default() };
+        for name in volumes.files.names()? {
+            if let Some(volume) = volumes.parse(name.strip_suffix(".index").unwrap_or(&name)) {
+                volumes.ends.lock().insert(volume, volumes.files.len(&volumes.names(volume)[0])?);
+            }
+        }
+        Ok(volumes)
+    }
+
+    /// Names start with the federation's, so that one which is recovered leaves its predecessor's history alone.
+    fn names(&self, Volume { vault, bundle, post }: Volume) -> [String; 2] {
+        let name = match bundle {
+            Bundle::Epoch(epoch) => format!("archive-{:?}-{vault}-epoch-{epoch}-{post}", self.federation.0),
+            Bundle::Snapshot(_, since) => {
+                format!("archive-{:?}-{vault}-snapshot-{since}-{post}", self.federation.0)
+            }
+        };
+        [name.clone(), name + ".index"]
+    }
+
+    fn parse(&self, name: &str) -> Option<Volume> {
+        let [_, _, vault, kind, number, post] = Vec::from_iter(name.split('-'))[..] else { return None };
+        let vault = Shard(vault.parse().ok()?);
+        let bundle = match kind {
+            "epoch" => Bundle::Epoch(Epoch(number.parse().ok()?)),
+            _ => Bundle::Snapshot(vault, Height(number.parse().ok()?)),
+        };
+        Some(Volume { vault, bundle, post: Height(post.parse().ok()?) })
+            .filter(|volume| self.names(*volume)[0] == name)
+    }
+}
+
+impl Disk for Volumes {
+    fn bytes(&self) -> u64 {
+        self.ends.lock().values().sum()
+    }
+
+    fn vaults(&self) -> Vec<Shard> {
+        let mut vaults: Vec<_> = self.ends.lock().keys().map(|volume| volume.vault).collect();
+        vaults.dedup();
+        vaults
+    }
+
+    fn volumes(&self, vault: Shard, only: Option<Bundle>) -> Vec<Volume> {
+        let first = Volume { vault, bundle: only.unwrap_or(Bundle::Epoch(Epoch(0))), post: Height(0) };
+        let is_wanted =
+            |volume: &Volume| volume.vault == vault && only.is_none_or(|only| only == volume.bundle);
+        self.ends.lock().range(first..).map(|(volume, _)| *volume).take_while(is_wanted).collect()
+    }
+
+    fn read(&self, volume: Volume, page: Page) -> Option<Vec<u8>> {
+        let [file, index] = self.names(volume);
+        let (offset, len): (u64, u32) =
+            decode(&self.files.read(&index, line(page), LINE_BYTES).ok()?).ok()?;
+        let mut sealed = self.files.read(&file, offset, len.min(PAGE_BYTES_MAX).into()).ok()?;
+        sealed.truncate(unseal(&encode(&(self.federation, volume, page)), &sealed)?.len());
+        Some(sealed)
+    }
+
+    fn write(&self, volume: Volume, page: Page, bytes: Vec<u8>) -> io::Result<()> {
+        let ([file, index], sealed) =
+            (self.names(volume), seal(&encode(&(self.federation, volume, page)), bytes));
+        let offset = {
+            let mut ends = self.ends.lock();
+            let end = ends.entry(volume).or_default();
+            std::mem::replace(end, *end + sealed.len() as u64)
+        };
+        // A full disk is tried again and again, and must not leave a gap each time.
+        self.files
+            .write(&file, offset, &sealed)
+            .inspect_err(|_| _ = self.ends.lock().insert(volume, offset))?;
+        self.files.write(&index, line(page), &encode(&(offset, sealed.len() as u32)))
+    }
+
+    fn sync(&self, volume: Volume) -> io::Result<()> {
+        self.names(volume).iter().try_for_each(|name| self.files.sync(name))?;
+        self.files.sync_names()
+    }
+
+    fn remove(&self, volume: Volume) -> io::Result<()> {
+        self.names(volume).iter().try_for_each(|name| self.files.remove(name))?;
+        self.ends.lock().remove(&volume);
+        Ok(())
+    }
+}
