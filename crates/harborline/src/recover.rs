@@ -3,6 +3,7 @@
 //! A peer that has given its salvage never runs in the old federation again, so once a third of the seats have,
 //! the old log can confirm nothing that the new one lacks. Nothing is deleted: the old data is set aside.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -122,6 +123,15 @@ pub fn draft(home: &Home, files: &[PathBuf], drops: &Drops, out: &Path) -> Resul
             "Warning: these salvages speak for only {seats_heard} seats of a last round. With fewer than {}, a booking \
              may have been confirmed without any of them knowing. Get more salvages if you can.",
             SEATS - QUORUM + 1
+        );
+    }
+    let registry = genesis.registry();
+    let alive =
+        registry.peers().filter_map(|(id, _)| registry.entry(id)).filter(|entry| entry.presence.is_present());
+    let held = BTreeSet::from_iter(alive.flat_map(|entry| &entry.shards));
+    if let unheld @ 1.. = old.federation().settings.shards.count() - held.len() {
+        say!(
+            "Warning: {unheld} shards have no keeper among these peers, and cannot be read until one accepts the recovery."
         );
     }
     if let Some(height) = abandoned {

@@ -18,6 +18,7 @@ use proofs::registry::Presence;
 use proofs::{CertifiedHeader, Genesis, Height, SecretKey, Shard};
 use protocol::keeper::Progress;
 use protocol::node;
+use protocol::record::Shelf;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
@@ -133,6 +134,11 @@ impl Peer {
             roles.stored.header(height).filter(CertifiedHeader::is_sealed)?
         };
         roles.stored.pool(header.epoch).map(|pool| (header, pool))
+    }
+
+    /// Its headers and pieces. Looking one up reads the disk.
+    pub fn shelf(&self) -> Arc<dyn Shelf> {
+        self.shared.roles().stored.shelf.clone()
     }
 
     /// Prometheus text.

@@ -4,8 +4,10 @@ use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::HeaderMap;
 use client::{Attempt, Booked, Broker, Done, Error, Fate, Request, Ticket, Won};
+use proofs::outcome::Searched;
 use proofs::transaction::Read;
 use proofs::{Folder, Height, Key};
+use protocol::recovery::search_inherited;
 use utoipa::IntoParams;
 
 use super::guard::{Body, Refusal};
@@ -109,14 +111,24 @@ pub async fn release(State(gateway): Shared, headers: HeaderMap, Body(body): Bod
 #[utoipa::path(get, path = "/v1/outcomes/{ticket}", responses((status = 200, description = "What became of it", body = Answer)))]
 pub async fn outcome(State(gateway): Shared, Path(ticket): Path<String>) -> Reply<Answer> {
     let ticket: Ticket = ticket.parse().map_err(Refusal::bad)?;
-    let fate = match gateway.client().await?.look_up(ticket).await {
-        Err(Error::Undecided { .. }) => Fate::Undecided,
-        fate => fate?,
+    let is_inherited = ticket.read_height < gateway.config.genesis.federation().settings.origin;
+    let fate = if is_inherited {
+        inherited_fate(&gateway, ticket).await
+    } else {
+        match gateway.client().await?.look_up(ticket).await {
+            Err(Error::Undecided { .. }) => Fate::Undecided,
+            fate => fate?,
+        }
     };
     let answer = Answer::of(ticket, &fate);
     let not_saved = |result, why| (result, format!("Not saved, and it never will be: {why}."));
     let (result, message) = match answer.outcome {
         Outcome::Committed => return Ok(Json(answer.says(Ending::Done, "Saved".into()))),
+        Outcome::Unknown if is_inherited => {
+            let words =
+                "Not known: it is from before the recovery, and this peer lacks those blocks. Read the key.";
+            (Ending::Unknown, words.into())
+        }
         Outcome::Unknown | Outcome::Read => (Ending::Unknown, Error::Undecided { ticket }.to_string()),
         Outcome::Denied => not_saved(Ending::Denied, "it wrote a key that its broker may not write"),
         Outcome::Conflict => not_saved(Ending::Failed, "something that it read had changed"),
@@ -125,6 +137,18 @@ pub async fn outcome(State(gateway): Shared, Path(ticket): Path<String>) -> Repl
         }
     };
     Ok(Json(Answer { result, message, ..answer }))
+}
+
+/// What was undecided when the old log stopped is settled by the blocks that the recovery kept.
+async fn inherited_fate(gateway: &Gateway, ticket: Ticket) -> Fate {
+    let (genesis, shelf) = (gateway.config.genesis.clone(), gateway.peer.shelf());
+    let search =
+        move || search_inherited(&genesis, &*shelf, ticket.id, ticket.read_height, ticket.last_height());
+    match tokio::task::spawn_blocking(search).await {
+        Ok(Some(Searched::Found(receipt))) => Fate::Included(receipt),
+        Ok(Some(Searched::AbsentThrough(_))) => Fate::NeverIncluded,
+        _ => Fate::Undecided,
+    }
 }
 
 fn won(held: Held) -> Result<Won, Refusal> {

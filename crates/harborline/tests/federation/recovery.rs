@@ -87,6 +87,12 @@ fn brokers_with_two_thirds_of_the_stake_recover_every_confirmed_booking_and_fewe
         json!({"value": "load L1", "writer": "b3", "written_at": booked["height"]}),
     );
     has(&left[1].book(SLOT, "load L2"), json!({"result": "taken"}));
+    let outcome = |ticket: &str| left[0].get(&format!("/v1/outcomes/{ticket}"));
+    has(
+        &outcome(booked["ticket"].as_str().unwrap()),
+        json!({"outcome": "committed", "root": booked["root"]}),
+    );
+    has(&outcome(&format!("{}@{start}", "0".repeat(64))), json!({"result": "failed"}));
     // The new window knows nothing of the old log's writes, so it must not judge a read from then.
     let stale = left[1].transact(&(start + 20).into(), &[SLOT], json!({SLOT: "load L3"}));
     has(&stale, json!({"outcome": "too_old"}));

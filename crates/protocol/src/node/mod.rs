@@ -248,7 +248,7 @@ impl Roles {
             Input::Done(Done(Finished::Archive(done))) => self.archivist.done(cx, done),
             Input::Leave => self.herald.leave(),
             Input::Rebuild(height) if height <= cx.federation().settings.origin => {
-                _ = rebuild::inherited(cx, height)
+                rebuild::inherited(cx, height)
             }
             Input::Rebuild(height) => self.rebuilder.want(height).by_keeper = true,
             Input::Woke => {}

@@ -148,26 +148,14 @@ impl Rebuilder {
     }
 }
 
-/// Rebuilds one of the last blocks from before a recovery. Its committee is gone, so each peer was given all of it.
-pub fn inherited(cx: &mut Context, height: Height) -> Option<()> {
-    let (settings, shelf) = (cx.federation().settings, cx.chain.stored.shelf.clone());
-    let block =
-        match cx.me.genesis.predecessor()?.last_blocks.iter().find(|(block, _)| block.height == height) {
-            Some((block, has_transactions)) => has_transactions.then_some(*block),
-            None if height == settings.origin => None,
-            None => return None,
-        };
+/// Rebuilds a block from before a recovery, which no one else is asked for.
+pub fn inherited(cx: &mut Context, height: Height) {
+    let (genesis, shelf) = (cx.me.genesis.clone(), cx.chain.stored.shelf.clone());
     cx.out.work(move || {
-        let body = block.map_or(Some(Body::default()), |block| {
-            let (leaf, share) = shelf.share(block)?;
-            let mut pieces = Gathered::new(leaf.header.body);
-            pieces.add(share).ok()?;
-            codec::decode(&pieces.rebuild()?).ok()
-        });
-        let runs = body.map(|body| Arc::new(body.runs(height, settings.shards)));
+        let body = crate::recovery::inherited(&genesis, &*shelf, height).map(|(_, body)| body);
+        let runs = body.map(|body| Arc::new(body.runs(height, genesis.federation().settings.shards)));
         Done(Finished::Rebuilt(Box::new(Rebuilt { height, runs, share: None })))
     });
-    Some(())
 }
 
 impl Gathering {

@@ -5,8 +5,10 @@
 //! A block that was certified unseen lies on that chain, since each of its 134 voters had journaled its
 //! notarization, and all that is notarized later extends it. Nothing in a rival's salvage is believed unproved.
 
+mod inherited;
 mod remains;
 mod salvage;
 
+pub use inherited::{inherited, search_inherited};
 pub use remains::{CannotRecover, LastBlocks, Remains};
 pub use salvage::Salvage;
