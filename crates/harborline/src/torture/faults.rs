@@ -44,8 +44,11 @@ pub struct Struck {
 }
 
 /// The most seats that one of `peers` equal brokers can be drawn for: the parts of the line that its stake touches.
+/// A long pause can take a third of the others off the line, though it never leaves fewer than four.
 fn seats_max(peers: usize) -> usize {
-    (0..peers).map(|nth| ((nth + 1) * SEATS).div_ceil(peers) - nth * SEATS / peers).max().unwrap_or(SEATS)
+    let parts =
+        |line: usize| (0..line).map(move |nth| ((nth + 1) * SEATS).div_ceil(line) - nth * SEATS / line);
+    ((peers - (peers - 1) / 3).max(4)..=peers).flat_map(parts).max().unwrap_or(SEATS)
 }
 
 impl Faults {

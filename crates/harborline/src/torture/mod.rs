@@ -49,7 +49,7 @@ const LEAD: Duration = Duration::from_secs(3);
 #[command(after_help = "\
 Examples:
   harborline torture
-  harborline torture --peers 16 --liars 20 --seed 7
+  harborline torture --peers 16 --liars 10 --seed 7
   harborline torture --timings --rounds 5
   harborline torture --peers 24 --outside /tmp/harbor --seconds 300")]
 pub struct Args {

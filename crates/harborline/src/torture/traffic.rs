@@ -18,7 +18,7 @@ use super::Args;
 const USUAL_PATIENCE_SECONDS: u64 = 60;
 const WATCHED_FOLDERS: usize = 3;
 const BURST_SECONDS: f64 = 3.0;
-const READS_BACK_A_SECOND: f64 = 200.0;
+const READS_BACK_A_SECOND: f64 = 500.0;
 
 /// One trace and its history.
 pub struct Traffic {

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use harborline_load::check::Kind::{self, *};
-use harborline_load::history::{Attempt, Ending, Outcome, Record};
+use harborline_load::history::{Attempt, Ending, LookedUp, Outcome, Record};
 use harborline_load::trace::Ask;
 use serde_json::{Value, from_value, json};
 
@@ -295,6 +295,18 @@ fn an_unknown_attempt_is_wholly_in_or_wholly_out() {
     offered().get(30, json!({B: "o"})).get(31, json!({B: null})).shows(&[HalfApplied]);
     offered().get(85, json!({B: null})).get(86, json!({B: "o"})).shows(&[HalfApplied]);
     offered().get(20, json!({B: "o"})).shows(&[HalfApplied]);
+}
+
+#[test]
+fn a_lookup_must_agree_with_what_is_read() {
+    let looked_up = |fate| story().offer("o").but(|record| record.attempts[0].looked_up = Some(fate));
+    let (there, gone) = (json!({B: "o", "@b0/o/booking": "yes"}), json!({"@b0/o/booking": null}));
+    looked_up(LookedUp::In(25)).get(24, gone.clone()).get(25, there.clone()).shows(&[]);
+    looked_up(LookedUp::Out).get(99, gone.clone()).shows(&[]);
+
+    looked_up(LookedUp::In(25)).get(99, gone).shows(&[HalfApplied]);
+    looked_up(LookedUp::In(25)).get(24, there.clone()).shows(&[HalfApplied]);
+    looked_up(LookedUp::Out).get(99, there).shows(&[HalfApplied]);
 }
 
 #[test]
