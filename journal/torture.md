@@ -1,0 +1,71 @@
+# Faults on real processes
+
+Written by someone who did not write the peers. The runs and their counts are in [promises.md](../docs/promises.md).
+Figures were measured on an Intel Xeon (Emerald Rapids) VM with 32 cores that others kept busy, in single runs.
+
+## The problem
+
+The simulation leaves out links, threads, redb and the kernel, and its oracle looks inside the peers. `torture` is the
+other half: the program that ships, judged only by what its clients were told. It had to run without root.
+
+## Cutting a link without root
+
+A forwarder in front of each peer can hold bytes, but must know who is calling, and TLS 1.3 hides the caller's key.
+
+| option | | |
+| --- | --- | --- |
+| firewall rules, or a network namespace for each peer | needs privileges, or tools that a laptop lacks | not built |
+| a switch inside the peer | the peer would be testing itself | not built |
+| find each socket's owner in `/proc` | 300 peers can have 45,000 links, and new ones all through a cut | not built |
+| end TLS at the forwarder | doubles the cryptography, and no longer tests the real handshake | not built |
+| **a loopback address for each peer, which it also calls from** | a dozen lines in `links` | chosen |
+
+One process may have only so many files (20,000 here), so there is a forwarding process for every 12 peers. A sender
+never sees a packet lost, and so does not time out as it would on a real network. The run on 12 machines covers that.
+
+A full disk is a limit on the size of files, set on the running peer with `prlimit`. It lies just past the end of one
+of its files, so that a write is cut short. The peer's own "cannot be written" in its log shows that it bites.
+
+## An undecided transaction is evidence, once it is looked up
+
+`check` allows an unknown attempt any fate that the reads do not rule out. So `torture` looks each one up, and writes
+the answer into the history, where it narrows the doubt to one height or to none. A wrong lookup and a half-applied
+write then both show as a contradiction. With the usual minute of patience no run had one to look up, so one load gives
+up after 2 s. That left from 133 to 926 a run, about half of them in.
+
+## Staying within 66 seats
+
+Each broker is charged the most seats that it can be drawn for. A damaged disk is charged until its peer stops saying
+`mending`, a word that `status` lacked. Two wrong guesses:
+
+- That a disk would mend before the next was due. In the first two runs, three of six disk faults found no room and were
+  skipped. A round's disk faults now share their victims, so they also strike in the middle of mending.
+- That stake stands still. Since peers have presence, a long pause takes brokers out of the draw, and one of 16 may then
+  hold 19 or 20 seats and not 13. We saw this by reading, and the charge now allows for it.
+
+## What it found
+
+No wrong answer, and no peer that ended by itself. It did find these, none of them fixed here:
+
+- **Old lookups are slow.** Once the pool has restarted, each rebuilds up to 65 blocks, and nothing is shared between
+  them. On 12 machines, 926 lookups at 16 at a time took between two and three minutes.
+- **After a restart of all, the log waits 2.5 s on purpose**, which is most of the 2.7 to 4 s that bookings take to flow.
+- **A silent leader costs more than a dead one**: about 0.85 s against 0.35 s at 16 peers, since a death closes its links.
+
+## A test that was changed after it failed
+
+The setup of `a_copy_that_outlasts_hundreds_of_runs_still_ends_right` was rewritten by its author, who believed that it
+had counted refused requests as copies. The first form was never committed, so we made the likeliest one: the same test
+with the empty keeper asking from the first block. The belief was right. Its first two requests are answered "not held",
+by a fellow that is not serving yet, and they use up half of the budget of four chunks.
+
+The new form is stricter, since each shard is now two chunks into its copy and not one. We planted four bugs:
+
+| planted bug | this test |
+| --- | --- |
+| a replay during a copy writes nothing | fails, and is the only one in its file that does |
+| there is no replay during a copy | fails |
+| a replay gives the copy up | fails |
+| a replay writes rows that the copy has not reached | passes; `a_liar_who_starts_a_copy_and_stops_destroys_nothing` fails |
+
+The last is harmless unless the copy is abandoned, which this test never does.
