@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep};
 use crate::admission::Admission;
 use crate::archive::Archive;
 use crate::keepers::Keepers;
+use crate::rebuild::Rebuilt;
 use crate::registry::Known;
 use crate::standing::{Remotes, Usual};
 use crate::stored::Stored;
@@ -66,6 +67,7 @@ pub struct Core {
     pub outbox: Outbox,
     /// Bounds the searches for transactions that are overdue, since a partition makes them all so at once.
     pub searches: Semaphore,
+    pub rebuilt: Rebuilt,
     /// Bounds the questions that are with a second peer because the first is late, which in overload all are.
     pub hedges: Semaphore,
     pub answer_time: Usual,
@@ -127,6 +129,7 @@ impl Client {
             known: Known::new(&config.genesis),
             outbox: Outbox::default(),
             searches: Semaphore::new(32),
+            rebuilt: Rebuilt::default(),
             hedges: Semaphore::new(128),
             answer_time: Usual::new(Duration::from_millis(50)),
             receipt_time: Usual::new(Duration::from_millis(500)),

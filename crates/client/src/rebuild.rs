@@ -1,15 +1,20 @@
 //! The slow path to anything that peers have forgotten: a block's body, rebuilt from 50 of its pieces.
 
+use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::{self, FuturesUnordered};
 use futures::{Stream, StreamExt, TryStreamExt};
+use parking_lot::Mutex;
 use proofs::body::Body;
-use proofs::outcome::Searched;
+use proofs::outcome::{Outcomes, Searched};
 use proofs::pieces::Gathered;
 use proofs::pool::{MemberId, Pool};
+use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{CertifiedHeader, Height, codec};
 use protocol::message::{Answer, Question};
+use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
 use crate::Error;
@@ -20,6 +25,26 @@ use crate::fate::Doubt;
 const BLOCKS_AT_ONCE: usize = 8;
 /// How long holders get to send their pieces before others are asked as well.
 const PIECES_TIME: Duration = Duration::from_millis(500);
+/// Two windows' worth.
+const REBUILT_BLOCKS_MAX: usize = 2 * (WINDOW_BLOCKS as usize + 1);
+
+type Once = Arc<OnceCell<(CertifiedHeader, Outcomes)>>;
+
+/// The outcomes of the blocks that were last searched. A stall leaves thousands of transactions undecided
+/// together, and all of them are looked for in the same few blocks.
+#[derive(Default)]
+pub struct Rebuilt(Mutex<VecDeque<(Height, Once)>>);
+
+impl Rebuilt {
+    fn at(&self, height: Height) -> Once {
+        let mut blocks = self.0.lock();
+        let known = blocks.iter().position(|block| block.0 == height).and_then(|place| blocks.remove(place));
+        let once = known.map(|block| block.1).unwrap_or_default();
+        blocks.truncate(REBUILT_BLOCKS_MAX - 1);
+        blocks.push_front((height, once.clone()));
+        once
+    }
+}
 
 impl Core {
     /// The blocks after `after` and up to `last`, in order.
@@ -57,7 +82,7 @@ impl Core {
     async fn gather(
         &self,
         header: &CertifiedHeader,
-        pool: &std::sync::Arc<Pool>,
+        pool: &Arc<Pool>,
         deadline: Instant,
     ) -> Option<Gathered> {
         let committee = pool.committee(header.round);
@@ -98,9 +123,16 @@ impl Core {
         last: Height,
         deadline: Instant,
     ) -> Result<Searched, Error> {
-        let mut bodies = Box::pin(self.bodies(doubt.absent_through, last, deadline));
-        while let Some((header, body)) = bodies.try_next().await? {
-            let outcomes = body.outcomes(self.config.genesis.id());
+        let rebuild = |height| async move {
+            let (header, body) = self.body(height, deadline).await?;
+            Ok::<_, Error>((header, body.outcomes(self.config.genesis.id())))
+        };
+        let outcomes = |height| async move {
+            self.rebuilt.at(height).get_or_try_init(|| rebuild(height)).await.cloned()
+        };
+        let heights = stream::iter(doubt.absent_through.next().through(last));
+        let mut blocks = Box::pin(heights.map(outcomes).buffered(BLOCKS_AT_ONCE));
+        while let Some((header, outcomes)) = blocks.try_next().await? {
             if outcomes.get(&doubt.ticket.id).is_some() {
                 let receipts = outcomes.tree().prove(&[doubt.ticket.id]).receipts(&header);
                 return receipts

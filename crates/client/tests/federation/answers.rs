@@ -11,7 +11,7 @@ use proofs::codec::List;
 use proofs::transaction::BadTransaction;
 use proofs::{FederationId, Height};
 use protocol::Message;
-use protocol::message::TurnedBack;
+use protocol::message::{Answer, Cannot, Question, TurnedBack};
 use tokio::time::sleep;
 
 use crate::harness::{Federation, PEERS, booking, broker_of, get, key, put};
@@ -191,4 +191,33 @@ async fn late_transactions_are_resent_all_together_only_once_one_has_got_through
     let puts = join_all(names.iter().map(|name| put(&broker, name, "x")));
     assert!(matches!(select(pin!(puts), pin!(heal)).await, Either::Left(_)));
     assert!(*swallowed.lock() < 500, "{swallowed:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn lookups_share_the_blocks_that_they_rebuild() {
+    let federation = Federation::start().await;
+    let (broker, _) = federation.broker(0);
+    let book = async |number: u32| {
+        let mut attempts = Vec::new();
+        let slot = booking(&[&format!("dock/a/{number}")], "L1");
+        broker.request().record(&mut attempts).book(&slot).await.unwrap();
+        attempts[0].ticket.unwrap()
+    };
+    let tickets = join_all((0..100).map(book)).await;
+
+    let ((client, wire), (asked, shares)) = (federation.client(), std::sync::mpsc::channel());
+    wire.tamper(move |_, message| match message {
+        Message::Ask { id, question: Question::Outcome { .. }, .. } => {
+            vec![Message::Answer { id, advance: None, answer: Answer::Cannot(Cannot::NotHeld) }]
+        }
+        Message::Ask { question: Question::Share(_), .. } => {
+            asked.send(()).unwrap();
+            vec![message]
+        }
+        message => vec![message],
+    });
+    for fate in join_all(tickets.iter().map(|ticket| client.look_up(*ticket))).await {
+        assert_eq!(fate.unwrap().outcome(), Outcome::Committed);
+    }
+    assert!((1..20).contains(&shares.try_iter().count()));
 }
