@@ -30,8 +30,8 @@ of its files, so that a write is cut short. The peer's own "cannot be written" i
 
 `check` allows an unknown attempt any fate that the reads do not rule out. So `torture` looks each one up, and writes
 the answer into the history, where it narrows the doubt to one height or to none. A wrong lookup and a half-applied
-write then both show as a contradiction. With the usual minute of patience no run had one to look up, so one load gives
-up after 2 s. That left from 133 to 926 a run, about half of them in.
+write then both show as a contradiction. Few stalls outlast the usual minute of patience, so one load gives
+up after 2 s. That left from 133 to 926 in each run that passed, about half of them in.
 
 ## Staying within 66 seats
 
@@ -45,10 +45,18 @@ Each broker is charged the most seats that it can be drawn for. A damaged disk i
 
 ## What it found
 
-No wrong answer, and no peer that ended by itself. It did find these, none of them fixed here:
+No wrong answer, and no peer that ended by itself. It found one bug:
 
-- **Old lookups are slow.** Once the pool has restarted, each rebuilds up to 65 blocks, and nothing is shared between
-  them. On 12 machines, 926 lookups at 16 at a time took between two and three minutes.
+**Old lookups did not scale** (seed 10, 300 peers). Once the pool has restarted, a lookup rebuilds up to 65 blocks, each
+from as many as 50 peers, and nothing was shared between lookups. On 12 machines, 926 of them took over two minutes, and
+we took that for slowness. At 300 peers a stall left 12,527 undecided, and after four minutes not even the
+shortest history's 135 were settled. A client now keeps the outcomes of the last 130 blocks that it searched
+(`lookups_share_the_blocks_that_they_rebuild`). That seed has yet to be run again.
+
+These are costs, and were left:
+
+- **Starved of cores, a large pool skips round after round.** In that run, 30 rounds in a row brought no certified block,
+  though faults were in force for some of them. We did not find out whether timeouts grow quickly enough.
 - **After a restart of all, the log waits 2.5 s on purpose**, which is most of the 2.7 to 4 s that bookings take to flow.
 - **A silent leader costs more than a dead one**: about 0.85 s against 0.35 s at 16 peers, since a death closes its links.
 
