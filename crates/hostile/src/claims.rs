@@ -131,7 +131,7 @@ fn accept(claim: Claim) -> Option<()> {
                     Watched::Key(key) => row.key == *key,
                     Watched::Folder(folder) => folder.holds(&row.key),
                 });
-            assert!(changes.rows().iter().eq(written));
+            assert!(changes.rows().iter().cloned().eq(written));
         }
         Claim::History(key, proof) => {
             let history = proof.check(tip.table, &key).ok()?;

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::row::{Kept, Leaf, Past, Path, Row};
 use crate::tree::{Damaged, Rows, Tree};
-use crate::trie::{EMPTY, PartialTree, Prefix, Span, leaf_hash, root_builder};
+use crate::trie::{Builder, Hasher, PartialTree, Prefix, Span};
 use crate::{BadProof, Hash, Key};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -64,21 +64,21 @@ impl Chunk {
         BadProof::unless(in_order && in_span, "the rows are out of order")?;
 
         // Build the tree again, from what lies wholly outside the stretch and from the rows alone within it.
-        let mut whole = root_builder();
-        let mut inside =
-            rows.iter().map(|kept| (Prefix::whole(&kept.path), leaf_hash(&kept.path, &kept.leaf())));
-        let root = self.ends.walk(|prefix, hash, _| {
+        let (mut whole, hasher) = (Builder::default(), &mut Hasher::default());
+        let inside: Vec<_> = rows.iter().map(|kept| (&kept.path, kept.lend().leaf_hash(hasher))).collect();
+        let mut inside = inside.into_iter().map(|(path, hash)| (Prefix::whole(path), hash));
+        let root = self.ends.walk(hasher, |hasher, prefix, hash, _| {
             if prefix.compare(span.first).is_lt() {
-                whole.push(prefix, hash);
+                whole.add(hasher, prefix, hash);
             } else if prefix.compare(span.last).is_gt() {
-                inside.by_ref().for_each(|(path, hash)| whole.push(path, hash));
-                whole.push(prefix, hash);
+                inside.by_ref().for_each(|(path, hash)| whole.add(hasher, path, hash));
+                whole.add(hasher, prefix, hash);
             }
             Ok(())
         })?;
-        inside.for_each(|(path, hash)| whole.push(path, hash));
+        inside.for_each(|(path, hash)| whole.add(hasher, path, hash));
         BadProof::unless(
-            root == tree && whole.finish().unwrap_or(EMPTY) == tree,
+            whole.root(hasher) == tree && hasher.get(root) == tree,
             "the rows are not that tree's",
         )?;
         Ok(ProvenChunk { next: rows.last().filter(|_| self.more).map(|kept| kept.row.key.clone()), rows })

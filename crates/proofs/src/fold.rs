@@ -7,10 +7,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::codec::List;
 use crate::row::Leaf;
-use crate::run::{Link, Run};
+use crate::run::{Link, Run, RunProof};
 use crate::table::UNFOLDED_RUNS_MAX;
 use crate::tree::{Damaged, Rows, Tree};
-use crate::trie::{EMPTY, PartialTree, Prefix, Span, leaf_hash, root_builder};
+use crate::trie::{Builder, Hasher, PartialTree, Prefix, Span, start_of};
 use crate::{BadProof, Hash, Height, Shard};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -18,7 +18,7 @@ pub struct Fold {
     pub shard: Shard,
     from: Link,
     /// Every leaf of each run, oldest run first.
-    runs: List<(Height, PartialTree), UNFOLDED_RUNS_MAX>,
+    runs: List<RunProof, UNFOLDED_RUNS_MAX>,
     /// The old tree, open wherever the runs write.
     witness: PartialTree<Leaf>,
 }
@@ -48,53 +48,56 @@ impl Fold {
     ) -> Result<Self, Damaged> {
         let paths = runs.iter().flat_map(|run| run.within(Span::ALL));
         let mut spans: Vec<_> = paths.map(|(path, _)| Span::only(path)).collect();
-        spans.sort_by_key(|span| span.first);
+        spans.sort_by_key(|span| (start_of(span.first), span.first));
         let witness = tree.prove(&spans, rows, |_| ())?;
-        let runs =
-            List::first_of(runs.iter().map(|run| (run.height(), run.trie().prove_spans(&[Span::ALL]))));
+        let runs = List::first_of(runs.iter().map(|run| run.prove(&[Span::ALL], |_| ())));
         Ok(Self { shard, from, runs, witness })
     }
 
     pub fn check(&self) -> Result<FoldResult, BadProof> {
-        let (mut paths, mut writes, mut to) = (Vec::new(), Vec::new(), self.from);
-        for (height, run) in &self.runs {
-            let root = run.walk(|path, _, row| {
+        let (mut paths, mut writes, mut roots) = (Vec::new(), Vec::new(), Vec::new());
+        let hasher = &mut Hasher::default();
+        for run in &self.runs {
+            roots.push(run.trie.walk(hasher, |_, path, _, row| {
                 let start = paths.len();
                 paths.extend_from_slice(path.used_bytes());
-                writes.push((start..paths.len(), row.ok_or(BadProof("a run hides some writes"))?, *height));
+                writes.push((
+                    start..paths.len(),
+                    row.ok_or(BadProof("a run hides some writes"))?,
+                    run.height,
+                ));
                 BadProof::unless(writes.len() <= Self::WRITES_MAX, "the fold has too many writes")
-            })?;
-            to = to.then(*height, root);
+            })?);
         }
-        let mut writes: Vec<_> =
-            writes.into_iter().map(|(at, row, height)| (&paths[at], row, height)).collect();
-        // The sort is stable, so each key's writes stay oldest first.
-        writes.sort_by_key(|(path, ..)| *path);
-        let mut keys = writes.chunk_by(|a, b| a.0 == b.0).peekable();
-        let written = |old, key: &[(&[u8], Hash, Height)]| {
-            let leaf = key.iter().fold(old, |old, &(_, row, height)| Some(Leaf::after(old, row, height)));
-            leaf_hash(key[0].0, &leaf.expect("a chunk is never empty"))
-        };
+        let to =
+            self.runs.iter().zip(roots).fold(self.from, |to, (run, root)| run.link(to, hasher.get(root)));
+        hasher.clear();
 
-        let mut new = root_builder();
-        let old_tree = self.witness.walk(|prefix, mut hash, leaf| {
+        let mut writes: Vec<_> = writes.iter().map(|write| (&paths[write.0.clone()], write)).collect();
+        // The sort is stable, so each key's writes stay oldest first.
+        writes.sort_by_key(|(path, _)| (start_of(path), *path));
+        let mut keys = writes.chunk_by(|a, b| a.0 == b.0).peekable();
+        let mut new = Builder::default();
+        let write = |new: &mut Builder<_>, hasher: &mut Hasher, old, key: &[(&[u8], &(_, Hash, Height))]| {
+            let leaf = key.iter().fold(old, |old, (_, write)| Some(Leaf::after(old, write.1, write.2)));
+            let hash = hasher.leaf(key[0].0, &leaf.expect("a chunk is never empty"));
+            new.add(hasher, Prefix::whole(key[0].0), hash);
+        };
+        let old_tree = self.witness.walk(hasher, |hasher, prefix, hash, leaf| {
             while let Some(key) = keys.next_if(|key| prefix.compare(key[0].0).is_gt()) {
-                new.push(Prefix::whole(key[0].0), written(None, key));
+                write(&mut new, hasher, None, key);
             }
             if let Some(key) = keys.next_if(|key| prefix.compare(key[0].0).is_eq()) {
-                BadProof::unless(leaf.is_some(), "the witness hides a place that is written")?;
-                hash = written(leaf, key);
+                let is_shown = leaf.is_some() && prefix.used_bytes() == key[0].0;
+                BadProof::unless(is_shown, "the witness hides a place that is written")?;
+                write(&mut new, hasher, leaf, key);
+            } else {
+                new.add(hasher, prefix, hash);
             }
-            new.push(prefix, hash);
             Ok(())
         })?;
-        keys.for_each(|key| new.push(Prefix::whole(key[0].0), written(None, key)));
-        Ok(FoldResult {
-            shard: self.shard,
-            from: self.from,
-            to,
-            old_tree,
-            tree: new.finish().unwrap_or(EMPTY),
-        })
+        keys.for_each(|key| write(&mut new, hasher, None, key));
+        let tree = new.root(hasher);
+        Ok(FoldResult { shard: self.shard, from: self.from, to, old_tree: hasher.get(old_tree), tree })
     }
 }

@@ -42,10 +42,6 @@ fn check_path(text: &str) -> Result<(), BadKey> {
     if text.bytes().any(|byte| byte.is_ascii_control()) { Err(BadKey::ControlCharacter) } else { Ok(()) }
 }
 
-fn hash_folder(folder: &str) -> Hash {
-    Hash(blake3::hash(folder.as_bytes()).into())
-}
-
 impl Key {
     pub const BYTES_MAX: usize = 200;
 
@@ -64,7 +60,7 @@ impl Key {
     }
 
     pub fn folder_hash(&self) -> Hash {
-        hash_folder(self.split().0)
+        Folder::hash_of(self.split().0.as_bytes())
     }
 
     /// What follows the folder.
@@ -85,7 +81,11 @@ impl Folder {
     }
 
     pub fn hash(&self) -> Hash {
-        hash_folder(&self.0)
+        Self::hash_of(self.0.as_bytes())
+    }
+
+    pub fn hash_of(folder: &[u8]) -> Hash {
+        Hash(blake3::hash(folder).into())
     }
 
     /// Whether `key` lies directly in this folder.

@@ -4,7 +4,8 @@ use std::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::codec::List;
+use crate::codec::{List, decode, encode};
+use crate::lent::{Contents, Lent, LentRow};
 use crate::trie::{Hashed, Span};
 use crate::{Folder, Hash, Height, Key, Position, Value, Writer};
 
@@ -20,18 +21,23 @@ pub struct Row {
 impl Row {
     /// Covers all but the key, which the leaf's path spells.
     pub(crate) fn digest(&self) -> Hash {
-        Hashed::Row.hash(&(self.writer, self.position, &self.value))
+        Hashed::Row.hash(&Contents(self.lend()))
     }
 
     /// The length of its encoding.
     pub fn bytes(&self) -> usize {
-        22 + self.key.as_str().len() + self.value.as_ref().map_or(0, |value| 2 + value.as_bytes().len())
+        self.lend().bytes()
+    }
+
+    pub fn lend(&self) -> LentRow<'_> {
+        let (key, value) = (self.key.as_str().as_bytes(), self.value.as_ref().map(Value::as_bytes));
+        LentRow { key, value, writer: self.writer, position: self.position }
     }
 }
 
 /// Where a key lies in a trie: its folder's hash, its name and a zero. So a folder is one subtree, in name order.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Path(Vec<u8>);
+pub struct Path(pub(crate) Vec<u8>);
 
 impl Path {
     pub fn of(key: &Key) -> Self {
@@ -118,51 +124,49 @@ impl Past {
         self.heights.iter().copied().fold(self.forgotten, chain)
     }
 
-    fn push(&mut self, height: Height) {
-        let mut heights = std::mem::take(&mut self.heights).into_vec();
-        if heights.len() == Self::HEIGHTS_MAX {
-            self.forgotten = chain(self.forgotten, heights.remove(0));
-        }
-        heights.push(height);
-        self.heights = List::first_of(heights);
+    /// What a keeper stores for a past: nothing if it is empty, and else its chain and then its encoding.
+    fn stored(&self, chain: Option<Hash>) -> Vec<u8> {
+        chain.map(|chain| encode(&(chain, self))).unwrap_or_default()
+    }
+
+    /// A past that was damaged comes back empty, which no one will believe.
+    fn from_stored(stored: &[u8]) -> Self {
+        stored.get(32..).and_then(|past| decode(past).ok()).unwrap_or_default()
+    }
+
+    /// The stored past of `old`, with more heights after it.
+    pub(crate) fn extended(old: Lent, later: &[Height]) -> Vec<u8> {
+        let past = Self::from_stored(old.past);
+        let heights = [&past.heights, later].concat();
+        let (dropped, heights) = heights.split_at(heights.len().saturating_sub(Self::HEIGHTS_MAX));
+        let forgotten = dropped.iter().copied().fold(past.forgotten, chain);
+        let past = Self { forgotten, heights: List::first_of(heights.iter().copied()) };
+        past.stored(later.iter().copied().fold(old.chain(), chain))
     }
 }
 
-/// A row as a keeper holds it.
+/// A row with its path, and the heights of its earlier writes.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Kept {
     pub path: Path,
     pub row: Row,
-    /// The heights of its earlier writes, if there were any, with their chain worked out.
-    pub past: Option<Box<(Past, Hash)>>,
+    pub(crate) past: Vec<u8>,
 }
 
 impl Kept {
     pub fn new(row: Row, past: Past) -> Self {
-        Self { path: Path::of(&row.key), row, past: past.chain().map(|chain| Box::new((past, chain))) }
+        Self { path: Path::of(&row.key), row, past: past.stored(past.chain()) }
     }
 
     pub fn past(&self) -> Past {
-        self.past.as_ref().map(|past| past.0.clone()).unwrap_or_default()
+        Past::from_stored(&self.past)
     }
 
     pub fn bytes(&self) -> usize {
-        self.row.bytes() + 3 + self.past.as_ref().map_or(0, |past| 8 * past.0.heights.len())
+        self.row.bytes() + 3 + self.past.len()
     }
 
-    pub fn leaf(&self) -> Leaf {
-        let past = self.past.as_ref().map(|past| past.1);
-        Leaf { row: self.row.digest(), height: self.row.position.height, past }
-    }
-
-    /// Takes in a later write to the same key. One that it already has changes nothing, so runs can be replayed.
-    pub fn overwrite(&mut self, row: &Row) {
-        let height = self.row.position.height;
-        if row.position.height > height {
-            let (mut past, hash) = self.past.take().map(|past| (past.0, Some(past.1))).unwrap_or_default();
-            past.push(height);
-            self.past = chain(hash, height).map(|hash| Box::new((past, hash)));
-            self.row = row.clone();
-        }
+    pub fn lend(&self) -> Lent<'_> {
+        Lent { path: &self.path, row: self.row.lend(), past: &self.past }
     }
 }

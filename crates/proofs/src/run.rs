@@ -5,8 +5,10 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::filter::{Filter, Probe};
+use crate::lent::LentRow;
 use crate::row::{Path, Row};
-use crate::trie::{Sorted, Span};
+use crate::trie::{Hashed, Hasher, PartialTree, Sorted, Span, start_of};
 use crate::{Hash, Height, Key, Shard};
 
 /// The most bytes that a write to `key` can add to a fold, however the shard's other keys were chosen.
@@ -41,65 +43,127 @@ pub struct RunSummary {
     pub weight: u32,
 }
 
+/// Some of a run's trie, perhaps only its root, with the rest of what the run's link covers.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RunProof {
+    pub height: Height,
+    pub(crate) filter: Filter,
+    pub(crate) trie: PartialTree,
+}
+
+fn run_root(trie: Hash, filter: &Filter) -> Hash {
+    Hashed::Run.hash(&(trie, filter))
+}
+
+impl RunProof {
+    /// The link of the run of which it is true, given its trie's root.
+    pub(crate) fn link(&self, previous: Link, trie: Hash) -> Link {
+        previous.then(self.height, run_root(trie, &self.filter))
+    }
+}
+
 /// Cheap to clone. It travels as plain rows, and whoever decodes it works out the root.
 #[derive(Clone, Debug)]
-pub struct Run(Arc<Inner>);
+pub struct Run {
+    height: Height,
+    inner: Arc<Inner>,
+}
 
 #[derive(Debug)]
 struct Inner {
     summary: RunSummary,
-    height: Height,
-    /// In the order of the trie's leaves.
-    rows: Vec<Row>,
+    /// The rows' encodings in the order of the trie's leaves, and where each starts.
+    rows: Vec<u8>,
+    offsets: Vec<usize>,
+    filter: Filter,
     trie: Sorted,
 }
 
 impl Run {
     /// The rows may come in any order. Of several with one key, the last position wins.
     pub fn new(shard: Shard, height: Height, rows: Vec<Row>) -> Self {
-        let mut rows: Vec<_> = rows.into_iter().map(|row| (Path::of(&row.key), row)).collect();
-        rows.sort_by(|a, b| a.0.cmp(&b.0).then(a.1.position.cmp(&b.1.position)));
-        rows.dedup_by(|later, kept| {
-            later.0 == kept.0 && {
-                std::mem::swap(later, kept);
-                true
-            }
-        });
-        let trie = Sorted::new(rows.iter().map(|(path, row)| (path, row.digest())));
-        let weight = rows.iter().map(|(_, row)| weight(&row.key)).fold(0, u32::saturating_add);
-        let mut rows: Vec<_> = rows.into_iter().map(|(_, row)| row).collect();
-        rows.shrink_to_fit();
-        Self(Arc::new(Inner { summary: RunSummary { shard, root: trie.root(), weight }, height, rows, trie }))
+        let paths: Vec<_> = rows.iter().map(|row| Path::of(&row.key)).collect();
+        let mut order: Vec<_> =
+            paths.iter().zip(&rows).map(|(path, row)| (start_of(path), path, row)).collect();
+        order.sort_by(|a, b| (a.0, a.1, a.2.position).cmp(&(b.0, b.1, b.2.position)));
+        order.reverse();
+        order.dedup_by_key(|(start, path, _)| (*start, *path));
+        order.reverse();
+
+        let mut hasher = Hasher::with_capacity(order.len());
+        let mut rows = Vec::with_capacity(order.iter().map(|(.., row)| row.bytes()).sum());
+        let mut offsets = Vec::with_capacity(order.len());
+        for (.., row) in &order {
+            offsets.push(rows.len());
+            row.lend().pack(&mut rows);
+            row.lend().digest(&mut hasher);
+        }
+        let paths = order.iter().map(|(_, path, _)| &path[..]);
+        let (filter, trie) = (Filter::of(paths.clone()), Sorted::new(paths.zip(hasher.finish())));
+        let weight = order.iter().map(|(.., row)| weight(&row.key)).fold(0, u32::saturating_add);
+        let summary = RunSummary { shard, root: run_root(trie.root(), &filter), weight };
+        Self { height, inner: Arc::new(Inner { summary, rows, offsets, filter, trie }) }
     }
 
     pub fn shard(&self) -> Shard {
-        self.0.summary.shard
+        self.inner.summary.shard
     }
 
     pub fn height(&self) -> Height {
-        self.0.height
+        self.height
     }
 
     pub fn summary(&self) -> RunSummary {
-        self.0.summary
+        self.inner.summary
     }
 
-    pub fn rows(&self) -> &[Row] {
-        &self.0.rows
+    /// How many rows it has.
+    pub fn count(&self) -> usize {
+        self.inner.offsets.len()
+    }
+
+    /// The length of their encodings.
+    pub fn bytes(&self) -> usize {
+        self.inner.rows.len()
+    }
+
+    fn lend(&self, index: usize) -> LentRow<'_> {
+        LentRow::unpack(&mut &self.inner.rows[self.inner.offsets[index]..])
+    }
+
+    pub(crate) fn row(&self, index: usize) -> Row {
+        self.lend(index).to_row().expect("it was packed from a row")
+    }
+
+    pub fn rows(&self) -> impl Iterator<Item = Row> {
+        (0..self.count()).map(|index| self.row(index))
     }
 
     /// This run's link, given the one before it.
     pub fn link(&self, previous: Link) -> Link {
-        previous.then(self.height(), self.0.summary.root)
+        previous.then(self.height, self.inner.summary.root)
     }
 
     pub(crate) fn trie(&self) -> &Sorted {
-        &self.0.trie
+        &self.inner.trie
+    }
+
+    pub(crate) fn may_hold(&self, probe: Probe) -> bool {
+        self.inner.filter.admits(probe)
+    }
+
+    /// Shows every leaf in `spans`, and gives `shown` the index of each leaf in the proof.
+    pub(crate) fn prove(&self, spans: &[Span], shown: impl FnMut(usize)) -> RunProof {
+        RunProof {
+            height: self.height,
+            filter: self.inner.filter.clone(),
+            trie: self.trie().prove_with(spans, shown),
+        }
     }
 
     /// The rows in `span`, in order, with their paths.
-    pub(crate) fn within(&self, span: Span) -> impl Iterator<Item = (&[u8], &Row)> + use<'_> {
-        self.0.trie.find(span).map(|index| (self.0.trie.leaf(index).0, &self.0.rows[index]))
+    pub(crate) fn within(&self, span: Span) -> impl Iterator<Item = (&[u8], LentRow<'_>)> + use<'_> {
+        self.trie().find(span).map(|index| (self.trie().leaf(index).0, self.lend(index)))
     }
 }
 
@@ -113,7 +177,8 @@ impl Eq for Run {}
 
 impl BorshSerialize for Run {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        (self.shard(), self.height(), self.rows()).serialize(writer)
+        (self.shard(), self.height, self.count() as u32).serialize(writer)?;
+        writer.write_all(&self.inner.rows)
     }
 }
 

@@ -4,14 +4,18 @@
 //! needs them. So rows need no hashes beside them, and a row that was damaged is noticed before it is served.
 //! A tree never changes: a fold makes a new one, which shares every branch that it did not touch.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;
 
 use crate::Hash;
-use crate::row::{Kept, Leaf, Past, Path, Row};
+use crate::lent::{Lent, LentRow, Packed};
+use crate::row::{Kept, Leaf, Past, Path};
 use crate::run::Run;
-use crate::trie::{Builder, EMPTY, PartialTree, Prefix, Prover, Sorted, Span, Trail, branch_hash, leaf_hash};
+use crate::trie::{
+    Builder, EMPTY, Hasher, Later, PartialTree, Prefix, Prover, Sorted, Span, Trail, start_of,
+};
 
 /// Larger pages save memory, and cost hashing on every read and write.
 const PAGE_ROWS_MAX: usize = 16;
@@ -23,20 +27,32 @@ pub struct Damaged;
 /// Wherever a tree's rows are.
 pub trait Rows {
     /// Shows `visit` the rows in `span`, in order, for as long as it returns true.
-    fn scan(&self, span: Span, visit: &mut dyn FnMut(Kept) -> bool) -> Result<(), Damaged>;
+    fn lend(&self, span: Span, visit: &mut dyn FnMut(Lent) -> bool) -> Result<(), Damaged>;
+
+    /// The same, for a visitor that keeps them.
+    fn scan(&self, span: Span, visit: &mut dyn FnMut(Kept) -> bool) -> Result<(), Damaged> {
+        let mut sound = Ok(());
+        self.lend(span, &mut |lent| {
+            lent.to_kept().map(&mut *visit).unwrap_or_else(|| {
+                sound = Err(Damaged);
+                false
+            })
+        })?;
+        sound
+    }
 }
 
 impl Rows for BTreeMap<Path, Kept> {
-    fn scan(&self, span: Span, visit: &mut dyn FnMut(Kept) -> bool) -> Result<(), Damaged> {
+    fn lend(&self, span: Span, visit: &mut dyn FnMut(Lent) -> bool) -> Result<(), Damaged> {
         let from_first = self.range::<[u8], _>((Bound::Included(span.first), Bound::Unbounded));
-        from_first.take_while(|(path, _)| &path[..] <= span.last).all(|(_, kept)| visit(kept.clone()));
+        from_first.take_while(|(path, _)| &path[..] <= span.last).all(|(_, kept)| visit(kept.lend()));
         Ok(())
     }
 }
 
 impl<T: Rows> Rows for Arc<T> {
-    fn scan(&self, span: Span, visit: &mut dyn FnMut(Kept) -> bool) -> Result<(), Damaged> {
-        T::scan(self, span, visit)
+    fn lend(&self, span: Span, visit: &mut dyn FnMut(Lent) -> bool) -> Result<(), Damaged> {
+        T::lend(self, span, visit)
     }
 }
 
@@ -60,45 +76,99 @@ impl Branch {
     }
 }
 
-/// A node that is being built, with a count of its rows that need be right only while it is a page's.
-type Counted = (Node, usize);
+/// A node whose hash is not known yet.
+struct Sprout {
+    hash: Later,
+    /// It need be right only while it is a page's.
+    rows: usize,
+    below: Below,
+}
 
-fn join(prefix: Prefix, (left, left_rows): Counted, (right, right_rows): Counted) -> Counted {
-    let (hash, rows) = (branch_hash(prefix, &left.hash, &right.hash), left_rows + right_rows);
-    let branch =
-        || Branch { bits: prefix.bits as u16, prefix: prefix.used_bytes().into(), sides: [left, right] };
-    (Node { hash, branch: (rows > PAGE_ROWS_MAX).then(|| Arc::new(branch())) }, rows)
+enum Below {
+    Grown(Option<Arc<Branch>>),
+    Growing(Box<(u16, smallvec::SmallVec<[u8; 8]>, [Sprout; 2])>),
+}
+
+impl Sprout {
+    fn join(hasher: &mut Hasher, prefix: Prefix, left: Self, right: Self) -> Self {
+        let (hash, rows) = (hasher.branch(prefix, left.hash, right.hash), left.rows + right.rows);
+        let below = if rows > PAGE_ROWS_MAX {
+            Below::Growing(Box::new((prefix.bits as u16, prefix.used_bytes().into(), [left, right])))
+        } else {
+            Below::Grown(None)
+        };
+        Self { hash, rows, below }
+    }
+
+    fn grow(&mut self, hasher: &mut Hasher) -> Node {
+        let branch = match std::mem::replace(&mut self.below, Below::Grown(None)) {
+            Below::Grown(branch) => branch,
+            Below::Growing(growing) => {
+                let (bits, prefix, mut sides) = *growing;
+                Some(Arc::new(Branch { bits, prefix, sides: sides.each_mut().map(|side| side.grow(hasher)) }))
+            }
+        };
+        Node { hash: hasher.get(self.hash), branch }
+    }
 }
 
 /// Builds a tree from rows that arrive in order, holding none of them.
-pub struct Planter(Builder<Counted, fn(Prefix, Counted, Counted) -> Counted>);
-
-impl Default for Planter {
-    fn default() -> Self {
-        Self(Builder::new(join))
-    }
+#[derive(Default)]
+pub struct Planter {
+    builder: Builder<Sprout>,
+    hasher: Hasher,
 }
 
 impl Planter {
-    pub fn push(&mut self, kept: &Kept) {
-        let hash = leaf_hash(&kept.path, &kept.leaf());
-        self.0.push(Prefix::whole(&kept.path), (Node { hash, branch: None }, 1));
+    /// After this many hashes, those that the tree does not keep are let go.
+    const HASHES_MAX: u32 = 4096;
+
+    pub fn push(&mut self, lent: Lent) {
+        let hash = lent.leaf_hash(&mut self.hasher);
+        self.add(Prefix::whole(lent.path), Sprout { hash, rows: 1, below: Below::Grown(None) });
+    }
+
+    /// Takes a subtree of an older tree. It can only be joined at its old parent, which had more rows than a page.
+    fn graft(&mut self, prefix: Prefix, node: &Node) {
+        let hash = self.hasher.known(node.hash);
+        self.add(prefix, Sprout { hash, rows: PAGE_ROWS_MAX, below: Below::Grown(node.branch.clone()) });
+    }
+
+    #[inline]
+    fn add(&mut self, prefix: Prefix, sprout: Sprout) {
+        let (Self { builder, hasher }, is_full) = (self, sprout.hash.number >= Self::HASHES_MAX);
+        builder.push(prefix, sprout, |prefix, left, right| Sprout::join(hasher, prefix, left, right));
+        if is_full {
+            let grown: Vec<_> = builder.loose().map(|sprout| sprout.grow(hasher)).collect();
+            hasher.clear();
+            for (sprout, node) in builder.loose().zip(grown) {
+                (sprout.hash, sprout.below) = (hasher.known(node.hash), Below::Grown(node.branch));
+            }
+        }
     }
 
     pub fn finish(self) -> Tree {
-        Tree(self.0.finish().map(|(top, _)| top))
+        let Self { builder, mut hasher } = self;
+        let top = builder.finish(|prefix, left, right| Sprout::join(&mut hasher, prefix, left, right));
+        Tree(top.map(|mut top| top.grow(&mut hasher)))
     }
 }
 
-fn page(trail: &Trail, rows: &dyn Rows) -> Result<Vec<Kept>, Damaged> {
-    let mut page = Vec::with_capacity(PAGE_ROWS_MAX + 1);
-    let mut gather = |kept| {
-        page.push(kept);
+/// The rows of the page at `trail`, and the trie over them.
+fn page(trail: &Trail, rows: &dyn Rows) -> Result<(Packed, Sorted<Leaf>), Damaged> {
+    let mut page = Packed::with_capacity(PAGE_ROWS_MAX + 1, 4096);
+    let mut hasher = Hasher::with_capacity(PAGE_ROWS_MAX + 1);
+    let mut gather = |lent: Lent| {
+        lent.row.digest(&mut hasher);
+        page.push(lent);
         page.len() <= PAGE_ROWS_MAX
     };
-    trail.span(|span| rows.scan(span, &mut gather))?;
-    let sound = |kept: &Kept| trail.prefix().compare(&kept.path).is_eq();
-    if page.iter().all(sound) && page.is_sorted_by(|a, b| a.path < b.path) { Ok(page) } else { Err(Damaged) }
+    trail.span_to(trail, |span| rows.lend(span, &mut gather))?;
+    if !(1..page.len()).all(|index| page.order(index - 1) < page.order(index)) {
+        return Err(Damaged);
+    }
+    let trie = Sorted::new(page.iter().zip(hasher.finish()).map(|(lent, row)| (lent.path, lent.leaf(row))));
+    Ok((page, trie))
 }
 
 /// A node, and the branch and side that lead to it.
@@ -121,18 +191,75 @@ impl<'a> Step<'a> {
     }
 }
 
+/// A row in a run, and its path.
+pub type Write<'a> = (&'a [u8], LentRow<'a>);
+
 /// Every write in `runs`, by key and then oldest first.
-pub fn writes(runs: &[Run]) -> Vec<(&[u8], &Row)> {
-    let mut writes: Vec<_> = runs.iter().flat_map(|run| run.within(Span::ALL)).collect();
-    writes.sort_by_key(|(path, _)| *path);
+pub fn writes(runs: &[Run]) -> Vec<Write<'_>> {
+    let mut writes = Vec::with_capacity(runs.iter().map(Run::count).sum());
+    runs.iter().for_each(|run| writes.extend(run.within(Span::ALL)));
+    writes.sort_by_cached_key(|(path, _)| (start_of(path), *path));
     writes
 }
 
-/// What a key holds after some of `writes`, which are all to it.
-pub fn written(old: Option<Kept>, writes: &[(&[u8], &Row)]) -> Kept {
-    let mut kept = old.unwrap_or_else(|| Kept::new(writes[0].1.clone(), Past::default()));
-    writes.iter().for_each(|(_, row)| kept.overwrite(row));
-    kept
+/// Shows `with` what a key holds after `writes`, which are all to it. Any that it already has change nothing, so
+/// runs can be replayed.
+pub fn written(old: Option<Lent>, writes: &[Write], with: impl FnOnce(Lent)) {
+    let old = old.unwrap_or(Lent { path: writes[0].0, row: writes[0].1, past: &[] });
+    let (mut newest, mut earlier) = (old.row, Vec::new());
+    for (_, row) in writes {
+        if row.position.height > newest.position.height {
+            earlier.push(std::mem::replace(&mut newest, *row).position.height);
+        }
+    }
+    if earlier.is_empty() {
+        with(old)
+    } else {
+        with(Lent { row: newest, past: &Past::extended(old, &earlier), ..old })
+    }
+}
+
+/// Merges writes into a tree's rows, from left to right.
+struct Merger<'a> {
+    writes: &'a [Write<'a>],
+    planter: Planter,
+    changed: Packed,
+}
+
+impl Merger<'_> {
+    /// Takes the next key's writes.
+    fn write(&mut self, old: Option<Lent>) {
+        let count = self.writes.iter().take_while(|(path, _)| *path == self.writes[0].0).count();
+        let (key, rest) = self.writes.split_at(count);
+        self.writes = rest;
+        written(old, key, |lent| {
+            self.planter.push(lent);
+            self.changed.push(lent);
+        });
+    }
+
+    fn write_while(&mut self, is_due: impl Fn(&[u8]) -> bool) {
+        while self.writes.first().is_some_and(|(path, _)| is_due(path)) {
+            self.write(None);
+        }
+    }
+
+    /// Takes the pages from one place to another, which lie side by side and so can be read together.
+    fn pages(&mut self, first: Option<Trail>, last: &Trail, rows: &dyn Rows) -> Result<(), Damaged> {
+        let mut merge = |old: Lent| {
+            let old_start = start_of(old.path);
+            loop {
+                match self.writes.first().map(|(path, _)| (start_of(path), *path).cmp(&(old_start, old.path)))
+                {
+                    Some(Ordering::Less) => self.write(None),
+                    Some(Ordering::Equal) => break self.write(Some(old)),
+                    _ => break self.planter.push(old),
+                }
+            }
+            true
+        };
+        first.map_or(Ok(()), |first| first.span_to(last, |span| rows.lend(span, &mut merge)))
+    }
 }
 
 /// Cheap to clone.
@@ -143,8 +270,8 @@ impl Tree {
     /// Reads and hashes every row.
     pub fn over(rows: &dyn Rows) -> Result<Self, Damaged> {
         let mut planter = Planter::default();
-        rows.scan(Span::ALL, &mut |kept| {
-            planter.push(&kept);
+        rows.lend(Span::ALL, &mut |lent| {
+            planter.push(lent);
             true
         })?;
         Ok(planter.finish())
@@ -163,7 +290,7 @@ impl Tree {
         &self,
         spans: &[Span],
         rows: &dyn Rows,
-        mut found: impl FnMut(&Kept),
+        mut found: impl FnMut(Kept),
     ) -> Result<PartialTree<Leaf>, Damaged> {
         let (mut prover, mut trail) = (Prover::default(), Trail::default());
         let mut stack = Vec::from_iter(self.top().map(|top| (top, spans)));
@@ -176,13 +303,14 @@ impl Tree {
                 stack.extend(Step::sides(branch).into_iter().zip(branch.prefix().sides(spans)).rev());
             } else {
                 step.lay(&mut trail);
-                let page = page(&trail, rows)?;
-                let trie = Sorted::new(page.iter().map(|kept| (&kept.path, kept.leaf())));
+                let (page, trie) = page(&trail, rows)?;
                 if trie.root() != step.node.hash {
                     return Err(Damaged);
                 }
                 trie.show(known, spans, &mut prover, |_| ());
-                spans.iter().flat_map(|span| span.of(&page, |kept| &kept.path)).for_each(&mut found);
+                for index in spans.iter().flat_map(|span| trie.find(*span)) {
+                    found(page.get(index).to_kept().ok_or(Damaged)?);
+                }
             }
         }
         Ok(prover.finish())
@@ -191,39 +319,32 @@ impl Tree {
     /// The tree with `runs` folded in, and the rows that differ in it, in order.
     ///
     /// A damaged row gives a wrong root, so compare the root with the shard table's before trusting either.
-    pub fn fold(&self, runs: &[Run], rows: &dyn Rows) -> Result<(Self, Vec<Kept>), Damaged> {
+    pub fn fold(&self, runs: &[Run], rows: &dyn Rows) -> Result<(Self, Packed), Damaged> {
         let writes = writes(runs);
-        let mut keys = writes.chunk_by(|a, b| a.0 == b.0).peekable();
-        let (mut planter, mut trail, mut changed) = (Planter::default(), Trail::default(), Vec::new());
-        let mut write = |planter: &mut Planter, old, key| {
-            let kept = written(old, key);
-            planter.push(&kept);
-            changed.push(kept);
-        };
+        let bytes = writes.iter().map(|(path, row)| 1 + path.len() + row.bytes()).sum::<usize>();
+        let changed = Packed::with_capacity(writes.len(), bytes + bytes / 16);
+        let mut merger = Merger { writes: &writes, planter: Planter::default(), changed };
+        // The first and the last of the pages that are written to and have not been read yet.
+        let (mut first, mut last) = (None, Trail::default());
+        let (mut ahead, mut trail) = (writes.iter().map(|(path, _)| *path).peekable(), Trail::default());
         let mut stack = Vec::from_iter(self.top());
         while let Some(step) = stack.pop() {
             step.lay(&mut trail);
-            while let Some(key) = keys.next_if(|key| trail.prefix().compare(key[0].0).is_gt()) {
-                write(&mut planter, None, key);
-            }
-            if keys.peek().is_none_or(|key| trail.prefix().compare(key[0].0).is_lt()) {
-                // It can only be joined at its old parent, which had more rows than a page.
-                planter.0.push(trail.prefix(), (step.node.clone(), PAGE_ROWS_MAX));
+            let prefix = trail.prefix();
+            while ahead.next_if(|path| prefix.compare(path).is_gt()).is_some() {}
+            if ahead.peek().is_none_or(|path| prefix.compare(path).is_lt()) {
+                merger.pages(first.take(), &last, rows)?;
+                merger.write_while(|path| prefix.compare(path).is_gt());
+                merger.planter.graft(prefix, step.node);
             } else if let Some(branch) = &step.node.branch {
                 stack.extend(Step::sides(branch).into_iter().rev());
             } else {
-                for old in page(&trail, rows)? {
-                    while let Some(key) = keys.next_if(|key| key[0].0 < &old.path[..]) {
-                        write(&mut planter, None, key);
-                    }
-                    match keys.next_if(|key| key[0].0 == &old.path[..]) {
-                        Some(key) => write(&mut planter, Some(old), key),
-                        None => planter.push(&old),
-                    }
-                }
+                first.get_or_insert_with(|| trail.clone());
+                last.set(prefix);
             }
         }
-        keys.for_each(|key| write(&mut planter, None, key));
-        Ok((planter.finish(), changed))
+        merger.pages(first, &last, rows)?;
+        merger.write_while(|_| true);
+        Ok((merger.planter.finish(), merger.changed))
     }
 }

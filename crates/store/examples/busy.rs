@@ -115,7 +115,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let slots = choices[0].as_array().into_iter().flatten().map(|key| (key.as_str(), &op["value"]));
         let also = op["also"].as_object().into_iter().flatten().map(|(key, value)| (Some(&key[..]), value));
         for (key, value) in slots.chain(also) {
-            let row = row(key.ok_or("no key")?, value.as_str().ok_or("no value")?, Position { height, index });
+            let row =
+                row(key.ok_or("no key")?, value.as_str().ok_or("no value")?, Position { height, index });
             shard_of(&row.key).into_iter().for_each(|of| writes.entry(of).or_default().push(row.clone()));
         }
         let mut keys: Vec<_> = choices.iter().filter_map(|keys| keys[0].as_str()?.parse().ok()).collect();
@@ -135,7 +136,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let founding = fixtures::found(&[(1, 1)], settings).founding().clone();
     let genesis = Genesis::new(Founding { imported: List::first_of(shards.all().map(root)), ..founding })?;
     let me = fixtures::secret("b0.0").peer_key();
-    let (keeper, now) = (Keeper::new(&genesis, me, Lane::ONLY, file), Now { tick: Tick::default(), wall: Time(0) });
+    let (keeper, now) =
+        (Keeper::new(&genesis, me, Lane::ONLY, file), Now { tick: Tick::default(), wall: Time(0) });
     let mut bench = Bench { keeper, now, folds: Vec::new(), costs: Costs::default() };
     let assigned = shards.all().take(kept).map(|shard| (shard, Vec::new())).collect();
     bench.give("write: keeper", vec![Input::Assigned { me: PeerId(0), shards: assigned }]);
@@ -167,7 +169,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         bench.costs.add("read: bytes", answers.iter().map(Vec::len).sum::<usize>() as f64);
         bench.costs.time("read: client", || {
             for (answer, keys) in answers.iter().zip(&reads) {
-                let Ok(Message::Answer { answer: Answer::Keeper(keeper::Answer::Read(proof)), .. }) = decode(answer)
+                let Ok(Message::Answer { answer: Answer::Keeper(keeper::Answer::Read(proof)), .. }) =
+                    decode(answer)
                 else {
                     panic!("a read was refused");
                 };

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use harborline_store::rows::RowFile;
-use proofs::row::{Kept, Past, Path, Row};
+use proofs::lent::Packed;
+use proofs::row::{Kept, Path, Row};
 use proofs::run::Run;
-use proofs::tree::Tree;
+use proofs::tree::{self, Tree};
 use proofs::trie::Span;
 use proofs::{BrokerId, Height, Key, PeerId, Position, Shard, Writer};
 use protocol::keeper::{Change, Disk, Mark, MemoryDisk, Save, import, in_order};
@@ -41,12 +42,13 @@ fn scan(disk: &dyn Disk, span: Span) -> Vec<Kept> {
 /// Overwrites every third row twice.
 fn overwrites() -> Change {
     let layer = |heights: &[u64]| {
-        let overwritten = |first: Row| {
-            let mut kept = Kept::new(first.clone(), Past::default());
-            heights.iter().for_each(|height| kept.overwrite(&row(first.key.as_str(), *height)));
-            kept
-        };
-        Arc::new(rows(0).into_iter().step_by(3).map(overwritten).collect())
+        let runs =
+            Vec::from_iter(heights.iter().map(|height| Run::new(SHARD, Height(*height), rows(*height))));
+        let (writes, mut layer) = (tree::writes(&runs), Packed::default());
+        for (first, later) in in_order(rows(0)).iter().zip(writes.chunks(heights.len())).step_by(3) {
+            tree::written(Some(first.lend()), later, |lent| layer.push(lent));
+        }
+        Arc::new(layer)
     };
     let runs = vec![Run::new(SHARD, Height(400), rows(400))];
     Change::Save(Box::new(Save {

@@ -75,14 +75,16 @@ impl ChangesProof {
         let span = [Span { first: &first, last: &last }];
         let (mut rows, mut bytes, mut to) = (Vec::new(), 0, view.entry.height);
         for (_, run) in runs {
-            rows.extend(run.within(span[0]).map(|(_, row)| row.clone()).inspect(|row| bytes += row.bytes()));
+            rows.extend(
+                run.within(span[0]).filter_map(|(_, row)| row.to_row()).inspect(|row| bytes += row.bytes()),
+            );
             if bytes > Self::ROW_BYTES {
                 to = run.height();
                 break;
             }
         }
         let chain = Chain::prove(view.entry, runs, |run| {
-            Some(run.trie().prove_spans(if run.height() <= to { &span } else { &[] }))
+            Some(run.prove(if run.height() <= to { &span } else { &[] }, |_| ()))
         });
         Some(Self { chain, to, rows })
     }
@@ -103,9 +105,9 @@ impl ChangesProof {
         )?;
         let (first, last) = watched.bounds();
         let mut claimed = self.rows.iter();
-        for (height, run) in self.chain.runs(&watched.folder_hash())?.iter().rev() {
-            if from < *height && *height <= self.to {
-                for (path, digest) in run.range(Span { first: &first, last: &last })? {
+        for run in self.chain.runs(&watched.folder_hash())?.iter().rev() {
+            if from < run.proof.height && run.proof.height <= self.to {
+                for (path, digest) in run.trie.range(Span { first: &first, last: &last })? {
                     let same = |row: &Row| *Path::of(&row.key) == *path && row.digest() == digest;
                     BadProof::unless(claimed.next().is_some_and(same), "a change is wrong or left out")?;
                 }

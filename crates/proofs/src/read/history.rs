@@ -42,8 +42,7 @@ impl ProvenHistory {
 impl HistoryProof {
     pub fn prove(view: View, key: &Key) -> Result<Self, Damaged> {
         let (path, mut past) = (Path::of(key), Past::default());
-        let chain =
-            Chain::prove(view.entry, view.unfolded(), |run| Some(run.trie().prove_spans(&[path.span()])));
+        let chain = Chain::prove(view.entry, view.unfolded(), |run| Some(run.prove(&[path.span()], |_| ())));
         let tree = view.tree.prove(&[path.span()], view.rows, |kept| past = kept.past())?;
         Ok(Self { chain, tree, past })
     }
@@ -61,8 +60,8 @@ impl HistoryProof {
         BadProof::unless(matches, "the earlier heights are wrong")?;
         let mut heights: Vec<_> =
             self.past.heights.iter().copied().chain(leaf.map(|leaf| leaf.height)).collect();
-        for (height, run) in self.chain.runs(&key.folder_hash())?.iter().rev() {
-            heights.extend(run.get(&path)?.map(|_| height));
+        for run in self.chain.runs(&key.folder_hash())?.iter().rev() {
+            heights.extend(run.trie.get(&path)?.map(|_| run.proof.height));
         }
         Ok(ProvenHistory { heights, whole: self.past.forgotten.is_none(), height: self.height() })
     }

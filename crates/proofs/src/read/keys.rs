@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{Chain, View};
 use crate::codec::List;
+use crate::filter::Probe;
 use crate::row::{Leaf, Path, Row};
 use crate::tree::Damaged;
 use crate::trie::PartialTree;
@@ -52,26 +53,28 @@ impl ReadProof {
 
     pub fn prove(view: View, keys: &[Key]) -> Result<Self, Damaged> {
         let paths: Vec<_> = keys.iter().map(Path::of).collect();
-        let mut sought: Vec<_> = paths.iter().map(Path::span).collect();
-        sought.sort_unstable_by_key(|span| span.first);
-        sought.dedup_by_key(|span| span.first);
+        let mut sought: Vec<_> = paths.iter().map(|path| (path.span(), Probe::of(path))).collect();
+        sought.sort_unstable_by_key(|(span, _)| span.first);
+        sought.dedup_by_key(|(span, _)| span.first);
         let mut found = Vec::new();
         let chain = Chain::prove(view.entry, view.unfolded(), |run| {
             if sought.is_empty() {
                 return None;
             }
-            let mut written = Vec::new();
-            let shown = run.trie().prove_with(&sought, |index| {
+            let admitted = sought.iter().filter(|(_, probe)| run.may_hold(*probe));
+            let (admitted, mut written) = (Vec::from_iter(admitted.map(|(span, _)| *span)), Vec::new());
+            let shown = run.prove(&admitted, |index| {
                 let path = run.trie().leaf(index).0;
-                if sought.binary_search_by_key(&path, |span| span.first).is_ok() {
+                if admitted.binary_search_by_key(&path, |span| span.first).is_ok() {
                     written.push(path);
-                    found.push(run.rows()[index].clone());
+                    found.push(run.row(index));
                 }
             });
-            sought.retain(|span| written.binary_search(&span.first).is_err());
+            sought.retain(|(span, _)| written.binary_search(&span.first).is_err());
             Some(shown)
         });
-        let in_tree = || view.tree.prove(&sought, view.rows, |kept| found.push(kept.row.clone()));
+        let sought: Vec<_> = sought.into_iter().map(|(span, _)| span).collect();
+        let in_tree = || view.tree.prove(&sought, view.rows, |kept| found.push(kept.row));
         let tree = (!sought.is_empty()).then(in_tree).transpose()?;
         found.sort_unstable_by(|a, b| a.key.cmp(&b.key));
         let row = |key| found.binary_search_by(|row| row.key.cmp(key)).ok().map(|index| found[index].clone());
@@ -101,7 +104,8 @@ impl ReadProof {
             let folder = key.folder_hash();
             BadProof::unless(entry.shards.of(&folder) == entry.shard, "it is about another shard")?;
             let path = Path::in_folder(&folder, key.name());
-            let newest = match runs.iter().find_map(|(_, run)| run.get(&path).transpose()) {
+            let probe = Probe::of(&path);
+            let newest = match runs.iter().find_map(|run| run.get(&path, probe).transpose()) {
                 Some(in_run) => Some(in_run?),
                 None => {
                     tree.as_ref().ok_or(BadProof("the tree is left out"))?.get(&path)?.map(|leaf| leaf.row)

@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{Chain, View};
 use crate::codec::List;
+use crate::lent::LentRow;
 use crate::row::{Leaf, Path, Row};
 use crate::tree::Damaged;
 use crate::trie::{PartialTree, Span};
@@ -68,22 +69,23 @@ impl ListProof {
             in_tree.push((kept.path, kept.row));
             in_tree.len() <= limit && bytes <= Self::ROW_BYTES
         })?;
-        let mut newest: BTreeMap<_, _> = in_tree.iter().map(|(path, row)| (&path[..], row)).collect();
+        let mut newest: BTreeMap<_, _> = in_tree.iter().map(|(path, row)| (&path[..], row.lend())).collect();
         let scanned_to = in_tree.last().filter(|_| bytes > Self::ROW_BYTES).map(|(path, _)| &path[..]);
         let rest = Span { last: scanned_to.unwrap_or(rest.last), ..rest };
         newest.extend(view.unfolded().iter().flat_map(|(_, run)| run.within(rest).take(limit + 1)));
 
         let mut bytes = 0;
-        let fits = |row: &&Row| {
+        let fits = |row: &LentRow| {
             let before = bytes;
             bytes += row.bytes();
             before <= Self::ROW_BYTES
         };
-        let rows = List::first_of(newest.values().copied().take(limit).take_while(fits).cloned());
+        let rows =
+            List::first_of(newest.values().copied().take(limit).take_while(fits).filter_map(LentRow::to_row));
         let more = rows.len() < newest.len() || scanned_to.is_some();
         let (first, last) = bounds(folder, after, rows.last().filter(|_| more));
         let page = [Span { first: &first, last: &last }];
-        let chain = Chain::prove(view.entry, view.unfolded(), |run| Some(run.trie().prove_spans(&page)));
+        let chain = Chain::prove(view.entry, view.unfolded(), |run| Some(run.prove(&page, |_| ())));
         Ok(Self { chain, tree: view.tree.prove(&page, view.rows, |_| ())?, rows, more })
     }
 
@@ -103,8 +105,8 @@ impl ListProof {
         let (runs, tree) = (self.chain.runs(&folder)?, self.chain.tree(&self.tree)?);
         let mut newest: BTreeMap<_, _> =
             tree.range(page)?.into_iter().map(|(path, leaf)| (path, leaf.row)).collect();
-        for (_, run) in runs.iter().rev() {
-            newest.extend(run.range(page)?);
+        for run in runs.iter().rev() {
+            newest.extend(run.trie.range(page)?);
         }
         let same = |(row, (path, digest)): (&Row, (&&[u8], &Hash))| {
             *Path::in_folder(&folder, row.key.name()) == **path && row.digest() == *digest

@@ -17,8 +17,9 @@ pub use keys::{ProvenRow, ReadProof};
 pub use list::{ListProof, ProvenPage};
 
 use crate::codec::List;
+use crate::filter::Probe;
 use crate::row::Leaf;
-use crate::run::{Link, Run};
+use crate::run::{Link, Run, RunProof};
 use crate::table::EntryProof;
 use crate::tree::{Rows, Tree};
 use crate::trie::{Checked, PartialTree};
@@ -62,7 +63,20 @@ struct Chain {
     /// The link before the oldest of `runs`.
     base: Link,
     /// Newest first.
-    runs: List<(Height, PartialTree), RUNS_MAX>,
+    runs: List<RunProof, RUNS_MAX>,
+}
+
+/// One of a shard's runs, as far as a proof has shown it.
+struct CheckedRun<'a> {
+    proof: &'a RunProof,
+    trie: Checked,
+}
+
+impl CheckedRun<'_> {
+    /// The digest of its row at `path`, or `None` if there is certainly none.
+    fn get(&self, path: &[u8], probe: Probe) -> Result<Option<Hash>, BadProof> {
+        if self.proof.filter.admits(probe) { self.trie.get(path) } else { Ok(None) }
+    }
 }
 
 impl Chain {
@@ -70,23 +84,23 @@ impl Chain {
     fn prove(
         entry: &EntryProof,
         runs: &[(Link, Run)],
-        mut show: impl FnMut(&Run) -> Option<PartialTree>,
+        mut show: impl FnMut(&Run) -> Option<RunProof>,
     ) -> Self {
         let mut base = entry.entry.head;
         let runs = List::first_of(runs.iter().rev().map_while(|(before, run)| {
             let shown = show(run)?;
             base = *before;
-            Some((run.height(), shown))
+            Some(shown)
         }));
         Self { entry: entry.clone(), base, runs }
     }
 
     /// The runs, newest first, if they are those of the entry and the entry is that of `folder`'s shard.
-    fn runs(&self, folder: &Hash) -> Result<Vec<(Height, Checked)>, BadProof> {
+    fn runs(&self, folder: &Hash) -> Result<Vec<CheckedRun<'_>>, BadProof> {
         BadProof::unless(self.entry.shards.of(folder) == self.entry.shard, "it is about another shard")?;
-        let runs = self.runs.iter().map(|(height, run)| Ok((*height, run.check()?)));
+        let runs = self.runs.iter().map(|proof| Ok(CheckedRun { proof, trie: proof.trie.check()? }));
         let runs = runs.collect::<Result<Vec<_>, _>>()?;
-        let head = runs.iter().rev().fold(self.base, |link, (height, run)| link.then(*height, run.root()));
+        let head = runs.iter().rev().fold(self.base, |link, run| run.proof.link(link, run.trie.root()));
         BadProof::unless(head == self.entry.entry.head, "the runs are not the shard's newest").map(|()| runs)
     }
 

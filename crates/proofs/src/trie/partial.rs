@@ -11,7 +11,7 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{EMPTY, PATH_BYTES_MAX, Prefix, Span, Trail, branch_hash, leaf_hash};
+use super::{EMPTY, Hasher, Later, PATH_BYTES_MAX, Prefix, Span, Trail};
 use crate::{BadProof, Hash};
 
 // A node's first byte. Anything less is a branch, and counts the bits that its prefix adds.
@@ -89,22 +89,23 @@ impl<Leaf: BorshSerialize + BorshDeserialize> PartialTree<Leaf> {
     /// nothing unless that root is the expected one.
     pub(crate) fn walk(
         &self,
-        mut visit: impl FnMut(Prefix, Hash, Option<Leaf>) -> Result<(), BadProof>,
-    ) -> Result<Hash, BadProof> {
+        hasher: &mut Hasher,
+        mut visit: impl FnMut(&mut Hasher, Prefix, Later, Option<Leaf>) -> Result<(), BadProof>,
+    ) -> Result<Later, BadProof> {
         if self.nodes.is_empty() {
-            return Ok(EMPTY);
+            return Ok(hasher.known(EMPTY));
         }
         let (mut reader, mut trail) = (Reader(&self.nodes), Trail::default());
         // The branches above, each with its left side once that is done. Each is deeper than the last.
-        let mut above: Vec<(usize, Option<Hash>)> = Vec::with_capacity(32);
+        let mut above: Vec<(usize, Option<Later>)> = Vec::with_capacity(32);
         loop {
             let (mut hash, leaf) = match reader.take()? {
-                HIDDEN => (reader.take()?, None),
+                HIDDEN => (hasher.known(reader.take()?), None),
                 LEAF => {
                     let bits = usize::from(reader.take::<u8>()?) * 8;
                     reader.extend(&mut trail, bits)?;
                     let leaf = reader.take()?;
-                    (leaf_hash(trail.prefix().used_bytes(), &leaf), Some(leaf))
+                    (hasher.leaf(trail.prefix().used_bytes(), &leaf), Some(leaf))
                 }
                 tag => {
                     let added = if tag == LONG_BRANCH { reader.take::<u16>()? } else { tag.into() };
@@ -115,9 +116,9 @@ impl<Leaf: BorshSerialize + BorshDeserialize> PartialTree<Leaf> {
                     continue;
                 }
             };
-            visit(trail.prefix(), hash, leaf)?;
+            visit(hasher, trail.prefix(), hash, leaf)?;
             while let Some(&(bits, Some(left))) = above.last() {
-                hash = branch_hash(trail.prefix().first(bits), &left, &hash);
+                hash = hasher.branch(trail.prefix().first(bits), left, hash);
                 above.pop();
             }
             let Some((bits, left)) = above.last_mut() else {
@@ -130,13 +131,21 @@ impl<Leaf: BorshSerialize + BorshDeserialize> PartialTree<Leaf> {
 
     /// Hashes every node, once. The caller must compare the root with one that it trusts.
     pub fn check(&self) -> Result<Checked<Leaf>, BadProof> {
+        // Most runs in a read are hidden whole.
+        if let [HIDDEN, root @ ..] = &self.nodes[..]
+            && let Ok(root) = root.try_into()
+        {
+            let ends = vec![End { start: 0, bits: 0, leaf: None }];
+            return Ok(Checked { root: Hash(root), prefixes: Vec::new(), ends });
+        }
+        let mut hasher = Hasher::with_capacity(self.nodes.len() / 16);
         let (mut prefixes, mut ends) = (Vec::with_capacity(128), Vec::with_capacity(self.nodes.len() / 32));
-        let root = self.walk(|prefix, _, leaf| {
+        let root = self.walk(&mut hasher, |_, prefix, _, leaf| {
             ends.push(End { start: prefixes.len(), bits: prefix.bits, leaf });
             prefixes.extend_from_slice(prefix.used_bytes());
             Ok(())
         })?;
-        Ok(Checked { root, prefixes, ends })
+        Ok(Checked { root: hasher.get(root), prefixes, ends })
     }
 }
 

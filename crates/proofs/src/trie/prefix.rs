@@ -12,6 +12,14 @@ fn byte_at(bytes: &[u8], index: usize) -> u8 {
     bytes.get(index).copied().unwrap_or(0)
 }
 
+/// A path's first bytes, as a number that sorts as they do.
+#[inline]
+pub fn start_of(path: &[u8]) -> u64 {
+    let short =
+        || (0..).zip(path).fold(0, |start, (index, byte)| start | u64::from(*byte) << (56 - 8 * index));
+    path.first_chunk().map_or_else(short, |start| u64::from_be_bytes(*start))
+}
+
 /// Keeps the first `bits % 8` bits of a byte.
 fn mask(bits: usize) -> u8 {
     !(0xff >> (bits % 8))
@@ -39,9 +47,10 @@ impl<'a> Prefix<'a> {
 
     pub fn shared_bits(self, other: Prefix) -> usize {
         let bits = self.bits.min(other.bits);
-        let mut pairs = self.first(bits).used_bytes().iter().zip(other.bytes).enumerate();
-        let split = pairs.find(|(_, (a, b))| a != b);
-        split.map_or(bits, |(index, (a, b))| bits.min(index * 8 + (a ^ b).leading_zeros() as usize))
+        let (ours, theirs) = (self.first(bits).used_bytes(), other.first(bits).used_bytes());
+        let words = ours.chunks(8).zip(theirs.chunks(8)).map(|(a, b)| start_of(a) ^ start_of(b));
+        let split = words.enumerate().find(|(_, differing)| *differing != 0);
+        split.map_or(bits, |(index, differing)| bits.min(index * 64 + differing.leading_zeros() as usize))
     }
 
     /// Whether all that starts with this prefix sorts before `path` or after it. `Equal` if `path` starts with it.
@@ -114,11 +123,11 @@ impl Trail {
         self.extend(bits + 1, &[side << (7 - bits % 8)]);
     }
 
-    /// Calls `with` on the span of every path that starts with this prefix.
-    pub fn span<T>(&self, with: impl FnOnce(Span) -> T) -> T {
-        let (mut first, mut last) = (self.clone(), self.clone());
+    /// Calls `with` on the span from the first path that starts with this prefix to the last that starts with `end`.
+    pub fn span_to<T>(&self, end: &Self, with: impl FnOnce(Span) -> T) -> T {
+        let (mut first, mut last) = (self.clone(), end.clone());
         first.extend(self.bits, &[0]);
-        last.extend(self.bits, &[0xff; PATH_BYTES_MAX + 1][self.bits / 8..]);
+        last.extend(end.bits, &[0xff; PATH_BYTES_MAX + 1][end.bits / 8..]);
         with(Span { first: first.prefix().used_bytes(), last: &last.bytes })
     }
 }
@@ -135,11 +144,5 @@ impl<'a> Span<'a> {
 
     pub fn only(path: &'a [u8]) -> Self {
         Self { first: path, last: path }
-    }
-
-    /// Those of `sorted` whose `path` lies in this span.
-    pub fn of<T>(self, sorted: &[T], path: impl Fn(&T) -> &[u8]) -> &[T] {
-        let rest = &sorted[sorted.partition_point(|item| path(item) < self.first)..];
-        &rest[..rest.iter().take_while(|item| path(item) <= self.last).count()]
     }
 }

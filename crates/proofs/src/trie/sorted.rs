@@ -4,20 +4,13 @@ use std::ops::Range;
 
 use borsh::BorshSerialize;
 
-use super::{Builder, EMPTY, PartialTree, Prefix, Prover, Span, branch_hash, leaf_hash};
+use super::{Builder, EMPTY, Hasher, Later, PartialTree, Prefix, Prover, Span};
 use crate::Hash;
-
-#[derive(Clone, Copy, Debug)]
-struct Node {
-    hash: Hash,
-    /// A leaf's index, or the number of leaves plus a branch's index.
-    index: u32,
-}
 
 #[derive(Clone, Debug)]
 struct Branch {
     bits: u16,
-    sides: [Node; 2],
+    sides: [u32; 2],
     /// Any leaf below, whose path spells the prefix.
     leaf: u32,
     /// The start of that path. Most prefixes end within it, which saves a read two cache misses a level.
@@ -29,42 +22,52 @@ pub struct Sorted<Leaf = Hash> {
     paths: Vec<u8>,
     leaves: Vec<(Range<u32>, Leaf)>,
     branches: Vec<Branch>,
-    top: Option<Node>,
+    /// The leaves' and then the branches', so the top's is last. A node is known by its index here.
+    hashes: Vec<Hash>,
+    root: Hash,
 }
 
 impl<Leaf: BorshSerialize> Sorted<Leaf> {
     /// The paths must ascend, none may be a prefix of another, and none may pass `PATH_BYTES_MAX`.
     pub fn new(sorted: impl IntoIterator<Item = (impl AsRef<[u8]>, Leaf)>) -> Self {
-        let mut paths = Vec::new();
+        let sorted = sorted.into_iter();
+        let mut paths = Vec::with_capacity(40 * sorted.size_hint().0);
         let store = |(path, leaf): (_, Leaf)| {
             let start = paths.len() as u32;
             paths.extend_from_slice(AsRef::<[u8]>::as_ref(&path));
             (start..paths.len() as u32, leaf)
         };
-        let leaves: Vec<_> = sorted.into_iter().map(store).collect();
+        let leaves: Vec<_> = sorted.map(store).collect();
         paths.shrink_to_fit();
-        let mut trie = Self { paths, leaves, branches: Vec::new(), top: None };
+        let mut trie = Self { paths, leaves, branches: Vec::new(), hashes: Vec::new(), root: EMPTY };
 
-        let mut branches = Vec::with_capacity(trie.len().saturating_sub(1));
-        let mut builder =
-            Builder::new(|prefix: Prefix, (left, leaf): (Node, u32), (right, _): (Node, u32)| {
-                let index = (trie.len() + branches.len()) as u32;
-                let start = std::array::from_fn(|index| prefix.bytes.get(index).copied().unwrap_or(0));
-                branches.push(Branch { bits: prefix.bits as u16, sides: [left, right], leaf, start });
-                (Node { hash: branch_hash(prefix, &left.hash, &right.hash), index }, leaf)
+        let mut hasher = Hasher::with_capacity(2 * trie.len());
+        let leaves = trie.leaves.iter().map(|(range, leaf)| hasher.leaf(trie.path(range), leaf));
+        let leaves: Vec<_> = leaves.collect();
+        let (mut builder, mut branches) = (Builder::default(), Vec::with_capacity(trie.len()));
+        let mut join = |prefix: Prefix, (left, leaf): (Later, u32), (right, _): (Later, u32)| {
+            let start = std::array::from_fn(|index| prefix.bytes.get(index).copied().unwrap_or(0));
+            branches.push(Branch {
+                bits: prefix.bits as u16,
+                sides: [left.number, right.number],
+                leaf,
+                start,
             });
-        for index in 0..trie.len() as u32 {
-            let (path, leaf) = trie.leaf(index as usize);
-            debug_assert!(index == 0 || trie.leaf(index as usize - 1).0 < path, "paths ascend");
-            builder.push(Prefix::whole(path), (Node { hash: leaf_hash(path, leaf), index }, index));
+            (hasher.branch(prefix, left, right), leaf)
+        };
+        for (index, hash) in leaves.into_iter().enumerate() {
+            let path = trie.leaf(index).0;
+            debug_assert!(index == 0 || trie.leaf(index - 1).0 < path, "paths ascend");
+            builder.push(Prefix::whole(path), (hash, hash.number), &mut join);
         }
-        trie.top = builder.finish().map(|(top, _)| top);
-        trie.branches = branches;
+        builder.finish(join);
+        (trie.branches, trie.hashes) = (branches, hasher.finish());
+        trie.root = trie.hashes.last().copied().unwrap_or(EMPTY);
         trie
     }
 
     pub fn root(&self) -> Hash {
-        self.top.map_or(EMPTY, |top| top.hash)
+        self.root
     }
 
     pub fn len(&self) -> usize {
@@ -121,23 +124,26 @@ impl<Leaf: BorshSerialize> Sorted<Leaf> {
         prover: &mut Prover,
         mut shown: impl FnMut(usize),
     ) {
+        if spans.is_empty() && !self.is_empty() {
+            return prover.hidden(&self.root);
+        }
         let mut stack = Vec::with_capacity(16);
-        stack.extend(self.top.map(|top| (top, known, spans)));
+        stack.extend(self.hashes.len().checked_sub(1).map(|top| (top, known, spans)));
         while let Some((node, known, spans)) = stack.pop() {
             if spans.is_empty() {
-                prover.hidden(&node.hash);
-            } else if let Some(index) = (node.index as usize).checked_sub(self.len()) {
+                prover.hidden(&self.hashes[node]);
+            } else if let Some(index) = node.checked_sub(self.len()) {
                 let Branch { bits, sides, leaf, start } = &self.branches[index];
                 let bits = usize::from(*bits);
                 let bytes = if bits <= start.len() * 8 { start } else { self.leaf(*leaf as usize).0 };
                 let prefix = Prefix { bytes, bits };
                 prover.branch(known, prefix);
                 let spans = prefix.sides(spans);
-                stack.extend([1, 0].map(|side| (sides[side], prefix.bits + 1, spans[side])));
+                stack.extend([1, 0].map(|side| (sides[side] as usize, prefix.bits + 1, spans[side])));
             } else {
-                let (path, leaf) = self.leaf(node.index as usize);
+                let (path, leaf) = self.leaf(node);
                 prover.leaf(known, path, leaf);
-                shown(node.index as usize);
+                shown(node);
             }
         }
     }

@@ -113,7 +113,7 @@ proptest! {
         prop_assert_eq!(decode::<Table>(&encode(&world.table)).unwrap().root(), world.root());
         for (_, run) in &world.runs {
             prop_assert_eq!(decode::<Run>(&encode(run)).unwrap().summary(), run.summary());
-            prop_assert!(run.rows().iter().all(|row| row.bytes() == encode(row).len()));
+            prop_assert!(run.rows().all(|row| row.bytes() == encode(&row).len()));
         }
     }
 }

@@ -102,11 +102,7 @@ fn no_byte_changes_a_fold() {
 fn forgetting(world: &World, height: u64) -> [World; 2] {
     let (mut edited, mut skipped) = (world.clone(), world.clone());
     let run = &mut edited.runs[height as usize - 1].1;
-    *run = Run::new(
-        SHARD,
-        run.height(),
-        run.rows().iter().filter(|row| !dock().holds(&row.key)).cloned().collect(),
-    );
+    *run = Run::new(SHARD, run.height(), run.rows().filter(|row| !dock().holds(&row.key)).collect());
     skipped.runs.remove(height as usize - 1);
     [edited, skipped]
 }

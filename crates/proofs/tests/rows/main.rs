@@ -7,6 +7,7 @@ mod limits;
 use std::collections::BTreeMap;
 
 use harborline_proofs::fold::Fold;
+use harborline_proofs::lent::Lent;
 use harborline_proofs::read::View;
 use harborline_proofs::row::{Kept, Path, Row};
 use harborline_proofs::run::{Link, Run};
@@ -87,7 +88,7 @@ impl World {
             assert!(self.table.accepts(&folds[0]));
             let (tree, changed) = self.tree.fold(&self.cut_runs(), &self.rows).unwrap();
             self.tree = tree;
-            self.rows.extend(changed.into_iter().map(|kept| (kept.path.clone(), kept)));
+            self.rows.extend(changed.iter().filter_map(Lent::to_kept).map(|kept| (kept.path.clone(), kept)));
         }
         let run = (!rows.is_empty()).then(|| Run::new(SHARD, height, rows.into_iter().rev().collect()));
         self.table =

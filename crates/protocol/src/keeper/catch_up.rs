@@ -184,7 +184,7 @@ impl Holding {
         if folded.height < self.mark.newest {
             return false;
         }
-        chunks.push(Arc::new(chunk.rows));
+        chunks.push(Arc::new(chunk.rows.into_iter().collect()));
         self.mark.newest = folded.height;
         self.mark.copied = chunk.next.map(|after| (start, after));
         if self.mark.copied.is_none() {

@@ -147,7 +147,7 @@ impl Chain {
     pub fn forget(&mut self, height: Height, mut spare_rows: usize) {
         let old = &self.runs[..self.count_to(height)];
         let too_many = |(_, run): &(Link, Run)| {
-            spare_rows.checked_sub(run.rows().len()).map(|left| spare_rows = left).is_none()
+            spare_rows.checked_sub(run.count()).map(|left| spare_rows = left).is_none()
         };
         if let Some(last) = old.iter().rposition(too_many) {
             self.runs.drain(..=last);

@@ -5,6 +5,7 @@ use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use proofs::lent::{Lent, Packed};
 use proofs::row::{Kept, Path};
 use proofs::run::{Link, Run};
 use proofs::tree::{Damaged, Rows};
@@ -47,7 +48,7 @@ pub enum Change {
 pub struct Save {
     pub shard: Shard,
     /// Each goes over any row with its key that was stored, or that is in an earlier one of these.
-    pub rows: Vec<Arc<Vec<Kept>>>,
+    pub rows: Vec<Arc<Packed>>,
     /// These are added, and those up to the mark's start are dropped.
     pub runs: Vec<Run>,
     pub mark: Mark,
@@ -119,9 +120,8 @@ impl Disk for MemoryDisk {
                 Change::Save(save) => {
                     let Save { shard, rows, runs, mark } = &**save;
                     let stored = shards.entry(*shard).or_default();
-                    let rows = rows.iter().flat_map(|rows| rows.iter());
-                    Arc::make_mut(&mut stored.rows)
-                        .extend(rows.map(|kept| (kept.path.clone(), kept.clone())));
+                    let rows = rows.iter().flat_map(|rows| rows.iter()).filter_map(Lent::to_kept);
+                    Arc::make_mut(&mut stored.rows).extend(rows.map(|kept| (kept.path.clone(), kept)));
                     stored.runs.extend(runs.iter().map(|run| (run.height(), run.clone())));
                     stored.runs.retain(|height, _| *height > mark.start().height);
                     stored.mark = mark.clone();

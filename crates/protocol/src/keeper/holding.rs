@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofs::row::Kept;
+use proofs::lent::Packed;
 use proofs::run::{Link, Run};
 use proofs::table::EntryProof;
 use proofs::tree::Damaged;
@@ -17,10 +17,10 @@ use super::catch_up::Search;
 use super::chain::Chain;
 use super::disk::{Mark, Save};
 use super::folds::Turn;
-use super::job::{Errand, Finding, Job, Spell};
+use super::job::{Errand, Finding, Spell};
 use super::serve::Waiting;
 use super::versions::Versions;
-use super::{Context, Effect, HEIGHTS_SERVED, Progress};
+use super::{Context, HEIGHTS_SERVED, Progress};
 use crate::time::{Tick, ms};
 
 /// Folded runs are kept for watches that fell behind, while they are this small.
@@ -40,7 +40,7 @@ pub enum Stage {
     Opening,
     /// The stored rows are being brought to a certified tree. These chunks are yet to be written.
     Filling {
-        chunks: Vec<Arc<Vec<Kept>>>,
+        chunks: Vec<Arc<Packed>>,
     },
     /// They are being hashed.
     Loading,
@@ -133,10 +133,7 @@ impl Holding {
                 self.stage = Stage::Serving(Versions::new(link, tree));
             }
             (Finding::Loaded(..), _) => return Err(Damaged),
-            (Finding::Saved(up_to), Stage::Serving(versions)) => {
-                let layers = versions.saved(up_to);
-                context.effects.extend((!layers.is_empty()).then(|| Effect::Work(Job::free(layers))));
-            }
+            (Finding::Saved(up_to), Stage::Serving(versions)) => versions.saved(up_to),
             (Finding::Folded(link, tree, layer), Stage::Serving(versions)) => {
                 versions.folding = None;
                 versions.push(link, tree, layer);
@@ -240,7 +237,7 @@ impl Holding {
         Some(Errand::Save { save, replay, load })
     }
 
-    fn save(&mut self, rows: Vec<Arc<Vec<Kept>>>) -> Box<Save> {
+    fn save(&mut self, rows: Vec<Arc<Packed>>) -> Box<Save> {
         let stored = self.mark.head.height.max(self.mark.start().height);
         (self.mark.head, self.mark.through) = (self.chain.head(), self.chain.through());
         let runs = self.chain.between(stored, self.mark.through);

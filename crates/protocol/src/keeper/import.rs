@@ -3,12 +3,13 @@
 use std::io;
 use std::sync::Arc;
 
+use proofs::lent::Packed;
 use proofs::row::{Kept, Past, Row};
 use proofs::tree::Planter;
+use proofs::trie::start_of;
 use proofs::{Hash, Shard};
 
 use super::disk::{Change, Disk, Mark, Save};
-use super::versions::start_of;
 
 /// Each write costs two syncs, and its rows are all that is in memory.
 const WRITE_BYTES: usize = 4 << 20;
@@ -20,11 +21,13 @@ pub fn import(disks: &[&dyn Disk], shard: Shard, rows: impl IntoIterator<Item = 
     let (mut planter, mut rows) = (Planter::default(), rows.into_iter().peekable());
     let mut clear = Some(Change::Clear(shard));
     loop {
-        let (mut taken, mut bytes) = (Vec::new(), 0);
+        let (mut taken, mut bytes) = (Packed::default(), 0);
         while let Some(kept) = rows.next_if(|_| bytes < WRITE_BYTES) {
-            planter.push(&kept);
+            planter.push(kept.lend());
             bytes += kept.bytes();
-            taken.extend((!disks.is_empty()).then_some(kept));
+            if !disks.is_empty() {
+                taken.push(kept.lend());
+            }
         }
         let is_last = rows.peek().is_none();
         let mark = if is_last { Mark::genesis() } else { Mark::default() };

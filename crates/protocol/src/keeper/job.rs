@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use proofs::codec::encoded_len;
 use proofs::fold::Fold;
+use proofs::lent::Packed;
 use proofs::row::{Kept, Path};
 use proofs::run::{Link, Run};
 use proofs::table::EntryProof;
@@ -62,17 +63,18 @@ pub enum Errand {
 
 /// The rows that differ once `runs` are applied to the stored ones. Those that a copy has yet to reach are left
 /// alone: they may lack earlier writes, and will arrive with these.
-fn replayed(disk: &dyn Disk, save: &Save, runs: &[Run]) -> Result<Vec<Kept>, Damaged> {
+fn replayed(disk: &dyn Disk, save: &Save, runs: &[Run]) -> Result<Packed, Damaged> {
     let (rows, mut writes) = (disk.rows(save.shard)?, tree::writes(runs));
     if let Some(copied) = save.mark.copied.as_ref().map(|(_, key)| Path::of(key)) {
         writes.retain(|(path, _)| *path <= &copied[..]);
     }
-    let written = |key: &[(&[u8], &_)]| {
+    let mut replayed = Packed::default();
+    for key in writes.chunk_by(|a, b| a.0 == b.0) {
         let mut old = None;
         rows.scan(Span::only(key[0].0), &mut |kept| old.replace(kept).is_some())?;
-        Ok(tree::written(old, key))
-    };
-    writes.chunk_by(|a, b| a.0 == b.0).map(written).collect()
+        tree::written(old.as_ref().map(Kept::lend), key, |lent| replayed.push(lent));
+    }
+    Ok(replayed)
 }
 
 /// What is left of an errand once the write is done.
@@ -134,14 +136,6 @@ impl Job {
         }))
     }
 
-    /// Freeing a busy peer's flushed rows takes as long as thousands of reads.
-    pub(super) fn free(layers: Vec<Layer>) -> Self {
-        Self(Box::new(|| {
-            drop(layers);
-            Outcome::Nothing
-        }))
-    }
-
     /// If the disk has passed `version` by the time that this starts, it fails, and another is asked for.
     pub(super) fn snapshot(
         disk: &Arc<dyn Disk>,
@@ -184,7 +178,7 @@ impl Job {
     ) -> Self {
         Self::on(disk, spell, version, move |tree, rows| {
             let (tree, changed) = tree.fold(&runs, rows)?;
-            Ok(Finding::Folded(to, tree, Layer::new(to.height, changed)))
+            Ok(Finding::Folded(to, tree, Layer { height: to.height, rows: Arc::new(changed) }))
         })
     }
 

@@ -185,7 +185,7 @@ fn newest_runs(runs: &[(Link, Run)], after: Height) -> Option<(Answer, Option<He
     let mut bytes = 0;
     let fits = |(_, run): &&(Link, Run)| {
         let before = bytes;
-        bytes += run.rows().iter().map(|row| row.bytes()).sum::<usize>();
+        bytes += run.bytes();
         before < BULK_BYTES && run.height() > after
     };
     let runs = &runs[runs.len() - runs.iter().rev().take(255).take_while(fits).count()..];

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use proofs::row::Kept;
+use proofs::lent::{Lent, Packed};
 use proofs::run::Link;
 use proofs::table::Entry;
 use proofs::tree::{Damaged, Rows, Tree};
@@ -17,31 +17,8 @@ use super::disk::Disk;
 /// The rows that one fold changed, in order.
 #[derive(Clone)]
 pub struct Layer {
-    height: Height,
-    rows: Arc<Vec<Kept>>,
-    /// The start of each row's path, side by side, so that a search seldom leaves the cache.
-    starts: Arc<[u64]>,
-}
-
-pub fn start_of(path: &[u8]) -> u64 {
-    u64::from_be_bytes(std::array::from_fn(|index| path.get(index).copied().unwrap_or(0)))
-}
-
-impl Layer {
-    pub fn new(height: Height, rows: Vec<Kept>) -> Self {
-        Self { height, starts: rows.iter().map(|kept| start_of(&kept.path)).collect(), rows: Arc::new(rows) }
-    }
-
-    fn within(&self, span: Span) -> &[Kept] {
-        let (first, last) = (start_of(span.first), start_of(span.last));
-        let from = self.starts.partition_point(|start| *start < first);
-        if self.starts.get(from).is_none_or(|start| *start > last) {
-            return &[];
-        }
-        let near = &self.rows[from..from + self.starts[from..].partition_point(|start| *start <= last)];
-        let near = &near[near.partition_point(|kept| &kept.path[..] < span.first)..];
-        &near[..near.partition_point(|kept| &kept.path[..] <= span.last)]
-    }
+    pub height: Height,
+    pub rows: Arc<Packed>,
 }
 
 /// A tree's rows: layers, oldest first, over the disk.
@@ -56,32 +33,30 @@ impl<'a> Layered<'a> {
     }
 }
 
-/// Takes the first row of any of `layers` if it is `due`, as the newest of them has it.
-fn take_first(layers: &mut [&[Kept]], due: impl Fn(&Kept) -> bool) -> Option<Kept> {
-    let firsts = layers.iter().rev().filter_map(|rows| rows.first());
-    let first = firsts.min_by_key(|kept| &kept.path).filter(|kept| due(kept))?;
-    for rows in layers {
-        if rows.first().is_some_and(|kept| kept.path == first.path) {
-            *rows = &rows[1..];
-        }
-    }
-    Some(first.clone())
-}
-
 impl Rows for Layered<'_> {
-    fn scan(&self, span: Span, visit: &mut dyn FnMut(Kept) -> bool) -> Result<(), Damaged> {
-        let layers = self.layers.iter().map(|layer| layer.within(span));
-        let (mut layers, mut wants_more) = (Vec::from_iter(layers.filter(|rows| !rows.is_empty())), true);
-        self.disk.scan(span, &mut |stored| {
-            while wants_more && let Some(kept) = take_first(&mut layers, |kept| kept.path < stored.path) {
-                wants_more = visit(kept);
+    fn lend(&self, span: Span, visit: &mut dyn FnMut(Lent) -> bool) -> Result<(), Damaged> {
+        let layers = self.layers.iter().rev().map(|layer| (&*layer.rows, layer.rows.within(span)));
+        let mut layers: Vec<_> = layers.filter(|(_, left)| !left.is_empty()).collect();
+        // The first row that is left in any layer, as the newest of them has it.
+        let take_first = || {
+            let firsts = layers.iter().filter(|(_, left)| !left.is_empty());
+            let (rows, left) = firsts.min_by_key(|(rows, left)| rows.order(left.start))?;
+            let (order, first) = (rows.order(left.start), rows.get(left.start));
+            for (rows, left) in &mut layers {
+                left.start += usize::from(left.start < left.end && rows.order(left.start) == order);
             }
-            wants_more = wants_more
-                && visit(take_first(&mut layers, |kept| kept.path == stored.path).unwrap_or(stored));
+            Some(first)
+        };
+        let (mut over, mut wants_more) = (std::iter::from_fn(take_first).peekable(), true);
+        self.disk.lend(span, &mut |stored| {
+            while wants_more && let Some(lent) = over.next_if(|lent| lent.path < stored.path) {
+                wants_more = visit(lent);
+            }
+            wants_more = wants_more && visit(over.next_if(|lent| lent.path == stored.path).unwrap_or(stored));
             wants_more
         })?;
-        while wants_more && let Some(kept) = take_first(&mut layers, |_| true) {
-            wants_more = visit(kept);
+        while wants_more && let Some(lent) = over.next() {
+            wants_more = visit(lent);
         }
         Ok(())
     }
@@ -168,13 +143,13 @@ impl Versions {
     }
 
     /// The rows that would bring the disk up to the oldest tree.
-    pub fn unsaved(&self) -> Vec<Arc<Vec<Kept>>> {
+    pub fn unsaved(&self) -> Vec<Arc<Packed>> {
         self.oldest().layers.iter().map(|layer| layer.rows.clone()).collect()
     }
 
-    /// Gives up the layers that the disk now has.
-    pub fn saved(&mut self, up_to: Height) -> Vec<Layer> {
-        self.layers.extract_if(.., |layer| layer.height <= up_to).collect()
+    /// Drops the layers that the disk now has.
+    pub fn saved(&mut self, up_to: Height) {
+        self.layers.retain(|layer| layer.height > up_to);
     }
 
     pub fn layers(&self) -> usize {

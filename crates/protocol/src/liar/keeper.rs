@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::codec::{List, decode, encode};
 use proofs::read::{ListProof, RUNS_MAX, ReadProof};
 use proofs::row::{Leaf, Row};
-use proofs::run::Link;
+use proofs::run::{Link, RunProof};
 use proofs::table::EntryProof;
 use proofs::trie::PartialTree;
 use proofs::{Height, Key, PeerKey};
@@ -17,7 +17,7 @@ use crate::time::{Tick, ms};
 
 const DRIP_MS_MAX: usize = 5000;
 
-type Chain = (EntryProof, Link, List<(Height, PartialTree), RUNS_MAX>);
+type Chain = (EntryProof, Link, List<RunProof, RUNS_MAX>);
 type Read = (Chain, Option<PartialTree<Leaf>>, List<Option<Row>, { ReadProof::KEYS_MAX }>);
 type Listing = (Chain, PartialTree<Leaf>, List<Row, { ListProof::ROWS_MAX }>, bool);
 type Changes = (Chain, Height, Vec<Row>);
@@ -100,8 +100,8 @@ impl Liar {
             // Without its newest run, the proof shows what the keys held before that.
             (Lie::OldValue, Answer::Read(proof)) => {
                 *proof = forge(proof, |((_, _, runs), _, rows): &mut Read| {
-                    let (newest, _) = runs.first()?;
-                    let older = |row: &Option<Row>| row.clone().filter(|row| row.position.height < *newest);
+                    let newest = runs.first()?.height;
+                    let older = |row: &Option<Row>| row.clone().filter(|row| row.position.height < newest);
                     *rows = List::first_of(rows.iter().map(older));
                     *runs = List::first_of(runs[1..].to_vec());
                     Some(())

@@ -2,9 +2,9 @@
 
 use std::cmp::Ordering;
 
-use proofs::codec::List;
-use proofs::row::{Kept, Past, Path, Row};
-use proofs::{BrokerId, Hash, Height, Key, PeerId, Position, Value, Writer};
+use proofs::lent::{Lent, LentRow};
+use proofs::trie::{PATH_BYTES_MAX, start_of};
+use proofs::{BrokerId, Folder, Hash, Height, Key, PeerId, Position, Value, Writer};
 
 /// A path's first bytes nearly always settle the order, and the rest can be worked out from the key.
 const START_BYTES: usize = 6;
@@ -13,8 +13,8 @@ const START_BYTES: usize = 6;
 #[derive(Debug)]
 pub struct Place;
 
-pub fn place(kept: &Kept) -> Vec<u8> {
-    [&kept.path[..START_BYTES], kept.row.key.as_str().as_bytes()].concat()
+pub fn place(lent: Lent) -> Vec<u8> {
+    [&lent.path[..START_BYTES], lent.row.key].concat()
 }
 
 /// Sorts with `path`, which need not be any key's.
@@ -28,18 +28,38 @@ pub fn is_past(place: &[u8], path: &[u8]) -> bool {
     place.get(..START_BYTES).is_some_and(|start| start > path)
 }
 
-fn key(bytes: &[u8]) -> Option<Key> {
-    Key::new(str::from_utf8(bytes).ok()?).ok()
+/// A key's folder and its name.
+fn split(key: &[u8]) -> (&[u8], &[u8]) {
+    key.split_at(key.iter().rposition(|byte| *byte == b'/').map_or(0, |slash| slash + 1))
 }
 
-fn folder(key: &[u8]) -> Option<&[u8]> {
-    key.iter().rposition(|byte| *byte == b'/').filter(|_| key[0] != 0).map(|slash| &key[..slash])
+/// Works out keys' paths, hashing a folder only once for all of its keys in a row.
+#[derive(Default)]
+pub struct Paths {
+    folder: Vec<u8>,
+    path: Vec<u8>,
 }
 
-fn rest_of_path(after_start: &[u8]) -> Vec<u8> {
+impl Paths {
+    fn of(&mut self, key: &[u8]) -> &[u8] {
+        let (folder, name) = split(key);
+        if self.path.is_empty() || self.folder != folder {
+            folder.clone_into(&mut self.folder);
+            self.path.clear();
+            self.path.reserve(PATH_BYTES_MAX);
+            self.path.extend_from_slice(&Folder::hash_of(folder).0);
+        }
+        self.path.truncate(size_of::<Hash>());
+        self.path.extend_from_slice(name);
+        self.path.push(0);
+        &self.path
+    }
+}
+
+fn rest_of_path<'a>(after_start: &'a [u8], paths: &'a mut Paths) -> &'a [u8] {
     match after_start {
-        [0, rest @ ..] => rest.to_vec(),
-        _ => key(after_start).map(|key| Path::of(&key)[START_BYTES..].to_vec()).unwrap_or_default(),
+        [0, rest @ ..] => rest,
+        key => &paths.of(key)[START_BYTES..],
     }
 }
 
@@ -50,9 +70,11 @@ impl redb::Key for Place {
         else {
             return a.cmp(b);
         };
-        a_start.cmp(b_start).then_with(|| match folder(a) {
-            Some(shared) if folder(b) == Some(shared) => a.cmp(b),
-            _ => rest_of_path(a).cmp(&rest_of_path(b)),
+        start_of(a_start).cmp(&start_of(b_start)).then_with(|| {
+            if a.first() != Some(&0) && b.first() != Some(&0) && split(a).0 == split(b).0 {
+                return a.cmp(b);
+            }
+            rest_of_path(a, &mut Paths::default()).cmp(rest_of_path(b, &mut Paths::default()))
         })
     }
 }
@@ -81,31 +103,32 @@ impl redb::Value for Place {
     }
 }
 
-/// The writer, the position, the value, and the past: its chain, what it has forgotten and its heights.
-/// Postcard writes each number in as few bytes as it needs.
-type Record<'a> = ((u32, u32), (u64, u32), Option<&'a [u8]>, Option<([u8; 32], Option<[u8; 32]>, Vec<u64>)>);
+/// The writer, the position and the value. The past follows. Postcard writes each number in as few bytes as it needs.
+type Record<'a> = ((u32, u32), (u64, u32), Option<&'a [u8]>);
 
-pub fn record(Kept { row, past, .. }: &Kept) -> Vec<u8> {
-    let past = past.as_deref().map(|(past, chain)| {
-        (chain.0, past.forgotten.map(|hash| hash.0), past.heights.iter().map(|height| height.0).collect())
-    });
+pub fn record(Lent { row, past, .. }: Lent) -> Vec<u8> {
     let (writer, position) =
         ((row.writer.broker.0, row.writer.peer.0), (row.position.height.0, row.position.index));
-    let record: Record = (writer, position, row.value.as_ref().map(Value::as_bytes), past);
-    postcard::to_extend(&record, Vec::with_capacity(row.bytes())).expect("a vector takes any bytes")
+    // The value is added whole, since postcard would take it a byte at a time.
+    let head = (writer, position, row.value.map(<[u8]>::len));
+    let record = postcard::to_extend(&head, Vec::with_capacity(row.bytes() + past.len()));
+    let mut record = record.expect("a vector takes any bytes");
+    record.extend_from_slice(row.value.unwrap_or_default());
+    record.extend_from_slice(past);
+    record
 }
 
-pub fn kept(place: &[u8], record: &[u8]) -> Option<Kept> {
-    let ((broker, peer), (height, index), value, past): Record = postcard::from_bytes(record).ok()?;
-    let row = Row {
-        key: key(place.get(START_BYTES..)?)?,
-        value: value.map(|value| Value::new(value.to_vec())).transpose().ok()?,
+pub fn lent<'a>(place: &'a [u8], record: &'a [u8], paths: &'a mut Paths) -> Option<Lent<'a>> {
+    let (((broker, peer), (height, index), value), past) =
+        postcard::take_from_bytes::<Record>(record).ok()?;
+    let key = place.get(START_BYTES..).filter(|key| key.len() <= Key::BYTES_MAX)?;
+    let row = LentRow {
+        key,
+        value,
         writer: Writer { broker: BrokerId(broker), peer: PeerId(peer) },
         position: Position { height: Height(height), index },
     };
-    let past = past.map(|(chain, forgotten, heights)| {
-        let heights = List::first_of(heights.into_iter().map(Height));
-        Box::new((Past { forgotten: forgotten.map(Hash), heights }, Hash(chain)))
-    });
-    Some(Kept { path: Path::of(&row.key), row, past })
+    let path = paths.of(key);
+    let fits = path.len() <= PATH_BYTES_MAX && value.is_none_or(|value| value.len() <= Value::BYTES_MAX);
+    fits.then_some(Lent { path, row, past })
 }

@@ -14,17 +14,17 @@ use std::{fs, io};
 use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
 use proofs::Shard;
 use proofs::codec::{decode, encode};
-use proofs::row::Kept;
+use proofs::lent::{Lent, Packed};
 use proofs::run::Run;
 use proofs::tree::{Damaged, Rows};
-use proofs::trie::Span;
+use proofs::trie::{Span, start_of};
 use protocol::keeper::{Change, Disk, Mark, Save};
 use redb::{
     CursorError, Database, Error, Key as _, ReadOnlyTable, ReadableDatabase, ReadableTable, Table,
     TableDefinition, WriteTransaction,
 };
 
-use self::format::Place;
+use self::format::{Paths, Place};
 
 const MARKS: TableDefinition<u16, &[u8]> = TableDefinition::new("marks");
 const RUNS: TableDefinition<(u16, u64), &[u8]> = TableDefinition::new("runs");
@@ -118,22 +118,22 @@ fn is_damage(error: &Error) -> bool {
     }
 }
 
-fn store_rows(table: &mut Table<Place, &[u8]>, rows: &[Arc<Vec<Kept>>]) -> Result<(), Error> {
+fn store_rows(table: &mut Table<Place, &[u8]>, rows: &[Arc<Packed>]) -> Result<(), Error> {
     // In order, so that each page is written once. The sort is stable, so a key's last row wins.
     let mut rows: Vec<_> = rows.iter().rev().flat_map(|rows| rows.iter()).collect();
-    rows.sort_by_key(|kept| &kept.path);
-    rows.dedup_by_key(|kept| &kept.path);
+    rows.sort_by_cached_key(|lent| (start_of(lent.path), lent.path));
+    rows.dedup_by_key(|lent| lent.path);
     let last = table.last()?.map(|(place, _)| place.value().to_vec());
     let is_among_stored =
-        |kept: &&Kept| last.as_ref().is_some_and(|last| Place::compare(&format::place(kept), last).is_le());
+        |lent: &Lent| last.as_ref().is_some_and(|last| Place::compare(&format::place(*lent), last).is_le());
     let (among, beyond) = rows.split_at(rows.partition_point(is_among_stored));
-    for kept in among {
-        table.insert(&format::place(kept)[..], &format::record(kept)[..])?;
+    for &lent in among {
+        table.insert(&format::place(lent)[..], &format::record(lent)[..])?;
     }
     // Imports and copies only append, which a cursor does a page at a time.
     let mut end = table.upper_bound_mut(Bound::<&[u8]>::Unbounded)?;
-    for kept in beyond {
-        end.insert_before(&format::place(kept)[..], &format::record(kept)[..]).map_err(
+    for &lent in beyond {
+        end.insert_before(&format::place(lent)[..], &format::record(lent)[..]).map_err(
             |error| match error {
                 CursorError::Storage(error) => error.into(),
                 unordered => corrupted(unordered),
@@ -211,16 +211,18 @@ struct Snapshot<'a> {
 }
 
 impl Rows for Snapshot<'_> {
-    fn scan(&self, span: Span, visit: &mut dyn FnMut(Kept) -> bool) -> Result<(), Damaged> {
+    fn lend(&self, span: Span, visit: &mut dyn FnMut(Lent) -> bool) -> Result<(), Damaged> {
         let Some(table) = &self.table else { return Ok(()) };
         let scan = || {
+            let mut paths = Paths::default();
             for entry in table.range(&format::seek(span.first)[..]..)? {
                 let (place, record) = entry?;
                 if format::is_past(place.value(), span.last) {
                     break;
                 }
-                let kept = format::kept(place.value(), record.value()).ok_or_else(|| corrupted("a row"))?;
-                if &kept.path[..] > span.last || !visit(kept) {
+                let lent = format::lent(place.value(), record.value(), &mut paths)
+                    .ok_or_else(|| corrupted("a row"))?;
+                if lent.path > span.last || !visit(lent) {
                     break;
                 }
             }

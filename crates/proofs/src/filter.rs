@@ -1,0 +1,78 @@
+//! A Bloom filter of a run's paths, which lets a read pass most runs without opening them.
+//!
+//! It never denies a path that the run has. Anyone can choose keys that it wrongly admits, but that only makes a
+//! read open the run.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::codec::invalid;
+
+/// A byte for each path. Beyond this, opening the run costs a read less, so the filter is empty and admits all.
+const BYTES_MAX: usize = 512;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Filter(Vec<u8>);
+
+/// A path, hashed once for every filter that it is looked for in.
+#[derive(Clone, Copy)]
+pub(crate) struct Probe(u64);
+
+impl Probe {
+    pub fn of(path: &[u8]) -> Self {
+        Self(siphasher::sip::SipHasher13::new().hash(path))
+    }
+
+    /// Four bytes of a filter of this length, and a bit in each.
+    fn bits(self, bytes: usize) -> [(usize, u8); 4] {
+        let bit = |shift: u64| (usize::from((self.0 >> shift) as u16) * bytes * 8) >> 16;
+        [0, 16, 32, 48].map(bit).map(|bit| (bit / 8, 1 << (bit % 8)))
+    }
+}
+
+impl Filter {
+    pub fn of<'a>(paths: impl ExactSizeIterator<Item = &'a [u8]>) -> Self {
+        let len = if paths.len() <= BYTES_MAX { paths.len() } else { 0 };
+        let mut bytes = vec![0; len];
+        for (byte, bit) in paths.take(len).flat_map(|path| Probe::of(path).bits(len)) {
+            bytes[byte] |= bit;
+        }
+        Self(bytes)
+    }
+
+    pub fn admits(&self, probe: Probe) -> bool {
+        self.0.is_empty() || probe.bits(self.0.len()).iter().all(|(byte, bit)| self.0[*byte] & bit != 0)
+    }
+}
+
+impl BorshSerialize for Filter {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        (self.0.len() as u16).serialize(writer)?;
+        writer.write_all(&self.0)
+    }
+}
+
+impl BorshDeserialize for Filter {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        let len = u16::deserialize_reader(reader)?.into();
+        let mut bytes =
+            vec![0; Some(len).filter(|len| *len <= BYTES_MAX).ok_or_else(|| invalid("a long filter"))?];
+        reader.read_exact(&mut bytes).map(|()| Self(bytes))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_admits_all_of_its_paths_and_few_others_unless_it_is_too_large() {
+        let paths: Vec<_> = (0..10_000u32).map(u32::to_be_bytes).collect();
+        for (count, others) in [(20, 100..600), (BYTES_MAX, 100..400), (BYTES_MAX + 1, 9000..10_000)] {
+            let filter = Filter::of(paths[..count].iter().map(|path| &path[..]));
+            let admitted =
+                |paths: &[[u8; 4]]| paths.iter().filter(|path| filter.admits(Probe::of(*path))).count();
+            assert_eq!(admitted(&paths[..count]), count);
+            assert!(others.contains(&admitted(&paths[count..])));
+        }
+    }
+}

@@ -1,0 +1,206 @@
+//! How nodes and rows are hashed: many at a time, since a processor hashes 16 in little more time than one.
+//!
+//! What is hashed is a tag and an encoding, with zeros added up to 128 bytes. Each encoding shows where it ends,
+//! so the zeros make no two of them alike.
+
+use blake3::IncrementCounter;
+use blake3::platform::Platform;
+use borsh::BorshSerialize;
+
+use super::Prefix;
+use crate::Hash;
+
+const PADDED_BYTES: usize = 128;
+const KEY: [u8; 32] = *b"Harborline: trie nodes and rows.";
+/// Enough to fill the lanes at most levels, and few enough to stay in the cache.
+const WAITING_MAX: usize = 1024;
+
+/// The first byte of whatever is hashed here.
+#[derive(Clone, Copy)]
+pub(crate) enum Hashed {
+    Leaf,
+    Branch,
+    Row,
+    Past,
+    Run,
+}
+
+impl Hashed {
+    /// Leaves room for `holes` hashes before `value`.
+    #[inline]
+    fn write(self, holes: usize, value: &impl BorshSerialize, bytes: &mut Vec<u8>) {
+        let start = bytes.len();
+        bytes.extend_from_slice(&[0; PADDED_BYTES]);
+        bytes[start] = self as u8;
+        let rest = start + 1 + 32 * holes;
+        if value.serialize(&mut &mut bytes[rest..]).is_err() {
+            bytes.truncate(rest);
+            value.serialize(bytes).expect("a vector takes any bytes");
+        }
+    }
+
+    pub(crate) fn hash(self, value: &impl BorshSerialize) -> Hash {
+        let mut bytes = Vec::with_capacity(4 * PADDED_BYTES);
+        self.write(0, value, &mut bytes);
+        hash_one(&bytes)
+    }
+}
+
+fn hash_one(message: &[u8]) -> Hash {
+    Hash(blake3::keyed_hash(&KEY, message).into())
+}
+
+/// The same as [`hash_one`] of each.
+fn hash_many(messages: &[&[u8; PADDED_BYTES]], hashes: &mut [[u8; 32]]) {
+    // BLAKE3's flags for a keyed message that is one whole chunk.
+    const KEYED: u8 = 16;
+    const START: u8 = 1;
+    const END_AND_ROOT: u8 = 2 | 8;
+    let key = std::array::from_fn(|word| u32::from_le_bytes(KEY.as_chunks().0[word]));
+    let hashes = hashes.as_flattened_mut();
+    Platform::detect().hash_many(messages, &key, 0, IncrementCounter::No, KEYED, START, END_AND_ROOT, hashes);
+}
+
+/// A hash that a [`Hasher`] has been asked for. They are numbered from 0.
+#[derive(Clone, Copy)]
+pub(crate) struct Later {
+    pub number: u32,
+    /// More than that of any hash that it needs.
+    level: u32,
+}
+
+struct Waiting {
+    number: u32,
+    start: usize,
+    end: usize,
+    /// The numbers of the hashes that go in its holes.
+    needs: [Option<u32>; 2],
+    /// The one before it at its level.
+    previous: Option<u32>,
+}
+
+#[derive(Default)]
+pub(crate) struct Hasher {
+    hashes: Vec<Hash>,
+    bytes: Vec<u8>,
+    waiting: Vec<Waiting>,
+    /// The last that waits at each level.
+    levels: Vec<Option<u32>>,
+}
+
+impl Hasher {
+    pub fn with_capacity(hashes: usize) -> Self {
+        let waiting = hashes.min(WAITING_MAX);
+        Self {
+            hashes: Vec::with_capacity(hashes),
+            bytes: Vec::with_capacity(waiting * PADDED_BYTES),
+            waiting: Vec::with_capacity(waiting),
+            levels: Vec::with_capacity(32),
+        }
+    }
+
+    pub fn known(&mut self, hash: Hash) -> Later {
+        self.hashes.push(hash);
+        Later { number: self.hashes.len() as u32 - 1, level: 0 }
+    }
+
+    /// The hash of at most two hashes, followed by `rest`.
+    #[inline]
+    pub fn later(&mut self, tag: Hashed, needs: &[Later], rest: &impl BorshSerialize) -> Later {
+        if self.waiting.len() == WAITING_MAX {
+            self.catch_up();
+        }
+        let (level, start) = (needs.iter().map(|need| need.level).max().unwrap_or(0), self.bytes.len());
+        tag.write(needs.len(), rest, &mut self.bytes);
+        if self.levels.len() <= level as usize {
+            self.levels.resize(level as usize + 1, None);
+        }
+        let previous = self.levels[level as usize].replace(self.waiting.len() as u32);
+        let (number, end) = (self.known(Hash::ZERO).number, self.bytes.len());
+        let needs = [0, 1].map(|hole| needs.get(hole).map(|need| need.number));
+        self.waiting.push(Waiting { number, start, end, needs, previous });
+        Later { number, level: level + 1 }
+    }
+
+    pub fn leaf(&mut self, path: &[u8], leaf: &impl BorshSerialize) -> Later {
+        self.later(Hashed::Leaf, &[], &(leaf, Prefix::whole(path)))
+    }
+
+    pub fn branch(&mut self, prefix: Prefix, left: Later, right: Later) -> Later {
+        self.later(Hashed::Branch, &[left, right], &prefix)
+    }
+
+    fn catch_up(&mut self) {
+        const LANES: usize = 16;
+        let Self { hashes, bytes, waiting, levels } = self;
+        for last in levels.drain(..) {
+            let at = |index: Option<u32>| index.map(|index| &waiting[index as usize]);
+            let level = std::iter::successors(at(last), |each| at(each.previous));
+            for each in level.clone() {
+                for (hole, need) in bytes[each.start + 1..].as_chunks_mut().0.iter_mut().zip(each.needs) {
+                    need.into_iter().for_each(|need| *hole = hashes[need as usize].0);
+                }
+            }
+            let (mut messages, mut numbers, mut count) = ([&[0; PADDED_BYTES]; LANES], [0; LANES], 0);
+            for each in level {
+                let message = &bytes[each.start..each.end];
+                if let Ok(message) = message.try_into() {
+                    (messages[count], numbers[count]) = (message, each.number);
+                    count += 1;
+                } else {
+                    hashes[each.number as usize] = hash_one(message);
+                }
+                if count == LANES || each.previous.is_none() {
+                    let (mut lanes, count) = ([[0; 32]; LANES], std::mem::take(&mut count));
+                    hash_many(&messages[..count], &mut lanes);
+                    (0..count).for_each(|lane| hashes[numbers[lane] as usize] = Hash(lanes[lane]));
+                }
+            }
+        }
+        bytes.clear();
+        waiting.clear();
+    }
+
+    pub fn get(&mut self, later: Later) -> Hash {
+        if !self.waiting.is_empty() {
+            self.catch_up();
+        }
+        self.hashes[later.number as usize]
+    }
+
+    /// Forgets every hash, and numbers them from 0 again.
+    pub fn clear(&mut self) {
+        self.catch_up();
+        self.hashes.clear();
+    }
+
+    /// Every hash, by its number.
+    pub fn finish(mut self) -> Vec<Hash> {
+        self.catch_up();
+        self.hashes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The library does not promise to keep its way of hashing many, so this holds it to the published hash.
+    #[test]
+    fn hashing_many_gives_what_hashing_each_would() {
+        for count in (0..40).chain([3 * WAITING_MAX]) {
+            let (mut hasher, mut asked) = (Hasher::default(), Vec::<(Later, Hash)>::new());
+            for number in 0..count {
+                let rest = vec![number as u8; number * 7 % 150];
+                asked.push(match (asked.get(number / 2), asked.get(number / 3)) {
+                    (Some(a), Some(b)) if number % 4 > 0 => (
+                        hasher.later(Hashed::Branch, &[a.0, b.0], &rest),
+                        Hashed::Branch.hash(&(a.1, b.1, &rest)),
+                    ),
+                    _ => (hasher.later(Hashed::Row, &[], &rest), Hashed::Row.hash(&rest)),
+                });
+            }
+            assert!(hasher.finish().into_iter().eq(asked.into_iter().map(|(_, hash)| hash)));
+        }
+    }
+}
