@@ -44,6 +44,19 @@ pub struct Blocks {
     tries: u32,
 }
 
+/// Drops the newest step of whoever has offered most. A path is of no use without its newest step, so the member
+/// that was last `asked` has room for all of its own.
+fn make_room<T>(offered: &mut BTreeMap<(BlockId, PeerKey), T>, asked: Option<&PeerKey>) {
+    if offered.len() > OFFERED_MAX {
+        let mut counts = BTreeMap::<PeerKey, usize>::new();
+        offered.keys().for_each(|(_, sender)| *counts.entry(*sender).or_default() += 1);
+        let excess =
+            |sender| counts[sender].saturating_sub(if asked == Some(sender) { OFFERED_MAX / 2 } else { 0 });
+        let crowding = offered.keys().max_by_key(|(id, sender)| (excess(sender), id.height)).copied();
+        crowding.and_then(|key| offered.remove(&key));
+    }
+}
+
 impl Blocks {
     pub fn new(tip: Arc<State>) -> Self {
         Self {
@@ -165,13 +178,7 @@ impl Blocks {
             return;
         }
         self.offered.insert((step.leaf.id(), from), step);
-        if self.offered.len() > OFFERED_MAX {
-            let mut counts = BTreeMap::<PeerKey, usize>::new();
-            self.offered.keys().for_each(|(_, sender)| *counts.entry(*sender).or_default() += 1);
-            let crowding =
-                self.offered.keys().max_by_key(|(id, sender)| (counts[sender], id.height)).copied();
-            crowding.and_then(|key| self.offered.remove(&key));
-        }
+        make_room(&mut self.offered, self.asked.back().map(|(asked, _)| asked));
     }
 
     pub fn applied(&mut self, cx: &mut Context, id: BlockId, from: Option<PeerKey>, block: Option<Block>) {
@@ -255,5 +262,23 @@ impl Blocks {
             path.retain(|step| step.leaf.header.height > self.tip.id.height);
         }
         path.into_iter().for_each(|step| cx.out.send(asker, SeatMessage::Step(step)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_answers_of_members_that_were_asked_before_do_not_cut_short_the_latest() {
+        let mut offered = BTreeMap::new();
+        for member in (0..8).map(|number| PeerKey([number; 32])) {
+            for height in Height(1).through(Height(STEPS_KEPT as u64)) {
+                offered.insert((BlockId { height, root: proofs::Hash::ZERO }, member), ());
+                make_room(&mut offered, Some(&member));
+                assert!(offered.len() <= OFFERED_MAX);
+            }
+            assert_eq!(offered.keys().filter(|(_, sender)| *sender == member).count(), STEPS_KEPT);
+        }
     }
 }
