@@ -33,14 +33,17 @@ impl BorshSerialize for Contents<'_> {
     }
 }
 
+#[inline]
 fn take<T: BorshDeserialize>(bytes: &mut &[u8]) -> T {
     T::deserialize(bytes).expect("it was packed here")
 }
 
+#[inline]
 fn take_bytes<'a>(bytes: &mut &'a [u8], len: usize) -> &'a [u8] {
     bytes.split_off(..len).expect("it was packed here")
 }
 
+#[inline]
 fn take_short<'a>(bytes: &mut &'a [u8]) -> &'a [u8] {
     let len = take_bytes(bytes, 1)[0];
     take_bytes(bytes, len.into())

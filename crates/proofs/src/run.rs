@@ -1,7 +1,7 @@
 //! One block's writes to one shard, and the hash chain that a shard's runs form.
 
 use std::io::{self, Read, Write};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -72,11 +72,30 @@ pub struct Run {
 #[derive(Debug)]
 struct Inner {
     summary: RunSummary,
-    /// The rows' encodings in the order of the trie's leaves, and where each starts.
-    rows: Vec<u8>,
+    rows: Arc<Encoded>,
+    /// Two thirds of a run's memory, which can be worked out again.
+    index: OnceLock<(Filter, Sorted)>,
+}
+
+/// The rows' encodings in the order of their paths, and where each starts.
+#[derive(Debug)]
+struct Encoded {
+    bytes: Vec<u8>,
     offsets: Vec<usize>,
-    filter: Filter,
-    trie: Sorted,
+}
+
+impl Encoded {
+    fn get(&self, index: usize) -> LentRow<'_> {
+        LentRow::unpack(&mut &self.bytes[self.offsets[index]..])
+    }
+
+    fn index<'a>(&self, paths: impl ExactSizeIterator<Item = &'a [u8]> + Clone) -> (Filter, Sorted) {
+        let mut digests = Hasher::with_capacity(paths.len());
+        for index in 0..paths.len() {
+            self.get(index).digest(&mut digests);
+        }
+        (Filter::of(paths.clone()), Sorted::new(paths.zip(digests.finish())))
+    }
 }
 
 impl Run {
@@ -90,19 +109,30 @@ impl Run {
         order.dedup_by_key(|(start, path, _)| (*start, *path));
         order.reverse();
 
-        let mut hasher = Hasher::with_capacity(order.len());
-        let mut rows = Vec::with_capacity(order.iter().map(|(.., row)| row.bytes()).sum());
-        let mut offsets = Vec::with_capacity(order.len());
-        for (.., row) in &order {
-            offsets.push(rows.len());
-            row.lend().pack(&mut rows);
-            row.lend().digest(&mut hasher);
-        }
-        let paths = order.iter().map(|(_, path, _)| &path[..]);
-        let (filter, trie) = (Filter::of(paths.clone()), Sorted::new(paths.zip(hasher.finish())));
+        let mut bytes = Vec::with_capacity(order.iter().map(|(.., row)| row.bytes()).sum());
+        let pack = |(.., row): &(_, _, &Row)| {
+            row.lend().pack(&mut bytes);
+            bytes.len() - row.bytes()
+        };
+        let offsets = order.iter().map(pack).collect();
+        let rows = Arc::new(Encoded { bytes, offsets });
+        let (filter, trie) = rows.index(order.iter().map(|(_, path, _)| &path[..]));
         let weight = order.iter().map(|(.., row)| weight(&row.key)).fold(0, u32::saturating_add);
         let summary = RunSummary { shard, root: run_root(trie.root(), &filter), weight };
-        Self { height, inner: Arc::new(Inner { summary, rows, offsets, filter, trie }) }
+        Self { height, inner: Arc::new(Inner { summary, rows, index: (filter, trie).into() }) }
+    }
+
+    /// The same run in a third of the memory, until something is looked for in it.
+    pub fn shrunk(&self) -> Self {
+        let inner = Inner { summary: self.summary(), rows: self.inner.rows.clone(), index: OnceLock::new() };
+        Self { height: self.height, inner: Arc::new(inner) }
+    }
+
+    fn index(&self) -> &(Filter, Sorted) {
+        self.inner.index.get_or_init(|| {
+            let paths: Vec<_> = self.rows().map(|row| Path::of(&row.key)).collect();
+            self.inner.rows.index(paths.iter().map(|path| &path[..]))
+        })
     }
 
     pub fn shard(&self) -> Shard {
@@ -119,20 +149,16 @@ impl Run {
 
     /// How many rows it has.
     pub fn count(&self) -> usize {
-        self.inner.offsets.len()
+        self.inner.rows.offsets.len()
     }
 
     /// The length of their encodings.
     pub fn bytes(&self) -> usize {
-        self.inner.rows.len()
-    }
-
-    fn lend(&self, index: usize) -> LentRow<'_> {
-        LentRow::unpack(&mut &self.inner.rows[self.inner.offsets[index]..])
+        self.inner.rows.bytes.len()
     }
 
     pub(crate) fn row(&self, index: usize) -> Row {
-        self.lend(index).to_row().expect("it was packed from a row")
+        self.inner.rows.get(index).to_row().expect("it was packed from a row")
     }
 
     pub fn rows(&self) -> impl Iterator<Item = Row> {
@@ -145,25 +171,25 @@ impl Run {
     }
 
     pub(crate) fn trie(&self) -> &Sorted {
-        &self.inner.trie
+        &self.index().1
     }
 
     pub(crate) fn may_hold(&self, probe: Probe) -> bool {
-        self.inner.filter.admits(probe)
+        self.index().0.admits(probe)
     }
 
     /// Shows every leaf in `spans`, and gives `shown` the index of each leaf in the proof.
     pub(crate) fn prove(&self, spans: &[Span], shown: impl FnMut(usize)) -> RunProof {
         RunProof {
             height: self.height,
-            filter: self.inner.filter.clone(),
+            filter: self.index().0.clone(),
             trie: self.trie().prove_with(spans, shown),
         }
     }
 
     /// The rows in `span`, in order, with their paths.
     pub(crate) fn within(&self, span: Span) -> impl Iterator<Item = (&[u8], LentRow<'_>)> + use<'_> {
-        self.trie().find(span).map(|index| (self.trie().leaf(index).0, self.lend(index)))
+        self.trie().find(span).map(|index| (self.trie().leaf(index).0, self.inner.rows.get(index)))
     }
 }
 
@@ -178,7 +204,7 @@ impl Eq for Run {}
 impl BorshSerialize for Run {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         (self.shard(), self.height, self.count() as u32).serialize(writer)?;
-        writer.write_all(&self.inner.rows)
+        writer.write_all(&self.inner.rows.bytes)
     }
 }
 

@@ -20,6 +20,8 @@ pub struct Chain {
     /// Oldest first, each after the link before it.
     runs: Vec<(Link, Run)>,
     head: Link,
+    /// The runs up to this height have been shrunk.
+    shrunk: Height,
     /// There is no run after the head up to this height.
     through: Height,
     ahead: BTreeMap<Height, (Link, Run)>,
@@ -141,6 +143,15 @@ impl Chain {
     pub fn between(&self, after: Height, last: Height) -> Vec<Run> {
         let runs = self.runs.get(self.count_to(after)..self.count_to(last)).unwrap_or_default();
         runs.iter().map(|(_, run)| run.clone()).collect()
+    }
+
+    /// Makes the runs up to `height` smaller, and slower to open.
+    pub fn shrink(&mut self, height: Height) {
+        if height > self.shrunk {
+            let due = self.count_to(self.shrunk)..self.count_to(height);
+            self.runs[due].iter_mut().for_each(|(_, run)| *run = run.shrunk());
+            self.shrunk = height;
+        }
     }
 
     /// Drops the runs up to `height`, but for the newest that hold `spare_rows` between them.

@@ -31,6 +31,12 @@ pub const REPLAY_RUNS: usize = 512;
 const RUNS_MAX: usize = 4096;
 const LAYERS_MAX: usize = 256;
 
+/// Storing a row rewrites its page, which costs less the more rows share it. So while every flush stores a shard's
+/// runs, only one in this many stores its rows.
+const FLUSHES_FOR_ROWS: u64 = 4;
+/// A run is seldom opened once its fold is this many blocks old.
+const OPEN_BLOCKS: u64 = 8;
+
 pub enum Stage {
     /// The disk is to be read, no sooner than `at`.
     Closed {
@@ -66,6 +72,7 @@ pub struct Holding {
     began_empty: bool,
     /// The root that the rows being loaded must have.
     loading: Option<Hash>,
+    flushes: u64,
 }
 
 impl Holding {
@@ -83,6 +90,8 @@ impl Holding {
             waiting: Waiting::default(),
             began_empty,
             loading: None,
+            // The shards take turns.
+            flushes: Hash::of("flushes", &spell.shard).number() % FLUSHES_FOR_ROWS,
         }
     }
 
@@ -177,6 +186,9 @@ impl Holding {
             versions.confirm(self.entries.values().rev().map(|proof| &proof.entry))?;
             versions.forget_before(oldest.entry.folded.height);
             self.chain.forget(versions.oldest().link.height, SPARE_ROWS);
+            if let Some((_, lately)) = self.entries.range(..=newest.height.minus(OPEN_BLOCKS)).next_back() {
+                self.chain.shrink(lately.entry.folded.height.min(versions.newest().link.height));
+            }
             self.fold(context);
         }
         self.catch_up(context);
@@ -196,13 +208,19 @@ impl Holding {
             }
             Stage::Filling { .. } => self.replay(is_flush),
             Stage::Serving(versions) if is_flush => {
-                let (oldest, rows) = (versions.oldest().link, versions.unsaved());
+                self.flushes += 1;
+                let has_runs = self.chain.up_to(self.mark.head).is_some();
+                let is_turn = self.flushes.is_multiple_of(FLUSHES_FOR_ROWS) || !has_runs;
+                let (oldest, rows) =
+                    (versions.oldest().link, if is_turn { versions.unsaved() } else { Vec::new() });
                 // Noting a quiet stretch now saves rebuilding all of its blocks to find the run after it.
                 let is_stale = self.chain.through().since(self.mark.through) > HEIGHTS_SERVED;
                 if rows.is_empty() && self.chain.head() == self.mark.head && !is_stale {
                     return None;
                 }
-                (self.mark.whole, self.mark.newest) = (Some(oldest), oldest.height);
+                if is_turn {
+                    (self.mark.whole, self.mark.newest) = (Some(oldest), oldest.height);
+                }
                 Some(Errand::Save { save: self.save(rows), replay: Vec::new(), load: false })
             }
             _ => None,
