@@ -204,7 +204,7 @@ pub fn writes(runs: &[Run]) -> Vec<Write<'_>> {
 
 /// Shows `with` what a key holds after `writes`, which are all to it. Any that it already has change nothing, so
 /// runs can be replayed.
-pub fn written(old: Option<Lent>, writes: &[Write], with: impl FnOnce(Lent)) {
+pub fn written<T>(old: Option<Lent>, writes: &[Write], with: impl FnOnce(Lent) -> T) -> T {
     let old = old.unwrap_or(Lent { path: writes[0].0, row: writes[0].1, past: &[] });
     let (mut newest, mut earlier) = (old.row, Vec::new());
     for (_, row) in writes {

@@ -25,6 +25,10 @@ pub const MAGIC: &[u8; 21] = b"harborline snapshot\0\x01";
 /// A shard's rows follow each other in order, and end with a `None`.
 type Line = Option<(Row, Past)>;
 
+fn written(old: Option<&Kept>, writes: &[tree::Write]) -> Kept {
+    tree::written(old.map(Kept::lend), writes, |lent| lent.to_kept()).expect("it is made of rows")
+}
+
 fn write_row(out: &mut impl Write, kept: &Kept) -> std::io::Result<()> {
     Some((&kept.row, kept.past())).serialize(out)
 }
@@ -82,14 +86,14 @@ fn merge(copy: &mut impl Read, runs: &[Run], out: &mut impl Write) -> std::io::R
     let mut keys = writes.chunk_by(|a, b| a.0 == b.0).peekable();
     while let Some(kept) = read_row(copy)? {
         while let Some(key) = keys.next_if(|key| key[0].0 < &kept.path[..]) {
-            write_row(out, &tree::written(None, key))?;
+            write_row(out, &written(None, key))?;
         }
         match keys.next_if(|key| key[0].0 == &kept.path[..]) {
-            Some(key) => write_row(out, &tree::written(Some(kept), key))?,
+            Some(key) => write_row(out, &written(Some(&kept), key))?,
             None => write_row(out, &kept)?,
         }
     }
-    keys.try_for_each(|key| write_row(out, &tree::written(None, key)))?;
+    keys.try_for_each(|key| write_row(out, &written(None, key)))?;
     Line::None.serialize(out)
 }
 
@@ -106,20 +110,21 @@ pub fn read(path: &Path, mut found: impl FnMut(Row) -> Result<()>) -> Result<Pro
         ensure!(proof.shard == Shard(number), "shard {number} is missing");
         let is_chain = runs.iter().fold(entry.folded, |link, run| run.link(link)) == entry.head;
         ensure!(is_chain, "the newest writes to shard {number} are wrong");
-        let newest: BTreeMap<_, _> = runs.iter().flat_map(Run::rows).map(|row| (&row.key, row)).collect();
+        let newest: BTreeMap<_, _> =
+            runs.iter().flat_map(Run::rows).map(|row| (row.key.clone(), row)).collect();
         let (mut planter, mut last) = (Planter::default(), None);
         while let Some(kept) = read_row(&mut input)? {
             ensure!(
                 last.replace(kept.path.clone()).is_none_or(|last| last < kept.path),
                 "the rows are out of order"
             );
-            planter.push(&kept);
+            planter.push(kept.lend());
             if kept.row.value.is_some() && !newest.contains_key(&kept.row.key) {
                 found(kept.row)?;
             }
         }
         ensure!(planter.finish().root() == entry.tree, "the rows of shard {number} are wrong");
-        newest.into_values().filter(|row| row.value.is_some()).try_for_each(|row| found(row.clone()))?;
+        newest.into_values().filter(|row| row.value.is_some()).try_for_each(&mut found)?;
         if usize::from(number) + 1 == proof.shards.count() {
             break;
         }
