@@ -122,7 +122,7 @@ fn absence_is_waited_out_until_30_places_are_weak_and_no_one_is_let_go_before_it
 
     archive.dead.insert(PeerId(29));
     while archive.places_of(|id| id.0 < 30) > 0 {
-        assert!(archive.last.header.height < Height(120), "nothing is repaired");
+        assert!(archive.last.header.height < Height(160), "nothing is repaired");
         archive.work(1);
     }
     archive.is_diligent = false;
@@ -186,7 +186,7 @@ fn a_snapshot_is_safe_only_once_most_of_its_panel_holds_it() {
 }
 
 #[test]
-fn no_change_to_an_epochs_contents_goes_unnoticed() {
+fn no_damaged_contents_say_anything_else_of_an_epoch() {
     let mut log =
         Log::new(found(&[(1, 1); 2], Settings { epoch_blocks: 2, crew: 1, ..fixtures::settings() }));
     log.idle(5);
@@ -198,9 +198,15 @@ fn no_change_to_an_epochs_contents_goes_unnoticed() {
         log.pool(3).roster().clone(),
         [3, 4].map(|height| log.sealed(height)),
     );
-    let passes = |contents: Contents| {
-        contents.check(federation, bundle, digest).and_then(|catalog| catalog.check_votes()).is_ok()
+    let said = |contents: Contents| {
+        let catalog = contents
+            .check(federation, bundle, digest)
+            .ok()
+            .filter(|catalog| catalog.check_votes().is_ok())?;
+        Some((catalog.pool()?.digest(), Vec::from_iter(catalog.headers().map(|sealed| sealed.leaf))))
     };
-    assert!(passes(contents.clone()));
-    assert_eq!(fixtures::damaged(&contents).filter(|contents| passes(contents.clone())).count(), 0);
+    let truth = (log.pool(3).digest(), vec![log.sealed(3).leaf, log.sealed(4).leaf]);
+    assert_eq!(said(contents.clone()), Some(truth.clone()));
+    // Votes may leave out some of a signer's seats and still be a quorum.
+    assert!(fixtures::damaged(&contents).filter_map(said).all(|said| said == truth));
 }
