@@ -55,7 +55,7 @@ impl Metrics {
             ("window_bytes", node.seat.window_bytes as f64, "Memory that the window of recent writes takes."),
             ("join_proof_bytes", self.join_proof_bytes.get(), "Headers and rosters fetched before first serving."),
             ("archived_epoch", f64::from(archive.archived.0), "Every epoch up to this one is in the archive."),
-            ("archive_weakest_places", archive.weakest.map_or(f64::NAN, f64::from), "Sound places in the weakest vault. It needs 50."),
+            ("archive_weakest_places", f64::from(archive.weakest.unwrap_or(200)), "Sound places in the weakest vault. It needs 50."),
             ("archive_repairing_vaults", f64::from(archive.repairing), "Vaults with 170 sound places or fewer."),
             ("archive_snapshots", f64::from(archive.snapshots), "Shards that have a snapshot in the archive."),
             ("archive_bytes", node.archive.bytes as f64, "Disk that this peer's part of the archive takes."),

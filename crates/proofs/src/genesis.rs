@@ -135,7 +135,7 @@ impl Settings {
         height.minus(height.since(self.origin) % self.landmark_blocks()).max(self.origin)
     }
 
-    /// How many blocks an archivist may go without progress, and a snapshot may take.
+    /// How many blocks an archivist may go without progress, and a snapshot may take at its first try.
     pub fn archive_patience(&self) -> u64 {
         (2 * self.presence_blocks()).max(256)
     }

@@ -16,6 +16,7 @@ use crate::table::Table;
 use crate::{BrokerId, Epoch, Hash, Header, Leaf, PeerId, Shard};
 
 const WEAK_PLACES_MAX: usize = 30;
+const LAPSES_MAX: u8 = 3;
 const VAULTS_A_BLOCK_MAX: u64 = 16;
 /// A snapshot is renewed after as many epochs as there are vaults, and no fewer than this.
 const RENEWAL_EPOCHS_MIN: u64 = 32;
@@ -184,10 +185,6 @@ impl Draft<'_> {
         self.registry.entry(id).is_some_and(|entry| entry.presence.is_present())
     }
 
-    fn has_run_out(&self, since: crate::Height) -> bool {
-        self.height.since(since) > self.settings.archive_patience()
-    }
-
     fn promote(&self, vault: &mut Vault, is_up: &impl Fn(&Post) -> bool) {
         let holding = |vault: &Vault, holds: &dyn Fn(&Post) -> bool| {
             places(vault.posts.iter().filter(|post| is_up(post) && holds(post)))
@@ -203,7 +200,10 @@ impl Draft<'_> {
             vault.snapshot = digest.map(|digest| (since, digest));
             vault.edit_posts(|post| post.has_snapshot = post.has_renewal);
         }
-        if is_safe || self.has_run_out(since) || digest.is_none() && !self.is_present(keeper) {
+        // The log cannot tell a large shard from a lying keeper, so each try gets longer than the last.
+        let has_lapsed = self.height.since(since) > self.settings.archive_patience() << (2 * vault.lapses);
+        vault.lapses = if is_safe { 0 } else { (vault.lapses + u8::from(has_lapsed)).min(LAPSES_MAX) };
+        if is_safe || has_lapsed || digest.is_none() && !self.is_present(keeper) {
             vault.renewal = None;
             vault.edit_posts(|post| post.has_renewal = false);
         }
@@ -257,7 +257,12 @@ impl Draft<'_> {
     }
 
     fn repair(&self, number: Shard, vault: &mut Vault, is_up: &impl Fn(&Post) -> bool, last: &Header) {
-        let is_weak = |post: &Post| !is_up(post) || post.stalled.is_some_and(|since| self.has_run_out(since));
+        let is_weak = |post: &Post| {
+            !is_up(post)
+                || post
+                    .stalled
+                    .is_some_and(|since| self.height.since(since) > self.settings.archive_patience())
+        };
         let serving = || vault.posts.iter().filter(|post| !post.is_relieved);
         let must_repair = SEATS - places(serving().filter(|post| !is_weak(post))).count() >= WEAK_PLACES_MAX;
         let mut stake = None;

@@ -26,6 +26,8 @@ pub struct Vault {
     /// The newest snapshot that a quorum has held, and a panel has found to be right.
     pub snapshot: Option<(Height, Hash)>,
     pub renewal: Option<Renewal>,
+    /// How many renewals running have not been finished in time.
+    pub(super) lapses: u8,
     /// When the last audit began, and which of its panel have reported.
     pub audit: Option<(Height, Seats)>,
     /// How many places hold all that is safe, with a holder who is present and has not failed its audits.

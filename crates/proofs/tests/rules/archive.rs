@@ -186,6 +186,17 @@ fn a_snapshot_is_safe_only_once_most_of_its_panel_holds_it() {
 }
 
 #[test]
+fn a_snapshot_that_takes_too_long_gets_longer_the_next_time() {
+    let mut archive = Archive::new(&[(1, 1); 4]);
+    let mut asked = BTreeSet::new();
+    for _ in 0..1600 {
+        archive.work(1);
+        asked.extend(archive.vault().renewal.map(|renewal| renewal.since.0));
+    }
+    assert_eq!(Vec::from_iter(asked), [257, 257 + 257, 257 + 257 + 1025]);
+}
+
+#[test]
 fn no_damaged_contents_say_anything_else_of_an_epoch() {
     let mut log =
         Log::new(found(&[(1, 1); 2], Settings { epoch_blocks: 2, crew: 1, ..fixtures::settings() }));

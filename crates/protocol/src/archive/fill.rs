@@ -32,8 +32,8 @@ const COURIER_BYTES: u64 = 4 << 20;
 const SNAPSHOT_COURIERS_MAX: usize = 4;
 const QUIET: Duration = ms(1500);
 const SURVEY_BYTES: usize = 8 << 20;
-/// More than this left unsynced would make a vote's sync wait, in the end.
-const UNSYNCED_BYTES_MAX: usize = 256 << 10;
+/// Stripes as large as this are synced one by one, or a vote's sync would wait behind them all at the end.
+const UNSYNCED_BYTES_MAX: usize = 512 << 10;
 
 pub struct Filling {
     view: Arc<View>,

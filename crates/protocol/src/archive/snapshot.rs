@@ -19,6 +19,7 @@ use crate::record::Shelf;
 
 /// No two of these fit in a stripe, so only the last two chunks can share one.
 const CHUNK_BYTES: usize = 600 << 10;
+const UNSYNCED_CHUNKS_MAX: usize = 16;
 
 /// Asks a keeper for a snapshot. For as long as any clone of it lives, that may be under way.
 pub struct Commission {
@@ -41,8 +42,10 @@ impl Commission {
             let share = coded.share((0..PIECES_NEEDED).collect());
             let pieces: Pieces = List::first_of([(0, share.clone())]);
             disk.write(volume, Page::Stripe(chunks.len() as u32), encode(&pieces))?;
-            disk.sync(volume)?;
             chunks.push(coded.coding());
+            if chunks.len().is_multiple_of(UNSYNCED_CHUNKS_MAX) {
+                disk.sync(volume)?;
+            }
             last_two = [last_two[1].take(), Some(share)];
         }
         let contents =

@@ -2,7 +2,7 @@
 
 use fixtures::{Log, damaged};
 use harborline_protocol::ledger::{Snapshot, State, Step};
-use proofs::codec::{decode, encode};
+use proofs::codec::{List, decode, encode};
 
 use crate::conflict;
 
@@ -75,4 +75,22 @@ fn a_changed_byte_in_a_snapshot_is_rejected() {
     let log = Log::busy(4);
     let header = log.certified(4);
     assert!(damaged(&log.tip.snapshot()).all(|each| each.verify(log.genesis.federation(), &header).is_err()));
+}
+
+#[test]
+fn a_replay_passes_only_the_verdicts_that_the_rules_give() {
+    let (mut log, mut other) = (Log::default(), Log::default());
+    log.submit(log.sign(0, "dock/a:=first"));
+    other.submit(other.sign(0, "dock/b:=first"));
+    let late = log.draft(1, "dock/a:=second").read_at(0).sign();
+    let batches = [log.batch(std::slice::from_ref(&late))];
+    let body = proofs::body::Body { batches: List::first_of([batches[0].id().0]), ..Default::default() };
+    // The other log has no conflict to find, so its block is what seats that ignored the window would certify.
+    let replay = |decider: &Log| {
+        let leaf = decider.decide(&batches).block.state.leaf.clone();
+        let header = proofs::CertifiedHeader::vouched(leaf.clone(), leaf.id()).unwrap();
+        log.tip.replay(&log.opening().0, &header, std::slice::from_ref(&late), &body).map(drop)
+    };
+    assert_eq!(replay(&log), Ok(()));
+    assert_eq!(replay(&other), Err(proofs::BadProof("its transactions should have had other outcomes")));
 }
