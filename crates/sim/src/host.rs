@@ -66,6 +66,8 @@ pub struct Host {
     /// If set, it loses power just after its next vote leaves, and is back at once.
     pub is_trapped: bool,
     secrets: (SecretKey, VotingSecret),
+    /// Whether it has joined, and has not been replaced.
+    pub is_wanted: bool,
     pub options: node::Options,
     process: Option<Process>,
     /// Counts crashes, so that what a dead process was waiting for is dropped.
@@ -133,6 +135,7 @@ impl Host {
             slowness_ms: plan.slowness_ms,
             paused_until: 0,
             is_trapped: false,
+            is_wanted: plan.peers[peer].replaces.is_none(),
             options: node::Options {
                 witness: Some(plan.witness(plan.peers[peer].broker)),
                 ..Default::default()

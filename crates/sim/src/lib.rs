@@ -7,6 +7,7 @@
 //! `host.rs`, and has its promises checked in `oracle/`.
 
 mod brokers;
+mod churn;
 mod faults;
 mod host;
 mod network;
@@ -75,13 +76,12 @@ pub fn run(plan: Plan) -> Result<Report, String> {
     }
 }
 
-/// Runs seeds on `cores` threads, and tells `each` of every result. Returns the summed counts, and the failures.
-pub fn run_seeds(
-    seeds: impl IntoIterator<Item = u64>,
+/// Runs plans on `cores` threads, and tells `each` of every result. Returns the summed counts, and the failures.
+pub fn run_plans(
+    mut plans: Vec<Plan>,
     cores: usize,
     each: impl Fn(&Plan, &Result<Report, String>, Duration) + Sync,
 ) -> (Report, BTreeMap<u64, String>) {
-    let mut plans: Vec<_> = seeds.into_iter().map(Plan::new).collect();
     // The longest go first, so that no core is left with one at the end.
     plans.sort_by_key(|plan| std::cmp::Reverse(plan.peers.len() / 40));
     let (next, results) = (AtomicUsize::new(0), Mutex::new((Report::default(), BTreeMap::new())));

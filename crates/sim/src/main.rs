@@ -16,13 +16,16 @@ struct Args {
     /// How many run at once. The default is one for each core.
     #[arg(long)]
     cores: Option<usize>,
+    /// Replace every founder with a newly invited peer during each run.
+    #[arg(long)]
+    churn: bool,
     /// What to show of each run: "debug" for its faults and blocks, "trace" for its messages too.
     #[arg(long)]
     log: Option<tracing::Level>,
 }
 
 fn main() -> ExitCode {
-    let Args { first, count, cores, log } = Args::parse();
+    let Args { first, count, cores, churn, log } = Args::parse();
     if let Some(level) = log {
         tracing_subscriber::fmt()
             .with_max_level(level)
@@ -32,12 +35,13 @@ fn main() -> ExitCode {
             .init();
     }
     let cores = cores.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
+    let plans = (first..first + count).map(harborline_sim::Plan::new);
+    let plans = plans.map(|plan| if churn { plan.with_churn() } else { plan }).collect();
     let began = Instant::now();
-    let (sum, failures) =
-        harborline_sim::run_seeds(first..first + count, cores, |plan, result, took| match result {
-            Ok(report) => println!("passed {plan}: {} blocks in {took:.2?}", report.count("blocks")),
-            Err(why) => println!("FAILED {plan}: {why}"),
-        });
+    let (sum, failures) = harborline_sim::run_plans(plans, cores, |plan, result, took| match result {
+        Ok(report) => println!("passed {plan}: {} blocks in {took:.2?}", report.count("blocks")),
+        Err(why) => println!("FAILED {plan}: {why}"),
+    });
     sum.counts.iter().for_each(|(what, count)| println!("{count:>12}  {what}"));
     println!("{} of {count} seeds failed, in {:.1?} on {cores} cores", failures.len(), began.elapsed());
     if failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }

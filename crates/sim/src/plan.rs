@@ -51,6 +51,8 @@ pub struct Character {
     pub habits: Option<Habits>,
     /// Whether a second machine runs its key.
     pub has_twin: bool,
+    /// A spare peer is no founder. It joins during the run, in this one's place. Spares come last.
+    pub replaces: Option<usize>,
 }
 
 fn some_of<T: Copy>(all: &[T], rng: &mut ChaCha8Rng) -> Vec<T> {
@@ -117,6 +119,25 @@ impl Plan {
         };
         plan.cast_liars(rng);
         plan
+    }
+
+    /// Has every founder replaced by a peer like it. Old pieces leave with their holders, so no disk is spoiled
+    /// and no one asks about the distant past.
+    pub fn with_churn(mut self) -> Self {
+        self.peers.iter_mut().for_each(|peer| peer.has_twin = false);
+        let spare = |(old, like): (usize, &Character)| Character { replaces: Some(old), ..like.clone() };
+        self.peers.extend(self.peers.iter().enumerate().map(spare).collect::<Vec<_>>());
+        self.faults.retain(|fault| {
+            !matches!(fault, Fault::FlippedBit | Fault::LostRow | Fault::OldDisk | Fault::EmptyDisk)
+        });
+        self.settings.keepers_per_shard = self.settings.keepers_per_shard.max(3);
+        // A newcomer can fill a shard only from an honest keeper.
+        self.peers.iter_mut().filter(|peer| !peer.is_faulty).for_each(|peer| peer.habits = None);
+        self
+    }
+
+    pub fn has_churn(&self) -> bool {
+        self.peers.iter().any(|peer| peer.replaces.is_some())
     }
 
     fn cast_liars(&mut self, rng: &mut ChaCha8Rng) {
@@ -195,17 +216,19 @@ impl Plan {
             may_write: true,
             voter: None,
         };
-        let peers = self.peers.iter().enumerate().map(|(peer, character)| {
-            let (secret, voting) = self.secrets(peer);
-            Peer {
-                name: text(format!("p{peer}")),
-                key: secret.peer_key(),
-                broker: BrokerId(character.broker as u32),
-                address: Some(text(format!("p{peer}:1"))),
-                may_write: true,
-                voter: Some(Voter::of(&voting)),
-            }
-        });
+        let peers = self.peers.iter().enumerate().filter(|(_, each)| each.replaces.is_none()).map(
+            |(peer, character)| {
+                let (secret, voting) = self.secrets(peer);
+                Peer {
+                    name: text(format!("p{peer}")),
+                    key: secret.peer_key(),
+                    broker: BrokerId(character.broker as u32),
+                    address: Some(text(format!("p{peer}:1"))),
+                    may_write: true,
+                    voter: Some(Voter::of(&voting)),
+                }
+            },
+        );
         let namespaces = [("dock", Sharing::Open), ("held", Sharing::Held { steward: Some(BrokerId(0)) })];
         let registry = Registry::found(
             brokers.collect(),

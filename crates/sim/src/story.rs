@@ -2,12 +2,14 @@
 //!
 //! The liars go on lying to the end, except that each shard is left one honest keeper.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use client::{Booked, Booking, Error, Fate, Ticket};
-use futures::future::{Either, join_all, select};
+use futures::FutureExt;
+use futures::future::{Either, join, join_all, select};
 use proofs::Height;
 use proofs::read::Watched;
 use proofs::registry::Health;
@@ -19,7 +21,7 @@ use crate::brokers::{self, Books, Office};
 use crate::network::Weather;
 use crate::plan::{FAULTY_SEATS_MAX, WRITERS, text};
 use crate::world::{Sim, World};
-use crate::{Plan, Report};
+use crate::{Plan, Report, churn};
 
 /// Once the faults are over, the log must move within this, and each request must succeed within it.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -47,14 +49,17 @@ async fn story(sim: &Sim) {
         *weather = Weather { loss: trouble, duplicates: trouble, stragglers: trouble / 4.0, ..*weather };
         for host in hosts {
             host.skew_ms = outside.rng.random_range(-skew_ms..=skew_ms);
-            host.release(outside, 0);
+            if host.is_wanted {
+                host.release(outside, 0);
+            }
         }
     });
     let (books, mut offices): ([Rc<Books>; WRITERS], JoinSet<()>) = Default::default();
     for (office, books) in books.iter().enumerate() {
         offices.spawn_local(brokers::work(sim.clone(), office, books.clone()));
     }
-    suffer(sim).await;
+    let is_churning = Cell::new(true);
+    join(suffer(sim, &is_churning), churn::replace_founders(sim).map(|()| is_churning.set(false))).await;
     sim.with(World::heal);
     offices.shutdown().await;
     tracing::debug!("{} ms: the faults are over", sim.now_ms());
@@ -72,9 +77,9 @@ async fn story(sim: &Sim) {
 }
 
 /// Strikes until the log has passed the plan's height. If it stalls, the faults are let end, and it must move.
-async fn suffer(sim: &Sim) {
+async fn suffer(sim: &Sim, is_churning: &Cell<bool>) {
     let (mut faults, mut number, mut moved) = (JoinSet::new(), 0, (Height(0), Instant::now()));
-    while moved.0 < Height(sim.plan.blocks) || number < FAULTS_MIN {
+    while moved.0 < Height(sim.plan.blocks) || number < FAULTS_MIN || is_churning.get() {
         sim.rest_ms(200..=5000).await;
         while faults.try_join_next().is_some() {}
         sim.with(World::pardon_the_mended);
@@ -143,7 +148,7 @@ async fn recover(sim: &Sim, number: usize, books: Rc<Books>) {
         }
         sim.count("undecided transactions settled");
     };
-    join_all(books.undecided.take().into_iter().map(settle)).await;
+    join_all(books.undecided.take().into_iter().filter(|_| !sim.plan.has_churn()).map(settle)).await;
 }
 
 /// A newcomer reads every key that was ever written, and follows one from genesis.
@@ -152,6 +157,9 @@ async fn read_back(sim: &Sim) {
     let keys = sim.oracle().model.keys();
     office.get(&keys).await.expect("a read failed after the faults");
     office.list(&office.folder()).await.expect("a listing failed after the faults");
+    if sim.plan.has_churn() {
+        return;
+    }
     let key = sim.one_of(&keys);
     let last = sim.oracle().model.newest(&key).map_or(Height(0), |row| row.position.height);
     let reached = office.watch(&Watched::Key(key), Height(0), last, 2 * PATIENCE).await;
@@ -180,7 +188,7 @@ impl World {
     fn lagging(&mut self) -> Option<String> {
         self.pardon_the_mended();
         let oracle = &self.outside.oracle;
-        self.hosts.iter().filter(|host| !host.is_faulty).find_map(|host| {
+        self.hosts.iter().filter(|host| host.is_wanted && !host.is_faulty).find_map(|host| {
             let lack = match host.status() {
                 None => "is down".into(),
                 Some((status, _)) if status.tip.height < oracle.saved.minus(8) => {

@@ -254,10 +254,11 @@ impl Sim {
     /// Starts a client in `office`, in place of the one that was there.
     pub fn connect(&self, office: usize, patience: Duration) -> client::Client {
         let world = &mut *self.borrow();
+        let contacts = if self.plan.has_churn() { world.contacts() } else { Vec::new() };
         let outside = &mut world.outside;
         let from = (world.hosts.len() + office, PeerKey(outside.rng.random()));
         let line = Line { from, outbox: self.outbox.clone(), began: outside.began };
-        let config = client::Config { patience, ..client::Config::new(outside.genesis.clone()) };
+        let config = client::Config { patience, contacts, ..client::Config::new(outside.genesis.clone()) };
         let (client, inbox) =
             client::Client::over(config, line, outside.rng.random()).expect("it has no file");
         outside.places.insert(from.1, vec![from.0]);

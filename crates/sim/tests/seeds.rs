@@ -2,7 +2,7 @@
 
 use std::thread;
 
-use harborline_sim::{Character, Fault, Plan, Report, Work, run, run_seeds};
+use harborline_sim::{Character, Fault, Plan, Report, Work, run, run_plans};
 use proofs::memo;
 use protocol::liar::{Habits, Lie};
 
@@ -48,7 +48,8 @@ fn with_lying_keepers(seed: u64, count: usize) -> Plan {
 #[test]
 fn the_first_seeds_keep_every_promise() {
     let cores = thread::available_parallelism().map_or(1, usize::from);
-    let (_, failures) = run_seeds(1..=(10 * cores as u64).min(300), cores, |_, _, _| {});
+    let (_, failures) =
+        run_plans((1..=(10 * cores as u64).min(300)).map(Plan::new).collect(), cores, |_, _, _| {});
     assert!(
         failures.is_empty(),
         "replay one with `cargo run -p harborline-sim -- SEED --log debug`: {failures:#?}"
@@ -205,4 +206,27 @@ fn an_empty_disk_is_mended_even_if_the_clock_is_behind() {
 #[test]
 fn a_watch_from_long_ago_is_not_held_up_by_lying_keepers() {
     pass(Plan::new(257));
+}
+
+#[test]
+fn every_founder_is_replaced_amid_faults_and_a_liar_and_nothing_is_lost() {
+    for seed in 1..=2 {
+        let report =
+            pass(Plan { faults: Fault::ALL.into(), ..with_liar(seed, &Habits::default().lies) }.with_churn());
+        assert_eq!(
+            ["founders replaced", "action: join", "action: revoke"].map(|what| report.count(what)),
+            [4; 3]
+        );
+        assert!(report.count("action: filled") >= 4 && report.count("action: cosign") > 0);
+    }
+}
+
+#[test]
+fn no_stall_or_restart_makes_a_live_peer_look_absent_however_short_the_epochs() {
+    let faults = vec![Fault::Blackout, Fault::Crash, Fault::Partition];
+    let mut plan = Plan { faults, blocks: 200, work: vec![Work::Book], ..calm(1) };
+    (plan.settings.epoch_blocks, plan.settings.presence_epochs) = (2, 2);
+    let report = pass(plan);
+    assert!(report.count("action: heartbeat") >= 4 * 4);
+    assert_eq!(report.count("heartbeats that came late"), 0);
 }

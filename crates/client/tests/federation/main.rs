@@ -2,6 +2,7 @@
 
 mod answers;
 mod harness;
+mod joining;
 mod reads;
 mod requests;
 mod watches;

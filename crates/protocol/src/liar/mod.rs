@@ -41,7 +41,7 @@ pub enum Lie {
     WrongRoot,
     SpoiledVote,
     NoVote,
-    /// A step, a snapshot, a feed or pieces, with one bit changed.
+    /// A step, a snapshot, a feed, pieces, a landmark, a roster or rows of the registry, with one bit changed.
     Garbled,
     BatchToSome,
     ForgedBatch,

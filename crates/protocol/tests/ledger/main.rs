@@ -2,17 +2,25 @@
 
 mod conflicts;
 mod following;
+mod landmarks;
 mod offers;
+mod presence;
+mod registry;
 mod rights;
 mod window;
 
 use proofs::Height;
-use proofs::outcome::Verdict;
+use proofs::outcome::{Denial, Verdict};
+use proofs::registry::Refusal;
 
 const COMMITTED: Option<Verdict> = Some(Verdict::Committed { choice: 0 });
 
 fn conflict(name: u16, changed_at: u64) -> Option<Verdict> {
     Some(Verdict::Conflict { name, changed_at: Height(changed_at) })
+}
+
+fn refused(why: Refusal) -> Option<Verdict> {
+    Some(Verdict::Denied(Denial::Action(why)))
 }
 
 /// The places of those that committed.

@@ -22,7 +22,7 @@ fn commit(log: &mut Log, batches: &[&[SignedTransaction]]) {
     let checked = (0..).zip(batches).map(|(expires, each)| CheckedBatch::of(Height(expires), each.to_vec()));
     let block = log.decide(&Vec::from_iter(checked.map(Arc::new))).block;
     let outcomes = block.step.changes.outcomes.all();
-    assert_eq!(outcomes.len(), batches.iter().map(|batch| batch.len()).sum());
+    assert_eq!(outcomes.len(), batches.iter().map(|batch| batch.len()).sum::<usize>());
     assert!(outcomes.iter().all(|outcome| outcome.verdict == Verdict::Committed { choice: 0 }));
     log.push(Block { runs: None, ..block });
 }

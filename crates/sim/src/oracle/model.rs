@@ -51,7 +51,7 @@ impl Model {
         }
         // Only now, since rights come from the block before.
         for deed in body.deeds() {
-            let what = self.roll.take(&deed);
+            let what = self.roll.take(header.height, &deed);
             self.count(what);
         }
     }

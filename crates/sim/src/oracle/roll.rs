@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use proofs::genesis::Settings;
 use proofs::registry::{Action, Deed, Order};
-use proofs::{BrokerId, Genesis, PeerId, PeerKey, Writer};
+use proofs::{BrokerId, Epoch, Genesis, Height, PeerId, PeerKey, Writer};
 
 pub struct Roll {
     roots: Vec<PeerKey>,
@@ -11,12 +12,24 @@ pub struct Roll {
     peers: BTreeMap<PeerKey, (Writer, bool)>,
     enrolled: u32,
     invitations: BTreeSet<PeerKey>,
+    settings: Settings,
+    /// The epoch that each peer's last heartbeat named.
+    heartbeats: BTreeMap<PeerKey, Epoch>,
 }
 
 impl Roll {
     pub fn new(genesis: &Genesis) -> Self {
         let roots = genesis.registry().brokers().map(|(_, broker)| broker.root).collect();
-        let mut roll = Self { roots, peers: BTreeMap::new(), enrolled: 0, invitations: BTreeSet::new() };
+        let settings = genesis.federation().settings;
+        let heartbeats = genesis.registry().peers().map(|(_, peer)| (peer.key, Epoch(0))).collect();
+        let mut roll = Self {
+            roots,
+            peers: BTreeMap::new(),
+            enrolled: 0,
+            invitations: BTreeSet::new(),
+            settings,
+            heartbeats,
+        };
         genesis.registry().peers().for_each(|(_, peer)| roll.enrol(peer.broker, peer.key, peer.may_write));
         roll
     }
@@ -32,7 +45,7 @@ impl Roll {
     }
 
     /// Returns what kind of action it was.
-    pub fn take(&mut self, Deed { signer, action, .. }: &Deed) -> &'static str {
+    pub fn take(&mut self, height: Height, Deed { signer, action, .. }: &Deed) -> &'static str {
         match &**action {
             Action::Join(invitation, card) => {
                 let terms = invitation.terms;
@@ -53,7 +66,12 @@ impl Roll {
                 assert_eq!(revoked.count(), 1, "a broker revoked a peer that was not its own");
                 "action: revoke"
             }
-            Action::Present(_) => "action: heartbeat",
+            Action::Present(epoch) => {
+                let lapses = |last| self.settings.closing(last).plus(self.settings.presence_blocks() + 1);
+                let is_late =
+                    self.heartbeats.insert(*signer, *epoch).is_some_and(|last| height > lapses(last));
+                if is_late { "heartbeats that came late" } else { "action: heartbeat" }
+            }
             Action::Leave => "action: leave",
             Action::Filled(_) => "action: filled",
             Action::Cosign(..) => "action: cosign",

@@ -1,0 +1,43 @@
+//! A client that is new, or has slept, and peers that lie to it about landmarks.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+use proofs::{Height, codec};
+use protocol::Message;
+use protocol::message::Answer;
+
+use crate::harness::{Federation, Wire, get, put};
+
+/// Counts the rosters that arrive, while peers 0 and 1 point their landmarks at another header.
+fn watch_rosters(wire: &Wire) -> Arc<AtomicU32> {
+    let rosters = Arc::new(AtomicU32::new(0));
+    let counted = rosters.clone();
+    wire.tamper(move |peer, mut message| {
+        match &mut message {
+            Message::Answer { answer: Answer::Roster(_), .. } => _ = counted.fetch_add(1, Relaxed),
+            Message::Answer { answer: Answer::Landmark { route: Some(found), .. }, .. } if peer < 2 => {
+                found.1.header.next_pool = Some(proofs::Hash::of("forged", &codec::encode(&found.1)));
+            }
+            _ => {}
+        }
+        vec![message]
+    });
+    rosters
+}
+
+#[tokio::test(start_paused = true)]
+async fn newcomers_and_sleepers_skip_the_epochs_before_a_landmark() {
+    let federation = Federation::with_epochs_of(12).await;
+    let (sleeper, asleep) = federation.broker(0);
+    put(&sleeper, "dock/a/1", "early").await;
+    federation.reach(Height(15 * 12)).await;
+    put(&federation.broker(1).0, "dock/a/1", "late").await;
+
+    let (newcomer, new) = federation.client();
+    for (client, wire) in [(sleeper.client(), &asleep), (&newcomer, &new)] {
+        let rosters = watch_rosters(wire);
+        assert_eq!(get(client, "dock/a/1").await.as_deref(), Some("late"));
+        assert!(rosters.load(Relaxed) <= 3, "it fetched {rosters:?} rosters");
+    }
+}

@@ -1,0 +1,124 @@
+//! Landmarks, as a newcomer checks them, and the forgeries that it must refuse.
+
+use fixtures::{Log, broker, found, secret, settings, voting};
+use proofs::landmark::{self, Route};
+use proofs::registry::{Action, Decree, Order, Refusal, Voter};
+use proofs::transaction::SignedTransaction;
+use proofs::{BadProof, BrokerId, Header, Height};
+
+use crate::{COMMITTED, refused};
+
+const PERIOD: u64 = 24;
+
+/// By `broker`'s peer, with the witness key of this name, of the newest landmark.
+fn cosign(log: &Log, broker: u32, key: &str) -> SignedTransaction {
+    let state = &log.block(log.tip.id.height.0 / PERIOD * PERIOD).state;
+    let digest = landmark::digest(log.genesis.id(), state.id, state.header().brokers);
+    log.act(&format!("b{broker}.0"), Action::Cosign(state.id.height, voting(key).sign(&digest)))
+}
+
+fn to_landmark(log: &mut Log) {
+    log.idle(PERIOD - log.tip.id.height.0 % PERIOD);
+}
+
+/// Goes on to the next landmark, which the first few brokers sign, each with the key of this name.
+fn landmark(log: &mut Log, keys: &[&str]) {
+    to_landmark(log);
+    let signed: Vec<_> = (0..).zip(keys).map(|(broker, key)| cosign(log, broker, key)).collect();
+    assert!(log.add(&signed).iter().all(|verdict| *verdict == COMMITTED));
+}
+
+fn follow(log: &Log, route: &Route, from: &Header) -> Result<u64, BadProof> {
+    let leaf = log.block(route.end().unwrap().height.0).state.leaf.clone();
+    route.verify(&log.genesis, from, leaf).map(|header| header.height.0)
+}
+
+/// How far a newcomer gets.
+fn reach(log: &Log) -> Option<u64> {
+    log.tip.registry.route(Height(0)).map(|route| follow(log, &route, &log.genesis.header()).unwrap())
+}
+
+fn rekey(log: &mut Log, broker: u32, key: &str) {
+    let order = Order::Rekey {
+        root: secret(&format!("b{broker}")).peer_key(),
+        witness: Some(Voter::of(&voting(key))),
+    };
+    assert_eq!(log.submit(log.order(broker, order)), COMMITTED);
+}
+
+#[test]
+fn a_landmark_needs_over_half_of_the_stake_and_a_bad_cosignature_spoils_no_other() {
+    let mut log = Log::default();
+    landmark(&mut log, &["b0", "b1"]);
+    assert_eq!(reach(&log), None);
+    // A voting key is not a witness key.
+    let signed = [cosign(&log, 1, "b1"), cosign(&log, 2, "b2.0"), cosign(&log, 3, "b3")];
+    assert_eq!(log.add(&signed), [refused(Refusal::Needless), refused(Refusal::BadCosignature), COMMITTED]);
+    assert_eq!(reach(&log), Some(24));
+    landmark(&mut log, &["b0"]);
+    assert_eq!(reach(&log), Some(24));
+    landmark(&mut log, &["b0", "b1", "b2"]);
+    assert_eq!(reach(&log), Some(72));
+
+    let (route, genesis) = (log.tip.registry.route(Height(0)).unwrap(), log.genesis.header());
+    let leaf = &log.block(72).state.leaf;
+    assert!(
+        fixtures::damaged(&route)
+            .all(|damaged| damaged.verify(&log.genesis, &genesis, leaf.clone()).is_err())
+    );
+    assert!(route.verify(&log.genesis, &genesis, log.block(48).state.leaf.clone()).is_err());
+}
+
+#[test]
+fn where_every_witness_key_has_changed_the_jump_is_made_in_hops() {
+    let mut log = Log::default();
+    let mut keys = ["b0", "b1", "b2", "b3"];
+    for (broker, key) in ["k0", "k1", "k2", "k3"].into_iter().enumerate() {
+        rekey(&mut log, broker as u32, key);
+        keys[broker] = key;
+        landmark(&mut log, &keys);
+    }
+    let hops_only = proofs::codec::encoded_len(&log.tip.registry.route(Height(0)).unwrap());
+    (0..3).for_each(|_| landmark(&mut log, &keys));
+    assert_eq!(reach(&log), Some(7 * PERIOD));
+    assert_eq!(proofs::codec::encoded_len(&log.tip.registry.route(Height(0)).unwrap()), hops_only);
+
+    // A client that fell asleep half way starts from the brokers of its own day.
+    let asleep = log.block(60).state.header();
+    assert_eq!(follow(&log, &log.tip.registry.route(asleep.height).unwrap(), asleep), Ok(7 * PERIOD));
+}
+
+#[test]
+fn a_history_that_a_minority_or_retired_keys_have_forged_is_refused() {
+    let genesis = found(&[(1, 1); 5], settings());
+    let (mut real, mut forged) = (Log::new(genesis.clone()), Log::new(genesis.clone()));
+    // The forgers can certify anything, as if they had every voting key. In their history two brokers have all the stake.
+    let coup = [Decree::Stake(BrokerId(0), 100), Decree::Admit(broker(5, 1))];
+    assert_eq!(forged.submit(forged.resolve(&[0, 1, 2, 3], &coup)), COMMITTED);
+    (0..2).for_each(|_| landmark(&mut forged, &["b0", "b1"]));
+    let coup = forged.block(1).state.header();
+    let route = forged.tip.registry.route(coup.height).unwrap();
+    assert_eq!(follow(&forged, &route, coup), Ok(48));
+    assert!(follow(&forged, &route, &genesis.header()).is_err());
+    // The same route, with the change of brokers moved into its hop, where an honest one would have it.
+    let (drift, bytes) = (
+        proofs::codec::encode(&Vec::from_iter(
+            [0, 5].map(|id| (BrokerId(id), forged.tip.registry.broker(BrokerId(id)).unwrap())),
+        )),
+        proofs::codec::encode(&route),
+    );
+    let (drift, landmark_bytes) = bytes.split_at(drift.len() - 2);
+    let moved: Route = proofs::codec::decode(&[&[0, 0, 1], drift, &landmark_bytes[3..]].concat()).unwrap();
+    assert_eq!(
+        follow(&forged, &moved, &genesis.header()),
+        Err(BadProof("too little of the stake signed the landmark"))
+    );
+
+    // Old witness keys fool one who has only genesis, but not one whose invitation pins a later block.
+    (0..3).for_each(|broker| rekey(&mut real, broker, &format!("k{broker}")));
+    let mut leaked = Log::new(genesis);
+    landmark(&mut leaked, &["b0", "b1", "b2"]);
+    assert_eq!(reach(&leaked), Some(24));
+    let pin = real.tip.header();
+    assert!(follow(&leaked, &leaked.tip.registry.route(pin.height).unwrap(), pin).is_err());
+}

@@ -1,0 +1,150 @@
+//! Who is drawn, and who keeps which shard, as peers come and go.
+
+use std::collections::BTreeSet;
+
+use fixtures::{Log, card, found, settings};
+use proofs::codec::List;
+use proofs::genesis::Settings;
+use proofs::registry::{Action, Order, Presence, Refusal, Registry};
+use proofs::{BrokerId, Epoch, PeerId, Shard, Shards};
+
+use crate::{COMMITTED, refused};
+
+/// Adds blocks in which every peer that `is_live` does as an honest one would.
+fn live(log: &mut Log, blocks: u64, is_live: impl Fn(&str) -> bool) {
+    for _ in 0..blocks {
+        let (registry, epoch) = (log.tip.registry.clone(), log.opening().0.epoch());
+        let mut said = Vec::new();
+        for (id, peer) in registry.peers().filter(|(_, peer)| is_live(&peer.name)) {
+            let entry = registry.entry(id).unwrap();
+            if entry.presence < Presence::Present(epoch.minus(3)) {
+                said.push(log.act(&peer.name, Action::Present(epoch)));
+            }
+            if !entry.filling.is_empty() {
+                said.push(log.act(
+                    &peer.name,
+                    Action::Filled(List::first_of(entry.filling.iter().map(|each| each.0))),
+                ));
+            }
+        }
+        log.add(&said);
+    }
+}
+
+/// The next block's pool: who is in it, and who of them may lead.
+fn drawn(log: &Log) -> (BTreeSet<String>, BTreeSet<String>) {
+    let pool = log.opening().0;
+    let names = |must_lead: bool| {
+        pool.members()
+            .filter(|(_, each)| each.may_lead || !must_lead)
+            .map(|(_, each)| each.name.to_string())
+            .collect()
+    };
+    (names(false), names(true))
+}
+
+fn names(all: &str) -> BTreeSet<String> {
+    all.split(' ').map(String::from).collect()
+}
+
+/// The keepers that hold `shard` and are present.
+fn holders(registry: &Registry, shard: Shard) -> Vec<BrokerId> {
+    let entries =
+        registry.keepers(shard).map(|keeper| registry.entry(registry.find(&keeper.key).unwrap().0).unwrap());
+    entries
+        .filter(|entry| entry.filling.iter().all(|each| each.0 != shard))
+        .map(|entry| entry.peer.broker)
+        .collect()
+}
+
+#[test]
+fn an_absent_peers_stake_goes_to_its_fellows_and_no_broker_is_pushed_over_a_quarter() {
+    let mut log = Log::new(found(&[(1, 2), (1, 1), (1, 1), (1, 1), (1, 1)], settings()));
+    live(&mut log, 80, |name| !["b0.1", "b4.0"].contains(&name));
+    assert_eq!(drawn(&log), (names("b0.0 b1.0 b2.0 b3.0"), names("b0.0 b1.0 b2.0 b3.0")));
+    live(&mut log, 80, |name| !["b0.1", "b4.0", "b3.0"].contains(&name));
+    assert_eq!(drawn(&log), (names("b0.0 b1.0 b2.0 b3.0"), names("b0.0 b1.0 b2.0")));
+    live(&mut log, 24, |_| true);
+    assert_eq!(drawn(&log).1.len(), 6);
+}
+
+#[test]
+fn the_draw_uses_the_registry_as_it_was_before_any_of_its_lots() {
+    let mut log = Log::new(found(&[(1, 2); 4], settings()));
+    log.idle(7);
+    assert_eq!(log.submit(log.order(0, Order::Revoke(PeerId(0)))), COMMITTED);
+    assert_eq!(log.submit(log.order(1, Order::Revoke(PeerId(2)))), COMMITTED);
+    log.idle(7);
+    assert_eq!(drawn(&log).0, names("b0.1 b1.0 b1.1 b2.0 b2.1 b3.0 b3.1"));
+    log.idle(8);
+    assert_eq!(drawn(&log).0, names("b0.1 b1.1 b2.0 b2.1 b3.0 b3.1"));
+}
+
+#[test]
+fn peers_that_all_leave_and_come_back_change_no_draw_and_an_old_word_changes_nothing() {
+    let mut log = Log::new(found(&[(1, 1); 8], settings()));
+    log.idle(6);
+    let late = log.act("b1.0", Action::Leave);
+    let leaving: Vec<_> = (1..8).map(|broker| log.act(&format!("b{broker}.0"), Action::Leave)).collect();
+    assert_eq!(log.add(&leaving), [COMMITTED; 7]);
+    log.idle(4);
+    live(&mut log, 1, |_| true);
+    assert_eq!(log.submit(late), refused(Refusal::Needless));
+    assert_eq!(log.submit(log.act("b0.0", Action::Present(Epoch(9)))), refused(Refusal::Needless));
+    for _ in 0..3 {
+        live(&mut log, 8, |_| true);
+        assert_eq!(drawn(&log).1.len(), 8);
+    }
+    log.submit(log.act("b1.0", Action::Leave));
+    live(&mut log, 36, |name| name != "b1.0");
+    assert!(!drawn(&log).0.contains("b1.0"));
+}
+
+#[test]
+fn as_a_federation_grows_each_keeps_less_and_no_shard_ever_runs_short() {
+    let settings = Settings { shards: Shards::new(128).unwrap(), keepers_per_shard: 4, ..settings() };
+    let mut brokers = [(1, 0); 16];
+    brokers[..2].fill((1, 2));
+    let mut log = Log::new(found(&brokers, settings));
+    for turn in 0..90 {
+        // Broker 2 enrols far more peers than any other.
+        let joining = [2, 3 + turn % 13].map(|broker| {
+            let card = card(&log.genesis, broker, &format!("new{broker}.{turn}"));
+            log.order(broker, Order::Enrol { card, may_write: false })
+        });
+        log.add(&joining[..if turn < 26 { 2 } else { 0 }]);
+        live(&mut log, 1, |_| true);
+        assert!(
+            settings.shards.all().all(|shard| holders(&log.tip.registry, shard).len() >= 4),
+            "in turn {turn}"
+        );
+    }
+    let registry = &log.tip.registry;
+    for shard in settings.shards.all() {
+        assert_eq!(
+            (registry.keepers(shard).count(), BTreeSet::from_iter(holders(registry, shard)).len()),
+            (4, 4)
+        );
+    }
+    let loads: Vec<_> = registry.peers().map(|(id, _)| registry.shards_kept_by(id).len()).collect();
+    assert!(loads.iter().all(|load| (1..=14).contains(load)), "{loads:?}");
+}
+
+#[test]
+fn a_keeper_that_goes_is_replaced_though_the_first_choice_never_fills() {
+    let mut log = Log::new(found(
+        &[(1, 1); 6],
+        Settings { shards: Shards::new(1).unwrap(), keepers_per_shard: 3, ..settings() },
+    ));
+    let gone = log.tip.registry.find(&log.tip.registry.keepers(Shard(0)).next().unwrap().key).unwrap().0;
+    log.submit(log.order(gone.0, Order::Revoke(gone)));
+    let registry = log.tip.registry.clone();
+    let (_, idler) =
+        registry.peers().find(|(id, _)| !registry.entry(*id).unwrap().filling.is_empty()).unwrap();
+    for _ in 0..4 {
+        log.submit(log.act(&idler.name, Action::Present(log.opening().0.epoch())));
+        live(&mut log, 16, |name| *name != *idler.name);
+    }
+    let registry = &log.tip.registry;
+    assert_eq!((holders(registry, Shard(0)).len(), registry.keepers(Shard(0)).count()), (3, 3));
+}

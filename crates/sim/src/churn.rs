@@ -1,0 +1,90 @@
+//! Churn: each spare peer joins by invitation while the faults go on, and the founder before it is revoked.
+
+use std::time::Duration;
+
+use client::Error;
+use proofs::registry::{Action, Card, Order, Refusal, Terms, Topic, Voter};
+use proofs::{BrokerId, Contact, Hash, PeerId, SecretKey, Time};
+
+use crate::plan::{WRITERS, text};
+use crate::world::{Sim, World};
+
+impl World {
+    /// A few peers to ask the way. Some may be down, and some may lie.
+    pub fn contacts(&self) -> Vec<Contact> {
+        let running = self.hosts.iter().rev().filter(|host| host.is_wanted);
+        running
+            .take(4)
+            .map(|host| Contact { key: host.key, address: text(format!("p{}:1", host.peer)) })
+            .collect()
+    }
+}
+
+/// Returns once every spare peer has replaced a founder.
+pub async fn replace_founders(sim: &Sim) {
+    let spares = (0..sim.plan.peers.len()).filter_map(|peer| Some((peer, sim.plan.peers[peer].replaces?)));
+    for (new, old) in spares {
+        let broker = sim.plan.peers[new].broker;
+        while let Err(error) = enrol(sim, new, broker).await {
+            tracing::debug!("{} ms: peer {new} is not enrolled yet: {error}", sim.now_ms());
+        }
+        let is_serving =
+            |world: &mut World| world.hosts[new].status().is_some_and(|(_, is_serving)| is_serving);
+        sim.wait_until("a newcomer to serve", is_serving).await;
+
+        let root = || sim.connect(WRITERS, Duration::from_secs(10)).broker(sim.plan.root(broker));
+        // It is gone if an earlier try was saved.
+        while !matches!(
+            root().order(BrokerId(broker as u32), Order::Revoke(PeerId(old as u32))).await,
+            Ok(_) | Err(Error::Refused(Refusal::NoSuch))
+        ) {}
+        // Its seats would add to the liars', so it stays until it has none, and until others hold its shards.
+        let (settings, revoked) = (sim.plan.settings, sim.oracle().saved);
+        let unseated = settings.closing(settings.epoch_of(revoked).plus(2)).plus(2);
+        sim.wait_until("a revoked peer's seats to pass on", |world| world.outside.oracle.saved >= unseated)
+            .await;
+        sim.with(|World { hosts, outside, .. }| {
+            hosts[old].is_wanted = false;
+            hosts[old].kill(outside, true);
+        });
+        sim.count("founders replaced");
+    }
+}
+
+/// Half of the newcomers have an invitation's pin, and the rest have only genesis and their contacts.
+async fn enrol(sim: &Sim, peer: usize, broker: usize) -> Result<(), Error> {
+    let client = sim.connect(WRITERS, Duration::from_secs(10));
+    let (federation, (secret, voting)) = (client.genesis().federation(), sim.plan.secrets(peer));
+    let (code, id) = (SecretKey::from_seed(Hash::of("code", &(peer as u64)).0), BrokerId(broker as u32));
+    let terms =
+        Terms { broker: id, key: code.peer_key(), expires: Time(u64::MAX), may_write: true, may_vote: true };
+    let (name, address) = (text(format!("p{peer}")), text(format!("p{peer}:1")));
+    let card = Card::sign((federation.id, id), &secret, name, Some(address), Some(Voter::of(&voting)));
+    match client.broker(code).act(Action::Join(terms.sign(federation.id, &sim.plan.root(broker)), card)).await
+    {
+        Err(Error::Refused(Refusal::Spent)) => {
+            client.registry(Topic::Peer(secret.peer_key())).await.map(drop)
+        }
+        done => done.map(drop),
+    }?;
+    let closing = federation.settings.closing(client.tip().epoch.previous());
+    let pin = client.header(closing).await.ok().filter(|pin| pin.height.0 > 0 && sim.chance(0.5));
+    sim.with(|world| {
+        let contacts = world.contacts();
+        let host = &mut world.hosts[peer];
+        (host.options.contacts, host.options.pin, host.is_wanted) = (contacts, pin, true);
+        host.release(&mut world.outside, 0);
+    });
+    Ok(())
+}
+
+impl Sim {
+    /// Faults go on meanwhile, so this is far more patient than the checks at the end.
+    async fn wait_until(&self, what: &str, holds: impl Fn(&mut World) -> bool) {
+        let deadline = self.now_ms() + 900_000;
+        while !self.with(&holds) {
+            assert!(self.now_ms() < deadline, "at {} ms, waited in vain for {what}", self.now_ms());
+            self.rest_ms(300..=300).await;
+        }
+    }
+}
