@@ -81,10 +81,9 @@ fn holding(peers: u32) {
         Genesis::new(Founding { name, time: Time(0), settings, registry, imported: Default::default() });
     let mut log = Log::new(genesis.unwrap().into());
 
-    let time = |what: &str, times: u32, work: &mut dyn FnMut(u32)| {
-        let began = Instant::now();
-        (0..times).for_each(work);
-        println!("{peers} peers: {what} takes {:.1?}", began.elapsed() / times);
+    let time = |what: &str, times: u32, work: &mut dyn FnMut()| {
+        let once = |_| Some(Instant::now()).inspect(|_| work()).map(|began| began.elapsed());
+        println!("{peers} peers: {what} takes {:.1?} at best", (0..times).filter_map(once).min().unwrap_or_default());
     };
     let (registry, bytes) = (log.tip.registry.clone(), encode(&log.tip.registry));
     println!(
@@ -92,9 +91,9 @@ fn holding(peers: u32) {
         bytes.len(),
         log.genesis.to_front().len()
     );
-    time("a clone", 1000, &mut |_| drop(std::hint::black_box(Registry::clone(&registry))));
-    time("decoding and hashing", 1, &mut |_| _ = decode::<Registry>(&bytes).unwrap().root());
-    time("laying out the stake", 3, &mut |_| drop(registry.line()));
+    time("a clone", 1000, &mut || drop(std::hint::black_box(Registry::clone(&registry))));
+    time("decoding and hashing", 3, &mut || _ = decode::<Registry>(&bytes).unwrap().root());
+    time("laying out the stake", 3, &mut || drop(registry.line()));
     log.idle(1);
     for count in [0, 100] {
         let beat = |number| {
@@ -102,6 +101,6 @@ fn holding(peers: u32) {
         };
         let (deeds, tip): (Vec<_>, _) = ((0..count).map(beat).collect(), &log.tip);
         let what = format!("a block with {count} heartbeats");
-        time(&what, 50, &mut |_| _ = tip.registry.next(settings, &tip.leaf, Time(0), &deeds).root());
+        time(&what, 50, &mut || _ = tip.registry.next(settings, &tip.leaf, Time(0), &deeds).root());
     }
 }

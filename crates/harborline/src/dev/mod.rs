@@ -120,7 +120,11 @@ pub async fn run(args: &Args) -> Result<()> {
         say!("ready at height {height}: {count} peers, listed in {}", list.display());
         let deaths = async {
             loop {
-                warn!("{}", federation.processes.next_death().await);
+                let (pid, death) = federation.processes.next_death().await;
+                // One that has been replaced is off the list before it is stopped.
+                if args.churn.is_none() || list::read(&federation.dir)?.iter().any(|peer| peer.pid == pid) {
+                    warn!("{death}");
+                }
             }
         };
         match args.churn {
@@ -196,7 +200,7 @@ impl Federation {
         loop {
             tokio::select! {
                 height = &mut ready => return height,
-                death = self.processes.next_death() => warn!("{death}"),
+                (_, death) = self.processes.next_death() => warn!("{death}"),
                 () = tokio::time::sleep(Duration::from_secs(30)) => warn!("still starting: `harborline status` says why"),
             }
             if self.processes.live().lock().is_empty() && !self.peers.is_empty() {

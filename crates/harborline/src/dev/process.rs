@@ -23,7 +23,7 @@ pub type Live = Arc<Mutex<BTreeSet<u32>>>;
 
 #[derive(Default)]
 pub struct Processes {
-    deaths: JoinSet<String>,
+    deaths: JoinSet<(u32, String)>,
     live: Live,
 }
 
@@ -44,7 +44,7 @@ impl Processes {
         self.deaths.spawn(async move {
             let how = child.wait().await.map_or_else(|error| error.to_string(), |status| status.to_string());
             live.lock().remove(&pid);
-            format!("{name} has stopped ({how}), and is left so. Its log is {}", log.display())
+            (pid, format!("{name} has stopped ({how}), and is left so. Its log is {}", log.display()))
         });
         Ok(pid)
     }
@@ -53,10 +53,10 @@ impl Processes {
         self.live.clone()
     }
 
-    /// Says which peer died next. With none left, it waits for ever: a script may be about to restart them.
-    pub async fn next_death(&mut self) -> String {
+    /// Says which peer died next, after its id. With none left, it waits for ever: a script may be about to restart them.
+    pub async fn next_death(&mut self) -> (u32, String) {
         match self.deaths.join_next().await {
-            Some(Ok(words)) => words,
+            Some(Ok(death)) => death,
             _ => std::future::pending().await,
         }
     }

@@ -25,6 +25,8 @@ pub struct Draft<'a> {
     pub(super) arrivals: Vec<PeerId>,
     /// The vaults that have had reports in this block.
     pub(super) reported: BTreeSet<Shard>,
+    /// The shards whose keepers something has happened to in this block.
+    pub(super) touched: Vec<Shard>,
 }
 
 fn unless(holds: bool, otherwise: Refusal) -> Result<(), Refusal> {
@@ -50,6 +52,7 @@ impl Registry {
             height: height.next(),
             time,
             arrivals: Vec::new(),
+            touched: Vec::new(),
             reported: BTreeSet::new(),
         }
     }
@@ -68,8 +71,9 @@ impl Registry {
     pub fn sponsor(&self, signer: &PeerKey, action: Option<&Action>) -> Option<BrokerId> {
         let (broker, root) = match action {
             Some(Action::Order { broker, .. }) => (*broker, *signer),
-            Some(Action::Join(invitation, _)) => (invitation.terms.broker, invitation.root),
-            Some(Action::Resolve(_, approvals)) => {
+            // Anyone can copy an invitation or a resolution out of the log.
+Some(Action::Join(invitation, _)) if invitation.terms.key == *signer => (invitation.terms.broker, invitation.root),
+            Some(Action::Resolve(resolution, approvals)) if resolution.sequence == self.resolutions() => {
                 approvals.first().map(|first| (first.broker, first.root))?
             }
             _ => return self.index.keys.get(signer).map(|(writer, _)| writer.broker),
@@ -94,8 +98,11 @@ impl Registry {
 impl Draft<'_> {
     /// A cosignature is taken on trust here. [`Self::forged_cosignatures`] finds the bad ones.
     pub fn enact(&mut self, deed: &Deed) -> Result<(), Refusal> {
-        let before = self.registry.clone();
-        self.attempt(deed).inspect_err(|_| self.registry = before)
+        let (before, touched) = (self.registry.clone(), self.touched.len());
+        self.attempt(deed).inspect_err(|_| {
+            self.registry = before;
+            self.touched.truncate(touched);
+        })
     }
 
     fn attempt(&mut self, Deed { signer, read_height, action }: &Deed) -> Result<(), Refusal> {

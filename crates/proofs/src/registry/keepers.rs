@@ -1,6 +1,6 @@
 //! Who keeps each shard. No peer has a say in it.
 //!
-//! Each block looks at a few shards in turn. One that is short of present keepers gets more at once. Otherwise
+//! Each block looks at the shards whose keepers it has touched, and at a few others in turn. One that is short of present keepers gets more at once. Otherwise
 //! a keeper is added if it would spread the shard over more brokers, or take work from a busier peer, and the
 //! keeper that it replaces is let go only once it has said that it holds the shard.
 
@@ -11,8 +11,11 @@ use super::{Draft, Entry, Keepers, Peer, Refusal};
 use crate::codec::List;
 use crate::{BrokerId, Hash, PeerId, Shard, Shards};
 
-/// How many shards each block looks at, and how many brokers' peers it considers for them.
-const SHARDS_A_BLOCK: usize = 64;
+/// Every seat does this while a round waits, so a block looks at only this many shards in turn. After a peer has
+/// arrived or many shards have been touched, it looks at more until it has been round them all.
+const SHARDS_A_BLOCK: usize = 4;
+const SHARDS_IN_A_HURRY: usize = 64;
+/// How many brokers' peers are considered for them.
 const BROKERS_A_BLOCK: usize = 64;
 /// Bounds on the moves that only even the load out: in a block, and to one peer at a time.
 const MOVES_A_BLOCK: usize = 16;
@@ -47,6 +50,7 @@ impl Draft<'_> {
     fn set_keepers(&mut self, shard: Shard, peers: impl IntoIterator<Item = PeerId>) {
         let keepers = Keepers { peers: List::first_of(peers), changed: self.height };
         self.registry.rows.keepers.set(shard.0.into(), Some(keepers));
+        self.touched.push(shard);
     }
 
     /// Lets the other keepers of `id`'s shards know that something about it has changed.
@@ -84,14 +88,13 @@ impl Draft<'_> {
             is_news = left != entry.filling;
             (entry.filling, entry.lapses) = (left, 0);
         })?;
+        self.touched.extend(shards.iter().filter(|shard| usize::from(shard.0) < self.settings.shards.count()));
         if is_news { Ok(()) } else { Err(Refusal::Needless) }
     }
 
     pub(super) fn reassign(&mut self) {
-        let (count, mut moves) = (self.settings.shards.count(), MOVES_A_BLOCK);
-        let mut hands = self.candidates();
-        let first = (self.height.0 % count as u64) as usize * SHARDS_A_BLOCK;
-        for shard in (first..first + SHARDS_A_BLOCK.min(count)).map(|turn| Shard((turn % count) as u16)) {
+        let (mut hands, mut moves) = (self.candidates(), MOVES_A_BLOCK);
+        for shard in self.shards_to_look_at() {
             let mut keepers = self.thin_out(shard);
             let places = usize::from(self.settings.keepers_per_shard);
             while let Some((best, hand)) =
@@ -103,6 +106,19 @@ impl Draft<'_> {
                 keepers.push(hands[best]);
             }
         }
+    }
+
+    fn shards_to_look_at(&mut self) -> Vec<Shard> {
+        let (count, head) = (self.settings.shards.count(), &mut self.registry.rows.head);
+        let touched = BTreeSet::from_iter(self.touched.drain(..));
+        if !self.arrivals.is_empty() || touched.len() > SHARDS_IN_A_HURRY {
+            head.hurried = count as u16;
+        }
+        let (first, taken) = (usize::from(head.next_shard), count.min(if head.hurried > 0 { SHARDS_IN_A_HURRY } else { SHARDS_A_BLOCK }));
+        (head.next_shard, head.hurried) = (((first + taken) % count) as u16, head.hurried.saturating_sub(taken as u16));
+        let in_turn = (first..first + taken).map(|turn| Shard((turn % count) as u16));
+        let touched: Vec<_> = touched.into_iter().take(SHARDS_IN_A_HURRY).collect();
+        touched.iter().copied().chain(in_turn.filter(|shard| !touched.contains(shard))).collect()
     }
 
     /// Those who have just arrived, and the least busy peers of the next few brokers. A broker that enrols more

@@ -58,6 +58,9 @@ struct Head {
     resolutions: u64,
     /// The last broker whose peers were considered for shards.
     considered: BrokerId,
+    /// The next shard to look at, and how many more are to be looked at in a hurry.
+    next_shard: u16,
+    hurried: u16,
     archive: Health,
 }
 
