@@ -140,7 +140,7 @@ impl Settings {
         (2 * self.presence_blocks()).max(256)
     }
 
-    fn check(&self) -> Result<(), BadGenesis> {
+    pub fn check(&self) -> Result<(), BadGenesis> {
         let need = |holds, otherwise| if holds { Ok(()) } else { Err(BadGenesis::Setting(otherwise)) };
         need((2..=1 << 20).contains(&self.epoch_blocks), "an epoch has 2 to 1,048,576 blocks")?;
         need((1..=Roster::CREW_MAX).contains(&self.crew.into()), "a crew has 1 to 5 members")?;

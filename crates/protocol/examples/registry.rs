@@ -83,7 +83,10 @@ fn holding(peers: u32) {
 
     let time = |what: &str, times: u32, work: &mut dyn FnMut()| {
         let once = |_| Some(Instant::now()).inspect(|_| work()).map(|began| began.elapsed());
-        println!("{peers} peers: {what} takes {:.1?} at best", (0..times).filter_map(once).min().unwrap_or_default());
+        println!(
+            "{peers} peers: {what} takes {:.1?} at best",
+            (0..times).filter_map(once).min().unwrap_or_default()
+        );
     };
     let (registry, bytes) = (log.tip.registry.clone(), encode(&log.tip.registry));
     println!(

@@ -60,6 +60,7 @@ pub fn found(args: &Args, dir: &Path, claims: &mut Claims) -> Result<()> {
     let brokers = args.brokers.unwrap_or(peers);
     let seed = Seed(args.seed.as_ref().map_or_else(|| Hash(rand::random()), |seed| Hash::of("seed", seed)));
     let settings = settings(args, peers)?;
+    settings.check()?;
 
     let hosts = if args.hosts.is_empty() { &["127.0.0.1".to_owned()] } else { &args.hosts[..] };
     let host_index = args.host_index.unwrap_or(0);

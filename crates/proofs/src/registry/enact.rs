@@ -72,7 +72,9 @@ impl Registry {
         let (broker, root) = match action {
             Some(Action::Order { broker, .. }) => (*broker, *signer),
             // Anyone can copy an invitation or a resolution out of the log.
-Some(Action::Join(invitation, _)) if invitation.terms.key == *signer => (invitation.terms.broker, invitation.root),
+            Some(Action::Join(invitation, _)) if invitation.terms.key == *signer => {
+                (invitation.terms.broker, invitation.root)
+            }
             Some(Action::Resolve(resolution, approvals)) if resolution.sequence == self.resolutions() => {
                 approvals.first().map(|first| (first.broker, first.root))?
             }

@@ -88,7 +88,8 @@ impl Draft<'_> {
             is_news = left != entry.filling;
             (entry.filling, entry.lapses) = (left, 0);
         })?;
-        self.touched.extend(shards.iter().filter(|shard| usize::from(shard.0) < self.settings.shards.count()));
+        self.touched
+            .extend(shards.iter().filter(|shard| usize::from(shard.0) < self.settings.shards.count()));
         if is_news { Ok(()) } else { Err(Refusal::Needless) }
     }
 
@@ -114,8 +115,12 @@ impl Draft<'_> {
         if !self.arrivals.is_empty() || touched.len() > SHARDS_IN_A_HURRY {
             head.hurried = count as u16;
         }
-        let (first, taken) = (usize::from(head.next_shard), count.min(if head.hurried > 0 { SHARDS_IN_A_HURRY } else { SHARDS_A_BLOCK }));
-        (head.next_shard, head.hurried) = (((first + taken) % count) as u16, head.hurried.saturating_sub(taken as u16));
+        let (first, taken) = (
+            usize::from(head.next_shard),
+            count.min(if head.hurried > 0 { SHARDS_IN_A_HURRY } else { SHARDS_A_BLOCK }),
+        );
+        (head.next_shard, head.hurried) =
+            (((first + taken) % count) as u16, head.hurried.saturating_sub(taken as u16));
         let in_turn = (first..first + taken).map(|turn| Shard((turn % count) as u16));
         let touched: Vec<_> = touched.into_iter().take(SHARDS_IN_A_HURRY).collect();
         touched.iter().copied().chain(in_turn.filter(|shard| !touched.contains(shard))).collect()
