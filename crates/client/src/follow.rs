@@ -91,18 +91,30 @@ impl Core {
     where
         F: Future<Output = Result<T, Trouble>>,
     {
+        self.ask_the_way(deadline.min(Instant::now() + STEP_TIME_MAX)).await;
+        loop {
+            let members = self.gatherers();
+            // Every member that it knows of may have gone, and its contacts may only have been slow.
+            let replaced = async {
+                while Arc::ptr_eq(&members, &self.gatherers()) {
+                    sleep(CANVASS_GAP).await;
+                    self.ask_the_way(deadline).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                answer = self.ask_any(&members, pace, deadline, &ask) => return answer,
+                () = replaced => {}
+            }
+        }
+    }
+
+    async fn ask_the_way(&self, deadline: Instant) {
         if !self.config.contacts.is_empty() && self.age(&self.tip()) > AWAY {
             let contacts = self.remotes.strangers(&self.config.contacts);
             let ask = |from: Arc<Remote>| async move { self.tip_of(&from).await };
-            _ = Box::pin(self.ask_any(
-                &contacts,
-                Pace::Slow,
-                deadline.min(Instant::now() + STEP_TIME_MAX),
-                ask,
-            ))
-            .await;
+            _ = Box::pin(self.ask_any(&contacts, Pace::Slow, deadline, ask)).await;
         }
-        self.ask_any(&self.gatherers(), pace, deadline, ask).await
     }
 
     pub async fn recent(&self, deadline: Instant) -> Result<CertifiedHeader, Error> {

@@ -126,7 +126,14 @@ impl Core {
                 _ => Ok(registry),
             }
         };
-        let registry = self.ask_members(Pace::Prompt, deadline, ask).await?;
+        let registry = match self.ask_members(Pace::Prompt, deadline, ask).await {
+            // Those who were asked may have left the pool since this client last looked.
+            Err(Error::NotHeld) => {
+                self.latest(deadline).await?;
+                self.ask_members(Pace::Prompt, deadline, ask).await
+            }
+            found => found,
+        }?;
         let mut namespaces = self.known.namespaces.write();
         if namespaces.len() < registry.namespaces().len() {
             *namespaces = registry.namespaces().to_vec();

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use client::Client;
-use proofs::registry::Order;
+use client::{Client, Error};
+use proofs::registry::{Order, Refusal};
 use proofs::{BrokerId, Contact};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
@@ -69,7 +69,10 @@ pub async fn churn(dir: &Path, percent: f64) -> Result<()> {
             _ = due.tick(), if !oldest.is_empty() => {
                 replacing.spawn(grower.clone().replace(oldest.pop_front().expect("not empty"), dead.clone()));
             }
-            Some(done) = replacing.join_next() => oldest.push_back(done?),
+            Some(done) = replacing.join_next() => match done? {
+                Ok(new) => oldest.push_back(new),
+                Err(old) => oldest.push_front(*old),
+            },
             else => return Ok(()),
         }
     }
@@ -133,8 +136,8 @@ impl Grower {
         }
     }
 
-    /// Returns whichever of the two peers is left.
-    async fn replace(self, old: Listed, dead: Arc<Semaphore>) -> Listed {
+    /// Returns the new peer or, if there is none, the old one.
+    async fn replace(self, old: Listed, dead: Arc<Semaphore>) -> Result<Listed, Box<Listed>> {
         let added = async {
             let broker = old.home().settings()?.broker;
             anyhow::Ok((self.add(&old.home(), Some(broker)).await?, self.root(broker)?))
@@ -143,14 +146,14 @@ impl Grower {
             Ok(added) => added,
             Err(error) => {
                 warn!("{} was not replaced: {error:#}", old.name);
-                return old;
+                return Err(Box::new(old));
             }
         };
         match self.retire(&old, &root, dead).await {
             Ok(()) => say!("{} has replaced {}", new.name, old.name),
             Err(error) => warn!("{} has come, but {} is not gone for good: {error:#}", new.name, old.name),
         }
-        new
+        Ok(new)
     }
 
     /// Stops it at once if the log can spare its seats, and otherwise once it has none.
@@ -165,8 +168,14 @@ impl Grower {
         if spared.is_ok() {
             stop().await?;
         }
-        let (revoked_at, settings) =
-            (root.order(Order::Revoke(id)).await?, self.client.genesis().federation().settings);
+        // Until it is revoked it is drawn, dead or not, so this goes on however long the log takes.
+        let revoked_at = loop {
+            match self.client.broker(root.keys.root()).order(root.broker, Order::Revoke(id)).await {
+                Ok(_) | Err(Error::Refused(Refusal::NoSuch)) => break self.client.tip().height,
+                Err(_) => sleep(PAUSE).await,
+            }
+        };
+        let settings = self.client.genesis().federation().settings;
         // The last pool that can have it hands over to the next in a block or two.
         let (client, unseated) =
             (self.client.clone(), settings.closing(settings.epoch_of(revoked_at).plus(2)).plus(2));
