@@ -44,7 +44,8 @@ impl Root {
         let terms = Terms {
             broker: self.broker,
             key,
-            expires: crate::now() + lasts,
+            // It expires by the log's clock, which may be behind this machine's.
+            expires: tip.time + lasts,
             may_write: is_full,
             may_vote: is_full,
         };
