@@ -10,9 +10,9 @@ use fixtures::{secret, voting};
 use proofs::bundle::{Bundle, Contents};
 use proofs::certificate::{Motion, Statement};
 use proofs::codec::List;
-use proofs::registry::Topic;
+use proofs::registry::{Action, Decree, Order, Terms, Topic};
 use proofs::transaction::Offer;
-use proofs::{Epoch, Height, PeerKey, Round, Shard};
+use proofs::{BrokerId, Epoch, Height, PeerId, PeerKey, Round, Shard, Time, landmark};
 use protocol::archive::{self, Parcel, Volume};
 use protocol::message::{Answer, AskId, Message, Question, SeatMessage, Submission, TurnedBack};
 use protocol::node::{Config, Input};
@@ -210,10 +210,44 @@ fn answers() -> Vec<Answer> {
             Box::new(log.tip.registry.excerpt(Topic::Place(secret("b0.0").peer_key()))),
         ),
         Answer::Far,
-        Answer::Landmark { route: None, members: List::first_of(log.genesis.registry().keepers(Shard(0))) },
         Answer::Outcome(log.search(id, 0, 1)),
         Answer::Feed { height: Height(1), feed: HISTORY.feed(1) },
     ]
+}
+
+/// Each kind of action as a peer would relay it, and a route to a landmark by way of a change of brokers.
+fn about_the_registry() -> Vec<Message> {
+    let mut log = fixtures::Log::default();
+    let (id, ann) = (log.genesis.id(), fixtures::card(&log.genesis, 1, "ann"));
+    let terms = Terms {
+        broker: BrokerId(1),
+        key: secret("code").peer_key(),
+        expires: Time(u64::MAX),
+        may_write: true,
+        may_vote: true,
+    };
+    let mut acts = vec![
+        log.order(1, Order::Rotate(PeerId(1), ann.clone())),
+        log.act("code", Action::Join(terms.sign(id, &secret("b1")), ann)),
+        log.act("b1.0", Action::Present(Epoch(1))),
+        log.act("b1.0", Action::Filled(List::first_of([Shard(0)]))),
+        log.resolve(&[0, 1, 2], &[Decree::Stake(BrokerId(3), 2)]),
+    ];
+    log.add(&acts[4..]);
+    log.idle(23);
+    let closing = log.tip.clone();
+    let digest = landmark::digest(id, closing.id, closing.header().brokers);
+    let cosign = |broker| Action::Cosign(closing.id.height, voting(&format!("b{broker}")).sign(&digest));
+    acts.extend((0..3).map(|broker| log.act(&format!("b{broker}.0"), cosign(broker))));
+    log.add(&acts[5..]);
+    let route = log.tip.registry.route(Height(0)).map(|route| Box::new((route, closing.leaf.clone())));
+    let answer =
+        Answer::Landmark { route, members: List::first_of(log.genesis.registry().keepers(Shard(0))) };
+    let others = [
+        Message::Answer { id: AskId(4), advance: None, answer },
+        Message::Filled(List::first_of([Shard(0)])),
+    ];
+    acts[..6].iter().map(|act| Message::Relay(act.transaction().clone())).chain(others).collect()
 }
 
 /// Real messages of nearly every kind.
@@ -270,6 +304,7 @@ pub fn samples() -> Vec<Message> {
         .chain([Answer::Contents(contents.into()), Answer::Pieces(pieces)]);
     (questions.map(|question| Message::Ask { id: AskId(7), known: Height(0), question }))
         .chain(answers.map(|answer| Message::Answer { id: AskId(1), advance: Some(advance.clone()), answer }))
+        .chain(about_the_registry())
         .chain(seat.map(Message::Seat))
         .chain(others)
         .chain(HISTORY.said.iter().skip(10).take(11).map(|(_, message)| message.clone()))

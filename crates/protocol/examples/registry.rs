@@ -16,6 +16,7 @@ const BROKERS: u32 = 1000;
 const ROSTERS: usize = 3;
 
 fn main() {
+    [20_000, 200_000].into_iter().for_each(holding);
     println!("epochs\tpeers\troute\troster\theader\town rows\tworst total (bytes)");
     std::thread::scope(|scope| {
         for (epochs, peers) in
@@ -24,7 +25,6 @@ fn main() {
             scope.spawn(move || joining(epochs, peers));
         }
     });
-    [20_000, 200_000].into_iter().for_each(holding);
 }
 
 fn joining(epochs: u64, peers: u32) {
@@ -77,8 +77,14 @@ fn holding(peers: u32) {
         20,
     );
     let (name, registry) = ("large".parse().unwrap(), Arc::new(registry.unwrap()));
-    let genesis =
-        Genesis::new(Founding { name, time: Time(0), settings, registry, imported: Default::default() });
+    let genesis = Genesis::new(Founding {
+        name,
+        time: Time(0),
+        settings,
+        registry,
+        imported: Default::default(),
+        predecessor: None,
+    });
     let mut log = Log::new(genesis.unwrap().into());
 
     let time = |what: &str, times: u32, work: &mut dyn FnMut()| {

@@ -99,7 +99,10 @@ fn a_resolution_needs_over_two_thirds_of_the_stake_and_is_made_whole_or_not_at_a
     let mut log = Log::new(found(&[(2, 1), (2, 1), (1, 1), (1, 1)], settings()));
     let gate = Decree::Declare(Namespace { name: "gate".parse().unwrap(), sharing: Sharing::Open });
     for signers in [&[0, 1][..], &[0, 0, 1], &[0, 2, 3]] {
-        assert_eq!(log.submit(log.resolve(signers, &[gate.clone()])), refused(Refusal::TooFewApprovals));
+        assert_eq!(
+            log.submit(log.resolve(signers, std::slice::from_ref(&gate))),
+            refused(Refusal::TooFewApprovals)
+        );
     }
     let clash = [gate.clone(), Decree::Admit(broker(3, 1))];
     assert_eq!(log.submit(log.resolve(&[0, 1, 2], &clash)), refused(Refusal::Taken));
