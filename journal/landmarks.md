@@ -65,3 +65,8 @@ stood still for 85 s as one epoch opened, which left 1,274 undecided. We did not
 new client could not connect: it gave its contacts 3 s, and spent the rest of its minute on the founders' pool, where only a
 liar was left. A client now goes on asking its contacts until the pool that it knows has changed. The stall also showed that
 `dev` gave up on a revocation that was slow, and so left a dead peer in the draw.
+
+The second run, with the same command, replaced all 300 in 435 s. Of 45,809 operations none failed or stayed undecided, every
+key read back, and `check` found no violation. The p99 of each half minute was between 6 and 41 s on that machine. Links had also
+been changed between the runs, to spend less on handshakes when starved, so we cannot say which change ended the stall. This run
+was made before the archive existed.

@@ -49,6 +49,7 @@ impl Model {
         for (index, decided) in (0..).zip(&body.transactions) {
             self.run(Position { height: header.height, index }, decided);
         }
+        body.deeds().for_each(|deed| self.roll.check_signer(&deed));
         // Only now, since rights come from the block before.
         for deed in body.deeds() {
             let what = self.roll.take(header.height, &deed);

@@ -44,6 +44,12 @@ impl Roll {
         self.enrolled += 1;
     }
 
+    /// A peer may speak of itself only if the block before had it. So this comes before any of a block's are taken.
+    pub fn check_signer(&self, Deed { signer, action, .. }: &Deed) {
+        let is_peers_own = !matches!(**action, Action::Join(..) | Action::Order { .. });
+        assert!(!is_peers_own || self.peers.contains_key(signer), "a stranger's {action:?} committed");
+    }
+
     /// Returns what kind of action it was.
     pub fn take(&mut self, height: Height, Deed { signer, action, .. }: &Deed) -> &'static str {
         match &**action {
@@ -75,10 +81,7 @@ impl Roll {
             Action::Leave => "action: leave",
             Action::Filled(_) => "action: filled",
             Action::Cosign(..) => "action: cosign",
-            Action::Archive(..) => {
-                assert!(self.peers.contains_key(signer), "a stranger reported on the archive");
-                "action: archive"
-            }
+            Action::Archive(..) => "action: archive",
             other => panic!("no one in the simulation asks for {other:?}"),
         }
     }
