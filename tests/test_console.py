@@ -4,10 +4,13 @@ import os
 import re
 import shutil
 import stat
+import subprocess
+import time
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
-from conftest import running
+from conftest import PROGRAM, running
 from playwright.sync_api import expect, sync_playwright
 
 DAY = "2027-01-04"
@@ -30,7 +33,7 @@ def visit(browser):
 
     def check(request):
         url = request.url.split("#")[0]
-        if not re.match("http://127.0.0.1:|file:", url) or "token" in url:
+        if not re.match("(blob:)?http://127.0.0.1:|file:", url) or "token" in url:
             faults.append(url)
 
     def visit(link):
@@ -120,6 +123,13 @@ def test_a_rival_who_writes_over_a_booking_is_named_and_its_words_stay_words(fed
     expect(page.locator("#alerts")).to_contain_text("b2 has displaced your booking “L1”")
     expect(slot(page, "08:00")).to_contain_text(markup)
 
+    page.get_by_text("History of 08:00").click()
+    expect(page.locator("#slot details li")).to_contain_text([f"b2 took it from b0 for “{markup}”", "b0 booked it for “L1”"])
+    page.get_by_text("For an auditor").click()
+    with page.expect_download() as receipt:
+        page.get_by_role("button", name="Save the receipt").click()
+    assert markup in federation.run("verify", receipt.value.path(), "--genesis", federation.folder / "genesis")
+
 
 def test_a_lost_answer_is_not_called_a_failure_and_books_once(desk):
     page = desk("b0")
@@ -138,6 +148,7 @@ def test_an_operator_sees_who_signs_and_why_the_log_is_stuck(federation, desk):
     page.get_by_role("link", name="Federation").click()
     expect(page.locator("#seats .seats i")).to_have_count(200)
     expect(page.locator("#shards")).to_contain_text("64 of 64")
+    expect(page.locator("#archive")).to_contain_text("Kept here")
     for chart in ["height", "rate", "latency"]:
         expect(page.locator(f"#{chart} path")).to_have_attribute("d", re.compile("L"))
     with federation.pausing(3):
@@ -192,6 +203,25 @@ def test_the_token_is_asked_for_and_is_kept_from_the_address_bar_and_from_other_
     page = visit(file.as_uri())
     expect(page.get_by_label("Dock")).to_have_value("A&B")
     assert own["token"] not in page.url
+
+
+def test_a_joining_peer_shows_its_progress_until_it_serves(federation, visit):
+    # It is enrolled, and then starts afresh while no one can answer it.
+    federation.run("dev", "add")
+    folder = federation.folder / federation.peers[-1]["name"]
+    federation.run("stop", "--dir", folder)
+    shutil.rmtree(folder / "data")
+    with ExitStack() as paused:
+        paused.enter_context(federation.pausing(0, 1, 2, 3))
+        with running("peer", "--dir", folder):
+            while not (link := subprocess.run([PROGRAM, "console", "--dir", folder], capture_output=True).stdout):
+                time.sleep(0.05)
+            page = visit(link.decode().strip() + "&view=federation")
+            expect(page.locator("#joining")).to_contain_text("Step 1 of 2")
+            expect(page.get_by_role("progressbar")).to_be_visible()
+            paused.close()
+            expect(page.locator("#shards")).to_contain_text("64 of 64")
+            expect(page.get_by_role("progressbar")).to_be_hidden()
 
 
 def test_the_demo_stays_up_and_its_consoles_show_the_race(visit, tmp_path):

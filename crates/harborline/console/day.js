@@ -17,7 +17,8 @@ let chosen = 16;
 export function showDay(broker, place, signal) {
   const docks = JSON.parse(localStorage.getItem("docks") ?? "[]");
   where.dock.value = place.get("dock") ?? docks[0] ?? "";
-  where.date.value = place.get("day") ?? "";
+  // To set a date that is being typed would start the typing again.
+  if (where.date.value !== place.get("day")) where.date.value = place.get("day") ?? "";
   where.date.value ||= today();
   const [dock, date] = [where.dock.value, where.date.value];
   $("to-day").href = `#${place}`;
@@ -36,6 +37,7 @@ export function showDay(broker, place, signal) {
     sheet = new Sheet(broker, dock, date);
     fill($("slot"));
     $("slot").dataset.shown = "";
+    $("calendar").classList.add("unread");
   }
   doubt("Reading…");
   repeat(signal, 1000, () => sheet.follow(signal, changed).catch((error) => signal.aborted || doubt(explain(error))));
@@ -49,6 +51,7 @@ function doubt(why) {
 function changed(writes) {
   const isFirst = !chosenButton();
   $("calendar").ariaBusy = false;
+  $("calendar").classList.remove("unread");
   Object.assign($("proved"), { className: "quiet", textContent: "✓ Proved complete" });
   drawNews(sheet, writes);
   draw(writes.map(({ row }) => row.key));

@@ -2,9 +2,17 @@
 
 import { $, count, fill, h, number } from "./dom.js";
 
+const PIECES_NEEDED = 50;
+
+/** The most that has been copied of each shard. Between its copying and its serving, the peer gives no figure. */
+const copied = [];
+
 export function drawHealth(status, health) {
+  if (status.serving) copied.length = 0;
+  for (const shard of health.shards) shard.percent = copied[shard.shard] = Math.max(shard.percent, copied[shard.shard] ?? 0);
   drawJoining(status, health);
   drawShards(health);
+  drawArchive(status.archive);
   drawPeer(status, health);
 }
 
@@ -18,7 +26,7 @@ function drawJoining(status, { present, shards }) {
     ? `Step 2 of 2: copying its shards, with proof. ${served} of ${shards.length} are ready.`
     : `Step 1 of 2: verifying the log, now up to block ${number(status.height)}, and telling the federation that it is here.`;
   const bar = h("progress", { max: 100, value: present && percent, "aria-label": "How much has been copied" });
-  fill($("joining"), h("h2", "This peer is joining"), h("p", words), bar);
+  fill($("joining"), h("h2", "This peer is joining, or catching up"), h("p", words), bar);
 }
 
 function drawShards({ shards, shards_in_all: all }) {
@@ -33,6 +41,21 @@ function drawShards({ shards, shards_in_all: all }) {
     h("div.shards", { role: "img", "aria-label": summary }, shards.map(tile)),
     h("p.quiet", `${summary}. The federation has ${count(all, "shard")}.`),
   );
+}
+
+function drawArchive({ archived_epoch: epoch, weakest_places: places, repairing_vaults: repairing, snapshots, bytes, filling }) {
+  const [tone, state] =
+    places === null ? ["good", "Nothing is old enough yet"]
+    : places < PIECES_NEEDED ? ["bad", "Too few to rebuild it"]
+    : repairing ? ["wary", `Repairing ${count(repairing, "vault")}`]
+    : ["good", `Healthy: any ${PIECES_NEEDED} rebuild it`];
+  const pairs = [
+    ["Archived", epoch ? `Up to epoch ${number(epoch)}` : "No epoch yet"],
+    ["Snapshots", number(snapshots)],
+    ["Kept here", `${number(bytes / 1e6, 1)} MB${filling ? ", and fetching more" : ""}`],
+  ];
+  const figure = places !== null && h("p.figure", h("b", `${places} of 200`), "pieces, at worst");
+  fill($("archive"), h("h2", "Archive"), figure, h(`p.pulse.${tone}`, state), facts(pairs));
 }
 
 function drawPeer(status, { in_pool: isInPool, may_vote: mayVote, caught }) {

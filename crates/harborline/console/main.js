@@ -41,6 +41,7 @@ async function pulse(signal) {
     fill($("who"), h("b", status.broker), h("span.quiet", ` on ${status.name}`));
     const block = `block ${number(status.height)}`;
     if (status.trouble) say("bad", "Stopped", status.trouble);
+    else if (status.revoked) say("bad", "Not enrolled", "This peer cannot book: it has been revoked, or is not enrolled yet.");
     else if (status.stuck) say("wary", `Stuck at ${block}`, stuck(status.stuck));
     else if (status.serving) say("good", `Live, ${block}`);
     else say("wary", `Catching up, ${block}`);

@@ -21,7 +21,7 @@ export function drawNews(sheet, writes) {
     const { writer, value } = slot.row;
     const who = writer === sheet.broker ? "You" : writer;
     const deed = value === null ? `freed ${hours(slot)}` : `booked ${hours(slot)} for ${text(value)}`;
-    $("news").prepend(h("li", h("b", who), ` ${deed} `, h("span.quiet", `${sheet.dock}, ${sheet.date}`)));
+    $("news").prepend(h("li", h("b", who), ` ${deed}`, h("div.quiet", `${sheet.dock}, ${sheet.date}`)));
     $("news").children[LINES_MAX]?.remove();
     $("news").parentElement.hidden = false;
   }

@@ -22,7 +22,8 @@ export async function showOperator(status, signal) {
   const now = Date.now();
   // A peer that is catching up hears of every block late, which says nothing of the federation.
   if (status.serving) latencies.set(health.block_time, health.certified_after_ms);
-  await readBlocks(status.height, now, signal);
+  // Nor should it spend its time fetching old blocks for a chart.
+  await readBlocks(status.height, status.serving ? READS_MAX : 1, now, signal);
   for (const time of latencies.keys()) if (time < now - SPAN_MS) latencies.delete(time);
 
   const known = [...blocks.values()].sort((one, other) => one.height - other.height);
@@ -36,9 +37,9 @@ export async function showOperator(status, signal) {
   drawSeats(blocks.get(status.height), status.name);
 }
 
-async function readBlocks(newest, now, signal) {
+async function readBlocks(newest, most, now, signal) {
   const isOld = (block) => block.time < now - SPAN_MS;
-  for (let height = newest, reads = 0; height > 0 && reads < READS_MAX; height -= 1) {
+  for (let height = newest, reads = 0; height > 0 && reads < most; height -= 1) {
     if (!blocks.has(height)) {
       // A peer that joined late has to ask others for an old block, and they may be slow or not have it.
       const block = await get(`/v1/blocks/${height}`, AbortSignal.any([signal, AbortSignal.timeout(2000)])).catch(() => null);

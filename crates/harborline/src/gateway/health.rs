@@ -30,7 +30,7 @@ pub struct Health {
 struct ShardHealth {
     shard: usize,
     state: ShardState,
-    /// How much of it has been copied.
+    /// How much of it has been copied. This is 0 while it is catching up, which it does before and after a copy.
     percent: u8,
 }
 
@@ -49,7 +49,7 @@ pub async fn health(State(gateway): Shared) -> Json<Health> {
     let shards = gateway.peer.shards().into_iter().map(|(shard, progress)| {
         let (state, percent) = match progress {
             Progress::Copying { percent } => (ShardState::Copying, percent),
-            Progress::CatchingUp => (ShardState::CatchingUp, 100),
+            Progress::CatchingUp => (ShardState::CatchingUp, 0),
             Progress::Serving => (ShardState::Serving, 100),
         };
         ShardHealth { shard: shard.0.into(), state, percent }
