@@ -125,10 +125,11 @@ fn brokers_with_two_thirds_of_the_stake_recover_every_confirmed_booking_and_fewe
 #[test]
 fn a_test_federation_is_recovered_twice_and_then_grows() {
     let mut federation = Federation::start("--peers 5 --epoch-blocks 12 --fold-period 4");
-    let mut runs = Vec::new();
+    federation.peers[1].book(SLOT, "load L1");
+    federation.run(&format!("receipt {SLOT} old.receipt --broker b1")).says(0, "Saved");
+    fs::copy(federation.path("genesis"), federation.path("old.genesis")).unwrap();
     for (seed, (name, dropped)) in [("first", "p3,p4"), ("second", "p2")].into_iter().enumerate() {
         federation.bench(name, &format!("bookings --rate 50 --seconds 4 --brokers 5 --seed {seed}"));
-        runs.push(name);
         federation.peers.iter().filter(|peer| dropped.contains(&peer.name)).for_each(Peer::kill);
         federation.stop(Signal::TERM);
         federation.run(&format!("dev recover --drop-peer {dropped}")).says(0, "resumes it");
@@ -137,5 +138,15 @@ fn a_test_federation_is_recovered_twice_and_then_grows() {
     federation.bench("third", "bookings --rate 50 --seconds 8 --brokers 5 --seed 2");
     federation.run("dev add").says(0, "is serving");
     federation.bench("read-back", "read-back --rate 500 --history first.history --history second.history");
+    federation.run("verify old.receipt --genesis old.genesis").says(0, "broker b1 saved");
+    federation.run("verify old.receipt --genesis genesis").says(1, "proves nothing");
+    federation.peers[0].put(json!({SLOT: "load L2"}));
+    federation.run(&format!("receipt {SLOT} new.receipt")).says(0, "Saved");
+    federation.run("verify new.receipt --genesis genesis").says(0, "broker b0 saved");
+    federation.run(&format!("history {SLOT}")).says(0, "or recovered");
+    let is_archived =
+        || federation.peers[0].get("/v1/status")["archive"]["archived_epoch"].as_u64() > Some(1);
+    eventually("the new log is archived", || is_archived().then_some(()));
+    federation.run("audit").says(0, "running them again gave the same outcomes");
     federation.check(&["first", "second", "third", "read-back"]);
 }
