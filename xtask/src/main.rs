@@ -55,6 +55,9 @@ fn test(skip_nothing: bool) -> Result<()> {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("..").canonicalize()?;
     let mut steps = Vec::from(STEPS.map(|(name, arguments)| (name, cargo(arguments))));
     steps.extend(outside::steps(&root, &mut skipped));
+    if !skip_nothing {
+        skipped.push("the documents' examples that take minutes: give --skip-nothing".into());
+    }
     ensure!(!skip_nothing || skipped.is_empty(), "this would skip {}", skipped.join("; and "));
 
     let mut report = Vec::new();
@@ -62,6 +65,7 @@ fn test(skip_nothing: bool) -> Result<()> {
         eprintln!("==> {name}");
         let start = Instant::now();
         command.current_dir(&root).env_remove(VECTORS).envs(vectors.iter().map(|dir| (VECTORS, dir)));
+        command.envs(skip_nothing.then_some(("HARBORLINE_TEST_SLOW_EXAMPLES", "1")));
         let status = command.status().with_context(|| format!("cannot run {command:?}"))?;
         ensure!(status.success(), "failed: {name} ({command:?})");
         report.push(format!("passed: {name}, in {} s", start.elapsed().as_secs()));

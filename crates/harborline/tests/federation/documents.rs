@@ -10,7 +10,7 @@ use crate::harness::{Ran, run};
 
 /// The test run has built the program, and is not to start another test run.
 const PREFACE: &str = r#"
-set -euo pipefail
+set -Eeuo pipefail
 trap 'echo "failed: $BASH_COMMAND" >&2' ERR
 trap 'code=$?; trap "" TERM; kill 0; wait; exit $code' EXIT
 trap 'exit 1' TERM
@@ -19,6 +19,13 @@ cargo() { if [ "$1" = run ]; then shift 3; harborline "$@"; fi; }
 
 /// Those in a group go on from each other, in one shell.
 const GROUPS: [&[&str]; 2] = [&["README.md"], &["docs/first-day.md", "docs/runbook.md"]];
+
+/// Only the flags of such an example are checked, unless `cargo xtask test --skip-nothing` asks for more.
+const SLOW: &str = "# takes minutes";
+
+fn is_thorough() -> bool {
+    std::env::var_os("HARBORLINE_TEST_SLOW_EXAMPLES").is_some()
+}
 
 fn root() -> &'static Path {
     Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(2).unwrap()
@@ -31,6 +38,7 @@ fn examples(document: &str) -> String {
         Some((command, code)) => format!("code=0; {command} || code=$?; [ $code = {code} ]\n"),
         None => match line.split_once("# stays in the foreground") {
             Some((command, _)) => format!("grep -m1 ^ready <({command})\n"),
+            None if !is_thorough() => line.replace(SLOW, "--help") + "\n",
             None => format!("{line}\n"),
         },
     };
@@ -55,7 +63,10 @@ fn follow(documents: &[&str]) -> (Ran, tempfile::TempDir) {
         .current_dir(dir.path())
         .process_group(0)
         .stdin(std::process::Stdio::null());
-    (run(shell.args(["-c", &(PREFACE.to_owned() + &script)])), dir)
+    // A shell acts on a signal only between commands, or while it waits.
+    shell.args(["-c", &format!("{PREFACE}({script}\n:) & wait $!")]);
+    let ran = if script.contains(SLOW) { Ran::from(shell.output().unwrap()) } else { run(&mut shell) };
+    (ran, dir)
 }
 
 #[test]
