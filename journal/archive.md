@@ -1,0 +1,95 @@
+# The archive
+
+## The problem
+
+A block's pieces are with the 200 peers who held its seats, and a shard's rows with 20 keepers. At 5% an hour, those seats have
+too few pieces left after about a day. A peer that joins has no old headers either. So history has to move to peers who are
+replaced as they go, at 2 GB an epoch, without the seats noticing.
+
+The options below were compared by arithmetic, and only the chosen ones were built. [scale.md](../docs/scale.md) has the sums.
+
+## Vaults, and not a draw for each bundle
+
+The design drew 200 archivists for each bundle. The log must record who they are, and 160,000 epochs a year would add 128 MB
+to a registry that every new member of the pool is sent. Each bundle would also be repaired by itself. So bundles are filed in
+as many vaults as there are shards, and vaults have the archivists. That is 10 MB however long the log is, and a hash an epoch.
+The price is that a vault is lost whole, if it is lost at all.
+
+That hash also answers a question that we had not seen at first. To prove that an old header is on the log takes subtrees
+from a dozen other old headers, which are in other vaults. The registry at the tip names every closing root, so one excerpt does.
+
+## A place stays with its broker
+
+If each vacant place were drawn afresh by stake, liars who never leave would gain at every repair, and end with them all.
+So a place is tied to one point on the line of stake, and only the peer is drawn. A test has one broker of five stay while
+the others lose most of their peers, and it still has its 40 places.
+
+## Couriers
+
+| how a place gets its piece of a 2 MB block | traffic for a new block, with 10% of seats silent | to repair 30 places |
+| --- | --- | --- |
+| from the seat with that number, or else by rebuilding | 8 MB, and 40 MB for the silent | 60 MB |
+| **one courier rebuilds, and sends each place its piece** | 10 MB, and about 4 MB for the silent | 3.2 MB |
+
+Repair is over 98% of what the archive moves, so the second column decides it. It also leaves one way to fill a place, for a new
+epoch, a snapshot, a repair and a damaged disk alike. Waiting for 30 weak places is what lets couriers share the work, and it
+is also how short absences are waited out: there is no timer for that.
+
+## Attestations are plain transactions
+
+We had meant to add the archivists' signatures up, as votes are. But one BLS check is 1.1 ms (the prototypes), and 200 Ed25519
+checks in a batch are about the same. A kiosk has no BLS key, and someone would have to collect. So each post sends one
+transaction, which covers all its places and, being a count, all its epochs.
+
+## Who checks a snapshot
+
+A block's header commits to its pieces. Nothing commits to a snapshot's, and its keeper may lie.
+
+| | |
+| --- | --- |
+| put the chunks in blocks | one kind of bundle, but 50 GB a shard through the seats |
+| every archivist rebuilds and checks it | 50 GB a shard again |
+| each checks a sample | one bad chunk loses rows, and those who found it could not stop the rest from attesting |
+| **a panel of 20 places checks all of it, and 11 must agree** | 5 GB; liars with 15% hold a panel once in 26,000 |
+
+A bad snapshot also needs a lying keeper, and does harm only if every keeper is lost before the next.
+
+## Audits
+
+A panel asks each holder for a stripe, and the log counts who failed. A proof that the seats could check would put 8 MB an
+audit into blocks, and a cheat could rebuild its piece in time all the same. Neither way proves storage. At first one failed
+audit made a place weak. In a federation of four, a peer that restarted at the wrong moment would have lost its 50 places for
+good, so now it takes two running.
+
+## Mending old pieces
+
+The first version stopped mending a seat's own pieces once their epoch was safe. That is sound, but the simulation holds
+honest seats to having every block, and we did not want to weaken that. So they are mended until they are pruned, and are given
+up only if the archive has them and their seats do not answer.
+
+## What was run
+
+All on one 32-core Intel Xeon (Emerald Rapids) VM, with a load average of 300 to 600 from other work.
+
+- `scripts/destroy 25 --keys 100000`, under 100 bookings a second. It destroyed the five keepers of a shard, and then a fifth of
+  the peers four times, which left none of the first. Each repair took 21 to 36 s, with epochs of 10 blocks. None of 15,709
+  commits was lost, no operation failed, and `audit` passed from block 1 to 722. An earlier run failed at the last blow: a new
+  client asked its contacts once, and then only dead founders. The client now goes on asking.
+- The simulation's first 300 seeds passed. Each now ends by waiting for the archive, cutting the power, and rebuilding every
+  archived block from honest archivists' disks alone. No liar there claims pieces that it lacks.
+- A snapshot of 2 million rows **never finished** with epochs of 25 blocks. Its keeper took about 70 s to write it, syncing each
+  chunk, and the log gave up on it at 256 blocks and asked another. Each lapse now makes the next try four times as long, and
+  chunks are synced 16 at a time. The rule has a test, but that run was not made again.
+- Eight peers at 3,000 bookings a second, with no epoch's end and then with one every 50 blocks, sent 452 and 607 bytes a
+  commit each, and took 66 and 79 µs. That includes what epochs cost anyway. The machine was too busy for either run to keep up,
+  so we do not know what the archive does to the p99. The four coded copies are a fixed cost, which more peers share.
+
+## What it does not do
+
+- A client or peer that needs a pruned header to follow the log, because no landmark bridges the gap, does not look for it in
+  the archive. Clients look there for old blocks only once they are at the tip.
+- A lost shard is rebuilt from whole blocks, which takes hours at full scale.
+- An epoch's contents go in one message, so epochs of over about 100,000 blocks cannot be archived.
+- A recovered federation starts an archive of its own, and does not serve the old one.
+- A vault fills one bundle at a time, so an epoch waits behind a snapshot of the same vault. Its seats keep it meanwhile.
+- A new peer that lacks the header which a snapshot names cannot inspect it.

@@ -1,0 +1,65 @@
+# Rows in bulk
+
+Figures are single runs on a 32-core Intel Xeon (Emerald Rapids) VM whose load average was 110 to 500 from other work. So the
+processor times mean more than the waits.
+
+## The problem
+
+A large test needs 500 million keys on 250 small machines, and a real federation starts from what its brokers have. The first
+import took a shard's rows in any order, sorted them and wrote them in one commit: 7 s and 750 MB for 2 million
+([storage](storage.md)). Genesis names every shard's root, so each machine also seemed to need every row.
+
+## Made in order
+
+A row's place in the trie is its folder's hash and then its name. So `dev --keys` hashes only the folders' names, keeps the
+numbers of those in its own shards, and sorts four bytes for each. The rows then come out in order, and go through the hasher
+and onto each keeper's disk 4 MB at a time. Peers that keep the same shards get copies of one file.
+
+A folder has 16 keys. With 1,000, sorting them out would cost almost nothing, but a shard would have only 2,000 folders. A
+booking's path would then leave the preloaded rows after 11 levels, and not 17, and its proofs and folds would look better
+than they are. We did not run that. One key a folder gives 21 levels, but every machine would hash every name.
+
+| 20 peers that each keep 2 million keys, all on one core | founded | ready | `dev`'s processor time | its memory |
+| --- | --- | --- | --- | --- |
+| 64 shards | 52 s | 106 s | 11 s | 40 MB |
+| one shard | 17 s | 79 s | 12 s | 55 MB |
+
+Each peer then spent about 3 s of processor time to check its file and hash its trees, which is most of the wait.
+
+Hashing alone takes 1.3 µs a key (20 million in 26 s, with 108 MB). That is 11 minutes of one core for 500 million, which no
+machine of a large run should repeat. So `harborline roots` does it once, and `dev --roots` takes the result. A machine checks
+the roots of the shards that it builds, and a wrong root for any other gives a federation of its own, which no one joins.
+
+A file of real rows is in no order. It is dealt into a scratch file for each shard, and each is then sorted in memory, as
+before. So `--import` still takes hundreds of megabytes for each shard in progress.
+
+## A peer with one large shard
+
+The aim is 60 MB of memory and 300 MB of disk. **The disk meets it, and the memory does not.** Kiosks, which never hold a seat,
+joined a federation with one shard of 2 million rows. They copied it, and were measured after 15 s or more of light load. Each
+figure is one peer. Resident memory includes 21 MB of the program itself, which peers on one machine share.
+
+| | resident, MB | its peak | disk, MB |
+| --- | --- | --- | --- |
+| two cores, release build | 63 | 116 | 253 |
+| the same, with `MIMALLOC_ALLOW_THP=0` | 58 | 86 | 253 |
+| and with `MIMALLOC_PURGE_DELAY=0` as well | 56 | 63 | 253 |
+| 32 cores, and so a thread for each | 75 | 95 | 258 |
+| the same, while it filled 30 or so places of that shard's snapshot | 165 | 176 | 323 |
+| two cores, a later debug build, three peers with huge pages off | 66, 68, 79 | 99 to 113 | 245 |
+
+So much of it is memory that the allocator has not given back. We tried turning huge pages off while a peer is outside the pool.
+The last row is that, and showed no gain, so it was not kept. Purging at once costs a busy peer time, which we did not measure.
+
+## Export
+
+A keeper serves a tree for 64 blocks, and a large shard takes longer than that to copy. Freezing one would need every shard's
+keeper to agree to it at one height. Instead `export` does what a new keeper does: it copies each shard while it changes, and
+replays the blocks that were made meanwhile. The file holds rows with their pasts, and the runs that were not folded, so
+`verify` works out every shard's root and chain again. Those blocks' writes are held in memory, which suits a quiet log and
+not a peak.
+
+The first version asked the pool for the shard table's entries, as a keeper does, and got nothing: the pool tells only
+enrolled peers. It now reads one key of each shard, since every read's proof starts from the entry.
+
+An import keeps each row's broker, which matters in a held namespace. It drops pasts and deleted keys.
