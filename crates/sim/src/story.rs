@@ -228,6 +228,10 @@ impl World {
         oracle.audit();
         oracle.audit_archive(outside.genesis.federation().settings, archive.archived, &shelves);
         report.add("epochs archived", archive.archived.0.into());
+        report.add(
+            "shelves pruned",
+            shelves.iter().filter(|shelf| shelf.header(Height(1)).is_none()).count() as u64,
+        );
         report.add("snapshots", archive.snapshots.into());
         oracle.model.counts.iter().for_each(|(what, count)| report.add(what, *count));
         report.add("blocks", oracle.saved.0);

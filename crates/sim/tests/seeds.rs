@@ -117,6 +117,13 @@ fn a_shard_that_every_keeper_loses_comes_back_from_the_archive() {
 }
 
 #[test]
+fn the_first_blocks_can_be_read_after_every_shelf_has_dropped_them() {
+    let mut plan = Plan { work: vec![Work::Book], blocks: 3200, rest_ms: 20_000, ..calm(1) };
+    (plan.settings.shards, plan.settings.epoch_blocks) = (proofs::Shards::new(2).unwrap(), 100);
+    assert_eq!(pass(plan).count("shelves pruned"), 4);
+}
+
+#[test]
 fn two_votes_are_kept_as_evidence_that_verifies() {
     assert!(pass(with_liar(1, &[Lie::TwoBlocks, Lie::TwoVotes])).count("evidence kept") > 0);
 }

@@ -9,7 +9,7 @@ use proofs::certificate::{BlockId, Statement};
 use proofs::codec::decode;
 use proofs::genesis::Settings;
 use proofs::pieces::{Gathered, Share};
-use proofs::{Epoch, Leaf};
+use proofs::{Epoch, Height, Leaf};
 use protocol::archive::{Page, Pieces};
 use protocol::effect::Disk;
 use protocol::record::{Record, Shelf, Shelved};
@@ -25,6 +25,8 @@ struct Stored {
     unsynced: Vec<Written>,
     /// Its files have been tampered with since it was last opened.
     is_in_doubt: bool,
+    /// It was told that it may drop the blocks below this, which the archive must then have.
+    pruned: Height,
     /// Its journal is known to lack no vote.
     has_journal: bool,
 }
@@ -59,6 +61,10 @@ impl Disks {
         self.0[&place].unsynced.is_empty()
     }
 
+    pub fn pruned(&self) -> Height {
+        self.0.values().map(|stored| stored.pruned).max().unwrap_or_default()
+    }
+
     pub fn doubt(&mut self, place: Place) {
         self.0.entry(place).or_default().is_in_doubt = true;
     }
@@ -79,7 +85,7 @@ impl Disks {
 impl Oracle {
     /// Notes a group of writes. Returns how many of all those unsynced come before its last request to sync.
     pub fn writing(&mut self, place: Place, writes: &[Disk]) -> usize {
-        let (unsynced, mut promised) = (&mut self.disks.0.entry(place).or_default().unsynced, 0);
+        let (Stored { unsynced, pruned, .. }, mut promised) = (self.disks.0.entry(place).or_default(), 0);
         for write in writes {
             match write {
                 Disk::Shelve(Shelved::Share(leaf, share)) => {
@@ -87,6 +93,7 @@ impl Oracle {
                 }
                 Disk::Append(Record::Vote(statement)) => unsynced.push(Written::Vote(*statement)),
                 Disk::Append(Record::Complete) => unsynced.push(Written::Complete),
+                Disk::Prune(height, _) => *pruned = (*pruned).max(*height),
                 Disk::Sync(_) => promised = unsynced.len(),
                 _ => {}
             }
@@ -107,6 +114,10 @@ impl Oracle {
 
     /// Whatever the log calls archived must be in the archive on these honest disks, with no help from any seat.
     pub fn audit_archive(&self, settings: Settings, archived: Epoch, honest: &[Arc<dyn Shelf>]) {
+        assert!(
+            self.disks.pruned() <= settings.closing(archived),
+            "blocks were dropped before they were archived"
+        );
         for epoch in Epoch(1).through(archived) {
             let (bundle, opening) = (Bundle::Epoch(epoch), settings.closing(epoch.previous()).0 as usize);
             let blocks = &self.log[opening + 1..][..settings.epoch_blocks as usize];
@@ -139,7 +150,10 @@ impl Oracle {
         let vote = |record: &Record| if let Record::Vote(vote) = record { Some(*vote) } else { None };
         let votes: BTreeSet<_> = journal.iter().filter_map(vote).collect();
         if !stored.is_in_doubt {
-            let lost = stored.shares.keys().find(|block| !shares.contains_key(block));
+            let lost = stored
+                .shares
+                .keys()
+                .find(|block| block.height >= stored.pruned && !shares.contains_key(block));
             assert_eq!(lost, None, "peer {place} lost pieces that it had synced");
             // A vote may be dropped once the disk also holds a header that shows its round to be over.
             let tip = shelf.header(shelf.tip()).map(|tip| (tip.leaf.header.epoch, tip.leaf.header.round));
@@ -147,7 +161,10 @@ impl Oracle {
             assert_eq!(lost, None, "peer {place} lost a vote that it had synced");
         }
         let has_journal = journal.iter().any(|record| matches!(record, Record::Complete));
-        if std::mem::replace(stored, Stored { shares, votes, has_journal, ..Stored::default() }).is_in_doubt {
+        let pruned = stored.pruned;
+        if std::mem::replace(stored, Stored { shares, votes, has_journal, pruned, ..Stored::default() })
+            .is_in_doubt
+        {
             self.audit();
         }
     }

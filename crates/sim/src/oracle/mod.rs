@@ -279,7 +279,7 @@ impl Oracle {
 
     /// Every certified block must still have enough pieces on honest disks.
     pub fn audit(&self) {
-        for block in &self.log[1..] {
+        for block in &self.log[1.max(self.disks.pruned().0 as usize)..] {
             let missing = self.disks.pieces(&self.leaves[block].0, self.honest()).missing();
             assert_eq!(missing, 0, "{block:?} was certified, and honest disks now lack pieces of it");
         }
