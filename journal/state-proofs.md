@@ -31,6 +31,8 @@ helps is a longer fold period, and keys that share folders.
 
 ## The hash
 
+This was later reversed, and runs were given filters: see [the speed of rows](speed-of-rows.md).
+
 | | 71 bytes, alone | checking a fold of 2,560, a write | checking a read | |
 | --- | --- | --- | --- | --- |
 | SHA-256, with the processor's instructions | 135 ns | 3.8 µs | 32 µs | chosen |

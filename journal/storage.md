@@ -39,7 +39,7 @@ of them, and that a freed shard's pages are reused and not given back.
 
 Old heights need old trees. Trees share their branches, so those are cheap, but their rows must be somewhere. The disk
 stays at the *oldest* tree that is still served, and each later fold's rows lie over it in memory. So a flush changes no
-answer, needs no lock against reads, and can be as late as we like: it is every 5 s. Runs are stored as well, so when
+answer, needs no lock against reads, and can be as late as we like: it is every 5 s ([later](speed-of-rows.md), 20 s for rows). Runs are stored as well, so when
 every keeper loses power at once only those 5 s of blocks are rebuilt.
 
 Every row carries the height that wrote it, so replaying a run twice does nothing. Restarting, resuming a copy and

@@ -113,6 +113,10 @@ proptest! {
         prop_assert_eq!(decode::<Table>(&encode(&world.table)).unwrap().root(), world.root());
         for (_, run) in &world.runs {
             prop_assert_eq!(decode::<Run>(&encode(run)).unwrap().summary(), run.summary());
+            let keys: Vec<_> = run.rows().map(|row| row.key).collect();
+            let shrunk: Vec<_> = world.runs.iter().map(|(link, run)| (*link, run.shrunk())).collect();
+            let prove = |runs| ReadProof::prove(View { runs, ..world.view() }, &keys);
+            prop_assert_eq!(prove(&shrunk), prove(&world.runs));
             prop_assert!(run.rows().all(|row| row.bytes() == encode(&row).len()));
         }
     }
