@@ -194,7 +194,10 @@ impl World {
                 Some((status, _)) if status.tip.height < oracle.saved.minus(8) => {
                     format!("is at height {}", status.tip.height)
                 }
-                Some((status, _)) if status.seat.round.is_some() && !status.seat.may_vote => {
+                // Outside the pool, a journal is enough: its peer can vote by that even if the log is stuck.
+                Some((protocol::node::Status { seat, .. }, _))
+                    if !seat.may_vote && (seat.round.is_some() || !seat.has_journal) =>
+                {
                     "may not vote".into()
                 }
                 Some((_, false)) if host.habits.is_none() => "does not serve its shards".into(),

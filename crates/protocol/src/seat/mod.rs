@@ -308,10 +308,14 @@ impl Seat {
             self.enter_epoch(cx);
         }
         self.join_or_leave(cx);
+        // One with no journal must not wait until it is drawn: were the log stuck then, it could never vote.
+        let must_hurry = !self.held.journal.is_complete && cx.me.voting.is_some() && !cx.chain.is_joining;
+        if self.is_following || must_hurry {
+            self.regain_standing(cx);
+        }
         if !self.is_following {
             return self.gatherer.close(cx);
         }
-        self.regain_standing(cx);
         if let Some(duty) = self.duty.as_mut().filter(|_| self.epoch == cx.chain.epoch()) {
             duty.advance(cx, &mut self.held);
             self.gatherer.advance(cx, &mut self.held, duty);
@@ -353,13 +357,11 @@ impl Seat {
         self.duty = me.and_then(|me| Duty::start(cx, &mut self.held, pool, me));
         self.held.stock.forgive();
         self.held.pace.silent.retain(|peer| cx.chain.is_member(peer));
+        let epoch = Some(self.epoch);
         for (from, messages) in std::mem::take(&mut self.early) {
-            messages
-                .into_iter()
-                .filter(|each| each.epoch() == Some(self.epoch))
-                .collect::<Vec<_>>()
-                .into_iter()
-                .for_each(|each| self.hear_on_duty(cx, from, each));
+            for message in messages.into_iter().filter(|message| message.epoch() == epoch) {
+                self.hear_on_duty(cx, from, message);
+            }
         }
     }
 
