@@ -60,6 +60,7 @@ its lock file and lints, but not a default one, so that `cargo build` needs no P
 
 No server error. But 8 of the first 12 operations refused requests that the document allowed, since it did not say what a
 key is. The rules are in it now. Then it found that `23845766.0`, a whole number in JSON Schema, was refused as a height, and
-that the document called a watch's events strings. Two refusals depend on the log and not on the request's form, and became
-409: a height that is not reached, and a reused `Idempotency-Key`. One gap remains: a schema counts a key's length in
-characters, and the gateway in bytes. Its own worker threads crashed Python 3.11.7's parser, so each path gets a process.
+that the document called a watch's events strings. A second seed, with more examples, found that it let a header be null.
+Two refusals depend on the log and not on the request's form, and became 409: a height that is not reached, and a reused
+`Idempotency-Key`. One gap remains: a schema counts a key's length in characters, and the gateway in bytes. The tool's own
+worker threads crashed Python 3.11.7's parser, so each path gets a process.

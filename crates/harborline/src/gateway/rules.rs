@@ -49,9 +49,15 @@ pub fn add_to(document: &mut Value) {
 
     let paths = document["paths"].as_object_mut().into_iter().flat_map(|paths| paths.values_mut());
     let lists = paths.filter_map(|path| path.pointer_mut("/get/parameters")?.as_array_mut());
-    // A folder is paged after a key, and a history after a height.
-    let is_text = |parameter: &&mut Value| parameter["schema"]["type"].to_string().contains("string");
-    for parameter in lists.flatten().filter(is_text) {
+    for parameter in lists.flatten() {
+        // One that is optional is left out, and is never the word "null".
+        if let Some(kind) = parameter["schema"]["type"].get(0).cloned() {
+            parameter["schema"]["type"] = kind;
+        }
+        // A folder is paged after a key, and a history after a height.
+        if parameter["schema"]["type"] != "string" {
+            continue;
+        }
         parameter["schema"] = match parameter["name"].as_str() {
             Some("key" | "after") => key.clone(),
             Some("folder") => folder.clone(),
