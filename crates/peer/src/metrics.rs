@@ -41,6 +41,7 @@ pub struct Metrics {
     pub journal_time: Counter,
     pub node_time: Counter,
     pub node_job_time: Counter,
+    pub archive_job_time: Counter,
     pub keeper_time: Counter,
     pub keeper_job_time: Counter,
 }
@@ -74,6 +75,7 @@ impl Metrics {
             ("journal_seconds_total", self.journal_time.seconds(), "Time spent writing the journal and shelf."),
             ("node_seconds_total", self.node_time.seconds(), "Time that the one thread of agreement was busy."),
             ("node_job_seconds_total", self.node_job_time.seconds(), "Time that its workers were busy."),
+            ("archive_job_seconds_total", self.archive_job_time.seconds(), "Time that the archivist was busy."),
             ("keeper_seconds_total", self.keeper_time.seconds(), "Time that the keepers' threads were busy."),
             ("keeper_job_seconds_total", self.keeper_job_time.seconds(), "Time that their workers were busy."),
         ];

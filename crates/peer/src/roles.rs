@@ -46,6 +46,7 @@ pub struct Roles {
     writes: Inbox<Disk>,
     /// Those that a round waits for rank as the peer's own, and the rest as bulk.
     node_jobs: Inbox<Job>,
+    archive_jobs: Inbox<Job>,
     keeper_jobs: Inbox<(usize, keeper::Job)>,
     started: Instant,
     liar: Option<Mutex<Liar>>,
@@ -106,6 +107,7 @@ impl Roles {
             progress: (0..count).map(|_| Mutex::default()).collect(),
             writes: Inbox::default(),
             node_jobs: Inbox::default(),
+            archive_jobs: Inbox::default(),
             keeper_jobs: Inbox::default(),
             started,
             liar,
@@ -131,6 +133,8 @@ impl Roles {
             self.spawn(scope, "journal", || written = self.write(store));
             // One worker is kept for what a round is waiting for, since a fold can occupy any other for long.
             self.spawn(scope, "urgent worker", || self.work_for_node(Rank::Own));
+            // Each thread that has had a stripe keeps the memory, so only one ever does.
+            self.spawn(scope, "archivist", || self.work_for_archivist());
             for _ in 0..workers {
                 self.spawn(scope, "node worker", || self.work_for_node(Rank::Bulk));
             }
@@ -149,6 +153,7 @@ impl Roles {
         self.post.node.close();
         self.post.keepers.iter().for_each(Inbox::close);
         self.node_jobs.close();
+        self.archive_jobs.close();
         self.keeper_jobs.close();
         self.writes.close();
     }
@@ -230,6 +235,7 @@ impl Roles {
             Effect::Learn(contact) => self.post.links.learn(contact),
             Effect::Dial(peer) => self.post.links.dial(&peer),
             Effect::Disk(write) => self.writes.put_below(BACKLOG_MAX, Rank::Own, write),
+            Effect::Work(job) if job.is_for_archive() => self.archive_jobs.put(Rank::Bulk, job),
             Effect::Work(job) => {
                 let rank = if job.is_urgent() { Rank::Own } else { Rank::Bulk };
                 self.node_jobs.put_below(2 * JOBS_MAX_FOR_BULK, rank, job);
@@ -295,6 +301,13 @@ impl Roles {
                     }
                 }
             });
+        }
+    }
+
+    fn work_for_archivist(&self) {
+        while let Taken::Item(job) = self.archive_jobs.take(Rank::Bulk, None) {
+            let done = self.post.metrics.archive_job_time.time(|| job.run());
+            self.post.node.put(Rank::Own, node::Input::Done(done));
         }
     }
 

@@ -4,7 +4,7 @@ use proofs::{Contact, Epoch, Height, PeerKey};
 
 use crate::message::Message;
 use crate::record::{Record, Shelved};
-use crate::{keeper, node};
+use crate::{archive, keeper, node};
 
 /// Names one request to sync. They count up.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -41,6 +41,7 @@ pub enum Disk {
 pub struct Job {
     work: Box<dyn FnOnce() -> node::Done + Send>,
     is_urgent: bool,
+    is_for_archive: bool,
 }
 
 impl Job {
@@ -51,6 +52,11 @@ impl Job {
     /// Whether a round is waiting for this job, so that it should go before those that nothing waits for.
     pub fn is_urgent(&self) -> bool {
         self.is_urgent
+    }
+
+    /// Whether it is the archivist's, which may wait for a disk and is in no hurry. There are only ever a few.
+    pub fn is_for_archive(&self) -> bool {
+        self.is_for_archive
     }
 }
 
@@ -83,10 +89,26 @@ impl Effects {
     }
 
     pub(crate) fn work<D: Into<node::Done>>(&mut self, work: impl FnOnce() -> D + Send + 'static) {
-        self.push(Effect::Work(Job { work: Box::new(|| work().into()), is_urgent: false }));
+        self.push(Effect::Work(Job {
+            work: Box::new(|| work().into()),
+            is_urgent: false,
+            is_for_archive: false,
+        }));
+    }
+
+    pub(crate) fn archive_work(&mut self, work: impl FnOnce() -> archive::Done + Send + 'static) {
+        self.push(Effect::Work(Job {
+            work: Box::new(|| work().into()),
+            is_urgent: false,
+            is_for_archive: true,
+        }));
     }
 
     pub(crate) fn urgent_work<D: Into<node::Done>>(&mut self, work: impl FnOnce() -> D + Send + 'static) {
-        self.push(Effect::Work(Job { work: Box::new(|| work().into()), is_urgent: true }));
+        self.push(Effect::Work(Job {
+            work: Box::new(|| work().into()),
+            is_urgent: true,
+            is_for_archive: false,
+        }));
     }
 }

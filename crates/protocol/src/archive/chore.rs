@@ -96,7 +96,7 @@ impl Chore {
     ) {
         let (number, shelf) = (self.number, cx.chain.stored.shelf.clone());
         self.is_working = true;
-        cx.out.work(move || Done::Chore(number, work(shelf.archive())));
+        cx.out.archive_work(move || Done::Chore(number, work(shelf.archive())));
     }
 
     /// Returns whether nothing is left to do.

@@ -216,7 +216,7 @@ impl Fetcher {
                 Answer::Contents(contents) if own.catalog.is_none() && !own.is_checking => {
                     let digest = own.digest;
                     own.is_checking = true;
-                    cx.out.work(move || {
+                    cx.out.archive_work(move || {
                         let catalog = contents.check(federation, bundle, digest).ok();
                         Done::Catalogued(
                             bundle,

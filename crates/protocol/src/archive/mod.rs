@@ -2,7 +2,7 @@
 //!
 //! It tells the log that it holds a bundle only once every piece has been checked and synced, and frees nothing
 //! until a certified record says that others have it. Nothing waits for it: it works a stripe at a time, at a
-//! fixed pace, in jobs that rank below a round's.
+//! fixed pace, in jobs that share no thread with a round's.
 
 mod audit;
 mod chore;

@@ -80,7 +80,7 @@ impl Reader {
             if heights.last() == Some(&last) {
                 fetcher.forget_stripe(bundle, &items);
             }
-            cx.out.work(move || {
+            cx.out.archive_work(move || {
                 let rebuilt = |height: Height| {
                     let body: Body = decode(&gathered[height.since(lowest) as usize].rebuild()?).ok()?;
                     Some(keeper::Input::Rebuilt {
@@ -114,7 +114,7 @@ impl Reader {
         let gathered = fetcher.stripe(cx, (&view, &catalog), &items, true)?;
         fetcher.forget_stripe(bundle, &items);
         self.chunks.remove(&shard);
-        cx.out.work(move || {
+        cx.out.archive_work(move || {
             let chunk =
                 unpack(&catalog, &gathered[(asked.item - items.start) as usize], asked.after.as_ref());
             Done::Read(Vec::from_iter(chunk.zip(catalog.entry()).map(|(chunk, proof)| {
