@@ -79,7 +79,11 @@ All on one 32-core Intel Xeon (Emerald Rapids) VM, with a load average of 300 to
   archived block from honest archivists' disks alone. No liar there claims pieces that it lacks.
 - A snapshot of 2 million rows **never finished** with epochs of 25 blocks. Its keeper took about 70 s to write it, syncing each
   chunk, and the log gave up on it at 256 blocks and asked another. Each lapse now makes the next try four times as long, and
-  chunks are synced 16 at a time. The rule has a test, but that run was not made again.
+  chunks are synced 16 at a time. Run again, the first try lapsed and the second was safe after about 75 s.
+- In that run a peer with 32 workers grew to 490 MB while it inspected the snapshot, though it held one stripe at a time. Each
+  worker that had had a stripe kept the memory. With one thread for the archivist's jobs, a peer that made, filled and inspected
+  a snapshot of a million rows peaked at 174 MB, from 72 MB. That is still far more than a stripe, and we have not found why.
+- Pruning has run only in the simulation, for 3,200 blocks. `torture` passed with 10 peers, one of them lying, and epochs of 10.
 - Eight peers at 3,000 bookings a second, with no epoch's end and then with one every 50 blocks, sent 452 and 607 bytes a
   commit each, and took 66 and 79 µs. That includes what epochs cost anyway. The machine was too busy for either run to keep up,
   so we do not know what the archive does to the p99. The four coded copies are a fixed cost, which more peers share.

@@ -45,7 +45,7 @@ figure is one peer. Resident memory includes 21 MB of the program itself, which 
 | the same, with `MIMALLOC_ALLOW_THP=0` | 58 | 86 | 253 |
 | and with `MIMALLOC_PURGE_DELAY=0` as well | 56 | 63 | 253 |
 | 32 cores, and so a thread for each | 75 | 95 | 258 |
-| the same, while it filled 30 or so places of that shard's snapshot | 165 | 176 | 323 |
+| the same, while it filled its places of that shard's snapshot | 165 | 176 | 323 |
 | two cores, a later debug build, three peers with huge pages off | 66, 68, 79 | 99 to 113 | 245 |
 
 So much of it is memory that the allocator has not given back. We tried turning huge pages off while a peer is outside the pool.
