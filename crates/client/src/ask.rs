@@ -18,6 +18,8 @@ use crate::{Error, Trouble};
 const GAP_MAX: Duration = Duration::from_secs(1);
 /// After this, a question is taken to be lost.
 const SILENCE: Duration = Duration::from_secs(2);
+/// A liar can say "busy" for ever. After this long, the caller is told that others do not hold what it wants.
+const EXCUSES_MAX: Duration = Duration::from_secs(5);
 
 /// How soon an honest peer answers.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -59,7 +61,7 @@ impl Core {
             Pace::Slow => (GAP_MAX / 2, Duration::ZERO),
             Pace::Parked(longest) => (GAP_MAX, longest),
         };
-        let mut survey = Survey { parked, ..Survey::default() };
+        let (began, mut survey) = (Instant::now(), Survey { parked, ..Survey::default() });
         let (mut pause, mut hedge) = (Duration::from_millis(5), None);
         loop {
             self.unforked()?;
@@ -71,7 +73,7 @@ impl Core {
                 let wait = gap + parked;
                 gap = (gap * 3 / 2).min(GAP_MAX);
                 wait
-            } else if survey.is_hopeless(peers) {
+            } else if survey.is_hopeless(peers, now - began) {
                 return Err(self.give_up(survey));
             } else {
                 survey.go_round_again(now);
@@ -148,7 +150,7 @@ impl Survey {
     }
 
     /// Whether all have lied, or the only ones who answer do not hold what is wanted.
-    fn is_hopeless(&self, peers: &Order) -> bool {
+    fn is_hopeless(&self, peers: &Order, waited: Duration) -> bool {
         let troubles = || self.troubles.iter().map(|(_, trouble)| trouble);
         // Those who have refused are asked again, and on slow links one of them is always still to answer.
         let has_refused = |remote| {
@@ -157,8 +159,11 @@ impl Survey {
             })
         };
         let mut unheard = self.waiting.iter().filter(|(remote, _)| !has_refused(remote));
-        let may_answer = unheard.any(|(_, asked)| asked.elapsed() < self.parked + SILENCE / 2)
-            || troubles().any(|trouble| matches!(trouble, Trouble::Cannot(Cannot::Behind(_) | Cannot::Busy)));
+        let is_excuse =
+            |trouble: &Trouble| matches!(trouble, Trouble::Cannot(Cannot::Behind(_) | Cannot::Busy));
+        let may_answer = waited < self.parked + EXCUSES_MAX
+            && (unheard.any(|(_, asked)| asked.elapsed() < self.parked + SILENCE / 2)
+                || troubles().any(is_excuse));
         troubles().filter(|trouble| trouble.is_final()).count() == peers.all().len()
             || !may_answer && troubles().any(|trouble| *trouble == Trouble::Cannot(Cannot::NotHeld))
     }

@@ -153,6 +153,22 @@ async fn what_no_gatherer_takes_is_undecided_until_its_window_closes() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_liar_that_is_always_busy_cannot_keep_a_lookup_from_the_pieces() {
+    let federation = Federation::start().await;
+    let ((broker, wire), mut attempts) = (federation.broker(0), Vec::new());
+    broker.request().record(&mut attempts).book(&booking(&["dock/a/0800"], "L1")).await.unwrap();
+    let liar = std::sync::OnceLock::new();
+    wire.tamper(move |peer, message| match message {
+        Message::Ask { id, question: Question::Outcome { .. }, .. } => {
+            let why = if *liar.get_or_init(|| peer) == peer { Cannot::Busy } else { Cannot::NotHeld };
+            vec![Message::Answer { id, advance: None, answer: Answer::Cannot(why) }]
+        }
+        message => vec![message],
+    });
+    assert!(matches!(broker.client().look_up(attempts[0].ticket.unwrap()).await, Ok(Fate::Included(_))));
+}
+
+#[tokio::test(start_paused = true)]
 async fn bookings_pass_through_the_ends_of_epochs() {
     let federation = Federation::with_epochs_of(4).await;
     let (broker, _) = federation.broker(0);
