@@ -26,8 +26,6 @@ pub struct Settings {
     pub name: String,
     /// Its broker's number.
     pub broker: u32,
-    /// Where it listens for other peers and clients, as `host:port`.
-    pub listen: String,
     /// Where they reach it. If this is changed, the peer tells the registry.
     pub address: Option<String>,
     /// Peers to ask the way, each as `key@host:port`.
@@ -44,6 +42,9 @@ pub struct Settings {
     /// The most disk that its part of the archive may take. What does not fit goes to other peers.
     #[serde(default = "Settings::archive_megabytes")]
     pub archive_megabytes: u32,
+    // This is required and quoted, and stays last, so that a file that was cut short never parses.
+    /// Where it listens for other peers and clients, as `host:port`.
+    pub listen: String,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
