@@ -14,13 +14,13 @@ messages, handshakes and idle connections all count, and a vote must not wait fo
 | --- | --- | --- | --- |
 | rustls over TCP, raw Ed25519 keys | 240 µs | 11 KiB | chosen |
 | quinn | 440 µs | 39 KiB | three times the CPU a byte at MTU 1,500 |
-| iroh | 670 µs | 94 KiB | wanted later, for peers behind NAT |
+| iroh | 670 µs | 94 KiB | used only for [peers behind NAT](nat.md) |
 | libp2p | 800 µs | 64 KiB | |
 
 QUIC would have given us lanes for nothing. On TCP they cost one small file, `frame.rs`: each write carries at most
 64 KiB of each lane, urgent first. A second connection for bulk would have doubled handshakes and memory, and was
 not built. What we give up is that a lost packet of bulk holds up the votes behind it for a round trip.
-`connection.rs` takes any authenticated stream, which is where iroh would join.
+`connection.rs` takes any authenticated stream, which is where iroh joins.
 
 What we have, both ends together: 0.9 to 1.1 ms to make a connection and 21 KiB to keep it; 5.6 to 6.2 µs for each
 300-byte message at 30,000 a second; 0.9 to 1.5 ns a byte of bulk.

@@ -12,6 +12,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Parser;
 
 const VECTORS: &str = "HARBORLINE_LOG_VECTORS";
+const NETWORKS: &str = "HARBORLINE_TEST_NETWORKS";
 
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
@@ -52,6 +53,10 @@ fn test(skip_nothing: bool) -> Result<()> {
             "the Merkle log's outside test cases, since {VECTORS} does not name the folder that holds them"
         ));
     }
+    let has_networks = can_make_networks();
+    if !has_networks {
+        skipped.push("the federation behind NAT, for lack of root, iproute2 or nftables".into());
+    }
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("..").canonicalize()?;
     let mut steps = Vec::from(STEPS.map(|(name, arguments)| (name, cargo(arguments))));
     steps.extend(outside::steps(&root, &mut skipped));
@@ -66,6 +71,7 @@ fn test(skip_nothing: bool) -> Result<()> {
         let start = Instant::now();
         command.current_dir(&root).env_remove(VECTORS).envs(vectors.iter().map(|dir| (VECTORS, dir)));
         command.envs(skip_nothing.then_some(("HARBORLINE_TEST_SLOW_EXAMPLES", "1")));
+        command.env_remove(NETWORKS).envs(has_networks.then_some((NETWORKS, "1")));
         let status = command.status().with_context(|| format!("cannot run {command:?}"))?;
         ensure!(status.success(), "failed: {name} ({command:?})");
         report.push(format!("passed: {name}, in {} s", start.elapsed().as_secs()));
@@ -73,6 +79,14 @@ fn test(skip_nothing: bool) -> Result<()> {
     report.extend(skipped.iter().map(|what| format!("SKIPPED: {what}")));
     println!("\n{}", report.join("\n"));
     Ok(())
+}
+
+/// Where the system lets any user be root in namespaces of their own, that will do.
+fn can_make_networks() -> bool {
+    let trial = "PATH=$PATH:/usr/sbin; ip link add type veth && nft add table ip trial";
+    let ran =
+        Command::new("unshare").args(["--map-root-user", "--net", "--mount", "sh", "-c", trial]).output();
+    ran.is_ok_and(|ran| ran.status.success())
 }
 
 fn cargo(arguments: &str) -> Command {

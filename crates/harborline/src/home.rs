@@ -26,8 +26,12 @@ pub struct Settings {
     pub name: String,
     /// Its broker's number.
     pub broker: u32,
-    /// Where they reach it. If this is changed, the peer tells the registry.
+    /// Where they reach it, as `host:port`, or as `via/` and its relays if it is behind NAT. If this is changed, the
+    /// peer tells the registry.
     pub address: Option<String>,
+    /// Whether it relays for peers behind NAT.
+    #[serde(default)]
+    pub relay: bool,
     /// Peers to ask the way, each as `key@host:port`.
     #[serde(default)]
     pub contacts: Vec<String>,
@@ -219,11 +223,17 @@ impl Settings {
     }
 
     pub fn address(&self) -> Result<Option<Address>> {
-        self.address
-            .as_deref()
-            .map(str::parse)
-            .transpose()
-            .context("the address in settings.toml is malformed")
+        let address = self.address.as_deref();
+        let relays = links::relays_of(address.unwrap_or_default());
+        ensure!(
+            !self.relay || address.is_some() && relays.is_empty(),
+            "only a peer that can be dialled can relay: correct `relay` or `address` in settings.toml"
+        );
+        let read = |text: &str| match relays.is_empty() {
+            true => text.parse().ok(),
+            false => links::via(&relays).filter(|address| **address == *text),
+        };
+        address.map(|text| read(text).context("the address in settings.toml is malformed")).transpose()
     }
 
     pub fn contacts(&self) -> Result<Vec<Contact>> {

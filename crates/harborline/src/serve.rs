@@ -11,6 +11,8 @@ use proofs::bls::VotingSecret;
 use proofs::{Genesis, SecretKey};
 use tokio::net::TcpListener;
 use tracing::level_filters::LevelFilter;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
 
 use crate::gateway::Gateway;
 use crate::home::{self, Home, Secrets, Settings};
@@ -86,6 +88,7 @@ async fn serve(
         secret: secret.clone(),
         voting: Some(VotingSecret::from_seed(secrets.voting)),
         listen: settings.listen.clone(),
+        relay: settings.relay,
         data: home.data(),
         threads: settings.threads.get(),
         sent_bytes_per_s: settings
@@ -146,6 +149,9 @@ fn start_log(home: &Home, level: LevelFilter) -> Result<()> {
     let file = opened.with_context(|| format!("cannot write {}", path.display()))?;
     // A full disk is reported by `status`, and not once for each line that is lost.
     let log = tracing_subscriber::fmt().log_internal_errors(false).json().flatten_event(true);
-    log.with_max_level(level).with_writer(file).init();
+    // These warn of every caller who goes away.
+    let libraries = if level >= LevelFilter::DEBUG { level } else { LevelFilter::OFF };
+    let wanted = Targets::new().with_default(level).with_targets([("iroh", libraries), ("noq", libraries)]);
+    log.with_max_level(level).with_writer(file).finish().with(wanted).init();
     Ok(())
 }

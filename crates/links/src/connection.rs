@@ -45,8 +45,7 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn attach(shared: Arc<Shared>, key: PeerKey, dialled: bool) -> Self {
-        let line = Line::new(dialled);
+    pub fn attach(shared: Arc<Shared>, key: PeerKey, line: Arc<Line>) -> Self {
         shared.table.lock().attach(key, &line);
         Self { shared, key, line, used: Mutex::new(Instant::now()) }
     }

@@ -11,6 +11,13 @@ pub enum Fault {
     NoAddress,
     #[error("that peer cannot be reached ({0}): check that it is running and that its port is open")]
     Unreachable(String),
+    #[error("that peer is behind NAT, and does not answer through {0}: check that both are running")]
+    NotAtRelay(String),
+    #[error(
+        "that peer does not relay for this federation under that name: it needs `relay = true` in its \
+         settings.toml, and must be named exactly as its `address` is there"
+    )]
+    NoRelay,
     #[error("the link broke ({0})")]
     Broken(String),
     #[error("another peer answers at that address: ask for the current one")]

@@ -1,4 +1,4 @@
-//! Messages between keys, over mutually authenticated TLS 1.3.
+//! Messages between keys, over mutually authenticated TLS 1.3: on TCP, or through iroh to a peer behind NAT.
 //!
 //! A message arrives whole, at most once and from the key that it claims, or not at all. Sending never waits:
 //! what does not fit a queue, or outlives its link, is dropped and counted, and the protocol asks again.
@@ -13,7 +13,9 @@ mod frame;
 mod greeting;
 mod limit;
 mod links;
+mod nat;
 mod queue;
+mod relay;
 mod table;
 mod tcp;
 mod tls;
@@ -24,6 +26,8 @@ use proofs::PeerKey;
 pub use fault::Fault;
 pub use frame::Incoming;
 pub use links::{Config, Links};
+pub use nat::{RELAYS_MAX, relays_of, via};
+pub use relay::check_relay;
 pub use table::Counters;
 pub use tcp::{CannotListen, Listener};
 

@@ -1,6 +1,7 @@
 //! The handle that callers hold, and the tasks behind it that dial, accept and deliver.
 
 use std::collections::VecDeque;
+use std::fmt::Debug;
 use std::net::IpAddr;
 use std::num::NonZero;
 use std::sync::Arc;
@@ -11,6 +12,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use proofs::{Address, Contact, FederationId, PeerKey, SecretKey};
+use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
@@ -21,6 +23,8 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use crate::connection::{Connection, Stream};
 use crate::greeting::Greeting;
 use crate::limit::Limit;
+use crate::nat::{Nat, relays_of};
+use crate::relay::Relay;
 use crate::table::{Line, Table};
 use crate::tls::Tls;
 use crate::{Counters, Event, Fault, Lane, Listener, tcp};
@@ -36,6 +40,10 @@ pub struct Config {
     pub federation: FederationId,
     /// A client has none: its replies come back over the connections that it opens.
     pub listener: Option<Listener>,
+    /// What others are told to dial. If that names relays, it waits for calls there.
+    pub address: Option<Address>,
+    /// Whether its listener also relays for peers behind NAT, who must name it by that address.
+    pub relay: bool,
     /// How many keys outside the address book may be connected. One more displaces the quietest.
     pub strangers_max: usize,
     /// How long a link rests after a short write, so that a busy sender's messages share the next.
@@ -50,6 +58,8 @@ impl Config {
             secret,
             federation,
             listener: None,
+            address: None,
+            relay: false,
             strangers_max: 4096,
             rest: Duration::ZERO,
             sent_bytes_per_s: None,
@@ -70,9 +80,11 @@ pub struct Shared {
     pub rest: Duration,
     pub limit: Option<Limit>,
     pub handler: Box<dyn Fn(Event) -> BoxFuture<'static, ()> + Send + Sync>,
+    pub(crate) relay: Option<Relay>,
     own: PeerKey,
     own_ip: Option<IpAddr>,
     tls: Tls,
+    nat: Nat,
     runtime: Handle,
     closed: CancellationToken,
 }
@@ -85,8 +97,8 @@ impl Links {
     {
         let (own, closed) = (config.secret.peer_key(), CancellationToken::new());
         let (news, unread_news) = mpsc::channel(16_384);
-        let local = Line::new(false);
-        let shared = Arc::new(Shared {
+        let local = Line::new(false, false);
+        let shared = Arc::new_cyclic(|shared| Shared {
             table: Mutex::new(Table::new(own, local.clone(), config.strangers_max, news)),
             greeting: Greeting::new(&config.federation),
             rest: config.rest,
@@ -95,13 +107,23 @@ impl Links {
             own,
             own_ip: config.listener.as_ref().map(|listener| listener.address().ip()),
             tls: Tls::new(&config.secret),
+            nat: Nat::new(&config, closed.clone()),
+            relay: Relay::new(&config, shared.clone()),
             runtime: Handle::current(),
             closed: closed.clone(),
         });
         shared.spawn(shared.clone().deliver_news(unread_news));
         shared.spawn(shared.clone().deliver_own_mail(local));
         if let Some(listener) = config.listener {
+            if let Some(relay) = &shared.relay {
+                shared.runtime.spawn(relay.run(listener.address(), closed.clone()));
+            }
             shared.spawn(shared.clone().accept(listener.into_async()));
+        }
+        if shared.nat.is_behind() {
+            shared.spawn(shared.clone().accept_through_relays());
+            let waiting = shared.clone();
+            shared.spawn(async move { waiting.nat.stay_at_a_relay().await });
         }
         Self { shared, _open: Arc::new(closed.drop_guard()) }
     }
@@ -188,7 +210,7 @@ impl Shared {
                 }
                 let Some(address) = shared.table.lock().next_dial(&key, !pause.is_zero()) else { return };
                 match in_time(shared.call(key, &address)).await {
-                    Ok(stream) => return shared.carry(key, stream, true),
+                    Ok(()) => return,
                     Err(fault) => shared.table.lock().dial_failed(&key, fault),
                 }
                 pause = (2 * pause).clamp(PAUSE_MIN, PAUSE_MAX);
@@ -196,62 +218,116 @@ impl Shared {
         });
     }
 
-    async fn call(&self, key: PeerKey, address: &Address) -> Result<Stream, Fault> {
-        let socket = tcp::connect(&address.to_string(), self.own_ip).await?;
-        let (answered, mut stream) = self.tls.connect(socket).await?;
-        if answered != key {
-            return Err(Fault::WrongKey);
-        }
+    async fn call(self: &Arc<Self>, key: PeerKey, address: &Address) -> Result<(), Fault> {
+        let relays = relays_of(address);
+        let mut stream = if relays.is_empty() {
+            let socket = tcp::connect(address, self.own_ip).await?;
+            let (answered, stream) = self.tls.connect(socket).await?;
+            if answered != key {
+                return Err(Fault::WrongKey);
+            }
+            stream
+        } else {
+            // Boxed, so that other calls do not carry its size.
+            self.nat.call(key, &relays).boxed().await?
+        };
         self.greeting.say(&mut stream).await?;
         self.greeting.expect(&mut stream).await?;
-        Ok(stream)
+        self.carry(key, stream, Line::new(true, !relays.is_empty()));
+        Ok(())
     }
 
     async fn accept(self: Arc<Self>, listener: TcpListener) {
-        let mut handshakes = VecDeque::<AbortHandle>::new();
+        let mut handshakes = VecDeque::new();
         loop {
-            let (socket, caller) = match listener.accept().await {
-                Ok(accepted) => accepted,
+            match listener.accept().await {
+                Ok((socket, caller)) => self.admit(&mut handshakes, caller, self.clone().answer(socket)),
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
                     sleep(PAUSE_MAX / 10).await;
-                    continue;
                 }
-            };
-            handshakes.retain(|handshake| !handshake.is_finished());
-            // The oldest gives way, so callers that never finish cannot keep the port to themselves.
-            if handshakes.len() == HANDSHAKES_MAX {
-                handshakes.pop_front().inspect(AbortHandle::abort);
             }
-            let shared = self.clone();
-            handshakes.push_back(self.spawn(async move {
-                match in_time(shared.answer(socket)).await {
-                    Ok((key, stream)) => shared.carry(key, stream, false),
-                    Err(fault) => tracing::debug!(%caller, %fault, "turned a caller away"),
-                }
-            }));
         }
     }
 
-    async fn answer(&self, socket: TcpStream) -> Result<(PeerKey, Stream), Fault> {
-        let (key, mut stream) = self.tls.accept(tcp::tuned(socket)?).await?;
+    async fn accept_through_relays(self: Arc<Self>) {
+        let mut handshakes = VecDeque::new();
+        loop {
+            match self.nat.next_caller().await {
+                Ok(Some(caller)) => self.admit(
+                    &mut handshakes,
+                    caller.remote_addr(),
+                    self.clone().answer_through_relay(caller),
+                ),
+                Ok(None) => return,
+                Err(fault) => {
+                    tracing::warn!(%fault, "cannot wait for calls through a relay");
+                    sleep(PAUSE_MAX).await;
+                }
+            }
+        }
+    }
+
+    fn admit(
+        &self,
+        handshakes: &mut VecDeque<AbortHandle>,
+        caller: impl Debug + Send + 'static,
+        handshake: impl Future<Output = Result<(), Fault>> + Send + 'static,
+    ) {
+        handshakes.retain(|handshake| !handshake.is_finished());
+        // The oldest gives way, so callers that never finish cannot keep the port to themselves.
+        if handshakes.len() == HANDSHAKES_MAX {
+            handshakes.pop_front().inspect(AbortHandle::abort);
+        }
+        handshakes.push_back(self.spawn(async move {
+            if let Err(fault) = in_time(handshake).await {
+                tracing::debug!(?caller, %fault, "turned a caller away");
+            }
+        }));
+    }
+
+    async fn answer(self: Arc<Self>, socket: TcpStream) -> Result<(), Fault> {
+        let socket = tcp::tuned(socket)?;
+        if let Some(relay) = &self.relay
+            && Relay::is_wanted_by(&socket).await
+        {
+            return relay.serve(socket).await;
+        }
+        let (key, stream) = self.tls.accept(socket).await?;
+        self.welcome(key, stream, false).await
+    }
+
+    async fn answer_through_relay(self: Arc<Self>, caller: iroh::endpoint::Incoming) -> Result<(), Fault> {
+        let (key, stream) = Nat::answer(caller).await?;
+        self.welcome(key, stream, true).await?;
+        // A caller that can be dialled is called back, since TCP is cheaper and outlives any relay.
+        let address = self.table.lock().address_of(&key);
+        if let Some(address) = address.filter(|address| relays_of(address).is_empty()) {
+            _ = self.call(key, &address).await;
+        }
+        Ok(())
+    }
+
+    async fn welcome(self: &Arc<Self>, key: PeerKey, mut stream: Stream, relayed: bool) -> Result<(), Fault> {
         if key == self.own {
             return Err(Fault::Misbehaved("it has this peer's own key"));
         }
         if let Err(fault) = self.greeting.expect(&mut stream).await {
             // From this the caller learns why.
             self.greeting.say(&mut stream).await?;
+            stream.shutdown().await?;
             return Err(fault);
         }
-        Ok((key, stream))
+        self.carry(key, stream, Line::new(false, relayed));
+        Ok(())
     }
 
-    fn carry(self: &Arc<Self>, key: PeerKey, stream: Stream, dialled: bool) {
-        self.spawn(Connection::attach(self.clone(), key, dialled).run(stream));
+    fn carry(self: &Arc<Self>, key: PeerKey, stream: Stream, line: Arc<Line>) {
+        self.spawn(Connection::attach(self.clone(), key, line).run(stream));
     }
 }
 
-async fn in_time<T>(handshake: impl Future<Output = Result<T, Fault>>) -> Result<T, Fault> {
+pub async fn in_time<T>(handshake: impl Future<Output = Result<T, Fault>>) -> Result<T, Fault> {
     let ended = timeout(HANDSHAKE_TIME_MAX, handshake).await;
     ended.unwrap_or_else(|_| Err(Fault::Unreachable("it did not finish its handshake".into())))
 }

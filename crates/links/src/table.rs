@@ -1,8 +1,8 @@
 //! Who is linked, by which connection, and what waits to be sent to them.
 //!
 //! Each key has at most one current connection, and only that one takes messages from its queues. When two
-//! peers dial each other at once, both keep the connection that the lower key dialled. The other is retired:
-//! it finishes what it has begun and reads to its end, so nothing is lost.
+//! peers dial each other at once, both keep the connection that needed no relay, or else the one that the lower key
+//! dialled. The other is retired: it finishes what it has begun and reads to its end, so nothing is lost.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -34,6 +34,8 @@ pub struct Counters {
 /// The table's hold on one connection.
 pub struct Line {
     pub dialled: bool,
+    /// Whether it was made through a relay.
+    pub relayed: bool,
     pub opened: Instant,
     /// Wakes its writer.
     pub wake: Notify,
@@ -43,9 +45,9 @@ pub struct Line {
 }
 
 impl Line {
-    pub fn new(dialled: bool) -> Arc<Self> {
+    pub fn new(dialled: bool, relayed: bool) -> Arc<Self> {
         let (wake, doubted, cut) = Default::default();
-        Arc::new(Self { dialled, opened: Instant::now(), wake, doubted, cut })
+        Arc::new(Self { dialled, relayed, opened: Instant::now(), wake, doubted, cut })
     }
 }
 
@@ -113,6 +115,10 @@ impl Table {
             self.strangers -= 1;
         }
         self.book.insert(contact.key, contact.address);
+    }
+
+    pub fn address_of(&self, key: &PeerKey) -> Option<Address> {
+        self.book.get(key).cloned()
     }
 
     pub fn is_up(&self, key: &PeerKey) -> bool {
@@ -190,7 +196,9 @@ impl Table {
         link.dialling &= !line.dialled;
         match link.current.replace(line.clone()) {
             Some(old) if old.dialled != line.dialled && line.opened - old.opened < HANDSHAKE_TIME_MAX => {
-                if line.dialled == (self.own < key) {
+                let is_better =
+                    if line.relayed == old.relayed { line.dialled == (self.own < key) } else { old.relayed };
+                if is_better {
                     link.retire(old);
                 } else {
                     old.doubted.store(true, Ordering::Relaxed);

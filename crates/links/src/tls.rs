@@ -4,10 +4,11 @@
 
 use std::sync::Arc;
 
+use iroh::tls::CaTlsConfig;
 use proofs::{PeerKey, SecretKey};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
-use rustls::crypto::{WebPkiSupportedAlgorithms, ring, verify_tls13_signature_with_raw_key};
+use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, ring, verify_tls13_signature_with_raw_key};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
@@ -33,24 +34,47 @@ pub struct Tls {
     acceptor: TlsAcceptor,
 }
 
+pub fn provider() -> Arc<CryptoProvider> {
+    #[allow(
+        deprecated,
+        reason = "it has no post-quantum exchange, but nor do the signatures that it carries"
+    )]
+    let mut provider = ring::default_provider();
+    provider.cipher_suites = vec![
+        ring::cipher_suite::TLS13_AES_128_GCM_SHA256,
+        ring::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
+    ];
+    // Left to itself the library offers P-384 first, which costs several times the rest of a handshake.
+    provider.kx_groups = vec![ring::kx_group::X25519];
+    Arc::new(provider)
+}
+
+fn certified(secret: &SecretKey) -> Arc<CertifiedKey> {
+    let signer = ring::sign::any_eddsa_type(&[SECRET_PREFIX, &secret.seed()[..]].concat().into());
+    let public = [PUBLIC_PREFIX, &secret.peer_key().0].concat().into();
+    Arc::new(CertifiedKey::new(vec![public], signer.expect("any seed is a key")))
+}
+
+/// A relay's end, when it tells a caller its address. It asks for no key.
+pub fn open_server(secret: &SecretKey) -> ServerConfig {
+    ServerConfig::builder_with_provider(provider())
+        .with_protocol_versions(&[&rustls::version::TLS13])
+        .expect("the ciphers are those of TLS 1.3")
+        .with_no_client_auth()
+        .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(certified(secret))))
+}
+
+/// The caller's end of that. A false answer costs only a direct path, so any key will do.
+pub fn any_relay() -> CaTlsConfig {
+    CaTlsConfig::custom_server_cert_verifier(Arc::new(|provider| {
+        Ok(Arc::new(AnyKey(provider.signature_verification_algorithms)))
+    }))
+}
+
 impl Tls {
     pub fn new(secret: &SecretKey) -> Self {
-        #[allow(
-            deprecated,
-            reason = "it has no post-quantum exchange, but nor do the signatures that it carries"
-        )]
-        let mut provider = ring::default_provider();
-        provider.cipher_suites = vec![
-            ring::cipher_suite::TLS13_AES_128_GCM_SHA256,
-            ring::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
-        ];
-        // Left to itself the library offers P-384 first, which costs several times the rest of a handshake.
-        provider.kx_groups = vec![ring::kx_group::X25519];
-        let provider = Arc::new(provider);
+        let (provider, own) = (provider(), certified(secret));
         let any_key = Arc::new(AnyKey(provider.signature_verification_algorithms));
-        let signer = ring::sign::any_eddsa_type(&[SECRET_PREFIX, &secret.seed()[..]].concat().into());
-        let public = [PUBLIC_PREFIX, &secret.peer_key().0].concat().into();
-        let own = Arc::new(CertifiedKey::new(vec![public], signer.expect("any seed is a key")));
 
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])

@@ -4,7 +4,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::{SinkExt, StreamExt};
 use harborline_links::*;
+use iroh_relay::client::{Client, ClientBuilder};
+use iroh_relay::protos::relay::{ClientToRelayMsg, RelayToClientMsg};
 use proofs::{Contact, FederationId, Hash, PeerKey, SecretKey};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -41,7 +44,8 @@ async fn until(mut holds: impl FnMut() -> bool) {
 
 impl End {
     fn start(config: Config) -> Self {
-        let address = config.listener.as_ref().map(|listener| listener.address().to_string());
+        let listens = config.listener.as_ref().map(|listener| listener.address().to_string());
+        let address = config.address.as_deref().map(str::to_owned).or(listens);
         let (heard, events) = mpsc::channel(8);
         let links = Links::start(config, move |event| {
             let heard = heard.clone();
@@ -302,4 +306,136 @@ async fn a_limit_is_shared_by_all_connections() {
     }
     // A busy machine can only make this longer.
     assert!(began.elapsed() >= Duration::from_millis(750));
+}
+
+fn relaying(seed: u8) -> Config {
+    let config = listening(seed);
+    let address = config.listener.as_ref().unwrap().address().to_string().parse().ok();
+    Config { address, relay: true, ..config }
+}
+
+fn behind(relays: &[&End], seed: u8) -> Config {
+    let relays: Vec<_> = relays.iter().map(|relay| relay.address.as_ref().unwrap()).collect();
+    Config { address: via(&relays), ..config(seed) }
+}
+
+impl End {
+    /// The other may not have got to its relay yet.
+    async fn reach(&self, other: &End) {
+        until(|| {
+            self.links.dial(&other.key);
+            self.links.is_up(&other.key)
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn a_peer_with_no_port_is_called_through_its_relay_by_the_same_key() {
+    let relay = End::start(relaying(1));
+    let mut hidden = End::start(behind(&[&relay], 2));
+    let mut client = End::start(config(3)).knowing(&hidden);
+    client.reach(&hidden).await;
+    (0..3_000).for_each(|number| client.send(&hidden, format!("{number}")));
+    for number in 0..3_000 {
+        assert_eq!(hidden.hear(client.key).await, format!("{number}"));
+    }
+    let bulk = Bytes::from_iter((0..3_000_000u32).map(|number| (number % 251) as u8));
+    hidden.links.send(&client.key, Lane::Bulk, bulk.clone());
+    assert!(client.hear(hidden.key).await == bulk);
+
+    hidden.links.close();
+    assert!(matches!(client.down().await, (_, Fault::Broken(_))));
+    client.links.dial(&hidden.key);
+    assert_eq!(client.down().await, (hidden.key, Fault::NotAtRelay(relay.address.unwrap())));
+}
+
+#[tokio::test]
+async fn a_caller_that_can_be_dialled_is_called_back_and_nothing_is_lost_in_the_change() {
+    let relay = End::start(relaying(1));
+    for (hidden, open) in [(2, 3), (3, 2)] {
+        let open = End::start(listening(open));
+        let mut hidden = End::start(behind(&[&relay], hidden)).knowing(&open);
+        open.links.learn(hidden.contact());
+        open.reach(&hidden).await;
+        let mut unheard: Vec<_> = (0..1_000).map(|number| Bytes::from(format!("{number}"))).collect();
+        unheard.iter().for_each(|message| open.send(&hidden, message.clone()));
+        while !unheard.is_empty() {
+            let heard = hidden.hear(open.key).await;
+            unheard.remove(unheard.iter().position(|message| *message == heard).unwrap());
+        }
+        let is_changed =
+            |end: &End| (end.links.counters().handshakes, end.links.counters().connections) == (2, 1);
+        until(|| is_changed(&open) && is_changed(&hidden)).await;
+    }
+}
+
+#[tokio::test]
+async fn a_peer_goes_on_to_another_relay_when_its_own_is_down() {
+    let (first, second) = (End::start(relaying(1)), relaying(2));
+    let second_address = second.address.clone().unwrap();
+    drop(second);
+    let address = via(&[first.address.as_deref().unwrap(), &second_address]);
+    let hidden = End::start(Config { address, ..config(3) });
+    End::start(config(4)).knowing(&hidden).reach(&hidden).await;
+    first.links.close();
+    let listener = Listener::bind(&second_address).ok();
+    let _second = End::start(Config { listener, address: Some(second_address), relay: true, ..config(2) });
+    End::start(config(5)).knowing(&hidden).reach(&hidden).await;
+}
+
+#[tokio::test]
+async fn a_relay_serves_only_its_own_federation_under_its_own_name() {
+    let (relay, plain) = (End::start(relaying(1)), End::start(listening(2)));
+    let (address, own) = (relay.address.as_ref().unwrap(), FederationId(Hash::ZERO));
+    assert_eq!(check_relay(address, &own).await, Ok(()));
+    assert_eq!(check_relay(address, &FederationId(Hash([1; 32]))).await, Err(Fault::NoRelay));
+    assert_eq!(check_relay(&address.replace("127.0.0.1", "localhost"), &own).await, Err(Fault::NoRelay));
+    assert_eq!(check_relay(plain.address.as_ref().unwrap(), &own).await, Err(Fault::NoRelay));
+    End::start(config(3)).knowing(&relay).reach(&relay).await;
+}
+
+/// Answers the relay's challenge as `seed`'s key, and makes no claim.
+async fn call_at(relay: &End, seed: u8) -> Option<Client> {
+    let url = format!("http://{}/?federation={}", relay.address.as_ref().unwrap(), Hash::ZERO);
+    let (url, secret) = (url.parse::<iroh::RelayUrl>().unwrap(), iroh::SecretKey::from_bytes(&[seed; 32]));
+    let tls = iroh::tls::CaTlsConfig::default().client_config(iroh_relay::tls::default_provider()).unwrap();
+    ClientBuilder::new(url, secret, Default::default()).tls_client_config(tls).connect().await.ok()
+}
+
+async fn is_served(caller: &mut Client) -> bool {
+    _ = caller.send(ClientToRelayMsg::Ping([0; 8])).await;
+    while let Some(Ok(message)) = caller.next().await {
+        if matches!(message, RelayToClientMsg::Pong(_)) {
+            return true;
+        }
+    }
+    false
+}
+
+#[tokio::test]
+async fn a_borrowed_answer_to_a_challenge_does_not_take_a_peers_place_at_its_relay() {
+    let relay = End::start(relaying(1));
+    let mut thief = call_at(&relay, 2).await.unwrap();
+    assert!(is_served(&mut thief).await);
+    let hidden = End::start(behind(&[&relay], 2));
+    timeout(PATIENCE, async { while is_served(&mut thief).await {} }).await.unwrap();
+    assert!(call_at(&relay, 2).await.is_none());
+    End::start(config(3)).knowing(&hidden).reach(&hidden).await;
+}
+
+#[tokio::test]
+async fn one_stranger_too_many_displaces_the_oldest_from_a_relay_but_never_a_peer() {
+    let relay = End::start(Config { strangers_max: 2, ..relaying(1) });
+    relay.links.learn(End::start(listening(2)).contact());
+    let mut callers = Vec::new();
+    for seed in 2..6 {
+        let mut caller = call_at(&relay, seed).await.unwrap();
+        assert!(is_served(&mut caller).await);
+        callers.push(caller);
+    }
+    timeout(PATIENCE, async { while is_served(&mut callers[1]).await {} }).await.unwrap();
+    for kept in [0, 2, 3] {
+        assert!(is_served(&mut callers[kept]).await);
+    }
 }

@@ -39,6 +39,8 @@ pub struct Config {
     pub voting: Option<VotingSecret>,
     /// As `host:port`.
     pub listen: String,
+    /// Whether that port also relays for peers behind NAT.
+    pub relay: bool,
     /// The folder for all that the peer stores. It is made if it is missing.
     pub data: PathBuf,
     /// About how many cores the peer may keep busy.

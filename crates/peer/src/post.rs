@@ -65,7 +65,7 @@ impl Post {
             Event::Up(_) | Event::Down(_, Fault::Idle) => {}
             Event::Down(peer, _) if !post.links.knows(&peer) => {}
             Event::Down(peer, fault) => {
-                if !matches!(fault, Fault::Unreachable(_) | Fault::Broken(_)) {
+                if !matches!(fault, Fault::Unreachable(_) | Fault::NotAtRelay(_) | Fault::Broken(_)) {
                     tracing::warn!(?peer, "{fault}");
                 }
                 post.has_met_another.fetch_or(fault == Fault::OtherFederation, Ordering::Relaxed);

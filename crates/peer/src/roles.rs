@@ -96,6 +96,8 @@ impl Roles {
         };
         let links = links::Config {
             listener,
+            address: config.options.address.clone(),
+            relay: config.relay,
             sent_bytes_per_s: config.sent_bytes_per_s,
             ..links::Config::new(config.secret.clone(), genesis.id())
         };

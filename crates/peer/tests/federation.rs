@@ -74,6 +74,7 @@ impl Federation {
             secret,
             voting: Some(voting),
             listen: self.addresses[number].clone(),
+            relay: false,
             data: self.data(number),
             threads: 1 + number,
             sent_bytes_per_s: None,

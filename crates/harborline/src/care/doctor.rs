@@ -31,8 +31,9 @@ struct Finding {
 pub async fn run(home: &Home, json: bool) -> ExitCode {
     let mut found = vec![("folder", folder(home)), ("disk", disk(home))];
     if found[0].1.is_ok() {
-        let (port, others, clock) = tokio::join!(port(home), others(home), clock(home));
+        let (port, others, clock, relays) = tokio::join!(port(home), others(home), clock(home), relays(home));
         found.extend([("peer", peer(home).await), ("port", port), ("others", others), ("clock", clock)]);
+        found.extend(relays.transpose().map(|relays| ("relays", relays)));
     }
     let finding = |(check, found): (_, Result<String>)| Finding {
         check,
@@ -94,14 +95,34 @@ async fn port(home: &Home) -> Result<String> {
     let Some(own) = home.contact()? else { return Ok("it has no address, so no one dials it".into()) };
     if let Some(Err(fault)) = dial(home::read_front(home.dir())?.id(), std::slice::from_ref(&own)).await.pop()
     {
+        ensure!(links::relays_of(&own.address).is_empty(), "others cannot call it: {fault}");
         bail!(
             "others are told to dial {}, but {fault}. It listens on {}: open or forward that port, or correct `address` \
-             in settings.toml",
+             in settings.toml. Behind NAT, that is `via/` and the address of a peer that relays",
             own.address,
             settings.listen
         );
     }
     Ok(format!("it answers at {}, at least from this machine", own.address))
+}
+
+/// Tries those that it is reached through, or its own. `None` if it has neither.
+async fn relays(home: &Home) -> Result<Option<String>> {
+    let (settings, federation) = (home.settings()?, home::read_front(home.dir())?.id());
+    let address = settings.address.as_deref().unwrap_or_default();
+    let is_relaying = settings.relay && home::lock_holder(home.dir()).is_some();
+    let relays = if is_relaying { vec![address] } else { links::relays_of(address) };
+    for relay in &relays {
+        links::check_relay(relay, &federation).await.with_context(|| format!("cannot use {relay}"))?;
+    }
+    Ok(match relays[..] {
+        [] => None,
+        [own] if is_relaying => Some(format!("it relays at {own}, at least for this machine")),
+        [only] => {
+            Some(format!("{only} relays for it. While that is down, no one can call it: name a second"))
+        }
+        _ => Some(format!("{} relay for it", relays.join(" and "))),
+    })
 }
 
 async fn others(home: &Home) -> Result<String> {

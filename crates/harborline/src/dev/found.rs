@@ -112,6 +112,7 @@ pub fn found(args: &Args, dir: &Path, claims: &mut Claims) -> Result<()> {
             name: format!("p{number}"),
             broker: number % brokers,
             address: Some(format!("{host}:{}", link_ports[nth])),
+            relay: false,
             contacts: Vec::new(),
             listen: format!("{interface}:{}", link_ports[nth]),
             http_port: http_ports[nth],

@@ -67,6 +67,7 @@ pub struct Found {
 struct Card {
     broker: Broker,
     peer: Peer,
+    relay: bool,
 }
 
 fn stake(text: &str) -> Result<(String, u32)> {
@@ -98,7 +99,23 @@ pub fn make(args: &Args) -> Result<()> {
         may_write: true,
         voter: Some(Voter::of(&VotingSecret::from_seed(secrets.voting))),
     };
-    say!("{}", code::write(&Card { broker: keys.card(args.broker.clone()), peer }));
+    say!("{}", code::write(&Card { broker: keys.card(args.broker.clone()), peer, relay: settings.relay }));
+    Ok(())
+}
+
+/// A founder that no one can call would be found out only once all had signed.
+fn check_relays(cards: &[Card]) -> Result<()> {
+    for Card { peer, .. } in cards {
+        for relay in links::relays_of(peer.address.as_deref().unwrap_or_default()) {
+            ensure!(
+                cards.iter().any(|card| card.relay && card.peer.address.as_deref() == Some(relay)),
+                "{} is to be reached through {1}, but no card was made with `--address {1} --relay`. Correct `address` \
+                 or `relay` in the settings.toml that is wrong, and print that card again",
+                peer.name.escape_debug(),
+                relay.escape_debug()
+            );
+        }
+    }
     Ok(())
 }
 
@@ -108,10 +125,11 @@ pub fn found(args: &Found) -> Result<()> {
             .with_context(|| format!("cannot use {}", path.display()))
     };
     let mut cards: Vec<_> = args.cards.iter().map(read).collect::<Result<_>>()?;
+    check_relays(&cards)?;
     cards.sort_by_key(|card| (card.broker.name.clone(), card.peer.key));
     // A broker with several peers sends a card for each.
     let (mut brokers, mut peers) = (Vec::<Broker>::new(), Vec::new());
-    for Card { broker, peer } in cards {
+    for Card { broker, peer, .. } in cards {
         let broker = Broker { stake: 1, ..broker };
         if brokers.last() != Some(&broker) {
             ensure!(

@@ -1,5 +1,6 @@
 //! Making a new peer's folder, and getting it enrolled. If that is interrupted, the same command goes on with it.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -10,7 +11,7 @@ use client::{Client, Error};
 use links::{Event, Lane, Links};
 use proofs::bls::VotingSecret;
 use proofs::registry::{Action, Card, Name, Refusal, Topic, Voter};
-use proofs::{Address, BrokerId, CertifiedHeader, Contact, Genesis, Height, SecretKey, codec};
+use proofs::{Address, BrokerId, CertifiedHeader, Contact, FederationId, Genesis, Height, SecretKey, codec};
 use protocol::message::{Advance, Answer, AskId, Message, Question};
 use tokio::sync::mpsc;
 
@@ -23,7 +24,9 @@ const FETCH_TIME_MAX: Duration = Duration::from_secs(5);
 /// Join a federation with an invitation, and run the new peer
 #[derive(Debug, clap::Args)]
 #[command(
-    after_help = "Example:\n  harborline join \"$CODE\" --dir ~/peer --name ann-laptop --listen 0.0.0.0:7400 --address ann.example:7400"
+    after_help = "Given no address, it takes itself to be behind NAT, and finds relays among the code's peers.\n\n\
+    Examples:\n  harborline join \"$CODE\" --dir ~/peer --name ann-laptop\n  \
+    harborline join \"$CODE\" --dir ~/peer --name acme-depot --listen 0.0.0.0:7400 --address depot.example:7400"
 )]
 pub struct Args {
     /// As `harborline invite` printed it
@@ -64,6 +67,12 @@ pub struct Newcomer {
     /// Where they reach it, as HOST:PORT [default: where it listens]
     #[arg(long)]
     address: Option<Address>,
+    /// It is behind NAT, and is reached through these peers, which were made with --relay. Name two if you can
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', conflicts_with_all = ["address", "relay"])]
+    via: Vec<String>,
+    /// Relay for peers behind NAT. Open its port for UDP as well as TCP
+    #[arg(long, requires = "listen")]
+    relay: bool,
 }
 
 impl Newcomer {
@@ -75,15 +84,22 @@ impl Newcomer {
         );
         let ports = crate::dev::Claims::default().choose(2, 0..0)?;
         let listen = self.listen.unwrap_or(([127, 0, 0, 1], ports[0]).into());
+        let via = || {
+            let most = links::RELAYS_MAX;
+            links::via(&self.via)
+                .with_context(|| format!("--via takes up to {most} relays, each as HOST:PORT"))
+        };
+        let address = if self.via.is_empty() { self.address.clone() } else { Some(via()?) };
         ensure!(
-            self.address.is_some() || !listen.ip().is_unspecified(),
-            "others cannot dial {listen}: give --address too"
+            address.is_some() || !listen.ip().is_unspecified(),
+            "others cannot dial {listen}: give --address too, or --via if it is behind NAT"
         );
         Ok(Settings {
             name: self.name.to_string(),
             broker: broker.0,
             listen: listen.to_string(),
-            address: Some(self.address.as_ref().map_or(listen.to_string(), Address::to_string)),
+            address: Some(address.as_ref().map_or(listen.to_string(), Address::to_string)),
+            relay: self.relay,
             contacts: contacts.iter().map(Contact::to_string).collect(),
             http_port: ports[1],
             threads: std::thread::available_parallelism()?,
@@ -92,19 +108,57 @@ impl Newcomer {
             archive_megabytes: Settings::archive_megabytes(),
         })
     }
+
+    /// Tries the relays that it was given. If it was told nothing of where it is, it finds some among `contacts`.
+    async fn settle_relays(&mut self, federation: FederationId, contacts: &[Contact]) -> Result<()> {
+        for relay in &self.via {
+            let checked = links::check_relay(relay, &federation).await;
+            checked.with_context(|| format!("nothing changed: cannot use {relay} as a relay"))?;
+        }
+        let is_local = |contact: &Contact| {
+            let address = contact.address.parse::<SocketAddr>();
+            address.map_or(contact.address.starts_with("localhost:"), |address| address.ip().is_loopback())
+        };
+        if !self.via.is_empty()
+            || self.listen.is_some()
+            || self.address.is_some()
+            || contacts.iter().all(is_local)
+        {
+            return Ok(());
+        }
+        let hosts = contacts.iter().flat_map(|contact| match links::relays_of(&contact.address) {
+            relays if relays.is_empty() => vec![&*contact.address],
+            relays => relays,
+        });
+        let check = async |host| links::check_relay(host, &federation).await.ok().map(|()| host.to_owned());
+        let found = futures::future::join_all(hosts.collect::<BTreeSet<_>>().into_iter().map(check)).await;
+        self.via = found.into_iter().flatten().take(links::RELAYS_MAX).collect();
+        ensure!(
+            !self.via.is_empty(),
+            "nothing changed: none of the peers that it was told of answers as a relay. Name one with --via, or give \
+             --listen and --address if this machine can be dialled"
+        );
+        Ok(())
+    }
 }
 
-pub async fn run(args: Args) -> Result<()> {
+pub async fn run(mut args: Args) -> Result<()> {
     let (code, home): (Code, _) = (code::read(&args.code)?, Home::at(&args.new.dir));
+    if !home.exists() {
+        args.new.settle_relays(code.federation, &code.contacts).await?;
+    }
     redeem(&code, &home, &args.new.settings(code.invitation.terms.broker, &code.contacts)?).await?;
     say!("enrolled. From now on, start this peer with `harborline peer --dir {}`", home.dir().display());
     let serve = crate::serve::Args::showing_progress(home.dir().into());
     tokio::task::spawn_blocking(move || crate::serve::run(&serve)).await?
 }
 
-pub async fn apply(args: Apply) -> Result<()> {
+pub async fn apply(mut args: Apply) -> Result<()> {
     let (genesis, home) = (Arc::new(home::read_front_of(&args.genesis)?), Home::at(&args.new.dir));
     let contacts = vec![args.contact];
+    if !home.exists() {
+        args.new.settle_relays(genesis.id(), &contacts).await?;
+    }
     let client = Client::connect(client::Config {
         contacts: contacts.clone(),
         ..client::Config::new(genesis.clone())

@@ -46,7 +46,6 @@ fn examples(document: &str) -> String {
 }
 
 fn follow(documents: &[&str]) -> (Ran, tempfile::TempDir) {
-    let dir = tempfile::tempdir().unwrap();
     let mut script =
         documents.iter().map(|document| examples(document)).collect::<String>().replace("/tmp/", "./");
     // Loopback has addresses to spare, so the documents' own ports are free on one of them.
@@ -54,9 +53,13 @@ fn follow(documents: &[&str]) -> (Ran, tempfile::TempDir) {
     if TcpListener::bind((host.as_str(), 0)).is_ok() {
         script = script.replace("127.0.0.1:", &format!("{host}:"));
     }
+    run_script(Command::new("bash"), &script)
+}
+
+fn run_script(mut shell: Command, script: &str) -> (Ran, tempfile::TempDir) {
+    let dir = tempfile::tempdir().unwrap();
     let program = Path::new(env!("CARGO_BIN_EXE_harborline")).parent().unwrap();
-    let path = format!("{}:{}", program.display(), std::env::var("PATH").unwrap());
-    let mut shell = Command::new("bash");
+    let path = format!("{}:{}:/usr/sbin", program.display(), std::env::var("PATH").unwrap());
     shell
         .env_clear()
         .env("PATH", path)
@@ -102,6 +105,60 @@ fn four_brokers_found_book_invite_revoke_and_recover_as_the_documents_say() {
         let errors = String::from_utf8_lossy(&checked.stderr);
         assert!(checked.status.success() && !errors.contains("harborline.service"), "{errors}");
     }
+}
+
+/// It takes three of the four to go on, so while either relay is down both peers behind NAT are voting. Then one
+/// of them is given another address by its provider.
+const WITHOUT_EACH_RELAY: &str = r#"
+for firm in acme cargo drays; do harborline doctor --dir $firm; done
+for firm in acme bolt; do
+  kill -KILL $(cat $firm/lock)
+  harborline book dock/NAT/without/$firm "booked without $firm" --dir cargo
+  harborline get dock/NAT/without/$firm --dir drays
+  harborline peer --dir $firm &
+  harborline status --wait 100 --dir $firm
+done
+harborline stop --dir bolt
+ip -n cargo-nat address flush dev outside
+ip -n cargo-nat address add 198.51.100.33/24 dev outside
+harborline book dock/NAT/moved/0800 'booked after a move' --dir cargo
+harborline get dock/NAT/moved/0800 --dir drays
+for home in cargo drays ann; do
+  ip netns exec $home-nat nft list counter ip router strays | grep 'packets 0 '    # it tried no outside service
+done
+"#;
+
+#[test]
+fn the_first_day_works_with_two_brokers_and_the_laptop_behind_nat() {
+    if std::env::var_os("HARBORLINE_TEST_NETWORKS").is_none() {
+        return eprintln!(
+            "skipped: `cargo xtask test` sets HARBORLINE_TEST_NETWORKS where it can make networks"
+        );
+    }
+    let page = fs::read_to_string(root().join(GROUPS[1][0])).unwrap();
+    let real = page.split_once("## On a real network").unwrap().1.split("```").nth(1).unwrap();
+    let start = |line: &str| line.split_whitespace().take(3).collect::<String>();
+    let rehearsal = examples(GROUPS[1][0]);
+    let in_place_of = |line| real.lines().find(|real| start(real) == start(line)).unwrap_or(line);
+    let script = rehearsal.lines().map(in_place_of).collect::<Vec<_>>().join("\n");
+    assert!(!script.contains("127.0.0.1"), "{script}");
+
+    let mut shell = Command::new("unshare");
+    shell.args(["--map-root-user", "--net", "--mount", "bash"]);
+    let (ran, dir) = run_script(shell, &[include_str!("networks.sh"), &script, WITHOUT_EACH_RELAY].concat());
+    for words in [
+        "serving 64 shards",
+        "this signing key may not write",
+        "it relays at acme.example:7400",
+        "it answers at via/acme.example:7400,bolt.example:7400",
+        "booked without acme",
+        "booked without bolt",
+        "booked after a move",
+    ] {
+        ran.says(0, words);
+    }
+    let settings = fs::read_to_string(dir.path().join("ann/settings.toml")).unwrap();
+    assert!(settings.contains("address = \"via/acme.example:7400"), "{settings}");
 }
 
 #[test]

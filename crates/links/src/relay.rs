@@ -1,0 +1,169 @@
+//! A relay for peers behind NAT, on the port that this peer listens on anyway.
+//!
+//! Over TCP it passes packets between keys, and over UDP it tells a caller how its NAT shows it to the world. It
+//! serves whoever names its federation, since clients are in no registry. Of keys outside the address book it
+//! holds a bounded number, and one more displaces the oldest. No one can take the place of a peer that waits here.
+
+use std::net::SocketAddr;
+use std::sync::{Arc, Weak};
+use std::{fmt, future};
+
+use futures::future::BoxFuture;
+use futures::{FutureExt, TryFutureExt};
+use hyper::body::Incoming;
+use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
+use hyper::{Request, Response};
+use hyper_util::rt::TokioIo;
+use iroh::{EndpointId, RelayUrl};
+use iroh_relay::KeyCache;
+use iroh_relay::client::ClientBuilder;
+use iroh_relay::http::RELAY_PROBE_PATH;
+use iroh_relay::server::http_server::{BytesBody, RelayService, RelayServiceWithNotify};
+use iroh_relay::server::streams::MaybeTlsStream;
+use iroh_relay::server::{
+    Access, AccessControl, ClientRequest, ConnectionId, QuicConfig, Server, ServerConfig,
+};
+use parking_lot::Mutex;
+use proofs::{FederationId, Hash, PeerKey, SecretKey, codec};
+use tokio::net::TcpStream;
+use tokio_util::sync::CancellationToken;
+
+use crate::links::{Shared, in_time};
+use crate::{Config, Fault, nat, tcp, tls};
+
+/// The first byte of a TLS handshake, which no HTTP request starts with.
+const TLS_HANDSHAKE: u8 = 22;
+
+/// Whether a peer of this federation could wait for calls at `relay`.
+pub async fn check_relay(relay: &str, federation: &FederationId) -> Result<(), Fault> {
+    let (url, seed) = (nat::url_of(relay, federation)?, rand::random());
+    let client = ClientBuilder::new(url.clone(), iroh::SecretKey::from_bytes(&seed), nat::own_name_servers())
+        .auth_token(claim(&SecretKey::from_seed(seed), &url))
+        .tls_client_config(tls::any_relay().client_config(tls::provider())?);
+    tcp::connect(relay, None).await?;
+    in_time(async { client.connect().await.map(drop).map_err(|_| Fault::NoRelay) }).await
+}
+
+/// A key's word that it waits at this very relay.
+///
+/// The library's challenge does not name the relay. So a lying relay could hand another's challenge to whoever calls
+/// it, take that caller's place at the other, and drop its calls.
+pub(crate) fn claim(secret: &SecretKey, relay: &RelayUrl) -> String {
+    hex::encode(codec::encode(&secret.sign(&claimed(relay))))
+}
+
+fn claimed(relay: &RelayUrl) -> Hash {
+    Hash::of("relay", relay.as_str().as_bytes())
+}
+
+pub(crate) struct Relay {
+    service: RelayService,
+    secret: SecretKey,
+}
+
+impl Relay {
+    /// `None` unless `config` asks for one, and has an address that can be dialled.
+    pub fn new(config: &Config, shared: Weak<Shared>) -> Option<Self> {
+        let url = nat::url_of(config.address.as_ref().filter(|_| config.relay)?, &config.federation).ok()?;
+        let door = Door { shared, url, callers: Mutex::default(), strangers_max: config.strangers_max };
+        let (handlers, headers, metrics) = Default::default();
+        let keys = KeyCache::new(config.strangers_max);
+        let service = RelayService::new(handlers, headers, None, keys, Arc::new(door), metrics);
+        Some(Self { service, secret: config.secret.clone() })
+    }
+
+    /// Answers over UDP until `closed`, and then lets every caller go.
+    pub fn run(&self, port: SocketAddr, closed: CancellationToken) -> impl Future<Output = ()> + use<> {
+        let (mut mirror, mut config) = (QuicConfig::new(port), ServerConfig::default());
+        mirror.server_config = Some(tls::open_server(&self.secret));
+        config.quic = Some(mirror);
+        let service = self.service.clone();
+        async move {
+            let mirror = Server::spawn(config).await;
+            if let Err(error) = &mirror {
+                tracing::warn!(%error, "cannot use UDP at {port}, so peers behind NAT find fewer direct paths");
+            }
+            closed.cancelled().await;
+            service.shutdown().await;
+        }
+    }
+
+    pub async fn is_wanted_by(socket: &TcpStream) -> bool {
+        let mut first = [TLS_HANDSHAKE];
+        socket.peek(&mut first).await.is_ok() && first != [TLS_HANDSHAKE]
+    }
+
+    /// Ends once the caller has been handed to the relay, or has had its answer.
+    pub fn serve(&self, socket: TcpStream) -> BoxFuture<'static, Result<(), Fault>> {
+        let relay = RelayServiceWithNotify::new(self.service.clone(), Arc::default());
+        let route = service_fn(move |request: Request<Incoming>| match request.uri().path() {
+            RELAY_PROBE_PATH => future::ready(Ok(Response::new(Box::new(String::new()) as BytesBody))),
+            _ => relay.call(request),
+        });
+        let socket = TokioIo::new(MaybeTlsStream::Plain(socket));
+        let served = http1::Builder::new().max_buf_size(8 << 10).serve_connection(socket, route);
+        served.with_upgrades().map_err(|why| Fault::Broken(why.to_string())).boxed()
+    }
+}
+
+struct Door {
+    shared: Weak<Shared>,
+    url: RelayUrl,
+    /// Oldest first, and one for each key.
+    callers: Mutex<Vec<Caller>>,
+    strangers_max: usize,
+}
+
+struct Caller {
+    id: EndpointId,
+    connection: ConnectionId,
+    has_claim: bool,
+    is_stranger: bool,
+}
+
+impl Door {
+    fn admit(&self, request: &ClientRequest) -> Option<()> {
+        let (shared, id) = (self.shared.upgrade()?, request.endpoint_id());
+        let (key, claim) = (PeerKey(*id.as_bytes()), request.auth_token());
+        let is_signed = |claim: &String| {
+            let signature = hex::decode(claim).ok().and_then(|bytes| codec::decode(&bytes).ok());
+            signature.is_some_and(|signature| key.signed(&claimed(&self.url), &signature))
+        };
+        if request.uri().query() != self.url.query() || !claim.iter().all(is_signed) {
+            return None;
+        }
+        let (has_claim, is_stranger) = (claim.is_some(), shared.table.lock().budget_of(&key).is_some());
+
+        let mut callers = self.callers.lock();
+        let earlier = callers.iter().position(|caller| caller.id == id);
+        if !has_claim && earlier.is_some_and(|earlier| callers[earlier].has_claim) {
+            return None;
+        }
+        callers.push(Caller { id, connection: request.connection_id(), has_claim, is_stranger });
+        let mut strangers = (0..callers.len()).filter(|at| callers[*at].is_stranger);
+        let is_crowded = strangers.clone().count() > self.strangers_max;
+        let displaced = earlier.or(strangers.next().filter(|_| is_crowded)).map(|at| callers.remove(at));
+        drop(callers);
+        if let Some(Caller { id, connection, .. }) = displaced {
+            shared.relay.as_ref()?.service.clients().disconnect(id, Some(connection));
+        }
+        Some(())
+    }
+}
+
+impl AccessControl for Door {
+    async fn on_connect(&self, request: &ClientRequest) -> Access {
+        self.admit(request).map_or(Access::Deny { reason: None }, |()| Access::Allow)
+    }
+
+    fn on_disconnect(&self, _: EndpointId, ended: ConnectionId) {
+        self.callers.lock().retain(|caller| caller.connection != ended);
+    }
+}
+
+impl fmt::Debug for Door {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.url.fmt(f)
+    }
+}

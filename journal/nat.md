@@ -1,0 +1,69 @@
+# Peers behind NAT
+
+Figures are from the test build, on an Intel Xeon (Emerald Rapids) VM whose load average was 100 to 500 from other
+work. The networks are namespaces with nftables routers, with no delay or loss. No real router was tried.
+
+## The problem
+
+Most laptops cannot be dialled, and every role is dialled: clients call keepers and gatherers, and seats call each other.
+In the prototypes iroh cost 94 KiB a connection against 11, and five to nine times as long as TLS to open 200 and send on
+each. So it is used only where TCP cannot be.
+
+## What we chose
+
+- **The address says it.** `via/acme.example:7400,bolt.example:7400` is an address like any other, so the registry,
+  the rosters, the client and every encoding are as they were. Only `links` reads it.
+- **A relay has no port of its own.** Its peer looks at a caller's first byte, and hands all that is not TLS to the relay.
+  So a relay's name is its peer's address, and `join` finds relays by trying the peers in its code.
+- **TCP wherever one end can be dialled.** A peer behind NAT dials others as before. When one of them calls it through
+  a relay, it calls back, and both keep that connection. Between peers, relays then carry only what passes between two NATs.
+- **Holes are punched** when a relay's UDP port is open. With two ordinary masquerading routers we counted 78 packets
+  going straight from one to the other during five bookings. The test gives one router random ports, so it must be relayed.
+  A client waits at no relay and so never learns its outside address: behind NAT, no packet reached it directly.
+
+## What the library does unless it is told not to
+
+- Its resolver falls back on public name servers, even with its relays and discovery off. The test gives it a dead name
+  server, and counts packets for anywhere else at each router.
+- It looks for a working relay every 20 to 26 s. We have it look each second while it has none.
+- Its relay's challenge does not name the relay. A liar could name its own relay, pass an honest relay's challenge to
+  whoever calls, and take that caller's place there. We first wrote against iroh-relay 1.6, which mends this, and then found
+  that a dependency of its server was not to be had. With 1.4, a peer signs its relay's name itself, and no caller without that
+  can displace it. The signature travels in clear, so whoever can tap the line can still do so.
+
+A relay serves whoever names its federation. That keeps other programs that use iroh away, and no one who tries: clients are
+in no registry, and any peer tells a caller its federation. It holds at most 4,096 strangers, but limits no one's bytes.
+
+## When a relay dies under load
+
+`scripts/nat-faults` offers 500 bookings a second for 75 s to four brokers, two behind NAT. It kills each relay, moves a
+router and kills a peer behind NAT. With one relay dead the log needs both of those peers, and their link to each other.
+
+| a link is dropped after silence of | longest run of seconds with no commit | refused as overloaded | unknown | violations |
+| --- | --- | --- | --- | --- |
+| 8 s, our first guess | 6 | 3,487 | 0 | 0 in 38,243 commits |
+| 4 s | 3 | 0 | 0 | 0 in 41,837 commits |
+
+One run each, and other changes came between them. The price of 4 s is a packet a second on each idle link through iroh.
+
+## What it costs those who do not use it
+
+It should have been nothing. These are idle peers of `dev`, eight samples each, 15 s after they were ready:
+
+| | before | after | with iroh in use |
+| --- | --- | --- | --- |
+| threads; sockets; of those, UDP | 28; 8; 0 | 28; 8; 0 | not compared |
+| private memory | 16.0 to 16.5 MB | 16.8 to 17.2 MB | 17.2 to 17.9 MB |
+| resident, with the program's shared pages | 35.3 to 35.9 MB | 43.4 to 44.0 MB | 50.7 to 52.0 MB |
+
+The last column is four peers in namespaces with two threads each, so it is only a guide. The program's code grew from 25 to
+42 MB and its data by 0.77 MB, which is about what the private memory gained: we take that to be pointers that the loader
+writes. Nothing was added to sending or reading a message.
+
+With no features but `tls-ring` and the relay's `server`, iroh brings 145 crates to the 314 that we had. They took
+555 CPU seconds to compile, 68 of them for iroh itself. `server` cannot be had without a client for Let's Encrypt.
+
+## Not done
+
+A peer leaves a relay that is down, but not one that answers and drops its packets. More than five peers, and a federation
+with liars, have not been run behind NAT.
