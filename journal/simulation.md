@@ -73,7 +73,7 @@ A peer outside the pool has no need to, and did not try until it was drawn. The 
 
 ## Can it fail?
 
-A first trial of 13 planted bugs, each for a minute of the first seeds (32 to 60 of them):
+Sixteen bugs were planted one at a time, each for a minute of the first seeds (32 to 60 of them):
 
 | planted bug | seeds that failed |
 | --- | --- |
@@ -86,6 +86,9 @@ A first trial of 13 planted bugs, each for a minute of the first seeds (32 to 60
 | a read need not show the newest runs | 7 of 34 |
 | an id may be in the log twice | 59 of 60 |
 | the window is one block short | 7 of 38 |
+| a quorum of 100 | 58 of 60 |
+| a vote before its fsync | 60 of 60 |
+| a fold that no seat checks | 6 of 60 |
 | a block may pass over a round that was not skipped | none; now `a_leader_cannot_pass_over_a_notarized_block` |
 | a peer with no journal falls back on it | none; now `a_peer_with_no_journal_never_falls_back_on_it` |
 | a snapshot is not checked | none; now `a_wrong_snapshot_is_not_taken` |
