@@ -5,7 +5,7 @@
 //! its first port, so two that start at the same moment never choose alike and a dead one leaves no claim behind.
 
 use std::collections::BTreeSet;
-use std::net::{Ipv4Addr, TcpListener};
+use std::net::{Ipv4Addr, TcpListener, TcpStream};
 use std::ops::{Range, RangeInclusive};
 
 use anyhow::{Result, bail};
@@ -47,6 +47,18 @@ impl Claims {
             "this machine has only {} free ports outside its ephemeral range: start fewer peers",
             ports.len()
         )
+    }
+
+    /// Chooses ports for a peer that another process will start. No claim outlasts this one, so it leaves a
+    /// closed connection on the first port, which keeps others off its block for a minute.
+    pub fn for_later(count: usize) -> Result<Vec<u16>> {
+        let mut claims = Self::default();
+        let ports = claims.choose(count, 0..0)?;
+        let owner = listen(ports[0])?;
+        let caller = TcpStream::connect(owner.local_addr()?)?;
+        // The end that closes first is the one that lingers.
+        drop((owner.accept()?, caller));
+        Ok(ports)
     }
 
     /// Claims again the blocks of ports that were chosen before.
@@ -94,11 +106,7 @@ mod tests {
 
     #[test]
     fn a_port_that_was_just_in_use_is_left_for_its_owner() {
-        let mut claims = Claims::default();
-        let port = claims.choose(1, 0..0).unwrap()[0];
-        let owner = listen(port).unwrap();
-        let caller = std::net::TcpStream::connect(owner.local_addr().unwrap()).unwrap();
-        drop((owner.accept().unwrap(), owner, caller));
+        let port = Claims::for_later(1).unwrap()[0];
         assert!(!is_unused(port) && listen(port).is_ok());
     }
 }

@@ -82,7 +82,7 @@ impl Newcomer {
             "{} is a test federation's folder: choose another --dir",
             self.dir.display()
         );
-        let ports = crate::dev::Claims::default().choose(2, 0..0)?;
+        let ports = crate::dev::Claims::for_later(2)?;
         let listen = self.listen.unwrap_or(([127, 0, 0, 1], ports[0]).into());
         let via = || {
             let most = links::RELAYS_MAX;
