@@ -83,24 +83,50 @@ pub fn all_signed(claims: &[(PeerKey, Hash, Signature)]) -> bool {
     {
         return true;
     }
+    if has_wide_multiplier() { all_signed_wide(claims) } else { all_signed_narrow(claims) }
+}
+
+/// With AVX-512 IFMA our first library checks a batch in a third of the second's time. Without, it is far slower.
+fn has_wide_multiplier() -> bool {
+    #[cfg(target_arch = "x86_64")]
+    return is_x86_feature_detected!("avx512vl") && is_x86_feature_detected!("avx512ifma");
+    #[cfg(not(target_arch = "x86_64"))]
+    false
+}
+
+/// The weights come from the batch itself, so whoever made it could not know them in advance.
+fn weights(claims: &[(PeerKey, Hash, Signature)]) -> ChaCha12Rng {
+    ChaCha12Rng::from_seed(Hash::of("batch weights", claims).0)
+}
+
+/// Public, like its twin, so that a test on any processor can hold both to the same verdicts.
+#[doc(hidden)]
+pub fn all_signed_wide(claims: &[(PeerKey, Hash, Signature)]) -> bool {
     let all: Vec<_> = claims
         .iter()
         .map(|(key, digest, signature)| (decoded(&key.0), digest, decoded(&signature.0)))
         .collect();
-    // The weights come from the batch itself, so whoever made it could not know them in advance.
-    let weights = &mut ChaCha12Rng::from_seed(Hash::of("batch weights", claims).0);
-    all.is_empty()
-        || VerifyingKey::verify_batch(
-            weights,
-            &all,
-            |_, (public_key, digest, signature)| BatchEntry {
-                namespace: NAMESPACE,
-                message: &digest.0,
-                public_key,
-                signature,
-            },
-            &Sequential,
-        )
+    VerifyingKey::verify_batch(
+        &mut weights(claims),
+        &all,
+        |_, (public_key, digest, signature)| BatchEntry {
+            namespace: NAMESPACE,
+            message: &digest.0,
+            public_key,
+            signature,
+        },
+        &Sequential,
+    )
+}
+
+#[doc(hidden)]
+pub fn all_signed_narrow(claims: &[(PeerKey, Hash, Signature)]) -> bool {
+    let mut verifier = ed25519_zebra::batch::Verifier::new();
+    for (key, digest, signature) in claims {
+        let message = [&[NAMESPACE.len() as u8], NAMESPACE, &digest.0].concat();
+        verifier.queue((key.0.into(), signature.0.into(), &message));
+    }
+    verifier.verify(weights(claims)).is_ok()
 }
 
 impl fmt::Display for PeerKey {

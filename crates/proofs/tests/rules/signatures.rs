@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use fixtures::{Log, damaged, found, secret, settings};
-use harborline_proofs::identity::{Signature, all_signed};
+use harborline_proofs::identity::{Signature, all_signed, all_signed_narrow, all_signed_wide};
 use harborline_proofs::transaction::{BadTransaction, SignedTransaction, Transaction};
 use harborline_proofs::{Hash, PeerKey};
 
@@ -27,8 +27,10 @@ fn is_good(key: [u8; 32], r: &[u8], s: &[u8]) -> bool {
     let (key, signature) = (PeerKey(key), Signature([r, s].concat().try_into().unwrap()));
     let honest = (secret("honest").peer_key(), Hash::ZERO, secret("honest").sign(&Hash::ZERO));
     let alone = key.signed(&Hash::ZERO, &signature);
-    assert_eq!(all_signed(&[(key, Hash::ZERO, signature)]), alone);
-    assert_eq!(all_signed(&[honest, (key, Hash::ZERO, signature), honest]), alone);
+    for check in [all_signed, all_signed_wide, all_signed_narrow] {
+        assert_eq!(check(&[(key, Hash::ZERO, signature)]), alone);
+        assert_eq!(check(&[honest, (key, Hash::ZERO, signature), honest]), alone);
+    }
     alone
 }
 
