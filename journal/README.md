@@ -18,3 +18,19 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [client](client.md) | Trusting no peer, and choosing among them |
 | [definite-answers](definite-answers.md) | "Did it book?" |
 | [workloads](workloads.md), [checker](checker.md) | Making load, and judging what came of it |
+| [races](races.md), [held](held.md) | Offers, fairness and overload; what a held namespace costs |
+
+## The baseline
+
+The tag `baseline` is 5ffd827. Its highest rates with p99 <= 2 s and nothing failed, in 15 s runs of `bookings` on fresh
+federations, on a quiet 32-core AMD EPYC without AVX-512:
+
+| peers | cores, with the load | held | p99 there | did not hold |
+| --- | --- | --- | --- | --- |
+| 4 | 12 | 19,800/s, in four runs of four | 0.38 to 0.41 s | 21,100/s |
+| 16 | 12 | 11,000/s, in four runs of four | 0.52 to 0.82 s | 11,700/s |
+| 300 | 32 | 1,600/s, in one run | 1.2 s | 1,800/s |
+
+The runs of 4 and 16 peers went side by side on separate cores. With 300 peers a short run flatters: 1,280/s for 70 s had a p99 of
+2.4 s and 641 failures. 880/s held for 328 blocks at 1.3 s, and no peer's file then had more than 7.8% of the keys.
+`PEERS=4 taskset -c 0-11 scripts/monday 20000 ladder` climbs such a ladder, and `HARBORLINE` names the binary.
