@@ -60,6 +60,7 @@ fn test(skip_nothing: bool) -> Result<()> {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("..").canonicalize()?;
     let mut steps = Vec::from(STEPS.map(|(name, arguments)| (name, cargo(arguments))));
     steps.extend(outside::steps(&root, &mut skipped));
+    steps.extend(outside::checkers(&root, &mut skipped));
     if !skip_nothing {
         skipped.push("the documents' examples that take minutes: give --skip-nothing".into());
     }

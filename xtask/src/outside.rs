@@ -1,4 +1,5 @@
-//! The tests that come from outside Rust: the Python package, the console in a browser, and the OpenAPI document.
+//! The tests that come from outside Rust: the Python package, the console in a browser, the OpenAPI document, and
+//! two checkers in Go.
 //!
 //! What they need from PyPI goes into a virtual environment in the target folder, and nowhere else.
 
@@ -19,7 +20,7 @@ pub fn steps(root: &Path, skipped: &mut Vec<String>) -> Vec<Step> {
         skipped.push(format!("{what}, for lack of Python 3.11 or later with its venv module"));
         return Vec::new();
     };
-    let target = root.join(env::var_os("CARGO_TARGET_DIR").unwrap_or("target".into()));
+    let target = target(root);
     let mut make = Command::new(python);
     make.args(["-m", "venv"]).arg(target.join("python"));
     let own_python = target.join("python/bin/python");
@@ -50,6 +51,23 @@ pub fn steps(root: &Path, skipped: &mut Vec<String>) -> Vec<Step> {
         ("installing the Python package", install),
         ("tests from outside", tests),
     ]
+}
+
+pub fn checkers(root: &Path, skipped: &mut Vec<String>) -> Option<Step> {
+    let Some(go) = on_path("go") else {
+        skipped.push(
+            "Porcupine and sumdb/tlog, the checkers that were written elsewhere, for lack of Go".into(),
+        );
+        return None;
+    };
+    let mut tests = Command::new("sh");
+    tests.args(["-c", "cd checkers && exec \"$0\" test -count=1 ."]).arg(go);
+    tests.env("HARBORLINE_TEST_PROGRAM", target(root).join("debug/harborline"));
+    Some(("checkers that were written elsewhere", tests))
+}
+
+fn target(root: &Path) -> PathBuf {
+    root.join(env::var_os("CARGO_TARGET_DIR").unwrap_or("target".into()))
 }
 
 fn is_fit(python: &&str) -> bool {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use proofs::body::Body;
 use proofs::codec::List;
-use proofs::log::{ConsistencyProof, Subtree};
+use proofs::log::{ConsistencyProof, InclusionProof, Subtree};
 use proofs::provenance::{Provenance, ReceiptFile};
 use proofs::read::ProvenHistory;
 use proofs::row::Row;
@@ -86,25 +86,36 @@ impl Client {
             epochs.push((core.pool(epoch, deadline).await?.roster().clone(), last.sealed().clone()));
         }
 
-        // Each header has the subtrees that end with it, and no one peer need have all of those headers.
+        let (_, tie) = self.prove(block, &last).await?;
+        let epochs = List::new(epochs).map_err(|_| Error::NotHeld)?;
+        Ok(Provenance { landmark, epochs, leaf: block.leaf().clone(), tie })
+    }
+
+    /// Proves that the log which ends with `last` has `block` in it, and extends the log which ends with `block`.
+    pub async fn prove(
+        &self,
+        block: &CertifiedHeader,
+        last: &CertifiedHeader,
+    ) -> Result<(InclusionProof, ConsistencyProof), Error> {
         let (old, new, mut wanted) = (block.id().log().0, last.id().log().0, Vec::new());
-        ConsistencyProof::prove(old, new, |subtree| {
+        let prove = |find: &mut dyn FnMut(Subtree) -> Option<Hash>| {
+            InclusionProof::prove(old - 1, new, &mut *find).zip(ConsistencyProof::prove(old, new, find))
+        };
+        prove(&mut |subtree| {
             wanted.push(subtree);
             Some(Hash::ZERO)
         });
-        let mut headers = vec![block.clone(), last];
+        // Each header has the subtrees that end with it, and no one peer need have all of those headers.
+        let mut headers = vec![block.clone(), last.clone()];
         let find = |headers: &[CertifiedHeader], subtree: Subtree| {
             headers.iter().find_map(|header| header.leaf().subtree(subtree))
         };
         for subtree in wanted {
             if find(&headers, subtree).is_none() {
-                headers.push(core.header(Height(subtree.end).previous(), core.deadline()).await?);
+                headers.push(self.core.header(Height(subtree.end).previous(), self.core.deadline()).await?);
             }
         }
-        let tie =
-            ConsistencyProof::prove(old, new, |subtree| find(&headers, subtree)).ok_or(Error::NotHeld)?;
-        let epochs = List::new(epochs).map_err(|_| Error::NotHeld)?;
-        Ok(Provenance { landmark, epochs, leaf: block.leaf().clone(), tie })
+        prove(&mut |subtree| find(&headers, subtree)).ok_or(Error::NotHeld)
     }
 }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use client::{Client, Error};
 use proofs::registry::{Order, Refusal};
-use proofs::{BrokerId, Contact};
+use proofs::{BrokerId, Contact, Epoch, PeerId};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{interval, sleep};
@@ -37,10 +37,10 @@ pub struct Add {
 }
 
 #[derive(Clone)]
-struct Grower {
+pub struct Grower {
     dir: PathBuf,
     share: Share,
-    client: Client,
+    pub client: Client,
 }
 
 pub async fn add(args: &Add) -> Result<()> {
@@ -79,11 +79,11 @@ pub async fn churn(dir: &Path, percent: f64) -> Result<()> {
 }
 
 impl Grower {
-    fn new(dir: &Path) -> Result<Self> {
+    pub fn new(dir: &Path) -> Result<Self> {
         Ok(Self { dir: dir.into(), share: Share::read(dir)?, client: roll::connect(dir)?.0 })
     }
 
-    fn root(&self, broker: u32) -> Result<Root> {
+    pub fn root(&self, broker: u32) -> Result<Root> {
         let (keys, contacts) =
             (Keys::read_line(&self.dir.join(ROOTS), broker as usize)?, load::bench::contacts(&self.dir)?);
         Ok(Root { client: self.client.clone(), contacts, broker: BrokerId(broker), keys })
@@ -101,9 +101,9 @@ impl Grower {
         bail!("there are no numbers left")
     }
 
-    /// The new peer is set up like the one in `like`, on ports of its own.
-    async fn add(&self, like: &Home, broker: Option<u32>) -> Result<Listed> {
-        let (like, number, mut claims) = (like.settings()?, self.claim_number()?, Claims::default());
+    /// Invites a peer and makes its folder. It is set up like the one in `like`, on ports of its own.
+    pub async fn enrol(&self, like: &Home, broker: Option<u32>, claims: &mut Claims) -> Result<Listed> {
+        let (like, number) = (like.settings()?, self.claim_number()?);
         let (home, ports) = (peer_home(&self.dir, number), claims.choose(2, 0..0)?);
         let broker = broker.unwrap_or(number % self.client.genesis().registry().brokers().count() as u32);
         let moved =
@@ -119,14 +119,26 @@ impl Grower {
                 http_port: ports[1],
                 ..like.clone()
             };
-            join::redeem(&code, &home, &settings).await
+            // An undecided join may yet take this name, so it is tried again until it is settled.
+            loop {
+                match join::redeem(&code, &home, &settings).await {
+                    Err(error) if matches!(error.downcast_ref(), Some(Error::Undecided { .. })) => {}
+                    done => return done,
+                }
+            }
         };
         enrol.await.inspect_err(|_| _ = fs::remove_dir_all(home.dir()))?;
 
         // Those who lie are a share of the stake, and so are whole brokers.
         let lies =
             list::read(&self.dir)?.iter().any(|other| other.liar && other.broker == format!("b{broker}"));
-        let mut peer = Listed::of(&home, lies)?;
+        Listed::of(&home, lies)
+    }
+
+    async fn add(&self, like: &Home, broker: Option<u32>) -> Result<Listed> {
+        let mut claims = Claims::default();
+        let mut peer = self.enrol(like, broker, &mut claims).await?;
+        let home = peer.home();
         let mut child = process::command(&peer.command, &home.log())?.spawn()?;
         peer.pid = child.id().expect("it has not been waited for");
         list::change(&self.dir, |peers| peers.push(peer.clone()))?;
@@ -156,6 +168,17 @@ impl Grower {
         Ok(new)
     }
 
+    /// Until a peer is revoked it is drawn, dead or not, so this goes on however long the log takes. Returns the last
+    /// epoch in which it can have seats.
+    pub async fn revoke(&self, root: &Root, peer: PeerId) -> Epoch {
+        loop {
+            match self.client.broker(root.keys.root()).order(root.broker, Order::Revoke(peer)).await {
+                Ok(_) | Err(Error::Refused(Refusal::NoSuch)) => return self.client.tip().epoch.plus(2),
+                Err(_) => sleep(PAUSE).await,
+            }
+        }
+    }
+
     /// Stops it at once if the log can spare its seats, and otherwise once it has none.
     async fn retire(&self, old: &Listed, root: &Root, dead: Arc<Semaphore>) -> Result<()> {
         let (home, spared) = (old.home(), dead.try_acquire_owned());
@@ -168,17 +191,9 @@ impl Grower {
         if spared.is_ok() {
             stop().await?;
         }
-        // Until it is revoked it is drawn, dead or not, so this goes on however long the log takes.
-        let revoked_at = loop {
-            match self.client.broker(root.keys.root()).order(root.broker, Order::Revoke(id)).await {
-                Ok(_) | Err(Error::Refused(Refusal::NoSuch)) => break self.client.tip().height,
-                Err(_) => sleep(PAUSE).await,
-            }
-        };
-        let settings = self.client.genesis().federation().settings;
-        // The last pool that can have it hands over to the next in a block or two.
-        let (client, unseated) =
-            (self.client.clone(), settings.closing(settings.epoch_of(revoked_at).plus(2)).plus(2));
+        let (last, settings) = (self.revoke(root, id).await, self.client.genesis().federation().settings);
+        // That pool hands over to the next in a block or two.
+        let (client, unseated) = (self.client.clone(), settings.closing(last).plus(2));
         let wait = async move {
             while !client.latest().await.is_ok_and(|tip| tip.height >= unseated) {
                 sleep(PAUSE).await;

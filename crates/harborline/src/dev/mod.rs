@@ -20,6 +20,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::value_parser;
 use proofs::{BrokerId, Genesis, Height};
 
+pub use self::grow::Grower;
 pub use self::list::Listed;
 pub use self::ports::Claims;
 use self::process::Processes;

@@ -127,3 +127,45 @@ impl super::Gateway {
         self.config.genesis.federation().settings.closing(Epoch(0))
     }
 }
+
+/// All in hex, and as RFC 9162 defines them. Block H is leaf H of a log of H + 1 leaves.
+#[derive(Serialize, ToSchema)]
+pub struct Proofs {
+    /// The block's header, which is its leaf.
+    leaf: String,
+    inclusion: Vec<String>,
+    consistency: Vec<String>,
+}
+
+#[derive(Deserialize, IntoParams)]
+pub struct Under {
+    /// The later block's height.
+    under: u64,
+}
+
+/// That a block is in the log under a later block's root, and that this root extends its own.
+#[utoipa::path(
+    get,
+    path = "/v1/proofs/{height}",
+    params(("height" = u64, Path), Under),
+    responses((status = 200, description = "Both proofs", body = Proofs))
+)]
+pub async fn proofs(
+    State(gateway): Shared,
+    Path(height): Path<u64>,
+    Query(Under { under }): Query<Under>,
+) -> Reply<Proofs> {
+    let origin = gateway.config.genesis.federation().settings.origin;
+    if !(origin.0..=under).contains(&height) {
+        return Err(Refusal(StatusCode::NOT_FOUND, format!("name a height from {origin} up to `under`")));
+    }
+    gateway.reached(Height(under)).await?;
+    let client = gateway.client().await?;
+    let (block, last) = (client.header(Height(height)).await?, client.header(Height(under)).await?);
+    let (inclusion, consistency) = client.prove(&block, &last).await?;
+    Ok(Json(Proofs {
+        leaf: hex::encode(proofs::codec::encode(&block.leaf().header)),
+        inclusion: inclusion.0.iter().map(ToString::to_string).collect(),
+        consistency: consistency.0.iter().map(ToString::to_string).collect(),
+    }))
+}

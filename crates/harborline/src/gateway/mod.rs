@@ -122,6 +122,7 @@ fn routes() -> (Router<Arc<Gateway>>, OpenApi) {
         .routes(routes!(reads::key))
         .routes(routes!(reads::folder))
         .routes(routes!(reads::block))
+        .routes(routes!(history::proofs))
         .routes(routes!(history::history))
         .routes(routes!(history::receipt))
         .routes(routes!(reads::metrics))

@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -13,9 +14,10 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustix::process::Signal;
 use serde::Serialize;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-use super::peers::Peer;
+use super::churn::Churn;
+use super::peers::{Peer, has_caught_up};
 use super::plan::{Fault, Plan, Step};
 use super::wires::{CLIENTS, Cut, Wires, address_of};
 use super::{PATIENCE, disk, now_us};
@@ -62,12 +64,28 @@ impl Faults {
         Ok(Self { peers, wires, cuts, damaged, damaged_max, deaths })
     }
 
-    pub async fn follow(&mut self, plan: &Plan, start: Instant) -> Result<Vec<Struck>> {
+    pub async fn follow(&mut self, plan: &Plan, dir: &Path, start: Instant) -> Result<Vec<Struck>> {
         let both = |(number, step): (usize, &Step)| [(step.begins, number, false), (step.ends, number, true)];
         let mut events: Vec<_> = plan.steps.iter().enumerate().flat_map(both).collect();
         events.sort();
-        let mut struck = BTreeMap::new();
+        let mut churn = plan.churn.as_ref().map(|order| Churn::start(dir, order, &self.peers)).transpose()?;
+        let (mut struck, mut replaced) = (BTreeMap::new(), Vec::new());
         for (at, number, is_end) in events {
+            while let Some(churn) = &mut churn
+                && let Ok(progress) = timeout_at(start + at, churn.next()).await
+            {
+                if let Some((place, began_us)) =
+                    churn.advance(progress?, &mut self.peers, self.wires.as_mut()).await?
+                {
+                    let (fault, victims) = (Fault::Churn, vec![place]);
+                    say!(
+                        "{:>6.1} s  {fault:<10} {} is in place {place}",
+                        start.elapsed().as_secs_f32(),
+                        self.peers[place].listed.name
+                    );
+                    replaced.push(Struck { fault, victims, began_us, ended_us: now_us(), skipped: None });
+                }
+            }
             sleep_until(start + at).await;
             self.note_deaths();
             let step = &plan.steps[number];
@@ -83,7 +101,7 @@ impl Faults {
                 say!("{seconds:>6.1} s  {:<10} {count} peers for {lasted:.1} s", step.fault);
             }
         }
-        Ok(struck.into_values().collect())
+        Ok(struck.into_values().chain(replaced).collect())
     }
 
     /// Says why, if this fault cannot be had here.
@@ -117,11 +135,10 @@ impl Faults {
             }
             Fault::LoseRows => {
                 self.kill(&step.victims);
-                step.victims
-                    .iter()
-                    .for_each(|victim| _ = std::fs::remove_file(peer::rows_file(&self.folders(*victim).0)));
+                let disks = step.victims.iter().flat_map(|victim| self.peers[*victim].disks());
+                disks.for_each(|data| _ = std::fs::remove_file(peer::rows_file(data)));
             }
-            Fault::FlipBit | Fault::Wipe => {}
+            Fault::FlipBit | Fault::Wipe | Fault::Churn => {}
         }
         Ok(None)
     }
@@ -149,19 +166,23 @@ impl Faults {
                 for (data, older) in struck.victims.iter().map(|victim| self.folders(*victim)) {
                     match step.fault {
                         Fault::FlipBit => disk::flip_bits(&data, &mut random)?,
-                        Fault::RollBack => disk::copy(&older, &data)?,
+                        // One that has joined since had an empty disk then.
+                        Fault::RollBack if older.exists() => disk::copy(&older, &data)?,
                         _ => disk::wipe(&data)?,
                     }
                 }
                 self.start(&struck.victims)?;
             }
+            Fault::Churn => {}
         }
         Ok(())
     }
 
     /// As many of `victims` as there is room for, which then count as faulty.
     async fn may_damage(&mut self, victims: &[usize]) -> Vec<usize> {
-        self.damaged = self.behind(self.damaged.iter().copied()).await;
+        let behind = self.behind(self.damaged.iter().copied()).await;
+        // It may have been the leaver's disk.
+        self.damaged.retain(|place| behind.contains(place) || self.peers[*place].disks().count() > 1);
         let mut fits = |victim: &usize| {
             let is_faulty = self.peers[*victim].listed.liar || self.damaged.contains(victim);
             is_faulty || (self.damaged.len() < self.damaged_max && self.damaged.insert(*victim))
@@ -170,7 +191,7 @@ impl Faults {
     }
 
     async fn behind(&self, peers: impl Iterator<Item = usize>) -> BTreeSet<usize> {
-        let ask = async |number: usize| (!self.peers[number].has_caught_up().await).then_some(number);
+        let ask = async |number: usize| (!has_caught_up(&self.peers[number].listed).await).then_some(number);
         join_all(peers.map(ask)).await.into_iter().flatten().collect()
     }
 
@@ -204,7 +225,7 @@ impl Faults {
     }
 
     /// A peer's data, and where an older copy of it is kept.
-    fn folders(&self, peer: usize) -> (std::path::PathBuf, std::path::PathBuf) {
+    fn folders(&self, peer: usize) -> (PathBuf, PathBuf) {
         let data = &self.peers[peer].listed.data;
         (data.clone(), data.with_extension("older"))
     }

@@ -3,6 +3,7 @@
 //! It uses only what any operator or broker has: `peers.json`, signals, files, sockets and the client library.
 //! A run passes only if nothing that a client was told is wrong, and everything works again once the faults end.
 
+mod churn;
 mod delays;
 mod disk;
 mod faults;
@@ -50,6 +51,7 @@ const LEAD: Duration = Duration::from_secs(3);
 Examples:
   harborline torture
   harborline torture --peers 16 --liars 10 --seed 7
+  harborline torture --peers 16 --churn --epoch-blocks 30
   harborline torture --timings --rounds 5
   harborline torture --peers 24 --outside /tmp/harbor --seconds 300")]
 pub struct Args {
@@ -82,6 +84,12 @@ pub struct Args {
     /// Only these kinds of fault
     #[arg(long, value_delimiter = ',')]
     only: Vec<Fault>,
+    /// Meanwhile, replace peer after peer with an empty, newly invited one. Each takes about four epochs
+    #[arg(long, conflicts_with_all = ["timings", "outside"])]
+    churn: bool,
+    /// Another checker. It is run last, with the live federation's folder and the histories, and must succeed
+    #[arg(long, value_name = "PROGRAM")]
+    checker: Option<PathBuf>,
     /// Measure what faults cost in time: plain bookings, single victims, and calm between faults
     #[arg(long)]
     timings: bool,
@@ -130,14 +138,15 @@ async fn torture(args: &Args, dir: &Path) -> Result<()> {
     let first = client.latest().await?.height;
     let folders: Vec<_> = traffic.iter().map(Traffic::busiest_folders).collect::<Result<_>>()?;
     let mut watches: Vec<_> = folders.into_iter().flatten().map(|each| Followed::new(each, first)).collect();
-    let mut caller = Caller::new(genesis, first_writer(&federation)?, args.seed);
+    let mut caller =
+        Caller::new(genesis, args.churn.then(|| federation.clone()), first_writer(&federation)?, args.seed);
 
     say!("Load and faults for {} s, from height {first}.", length.as_secs());
     let (start, start_us) = (Instant::now() + LEAD, now_us() + LEAD.as_micros() as u64);
     let benches = try_join_all(traffic.iter().map(|each| each.run(&federation, Some(start_us))));
     let strike = async {
         let Some(faults) = &mut faults else { return Ok(Vec::new()) };
-        faults.follow(&plan, start).await
+        faults.follow(&plan, &federation, start).await
     };
     let (_, struck) = tokio::select! {
         ended = async { tokio::try_join!(benches, strike) } => ended?,
@@ -162,6 +171,12 @@ async fn torture(args: &Args, dir: &Path) -> Result<()> {
     say!("Waiting for the archive, and auditing every block.");
     violations
         .extend(audit(&client, &federation, last.epoch.previous()).await.err().map(|why| format!("{why:#}")));
+    if let Some(program) = &args.checker {
+        let mut checker = tokio::process::Command::new(program);
+        checker.arg(&federation).args(traffic.iter().chain([&read_back]).map(Traffic::history));
+        let ended = checker.kill_on_drop(true).status().await.context("cannot run the --checker")?;
+        violations.extend((!ended.success()).then(|| format!("{} failed", program.display())));
+    }
     if let Some(faults) = &mut faults {
         faults.note_deaths();
         violations.append(&mut faults.deaths);
@@ -209,11 +224,15 @@ async fn torture(args: &Args, dir: &Path) -> Result<()> {
 /// Every epoch up to `epoch` must reach the archive, and every block must replay.
 async fn audit(client: &Client, federation: &Path, epoch: Epoch) -> Result<()> {
     let deadline = Instant::now() + PATIENCE;
-    while client.registry(Topic::Vault(Shard(0))).await?.archive().archived < epoch {
+    while archived(client).await? < epoch {
         ensure!(Instant::now() < deadline, "epoch {epoch} has not reached the archive");
         tokio::time::sleep(Duration::from_millis(500)).await;
     }
     audit::run(&audit::Args { dir: federation.into(), ..Default::default() }).await
+}
+
+async fn archived(client: &Client) -> Result<Epoch> {
+    Ok(client.registry(Topic::Vault(Shard(0))).await?.archive().archived)
 }
 
 /// With no side at two-thirds, nothing that is sent can be saved until the cut heals.

@@ -2,7 +2,7 @@
 
 use std::fs::{self, OpenOptions};
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
 use anyhow::{Context, Result, bail};
@@ -19,6 +19,8 @@ use crate::home::{Home, write_private};
 pub struct Peer {
     pub listed: Listed,
     child: Option<Child>,
+    /// The one that had this place before, and has yet to go. It is killed, paused and started with this one.
+    leaver: Option<Box<Peer>>,
 }
 
 /// Founds a federation and leaves it stopped, with each peer behind a forwarder if this system allows that.
@@ -26,8 +28,7 @@ pub async fn found(args: &Args, dir: PathBuf) -> Result<(Vec<Peer>, Option<Wires
     let (peers, brokers) = (Some(args.peers), Some(args.brokers()));
     let flags = dev::Args { dir, peers, brokers, liars: args.liars, ..Default::default() };
     let federation = Federation::start(&dev::Args { epoch_blocks: args.epoch_blocks, ..flags }).await?;
-    let peers: Vec<_> =
-        federation.peers.iter().map(|listed| Peer { listed: listed.clone(), child: None }).collect();
+    let peers: Vec<_> = federation.peers.iter().cloned().map(Peer::of).collect();
     federation.stop().await;
     if !Wires::are_possible() {
         return Ok((peers, None));
@@ -45,6 +46,10 @@ pub async fn found(args: &Args, dir: PathBuf) -> Result<(Vec<Peer>, Option<Wires
 }
 
 impl Peer {
+    fn of(listed: Listed) -> Self {
+        Self { listed, child: None, leaver: None }
+    }
+
     pub fn home(&self) -> Home {
         Home::at(self.listed.data.with_file_name(""))
     }
@@ -58,7 +63,7 @@ impl Peer {
             command.args(["-c", "trap '' XFSZ; exec \"$@\"", "sh"]).args(&self.listed.command);
             self.child = Some(command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(errors).spawn()?);
         }
-        Ok(())
+        self.leaver.iter_mut().try_for_each(|leaver| leaver.start())
     }
 
     /// No fault may make a peer end by itself.
@@ -69,17 +74,19 @@ impl Peer {
             let log = String::from_utf8_lossy(&log);
             bail!("{} ended by itself ({how}): {}", self.listed.name, log.lines().last().unwrap_or_default());
         }
-        Ok(())
+        self.leaver.iter_mut().try_for_each(|leaver| leaver.check_alive())
     }
 
     pub fn signal(&self, signal: Signal) {
         self.child.iter().for_each(|child| _ = kill_process(Pid::from_child(child), signal));
+        self.leaver.iter().for_each(|leaver| leaver.signal(signal));
     }
 
     /// Returns once it is gone.
     pub fn kill(&mut self) {
         self.signal(Signal::KILL);
         _ = self.child.take().map(|mut child| child.wait());
+        self.leaver.iter_mut().for_each(|leaver| leaver.kill());
     }
 
     /// Makes every write past this offset in any file fail, until the next restart. That needs no privileges.
@@ -89,7 +96,8 @@ impl Peer {
         let usual = getrlimit(Resource::Fsize);
         let limit = Rlimit { current: bytes.or(usual.current), ..usual };
         let set = |child| prlimit(Some(Pid::from_child(child)), Resource::Fsize, limit).map(drop);
-        self.child.iter().try_for_each(set).context("cannot limit a peer's files")
+        self.child.iter().try_for_each(set).context("cannot limit a peer's files")?;
+        self.leaver.iter().try_for_each(|leaver| leaver.limit_files(bytes))
     }
 
     #[cfg(not(target_os = "linux"))]
@@ -97,13 +105,30 @@ impl Peer {
         None.context("only Linux can limit another process's files")
     }
 
-    /// Whether it says that it holds all that it should. One that is slow to say so does not.
-    pub async fn has_caught_up(&self) -> bool {
-        let gateway = Remote::to(&self.home()).map(|gateway| gateway.impatient());
-        let ask = move || gateway?.get::<Status>("/v1/status", &[]);
-        let status = tokio::task::spawn_blocking(ask).await;
-        matches!(status, Ok(Ok(Status { serving: true, mending: false, stuck: None, .. })))
+    /// Starts `new` in this place.
+    pub fn succeed(&mut self, new: Listed) -> Result<()> {
+        let is_up = self.child.is_some();
+        self.leaver = Some(std::mem::replace(self, Self::of(new)).into());
+        if is_up { self.start() } else { Ok(()) }
     }
+
+    pub fn destroy_leaver(&mut self) -> Result<()> {
+        let data = self.leaver.take().map(|leaver| leaver.listed.data.clone());
+        Ok(data.map(fs::remove_dir_all).transpose().map(drop)?)
+    }
+
+    /// Its own data, and its leaver's.
+    pub fn disks(&self) -> impl Iterator<Item = &Path> {
+        std::iter::once(self).chain(self.leaver.as_deref()).map(|peer| peer.listed.data.as_path())
+    }
+}
+
+/// Whether it says that it holds all that it should. One that is slow to say so does not.
+pub async fn has_caught_up(peer: &Listed) -> bool {
+    let gateway = Remote::to(&peer.home()).map(|gateway| gateway.impatient());
+    let ask = move || gateway?.get::<Status>("/v1/status", &[]);
+    let status = tokio::task::spawn_blocking(ask).await;
+    matches!(status, Ok(Ok(Status { serving: true, mending: false, stuck: None, .. })))
 }
 
 impl Drop for Peer {

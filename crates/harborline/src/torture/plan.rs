@@ -49,6 +49,9 @@ pub enum Fault {
     Wipe,
     /// Every keeper of every shard loses its rows at once, so they must come from the blocks and the archive
     LoseRows,
+    /// An empty, newly invited peer takes another's place. It has no steps, since the log sets its pace
+    #[value(skip)]
+    Churn,
 }
 
 #[derive(Clone, Debug)]
@@ -65,6 +68,8 @@ pub struct Step {
 pub struct Plan {
     pub steps: Vec<Step>,
     pub length: Duration,
+    /// The order in which peers are replaced, if they are.
+    pub churn: Option<Vec<usize>>,
 }
 
 impl Plan {
@@ -132,12 +137,14 @@ impl Plan {
                 seed: 0,
             });
         }
-        Self { steps, length: Duration::from_millis(at_ms.max(end_ms) + CALM_MS) }
+        // Drawn last, so that the steps are the same with it and without.
+        let churn = args.churn.then(|| index::sample(&mut random, peers, peers).into_vec());
+        Self { steps, length: Duration::from_millis(at_ms.max(end_ms) + CALM_MS), churn }
     }
 }
 
 impl std::fmt::Display for Fault {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.pad(self.to_possible_value().expect("none is hidden").get_name())
+        f.pad(serde_json::json!(self).as_str().unwrap_or_default())
     }
 }

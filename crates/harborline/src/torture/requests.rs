@@ -3,6 +3,7 @@
 //! Each request offers several free choices, so doing it twice would book a second one. It must book exactly one,
 //! whole, and every answer that it ever gets must name that one.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,6 +25,8 @@ const AT_ONCE: usize = 4;
 
 pub struct Caller {
     genesis: Arc<Genesis>,
+    /// The folder that lists the newest peers, if the founders may go.
+    contacts: Option<PathBuf>,
     secret: SecretKey,
     seed: u64,
     pub requests: Vec<Request>,
@@ -44,13 +47,15 @@ struct Answer {
 }
 
 impl Caller {
-    pub fn new(genesis: Arc<Genesis>, secret: SecretKey, seed: u64) -> Self {
-        Self { genesis, secret, seed, requests: Vec::new(), crashes: 0 }
+    pub fn new(genesis: Arc<Genesis>, contacts: Option<PathBuf>, secret: SecretKey, seed: u64) -> Self {
+        Self { genesis, contacts, secret, seed, requests: Vec::new(), crashes: 0 }
     }
 
     /// A client that remembers nothing.
     fn restart(&self) -> Result<Broker> {
-        Ok(Client::connect(Config::new(self.genesis.clone()))?.broker(self.secret.clone()))
+        let contacts = self.contacts.as_deref().map(load::bench::contacts).transpose()?.unwrap_or_default();
+        Ok(Client::connect(Config { contacts, ..Config::new(self.genesis.clone()) })?
+            .broker(self.secret.clone()))
     }
 
     /// Goes on for ever, and may be cancelled at any point.

@@ -59,6 +59,11 @@ impl Wires {
         Ok(Self(children))
     }
 
+    /// One more route to the address of `peer`.
+    pub async fn add(&mut self, peer: usize, known: SocketAddr, hidden: SocketAddr) -> Result<()> {
+        tell(&mut self.0[peer / PEERS_A_PROCESS], &Order::Forward(vec![(known, hidden)])).await
+    }
+
     /// Returns once these cuts, and no others, are in force.
     pub async fn set(&mut self, cuts: Vec<Cut>) -> Result<()> {
         let order = Order::Cuts(cuts);
