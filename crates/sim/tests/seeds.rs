@@ -169,6 +169,22 @@ fn a_peer_with_no_journal_never_falls_back_on_it() {
     }
 }
 
+/// A silent liar has 65 or 66 seats, so the log needs the three that pass among 15 small peers. Those mostly restart
+/// outside the pool, in epochs too short for a heartbeat to be saved between their draw and their duty.
+#[test]
+fn a_peer_that_restarted_outside_the_pool_votes_when_the_log_is_stuck_without_it() {
+    for seed in 1..=3 {
+        let mut plan =
+            Plan { faults: vec![Fault::Crash, Fault::Blackout], work: vec![Work::Book], ..calm(seed) };
+        plan.stakes = [4400, 4400, 4400, 6500].into_iter().chain([20; 15]).collect();
+        plan.peers.extend((4..19).map(|broker| Character { broker, ..Character::default() }));
+        (plan.peers[3].is_faulty, plan.peers[3].habits) =
+            (true, Some(Habits { lies: vec![Lie::NoVote], percent: 100 }));
+        (plan.settings.crew, plan.settings.epoch_blocks) = (1, 2);
+        pass(plan);
+    }
+}
+
 /// Members with little stake come into the pool and leave it, and each time need its state.
 #[test]
 fn a_wrong_snapshot_is_not_taken() {

@@ -5,9 +5,9 @@ use proofs::Height;
 use proofs::read::Watched;
 use protocol::Message;
 use protocol::keeper::Question::Changes;
-use protocol::message::{Answer, Cannot, Question};
+use protocol::message::Question;
 
-use crate::harness::{Federation, key, put};
+use crate::harness::{Federation, key, put, value};
 
 async fn take(watch: &mut Watch, count: usize) -> Vec<String> {
     let mut values = Vec::new();
@@ -45,23 +45,16 @@ async fn a_keeper_that_skips_a_change_is_passed_over() {
 #[tokio::test(start_paused = true)]
 async fn a_watch_resumes_from_further_back_than_keepers_hold() {
     let federation = Federation::with_epochs_of(50).await;
-    let ((broker, wire), (rival, _)) = (federation.broker(0), federation.broker(1));
+    let ((broker, _), (rival, _)) = (federation.broker(0), federation.broker(1));
     let booked_at = put(&broker, "dock/a/0800", "1").await;
     put(&rival, "dock/a/0800", "2").await;
-    let mut held_from = booked_at;
-    while held_from < booked_at.plus(120) {
-        held_from = put(&rival, "dock/a/0900", "filler").await;
-    }
+    // Keepers drop old runs only once those hold over 512 rows.
+    let filler: Vec<_> = (0..600).map(|nth| (key(&format!("dock/a/{nth}")), Some(value("filler")))).collect();
+    rival.request().put(&filler).await.unwrap();
+    while put(&rival, "dock/a/0900", "filler").await < booked_at.plus(120) {}
     put(&rival, "dock/a/0800", "3").await;
 
-    // Real keepers reach back too far for a quick test to outrun them.
     let client = broker.client();
-    wire.tamper(move |_, message| match message {
-        Message::Ask { id, question: Question::Keeper(Changes { from, .. }), .. } if from < held_from => {
-            vec![Message::Answer { id, advance: None, answer: Answer::Cannot(Cannot::NotHeld) }]
-        }
-        message => vec![message],
-    });
     assert_eq!(
         take(&mut client.watch(Watched::Key(key("dock/a/0800")), Height(1)), 3).await,
         ["1", "2", "3"]
