@@ -33,4 +33,5 @@ federations, on a quiet 32-core AMD EPYC without AVX-512:
 
 The runs of 4 and 16 peers went side by side on separate cores. With 300 peers a short run flatters: 1,280/s for 70 s had a p99 of
 2.4 s and 641 failures. 880/s held for 328 blocks at 1.3 s, and no peer's file then had more than 7.8% of the keys.
+With 4 and 16 peers, 500/s ran for 336 and 337 blocks on a busy Xeon with nothing failed or unknown. Every history passed `check`.
 `PEERS=4 taskset -c 0-11 scripts/monday 20000 ladder` climbs such a ladder, and `HARBORLINE` names the binary.
