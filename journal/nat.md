@@ -24,7 +24,7 @@ each. So it is used only where TCP cannot be.
 ## What the library does unless it is told not to
 
 - Its resolver falls back on public name servers, even with its relays and discovery off. The test gives it a dead name
-  server, and counts packets for anywhere else at each router.
+  server, and counts packets for anywhere else at each router. But it passed with the fallback left on too, so it does not guard that line.
 - It looks for a working relay every 20 to 26 s. We have it look each second while it has none.
 - Its relay's challenge does not name the relay. A liar could name its own relay, pass an honest relay's challenge to
   whoever calls, and take that caller's place there. We first wrote against iroh-relay 1.6, which mends this, and then found
@@ -39,12 +39,19 @@ in no registry, and any peer tells a caller its federation. It holds at most 4,0
 `scripts/nat-faults` offers 500 bookings a second for 75 s to four brokers, two behind NAT. It kills each relay, moves a
 router and kills a peer behind NAT. With one relay dead the log needs both of those peers, and their link to each other.
 
-| a link is dropped after silence of | longest run of seconds with no commit | refused as overloaded | unknown | violations |
-| --- | --- | --- | --- | --- |
-| 8 s, our first guess | 6 | 3,487 | 0 | 0 in 38,243 commits |
-| 4 s | 3 | 0 | 0 | 0 in 41,837 commits |
+| a link is dropped after silence of | runs | longest spell with no commit, in each run | refused as overloaded, in each run |
+| --- | --- | --- | --- |
+| 8 s, our first guess | 1 | 6 s | 3,487 |
+| 4 s, as it is now | 6 | 3, 4, 6, 4, 7, 4 s | 0, 0, 1,944, 0, 3,355, 2,710 |
 
-One run each, and other changes came between them. The price of 4 s is a packet a second on each idle link through iroh.
+No run had a violation or an unknown outcome. With no fault, p99 was 0.26 and 0.33 s in the two runs on a quieter machine.
+The price of 4 s is a packet a second on each idle link through iroh.
+
+**The first two runs at 4 s looked like a cure, and were not.** In half of the six, the log went on only in fits until the dead
+peer was back, 15 s later, though the other relay was up. We have not found why. We guessed at the library's pause before it goes
+back to a relay that has been down, and tried a new endpoint after 3 s with no relay. Four runs of that refused 16, 6,130, 0 and 0,
+and it failed the test of going on to another relay, so it was not kept. A federation should therefore not need two peers
+behind NAT to hear each other at the moment that a relay dies.
 
 ## What it costs those who do not use it
 
