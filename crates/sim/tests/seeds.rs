@@ -231,6 +231,19 @@ fn a_watch_from_long_ago_is_not_held_up_by_lying_keepers() {
     pass(Plan::new(257));
 }
 
+/// Every disk kept a header that a descendant had certified, and lost those after it. Each peer then threw away
+/// the notarizations that it needed to seal them again, as being of rounds that were over.
+#[test]
+fn headers_that_every_disk_lost_are_sealed_again() {
+    pass(Plan::new(3286));
+}
+
+/// A peer that had leapt came back at a tip from before the leap, without its votes since.
+#[test]
+fn a_leap_is_not_forgotten() {
+    pass(Plan::new(4336));
+}
+
 #[test]
 fn every_founder_is_replaced_amid_faults_and_a_liar_and_nothing_is_lost() {
     for seed in 1..=2 {

@@ -22,7 +22,7 @@ use crate::checksum::{seal, unseal};
 
 const RANGE: u64 = 1024;
 const ROSTER_RANGE: u64 = 16;
-/// Holds the height of the last header that was shelved after a gap on purpose.
+/// The heights of the headers that were shelved after a gap. It only grows, since a crash may take the newest.
 const LANDING: &str = "landing";
 const ITEM_BYTES_MAX: u32 = 256 << 20;
 
@@ -155,8 +155,10 @@ impl Writer {
         }
         // A disk keeps unsynced writes in any order, so the tip is where the first gap is.
         let mut tip = Height(recent("blocks-").next().unwrap_or(0) * RANGE).previous();
-        let landing = files.read(LANDING, 0, 8).ok().and_then(|bytes| codec::decode(&bytes).ok());
-        tip = tip.max(landing.filter(|landing| reader.header(*landing).is_some()).unwrap_or_default());
+        let landings = files.read(LANDING, 0, u64::MAX).unwrap_or_default();
+        let landings =
+            landings.chunks_exact(size_of::<Height>()).filter_map(|bytes| codec::decode(bytes).ok());
+        tip = landings.filter(|landing| reader.header(*landing).is_some()).fold(tip, Ord::max);
         while reader.header(tip.next()).is_some() {
             tip = tip.next();
         }
@@ -177,7 +179,8 @@ impl Writer {
         if let Title::Header(height) = title
             && height > Height(self.reader.tip.fetch_max(height.0, Ordering::Release)).next()
         {
-            files.write(LANDING, 0, &codec::encode(&height))?;
+            let end = files.len(LANDING)?.next_multiple_of(size_of::<Height>() as u64);
+            files.write(LANDING, end, &codec::encode(&height))?;
             self.has_landed = true;
         }
         Ok(())

@@ -234,3 +234,19 @@ fn pruning_frees_old_blocks_and_keeps_the_tip() {
         assert_eq!(shelf.tip(), Height(4200));
     }
 }
+
+#[test]
+fn mending_an_old_header_does_not_hide_a_later_leap() {
+    let files = Arc::new(Simulated::default());
+    let open = || Store::open(files.clone(), FEDERATION).unwrap().0;
+    let mut store = open();
+    for write in [shelve_header(1), shelve_header(500), Disk::Replace(Vec::new()), shelve_header(100)] {
+        store.apply(write).unwrap();
+    }
+    store.apply(Disk::Sync(SyncId(1))).and_then(|()| store.commit()).unwrap();
+    for seed in 0..20 {
+        let disk = files.copy();
+        disk.lose_power(&mut ChaCha8Rng::seed_from_u64(seed));
+        assert_eq!(Store::open(Arc::new(disk), FEDERATION).unwrap().0.shelf().tip(), Height(500));
+    }
+}

@@ -159,9 +159,11 @@ impl Duty {
         all: &[Aggregate],
     ) {
         for aggregate in all {
-            if self.agreement.lacks(aggregate.statement.round, aggregate.statement.motion)
-                && !self.forgers.contains(&from)
-            {
+            let Statement { round, motion, .. } = aggregate.statement;
+            // Agreement has no use for a round before the last certified, but its block may still need sealing.
+            let would_seal = motion.block().is_some_and(|block| block.height > cx.chain.tip().height)
+                && !held.journal.holds(&aggregate.statement);
+            if (self.agreement.lacks(round, motion) || would_seal) && !self.forgers.contains(&from) {
                 match aggregate.verify(&self.pool) {
                     Ok(certificate) => self.learn(cx, held, certificate),
                     Err(_) => _ = self.forgers.insert(from),

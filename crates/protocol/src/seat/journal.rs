@@ -67,6 +67,10 @@ impl Journal {
         }
     }
 
+    pub fn holds(&self, certified: &Statement) -> bool {
+        self.certificates.contains_key(certified)
+    }
+
     pub fn certificates(&self, epoch: Epoch, from: Round) -> impl DoubleEndedIterator<Item = &Certificate> {
         self.certificates
             .values()
