@@ -18,6 +18,15 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [client](client.md) | Trusting no peer, and choosing among them |
 | [definite-answers](definite-answers.md) | "Did it book?" |
 | [workloads](workloads.md), [checker](checker.md) | Making load, and judging what came of it |
+| [threads](threads.md) | A peer's threads and queues |
+| [dev](dev.md), [gateway](gateway.md), [console](console.md) | A federation on one machine, and how people and programs reach a peer |
+| [simulation](simulation.md), [model-check](model-check.md), [fuzzing](fuzzing.md), [torture](torture.md) | Four kinds of evidence, and the bugs that each found |
+| [recovery](recovery.md) | Going on after a committee has died |
+| [races](races.md), [held](held.md) | Offers, fairness and overload; namespaces whose rows have holders |
+| [registry](registry.md), [presence](presence.md), [keepers](keepers.md), [landmarks](landmarks.md) | Peers that come and go |
+| [archive](archive.md), [bulk-data](bulk-data.md) | History, imports and snapshots |
+| [speed](speed.md), [speed-of-rows](speed-of-rows.md) | Each bottleneck, in the order found |
+| [founding](founding.md), [nat](nat.md) | Rivals' first day, and laptops that cannot be dialled |
 | [races](races.md), [held](held.md) | Offers, fairness and overload; what a held namespace costs |
 
 ## The baseline
