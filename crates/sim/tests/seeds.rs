@@ -225,6 +225,12 @@ fn an_empty_disk_is_mended_even_if_the_clock_is_behind() {
     }
 }
 
+/// Seed 4874. Peers that restarted with a record from before a snapshot had its digest freed their pieces of it.
+#[test]
+fn a_snapshot_is_not_freed_on_the_word_of_an_older_record() {
+    pass(Plan::new(4874));
+}
+
 /// Seed 257. Each old write cost a turn round all the keepers, and a liar could hold each turn for seconds.
 #[test]
 fn a_watch_from_long_ago_is_not_held_up_by_lying_keepers() {

@@ -144,9 +144,10 @@ impl Chore {
         let is_own = |since| {
             since > view.height || view.vault.posts.iter().any(|post| (post.peer, post.since) == (me, since))
         };
-        let renewal = view.vault.renewal.map(|renewal| Volume::own_snapshot(self.number, renewal.since));
+        // After a restart the record may be from before a renewal had its digest, and the pieces from after.
+        let renewal = view.vault.renewal.map(|renewal| renewal.since);
         let is_needed = |volume: &Volume| match volume.bundle {
-            Bundle::Snapshot(_, since) if since > view.height || Some(*volume) == renewal => true,
+            Bundle::Snapshot(_, since) if since > view.height || Some(since) == renewal => true,
             bundle @ Bundle::Snapshot(..) if view.digest(bundle).is_none() => false,
             _ => is_own(volume.post),
         };
