@@ -66,10 +66,28 @@ Seeds 1 to 300, three of them with 300 peers, took 506 s of processor time: 1.7 
 | 88 | A torn line of the shelf's index was ignored at start, and made whole by the next write's padding, so a lost piece came back. It did no harm. | A torn line is always read as padded. |
 
 We saw the third while reading the code for the first. About 400 seeds had passed over it, since nothing checked a
-peer's word that it had caught up. The oracle now does. No seed has broken one of the four promises.
+peer's word that it had caught up. The oracle now does.
 
 One check of ours was wrong: that every honest peer may vote again after the faults. It failed 12 of the first 99 seeds.
 A peer outside the pool has no need to, and did not try until it was drawn. The check is now of the pool's members.
+
+## Ten thousand seeds
+
+Seeds 1 to 10,000 were run once, on `9d19e40`, which has the archive. Nine failed, in 22 minutes on 24 busy cores. None gave a wrong answer or lost a
+certified block, but two of the causes lost something that a disk had synced. Every seed below 1,000 passed, so the few
+hundred that we had been running after each change were not enough.
+
+| seed | what went wrong | the fix |
+| --- | --- | --- |
+| 4336, 6800, 8088 | The shelf noted only its last leap over a gap, and a later note replaced it. A peer came back at an old tip, without the votes that it had cast since. | The list of leaps only grows. |
+| 3286 | Every disk lost some certified headers in a power cut. They can be sealed again from notarizations, but seats threw away those from before the last certified round, and the log stopped for good. | A seat takes any notarization of a block above its tip. |
+| 4874, 1131 | A peer that replayed the log swept a vault by a record from before a snapshot had its digest, and freed its pieces. After a blackout six of eight did so, and a snapshot that the log called safe was gone. | A renewal's pieces are kept with or without a digest. |
+| 6802 | With epochs of two blocks, the archive did not keep pace: 121 epochs of 155. | **Not fixed.** |
+| 7099 | With epochs of three blocks, a peer that had been paused for a minute stayed about nine blocks behind. | **Not fixed.** |
+| 6953 | One liar held 66 seats. Skips in a row doubled the seats' patience to its limit of 8 s, so each round that the liar led cost 8 to 12 s, and no block was certified for a minute. | **Not fixed.** The seed passes now only because its story has changed. |
+
+For the last, the likely cure is that a round whose leader is known to have lied should not double the wait, since it
+says nothing about the network. We have not tried it. The 10,000 have not been run again since the three fixes.
 
 ## Can it fail?
 
@@ -100,7 +118,8 @@ took 400 ms: on a quick network, a block is certified before the next leader can
 
 ## What it leaves out
 
-Links, threads and redb, which the torture test covers. Rows imported at genesis, and brokers that join, leave or lapse.
+Links, threads and redb, which the torture test covers. Rows imported at genesis. Brokers join, leave and lapse only with
+`--churn`, which the 10,000 did not use.
 A client's header file, so a client's
 height is checked only within one life. A quorum whose clocks are far ahead: it would date a block then, and the log
 would wait for that time.
