@@ -128,8 +128,16 @@ impl Core {
         }
         let ask = |from: Arc<Remote>| async move { self.certify(&from, height, None).await };
         let from_pool = |deadline| self.ask_members(Pace::Prompt, deadline, ask);
-        self.pool_or_archive(height, deadline, from_pool, |deadline| self.archived_header(height, deadline))
-            .await
+        let from_archive = |deadline| self.archived_header(height, deadline);
+        let is_old = |tip: CertifiedHeader| self.settings().epoch_of(height) < tip.epoch;
+        let seemed_old = is_old(self.tip());
+        match self.pool_or_archive(height, deadline, from_pool, from_archive).await {
+            // A client that was behind could not know that the archive has it.
+            Err(Error::NotHeld) if !seemed_old && Box::pin(self.latest(deadline)).await.is_ok_and(is_old) => {
+                Box::pin(from_archive(deadline)).await
+            }
+            found => found,
+        }
     }
 
     pub async fn pool(&self, epoch: Epoch, deadline: Instant) -> Result<Arc<Pool>, Error> {

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use proofs::{Height, codec};
 use protocol::Message;
-use protocol::message::Answer;
+use protocol::message::{Answer, Cannot, Question};
 
 use crate::harness::{Federation, Wire, get, put};
 
@@ -40,4 +40,19 @@ async fn newcomers_and_sleepers_skip_the_epochs_before_a_landmark() {
         assert_eq!(get(client, "dock/a/1").await.as_deref(), Some("late"));
         assert!(rosters.load(Relaxed) <= 3, "it fetched {rosters:?} rosters");
     }
+}
+
+/// Found by `torture --churn`: once the founders had gone, a gateway's first request failed.
+#[tokio::test(start_paused = true)]
+async fn a_newcomer_gets_an_old_header_that_only_the_archive_has() {
+    let federation = Federation::with_epochs_of(12).await;
+    federation.reach(Height(6 * 12)).await;
+    let (newcomer, wire) = federation.client();
+    wire.tamper(|_, message| match message {
+        Message::Ask { id, question: Question::Header(Height(2)), .. } => {
+            vec![Message::Answer { id, advance: None, answer: Answer::Cannot(Cannot::NotHeld) }]
+        }
+        message => vec![message],
+    });
+    assert_eq!(newcomer.header(Height(2)).await.unwrap().height, Height(2));
 }
