@@ -51,7 +51,7 @@ No wrong answer, and no peer that ended by itself. It found one bug:
 from as many as 50 peers, and nothing was shared between lookups. On 12 machines, 926 of them took over two minutes, and
 we took that for slowness. At 300 peers a stall left 12,527 undecided, and after four minutes not even the
 shortest history's 135 were settled. A client now keeps the outcomes of the last 130 blocks that it searched
-(`lookups_share_the_blocks_that_they_rebuild`). That seed has yet to be run again.
+(`lookups_share_the_blocks_that_they_rebuild`). That seed has finished each time since.
 
 These are costs, and were left:
 
@@ -72,6 +72,11 @@ the 66 seats that the disk faults need, and `dev --churn` does that already.
 Harborline's reads may be stale, so its histories are not linearizable as they stand. Leaving reads out would miss a wrong
 value, and opening each a minute early would leave Porcupine hundreds to order at once. So a read is taken to begin once
 the commits at or below its height had begun. Commits get only their real times. Neither option that lost was built.
+
+Together they found a bug that neither had alone. **A gateway's first request for an old header failed after churn** (seed 9, 4 peers,
+4635581). A client chose between the pool and the archive by its own tip, and a new one is at genesis, so it asked only the pool.
+Once the founders have gone, no member has the first headers. `torture`'s own client is never behind, but `tlog` asks fresh
+gateways. The client now catches up and tries the archive (`a_newcomer_gets_an_old_header_that_only_the_archive_has`, which fails without that).
 
 ## Tests that were changed after they failed
 
