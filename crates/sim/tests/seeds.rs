@@ -70,6 +70,17 @@ fn with_no_faults_the_log_moves_through_epochs() {
     assert!(report.count("epochs") >= 5 && report.count("folds") > 0, "{report:?}");
 }
 
+/// With a quick network a block is certified before a seat that lacks one of its batches has even asked for it.
+#[test]
+fn a_seat_that_the_quorum_outruns_still_decides_the_block() {
+    let peers = (0..16).map(|broker| Character { broker, ..Character::default() }).collect();
+    let (stakes, work) = (vec![1000; 16], vec![Work::Book]);
+    let mut plan = Plan { stakes, peers, work, blocks: 100, latency_ms: 2, slowness_ms: 1, ..calm(1) };
+    (plan.settings.epoch_blocks, plan.settings.crew) = (100, 5);
+    let report = pass(plan);
+    assert!(report.count("folds") > 20 && report.count("sent: a call for steps") == 0, "{report:?}");
+}
+
 /// Each run takes its chances, so `plan` is run with one seed after another until all of `sights` have been seen.
 fn expect_to_see(sights: &[String], plan: impl Fn(u64) -> Plan) {
     let mut unseen = sights.to_vec();

@@ -59,7 +59,9 @@ enum Stage {
         after: Option<Key>,
         is_begun: bool,
     },
-    Syncing,
+    Syncing {
+        at: Tick,
+    },
 }
 
 /// What a job did.
@@ -143,7 +145,7 @@ impl Filling {
                     inspect(&catalog, header, &items, &gathered, after).map(Step::Inspected)
                 }))
             }
-            Stage::Syncing => Some(Box::new(move |disk| {
+            Stage::Syncing { at } => cx.is_time(*at).then_some(Box::new(move |disk| {
                 volumes.iter().try_for_each(|volume| disk.sync(*volume)).map(|()| Step::Synced)
             })),
         }
@@ -173,7 +175,7 @@ impl Filling {
             (Step::Inspected(after), &mut Stage::Inspecting { stripe, .. }) if stripe + 1 < stripes => {
                 self.stage = Stage::Inspecting { stripe: stripe + 1, after, is_begun: false };
             }
-            (Step::Inspected(_), stage) => *stage = Stage::Syncing,
+            (Step::Inspected(_), stage) => *stage = Stage::Syncing { at: now },
             (step, _) => return matches!(step, Step::Synced),
         }
         if self.lacking.is_empty() && matches!(self.stage, Stage::Receiving { .. }) {
@@ -182,7 +184,12 @@ impl Filling {
                 bundle @ Bundle::Snapshot(_, since) if !self.view.is_safe(bundle) && is_on_panel(since) => {
                     Stage::Inspecting { stripe: 0, after: None, is_begun: false }
                 }
-                _ => Stage::Syncing,
+                bundle if self.view.is_safe(bundle) => Stage::Syncing { at: now },
+                // All get a new bundle at once. If all synced it at once, a quorum's votes would wait behind that.
+                _ => {
+                    let spread = time_for(self.catalog.bytes() as usize).min(QUIET);
+                    Stage::Syncing { at: now + spread * (cx.random() % 256) as u32 / 256 }
+                }
             };
         }
         false

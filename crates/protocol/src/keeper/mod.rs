@@ -187,7 +187,8 @@ impl Keeper {
             unfed: None,
             is_storing: false,
             must_free: false,
-            flush_at: Tick::default(),
+            // Reads are slower during a flush, so keepers that start together must not flush together.
+            flush_at: Tick(FLUSH_PERIOD * key.0[0].into() / 256),
         }
     }
 

@@ -132,6 +132,13 @@ impl CheckedBatch {
     pub(super) fn is_in(&self, state: &State) -> bool {
         state.window.marked(&self.id.0.0, self.batch.expires.minus(2 * BATCH_LIFE_BLOCKS)).is_some()
     }
+
+    /// Whether seats drop this batch once `state`'s block is certified.
+    pub(super) fn is_spent(&self, state: &State) -> bool {
+        self.is_in(state)
+            || self.batch.expires < state.id.height
+            || self.folds.iter().any(|fold| state.has_passed(fold))
+    }
 }
 
 pub struct Stocked {
@@ -144,6 +151,8 @@ pub struct Stocked {
 #[derive(Default)]
 pub struct Stock {
     batches: BTreeMap<BatchId, Stocked>,
+    /// Those that the last blocks took, for seats that were outrun by the quorum and still have to ask for one.
+    taken: [BTreeMap<BatchId, Arc<Batch>>; 2],
     /// The bytes and batches that each sender has here, those still being checked included.
     owed: BTreeMap<PeerKey, (usize, usize)>,
     bytes: usize,
@@ -225,9 +234,19 @@ impl Stock {
     }
 
     pub fn serve(&self, cx: &mut Context, to: PeerKey, ids: &[BatchId]) {
-        for stocked in ids.iter().collect::<BTreeSet<_>>().into_iter().filter_map(|id| self.get(id)) {
-            cx.out.send(to, SeatMessage::Batch(stocked.batch.batch.clone()));
+        let taken = |id| self.taken.iter().find_map(|taken| taken.get(id));
+        let find = |id| self.get(id).map(|stocked| &stocked.batch.batch).or_else(|| taken(id));
+        for batch in ids.iter().collect::<BTreeSet<_>>().into_iter().filter_map(find) {
+            cx.out.send(to, SeatMessage::Batch(batch.clone()));
         }
+    }
+
+    /// Drops the batches that no block after `tip` can use.
+    pub fn settle(&mut self, tip: &State) {
+        let taken = self.all().map(|stocked| &stocked.batch).filter(|batch| batch.is_in(tip));
+        let taken = taken.map(|batch| (batch.id, batch.batch.clone())).collect();
+        self.taken = [taken, std::mem::take(&mut self.taken[0])];
+        self.clear(|batch| batch.is_spent(tip));
     }
 
     /// Drops the batches that `is_spent` names.

@@ -259,7 +259,9 @@ impl Duty {
         {
             self.turn.set_parent(cx, &mut held.pace, parent, state.clone());
         }
-        self.proposals.values_mut().for_each(|proposed| proposed.advance(cx, &held.blocks, &held.stock));
+        for proposed in self.proposals.values_mut() {
+            proposed.advance(cx, self.turn.round(), &held.blocks, &held.stock);
+        }
         self.certify(cx, held);
         if !parent.is_some_and(|parent| self.agreement.is_closing(parent.1)) {
             self.turn.tell_leaders(cx, &held.stock, self.proposals.get(&self.turn.round()));

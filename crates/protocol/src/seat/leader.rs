@@ -101,7 +101,7 @@ impl Desk {
     /// Fills a block with ready batches. If they do not all fit, each gatherer gets an equal part.
     pub fn choose(&self, stock: &Stock, parent: &State) -> BatchIds {
         let mut ready: Vec<_> = stock.all().filter(|each| self.is_ready(stock, &each.batch.id())).collect();
-        ready.retain(|each| !each.batch.is_in(parent));
+        ready.retain(|each| !each.batch.is_spent(parent));
         ready.sort_by_key(|each| each.batch.batch().expires);
         let mut shares = BTreeMap::<PeerKey, usize>::new();
         let mut ranked: Vec<(usize, &Arc<CheckedBatch>)> = Vec::new();

@@ -337,13 +337,12 @@ impl Seat {
         }
         let tip = held.blocks.tip.clone();
         if tip.id != before {
-            held.stock
-                .clear(|batch| batch.is_in(&tip) || batch.folds().iter().any(|fold| tip.has_passed(fold)));
+            held.stock.settle(&tip);
             self.gatherer.settle(&tip);
             tip.next_pool.iter().for_each(|pool| cx.chain.adopt(pool, cx.out));
-            if has_jumped
-                || tip.id.height.since(self.checkpoint) >= CHECKPOINT_BLOCKS && tip.id == cx.chain.tip().id()
-            {
+            // Each member has its own turn, so that a quorum never waits for the disk at once.
+            let lap = |height: Height| (height.0 + u64::from(cx.me.key.0[0])) / CHECKPOINT_BLOCKS;
+            if has_jumped || lap(tip.id.height) > lap(self.checkpoint) && tip.id == cx.chain.tip().id() {
                 self.checkpoint = tip.id.height;
                 held.journal.replace(held.blocks.records(), cx.out);
             }

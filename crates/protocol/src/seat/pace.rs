@@ -54,13 +54,16 @@ impl Pace {
     /// When the batches for `parent`'s child are cut, in a round that was entered at `entered_at`.
     ///
     /// That is one gap after the parent's time. But a liar can date a block seconds ahead, and later ones must
-    /// follow it. Members then keep to the beat that its time sets, which they still all share.
+    /// follow it. Members then keep to the beat that its time sets, which they still all share. That is done
+    /// only then, since a member that has missed a block can land on the beat before everyone else's.
     pub fn due(&mut self, now: Now, entered_at: Tick, parent: &Header) -> Tick {
         let mut due = now.tick_of(parent.time + BLOCK_GAP, 2 * CLOCK_SKEW_MAX);
         let after_last = if self.last_due.0 == parent.height { Duration::ZERO } else { BLOCK_GAP / 2 };
         let earliest =
             Tick(entered_at.0.saturating_sub(CUT_TO_PROPOSAL_MAX)).max(self.last_due.1 + after_last);
-        due.0 -= BLOCK_GAP * (due.since(earliest).as_micros() / BLOCK_GAP.as_micros()) as u32;
+        if due > entered_at + 2 * BLOCK_GAP {
+            due.0 -= BLOCK_GAP * (due.since(earliest).as_micros() / BLOCK_GAP.as_micros()) as u32;
+        }
         self.last_due = (parent.height, due);
         due
     }
@@ -80,6 +83,31 @@ impl Pace {
         self.patience = (self.patience * 15 / 16).max(PATIENCE_MIN);
         if let Some(took) = took {
             self.round = ((self.round * 3 + took.min(self.round * 3)) / 4).max(BLOCK_GAP);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use fixtures::Log;
+    use proofs::Time;
+
+    use super::*;
+
+    /// How long after its round began the child of the block at `height` is due, if that block is dated `ahead`.
+    fn wait(pace: &mut Pace, height: u64, ahead: Duration) -> Duration {
+        let made = BLOCK_GAP * height as u32;
+        let parent =
+            Header { height: Height(height), time: Time(0) + made + ahead, ..*Log::busy(1).certified(1) };
+        let now = Now { tick: Tick(made + ms(15)), wall: Time(0) + made + ms(15) };
+        pace.due(now, now.tick, &parent).since(now.tick)
+    }
+
+    #[test]
+    fn neither_a_missed_block_nor_one_dated_ahead_puts_a_member_off_the_beat() {
+        let mut pace = Pace::default();
+        for (height, ahead) in [(1, 0), (2, 0), (5, 0), (6, 0), (7, 4000), (8, 4000)] {
+            assert_eq!(wait(&mut pace, height, ms(ahead)), ms(185), "after block {height}");
         }
     }
 }

@@ -90,14 +90,13 @@ impl Proposed {
         Self { proposal, heard_at: cx.now.tick, decided_at: cx.now.tick, stage, is_timely, committee, seats }
     }
 
-    /// Starts deciding the block once its parent's state and all of its batches are here.
-    pub fn advance(&mut self, cx: &mut Context, blocks: &Blocks, stock: &Stock) {
+    /// Starts deciding the block once its parent's state and all of its batches are here, as of `round`.
+    pub fn advance(&mut self, cx: &mut Context, round: Round, blocks: &Blocks, stock: &Stock) {
         let (Stage::Waiting { ask_at }, Some(content)) = (self.stage, &self.proposal.content) else { return };
-        let batches = content
-            .batches
-            .iter()
-            .map(|id| stock.checked_for(id, self.seats).cloned())
-            .collect::<Option<Vec<_>>>();
+        // Witnesses are checked for the sake of a vote, and a round that is over gets none.
+        let checkers = if round > self.proposal.round { Seats::default() } else { self.seats };
+        let batches = content.batches.iter().map(|id| stock.checked_for(id, checkers).cloned());
+        let batches = batches.collect::<Option<Vec<_>>>();
         let (pool, leader) = (self.committee.pool().clone(), self.committee.leader());
         let Some(batches) = batches else {
             if cx.is_time(ask_at) {
@@ -106,7 +105,7 @@ impl Proposed {
                 let holder = cx.pick(self.committee.holders()).filter(|_| !is_first).unwrap_or(&leader);
                 cx.out.send(
                     pool.key(*holder),
-                    SeatMessage::WantBatches(stock.lacking(&content.batches, self.seats)),
+                    SeatMessage::WantBatches(stock.lacking(&content.batches, checkers)),
                 );
                 self.stage = Stage::Waiting { ask_at: cx.wake_by(cx.now.tick + ASK_AGAIN) };
             }
