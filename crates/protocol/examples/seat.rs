@@ -1,0 +1,70 @@
+//! What one seat spends on one booking, from a batch's bytes to its piece of the block. Folds are not counted.
+//!
+//!     cargo run --release -p harborline-protocol --example seat -- [BOOKINGS_A_BLOCK [BATCHES [SHARDS]]]
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use fixtures::{Log, found, secret};
+use harborline_protocol::seat::Batch;
+use proofs::codec::{decode, encode};
+use proofs::genesis::Settings;
+use proofs::{Hash, Shards};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const BROKERS: u32 = 1000;
+const BLOCKS: usize = 24;
+
+fn main() {
+    let argument = |place, usual| std::env::args().nth(place).map_or(usual, |text| text.parse().unwrap());
+    let (bookings, batches, shards): (usize, usize, _) =
+        (argument(1, 8000), argument(2, 128), argument(3, 1024));
+    let settings = Settings { shards: Shards::new(shards).unwrap(), ..Settings::default() };
+    let mut log = Log::new(found(&[(1, 1); BROKERS as usize], settings));
+    let signers: Vec<_> = (0..BROKERS).map(|broker| secret(&format!("b{broker}.0"))).collect();
+    log.idle(4);
+
+    let mut stages = [const { Vec::new() }; 4];
+    for block in 0..BLOCKS {
+        let booking = |number: usize| {
+            let lot = Hash::of("booking", &(block as u64, number as u64)).number();
+            // Broker n books about 1/n as often as the busiest.
+            let broker = f64::from(BROKERS).powf((lot % 1000) as f64 / 1000.0) as usize - 1;
+            let mut draft = log.draft(0, &format!("@b{broker}/loads/L{block}-{number}/booking=yes"));
+            draft.signer = signers[broker].clone();
+            let door = format!("dock/ORD-{}-door3/2027-01-{block:02}", lot % 1_000_000);
+            let slots = (0..=lot >> 62).map(|slot| format!("{door}/{slot}800:=load-L{block}-{number}"));
+            draft.read_at(log.tip.id.height.0 - 3).choosing(slots).sign()
+        };
+        let signed: Vec<_> = (0..bookings).map(booking).collect();
+        let sent: Vec<_> =
+            signed.chunks(bookings.div_ceil(batches)).map(|some| encode(log.batch(some).batch())).collect();
+
+        let mut last = Instant::now();
+        let mut lap =
+            |stage: usize| stages[stage].push(std::mem::replace(&mut last, Instant::now()).elapsed());
+        let heard: Vec<Arc<Batch>> = sent.iter().map(|bytes| decode(bytes).unwrap()).collect();
+        lap(0);
+        let checked: Vec<_> =
+            heard.into_iter().map(|batch| Arc::new(batch.check(log.genesis.id()).unwrap())).collect();
+        lap(1);
+        let ran = log.decide(&checked);
+        lap(2);
+        drop((checked, ran.coded));
+        lap(3);
+        assert_eq!(ran.block.state.header().transactions as usize, bookings);
+        log.push(ran.block);
+    }
+
+    let each = |times: &mut Vec<Duration>| {
+        times.sort();
+        times[BLOCKS / 2].as_secs_f64() * 1e6 / bookings as f64
+    };
+    let [decoding, checking, deciding, freeing] = stages.each_mut().map(each);
+    println!(
+        "{:.1} µs a booking: decoding {decoding:.1}, checking {checking:.1}, deciding {deciding:.1}, freeing {freeing:.1}",
+        decoding + checking + deciding + freeing
+    );
+}
