@@ -70,11 +70,11 @@ impl Broker {
     pub async fn act(&self, action: Action) -> Result<Receipt, Error> {
         let (core, deadline) = (&self.client.core, self.client.core.deadline());
         let read_height = core.latest(deadline).await?.height;
-        let signed = Offer::to_act(core.nonce(), read_height, action)
-            .sign(self.client.genesis().id(), &self.secret)?;
+        let offer = Offer::to_act(core.nonce(), read_height, action);
+        let signed = offer.sign(self.client.genesis().id(), &self.secret)?;
         let doubt = Doubt { ticket: Ticket { id: signed.id(), read_height }, absent_through: core.height() };
         let (fate, _) = core.decide(&signed, doubt, true, deadline).await;
-        committed(fate, &signed.offer, doubt.ticket)
+        committed(fate, &offer, doubt.ticket)
     }
 
     /// Gives `broker`'s next order. This must be its root key.

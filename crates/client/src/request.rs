@@ -140,8 +140,8 @@ impl<'a> Request<'a> {
         deadline: Instant,
     ) -> Result<Done<T>, Error> {
         let (core, began) = (&self.broker.client.core, Instant::now());
-        let (value, signed) = match self.prepare(tx, body).await {
-            Ok((value, Some(signed))) => (value, signed),
+        let (value, offer, signed) = match self.prepare(tx, body).await {
+            Ok((value, Some((offer, signed)))) => (value, offer, signed),
             unsent => {
                 self.attempts.iter_mut().for_each(|attempts| attempts.push(tx.attempt()));
                 let (value, _) = unsent?;
@@ -155,7 +155,7 @@ impl<'a> Request<'a> {
         if !think.is_zero() {
             sleep(think).await;
         }
-        let (sent, read_height) = (Instant::now(), signed.offer.read_height);
+        let (sent, read_height) = (Instant::now(), offer.read_height);
         // Its nonce is new, so it cannot be in any block that is certified already.
         let doubt = Doubt { ticket: Ticket { id: signed.id(), read_height }, absent_through: core.height() };
         // A caller whose abort is final gets it certified, even if a gatherer could see it coming.
@@ -170,10 +170,10 @@ impl<'a> Request<'a> {
         }
         if let Some(attempts) = &mut self.attempts {
             let mut attempt = Attempt { sent: Some(sent), answered: Some(answered), ..tx.attempt() };
-            attempt.submitted(&signed.offer, doubt.ticket, fate.clone());
+            attempt.submitted(&offer, doubt.ticket, fate.clone());
             attempts.push(attempt);
         }
-        let receipt = committed(fate, &signed.offer, doubt.ticket)?;
+        let receipt = committed(fate, &offer, doubt.ticket)?;
         Ok(Done { value, position: Some(receipt.position()), receipt: Some(receipt), is_repeat: false })
     }
 
@@ -181,11 +181,12 @@ impl<'a> Request<'a> {
         &self,
         tx: &Tx,
         body: impl Future<Output = Result<T, Error>>,
-    ) -> Result<(T, Option<SignedTransaction>), Error> {
+    ) -> Result<(T, Option<(Offer, SignedTransaction)>), Error> {
         let Broker { client, secret, .. } = self.broker;
         let (value, offer) = (body.await?, tx.offer().await?);
         client.core.unforked()?;
-        Ok((value, offer.map(|offer| offer.sign(client.genesis().id(), secret)).transpose()?))
+        let signed = offer.as_ref().map(|offer| offer.sign(client.genesis().id(), secret)).transpose()?;
+        Ok((value, offer.zip(signed)))
     }
 }
 

@@ -299,7 +299,8 @@ impl Chase<'_> {
     fn prove_doomed(&mut self, by: Height) {
         let Self { core, signed, doubt, .. } = *self;
         if !std::mem::replace(&mut self.is_proving, true) {
-            let proof = core.prove_doomed(&signed.offer, by, doubt, Instant::now() + PROOF_TIME_MAX);
+            let deadline = Instant::now() + PROOF_TIME_MAX;
+            let proof = async move { core.prove_doomed(&signed.offer(), by, doubt, deadline).await };
             self.news.push(proof.map(News::Proved).boxed());
         }
     }

@@ -49,7 +49,7 @@ pub enum Witness {
     /// A keeper's proof of the changes after this height.
     Changes(Height, Arc<ChangesProof>),
     /// The signed transaction, out of the rebuilt body of the header's own block.
-    Transaction(Arc<Transaction>),
+    Transaction(Transaction),
 }
 
 /// Every write up to a height.

@@ -6,7 +6,7 @@ use std::fmt;
 use std::io::{self, Read, Write};
 use std::sync::{Arc, OnceLock};
 
-use blst::{BLST_ERROR, min_sig};
+use blst::{BLST_ERROR, MultiPoint, min_sig};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Hash, memo};
@@ -102,9 +102,11 @@ impl BlsSignature {
     pub fn is_by<'a>(&self, keys: impl IntoIterator<Item = &'a VotingKey>, digest: &Hash) -> bool {
         let keys: Vec<_> = keys.into_iter().collect();
         let check = || {
-            let keys = keys.iter().map(|key| key.point()).collect::<Option<Vec<_>>>();
-            keys.zip(self.point()).is_some_and(|(keys, point)| {
-                point.fast_aggregate_verify(true, &digest.0, SIGNING, &keys) == BLST_ERROR::BLST_SUCCESS
+            let keys = keys.iter().map(|key| key.point().copied()).collect::<Option<Vec<_>>>();
+            // Added all at once, keys share their divisions.
+            let sum = keys.filter(|keys| !keys.is_empty()).map(|keys| keys.add().to_public_key());
+            sum.zip(self.point()).is_some_and(|(sum, point)| {
+                point.verify(true, &digest.0, SIGNING, &[], &sum, false) == BLST_ERROR::BLST_SUCCESS
             })
         };
         let is_theirs =

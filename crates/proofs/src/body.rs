@@ -1,25 +1,25 @@
 //! A block's body: what is cut into pieces, and all that it takes to replay the block.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::codec::{self, List};
 use crate::fold::FoldResult;
+use crate::lent::LentRow;
 use crate::outcome::{BLOCK_TRANSACTIONS_MAX, Outcome, Outcomes, Verdict};
 use crate::pieces::Coded;
 use crate::registry::Deed;
 use crate::row::Row;
 use crate::run::Run;
-use crate::transaction::Transaction;
+use crate::transaction::{LentWrite, Transaction};
 use crate::{FederationId, Hash, Height, Position, Shard, Shards, Writer};
 
 pub const BLOCK_BATCHES_MAX: usize = 2048;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Decided {
-    pub transaction: Arc<Transaction>,
+    pub transaction: Transaction,
     /// Who the registry said that the signer was. It means nothing if the signer was denied.
     pub writer: Writer,
     pub verdict: Verdict,
@@ -39,23 +39,26 @@ pub type Runs = BTreeMap<Shard, Run>;
 
 impl Body {
     pub fn code(&self) -> Coded {
-        Coded::new(codec::encode(self))
+        let mut bytes = Vec::with_capacity(Coded::padded_len(codec::encoded_len(self)));
+        self.serialize(&mut bytes).expect("a vector takes any bytes");
+        Coded::new(bytes)
+    }
+
+    fn lent_rows(&self, height: Height) -> impl Iterator<Item = LentRow<'_>> {
+        let committed = (0..).zip(&self.transactions).filter_map(|(index, decided)| match decided.verdict {
+            Verdict::Committed { choice } => Some((index, decided, choice)),
+            _ => None,
+        });
+        committed.flat_map(move |(index, Decided { transaction, writer, .. }, choice)| {
+            let (writer, position) = (*writer, Position { height, index });
+            let row = move |LentWrite { key, value, .. }| LentRow { key, value, writer, position };
+            transaction.writes(choice).map(row)
+        })
     }
 
     /// Every write that committed, in order.
     pub fn rows(&self, height: Height) -> impl Iterator<Item = Row> {
-        (0..).zip(&self.transactions).flat_map(move |(index, decided)| {
-            let writes = match decided.verdict {
-                Verdict::Committed { choice } => Some(decided.transaction.offer.writes(choice)),
-                _ => None,
-            };
-            writes.into_iter().flatten().map(move |write| Row {
-                key: write.key.clone(),
-                value: write.value.clone(),
-                writer: decided.writer,
-                position: Position { height, index },
-            })
-        })
+        self.lent_rows(height).filter_map(LentRow::to_row)
     }
 
     /// Every action that committed, in order. [`crate::registry::Registry::next`] replays them.
@@ -66,11 +69,7 @@ impl Body {
     }
 
     pub fn runs(&self, height: Height, shards: Shards) -> Runs {
-        let mut rows = BTreeMap::<Shard, Vec<Row>>::new();
-        for row in self.rows(height) {
-            rows.entry(shards.of(&row.key.folder_hash())).or_default().push(row);
-        }
-        rows.into_iter().map(|(shard, rows)| (shard, Run::new(shard, height, rows))).collect()
+        Run::all(shards, height, self.lent_rows(height)).into_iter().map(|run| (run.shard(), run)).collect()
     }
 
     pub fn outcomes(&self, federation: FederationId) -> Outcomes {

@@ -1,5 +1,6 @@
 //! One round's 200 seats, its leader and its collectors. Anyone who has the pool can draw them.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -96,6 +97,12 @@ impl Committee {
 
     pub fn seats_of(&self, member: MemberId) -> Seats {
         (0..SEATS).filter(|seat| self.holders[*seat] == member).collect()
+    }
+
+    pub fn seats_by_member(&self) -> BTreeMap<MemberId, Seats> {
+        let mut all = BTreeMap::<_, Seats>::new();
+        (0..SEATS).for_each(|seat| *all.entry(self.holders[seat]).or_default() |= Seats::from_iter([seat]));
+        all
     }
 
     pub fn has(&self, member: MemberId) -> bool {

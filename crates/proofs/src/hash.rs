@@ -20,6 +20,14 @@ impl Hash {
         Self(blake3::hash(&bytes).into())
     }
 
+    /// The same for a value that is encoded already, in pieces.
+    pub fn of_bytes(purpose: &'static str, pieces: &[&[u8]]) -> Self {
+        let mut bytes = smallvec::SmallVec::<[u8; 1024]>::new();
+        bytes.push(purpose.len() as u8);
+        [purpose.as_bytes()].iter().chain(pieces).for_each(|piece| bytes.extend_from_slice(piece));
+        Self(blake3::hash(&bytes).into())
+    }
+
     /// The first eight bytes, for drawing lots.
     pub fn number(&self) -> u64 {
         u64::from_be_bytes(std::array::from_fn(|i| self.0[i]))

@@ -39,20 +39,30 @@ fn check_path(text: &str) -> Result<(), BadKey> {
     if text.len() > Key::BYTES_MAX {
         return Err(BadKey::TooLong(text.len()));
     }
-    if text.bytes().any(|byte| byte.is_ascii_control()) { Err(BadKey::ControlCharacter) } else { Ok(()) }
+    // Without an early exit, this looks at many bytes at once.
+    let has_control = text.bytes().fold(false, |found, byte| found | byte.is_ascii_control());
+    if has_control { Err(BadKey::ControlCharacter) } else { Ok(()) }
 }
 
 impl Key {
     pub const BYTES_MAX: usize = 200;
 
     pub fn new(text: &str) -> Result<Self, BadKey> {
-        check_path(text)?;
-        if text.contains('/') && !text.ends_with('/') { Ok(Self(text.into())) } else { Err(BadKey::NotAKey) }
+        if Self::admits(text) { Ok(Self(text.into())) } else { check_path(text).and(Err(BadKey::NotAKey)) }
+    }
+
+    pub(crate) fn admits(text: &str) -> bool {
+        check_path(text).is_ok() && text.bytes().any(|byte| byte == b'/') && !text.ends_with('/')
+    }
+
+    /// [`Self::split`], for a key that lies in other bytes.
+    pub fn split_bytes(key: &[u8]) -> (&[u8], &[u8]) {
+        key.split_at(key.iter().rposition(|byte| *byte == b'/').map_or(0, |slash| slash + 1))
     }
 
     /// The folder, and the name within it.
     pub fn split(&self) -> (&str, &str) {
-        self.0.split_at(self.0.rfind('/').map_or(0, |slash| slash + 1))
+        self.0.split_at(Self::split_bytes(self.0.as_bytes()).0.len())
     }
 
     pub fn folder(&self) -> Folder {
@@ -76,8 +86,11 @@ impl Key {
 
 impl Folder {
     pub fn new(text: &str) -> Result<Self, BadKey> {
-        check_path(text)?;
-        if text.ends_with('/') { Ok(Self(text.into())) } else { Err(BadKey::NotAFolder) }
+        if Self::admits(text) { Ok(Self(text.into())) } else { check_path(text).and(Err(BadKey::NotAFolder)) }
+    }
+
+    pub(crate) fn admits(text: &str) -> bool {
+        check_path(text).is_ok() && text.ends_with('/')
     }
 
     pub fn hash(&self) -> Hash {

@@ -65,6 +65,11 @@ fn walk(seats: &Seats, at: Subtree, known: &mut impl FnMut(Subtree, bool) -> Opt
 const WHOLE: Subtree = Subtree { level: LEVELS, end: 1 << LEVELS };
 
 impl Coded {
+    /// The room that saves [`Self::new`] from moving this many bytes.
+    pub fn padded_len(len: usize) -> usize {
+        piece_len(len) * PIECES_NEEDED
+    }
+
     pub fn new(mut bytes: Vec<u8>) -> Self {
         let len = bytes.len();
         let each = piece_len(len);

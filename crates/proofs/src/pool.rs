@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::bls::VotingKey;
 use crate::codec::List;
-use crate::committee::{Committee, SEATS, spread};
+use crate::committee::{Committee, SEATS, Seats, spread};
 use crate::registry::{Name, Registry, Stake};
 use crate::{BadProof, BrokerId, CertifiedHeader, Contact, Epoch, Federation, Hash, Header, PeerKey, Round};
 
@@ -161,6 +161,11 @@ impl Pool {
 
     pub fn crew(&self, seat: usize) -> impl ExactSizeIterator<Item = MemberId> {
         self.roster.crews[seat..].iter().step_by(SEATS).copied()
+    }
+
+    /// Every seat that `member` may hold in this epoch.
+    pub fn seats_open_to(&self, member: MemberId) -> Seats {
+        (0..SEATS).filter(|seat| self.crew(*seat).any(|other| other == member)).collect()
     }
 
     pub fn committee(self: &Arc<Self>, round: Round) -> Committee {

@@ -41,7 +41,12 @@ pub struct Path(pub(crate) Vec<u8>);
 
 impl Path {
     pub fn of(key: &Key) -> Self {
-        Self::in_folder(&key.folder_hash(), key.name())
+        Self::of_bytes(key.as_str().as_bytes())
+    }
+
+    pub(crate) fn of_bytes(key: &[u8]) -> Self {
+        let (folder, name) = Key::split_bytes(key);
+        Self([&Folder::hash_of(folder).0, name, &[0]].concat())
     }
 
     pub fn in_folder(folder: &Hash, name: &str) -> Self {

@@ -8,18 +8,18 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::filter::{Filter, Probe};
 use crate::lent::LentRow;
 use crate::row::{Path, Row};
-use crate::trie::{Hashed, Hasher, PartialTree, Sorted, Span, start_of};
-use crate::{Hash, Height, Key, Shard};
+use crate::trie::{Builder, Hashed, Hasher, PartialTree, Prefix, Sorted, Span, start_of};
+use crate::{Folder, Hash, Height, Key, Shard, Shards};
 
 /// The most bytes that a write to `key` can add to a fold, however the shard's other keys were chosen.
-pub fn weight(key: &Key) -> u32 {
+pub fn weight(key: &[u8]) -> u32 {
     // To put a branch at each of a folder hash's first n bits takes 2^n hashes, but a name is anyone's to choose.
     const HASH_LEVELS_MAX: usize = 88;
     // A branch, and the hash of its other side.
     const LEVEL_BYTES: usize = 34;
     // The write's leaf in its run, and the node where its path ends in the tree.
     const ENDS_BYTES: usize = 700;
-    ((HASH_LEVELS_MAX + 8 * (key.name().len() + 1)) * LEVEL_BYTES + ENDS_BYTES) as u32
+    ((HASH_LEVELS_MAX + 8 * (Key::split_bytes(key).1.len() + 1)) * LEVEL_BYTES + ENDS_BYTES) as u32
 }
 
 /// Names a run, and through it all of its shard's earlier runs. The default comes before the first.
@@ -117,9 +117,52 @@ impl Run {
         let offsets = order.iter().map(pack).collect();
         let rows = Arc::new(Encoded { bytes, offsets });
         let (filter, trie) = rows.index(order.iter().map(|(_, path, _)| &path[..]));
-        let weight = order.iter().map(|(.., row)| weight(&row.key)).fold(0, u32::saturating_add);
+        let weight = order.iter().map(|(.., row)| weight(row.lend().key)).fold(0, u32::saturating_add);
         let summary = RunSummary { shard, root: run_root(trie.root(), &filter), weight };
         Self { height, inner: Arc::new(Inner { summary, rows, index: (filter, trie).into() }) }
+    }
+
+    /// Each shard's run, from all of a block's rows. They are shrunk, since a seat wants little more than their roots.
+    ///
+    /// In a large store most runs have only a few rows, so they share one sort and one hasher.
+    pub fn all<'a>(shards: Shards, height: Height, rows: impl Iterator<Item = LentRow<'a>>) -> Vec<Self> {
+        let mut paths = Vec::new();
+        let with_path = |row: LentRow<'a>| {
+            let (start, (folder, name)) = (paths.len(), Key::split_bytes(row.key));
+            let folder = Folder::hash_of(folder);
+            [&folder.0, name, &[0]].iter().for_each(|piece| paths.extend_from_slice(piece));
+            (shards.of(&folder), start..paths.len(), row)
+        };
+        let rows: Vec<_> = rows.map(with_path).collect();
+        let path = |index: usize| &paths[rows[index].1.clone()];
+        let mut order: Vec<_> = (0..rows.len()).map(|index| (start_of(path(index)), index)).collect();
+        // Of several with one key, the last comes first and stays.
+        order.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| (path(a.1), b.1).cmp(&(path(b.1), a.1))));
+        order.dedup_by_key(|(start, index)| (*start, path(*index)));
+
+        let mut hasher = Hasher::with_capacity(4 * order.len());
+        let unhashed = |run: &[(u64, usize)]| {
+            let (mut trie, mut weighed) = (Builder::default(), 0u32);
+            let bytes = Vec::with_capacity(run.iter().map(|(_, index)| rows[*index].2.bytes()).sum());
+            let mut encoded = Encoded { bytes, offsets: Vec::with_capacity(run.len()) };
+            for (row, path) in run.iter().map(|(_, index)| (rows[*index].2, Prefix::whole(path(*index)))) {
+                encoded.offsets.push(encoded.bytes.len());
+                row.pack(&mut encoded.bytes);
+                weighed = weighed.saturating_add(weight(row.key));
+                let digest = row.digest(&mut hasher);
+                let leaf = hasher.later(Hashed::Leaf, &[digest], &path);
+                trie.add(&mut hasher, path, leaf);
+            }
+            let top = trie.finish(|prefix, left, right| hasher.branch(prefix, left, right));
+            let filter = Filter::of(run.iter().map(|(_, index)| path(*index)));
+            (rows[run[0].1].0, hasher.later(Hashed::Run, top.as_slice(), &filter), weighed, encoded)
+        };
+        let runs: Vec<_> = order.chunk_by(|a, b| rows[a.1].0 == rows[b.1].0).map(unhashed).collect();
+        let hashed = |(shard, root, weight, rows)| {
+            let summary = RunSummary { shard, root: hasher.get(root), weight };
+            Self { height, inner: Arc::new(Inner { summary, rows: Arc::new(rows), index: OnceLock::new() }) }
+        };
+        runs.into_iter().map(hashed).collect()
     }
 
     /// The same run in a third of the memory, until something is looked for in it.
@@ -130,7 +173,8 @@ impl Run {
 
     fn index(&self) -> &(Filter, Sorted) {
         self.inner.index.get_or_init(|| {
-            let paths: Vec<_> = self.rows().map(|row| Path::of(&row.key)).collect();
+            let path = |index| Path::of_bytes(self.inner.rows.get(index).key);
+            let paths: Vec<_> = (0..self.count()).map(path).collect();
             self.inner.rows.index(paths.iter().map(|path| &path[..]))
         })
     }

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use fixtures::{Log, found, secret};
 use harborline_protocol::seat::Batch;
 use proofs::codec::{decode, encode};
+use proofs::committee::Seats;
 use proofs::genesis::Settings;
 use proofs::{Hash, Shards};
 
@@ -16,6 +17,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const BROKERS: u32 = 1000;
 const BLOCKS: usize = 24;
+const CHECKED_TOGETHER: usize = 512;
 
 fn main() {
     let argument = |place, usual| std::env::args().nth(place).map_or(usual, |text| text.parse().unwrap());
@@ -47,12 +49,13 @@ fn main() {
             |stage: usize| stages[stage].push(std::mem::replace(&mut last, Instant::now()).elapsed());
         let heard: Vec<Arc<Batch>> = sent.iter().map(|bytes| decode(bytes).unwrap()).collect();
         lap(0);
-        let checked: Vec<_> =
-            heard.into_iter().map(|batch| Arc::new(batch.check(log.genesis.id()).unwrap())).collect();
+        let check = |some: &[_]| Batch::check_all(some.to_vec(), log.genesis.id(), Seats::from_iter([block]));
+        let together = heard.chunks(CHECKED_TOGETHER.div_ceil(bookings / batches)).flat_map(check);
+        let checked: Vec<_> = together.map(|batch| Arc::new(batch.unwrap())).collect();
         lap(1);
         let ran = log.decide(&checked);
         lap(2);
-        drop((checked, ran.coded));
+        drop((heard, checked, ran.coded));
         lap(3);
         assert_eq!(ran.block.state.header().transactions as usize, bookings);
         log.push(ran.block);

@@ -57,7 +57,7 @@ pub enum Message {
     },
     Seat(SeatMessage),
     /// From a peer to the seat that feeds it: an action of its own, to be passed on to a gatherer.
-    Relay(Arc<Transaction>),
+    Relay(Transaction),
     /// From a keeper to its own node: shards that it was filling, and now serves.
     Filled(List<Shard, { Shards::COUNT_MAX }>),
     /// From a keeper to its own node: it wants this chunk of the shard's snapshot.
@@ -158,7 +158,7 @@ pub struct Advance {
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Submission {
-    pub transaction: Arc<Transaction>,
+    pub transaction: Transaction,
     /// Pass it on even if it looks doomed.
     pub insist: bool,
 }

@@ -121,7 +121,7 @@ impl Clerk<'_> {
             (if is_own { Verdict::Already } else { Verdict::Taken }, row.to_string())
         };
         if let Some((registry, broker)) = &self.dry_run {
-            if registry.right(*broker, key) == Right::None {
+            if registry.right(*broker, key.as_str().as_bytes()) == Right::None {
                 return Ok((Verdict::Denied, format!("{} may not write it", self.broker)));
             }
             let Reading { row, height } = self.gateway.get(&format!("/v1/keys/{key}"), &[])?;

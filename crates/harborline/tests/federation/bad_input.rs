@@ -171,10 +171,12 @@ async fn a_forged_or_foreign_transaction_is_turned_back() {
         let common = Part { reads: List::default(), writes: List::first_of([write]) };
         let (choices, holders) = Default::default();
         let offer = Offer { nonce: [7; 16], read_height: known, common, choices, holders, action: None };
-        Transaction::clone(&offer.sign(federation, &writer).unwrap())
+        offer.sign(federation, &writer).unwrap().transaction().clone()
     };
-    let mut forged = sign(genesis.id());
-    forged.signature.0[0] ^= 1;
+    let good = sign(genesis.id());
+    let mut signature = good.signature();
+    signature.0[0] ^= 1;
+    let forged = Transaction::new(genesis.id(), good.signer(), &good.offer(), signature).unwrap();
     let foreign = sign(FederationId(Hash::ZERO));
 
     let (heard, mut answers) = tokio::sync::mpsc::unbounded_channel();

@@ -33,7 +33,7 @@ pub use self::rows::{Account, BROKERS_MAX, Broker, Entry, Name, Namespace, Peer,
 pub use self::vault::{Duty, Health, Post, Renewal, Report, Vault, panel};
 use crate::codec::List;
 use crate::landmark::Landmarks;
-use crate::{BrokerId, Contact, Epoch, Hash, Height, Key, PeerId, PeerKey, Shard, Shards, Writer};
+use crate::{BrokerId, Contact, Epoch, Hash, Height, PeerId, PeerKey, Shard, Shards, Writer};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadRegistry {
@@ -204,12 +204,13 @@ impl Registry {
         self.index.keys.get(key).and_then(|(writer, may_write)| may_write.then_some(*writer))
     }
 
-    pub fn right(&self, broker: BrokerId, key: &Key) -> Right {
-        let namespace = key.namespace();
-        match namespace.strip_prefix('@') {
-            Some(owner) if self.broker(broker).is_some_and(|broker| *broker.name == *owner) => Right::Own,
+    pub fn right(&self, broker: BrokerId, key: &[u8]) -> Right {
+        let namespace = key.split(|byte| *byte == b'/').next().unwrap_or_default();
+        let is_own = |owner| self.broker(broker).is_some_and(|broker| broker.name.as_bytes() == owner);
+        match namespace.strip_prefix(b"@") {
+            Some(owner) if is_own(owner) => Right::Own,
             Some(_) => Right::None,
-            None => (self.namespaces().iter().find(|shared| *shared.name == *namespace))
+            None => (self.namespaces().iter().find(|shared| shared.name.as_bytes() == namespace))
                 .map_or(Right::None, |shared| Right::Shared(shared.sharing)),
         }
     }

@@ -109,6 +109,19 @@ proptest! {
     }
 
     #[test]
+    fn runs_made_together_are_those_made_alone(world in any_world()) {
+        let (shards, height) = (harborline_proofs::Shards::new(4).unwrap(), Height(7));
+        let rows: Vec<_> = world.runs.iter().flat_map(|(_, run)| run.rows()).collect();
+        let alone = shards.all().map(|shard| {
+            let own = rows.iter().filter(|row| shards.of(&row.key.folder_hash()) == shard);
+            Run::new(shard, height, own.cloned().collect())
+        });
+        let alone: Vec<_> = alone.filter(|run| run.count() > 0).collect();
+        let together = Run::all(shards, height, rows.iter().map(|row| row.lend()));
+        prop_assert_eq!((encode(&together), together), (encode(&alone), alone));
+    }
+
+    #[test]
     fn tables_and_runs_survive_the_wire(world in any_world()) {
         prop_assert_eq!(decode::<Table>(&encode(&world.table)).unwrap().root(), world.root());
         for (_, run) in &world.runs {

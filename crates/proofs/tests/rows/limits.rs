@@ -33,7 +33,7 @@ fn without_folds_a_shard_runs_out_of_room() {
 
 #[test]
 fn a_hot_shard_takes_10_000_writes_a_second_though_each_fold_takes_2_seconds() {
-    let block = 2000 * weight(&key("dock/ORD-17/a-name-of-twenty-byte"));
+    let block = 2000 * weight(b"dock/ORD-17/a-name-of-twenty-byte");
     let (mut table, mut in_flight) = (World::new().table, None);
     for height in Height(1).through(Height(500)) {
         assert!(table.room(SHARD) >= block, "at height {height}");
@@ -55,7 +55,7 @@ fn a_hot_shard_takes_10_000_writes_a_second_though_each_fold_takes_2_seconds() {
 #[test]
 fn the_heaviest_transaction_fits_in_a_busy_shard() {
     let table = World::new().table.advance(Height(1), 16, &run(CUT_WEIGHT_MAX / 2), &[]);
-    assert!(table.room(SHARD) >= 1024 * weight(&key(&format!("/{}", "x".repeat(199)))));
+    assert!(table.room(SHARD) >= 1024 * weight(format!("/{}", "x".repeat(199)).as_bytes()));
 }
 
 #[test]
@@ -81,7 +81,7 @@ fn the_deepest_path_that_names_allow_stays_within_its_weight() {
     world.block([(deepest[0].clone(), None)], false);
     world.block([], false);
     let bytes = encoded_len(&world.fold());
-    assert!((40_000..weight(&deepest[0]) as usize).contains(&bytes), "{bytes}");
+    assert!((40_000..weight(deepest[0].as_str().as_bytes()) as usize).contains(&bytes), "{bytes}");
     fold_everything(&mut world);
     let rows = ReadProof::prove(world.view(), &deepest).unwrap().check(world.root(), &deepest).unwrap();
     assert_eq!(rows[0].row(), world.newest(&deepest[0]));

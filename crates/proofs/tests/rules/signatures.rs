@@ -1,11 +1,10 @@
 //! Seats agree on which transactions are signed, whether they check them alone or in a batch.
 
-use std::sync::Arc;
-
 use fixtures::{Log, damaged, found, secret, settings};
+use harborline_proofs::codec::{decode, encode};
 use harborline_proofs::identity::{Signature, all_signed, all_signed_narrow, all_signed_wide};
-use harborline_proofs::transaction::{BadTransaction, SignedTransaction, Transaction};
-use harborline_proofs::{Hash, PeerKey};
+use harborline_proofs::transaction::{BadTransaction, Offer, SignedTransaction, Transaction};
+use harborline_proofs::{Hash, PeerKey, Value};
 
 /// Each of the 14 encodings of a point of small order, canonical or not, with its sign bit clear or set.
 fn small_points() -> Vec<[u8; 32]> {
@@ -54,19 +53,50 @@ fn batch_and_single_checks_agree_on_the_edge_cases_of_zip_215() {
 fn a_changed_byte_in_a_transaction_spoils_it_and_no_other() {
     let log = Log::default();
     let good = log.draft(0, "dock/ @b0/a=1").choosing(["dock/a:=1", "dock/b="]).sign().transaction().clone();
-    for changed in damaged::<Transaction>(&good).map(Arc::new) {
+    for changed in damaged(&good) {
         let sifted = SignedTransaction::sift(log.genesis.id(), vec![good.clone(), changed.clone()]);
         assert!(sifted[0].is_ok() && sifted[1].is_err());
         assert!(SignedTransaction::verify_all(log.genesis.id(), vec![good.clone(), changed]).is_none());
     }
 }
 
+/// A transaction is read where it lies and an offer is decoded, so the two must accept the same bytes.
+#[test]
+fn a_transaction_decodes_exactly_when_its_offer_does_and_reads_the_same() {
+    let draft = Log::default().draft(0, "dock/ dock/é @b0/a=1").choosing(["dock/a:=1", "", "dock/c dock/b="]);
+    let good = encode(draft.sign().transaction());
+    for (at, byte) in (3..good.len()).flat_map(|at| (0..=u8::MAX).map(move |byte| (at, byte))) {
+        let mut bytes = good.clone();
+        bytes[at] = byte;
+        let whole = decode::<([u8; 4], PeerKey, Offer, Signature)>(&bytes[3..]);
+        let Ok(transaction) = decode::<Transaction>(&bytes) else {
+            assert!(whole.is_err());
+            continue;
+        };
+        let (_, signer, offer, signature) = whole.unwrap();
+        assert_eq!((transaction.signer(), transaction.signature()), (signer, signature));
+        assert_eq!(
+            (transaction.read_height(), transaction.name_count()),
+            (offer.read_height, offer.names().count())
+        );
+        let names =
+            transaction.parts().flat_map(|part| part.reads().chain(part.writes().map(|write| write.key)));
+        assert!(names.eq(offer.names().map(str::as_bytes)));
+        for choice in 0..4 {
+            let lent = transaction.writes(choice).map(|write| (write.value, write.was_read));
+            assert!(lent.eq(
+                offer.writes(choice).map(|write| (write.value.as_ref().map(Value::as_bytes), write.was_read))
+            ));
+        }
+    }
+}
+
 #[test]
 fn another_federations_transaction_is_refused_even_if_it_is_relabelled() {
     let (here, there) = (Log::default(), Log::new(found(&[(2, 1); 4], settings())));
-    let stray = Transaction::clone(&there.sign(0, "dock/a=1"));
-    let relabelled = Transaction { federation: here.sign(0, "").federation, ..stray.clone() };
-    let sifted = SignedTransaction::sift(here.genesis.id(), vec![stray.into(), relabelled.into()]);
+    let stray = there.sign(0, "dock/a=1").transaction().clone();
+    let relabelled = Transaction::new(here.genesis.id(), stray.signer(), &stray.offer(), stray.signature());
+    let sifted = SignedTransaction::sift(here.genesis.id(), vec![stray, relabelled.unwrap()]);
     let reasons: Vec<_> = sifted.into_iter().map(|each| each.unwrap_err().1).collect();
     assert_eq!(reasons, [BadTransaction::OtherFederation, BadTransaction::BadSignature]);
 }

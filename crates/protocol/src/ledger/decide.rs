@@ -3,9 +3,10 @@
 //! A transaction commits only if its signer may write every key that it names, and nothing that it read has been
 //! written since its read height, earlier in this block included. That is what makes the log serializable.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
+use foldhash::{HashSet, HashSetExt};
 use proofs::bls::BlsSignature;
 use proofs::body::{BLOCK_BATCHES_MAX, Body, Decided};
 use proofs::codec::List;
@@ -13,8 +14,8 @@ use proofs::outcome::{BLOCK_TRANSACTIONS_MAX, Denial, Outcome, Outcomes, Verdict
 use proofs::pieces::Coded;
 use proofs::pool::Pool;
 use proofs::registry::{Action, Deed, Refusal, Right, Sharing};
-use proofs::transaction::{Offer, Part, SignedTransaction, Write};
-use proofs::{BrokerId, Federation, Height, Key, Round, Shard, Time, Writer};
+use proofs::transaction::{Admissible, LentPart, LentWrite, Transaction};
+use proofs::{BrokerId, Federation, Folder, Height, Key, Round, Shards, Time, Writer};
 
 use super::state::{Block, Changes, State};
 use super::window::{BLOCK_MARKS_MAX, Marks, Salt};
@@ -26,19 +27,19 @@ const MARK_WEIGHT: usize = BLOCK_WEIGHT_MAX.div_ceil(BLOCK_MARKS_MAX - BLOCK_BAT
 /// A holder's key is looked for in each of its shard's unfolded runs.
 const HOLDER_WEIGHT: usize = 1024;
 
-pub fn weight(transaction: &SignedTransaction) -> usize {
+pub fn weight(transaction: &Transaction) -> usize {
     // It marks its id, and a key and a folder for each write. Looking a name up counts as much as marking one.
-    let marks = 1 + transaction.offer.writes_max() + transaction.offer.name_count();
-    let holders: usize = transaction.offer.holders.iter().map(|(keys, _)| keys.len()).sum();
+    let marks = 1 + transaction.writes_max() + transaction.name_count();
+    let holders: usize = transaction.holders().map(|(keys, _)| keys.len()).sum();
     transaction
         .encoded_len()
         .max(marks * MARK_WEIGHT + holders * HOLDER_WEIGHT)
-        .max(checking_weight(&transaction.offer))
+        .max(checking_weight(transaction))
 }
 
-/// What it takes to check an offer's signatures, and to carry out its action.
-pub fn checking_weight(offer: &Offer) -> usize {
-    offer.action.as_ref().map_or(1, |action| action.checks()) * (BLOCK_WEIGHT_MAX / BLOCK_TRANSACTIONS_MAX)
+/// What it takes to check a transaction's signatures, and to carry out its action.
+pub fn checking_weight(transaction: &Transaction) -> usize {
+    transaction.action().map_or(1, |action| action.checks()) * (BLOCK_WEIGHT_MAX / BLOCK_TRANSACTIONS_MAX)
 }
 
 /// What the leader adds to a block, besides choosing its batches.
@@ -59,14 +60,15 @@ pub struct Ran {
 struct Draft {
     salt: Salt,
     marks: HashSet<u64>,
-    taken: BTreeMap<Shard, u32>,
+    /// The weight that each shard can still take.
+    room: Vec<u32>,
 }
 
 /// Judges transactions as the block after `parent` would.
 struct Judge<'a> {
     parent: &'a State,
     draft: Option<&'a Draft>,
-    offer: &'a Offer,
+    transaction: &'a Transaction,
     broker: BrokerId,
 }
 
@@ -74,16 +76,22 @@ impl State {
     /// `batches` must weigh no more than a block may.
     pub fn decide(&self, pool: &Arc<Pool>, opening: &Opening, batches: &[Arc<CheckedBatch>]) -> Ran {
         let height = self.id.height.next();
-        let mut draft =
-            Draft { salt: Salt::new("window", &opening.lot), marks: HashSet::new(), taken: BTreeMap::new() };
-        let (mut transactions, mut outcomes) = (Vec::new(), Vec::new());
         let included: Vec<_> = lottery(&opening.lot, batches).filter(|each| self.may_include(each)).collect();
+        let mut draft = Draft {
+            salt: Salt::new("window", &opening.lot),
+            marks: HashSet::with_capacity(4 * included.len()),
+            room: self.table.shards().all().map(|shard| self.table.room(shard)).collect(),
+        };
+        let (mut transactions, mut outcomes) =
+            (Vec::with_capacity(included.len()), Vec::with_capacity(included.len()));
         let mut enacted = self.enact(pool.federation(), opening, &included).into_iter();
         for transaction in included {
-            let writer = self.registry.writer(&transaction.signer);
-            let verdict = match self.judge(&transaction.offer, writer, Some(&draft)) {
-                _ if transaction.offer.action.is_some() => enacted.next().expect("one for each action"),
-                Verdict::Committed { choice } if !draft.write(self, transaction.offer.writes(choice)) => {
+            let writer = self.registry.writer(&transaction.signer());
+            let verdict = match self.judge(transaction, writer, Some(&draft)) {
+                _ if transaction.action().is_some() => enacted.next().expect("one for each action"),
+                Verdict::Committed { choice }
+                    if !draft.write(self.table.shards(), transaction.writes(choice)) =>
+                {
                     Verdict::Full
                 }
                 verdict => verdict,
@@ -117,12 +125,7 @@ impl State {
     }
 
     /// The verdict of each action among `transactions`. No action bears on any other kind of transaction in its block.
-    fn enact(
-        &self,
-        federation: Federation,
-        opening: &Opening,
-        transactions: &[&SignedTransaction],
-    ) -> Vec<Verdict> {
+    fn enact(&self, federation: Federation, opening: &Opening, transactions: &[&Admissible]) -> Vec<Verdict> {
         let deeds: Vec<_> = transactions.iter().filter_map(|transaction| transaction.deed()).collect();
         if deeds.is_empty() {
             return Vec::new();
@@ -150,34 +153,31 @@ impl State {
     }
 
     /// One that read at a height not yet reached gets no outcome, and nor does one that has had its outcome.
-    fn may_include(&self, transaction: &SignedTransaction) -> bool {
-        let read_height = transaction.offer.read_height;
+    fn may_include(&self, transaction: &Admissible) -> bool {
+        let read_height = transaction.read_height();
         read_height <= self.id.height && self.window.marked(&transaction.id().0.0, read_height).is_none()
     }
 
     /// Whether each of the transaction's choices has read something that has changed already, or it is a spare
     /// cosignature.
-    pub fn dooms(&self, transaction: &SignedTransaction) -> bool {
-        let verdict = self.judge(&transaction.offer, self.registry.writer(&transaction.signer), None);
-        let is_spare = |action: &Arc<Action>| self.registry.has_heard(&transaction.signer, action);
-        matches!(verdict, Verdict::Conflict { .. }) || transaction.offer.action.as_ref().is_some_and(is_spare)
+    pub fn dooms(&self, transaction: &Admissible) -> bool {
+        let verdict = self.judge(transaction, self.registry.writer(&transaction.signer()), None);
+        let is_spare = |action: &Arc<Action>| self.registry.has_heard(&transaction.signer(), action);
+        matches!(verdict, Verdict::Conflict { .. }) || transaction.action().is_some_and(is_spare)
     }
 
-    fn judge(&self, offer: &Offer, writer: Option<Writer>, draft: Option<&Draft>) -> Verdict {
+    fn judge(&self, transaction: &Transaction, writer: Option<Writer>, draft: Option<&Draft>) -> Verdict {
         let Some(Writer { broker, .. }) = writer else { return Verdict::Denied(Denial::Signer) };
-        if !self.is_in_window(offer.read_height) {
+        if !self.is_in_window(transaction.read_height()) {
             return Verdict::TooOld;
         }
-        let judge = Judge { parent: self, draft, offer, broker };
+        let judge = Judge { parent: self, draft, transaction, broker };
         judge.denial().map_or_else(|| judge.choose(), Verdict::Denied)
     }
 }
 
 /// Orders transactions by a lot that none of their signers could know, so that a faster link wins no race.
-fn lottery<'a>(
-    lot: &BlsSignature,
-    batches: &'a [Arc<CheckedBatch>],
-) -> impl Iterator<Item = &'a SignedTransaction> {
+fn lottery<'a>(lot: &BlsSignature, batches: &'a [Arc<CheckedBatch>]) -> impl Iterator<Item = &'a Admissible> {
     let salt = Salt::new("order", lot);
     let transactions = batches.iter().flat_map(|batch| batch.transactions());
     let mut tickets: Vec<_> = transactions.map(|each| (salt.mark(&each.id().0.0), each)).collect();
@@ -188,36 +188,35 @@ fn lottery<'a>(
 
 impl Draft {
     /// Marks all of `writes`, or none if some shard has no room for its part.
-    fn write<'a>(&mut self, parent: &State, writes: impl Iterator<Item = &'a Write> + Clone) -> bool {
-        let cost = |write: &Write| {
-            (parent.table.shards().of(&write.key.folder_hash()), proofs::run::weight(&write.key))
+    fn write<'a>(&mut self, shards: Shards, writes: impl Iterator<Item = LentWrite<'a>> + Clone) -> bool {
+        let cost = |write: LentWrite| {
+            let shard = shards.of(&Folder::hash_of(Key::split_bytes(write.key).0));
+            (usize::from(shard.0), proofs::run::weight(write.key))
         };
-        let mut fits = true;
-        for (shard, weight) in writes.clone().map(cost) {
-            let taken = self.taken.entry(shard).or_default();
-            *taken += weight;
-            fits &= *taken <= parent.table.room(shard);
+        let mut take = |(shard, weight): (usize, u32)| {
+            self.room[shard].checked_sub(weight).map(|left| self.room[shard] = left)
+        };
+        if let Some(taken) = writes.clone().position(|write| take(cost(write)).is_none()) {
+            writes.take(taken).map(cost).for_each(|(shard, weight)| self.room[shard] += weight);
+            return false;
         }
-        if fits {
-            let names = writes.flat_map(|write| [write.key.as_str(), write.key.split().0]);
-            self.marks.extend(names.map(|name| self.salt.mark(name.as_bytes())));
-        } else {
-            writes.map(cost).for_each(|(shard, weight)| *self.taken.entry(shard).or_default() -= weight);
+        for LentWrite { key, .. } in writes {
+            self.marks.extend([key, Key::split_bytes(key).0].map(|name| self.salt.mark(name)));
         }
-        fits
+        true
     }
 }
 
 impl Judge<'_> {
     /// Each part, with the place of its first name among all of the offer's.
-    fn parts(&self) -> impl Iterator<Item = (u16, &Part)> {
-        self.offer.parts().scan(0, |next, part| {
-            let first = std::mem::replace(next, *next + part.name_count() as u16);
+    fn parts(&self) -> impl Iterator<Item = (u16, LentPart<'_>)> {
+        self.transaction.parts().scan(0, |next, part| {
+            let first = std::mem::replace(next, *next + part.name_count());
             Some((first, part))
         })
     }
 
-    fn right(&self, key: &Key) -> Right {
+    fn right(&self, key: &[u8]) -> Right {
         self.parent.registry.right(self.broker, key)
     }
 
@@ -225,11 +224,11 @@ impl Judge<'_> {
     fn denial(&self) -> Option<Denial> {
         let mut holders = None;
         let mut writes =
-            self.parts().flat_map(|(first, part)| (first + part.reads.len() as u16..).zip(&part.writes));
-        writes.find_map(|(name, write)| match self.right(&write.key) {
+            self.parts().flat_map(|(first, part)| (first + part.read_count()..).zip(part.writes()));
+        writes.find_map(|(name, write)| match self.right(write.key) {
             Right::None => Some(Denial::Key { name }),
             Right::Shared(Sharing::Held { steward }) if steward != Some(self.broker) => {
-                let holder = holders.get_or_insert_with(|| self.holders()).get(&write.key);
+                let holder = holders.get_or_insert_with(|| self.holders()).get(write.key);
                 let may_write =
                     holder.is_some_and(|holder| holder.is_none_or(|holder| holder == self.broker));
                 (!may_write).then_some(Denial::Held { name })
@@ -240,16 +239,20 @@ impl Judge<'_> {
 
     /// Who held each key that the offer proves, at its read height. If one has changed hands since, the
     /// offer conflicts anyway, because a shared key that is written counts as read.
-    fn holders(&self) -> HashMap<&Key, Option<BrokerId>> {
-        let table = match self.offer.read_height {
+    fn holders(&self) -> HashMap<&[u8], Option<BrokerId>> {
+        let table = match self.transaction.read_height() {
             height if height == self.parent.id.height => Some(self.parent.header().table),
             height => self.parent.window.table_at(height),
         };
         let mut holders = HashMap::new();
-        for (keys, proof) in &self.offer.holders {
+        for (keys, proof) in self.transaction.holders() {
             let rows = table.and_then(|table| proof.check(table, keys).ok()).unwrap_or_default();
             let live = rows.iter().map(|proven| proven.row().filter(|row| row.value.is_some()));
-            holders.extend(keys.iter().zip(live.map(|row| row.map(|row| row.writer.broker))));
+            holders.extend(
+                keys.iter()
+                    .map(|key| key.as_str().as_bytes())
+                    .zip(live.map(|row| row.map(|row| row.writer.broker))),
+            );
         }
         holders
     }
@@ -266,12 +269,12 @@ impl Judge<'_> {
             .map_or(first, |(choice, _)| Verdict::Committed { choice })
     }
 
-    fn conflict(&self, first: u16, part: &Part) -> Option<Verdict> {
-        let counts_as_read = |write: &Write| write.was_read || self.right(&write.key) != Right::Own;
-        let reads = part.reads.iter().map(|read| Some(read.as_str()));
-        let writes = part.writes.iter().map(|write| counts_as_read(write).then(|| write.key.as_str()));
+    fn conflict(&self, first: u16, part: LentPart) -> Option<Verdict> {
+        let counts_as_read = |write: LentWrite| write.was_read || self.right(write.key) != Right::Own;
+        let reads = part.reads().map(Some);
+        let writes = part.writes().map(|write| counts_as_read(write).then_some(write.key));
         (first..).zip(reads.chain(writes)).find_map(|(name, read)| {
-            self.changed_at(read?.as_bytes()).map(|changed_at| Verdict::Conflict { name, changed_at })
+            self.changed_at(read?).map(|changed_at| Verdict::Conflict { name, changed_at })
         })
     }
 
@@ -280,6 +283,6 @@ impl Judge<'_> {
         if in_this_block {
             return Some(self.parent.id.height.next());
         }
-        self.parent.window.marked(name, self.offer.read_height)
+        self.parent.window.marked(name, self.transaction.read_height())
     }
 }

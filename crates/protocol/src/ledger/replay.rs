@@ -23,7 +23,7 @@ impl State {
         let is_drawn = self.header().epoch == pool.epoch() || self.header().next_pool == Some(pool.digest());
         BadProof::unless(is_drawn, "its pool is not the one that was drawn")?;
         // Which batch each came in has no bearing on the block.
-        let mut all = (signed.to_vec(), body.folds.to_vec());
+        let mut all = (signed, &body.folds[..]);
         let batch = |id: &_| Arc::new(CheckedBatch::recalled(BatchId(*id), std::mem::take(&mut all)));
         let (batches, &Header { round, time, lot, .. }) =
             (Vec::from_iter(body.batches.iter().map(batch)), header.header());

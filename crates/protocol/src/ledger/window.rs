@@ -16,6 +16,8 @@ use proofs::{Hash, Height};
 use siphasher::sip::SipHasher13;
 
 pub const BLOCK_MARKS_MAX: usize = 122_000;
+/// How far a mark usually lies from the second guess at its place.
+const NEAR: usize = 20;
 pub const WINDOW_BYTES_MAX: usize = WINDOW_BLOCKS as usize * (8 * BLOCK_MARKS_MAX + size_of::<Marked>());
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -47,10 +49,12 @@ impl Marks {
     }
 
     fn contains(&self, mark: u64) -> bool {
-        // Marks are spread evenly, so where one should be is known to within a few cache lines.
+        // Marks are spread evenly, so two guesses tell where one should be to within a cache line or two.
         let len = self.sorted.len();
-        let (guess, reach) = (((u128::from(mark) * len as u128) >> 64) as usize, len.isqrt() + 1);
-        let near = &self.sorted[guess.saturating_sub(reach)..len.min(guess + reach)];
+        let place = |mark: u64| ((u128::from(mark) * len as u128) >> 64) as usize;
+        let Some(found) = self.sorted.get(place(mark)) else { return false };
+        let guess = (2 * place(mark)).saturating_sub(place(*found)).min(len);
+        let near = &self.sorted[guess.saturating_sub(NEAR)..len.min(guess + NEAR)];
         let is_within = near.first().is_some_and(|first| *first <= mark) && near.last() >= Some(&mark);
         if is_within { near } else { &self.sorted[..] }.binary_search(&mark).is_ok()
     }

@@ -135,7 +135,7 @@ pub struct Liar {
     pool: Arc<Pool>,
     tip: Option<SealedHeader>,
     forks: VecDeque<Fork>,
-    submitted: VecDeque<(PeerKey, Arc<Transaction>)>,
+    submitted: VecDeque<(PeerKey, Transaction)>,
     delayed: VecDeque<(Tick, PeerKey, Message)>,
 }
 

@@ -5,7 +5,6 @@
 //! needs no receipts, and says nothing more while the log stands still.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use proofs::codec::List;
 use proofs::registry::{Action, Presence};
@@ -148,7 +147,7 @@ pub fn tell(cx: &mut Context, place: &Place, action: Action, tries: u32) {
 }
 
 /// Hands it to one of the usual gatherers, or after many `tries` to any member.
-fn submit(cx: &mut Context, transaction: Arc<Transaction>, tries: u32) {
+fn submit(cx: &mut Context, transaction: Transaction, tries: u32) {
     let (pool, known) = (cx.chain.latest_pool().clone(), cx.chain.tip().height);
     let members = &pool.roster().members;
     let gatherer = cx.pick(&members[..members.len().min(4 << tries.min(8))]).map(|member| member.contact.key);
@@ -161,9 +160,9 @@ pub fn relay(
     cx: &mut Context,
     registry: &proofs::registry::Registry,
     from: PeerKey,
-    transaction: Arc<Transaction>,
+    transaction: Transaction,
 ) {
-    if transaction.signer == from && transaction.offer.action.is_some() && registry.find(&from).is_some() {
+    if transaction.signer() == from && transaction.action().is_some() && registry.find(&from).is_some() {
         submit(cx, transaction, 0);
     }
 }

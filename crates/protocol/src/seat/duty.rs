@@ -349,7 +349,7 @@ impl Duty {
     }
 
     /// The block to propose, once it is time.
-    fn content(&mut self, cx: &mut Context, held: &Held) -> Option<Content> {
+    fn content(&mut self, cx: &mut Context, held: &mut Held) -> Option<Content> {
         let parent =
             self.turn.parent.as_ref().filter(|parent| Some(parent.notarized) == self.agreement.parent())?;
         let (state, due) = (parent.state.clone(), self.turn.due());
@@ -362,6 +362,7 @@ impl Duty {
             return None;
         }
         let batches = desk.choose(&held.stock, &state);
+        held.stock.vouch_for(&batches);
         let cut = Time(cx.now.wall.0.saturating_sub(CUT_TO_PROPOSAL_MAX.as_millis() as u64));
         let lot = cx.me.voting.as_ref()?.sign(&self.turn.committee().lot_digest());
         Some(Content { time: cut.max(state.header().time + BLOCK_GAP), lot, batches })

@@ -33,6 +33,7 @@ const DELIVERY: Duration = ms(80);
 /// A batch of ours that no certified block has taken yet.
 struct Outgoing {
     batch: Arc<CheckedBatch>,
+    transactions: Vec<SignedTransaction>,
     /// The round that it was last offered to, and the one in which its holders were last sent word of it.
     offered: (Epoch, Round),
     reminded: (Epoch, Round),
@@ -88,7 +89,7 @@ impl Gatherer {
                 Err((id, why)) => refused.push((client.key, id, TurnedBack::Invalid(why))),
                 Ok(transaction) => {
                     let id = transaction.id();
-                    if let Some(height) = held.outcomes.find(&id, transaction.offer.read_height) {
+                    if let Some(height) = held.outcomes.find(&id, transaction.read_height()) {
                         decided.push((height, client, id));
                     } else if let Err(why) = self.queue(&held.blocks.tip, client, transaction, insist) {
                         refused.push((client.key, id, why));
@@ -116,7 +117,7 @@ impl Gatherer {
         if !insist && tip.dooms(&transaction) {
             return Err(TurnedBack::Doomed { by: tip.id.height });
         }
-        let broker = tip.registry.sponsor(&transaction.signer, transaction.offer.action.as_deref());
+        let broker = tip.registry.sponsor(&transaction.signer(), transaction.action().map(Arc::as_ref));
         if !self.queues.has_room(broker, &transaction) {
             return Err(TurnedBack::Busy { retry_after_ms: RETRY_AFTER_MS });
         }
@@ -166,7 +167,7 @@ impl Gatherer {
             duty.and_then(|duty| duty.turn.parent.as_ref()).map_or(&held.blocks.tip, |parent| &parent.state);
         let is_useful = |batch: &CheckedBatch| batch.folds().iter().all(|fold| latest.table.accepts(fold));
         if let Some((duty, batch)) = duty.zip(batch.filter(is_useful)) {
-            self.offer(cx, held, &duty.pool.committee(duty.turn.round().plus(2)), batch, bytes);
+            self.offer(cx, held, &duty.pool.committee(duty.turn.round().plus(2)), (batch, Vec::new()), bytes);
         }
     }
 
@@ -175,14 +176,19 @@ impl Gatherer {
         cx: &mut Context,
         held: &mut Held,
         committee: &Committee,
-        batch: CheckedBatch,
+        (batch, transactions): (CheckedBatch, Vec<SignedTransaction>),
         bytes: usize,
     ) {
         let round = (committee.pool().epoch(), committee.round());
         let batch = Arc::new(batch);
         held.stock.add(cx.me.key, bytes, batch.clone());
-        let mut outgoing =
-            Outgoing { batch, offered: round, reminded: round, sent_to: [(cx.me.key, true)].into() };
+        let mut outgoing = Outgoing {
+            batch,
+            transactions,
+            offered: round,
+            reminded: round,
+            sent_to: [(cx.me.key, true)].into(),
+        };
         outgoing.send(cx, committee);
         self.outgoing.push(outgoing);
     }
@@ -247,9 +253,9 @@ impl Gatherer {
         while self.queues.weight() >= if is_last { 1 } else { BATCH_WEIGHT } && self.has_room(parent) {
             let transactions = self.queues.take(BATCH_WEIGHT, |id| self.waiting.contains_key(&id));
             if !transactions.is_empty() {
-                let batch = CheckedBatch::of(cx.chain.tip().height.plus(BATCH_LIFE_BLOCKS), transactions);
+                let batch = CheckedBatch::of(cx.chain.tip().height.plus(BATCH_LIFE_BLOCKS), &transactions);
                 let bytes = batch.weight();
-                self.offer(cx, held, committee, batch, bytes);
+                self.offer(cx, held, committee, (batch, transactions), bytes);
             }
         }
         let (epoch, round) = (committee.pool().epoch(), committee.round());
@@ -317,16 +323,16 @@ impl Gatherer {
     pub fn settle(&mut self, tip: &State) {
         let is_over =
             |each: &mut Outgoing| each.batch.is_in(tip) || each.batch.batch().expires < tip.id.height;
-        for Outgoing { batch, .. } in self.outgoing.extract_if(.., is_over) {
+        for Outgoing { batch, transactions, .. } in self.outgoing.extract_if(.., is_over) {
             let is_taken = batch.is_in(tip);
-            for transaction in batch.transactions() {
+            for transaction in transactions {
                 if is_taken {
                     // If it got no outcome, its id was in the window already, and its client must look there.
                     self.waiting.remove(&transaction.id());
                 } else if self.waiting.contains_key(&transaction.id()) {
                     let broker =
-                        tip.registry.sponsor(&transaction.signer, transaction.offer.action.as_deref());
-                    self.queues.push(broker, transaction.clone());
+                        tip.registry.sponsor(&transaction.signer(), transaction.action().map(Arc::as_ref));
+                    self.queues.push(broker, transaction);
                 }
             }
         }
@@ -348,9 +354,8 @@ impl Gatherer {
 impl Outgoing {
     fn send(&mut self, cx: &mut Context, committee: &Committee) {
         let (mut whole, mut hearsay) = (Vec::new(), Vec::new());
-        for member in committee.members() {
-            let needs_whole =
-                self.batch.folds().is_empty() || self.batch.id().is_checked_by(committee.seats_of(member));
+        for (member, seats) in committee.seats_by_member() {
+            let needs_whole = self.batch.folds().is_empty() || self.batch.id().is_checked_by(seats);
             let key = committee.pool().key(member);
             if self.sent_to.get(&key).is_none_or(|has_whole| needs_whole && !has_whole) {
                 self.sent_to.insert(key, needs_whole);

@@ -9,7 +9,8 @@ use proofs::codec::List;
 use proofs::committee::{Committee, SEATS, Seats};
 use proofs::pool::MemberId;
 
-use super::batch::{BatchId, CheckedBatch, Stock};
+use super::batch::{BatchId, CheckedBatch};
+use super::stock::Stock;
 use crate::message::SeatMessage;
 use crate::node::Context;
 use crate::time::Tick;
@@ -28,7 +29,6 @@ pub struct Holder {
     told: BTreeSet<BatchId>,
     /// How many had come to the stock when it was last looked through.
     arrivals: Option<u64>,
-    tell_at: Option<Tick>,
 }
 
 impl Holder {
@@ -40,7 +40,6 @@ impl Holder {
             told_at: None,
             told: BTreeSet::new(),
             arrivals: None,
-            tell_at: None,
         }
     }
 
@@ -65,11 +64,10 @@ impl Holder {
             return;
         }
         let gap = GAP_A_MEMBER * self.committee.pool().members().len().min(SEATS) as u32;
-        let soonest = if self.arrivals.is_none() { cx.now.tick } else { cx.now.tick + gap };
-        if !cx.is_time(due.max(*self.tell_at.get_or_insert(soonest))) {
+        if !cx.is_time(self.told_at.map_or(due, |(_, last)| due.max(last + gap))) {
             return;
         }
-        (self.arrivals, self.tell_at) = (Some(stock.arrivals), None);
+        self.arrivals = Some(stock.arrivals);
         let untold = stock.all().map(|each| &each.batch).filter(|batch| !self.told.contains(&batch.id()));
         let fresh = untold.filter(|batch| batch.suffices_for(self.seats) && wanted(batch));
         let batches = List::first_of(fresh.map(|batch| batch.id()));

@@ -53,8 +53,7 @@ pub struct Door {
 impl Door {
     /// Gives the submission back if there is no room for it.
     pub fn admit(&mut self, now: Tick, client: Client, submission: Submission) -> Result<(), Submission> {
-        let weight =
-            proofs::codec::encoded_len(&submission).max(checking_weight(&submission.transaction.offer));
+        let weight = proofs::codec::encoded_len(&submission).max(checking_weight(&submission.transaction));
         let used = self.weights.get(&client.key).copied().unwrap_or(0);
         // A link that has sent little gets in even when others have filled the door.
         let room = if self.weight < DOOR_WEIGHT_MAX / 2 { LINK_WEIGHT_MAX } else { LINK_WEIGHT_MAX / 64 };

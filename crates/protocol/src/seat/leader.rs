@@ -13,8 +13,9 @@ use proofs::codec::List;
 use proofs::committee::{Committee, Seats};
 use proofs::pool::MemberId;
 
-use super::batch::{BatchId, CheckedBatch, Stock};
+use super::batch::{BatchId, CheckedBatch};
 use super::pace::IDLE_WAIT;
+use super::stock::Stock;
 use crate::ledger::{BLOCK_WEIGHT_MAX, State};
 use crate::message::BatchIds;
 use crate::time::{Tick, ms};

@@ -20,6 +20,7 @@ mod proposal;
 mod route;
 mod standing;
 mod status;
+mod stock;
 mod turn;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -37,7 +38,6 @@ use proofs::{Epoch, Genesis, Height, PeerKey, Round, SealedHeader, Shard};
 pub use proposal::{Content, Proposal};
 pub use status::SeatStatus;
 
-use self::batch::Stock;
 use self::blocks::Blocks;
 use self::duty::Duty;
 use self::gatherer::Gatherer;
@@ -45,6 +45,7 @@ use self::journal::Journal;
 use self::outcomes::RecentOutcomes;
 use self::pace::Pace;
 use self::standing::Standing;
+use self::stock::Stock;
 use crate::effect::SyncId;
 use crate::ledger::{Block, State};
 use crate::message::{AskId, Cannot, SeatMessage, Submission, TurnedBack};
@@ -66,7 +67,7 @@ const LATE_GRACE: Duration = ms(600);
 pub(crate) enum Done {
     Sifted(Vec<intake::Arrival>),
     Fold { shard: Shard, from: PeerKey, batch: Option<CheckedBatch> },
-    Batch { from: PeerKey, bytes: usize, batch: Option<CheckedBatch> },
+    Batches(Vec<(stock::Sender, Option<CheckedBatch>)>),
     Decided(Box<proposal::Decided>),
     Applied { id: BlockId, from: Option<PeerKey>, block: Option<Box<Block>> },
     Counted(Box<collector::Counted>),
@@ -261,7 +262,9 @@ impl Seat {
             (Done::Fold { shard, from, batch }, duty) => {
                 self.gatherer.fold_checked(cx, held, duty.as_ref(), (shard, from), batch)
             }
-            (Done::Batch { from, bytes, batch }, _) => held.stock.checked(from, bytes, batch),
+            (Done::Batches(all), _) => {
+                all.into_iter().for_each(|(sender, batch)| held.stock.checked(cx.now.tick, sender, batch))
+            }
             (Done::Applied { id, from, block }, _) => {
                 held.blocks.applied(cx, id, from, block.map(|block| *block))
             }
@@ -308,6 +311,7 @@ impl Seat {
             self.enter_epoch(cx);
         }
         self.join_or_leave(cx);
+        self.held.stock.advance(cx);
         // One with no journal must not wait until it is drawn: were the log stuck then, it could never vote.
         let must_hurry = !self.held.journal.is_complete && cx.me.voting.is_some() && !cx.chain.is_joining;
         if self.is_following || must_hurry {
@@ -353,8 +357,8 @@ impl Seat {
         let pool = cx.chain.latest_pool().clone();
         let me = pool.find(&cx.me.key).filter(|_| cx.me.voting.is_some());
         self.epoch = pool.epoch();
+        self.held.stock.enter_epoch(cx.now.tick, me.map(|me| pool.seats_open_to(me)).unwrap_or_default());
         self.duty = me.and_then(|me| Duty::start(cx, &mut self.held, pool, me));
-        self.held.stock.forgive();
         self.held.pace.silent.retain(|peer| cx.chain.is_member(peer));
         let epoch = Some(self.epoch);
         for (from, messages) in std::mem::take(&mut self.early) {

@@ -16,9 +16,9 @@ use proofs::pieces::Share;
 use proofs::{Epoch, Round, Time};
 
 use super::Done;
-use super::batch::Stock;
 use super::blocks::Blocks;
 use super::pace::{BLOCK_GAP, CLOCK_SKEW_MAX};
+use super::stock::Stock;
 use crate::agreement::Notarized;
 use crate::ledger::{BLOCK_WEIGHT_MAX, Block, Opening};
 use crate::message::{BatchIds, SeatMessage};

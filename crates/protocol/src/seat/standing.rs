@@ -4,7 +4,6 @@
 //! it cannot have voted there before. Only if the log is stuck without it does it fall back on its journal and
 //! on what the committee remembers, and only there can a rolled-back disk vote twice.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use proofs::certificate::Vote;
@@ -60,7 +59,7 @@ impl Unsure {
         }
         self.send_at = cx.wake_by(cx.now.tick + ASK_AGAIN);
         let known = cx.chain.tip().height;
-        if self.heartbeat.as_ref().is_none_or(|old| known.since(old.offer.read_height) > WINDOW_BLOCKS / 8) {
+        if self.heartbeat.as_ref().is_none_or(|old| known.since(old.read_height()) > WINDOW_BLOCKS / 8) {
             let nonce =
                 [cx.random().to_le_bytes(), cx.random().to_le_bytes()].concat().try_into().expect("16 bytes");
             let offer = Offer {
@@ -80,7 +79,7 @@ impl Unsure {
         let heartbeat = self
             .heartbeat
             .iter()
-            .map(|each| Submission { transaction: Arc::clone(each.transaction()), insist: true });
+            .map(|each| Submission { transaction: each.transaction().clone(), insist: true });
         cx.out.send(gatherer, Message::Submit { known, transactions: List::first_of(heartbeat) });
     }
 

@@ -38,8 +38,7 @@ impl Seat {
         if let Some(duty) = &self.duty {
             let (committee, mut heard) = (duty.turn.committee(), Seats::default());
             (status.round, status.is_on_duty) = (Some(committee.round()), duty.turn.holder.is_on_duty());
-            for member in committee.members() {
-                let seats = committee.seats_of(member);
+            for (member, seats) in committee.seats_by_member() {
                 let key = duty.pool.key(member);
                 let has_voted =
                     duty.collector.votes_of(member).any(|vote| vote.statement.round == committee.round());

@@ -7,10 +7,11 @@ use proofs::Round;
 use proofs::committee::Committee;
 use proofs::pool::{MemberId, Pool};
 
-use super::batch::{CheckedBatch, Stock};
+use super::batch::CheckedBatch;
 use super::holding::Holder;
 use super::pace::{BLOCK_GAP, IDLE_WAIT, Pace};
 use super::proposal::{Proposed, Stage};
+use super::stock::Stock;
 use crate::agreement::Notarized;
 use crate::ledger::State;
 use crate::node::Context;

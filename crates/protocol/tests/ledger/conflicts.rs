@@ -70,7 +70,7 @@ fn a_conflict_names_the_key_and_its_height_and_changes_nothing() {
     log.submit(log.sign(1, "dock/b=theirs"));
     log.idle(2);
     assert_eq!(log.submit(late.clone()), conflict(2, 3));
-    assert_eq!(late.offer.names().nth(2), Some("dock/b"));
+    assert_eq!(late.offer().names().nth(2), Some("dock/b"));
     assert_eq!((log.get("@b0/note"), log.get("dock/c")), (None, None));
     assert_eq!(log.submit(bystander), COMMITTED);
 }

@@ -111,7 +111,7 @@ fn a_resolution_needs_over_two_thirds_of_the_stake_and_is_made_whole_or_not_at_a
     assert_ne!(log.submit(log.sign(0, "gate/1=open")), COMMITTED);
 
     let passed = log.resolve(&[0, 1, 2], &[gate, Decree::Remove(BrokerId(3))]);
-    let again = log.act("anyone", Action::clone(passed.offer.action.as_ref().unwrap()));
+    let again = log.act("anyone", Action::clone(passed.action().unwrap()));
     assert_eq!(log.submit(passed), COMMITTED);
     let after =
         [again, log.sign(0, "gate/1=open"), write_as(&log, "b3.0"), log.order(3, Order::Revoke(PeerId(3)))];

@@ -19,7 +19,7 @@ fn full_size() -> Log {
 /// Decides a block in which everything commits, and keeps nothing of it but the state.
 fn commit(log: &mut Log, batches: &[&[SignedTransaction]]) {
     // Even empty batches differ, so that each leaves a mark.
-    let checked = (0..).zip(batches).map(|(expires, each)| CheckedBatch::of(Height(expires), each.to_vec()));
+    let checked = (0..).zip(batches).map(|(expires, each)| CheckedBatch::of(Height(expires), each));
     let block = log.decide(&Vec::from_iter(checked.map(Arc::new))).block;
     let outcomes = block.step.changes.outcomes.all();
     assert_eq!(outcomes.len(), batches.iter().map(|batch| batch.len()).sum::<usize>());
@@ -47,7 +47,7 @@ fn a_peaks_worth_of_bookings_takes_under_64_mb() {
             draft.offer.common = part(&format!("dock/{booking}/{height}/0800:=load"));
             draft
         });
-        assert!(bookings.iter().map(weight).sum::<usize>() <= BLOCK_WEIGHT_MAX);
+        assert!(bookings.iter().map(|each| weight(each)).sum::<usize>() <= BLOCK_WEIGHT_MAX);
         commit(&mut log, &[&bookings]);
     }
     // An id, a key and a folder for each of the 1,280,000.

@@ -62,8 +62,8 @@ impl Model {
     }
 
     fn run(&mut self, position: Position, Decided { transaction, verdict, .. }: &Decided) {
-        let (id, offer) = (transaction.id(self.genesis.id()), &transaction.offer);
-        assert!(transaction.signer.signed(&id.0, &transaction.signature), "{id} is badly signed");
+        let (id, offer) = (transaction.id(self.genesis.id()), &transaction.offer());
+        assert!(transaction.signer().signed(&id.0, &transaction.signature()), "{id} is badly signed");
         assert!(offer.read_height < position.height, "{id} read at a height to come");
         let age = position.height.0 - 1 - offer.read_height.0;
         assert!(
@@ -75,7 +75,7 @@ impl Model {
         if offer.action.is_some() {
             return;
         }
-        let writer = self.roll.writer(&transaction.signer);
+        let writer = self.roll.writer(&transaction.signer());
         let expected = self.judge(offer, writer, age);
         let (found, name) = match *verdict {
             Verdict::Committed { choice } => (Expected::Committed(choice), "verdict: committed"),

@@ -1,0 +1,261 @@
+//! A transaction as it travels, and as seats use it: one run of bytes that is read where it lies.
+//!
+//! Two hundred seats take in every transaction. To give each of its keys and values memory of its own, and then to
+//! encode them again for the id and for the block, cost a seat more than judging it did.
+
+use std::io::{self, Read, Write};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::{CHOICES_MAX, Holders, NAMES_MAX, Offer, TRANSACTION_BYTES_MAX, TransactionId, WRITES_MAX};
+use crate::codec::{decode, encode, invalid};
+use crate::identity::Signature;
+use crate::registry::{Action, Deed};
+use crate::{FederationId, Folder, Hash, Height, Key, PeerKey, Value};
+
+// Where the fields of fixed size lie: the federation's tag, the signer, and the offer's nonce and read height.
+const SIGNER_AT: usize = 4;
+const READ_HEIGHT_AT: usize = SIGNER_AT + 32 + 16;
+const PARTS_AT: usize = READ_HEIGHT_AT + 8;
+const SIGNATURE_BYTES: usize = 64;
+
+/// A claim that a signer signed an offer. Its bytes are known to decode as one. Cheap to clone.
+#[derive(Clone, Debug)]
+pub struct Transaction {
+    bytes: Arc<[u8]>,
+    name_count: u32,
+    writes_max: u32,
+    rare: Option<Arc<Rare>>,
+}
+
+/// The end of an offer, which few offers use.
+type Rare = (Holders, Option<Arc<Action>>);
+
+/// One of a transaction's parts.
+#[derive(Clone, Copy)]
+pub struct LentPart<'a> {
+    reads: (u16, &'a [u8]),
+    writes: (u16, &'a [u8]),
+}
+
+#[derive(Clone, Copy)]
+pub struct LentWrite<'a> {
+    pub key: &'a [u8],
+    /// `None` deletes the key.
+    pub value: Option<&'a [u8]>,
+    pub was_read: bool,
+}
+
+fn take_flag(bytes: &mut &[u8]) -> Option<bool> {
+    bytes.split_off_first().filter(|flag| **flag <= 1).map(|flag| *flag == 1)
+}
+
+fn take_count(bytes: &mut &[u8]) -> Option<u16> {
+    bytes.split_off(..2)?.try_into().ok().map(u16::from_le_bytes)
+}
+
+fn take_name<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let len = *bytes.split_off_first()?;
+    bytes.split_off(..usize::from(len))
+}
+
+/// Whether it is a folder, and its name.
+fn take_read<'a>(bytes: &mut &'a [u8]) -> Option<(bool, &'a [u8])> {
+    take_flag(bytes).zip(take_name(bytes))
+}
+
+fn take_write<'a>(bytes: &mut &'a [u8]) -> Option<LentWrite<'a>> {
+    let key = take_name(bytes)?;
+    let value = match take_flag(bytes)? {
+        true => Some(take_count(bytes).and_then(|len| bytes.split_off(..usize::from(len)))?),
+        false => None,
+    };
+    Some(LentWrite { key, value, was_read: take_flag(bytes)? })
+}
+
+/// A count, and the bytes of that many items.
+fn take_list<'a, T>(bytes: &mut &'a [u8], take: fn(&mut &'a [u8]) -> Option<T>) -> Option<(u16, &'a [u8])> {
+    let (count, start) = (take_count(bytes)?, *bytes);
+    (0..count).try_for_each(|_| take(bytes).map(drop))?;
+    Some((count, &start[..start.len() - bytes.len()]))
+}
+
+impl<'a> LentPart<'a> {
+    fn take(bytes: &mut &'a [u8]) -> Option<Self> {
+        Some(Self { reads: take_list(bytes, take_read)?, writes: take_list(bytes, take_write)? })
+    }
+
+    fn is_within_limits(self) -> bool {
+        let (mut reads, is_key) = (self.reads.1, |name| str::from_utf8(name).is_ok_and(Key::admits));
+        let is_name = |(is_folder, name)| match is_folder {
+            true => str::from_utf8(name).is_ok_and(Folder::admits),
+            false => is_key(name),
+        };
+        let fits = |write: LentWrite| write.value.is_none_or(|value| value.len() <= Value::BYTES_MAX);
+        usize::from(self.reads.0) <= NAMES_MAX
+            && usize::from(self.writes.0) <= WRITES_MAX
+            && std::iter::from_fn(|| take_read(&mut reads)).all(is_name)
+            && self.writes().all(|write| is_key(write.key) && fits(write))
+    }
+
+    pub fn read_count(self) -> u16 {
+        self.reads.0
+    }
+
+    pub fn name_count(self) -> u16 {
+        self.reads.0 + self.writes.0
+    }
+
+    /// The keys and folders that it read.
+    pub fn reads(self) -> impl Iterator<Item = &'a [u8]> {
+        let mut bytes = self.reads.1;
+        std::iter::from_fn(move || take_read(&mut bytes).map(|(_, name)| name))
+    }
+
+    pub fn writes(self) -> impl Iterator<Item = LentWrite<'a>> + Clone {
+        let mut bytes = self.writes.1;
+        std::iter::from_fn(move || take_write(&mut bytes))
+    }
+}
+
+pub(super) fn tag(federation: FederationId) -> [u8; 4] {
+    std::array::from_fn(|i| federation.0.0[i])
+}
+
+/// `claim` is a signer and then its offer.
+pub(super) fn id_of(federation: FederationId, claim: &[u8]) -> TransactionId {
+    TransactionId(Hash::of_bytes("transaction", &[&federation.0.0, claim]))
+}
+
+impl Transaction {
+    /// Says that `signer` signed `offer` in `federation`, truly or not. There is none if that would be too large.
+    pub fn new(
+        federation: FederationId,
+        signer: PeerKey,
+        offer: &Offer,
+        signature: Signature,
+    ) -> Option<Self> {
+        Self::of(encode(&(tag(federation), signer, offer, signature)).into())
+    }
+
+    pub(super) fn of(bytes: Arc<[u8]>) -> Option<Self> {
+        let end =
+            bytes.len().checked_sub(SIGNATURE_BYTES).filter(|_| bytes.len() <= TRANSACTION_BYTES_MAX)?;
+        let rest = &mut bytes.get(PARTS_AT..end)?;
+        let part = |rest: &mut _| LentPart::take(rest).filter(|part| part.is_within_limits());
+        let common = part(rest)?;
+        let (mut name_count, mut chosen_max) = (u32::from(common.name_count()), 0);
+        for _ in 0..*rest.split_off_first().filter(|count| usize::from(**count) <= CHOICES_MAX)? {
+            let choice = part(rest)?;
+            name_count += u32::from(choice.name_count());
+            chosen_max = chosen_max.max(choice.writes.0);
+        }
+        let rare = if **rest == [0, 0] { None } else { Some(decode(rest).ok()?) };
+        let writes_max = u32::from(common.writes.0 + chosen_max);
+        Some(Self { bytes, name_count, writes_max, rare })
+    }
+
+    fn field<const LEN: usize>(&self, at: usize) -> [u8; LEN] {
+        *self.bytes[at..].first_chunk().expect("it was decoded")
+    }
+
+    /// Whether it starts as `federation`'s id does, so that a stray one gets a clear error. Its id covers all of that.
+    pub fn is_for(&self, federation: FederationId) -> bool {
+        self.field(0) == tag(federation)
+    }
+
+    pub fn signer(&self) -> PeerKey {
+        PeerKey(self.field(SIGNER_AT))
+    }
+
+    pub fn read_height(&self) -> Height {
+        Height(u64::from_le_bytes(self.field(READ_HEIGHT_AT)))
+    }
+
+    pub fn signature(&self) -> Signature {
+        Signature(self.field(self.bytes.len() - SIGNATURE_BYTES))
+    }
+
+    fn claim(&self) -> &[u8] {
+        &self.bytes[SIGNER_AT..self.bytes.len() - SIGNATURE_BYTES]
+    }
+
+    pub fn id(&self, federation: FederationId) -> TransactionId {
+        id_of(federation, self.claim())
+    }
+
+    /// A copy that can be changed.
+    pub fn offer(&self) -> Offer {
+        decode(&self.claim()[size_of::<PeerKey>()..]).expect("it was decoded")
+    }
+
+    /// The common part, and then each choice.
+    pub fn parts(&self) -> impl Iterator<Item = LentPart<'_>> + Clone {
+        let mut rest = &self.bytes[PARTS_AT..];
+        let common = LentPart::take(&mut rest);
+        let choices = rest.split_off_first().map_or(0, |count| *count);
+        common.into_iter().chain((0..choices).map_while(move |_| LentPart::take(&mut rest)))
+    }
+
+    /// What is written if `choice` commits.
+    pub fn writes(&self, choice: u8) -> impl Iterator<Item = LentWrite<'_>> + Clone {
+        let mut parts = self.parts();
+        let (common, chosen) = (parts.next(), parts.nth(choice.into()));
+        common.into_iter().chain(chosen).flat_map(LentPart::writes)
+    }
+
+    pub fn name_count(&self) -> usize {
+        self.name_count as usize
+    }
+
+    /// The most writes that any one choice makes.
+    pub fn writes_max(&self) -> usize {
+        self.writes_max as usize
+    }
+
+    pub fn holders(&self) -> impl Iterator<Item = (&[Key], &crate::read::ReadProof)> {
+        self.rare.iter().flat_map(|rare| &rare.0).map(|(keys, proof)| (&keys[..], proof))
+    }
+
+    pub fn action(&self) -> Option<&Arc<Action>> {
+        self.rare.as_ref()?.1.as_ref()
+    }
+
+    pub fn deed(&self) -> Option<Deed> {
+        let action = self.action()?.clone();
+        Some(Deed { signer: self.signer(), read_height: self.read_height(), action })
+    }
+
+    pub fn encoded_len(&self) -> usize {
+        LEN_BYTES + self.bytes.len()
+    }
+}
+
+const LEN_BYTES: usize = 3;
+
+impl BorshSerialize for Transaction {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        writer.write_all(&(self.bytes.len() as u32).to_le_bytes()[..LEN_BYTES])?;
+        writer.write_all(&self.bytes)
+    }
+}
+
+impl BorshDeserialize for Transaction {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (mut len, mut usual) = ([0; 4], [0; 1024]);
+        reader.read_exact(&mut len[..LEN_BYTES])?;
+        let len = u32::from_le_bytes(len) as usize;
+        let bytes = match usual.get_mut(..len) {
+            Some(room) => reader.read_exact(room).map(|()| Arc::from(&*room))?,
+            // A long one's length is only a claim until that many bytes have been read.
+            None => {
+                let mut long = Vec::new();
+                reader.take(len.min(TRANSACTION_BYTES_MAX) as u64).read_to_end(&mut long)?;
+                Arc::from(long)
+            }
+        };
+        let whole = Some(bytes).filter(|bytes: &Arc<[u8]>| bytes.len() == len);
+        whole.and_then(Self::of).ok_or_else(|| invalid("not a transaction"))
+    }
+}

@@ -1,0 +1,106 @@
+//! Transactions: what a broker read, what it wants written, and its signature.
+//!
+//! Every transaction is an offer. Its `common` part is joined to the first of its `choices` whose reads are
+//! unchanged, and no other choice takes effect. With no choices, the common part stands alone.
+
+mod encoded;
+mod signed;
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+pub use self::encoded::{LentPart, LentWrite, Transaction};
+pub use self::signed::{Admissible, BadTransaction, Rejected, SignedTransaction};
+use crate::codec::List;
+use crate::read::ReadProof;
+use crate::registry::Action;
+use crate::{Folder, Hash, Height, Key, Value};
+
+/// A transaction commits only if it read at most this many blocks behind its block's parent.
+pub const WINDOW_BLOCKS: u64 = 64;
+
+pub const CHOICES_MAX: usize = 32;
+pub const WRITES_MAX: usize = 1024;
+pub const NAMES_MAX: usize = 4096;
+pub const TRANSACTION_BYTES_MAX: usize = 768 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct TransactionId(pub Hash);
+
+/// Something that must not have been written since the read height.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Read {
+    Key(Key),
+    /// Any write directly in the folder conflicts, so a listing has no phantoms.
+    Folder(Folder),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Write {
+    pub key: Key,
+    /// `None` deletes the key.
+    pub value: Option<Value>,
+    /// Whether the key was read too. A shared key always counts as read.
+    pub was_read: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Part {
+    pub reads: List<Read, NAMES_MAX>,
+    /// If a key is written twice, the later write stands.
+    pub writes: List<Write, WRITES_MAX>,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Offer {
+    pub nonce: [u8; 16],
+    pub read_height: Height,
+    pub common: Part,
+    pub choices: List<Part, CHOICES_MAX>,
+    /// Who held, at the read height, each key that this writes in a held namespace: one proof for each shard.
+    pub holders: Holders,
+    /// What it asks of the registry. An offer that has one names no keys.
+    pub action: Option<Arc<Action>>,
+}
+
+type Holders = List<(List<Key, NAMES_MAX>, ReadProof), 255>;
+
+impl Read {
+    pub fn as_str(&self) -> &str {
+        match self {
+            Self::Key(key) => key.as_str(),
+            Self::Folder(folder) => folder.as_str(),
+        }
+    }
+}
+
+impl Offer {
+    pub fn to_act(nonce: [u8; 16], read_height: Height, action: Action) -> Self {
+        let (common, choices, holders) = Default::default();
+        Self { nonce, read_height, common, choices, holders, action: Some(Arc::new(action)) }
+    }
+
+    pub fn parts(&self) -> impl Iterator<Item = &Part> {
+        std::iter::once(&self.common).chain(&self.choices)
+    }
+
+    /// What is written if `choice` commits.
+    pub fn writes(&self, choice: u8) -> impl Iterator<Item = &Write> + Clone {
+        let chosen = self.choices.get(usize::from(choice)).into_iter().flat_map(|part| &part.writes);
+        self.common.writes.iter().chain(chosen)
+    }
+
+    /// Every key and folder in the offer, part by part, reads before writes. Outcomes point into this list.
+    pub fn names(&self) -> impl Iterator<Item = &str> {
+        self.parts().flat_map(|part| {
+            part.reads.iter().map(Read::as_str).chain(part.writes.iter().map(|write| write.key.as_str()))
+        })
+    }
+}
+
+impl std::fmt::Display for TransactionId {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.fmt(f)
+    }
+}

@@ -1,0 +1,129 @@
+//! The two checks that a transaction passes on its way into a block: the limits, and the signature.
+
+use std::ops::Deref;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::encoded::{id_of, tag};
+use super::{NAMES_MAX, Offer, TRANSACTION_BYTES_MAX, Transaction, TransactionId, WRITES_MAX};
+use crate::codec::encode;
+use crate::identity::all_signed;
+use crate::{FederationId, SecretKey};
+
+/// A transaction of this federation that is within the limits, so that it can be judged. It may be forged.
+#[derive(Clone, Debug)]
+pub struct Admissible {
+    id: TransactionId,
+    transaction: Transaction,
+}
+
+/// An admissible transaction that is well signed.
+#[derive(Clone, Debug)]
+pub struct SignedTransaction(Admissible);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum BadTransaction {
+    #[error("it was signed for another federation: check which genesis file the client uses")]
+    OtherFederation,
+    #[error("its signature is wrong: sign it again with the key that it names")]
+    BadSignature,
+    #[error("it is larger than {} KiB: split it", TRANSACTION_BYTES_MAX >> 10)]
+    TooLarge,
+    #[error("it names more than {NAMES_MAX} keys, or would write more than {WRITES_MAX}: split it")]
+    TooManyKeys,
+    #[error("a signature inside its action is wrong, or it names keys as well: make it again")]
+    BadAction,
+}
+
+pub type Rejected = (TransactionId, BadTransaction);
+
+impl Offer {
+    pub fn sign(
+        &self,
+        federation: FederationId,
+        secret: &SecretKey,
+    ) -> Result<SignedTransaction, BadTransaction> {
+        let mut bytes = encode(&(tag(federation), secret.peer_key(), self));
+        let id = id_of(federation, &bytes[tag(federation).len()..]);
+        bytes.extend(secret.sign(&id.0).0);
+        let transaction = Transaction::of(bytes.into()).ok_or(BadTransaction::TooLarge)?;
+        Admissible::limited(id, transaction).map(SignedTransaction)
+    }
+}
+
+impl Admissible {
+    fn limited(id: TransactionId, transaction: Transaction) -> Result<Self, BadTransaction> {
+        // Every seat checks the holders while a round waits, and only names are weighed for that.
+        let shown: usize = transaction.holders().map(|(keys, _)| keys.len()).sum();
+        if (shown..=NAMES_MAX).contains(&transaction.name_count()) && transaction.writes_max() <= WRITES_MAX {
+            Ok(Self { id, transaction })
+        } else {
+            Err(BadTransaction::TooManyKeys)
+        }
+    }
+
+    /// Checks everything but the signature.
+    pub fn check(federation: FederationId, transaction: Transaction) -> Result<Self, Rejected> {
+        let id = transaction.id(federation);
+        if !transaction.is_for(federation) {
+            return Err((id, BadTransaction::OtherFederation));
+        }
+        let limited = Self::limited(id, transaction).map_err(|why| (id, why))?;
+        match limited.action() {
+            Some(action) if limited.name_count() > 0 || !action.is_sound(federation) => {
+                Err((id, BadTransaction::BadAction))
+            }
+            _ => Ok(limited),
+        }
+    }
+
+    /// The more there are, the less each costs.
+    pub fn are_signed<'a>(all: impl Iterator<Item = &'a Self>) -> bool {
+        all_signed(&all.map(|each| (each.signer(), each.id.0, each.signature())).collect::<Vec<_>>())
+    }
+
+    pub fn id(&self) -> TransactionId {
+        self.id
+    }
+
+    pub fn transaction(&self) -> &Transaction {
+        &self.transaction
+    }
+}
+
+impl SignedTransaction {
+    /// Accepts all of `transactions`, or none.
+    pub fn verify_all(federation: FederationId, transactions: Vec<Transaction>) -> Option<Vec<Self>> {
+        let all = transactions.into_iter().map(|each| Admissible::check(federation, each).ok());
+        let all = all.collect::<Option<Vec<_>>>().filter(|all| Admissible::are_signed(all.iter()))?;
+        Some(all.into_iter().map(Self).collect())
+    }
+
+    /// Accepts or rejects each of `transactions`.
+    pub fn sift(federation: FederationId, transactions: Vec<Transaction>) -> Vec<Result<Self, Rejected>> {
+        let all: Vec<_> = transactions.into_iter().map(|each| Admissible::check(federation, each)).collect();
+        let are_signed = Admissible::are_signed(all.iter().flatten());
+        let check = |each: Admissible| match are_signed || each.signer().signed(&each.id.0, &each.signature())
+        {
+            true => Ok(Self(each)),
+            false => Err((each.id, BadTransaction::BadSignature)),
+        };
+        all.into_iter().map(|each| each.and_then(check)).collect()
+    }
+}
+
+impl Deref for Admissible {
+    type Target = Transaction;
+
+    fn deref(&self) -> &Transaction {
+        &self.transaction
+    }
+}
+
+impl Deref for SignedTransaction {
+    type Target = Admissible;
+
+    fn deref(&self) -> &Admissible {
+        &self.0
+    }
+}

@@ -1,0 +1,199 @@
+//! The batches that a seat holds, from their arrival until a block has taken them. No sender can crowd out another.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use proofs::PeerKey;
+use proofs::codec::{List, encoded_len};
+use proofs::committee::{SEATS, Seats};
+
+use super::Done;
+use super::batch::{BATCH_LIFE_BLOCKS, Batch, BatchId, CheckedBatch};
+use crate::ledger::{BLOCK_WEIGHT_MAX, State};
+use crate::message::{BatchIds, SeatMessage};
+use crate::node::Context;
+use crate::time::Tick;
+
+const SENDER_BYTES_MAX: usize = 2 * BLOCK_WEIGHT_MAX;
+const STOCK_BYTES_MAX: usize = 128 << 20;
+/// A sender that holds less than this gets in even when others have filled the stock.
+const SENDER_BYTES_ASSURED: usize = 128 << 10;
+const SENDER_BATCHES_MAX: usize = 2048;
+/// Batches wait to be checked together until they have this many signatures, or this long for each member.
+const CHECK_COUNT: usize = 512;
+const CHECK_WAIT_A_MEMBER: Duration = Duration::from_micros(50);
+
+/// Who sent a batch, and how many bytes it is charged for that.
+pub type Sender = (PeerKey, usize);
+
+pub struct Stocked {
+    pub batch: Arc<CheckedBatch>,
+    pub from: PeerKey,
+    bytes: usize,
+    /// Whether we know that its signatures are good. To pass on a bad one would get us shunned.
+    is_vouched_for: bool,
+}
+
+#[derive(Default)]
+pub struct Stock {
+    batches: BTreeMap<BatchId, Stocked>,
+    /// Those that the last blocks took, for seats that were outrun by the quorum and still have to ask for one.
+    taken: [BTreeMap<BatchId, Arc<Batch>>; 2],
+    /// Those that wait to be checked, since when, and how many signatures they have.
+    waiting: (Vec<(Sender, Arc<Batch>)>, Tick, usize),
+    /// The seats that we may hold in this epoch.
+    seats: Seats,
+    /// The bytes and batches that each sender has here, those still being checked included.
+    owed: BTreeMap<PeerKey, (usize, usize)>,
+    bytes: usize,
+    /// Senders of bad batches. The link proved who they were.
+    shunned: BTreeSet<PeerKey>,
+    /// Counts arrivals, so that no one need look through the stock unless it has changed.
+    pub arrivals: u64,
+}
+
+impl Stock {
+    pub fn get(&self, id: &BatchId) -> Option<&Stocked> {
+        self.batches.get(id)
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Stocked> {
+        self.batches.values()
+    }
+
+    /// The batch, if we have checked as much of it as the holder of `seats` must.
+    pub fn checked_for(&self, id: &BatchId, seats: Seats) -> Option<&Arc<CheckedBatch>> {
+        self.get(id).map(|stocked| &stocked.batch).filter(|batch| batch.suffices_for(seats))
+    }
+
+    pub fn lacking(&self, ids: &[BatchId], seats: Seats) -> BatchIds {
+        List::first_of(ids.iter().copied().filter(|id| self.checked_for(id, seats).is_none()))
+    }
+
+    pub fn hear(&mut self, cx: &mut Context, from: PeerKey, batch: Arc<Batch>) {
+        let tip = cx.chain.tip().height;
+        if batch.expires < tip
+            || batch.expires > tip.plus(2 * BATCH_LIFE_BLOCKS)
+            || self.shunned.contains(&from)
+        {
+            return;
+        }
+        let bytes = encoded_len(&batch);
+        let (owed, count) = self.owed.get(&from).copied().unwrap_or_default();
+        let has_room = self.bytes < STOCK_BYTES_MAX || owed + bytes <= SENDER_BYTES_ASSURED;
+        if has_room && owed < SENDER_BYTES_MAX && count < SENDER_BATCHES_MAX {
+            self.charge(from, bytes);
+            if batch.transactions.is_empty() {
+                let federation = cx.federation().id;
+                cx.out.work(move || Done::Batches(vec![((from, bytes), batch.check(federation))]));
+            } else {
+                self.wait(cx.now.tick, (from, bytes), batch);
+            }
+        }
+    }
+
+    fn wait(&mut self, now: Tick, sender: Sender, batch: Arc<Batch>) {
+        let (waiting, since, count) = &mut self.waiting;
+        *since = if waiting.is_empty() { now } else { *since };
+        *count += batch.transactions.len();
+        waiting.push((sender, batch));
+    }
+
+    /// Starts checking the batches that wait, once it is time.
+    pub fn advance(&mut self, cx: &mut Context) {
+        let (_, since, count) = self.waiting;
+        let wait = CHECK_WAIT_A_MEMBER * cx.chain.latest_pool().members().len().min(SEATS) as u32;
+        if count >= CHECK_COUNT || count > 0 && cx.is_time(since + wait) {
+            let (senders, batches): (Vec<_>, Vec<_>) =
+                std::mem::take(&mut self.waiting).0.into_iter().unzip();
+            let (federation, seats) = (cx.federation().id, self.seats);
+            cx.out.urgent_work(move || {
+                Done::Batches(senders.into_iter().zip(Batch::check_all(batches, federation, seats)).collect())
+            });
+        }
+    }
+
+    pub fn checked(&mut self, now: Tick, (from, bytes): Sender, batch: Option<CheckedBatch>) {
+        match batch {
+            Some(batch) if self.must_sign(&batch) => {
+                return self.wait(now, (from, bytes), batch.batch().clone());
+            }
+            Some(batch) => self.add(from, bytes, Arc::new(batch)),
+            None => _ = self.shunned.insert(from),
+        }
+        self.refund(from, bytes);
+    }
+
+    /// Whether its signatures were left to others in an epoch in which we had other seats.
+    fn must_sign(&self, batch: &CheckedBatch) -> bool {
+        !batch.is_signed() && batch.id().is_checked_by(self.seats)
+    }
+
+    pub fn enter_epoch(&mut self, now: Tick, seats: Seats) {
+        (self.seats, self.shunned) = (seats, BTreeSet::new());
+        let ids: Vec<_> =
+            self.all().filter(|each| self.must_sign(&each.batch)).map(|each| each.batch.id()).collect();
+        for id in ids {
+            if let Some(Stocked { batch, from, bytes, .. }) = self.batches.remove(&id) {
+                self.wait(now, (from, bytes), batch.batch().clone());
+            }
+        }
+    }
+
+    pub fn add(&mut self, from: PeerKey, bytes: usize, batch: Arc<CheckedBatch>) {
+        if self.get(&batch.id()).is_none_or(|held| batch.unchecked() < held.batch.unchecked()) {
+            self.charge(from, bytes);
+            self.arrivals += 1;
+            let (id, is_vouched_for) = (batch.id(), batch.is_signed());
+            if let Some(replaced) = self.batches.insert(id, Stocked { batch, from, bytes, is_vouched_for }) {
+                self.refund(replaced.from, replaced.bytes);
+            }
+        }
+    }
+
+    /// Notes that a quorum holds these, and so that an honest seat has checked them.
+    pub fn vouch_for(&mut self, ids: &[BatchId]) {
+        for id in ids {
+            self.batches.entry(*id).and_modify(|stocked| stocked.is_vouched_for = true);
+        }
+    }
+
+    fn charge(&mut self, from: PeerKey, bytes: usize) {
+        let owed = self.owed.entry(from).or_default();
+        *owed = (owed.0 + bytes, owed.1 + 1);
+        self.bytes += bytes;
+    }
+
+    fn refund(&mut self, from: PeerKey, bytes: usize) {
+        let owed = self.owed.entry(from).or_default();
+        *owed = (owed.0 - bytes, owed.1 - 1);
+        self.bytes -= bytes;
+        if owed.1 == 0 {
+            self.owed.remove(&from);
+        }
+    }
+
+    pub fn serve(&self, cx: &mut Context, to: PeerKey, ids: &[BatchId]) {
+        let held =
+            |id| self.get(id).filter(|stocked| stocked.is_vouched_for).map(|stocked| stocked.batch.batch());
+        let find = |id| held(id).or_else(|| self.taken.iter().find_map(|taken| taken.get(id)));
+        for batch in ids.iter().collect::<BTreeSet<_>>().into_iter().filter_map(find) {
+            cx.out.send(to, SeatMessage::Batch(batch.clone()));
+        }
+    }
+
+    /// Drops the batches that no block after `tip` can use.
+    pub fn settle(&mut self, tip: &State) {
+        let taken = self.all().map(|stocked| &stocked.batch).filter(|batch| batch.is_in(tip));
+        let taken = taken.map(|batch| (batch.id(), batch.batch().clone())).collect();
+        self.taken = [taken, std::mem::take(&mut self.taken[0])];
+        self.clear(|batch| batch.is_spent(tip));
+    }
+
+    /// Drops the batches that `is_spent` names.
+    pub fn clear(&mut self, is_spent: impl Fn(&CheckedBatch) -> bool) {
+        let spent: Vec<_> = self.batches.extract_if(.., |_, stocked| is_spent(&stocked.batch)).collect();
+        spent.into_iter().for_each(|(_, stocked)| self.refund(stocked.from, stocked.bytes));
+    }
+}
