@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use proofs::bundle::{Bundle, Catalog};
 use proofs::pieces::Gathered;
 use proofs::registry::Topic;
-use proofs::{BadProof, CertifiedHeader, Epoch, Height};
+use proofs::{BadProof, CertifiedHeader, Epoch, Hash, Height};
 use protocol::archive::{self, Gathering, View};
 use protocol::message::{Answer, Question};
 use tokio::sync::OnceCell;
@@ -103,11 +103,7 @@ impl Core {
             let view = View::of(&registry, least, bundle.vault(shards), shards).ok_or(Error::NotHeld)?;
             let digest = view.digest(bundle).ok_or(Error::NotHeld)?;
             let ask = |from: Arc<Remote>| async move {
-                let question = Question::Archive(archive::Question::Contents(bundle));
-                let Answer::Contents(contents) = self.ask(&from, question).await?.answer else {
-                    return Err(Trouble::OFF_THE_POINT);
-                };
-                let catalog = contents.check(federation, bundle, digest)?;
+                let catalog = self.catalog_of(&from, bundle, digest).await?;
                 wanted.map(|height| sealed(&catalog, height)).transpose()?;
                 Ok(catalog)
             };
@@ -120,6 +116,15 @@ impl Core {
             Ok(Arc::new((view, catalog?)))
         };
         self.archive.epochs.get(epoch, fetch).await
+    }
+
+    pub async fn catalog_of(&self, from: &Remote, bundle: Bundle, digest: Hash) -> Result<Catalog, Trouble> {
+        match self.ask(from, Question::Archive(archive::Question::Contents(bundle))).await?.answer {
+            Answer::Contents(contents) => {
+                Ok(contents.check(self.config.genesis.federation(), bundle, digest)?)
+            }
+            _ => Err(Trouble::OFF_THE_POINT),
+        }
     }
 
     pub async fn archived_header(&self, height: Height, deadline: Instant) -> Result<CertifiedHeader, Error> {

@@ -1,19 +1,22 @@
 //! What became of a transaction. Only a proof decides that, and one comes in three kinds: a receipt, absence
 //! from every block of its window, or absence up to a height by which all of its choices were spoiled.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use proofs::outcome::{Receipt, Searched};
 use proofs::transaction::{Offer, Part, Read, TransactionId, WINDOW_BLOCKS};
 use proofs::{Height, Key};
-use protocol::message::{Answer, Question};
+use protocol::message::{Answer, Cannot, Question};
 use tokio::time::Instant;
 
 use crate::ask::Pace;
 use crate::client::Core;
 use crate::remote::Remote;
+use crate::standing::Blame;
 use crate::{At, Client, Error, Trouble};
 
 /// All that it takes to look a transaction up.
@@ -122,12 +125,29 @@ impl Core {
         mut doubt: Doubt,
         deadline: Instant,
     ) -> Result<Fate, Error> {
-        while doubt.absent_through < height && !doubt.is_out() {
-            let ask = |from: Arc<Remote>| async move { self.search(&from, doubt).await };
-            let searched = match self.ask_any(&self.gatherers(), Pace::Slow, deadline, ask).await {
-                Err(Error::NotHeld) => {
-                    self.search_bodies(doubt, height.min(doubt.ticket.last_height()), deadline).await
+        let (last, forgetful) = (height.min(doubt.ticket.last_height()), &Mutex::new(BTreeSet::new()));
+        while doubt.absent_through < last {
+            let ask = |from: Arc<Remote>| async move {
+                let (asked, searched) = (Instant::now(), self.search(&from, doubt).await);
+                match searched {
+                    // Someone else is asked for the rest, since a liar could give it a block at a time.
+                    Ok(Searched::AbsentThrough(at)) if at < last => {
+                        _ = from.standing.blame(Blame::SLIGHT, asked)
+                    }
+                    Err(Trouble::Cannot(Cannot::NotHeld)) => _ = forgetful.lock().insert(from.key),
+                    _ => {}
                 }
+                searched
+            };
+            let members = self.gatherers();
+            let is_forgotten = 2 * forgetful.lock().len() > members.all().len();
+            let from_pool = if is_forgotten {
+                Err(Error::NotHeld)
+            } else {
+                self.ask_any(&members, Pace::Slow, deadline, ask).await
+            };
+            let searched = match from_pool {
+                Err(Error::NotHeld) => self.search_bodies(doubt, last, deadline).await,
                 searched => searched,
             };
             match searched? {

@@ -268,7 +268,7 @@ impl Core {
         Ok(header)
     }
 
-    fn keep(
+    pub fn keep(
         &self,
         header: &CertifiedHeader,
         proof: Option<(Height, ConsistencyProof)>,

@@ -99,13 +99,12 @@ impl Trust {
         }
     }
 
-    /// Moves to a header that a landmark vouches for, and forgets those that it may not have been tied to.
-    pub fn leap(&mut self, header: CertifiedHeader, pool: Arc<Pool>) {
-        if header.height > self.tip().height {
-            self.headers = [(header.height, header)].into();
-            self.pools.retain(|epoch, _| *epoch < pool.epoch());
-            self.keep_pool(pool);
-        }
+    /// Starts the log at `header`, if it has nothing but genesis. That needs no tie, since all that is signed
+    /// names the federation.
+    pub fn begin_at(&mut self, header: &CertifiedHeader) -> bool {
+        let is_new = self.tip().id() == self.genesis.id();
+        self.headers.extend(is_new.then(|| (header.height, header.clone())));
+        is_new
     }
 
     /// Keeps `header` if its tie holds.

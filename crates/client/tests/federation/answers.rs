@@ -8,11 +8,11 @@ use futures::future::{Either, join_all, select};
 use harborline_client::{Attempt, Booked, Broker, Config, Error, Fate, Outcome, Ticket};
 use parking_lot::Mutex;
 use proofs::codec::List;
-use proofs::transaction::BadTransaction;
-use proofs::{FederationId, Height};
+use proofs::transaction::{BadTransaction, TransactionId};
+use proofs::{FederationId, Hash, Height};
 use protocol::Message;
 use protocol::message::{Answer, Cannot, Question, TurnedBack};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::harness::{Federation, PEERS, booking, broker_of, get, key, put};
 
@@ -166,6 +166,32 @@ async fn a_liar_that_is_always_busy_cannot_keep_a_lookup_from_the_pieces() {
         message => vec![message],
     });
     assert!(matches!(broker.client().look_up(attempts[0].ticket.unwrap()).await, Ok(Fate::Included(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_can_one_that_alone_remembers_and_gives_a_block_at_a_time() {
+    let federation = Federation::start().await;
+    let ticket = Ticket { id: TransactionId(Hash::ZERO), read_height: Height(2) };
+    federation.reach(ticket.last_height()).await;
+    let (client, wire) = federation.client();
+    client.latest().await.unwrap();
+    let (liar, mut spoke_at) = (std::sync::OnceLock::new(), Instant::now());
+    wire.tamper(move |peer, message| match message {
+        Message::Answer { id, answer: Answer::Outcome(mut search), .. } => {
+            search.blocks = List::first_of(search.blocks.first().cloned());
+            let answer = match *liar.get_or_init(|| peer) == peer {
+                false => Answer::Cannot(Cannot::NotHeld),
+                true if spoke_at.elapsed() < Duration::from_secs(3) => Answer::Cannot(Cannot::Busy),
+                true => {
+                    spoke_at = Instant::now();
+                    Answer::Outcome(search)
+                }
+            };
+            vec![Message::Answer { id, advance: None, answer }]
+        }
+        message => vec![message],
+    });
+    assert!(matches!(client.look_up(ticket).await, Ok(Fate::NeverIncluded)));
 }
 
 #[tokio::test(start_paused = true)]

@@ -56,3 +56,40 @@ async fn a_newcomer_gets_an_old_header_that_only_the_archive_has() {
     });
     assert_eq!(newcomer.header(Height(2)).await.unwrap().height, Height(2));
 }
+
+/// Peers answer as if they had all joined at height `joined`, and so had older headers only in their vaults.
+fn as_if_joined_at(wire: &Wire, joined: Height) {
+    wire.tamper(move |_, mut message| {
+        match &mut message {
+            Message::Ask {
+                id, question: Question::Header(old) | Question::Consistency { old, .. }, ..
+            } if *old < joined => {
+                message = Message::Answer { id: *id, advance: None, answer: Answer::Cannot(Cannot::NotHeld) }
+            }
+            Message::Answer { advance: Some(advance), .. } => {
+                _ = advance.consistency.take_if(|(old, _)| *old < joined)
+            }
+            _ => {}
+        }
+        vec![message]
+    });
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sleeper_that_outlasts_every_peer_moves_only_to_a_log_that_extends_its_own() {
+    // The same keys run twice, so both logs have landmarks that every broker has signed.
+    let (ours, theirs) = futures::join!(Federation::with_epochs_of(12), Federation::with_epochs_of(12));
+    let (sleeper, wire) = ours.broker(0);
+    put(&sleeper, "dock/a/1", "confirmed").await;
+    let asleep_at = sleeper.client().tip().id();
+    wire.tamper(|_, _| Vec::new());
+    futures::join!(ours.reach(Height(15 * 12)), theirs.reach(Height(15 * 12)));
+
+    as_if_joined_at(&wire, Height(10 * 12));
+    wire.move_to(&theirs);
+    assert!(sleeper.client().latest().await.is_err());
+    assert_eq!(sleeper.client().tip().id(), asleep_at);
+
+    wire.move_to(&ours);
+    assert_eq!(get(sleeper.client(), "dock/a/1").await.as_deref(), Some("confirmed"));
+}
