@@ -285,6 +285,8 @@ pub fn samples() -> Vec<Message> {
         SeatMessage::WantBatches(batches),
         SeatMessage::Snapshot(Box::new(log.block(3).state.snapshot())),
         SeatMessage::WantSteps { after: Height(0), to: first },
+        SeatMessage::WantRows(Height(1), Default::default()),
+        SeatMessage::Rows(Box::new(log.tip.registry.all_rows())),
         SeatMessage::WantCertificates { epoch, from: round },
         SeatMessage::Recall { epoch, nonce: 1 },
     ];

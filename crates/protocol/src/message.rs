@@ -13,7 +13,7 @@ use proofs::log::ConsistencyProof;
 use proofs::outcome::{OutcomeProof, Search};
 use proofs::pieces::Share;
 use proofs::pool::Roster;
-use proofs::registry::{Excerpt, Topic};
+use proofs::registry::{Excerpt, Gap, Topic};
 use proofs::transaction::{BadTransaction, TRANSACTION_BYTES_MAX, Transaction, TransactionId};
 use proofs::{Contact, Epoch, Height, Leaf, Round, SealedHeader, Shard, Shards};
 
@@ -231,14 +231,17 @@ pub enum SeatMessage {
         certificates: List<Aggregate, 255>,
         yours: List<Vote, 255>,
     },
+    /// The next part of the registry of a snapshot at this height.
+    WantRows(Height, Gap),
+    Rows(Box<Excerpt>),
 }
 
 impl Message {
     /// Whether this may be large, and so must let votes and answers pass it.
     pub fn is_bulk(&self) -> bool {
-        use SeatMessage::{Batch, Fold, Snapshot, Step};
+        use SeatMessage::{Batch, Fold, Rows, Snapshot, Step};
         match self {
-            Self::Seat(message) => matches!(message, Fold(_) | Batch(_) | Step(_) | Snapshot(_)),
+            Self::Seat(message) => matches!(message, Fold(_) | Batch(_) | Step(_) | Snapshot(_) | Rows(_)),
             Self::Parcel(_) => true,
             Self::Answer { answer: Answer::Keeper(answer), .. } => answer.is_bulk(),
             Self::Answer { answer, .. } => {

@@ -249,7 +249,13 @@ impl Host {
         };
         outside.oracle.reopened(self.place, &journal, &*store.shelf());
         let config = node::Config {
-            genesis: outside.genesis.clone(),
+            // As in a real federation, only the first pool has more of the file than its front.
+            genesis: match outside.genesis.pool().find(&self.key) {
+                Some(_) => outside.genesis.clone(),
+                None => {
+                    Genesis::from_front(&mut &outside.genesis.to_front()[..]).expect("it is sound").into()
+                }
+            },
             secret: self.secrets.0.clone(),
             voting: Some(self.secrets.1.clone()),
             entropy: outside.rng.random(),

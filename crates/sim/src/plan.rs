@@ -32,6 +32,8 @@ pub struct Plan {
     /// Each broker's.
     pub stakes: Vec<u32>,
     pub peers: Vec<Character>,
+    /// Enrolled keys that do nothing but make the registry large.
+    pub idle_keys: u32,
     pub faults: Vec<Fault>,
     pub work: Vec<Work>,
     /// Faults go on until the log is this high.
@@ -105,6 +107,7 @@ impl Plan {
             peers: (0..size)
                 .map(|peer| Character { broker: peer % brokers, ..Character::default() })
                 .collect(),
+            idle_keys: 0,
             faults: some_of(Fault::ALL, rng),
             work: some_of(Work::ALL, rng),
             // Some runs outlast the window, and some the journal's first checkpoint.
@@ -229,10 +232,15 @@ impl Plan {
                 }
             },
         );
+        let idle = |number: u32| Peer {
+            name: text(format!("{number:064}")),
+            key: proofs::PeerKey(Hash::of("idle", &number).0),
+            ..writer(0)
+        };
         let namespaces = [("dock", Sharing::Open), ("held", Sharing::Held { steward: Some(BrokerId(0)) })];
         let registry = Registry::found(
             brokers.collect(),
-            peers.chain((0..WRITERS).map(writer)).collect(),
+            peers.chain((0..WRITERS).map(writer)).chain((0..self.idle_keys).map(idle)).collect(),
             namespaces.map(|(name, sharing)| Namespace { name: text(name), sharing }).into(),
             self.settings.shards,
             self.settings.keepers_per_shard,

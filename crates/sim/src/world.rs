@@ -129,6 +129,7 @@ fn rarity(message: &Message) -> Option<&'static str> {
     match message {
         Message::Seat(SeatMessage::Snapshot(_)) => Some("sent: snapshot"),
         Message::Seat(SeatMessage::WantSteps { .. }) => Some("sent: a call for steps"),
+        Message::Seat(SeatMessage::Rows(_)) => Some("sent: rows"),
         Message::Answer { answer: Answer::Keeper(keeper::Answer::Chunk(_)), .. } => Some("sent: chunk"),
         Message::Answer { answer: Answer::Share(_), .. } => Some("sent: pieces"),
         Message::TurnedBack(all) if matches!(all[..], [(_, TurnedBack::Busy { .. }), ..]) => {

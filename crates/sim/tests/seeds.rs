@@ -197,15 +197,25 @@ fn a_peer_that_restarted_outside_the_pool_votes_when_the_log_is_stuck_without_it
 }
 
 /// Members with little stake come into the pool and leave it, and each time need its state.
+fn with_passing_members(seed: u64) -> Plan {
+    let mut plan = Plan { blocks: 100, rest_ms: 2000, ..with_liar(seed, &[Lie::Garbled]) };
+    plan.stakes.extend([60; 6]);
+    plan.peers.extend((4..10).map(|broker| Character { broker, ..Character::default() }));
+    (plan.settings.crew, plan.settings.epoch_blocks) = (1, 4);
+    plan
+}
+
 #[test]
 fn a_wrong_snapshot_is_not_taken() {
     for seed in 1..=3 {
-        let mut plan = Plan { blocks: 100, rest_ms: 2000, ..with_liar(seed, &[Lie::Garbled]) };
-        plan.stakes.extend([60; 6]);
-        plan.peers.extend((4..10).map(|broker| Character { broker, ..Character::default() }));
-        (plan.settings.crew, plan.settings.epoch_blocks) = (1, 4);
-        assert!(pass(plan).count("sent: snapshot") > 0);
+        assert!(pass(with_passing_members(seed)).count("sent: snapshot") > 0);
     }
+}
+
+#[test]
+fn a_large_registry_is_fetched_in_parts_past_a_liar() {
+    let report = pass(Plan { idle_keys: 30_000, blocks: 40, ..with_passing_members(1) });
+    assert!(report.count("sent: rows") > 1, "{report:?}");
 }
 
 #[test]

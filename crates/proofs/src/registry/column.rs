@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::Hash;
-use crate::codec::{encode, invalid};
+use crate::codec::{encode, encoded_len, invalid};
 
 /// Room for a million rows, and for the gaps between them.
 const NODES_MAX: usize = 4 << 20;
@@ -51,6 +51,10 @@ fn link<T>(kind: Kind<T>) -> Link<T> {
 
 fn hidden<T>(hash: Hash) -> Link<T> {
     Some(Arc::new(Node { hash: hash.into(), kind: Kind::Hidden }))
+}
+
+fn halves<T>(link: &Link<T>) -> Option<&[Link<T>; 2]> {
+    if let Kind::Fork(halves) = &link.as_ref()?.kind { Some(halves) } else { None }
 }
 
 fn levels(len: u32) -> u32 {
@@ -163,6 +167,71 @@ impl<T: Clone + BorshSerialize> Column<T> {
             }
             _ => whole.clone(),
         }
+    }
+
+    /// The same column, showing about `bytes` of its rows from number `first` on.
+    pub fn part(&self, first: u32, bytes: usize) -> Self {
+        let mut taken = 0;
+        let fits = |(_, row): &(u32, &T)| {
+            let had_room = taken < bytes;
+            taken += encoded_len(row);
+            had_room
+        };
+        self.showing(self.iter().skip_while(|(number, _)| *number < first).take_while(fits).map(|row| row.0))
+    }
+
+    pub fn first_hidden(&self) -> Option<u32> {
+        fn below<T>(link: &Link<T>, level: u32) -> Option<u32> {
+            match &link.as_ref()?.kind {
+                Kind::Hidden => Some(0),
+                Kind::Row(_) => None,
+                Kind::Fork([low, high]) => {
+                    below(low, level - 1).or_else(|| Some(1 << (level - 1) | below(high, level - 1)?))
+                }
+            }
+        }
+        below(&self.top, levels(self.len))
+    }
+
+    /// The same column, with all hidden that `other` has too.
+    pub fn without(&self, other: &Self) -> Self {
+        self.beside(other, &|_, theirs| hidden(Self::hash(theirs)))
+    }
+
+    /// The same column, with whatever it hides and `other` shows. Only what has the right hash is taken.
+    pub fn filled_from(&self, other: &Self) -> Self {
+        fn fill<T: Clone + BorshSerialize>(ours: &Link<T>, theirs: &Link<T>) -> Link<T> {
+            match (ours.as_ref().map(|node| &node.kind), theirs.as_ref().map(|node| &node.kind)) {
+                (Some(Kind::Hidden), _) => theirs.clone(),
+                _ => Column::by_halves(ours, theirs, &fill),
+            }
+        }
+        self.beside(other, &fill)
+    }
+
+    /// Replaces each largest part that has the same hash in both columns with what `same` makes of the two.
+    fn beside(&self, other: &Self, same: &impl Fn(&Link<T>, &Link<T>) -> Link<T>) -> Self {
+        let mut theirs = other.top.clone();
+        for _ in levels(other.len)..levels(self.len) {
+            theirs = link(Kind::Fork([theirs, None]));
+        }
+        for _ in levels(self.len)..levels(other.len) {
+            theirs = halves(&theirs).and_then(|[low, _]| low.clone());
+        }
+        Self { len: self.len, top: Self::compare(&self.top, &theirs, same) }
+    }
+
+    fn compare(ours: &Link<T>, theirs: &Link<T>, same: &impl Fn(&Link<T>, &Link<T>) -> Link<T>) -> Link<T> {
+        if ours.is_some() && Self::hash(ours) == Self::hash(theirs) {
+            return same(ours, theirs);
+        }
+        Self::by_halves(ours, theirs, &|ours, theirs| Self::compare(ours, theirs, same))
+    }
+
+    fn by_halves(ours: &Link<T>, theirs: &Link<T>, each: &impl Fn(&Link<T>, &Link<T>) -> Link<T>) -> Link<T> {
+        let (Some(own), Some(other)) = (halves(ours), halves(theirs)) else { return ours.clone() };
+        let kind = Kind::Fork([0, 1].map(|side| each(&own[side], &other[side])));
+        Some(Arc::new(Node { hash: Self::hash(ours).into(), kind }))
     }
 }
 

@@ -26,7 +26,7 @@ pub enum Topic {
 
 /// A claim about some rows.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Excerpt(Rows);
+pub struct Excerpt(pub(super) Rows);
 
 /// The rows of a topic.
 #[derive(Default)]

@@ -11,6 +11,7 @@ mod enact;
 mod excerpt;
 mod index;
 mod keepers;
+mod parts;
 mod presence;
 mod recover;
 mod rows;
@@ -26,6 +27,7 @@ pub(crate) use self::column::Column;
 pub use self::enact::Draft;
 pub use self::excerpt::{Excerpt, Topic};
 use self::index::Index;
+pub use self::parts::Gap;
 pub use self::presence::{Presence, Stake};
 pub use self::recover::Dropped;
 use self::rows::Keepers;
@@ -73,6 +75,15 @@ struct Rows {
     keepers: Column<Keepers>,
     landmarks: Landmarks,
     vaults: Column<Vault>,
+}
+
+impl Rows {
+    fn root(&self) -> Hash {
+        let Self { head, brokers, accounts, peers, keepers, landmarks, vaults } = self;
+        let columns =
+            [brokers.root(), accounts.root(), peers.root(), keepers.root(), landmarks.root(), vaults.root()];
+        Hash::of("registry", &(head, columns))
+    }
 }
 
 /// Cheap to clone. One that came of an [`Excerpt`] knows only the rows that were shown.
@@ -130,10 +141,7 @@ impl Registry {
     }
 
     pub fn root(&self) -> Hash {
-        let Rows { head, brokers, accounts, peers, keepers, landmarks, vaults } = &self.rows;
-        let columns =
-            [brokers.root(), accounts.root(), peers.root(), keepers.root(), landmarks.root(), vaults.root()];
-        Hash::of("registry", &(head, columns))
+        self.rows.root()
     }
 
     /// Whether no row is hidden. This looks at them all.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::pool::Pool;
-use proofs::registry::Registry;
+use proofs::registry::{Excerpt, Registry};
 use proofs::{BrokerId, Hash, Round};
 
 use super::Opening;
@@ -37,6 +37,12 @@ impl Draw {
 
     pub fn is_whole(&self) -> bool {
         self.frozen.as_ref().is_none_or(|frozen| frozen.is_whole())
+    }
+
+    /// With the frozen registry's rows changed, which hides or shows some but must keep its root.
+    pub fn with_frozen(&self, change: impl FnOnce(Excerpt) -> Excerpt) -> Self {
+        let frozen = self.frozen.as_ref().map(|frozen| Arc::new(change(frozen.all_rows()).into_registry()));
+        Self { frozen, ..self.clone() }
     }
 
     pub fn freeze(&mut self, registry: Arc<Registry>) {

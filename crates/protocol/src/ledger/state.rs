@@ -10,7 +10,7 @@ use proofs::fold::FoldResult;
 use proofs::outcome::{BLOCK_TRANSACTIONS_MAX, OutcomeTree, Outcomes};
 use proofs::pieces::Coding;
 use proofs::pool::{Pool, Roster};
-use proofs::registry::{Deed, Registry};
+use proofs::registry::{Deed, Excerpt, Registry};
 use proofs::run::RunSummary;
 use proofs::table::Table;
 use proofs::{BadProof, CertifiedHeader, Federation, Genesis, Header, Leaf, Round, Shards};
@@ -52,8 +52,10 @@ pub struct Step {
 pub struct Snapshot {
     table: Table,
     window: Window,
-    registry: Arc<Registry>,
+    /// A large one is sent in parts, and must be filled before this is verified.
+    pub registry: Excerpt,
     next_pool: Option<Roster>,
+    /// Its frozen registry hides the rows that have not changed since.
     draw: Draw,
 }
 
@@ -147,12 +149,13 @@ impl State {
     }
 
     pub fn snapshot(&self) -> Snapshot {
+        let registry = self.registry.all_rows();
         Snapshot {
             table: self.table.clone(),
             window: self.window.clone(),
-            registry: self.registry.clone(),
             next_pool: self.next_pool.as_ref().map(|pool| pool.roster().clone()),
-            draw: self.draw.clone(),
+            draw: self.draw.with_frozen(|frozen| frozen.without(&registry)),
+            registry,
         }
     }
 }
@@ -169,6 +172,11 @@ impl Snapshot {
             (table.root(), window.digest(), registry.root(), draw.digest(), next_pool.is_some())
                 == (header.table, header.window, header.registry, header.draw, header.next_pool.is_some());
         BadProof::unless(is_that_state, "the header names another state")?;
+        let draw = draw.with_frozen(|mut frozen| {
+            frozen.fill(&registry);
+            frozen
+        });
+        let registry = Arc::new(registry.into_registry());
         BadProof::unless(registry.is_whole() && draw.is_whole(), "some of the registry is left out")?;
         Ok(State { leaf: header.leaf().clone(), id: header.id(), table, window, registry, next_pool, draw })
     }

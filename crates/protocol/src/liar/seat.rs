@@ -29,7 +29,8 @@ impl Liar {
                 &[NoCertificate, CertificateToSome, ForgedCertificate]
             }
             Message::Seat(SeatMessage::Batch(_)) => &[BatchToSome, BatchToSome, ForgedBatch, FalseFold],
-            Message::Seat(SeatMessage::Step(_) | SeatMessage::Snapshot(_) | SeatMessage::Recalled { .. })
+            Message::Seat(SeatMessage::Step(_) | SeatMessage::Snapshot(_) | SeatMessage::Rows(_))
+            | Message::Seat(SeatMessage::Recalled { .. })
             | Message::Feed { .. }
             | Message::Receipts { .. }
             | Message::Parcel(_)

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofs::certificate::BlockId;
+use proofs::registry::{Excerpt, Gap};
 use proofs::{Height, PeerKey};
 
 use super::Done;
@@ -22,6 +23,10 @@ use crate::time::{Tick, ms};
 const WHOLE_BLOCKS: usize = 12;
 /// A member that is further behind than this is sent a snapshot.
 const STEPS_KEPT: usize = 48;
+/// Versions of the registry share nearly all their rows, so one that is being sent can be kept for a minute.
+const REGISTRIES_KEPT: usize = 256;
+/// A snapshot is given up once this many members running have sent no more of its registry.
+const PART_TRIES_MAX: u32 = 6;
 const OFFERED_MAX: usize = 128;
 const ASK_AGAIN: Duration = ms(300);
 
@@ -38,6 +43,9 @@ pub struct Blocks {
     /// Members whose steps did not apply, since the tip last moved. Theirs are tried last.
     failed: BTreeSet<PeerKey>,
     snapshot: Option<Box<Snapshot>>,
+    /// One whose registry is still coming, in parts.
+    unfinished: Option<(Box<Snapshot>, Gap)>,
+    registries: BTreeMap<Height, Excerpt>,
     gap_since: Option<Tick>,
     /// The last few members that were asked for steps, and when.
     asked: VecDeque<(PeerKey, Tick)>,
@@ -69,6 +77,8 @@ impl Blocks {
             applying: BTreeSet::new(),
             failed: BTreeSet::new(),
             snapshot: None,
+            unfinished: None,
+            registries: BTreeMap::new(),
             gap_since: None,
             asked: VecDeque::new(),
             tries: 0,
@@ -147,11 +157,34 @@ impl Blocks {
         self.offered.retain(|(id, _), _| id.height > height);
         self.recovered.retain(|id, _| id.height > height);
         self.failed.clear();
+        self.unfinished.take_if(|(snapshot, _)| snapshot.height() <= height);
+        self.registries.insert(height, tip.registry.all_rows());
+        if self.registries.len() > REGISTRIES_KEPT {
+            self.registries.pop_first();
+        }
         self.tip = tip;
     }
 
+    fn has_asked(&self, member: PeerKey) -> bool {
+        self.asked.iter().any(|(asked, _)| *asked == member)
+    }
+
+    pub fn hear_rows(&mut self, from: PeerKey, rows: &Excerpt) {
+        let is_asked = self.has_asked(from);
+        let Some((mut snapshot, old_gap)) = self.unfinished.take_if(|_| is_asked) else { return };
+        snapshot.registry.fill(rows);
+        let gap = snapshot.registry.gap();
+        if gap != Some(old_gap) {
+            self.tries = u32::from(gap.is_none());
+        }
+        match gap {
+            Some(gap) => self.unfinished = Some((snapshot, gap)),
+            None => self.snapshot = Some(snapshot),
+        }
+    }
+
     pub fn hear_snapshot(&mut self, cx: &mut Context, from: PeerKey, snapshot: Box<Snapshot>) {
-        if self.asked.iter().any(|(asked, _)| *asked == from) {
+        if self.has_asked(from) {
             if snapshot.height() > cx.chain.tip().height {
                 cx.catch_up(from);
             }
@@ -161,13 +194,21 @@ impl Blocks {
 
     /// Jumps to the waiting snapshot, once the chain has a header to check it by. Returns whether it did.
     pub fn jump(&mut self, cx: &Context) -> bool {
-        let Some(snapshot) = self.snapshot.take_if(|each| each.height() <= cx.chain.tip().height) else {
+        let Some(mut snapshot) = self.snapshot.take_if(|each| each.height() <= cx.chain.tip().height) else {
             return false;
         };
         let header = cx.chain.header(snapshot.height()).filter(|header| header.height > self.tip.id.height);
-        let Some(Ok(state)) = header.map(|header| snapshot.verify(cx.federation(), &header)) else {
+        let Some(header) = header.filter(|header| header.registry == snapshot.registry.root()) else {
             return false;
         };
+        snapshot.registry.fill(&self.tip.registry.all_rows());
+        if let Some(gap) = snapshot.registry.gap() {
+            if self.unfinished.is_none() {
+                (self.unfinished, self.tries) = (Some((snapshot, gap)), 0);
+            }
+            return false;
+        }
+        let Ok(state) = snapshot.verify(cx.federation(), &header) else { return false };
         self.steps.clear();
         self.move_tip(Arc::new(state));
         true
@@ -236,17 +277,22 @@ impl Blocks {
             return;
         };
         // A snapshot can be tens of megabytes, so whoever may be sending one is given longer.
-        let is_far = to.height.since(self.tip.id.height) > STEPS_KEPT as u64;
+        let is_far = self.unfinished.is_some() || to.height.since(self.tip.id.height) > STEPS_KEPT as u64;
         let wait = ASK_AGAIN * (self.tries.min(4) + if is_far { 3 } else { 0 });
         let again = self.asked.back().filter(|_| self.tries > 0).map(|(_, at)| *at + wait);
         if cx.is_time(again.unwrap_or(*self.gap_since.get_or_insert(cx.now.tick) + grace)) {
             let mut holders = holders(cx, to);
             holders.retain(|holder| *holder != cx.me.key);
             let Some(holder) = cx.pick(&holders).copied() else { return };
+            self.unfinished.take_if(|_| self.tries >= PART_TRIES_MAX);
             self.tries += 1;
             self.asked.push_back((holder, cx.now.tick));
             self.asked.drain(..self.asked.len().saturating_sub(3));
-            cx.out.send(holder, SeatMessage::WantSteps { after: self.tip.id.height, to });
+            let wanted = match &self.unfinished {
+                Some((snapshot, gap)) => SeatMessage::WantRows(snapshot.height(), *gap),
+                None => SeatMessage::WantSteps { after: self.tip.id.height, to },
+            };
+            cx.out.send(holder, wanted);
             cx.wake_by(cx.now.tick + ASK_AGAIN);
         }
     }
@@ -258,10 +304,22 @@ impl Blocks {
         // Only the first pool reads the whole of genesis, so no one else can take steps from there.
         if (after == cx.federation().settings.origin || !reaches && is_too_old) && self.tip.id.height > after
         {
-            cx.out.send(asker, SeatMessage::Snapshot(Box::new(self.tip.snapshot())));
+            let mut snapshot = Box::new(self.tip.snapshot());
+            // One that fell behind while it fetched a large registry is sent only what has changed since.
+            snapshot.registry = match self.registries.get(&after) {
+                Some(known) => snapshot.registry.without(known),
+                None => snapshot.registry.first_part(),
+            };
+            cx.out.send(asker, SeatMessage::Snapshot(snapshot));
             path.retain(|step| step.leaf.header.height > self.tip.id.height);
         }
         path.into_iter().for_each(|step| cx.out.send(asker, SeatMessage::Step(step)));
+    }
+
+    pub fn serve_rows(&self, cx: &mut Context, asker: PeerKey, height: Height, gap: Gap) {
+        if let Some(registry) = self.registries.get(&height).cloned() {
+            cx.serve(&asker, move || vec![(asker, SeatMessage::Rows(Box::new(registry.part(gap))).into())]);
+        }
     }
 }
 

@@ -144,6 +144,8 @@ impl Seat {
             SeatMessage::Batch(batch) if self.is_following => held.stock.hear(cx, from, batch),
             SeatMessage::Step(step) if self.is_following => held.blocks.hear_step(from, step),
             SeatMessage::Snapshot(snapshot) => held.blocks.hear_snapshot(cx, from, snapshot),
+            SeatMessage::Rows(rows) => held.blocks.hear_rows(from, &rows),
+            SeatMessage::WantRows(height, gap) => held.blocks.serve_rows(cx, from, height, gap),
             SeatMessage::WantBatches(ids) if cx.grants(from, "batches", SERVE_GAP) => {
                 held.stock.serve(cx, from, &ids)
             }

@@ -1,8 +1,10 @@
 //! Folds, steps and snapshots give the state that deciding gave, or nothing.
 
-use fixtures::{Log, damaged};
+use fixtures::{Log, broker, damaged, peer};
 use harborline_protocol::ledger::{Snapshot, State, Step};
 use proofs::codec::{List, decode, encode};
+use proofs::registry::{Peer, Registry};
+use proofs::{Hash, PeerKey, Shards};
 
 use crate::conflict;
 
@@ -68,6 +70,38 @@ fn a_snapshot_lets_a_newcomer_decide_the_same_block() {
         assert_eq!(log.submit(late), conflict(0, 1));
         assert_eq!(decided.block.state.id, log.tip.id);
     }
+}
+
+#[test]
+fn a_registry_is_filled_only_with_its_own_rows() {
+    let like = Peer { address: None, voter: None, ..peer(0, 0) };
+    let large = |count: u32| {
+        let key = |number: u32| Peer {
+            name: format!("{number:064}").parse().unwrap(),
+            key: PeerKey(Hash::of("key", &number).0),
+            ..like.clone()
+        };
+        let peers = [peer(0, 0)].into_iter().chain((1..count).map(key)).collect();
+        Registry::found(vec![broker(0, 1)], peers, Vec::new(), Shards::new(1).unwrap(), 1).unwrap().all_rows()
+    };
+    // The newer has grown by a level.
+    let (old, new) = (large(32_000), large(33_000));
+    let mut changes = new.without(&old);
+    assert!(encode(&changes).len() < encode(&new).len() / 30 && changes.gap().is_some());
+    changes.fill(&old);
+    assert_eq!(encode(&changes), encode(&new));
+
+    let (mut fetched, mut parts) = (new.first_part(), 1);
+    while let Some(gap) = fetched.gap() {
+        let mut part = encode(&new.part(gap));
+        let honest = decode(&part).unwrap();
+        let name = part.windows(50).rposition(|bytes| bytes == [b'0'; 50]).unwrap();
+        part[name] = b'1';
+        fetched.fill(&decode(&part).unwrap());
+        fetched.fill(&honest);
+        parts += 1;
+    }
+    assert_eq!((parts, encode(&fetched)), (3, encode(&new)));
 }
 
 #[test]
