@@ -22,7 +22,7 @@ pub fn during<T>(run: impl FnOnce() -> T) -> T {
     result
 }
 
-fn key(purpose: &'static str, inputs: &impl BorshSerialize) -> Option<Hash> {
+pub(crate) fn key(purpose: &'static str, inputs: &impl BorshSerialize) -> Option<Hash> {
     MEMO.with_borrow(Option::is_some).then(|| Hash::of(purpose, inputs))
 }
 

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use crate::codec::List;
 use crate::committee::{SEATS, Seats};
 use crate::log::{Subtree, Tree, node_hash};
-use crate::{BadProof, Hash};
+use crate::{BadProof, Hash, memo};
 
 pub const PIECES_NEEDED: usize = 50;
 
@@ -24,6 +24,7 @@ pub struct Coding {
     pub len: u32,
 }
 
+#[derive(Clone)]
 pub struct Coded {
     pieces: Vec<Bytes>,
     tree: Tree,
@@ -70,7 +71,12 @@ impl Coded {
         piece_len(len) * PIECES_NEEDED
     }
 
-    pub fn new(mut bytes: Vec<u8>) -> Self {
+    pub fn new(bytes: Vec<u8>) -> Self {
+        let name = memo::key("to code", &bytes);
+        memo::of("coded", &name, || Self::code(bytes))
+    }
+
+    fn code(mut bytes: Vec<u8>) -> Self {
         let len = bytes.len();
         let each = piece_len(len);
         bytes.resize(each * PIECES_NEEDED, 0);
@@ -111,11 +117,13 @@ impl Share {
             "a piece has the wrong length",
         )?;
         let (mut pieces, mut siblings) = (self.pieces.iter(), self.siblings.iter());
-        let root = walk(&self.seats, WHOLE, &mut |_, held| {
-            if held { pieces.next().map(|piece| piece_hash(piece)) } else { siblings.next().copied() }
+        let root = memo::of("share's root", self, || {
+            let root = walk(&self.seats, WHOLE, &mut |_, held| {
+                if held { pieces.next().map(|piece| piece_hash(piece)) } else { siblings.next().copied() }
+            });
+            root.filter(|_| pieces.next().is_none() && siblings.next().is_none())
         });
-        let all_used = pieces.next().is_none() && siblings.next().is_none();
-        BadProof::unless(all_used && root == Some(coding.root), "these are not that block's pieces")
+        BadProof::unless(root == Some(coding.root), "these are not that block's pieces")
     }
 }
 
@@ -136,6 +144,10 @@ impl Gathered {
 
     /// The original bytes, once no piece is missing.
     pub fn rebuild(&self) -> Option<Vec<u8>> {
+        memo::of("rebuilt", &(self.coding, &self.pieces), || self.decode())
+    }
+
+    fn decode(&self) -> Option<Vec<u8>> {
         let original = self.pieces.range(..PIECES_NEEDED).map(|(seat, piece)| (*seat, piece));
         let recovery = self.pieces.range(PIECES_NEEDED..).map(|(seat, piece)| (seat - PIECES_NEEDED, piece));
         let restored =
