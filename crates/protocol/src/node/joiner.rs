@@ -23,6 +23,8 @@ const GUIDES_MAX: usize = 32;
 const PATIENCE: Duration = ms(1000);
 /// How long the others are waited for, once one has shown a landmark.
 const STRAGGLER_WAIT: Duration = ms(100);
+/// When no one had a landmark to show, strides go without asking for this long. Else one silent guide would hold up each.
+const LANDMARKS_REST: Duration = ms(10_000);
 /// A peer that has not got the next header may only be new itself. This many must say so.
 const REFUSALS_MAX: u32 = 4;
 
@@ -32,6 +34,7 @@ pub struct Joiner {
     /// The next to ask is first.
     guides: VecDeque<PeerKey>,
     refusals: u32,
+    rest_until: Tick,
 }
 
 struct Stride {
@@ -135,7 +138,12 @@ impl Joiner {
                 };
                 let is_closing = header.height == cx.federation().settings.closing(header.epoch);
                 cx.chain.leap(cx.now.tick, stride.anchor.clone(), pool.clone(), header, cx.out);
-                if is_closing { self.set_out(cx) } else { self.arrive(cx) }
+                stride.anchor = cx.chain.tip().clone();
+                match is_closing {
+                    true if cx.now.tick < self.rest_until => self.walk_on(cx),
+                    true => self.set_out(cx),
+                    false => self.arrive(cx),
+                }
             }
             _ => self.miss(cx),
         }
@@ -183,11 +191,20 @@ impl Joiner {
         if *checking == 0 && (is_late || awaited.is_empty()) {
             // Those who have just been silent are asked last.
             self.guides.make_contiguous().sort_by_key(|guide| awaited.contains(guide));
-            let epoch = cx.federation().settings.epoch_of(stride.anchor.height.next());
-            match cx.chain.pool(epoch).filter(|_| stride.anchor.id() == cx.chain.tip().id()) {
-                Some(pool) => self.seek_header(cx, pool.clone(), None),
-                None => self.enter(cx, Stage::Roster),
-            }
+            let is_fruitless = stride.anchor.height <= cx.chain.tip().height;
+            self.rest_until = cx.now.tick + if is_fruitless { LANDMARKS_REST } else { Duration::ZERO };
+            self.walk_on(cx);
+        }
+    }
+
+    /// Makes for the end of the epoch after the anchor.
+    fn walk_on(&mut self, cx: &mut Context) {
+        let Some(stride) = &mut self.stride else { return };
+        stride.misses = 0;
+        let epoch = cx.federation().settings.epoch_of(stride.anchor.height.next());
+        match cx.chain.pool(epoch).filter(|_| stride.anchor.id() == cx.chain.tip().id()) {
+            Some(pool) => self.seek_header(cx, pool.clone(), None),
+            None => self.enter(cx, Stage::Roster),
         }
     }
 
