@@ -28,6 +28,8 @@ use crate::time::{Tick, ms};
 const REPORT_BLOCKS: u64 = 4;
 /// While there is more to fill, progress is reported this seldom.
 const PROGRESS_BLOCKS: u64 = 32;
+/// A bundle may be lost for good, or withheld. So after this long in vain, it gives way to any other.
+const TURN: Duration = ms(10_000);
 const LOOK_AGAIN: Duration = ms(500);
 
 /// What one post has been seen to have on disk, since this peer started.
@@ -37,8 +39,14 @@ pub struct Held {
     snapshots: Vec<Height>,
 }
 
-/// A vault's posts, by the height at which each was given.
-pub type Holdings = BTreeMap<Height, Held>;
+/// What is known of one vault from one chore to the next.
+#[derive(Default)]
+pub struct Holdings {
+    /// By the height at which each was given.
+    posts: BTreeMap<Height, Held>,
+    /// How long each bundle has been sought since any of it last came.
+    wasted: BTreeMap<Bundle, Duration>,
+}
 
 pub struct Chore {
     number: Shard,
@@ -48,6 +56,8 @@ pub struct Chore {
     pub is_working: bool,
     view: Option<Arc<View>>,
     swept: Height,
+    /// The bundle whose turn it is, and when that was last noted.
+    sought: Option<(Bundle, Tick)>,
     filling: Option<Filling>,
     snapshot: Making,
     audited: Option<Bundle>,
@@ -72,7 +82,7 @@ pub enum Outcome {
 
 impl Chore {
     pub fn new(number: Shard, called: Height, now: Tick) -> Self {
-        let (view, swept, filling, snapshot, audited, audit, faults, reported) = Default::default();
+        let (view, swept, sought, filling, snapshot, audited, audit, faults, reported) = Default::default();
         Self {
             number,
             called,
@@ -80,6 +90,7 @@ impl Chore {
             is_working: false,
             view,
             swept,
+            sought,
             filling,
             snapshot,
             audited,
@@ -139,21 +150,10 @@ impl Chore {
         is_settled
     }
 
-    /// Nothing is removed on the word of a record that is older than it.
     fn sweep(&mut self, cx: &mut Context, view: &View, me: PeerId, held: &mut Holdings) {
-        let is_own = |since| {
-            since > view.height || view.vault.posts.iter().any(|post| (post.peer, post.since) == (me, since))
-        };
-        // After a restart the record may be from before a renewal had its digest, and the pieces from after.
-        let renewal = view.vault.renewal.map(|renewal| renewal.since);
-        let is_needed = |volume: &Volume| match volume.bundle {
-            Bundle::Snapshot(_, since) if since > view.height || Some(since) == renewal => true,
-            bundle @ Bundle::Snapshot(..) if view.digest(bundle).is_none() => false,
-            _ => is_own(volume.post),
-        };
         let mut spent = cx.chain.stored.shelf.archive().volumes(self.number, None);
-        spent.retain(|volume| !is_needed(volume));
-        held.retain(|since, _| is_own(*since));
+        spent.retain(|volume| !view.needs(me, volume));
+        held.posts.retain(|since, _| view.may_have_post(me, *since));
         let is_wanted = |filling: &Filling| {
             view.digest(filling.bundle()).is_some()
                 && filling.own.iter().all(|own| view.posts_of(me).any(|post| post.since == own.since))
@@ -194,22 +194,33 @@ impl Chore {
         me: PeerId,
         held: &mut Holdings,
     ) -> bool {
-        if self.filling.is_none() {
-            let mut next = |post: &Post| {
-                let held = held.entry(post.since).or_default();
+        let turns_wasted = |wasted: &Duration| wasted.as_millis() / TURN.as_millis();
+        let is_stuck = self.sought.as_mut().is_some_and(|(bundle, noted)| {
+            let wasted = held.wasted.entry(*bundle).or_default();
+            *wasted += cx.now.tick.since(std::mem::replace(noted, cx.now.tick));
+            *wasted >= TURN
+        });
+        if self.filling.is_none() || is_stuck {
+            let mut wants = Vec::new();
+            for post in view.posts_of(me) {
+                let held = held.posts.entry(post.since).or_default();
                 let epoch = (held.epochs < view.vault.epochs())
                     .then(|| Vault::epoch(self.number, held.epochs, view.shards));
-                let snapshot = view.vault.snapshots().find(|(since, _)| !held.snapshots.contains(since));
-                Some((epoch.or(snapshot.map(|(since, _)| Bundle::Snapshot(self.number, since)))?, *post))
-            };
-            let wants: Vec<_> = view.posts_of(me).filter_map(&mut next).collect();
-            let Some(bundle) = wants.iter().map(|(bundle, _)| *bundle).min() else { return true };
+                let snapshots = view.vault.snapshots().filter(|(since, _)| !held.snapshots.contains(since));
+                let snapshots = snapshots.map(|(since, _)| Bundle::Snapshot(self.number, since));
+                wants.extend(epoch.into_iter().chain(snapshots).map(|bundle| (bundle, *post)));
+            }
+            held.wasted.retain(|bundle, _| wants.iter().any(|(wanted, _)| wanted == bundle));
+            let rank = |bundle: &Bundle| (held.wasted.get(bundle).map_or(0, turns_wasted), *bundle);
+            let first = wants.iter().map(|(bundle, _)| *bundle).min_by_key(rank);
+            self.sought = first.map(|bundle| (bundle, cx.now.tick));
+            let Some(bundle) = first else { return true };
             let own =
                 wants.into_iter().filter(|(wanted, _)| *wanted == bundle).map(|(_, post)| post).collect();
-            self.filling = tools
-                .fetcher
-                .catalog(cx, view, bundle)
-                .map(|catalog| Filling::new(view.clone(), catalog, own));
+            self.filling =
+                self.filling.take().filter(|filling| filling.bundle() == bundle).or_else(|| {
+                    Some(Filling::new(view.clone(), tools.fetcher.catalog(cx, view, bundle)?, own))
+                });
         }
         if let Some(work) = self.filling.as_mut().and_then(|filling| filling.advance(cx, tools)) {
             self.work(cx, |disk| work(disk).map(Outcome::Filled));
@@ -247,7 +258,7 @@ impl Chore {
     /// What this peer has done that `view` does not show.
     fn reports(&self, view: &View, me: PeerId, held: &Holdings) -> Vec<Report> {
         let holding = |post: &Post| {
-            let held = held.get(&post.since)?;
+            let held = held.posts.get(&post.since)?;
             let current =
                 view.vault.snapshots().map(|(since, _)| since).filter(|since| held.snapshots.contains(since));
             let snapshots: List<_, 2> = List::first_of(current);
@@ -276,7 +287,7 @@ impl Chore {
         let Some(view) = &self.view else { return false };
         view.posts_of(me).all(|post| {
             let nothing = Held::default();
-            let held = held.get(&post.since).unwrap_or(&nothing);
+            let held = held.posts.get(&post.since).unwrap_or(&nothing);
             let lacks = |since| {
                 view.holds(post, Bundle::Snapshot(self.number, since)) && !held.snapshots.contains(&since)
             };
@@ -302,12 +313,21 @@ impl Chore {
                 cx.out.push(Effect::Keeper(keeper::Input::Snapshot(commission)));
             }
             Outcome::Filled(step) => {
-                self.progressed = cx.now.tick;
+                // A liar's parcels, of which nothing is written, are no progress.
+                let is_progress = match &step {
+                    Step::Stored { written, .. } => !written.is_empty(),
+                    Step::Surveyed { lacking, .. } => lacking.is_empty(),
+                    Step::Inspected(_) | Step::Synced => true,
+                };
+                if let Some((bundle, noted)) = self.sought.as_mut().filter(|_| is_progress) {
+                    (self.progressed, *noted) = (cx.now.tick, cx.now.tick);
+                    held.wasted.remove(bundle);
+                }
                 let Some(filling) = self.filling.take_if(|filling| filling.done(cx, tools, step)) else {
                     return;
                 };
                 for post in &filling.own {
-                    let held = held.entry(post.since).or_default();
+                    let held = held.posts.entry(post.since).or_default();
                     match filling.bundle() {
                         Bundle::Epoch(_) => held.epochs += 1,
                         Bundle::Snapshot(_, since) => {

@@ -177,8 +177,12 @@ impl Fetcher {
         is_filed: bool,
     ) -> Option<Vec<Gathered>> {
         let (key, now) = ((catalog.bundle(), items.start), cx.now.tick);
-        let new =
-            || Gathering::new(catalog, items, view.sources(catalog, items, is_filed, cx.random() as usize));
+        let new = || {
+            let mut sources = view.sources(catalog, items, is_filed, cx.random() as usize);
+            // What this peer has as a seat costs nothing to fetch, and in a small federation is all that it needs.
+            sources.sort_by_key(|(peer, _)| is_filed || peer.key != cx.me.key);
+            Gathering::new(catalog, items, sources)
+        };
         let fetch = wanted((&mut self.stripes, &mut self.serial), key, now, new);
         if fetch.state.missing() == 0 {
             return Some(fetch.state.items.clone());

@@ -13,6 +13,7 @@ use std::time::Duration;
 use proofs::bundle::{Bundle, Catalog};
 use proofs::codec::{List, encode};
 use proofs::committee::Seats;
+use proofs::genesis::Settings;
 use proofs::pieces::{Coded, Gathered, PIECES_NEEDED};
 use proofs::registry::{Post, panel};
 use proofs::{Hash, Key, PeerId, PeerKey};
@@ -30,7 +31,8 @@ const COURIER_TURNS: u8 = 3;
 const COURIER_BYTES: u64 = 4 << 20;
 /// A new snapshot all comes from one keeper.
 const SNAPSHOT_COURIERS_MAX: usize = 4;
-const QUIET: Duration = ms(1500);
+const QUIET_MAX: Duration = ms(1500);
+const QUIET_MS_A_BLOCK: u64 = 20;
 const SURVEY_BYTES: usize = 8 << 20;
 /// Stripes as large as this are synced one by one, or a vote's sync would wait behind them all at the end.
 const UNSYNCED_BYTES_MAX: usize = 512 << 10;
@@ -73,6 +75,12 @@ pub enum Step {
 }
 
 pub type Work = Box<dyn FnOnce(&dyn Disk) -> io::Result<Step> + Send>;
+
+/// How long a courier is waited for. All the turns together must take less time than a vault has for an epoch.
+fn quiet(settings: Settings) -> Duration {
+    let blocks = settings.epoch_blocks.saturating_mul(settings.shards.count() as u64);
+    QUIET_MAX.min(ms(blocks.saturating_mul(QUIET_MS_A_BLOCK)))
+}
 
 fn write(disk: &dyn Disk, volume: Volume, first: u32, pieces: &Pieces) -> io::Result<()> {
     let bytes = encode(pieces);
@@ -187,7 +195,7 @@ impl Filling {
                 bundle if self.view.is_safe(bundle) => Stage::Syncing { at: now },
                 // All get a new bundle at once. If all synced it at once, a quorum's votes would wait behind that.
                 _ => {
-                    let spread = time_for(self.catalog.bytes() as usize).min(QUIET);
+                    let spread = time_for(self.catalog.bytes() as usize).min(QUIET_MAX);
                     Stage::Syncing { at: now + spread * (cx.random() % 256) as u32 / 256 }
                 }
             };
@@ -256,7 +264,8 @@ impl Filling {
         while rebuilding.is_none() {
             let Some(items) = self.next_own(turn) else {
                 let usual = catalog.bytes() as usize / catalog.stripes().len();
-                if turn == COURIER_TURNS || !cx.is_time(quiet_since + QUIET + time_for(10 * usual)) {
+                let quiet = quiet(cx.federation().settings) + time_for(10 * usual);
+                if turn == COURIER_TURNS || !cx.is_time(quiet_since + quiet) {
                     break;
                 }
                 (turn, quiet_since) = (turn + 1, cx.now.tick);

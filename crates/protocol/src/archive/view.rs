@@ -9,6 +9,8 @@ use proofs::pieces::PIECES_NEEDED;
 use proofs::registry::{Post, Registry, Vault};
 use proofs::{Contact, Hash, Height, PeerId, Shard, Shards};
 
+use super::Volume;
+
 #[derive(Debug)]
 pub struct View {
     pub height: Height,
@@ -53,6 +55,22 @@ impl View {
     /// The posts that have not been relieved.
     pub(super) fn posts_of(&self, id: PeerId) -> impl Iterator<Item = &Post> {
         self.vault.posts.iter().filter(move |post| post.peer == id && !post.is_relieved)
+    }
+
+    /// Whether `id` has the post that was given at `since`, or this record is too old to say.
+    pub(super) fn may_have_post(&self, id: PeerId, since: Height) -> bool {
+        since > self.height || self.vault.posts.iter().any(|post| (post.peer, post.since) == (id, since))
+    }
+
+    /// Whether `id` must keep `volume`. Nothing is freed on the word of a record that is older than it.
+    pub(super) fn needs(&self, id: PeerId, volume: &Volume) -> bool {
+        // After a restart the record may be from before a renewal had its digest, and the pieces from after.
+        let renewal = self.vault.renewal.map(|renewal| renewal.since);
+        match volume.bundle {
+            Bundle::Snapshot(_, since) if since > self.height || Some(since) == renewal => true,
+            bundle @ Bundle::Snapshot(..) if self.digest(bundle).is_none() => false,
+            _ => self.may_have_post(id, volume.post),
+        }
     }
 
     /// The vault's archivists, starting anywhere, with the likeliest first. Each has this many pieces of an item.
@@ -117,4 +135,29 @@ fn seats(catalog: &Catalog, items: &Range<u32>, start: usize) -> Vec<Source> {
         }
     }
     order.into_iter().map(|id| (pool.member(id).contact.clone(), pieces[usize::from(id.0)])).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use proofs::registry::Renewal;
+
+    use super::*;
+
+    /// A peer that replays the log after a restart sees every one of these records with the pieces already on its disk.
+    #[test]
+    fn a_snapshot_is_kept_by_every_record_up_to_the_one_that_replaces_it() {
+        let (me, number, since) = (PeerId(0), Shard(0), Height(100));
+        let volume = Volume { vault: number, bundle: Bundle::Snapshot(number, since), post: Height(5) };
+        let is_kept = |height, renewal, snapshot| {
+            let mut vault = Vault::default();
+            (vault.renewal, vault.snapshot) = (renewal, snapshot);
+            let (shards, contacts) = (Shards::new(1).unwrap(), BTreeMap::new());
+            View { height: Height(height), vault, number, shards, contacts }.needs(me, &volume)
+        };
+        let renewal = |digest| Some(Renewal { keeper: PeerId(1), since, digest });
+        assert!(is_kept(99, None, None));
+        assert!(is_kept(100, renewal(None), None));
+        assert!(is_kept(110, renewal(Some(Hash::ZERO)), None));
+        assert!(!is_kept(400, None, Some((Height(300), Hash::ZERO))));
+    }
 }
