@@ -236,7 +236,7 @@ impl Duty {
             SeatMessage::Vote { vote, is_resent: false },
         );
         if statement.round == self.turn.round() {
-            self.turn.resend_at = cx.now.tick + held.pace.patience();
+            self.turn.resend_at = cx.now.tick + held.pace.resend_gap();
         }
     }
 
@@ -280,7 +280,16 @@ impl Duty {
         let (left, round) = (self.turn.round(), self.agreement.round());
         let was_skipped = self.agreement.parent().is_some_and(|(notarized, _)| notarized < left);
         if was_skipped {
-            held.pace.skipped();
+            // A leader that was known to be gone, or whose block was wrong, says nothing about the network.
+            let is_explained = self
+                .proposals
+                .get(&left)
+                .map_or(held.pace.silent.contains(&self.turn.holder.leader), |proposed| {
+                    proposed.stage == Stage::Invalid || !proposed.is_timely
+                });
+            if !is_explained {
+                held.pace.skipped();
+            }
             if self.turn.holder.is_on_duty() && !self.proposals.contains_key(&left) {
                 held.pace.silent.insert(self.turn.holder.leader);
             }
@@ -325,7 +334,7 @@ impl Duty {
     }
 
     fn lead(&mut self, cx: &mut Context, held: &mut Held) {
-        if self.turn.holder.leader != cx.me.key || self.turn.has_proposed {
+        if self.turn.holder.leader != cx.me.key || self.turn.own_proposal.is_some() {
             return;
         }
         let Some(parent) = self.agreement.parent() else { return };
@@ -338,14 +347,10 @@ impl Duty {
             let Some(content) = self.content(cx, held) else { return };
             Some(content)
         };
-        self.turn.has_proposed = true;
         let (epoch, round) = (self.pool.epoch(), self.turn.round());
         let certificates = self.certificates(cx, held, parent.0.max(round.minus(ROUNDS_NEAR)));
-        let seats = self.turn.committee().members().into_iter().map(|id| self.pool.key(id));
-        cx.out.send_all(
-            seats,
-            SeatMessage::Proposal(Arc::new(Proposal { epoch, round, parent, certificates, content })),
-        );
+        self.turn.own_proposal = Some(Arc::new(Proposal { epoch, round, parent, certificates, content }));
+        self.turn.send_proposal(cx);
     }
 
     /// The block to propose, once it is time.
@@ -411,7 +416,9 @@ impl Duty {
     fn resend(&mut self, cx: &mut Context, held: &Held) {
         self.turn.resends += 1;
         self.turn.resend_at =
-            cx.wake_by(cx.now.tick + (held.pace.patience() * self.turn.resends).min(RESEND_MAX));
+            cx.wake_by(cx.now.tick + (held.pace.resend_gap() * self.turn.resends).min(RESEND_MAX));
+        // With a third of the seats gone, the round fails if even one of the rest has missed this.
+        self.turn.send_proposal(cx);
         let round = self.turn.round();
         let votes: Vec<_> = self.sent.iter().filter(|vote| vote.statement.round == round).collect();
         if votes.is_empty() {

@@ -51,6 +51,12 @@ impl Pace {
         (self.patience * (1 << doublings)).min(PATIENCE_MAX)
     }
 
+    /// How long before what was said in a round is said again. No wait will bring a lost message, so a seat that
+    /// has grown patient must say it again well before it gives up, or it would only grow more patient still.
+    pub fn resend_gap(&self) -> Duration {
+        (self.patience() / 3).clamp(PATIENCE_MIN, 3 * PATIENCE_MIN)
+    }
+
     /// When the batches for `parent`'s child are cut, in a round that was entered at `entered_at`.
     ///
     /// That is one gap after the parent's time. But a liar can date a block seconds ahead, and later ones must

@@ -10,10 +10,11 @@ use proofs::pool::{MemberId, Pool};
 use super::batch::CheckedBatch;
 use super::holding::Holder;
 use super::pace::{BLOCK_GAP, IDLE_WAIT, Pace};
-use super::proposal::{Proposed, Stage};
+use super::proposal::{Proposal, Proposed, Stage};
 use super::stock::Stock;
 use crate::agreement::Notarized;
 use crate::ledger::State;
+use crate::message::SeatMessage;
 use crate::node::Context;
 use crate::time::{Tick, ms};
 
@@ -27,7 +28,9 @@ pub struct Turn {
     pub entered_at: Tick,
     /// The block that this round should extend, once we have its state.
     pub parent: Option<Parent>,
-    pub has_proposed: bool,
+    pub own_proposal: Option<Arc<Proposal>>,
+    /// When the leader was last told of batches that were cut for this round.
+    supplied_at: Tick,
     /// The earlier round that we have last thought of certifying.
     pub certified: Option<Round>,
     /// When to say again what we have said in this round, and how often we have.
@@ -50,9 +53,10 @@ impl Turn {
             next: Holder::new(pool.committee(round.next()), me),
             entered_at: now,
             parent: None,
-            has_proposed: false,
+            own_proposal: None,
+            supplied_at: now,
             certified: None,
-            resend_at: now + BLOCK_GAP + IDLE_WAIT + 2 * pace.patience(),
+            resend_at: now + BLOCK_GAP + IDLE_WAIT + 2 * pace.resend_gap(),
             resends: 0,
             ask_at: now + ms(80),
         }
@@ -111,8 +115,15 @@ impl Turn {
         }
     }
 
+    pub fn send_proposal(&self, cx: &mut Context) {
+        if let Some(proposal) = self.own_proposal.clone() {
+            let seats = self.committee().members().into_iter().map(|id| self.committee().pool().key(id));
+            cx.out.send_all(seats, SeatMessage::Proposal(proposal));
+        }
+    }
+
     /// When to vote to skip, as things stand.
-    pub fn skip_at(&self, proposed: Option<&Proposed>, pace: &Pace) -> Tick {
+    pub fn skip_at(&mut self, proposed: Option<&Proposed>, pace: &Pace) -> Tick {
         let patience = pace.patience();
         match (proposed, self.holder.told_at) {
             (Some(proposed), _) => match proposed.stage {
@@ -127,8 +138,13 @@ impl Turn {
                 if pace.silent.contains(&self.holder.leader) {
                     busy_since + SILENT_PATIENCE
                 } else {
-                    // Batches that are still arriving show a slow network more than a dead leader.
-                    last.clamp(busy_since, busy_since + patience / 2) + patience
+                    // Batches that are still arriving show a slow network more than a dead leader. Those that
+                    // come after a lull were cut for the next round, and show nothing.
+                    let latest = busy_since + patience / 2;
+                    if last <= latest {
+                        self.supplied_at = last;
+                    }
+                    self.supplied_at.clamp(busy_since, latest) + patience
                 }
             }
         }
