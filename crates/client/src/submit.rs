@@ -28,10 +28,16 @@ use crate::{Fate, Trouble};
 const SEND_GAP: Duration = Duration::from_millis(4);
 const MESSAGE_BYTES_MAX: usize = links::STRANGER_MESSAGE_BYTES_MAX - (4 << 10);
 const MESSAGE_TRANSACTIONS_MAX: usize = 1024;
-const RESEND_MIN: Duration = Duration::from_millis(500);
+/// A block's gap and a quick round.
+const RESEND_MIN: Duration = Duration::from_millis(350);
 const RESEND_MAX: Duration = Duration::from_secs(3);
 /// How often a late transaction is resent with nothing to show that it was lost.
 const PROBE_GAP: Duration = Duration::from_millis(20);
+/// So many receipts pay for one more such resend. What can be saved up is, for most clients, all that a dead
+/// gatherer had.
+const RECEIPTS_A_RESEND: u32 = 8;
+const SAVED_RESENDS_MAX: u32 = 128;
+const BUSY_PAUSE_MAX: Duration = Duration::from_millis(500);
 /// A gatherer's claim gets this long to be proved.
 const PROOF_TIME_MAX: Duration = Duration::from_secs(1);
 
@@ -40,21 +46,35 @@ const PROOF_TIME_MAX: Duration = Duration::from_secs(1);
 pub struct Outbox {
     parcels: Mutex<BTreeMap<PeerKey, Parcel>>,
     filled: Notify,
-    /// When the newest transaction to have got a receipt was sent.
-    overtaker: Mutex<Option<Instant>>,
-    probed: Mutex<Option<Instant>>,
+    resends: Mutex<Resends>,
 }
 
-impl Outbox {
+#[derive(Default)]
+struct Resends {
+    /// When the newest transaction to have got a receipt was sent.
+    overtaker: Option<Instant>,
+    probed: Option<Instant>,
+    /// Those that have not paid for a resend yet.
+    receipts: u32,
+}
+
+impl Resends {
+    fn note_receipt(&mut self, sent: Instant) {
+        self.overtaker = self.overtaker.max(Some(sent));
+        self.receipts = (self.receipts + 1).min(SAVED_RESENDS_MAX * RECEIPTS_A_RESEND);
+    }
+
     /// In a stall or an overload every transaction is late, and to resend them all would only add to it. So only
     /// a few are, and the rest once something that was sent well after them has got through.
-    fn may_resend(&self, sent: Instant) -> bool {
-        if *self.overtaker.lock() > Some(sent + RESEND_MIN / 2) {
-            return true;
+    fn allow(&mut self, sent: Instant) -> bool {
+        if self.overtaker > Some(sent + RESEND_MIN / 2) {
+            true
+        } else if self.probed.is_none_or(|last| last.elapsed() >= PROBE_GAP) {
+            self.probed = Some(Instant::now());
+            true
+        } else {
+            self.receipts.checked_sub(RECEIPTS_A_RESEND).map(|left| self.receipts = left).is_some()
         }
-        let mut probed = self.probed.lock();
-        let is_due = probed.is_none_or(|last| last.elapsed() >= PROBE_GAP);
-        is_due.then(|| probed.replace(Instant::now())).is_some()
     }
 }
 
@@ -186,7 +206,9 @@ impl Chase<'_> {
     fn send(&mut self, deadline: Instant) {
         let Self { core, signed, insist, .. } = *self;
         let now = Instant::now();
-        if let Some((_, sent)) = self.awaited.as_ref().filter(|(_, sent)| !core.outbox.may_resend(*sent)) {
+        if let Some((_, sent)) =
+            self.awaited.as_ref().filter(|(_, sent)| !core.outbox.resends.lock().allow(*sent))
+        {
             self.send_at = now + ((now - *sent) / 4).min(RESEND_MAX / 2);
             return;
         }
@@ -245,8 +267,7 @@ impl Chase<'_> {
         let (blame, pause) = match word {
             Ok(Word::Receipt(receipt, arrived)) if self.doubt.is_settled_by(&receipt) => {
                 self.core.receipt_time.note(now - sent);
-                let mut overtaker = self.core.outbox.overtaker.lock();
-                *overtaker = overtaker.max(Some(sent));
+                self.core.outbox.resends.lock().note_receipt(sent);
                 return Some((Fate::Included(receipt), arrived));
             }
             Ok(Word::Receipt(late, _)) => {
@@ -288,7 +309,8 @@ impl Chase<'_> {
             TurnedBack::Busy { retry_after_ms } => match self.said_busy.replace(from.key) {
                 Some(first) if first != from.key || self.core.gatherers().all().len() == 1 => {
                     self.core.writes.note_busy(sent);
-                    let pause = Duration::from_millis(retry_after_ms.into()).clamp(RESPITE / 2, RESEND_MIN);
+                    let pause =
+                        Duration::from_millis(retry_after_ms.into()).clamp(RESPITE / 2, BUSY_PAUSE_MAX);
                     (Some(Blame::SLIGHT), pause + self.core.up_to(pause / 2))
                 }
                 _ => (Some(Blame::SLIGHT), Duration::ZERO),
