@@ -7,7 +7,8 @@ use std::time::Duration;
 use client::{Attempt, Booked, Booking, Broker, Client, Done, Error, Fate, Outcome, Ticket, Won};
 use futures::future::{join_all, select};
 use proofs::read::Watched;
-use proofs::{CertifiedHeader, Folder, Height, Key, Value};
+use proofs::row::Row;
+use proofs::{BrokerId, CertifiedHeader, Folder, Height, Key, Value};
 
 use crate::plan::text;
 use crate::world::Sim;
@@ -139,6 +140,44 @@ impl Office {
             assert_eq!(seen, truth, "a watch from {from} to {} is wrong", watch.height());
         }
         Ok(watch.height())
+    }
+
+    /// Waits a while for the end of its first booking of `key`, and checks that it hears of the very write that ended it.
+    pub async fn guard(&self, key: Key) -> Result<(), Error> {
+        let is_own = |row: &&Row| row.writer.broker == BrokerId(self.number as u32);
+        let is_booking = |row: &&Row| is_own(row) && row.value.is_some();
+        let writes =
+            || self.sim.oracle().model.changes(&Watched::Key(key.clone()), Height(0), Height(u64::MAX));
+        let Some(booked_at) = writes().iter().find(is_booking).map(|row| row.position.height) else {
+            return Ok(());
+        };
+        let displaced = self.broker.displaced(key.clone(), booked_at);
+        let Ok(result) = tokio::time::timeout(Duration::from_secs(6), displaced).await else { return Ok(()) };
+        self.note("guard", &result);
+        let (told, writes) = (result?.map(|write| write.row), writes());
+        let end = writes.iter().find(|row| row.position.height > booked_at && !is_booking(row));
+        let truth = end.map(|end| Some(end).filter(|end| !is_own(end)));
+        assert_eq!(Some(told.as_ref()), truth, "a broker was misinformed of how it lost {key}");
+        told.inspect(|_| self.sim.count("displacements heard of"));
+        Ok(())
+    }
+
+    /// Checks that a key's history leaves nothing out, and reads its last write from that write's block.
+    pub async fn history(&self, key: &Key) -> Result<(), Error> {
+        let result = self.client.history(key, Height(0)).await;
+        self.note("history", &result);
+        let history = result?;
+        let truth = self.sim.oracle().model.changes(&Watched::Key(key.clone()), Height(0), history.height());
+        let heights: Vec<_> = truth.iter().map(|row| row.position.height).collect();
+        assert_eq!(history.heights(), heights, "the history of {key} is wrong");
+        let result = self.client.writes(key, Vec::from_iter(heights.last().copied())).await;
+        self.note("old write", &result);
+        assert_eq!(
+            result?.last().map(|written| &written.row),
+            truth.last(),
+            "an old write of {key} is wrong"
+        );
+        Ok(())
     }
 
     /// Makes a request, and checks each of its attempts.

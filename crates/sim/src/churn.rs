@@ -80,7 +80,7 @@ async fn enrol(sim: &Sim, peer: usize, broker: usize) -> Result<(), Error> {
 
 impl Sim {
     /// Faults go on meanwhile, so this is far more patient than the checks at the end.
-    async fn wait_until(&self, what: &str, holds: impl Fn(&mut World) -> bool) {
+    pub async fn wait_until(&self, what: &str, holds: impl Fn(&mut World) -> bool) {
         let deadline = self.now_ms() + 900_000;
         while !self.with(&holds) {
             assert!(self.now_ms() < deadline, "at {} ms, waited in vain for {what}", self.now_ms());

@@ -191,6 +191,15 @@ impl Host {
         self.release(outside, 0);
     }
 
+    /// Restarts it with new keys.
+    pub fn rekey(&mut self, outside: &mut Outside, secrets: (SecretKey, VotingSecret)) {
+        self.kill(outside, false);
+        (self.key, self.secrets) = (secrets.0.peer_key(), secrets);
+        outside.places.insert(self.key, vec![self.place]);
+        outside.oracle.rekey(self.place, self.key);
+        self.release(outside, 0);
+    }
+
     fn chore(&self, outside: &mut Outside, after_ms: u64, chore: Chore) {
         outside.after(after_ms, self.place, Event::Chore(self.life, chore));
     }

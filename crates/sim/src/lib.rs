@@ -12,6 +12,7 @@ mod faults;
 mod host;
 mod network;
 mod oracle;
+mod ordeals;
 mod plan;
 mod story;
 mod work;
@@ -25,6 +26,7 @@ use std::sync::{Mutex, Once};
 use std::time::{Duration, Instant};
 
 pub use faults::Fault;
+pub use ordeals::Ordeal;
 pub use plan::{Character, Plan};
 pub use work::Work;
 
@@ -35,6 +37,8 @@ pub struct Report {
     pub digest: u64,
     /// How often each fault, lie and outcome came about.
     pub counts: BTreeMap<String, u64>,
+    /// The longest that each thing was waited for with no fault in force, in ms. It shows how near the run came to failing.
+    pub waits: BTreeMap<&'static str, u64>,
 }
 
 impl Report {

@@ -5,6 +5,9 @@ use std::time::Instant;
 
 use clap::Parser;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Runs seeded simulations of a federation under faults, and checks its promises.
 #[derive(Parser)]
 struct Args {
@@ -39,7 +42,11 @@ fn main() -> ExitCode {
     let plans = plans.map(|plan| if churn { plan.with_churn() } else { plan }).collect();
     let began = Instant::now();
     let (sum, failures) = harborline_sim::run_plans(plans, cores, |plan, result, took| match result {
-        Ok(report) => println!("passed {plan}: {} blocks in {took:.2?}", report.count("blocks")),
+        Ok(report) => {
+            let (what, ms) = report.waits.iter().max_by_key(|(_, ms)| **ms).expect("every run waits");
+            let blocks = report.count("blocks");
+            println!("passed {plan}: {blocks} blocks in {took:.2?}, and waited {ms} ms for {what}");
+        }
         Err(why) => println!("FAILED {plan}: {why}"),
     });
     sum.counts.iter().for_each(|(what, count)| println!("{count:>12}  {what}"));

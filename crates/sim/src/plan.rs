@@ -18,7 +18,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::{Fault, Work};
+use crate::{Fault, Ordeal, Work};
 
 pub const FAULTY_SEATS_MAX: usize = 66;
 pub const FOUNDED: Time = Time(1_800_000_000_000);
@@ -36,11 +36,14 @@ pub struct Plan {
     pub idle_keys: u32,
     pub faults: Vec<Fault>,
     pub work: Vec<Work>,
+    pub ordeal: Option<Ordeal>,
     /// Faults go on until the log is this high.
     pub blocks: u64,
     /// The most that a message usually takes, and a job or a sync.
     pub latency_ms: u64,
     pub slowness_ms: u64,
+    /// The share of messages that are lost besides what the seed draws, until the faults end.
+    pub loss: f64,
     /// The most that a broker rests between requests.
     pub rest_ms: u64,
 }
@@ -110,6 +113,7 @@ impl Plan {
             idle_keys: 0,
             faults: some_of(Fault::ALL, rng),
             work: some_of(Work::ALL, rng),
+            ordeal: None,
             // Some runs outlast the window, and some the journal's first checkpoint.
             blocks: (3 * epoch_blocks + 1).max(if size > 16 {
                 0
@@ -118,6 +122,7 @@ impl Plan {
             }),
             latency_ms: one_of(&[1, 5, 20, 60], rng),
             slowness_ms: one_of(&[1, 5, 30], rng),
+            loss: 0.0,
             rest_ms: one_of(&[200, 1000, 4000], rng),
         };
         plan.cast_liars(rng);

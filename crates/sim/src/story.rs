@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use client::{Booked, Booking, Error, Fate, Ticket};
-use futures::FutureExt;
 use futures::future::{Either, join, join_all, select};
 use proofs::Height;
 use proofs::read::Watched;
@@ -46,7 +45,12 @@ async fn story(sim: &Sim) {
     let trouble = if sim.plan.faults.is_empty() { 0.0 } else { trouble };
     sim.with(|World { hosts, outside, .. }| {
         let weather = &mut outside.network.weather;
-        *weather = Weather { loss: trouble, duplicates: trouble, stragglers: trouble / 4.0, ..*weather };
+        *weather = Weather {
+            loss: trouble + sim.plan.loss,
+            duplicates: trouble,
+            stragglers: trouble / 4.0,
+            ..*weather
+        };
         for host in hosts {
             host.skew_ms = outside.rng.random_range(-skew_ms..=skew_ms);
             if host.is_wanted {
@@ -58,8 +62,15 @@ async fn story(sim: &Sim) {
     for (office, books) in books.iter().enumerate() {
         offices.spawn_local(brokers::work(sim.clone(), office, books.clone()));
     }
-    let is_churning = Cell::new(true);
-    join(suffer(sim, &is_churning), churn::replace_founders(sim).map(|()| is_churning.set(false))).await;
+    let is_under_way = Cell::new(true);
+    let steps = async {
+        churn::replace_founders(sim).await;
+        if let Some(ordeal) = sim.plan.ordeal {
+            ordeal.undergo(sim).await;
+        }
+        is_under_way.set(false);
+    };
+    join(suffer(sim, &is_under_way), steps).await;
     sim.with(World::heal);
     offices.shutdown().await;
     tracing::debug!("{} ms: the faults are over", sim.now_ms());
@@ -77,9 +88,9 @@ async fn story(sim: &Sim) {
 }
 
 /// Strikes until the log has passed the plan's height. If it stalls, the faults are let end, and it must move.
-async fn suffer(sim: &Sim, is_churning: &Cell<bool>) {
+async fn suffer(sim: &Sim, is_under_way: &Cell<bool>) {
     let (mut faults, mut number, mut moved) = (JoinSet::new(), 0, (Height(0), Instant::now()));
-    while moved.0 < Height(sim.plan.blocks) || number < FAULTS_MIN || is_churning.get() {
+    while moved.0 < Height(sim.plan.blocks) || number < FAULTS_MIN || is_under_way.get() {
         sim.rest_ms(200..=5000).await;
         while faults.try_join_next().is_some() {}
         sim.with(World::pardon_the_mended);
@@ -101,12 +112,21 @@ async fn suffer(sim: &Sim, is_churning: &Cell<bool>) {
 }
 
 /// Waits until `lacking` names nothing.
-async fn expect(sim: &Sim, what: &str, lacking: impl Fn(&mut World) -> Option<String>) {
+async fn expect(sim: &Sim, what: &'static str, lacking: impl Fn(&mut World) -> Option<String>) {
     let deadline = Instant::now() + PATIENCE;
-    while let Some(lack) = sim.with(&lacking) {
-        assert!(Instant::now() < deadline, "at {} ms, waited in vain for {what}: {lack}", sim.now_ms());
-        sleep(Duration::from_millis(500)).await;
-    }
+    let wait = async {
+        while let Some(lack) = sim.with(&lacking) {
+            assert!(Instant::now() < deadline, "at {} ms, waited in vain for {what}: {lack}", sim.now_ms());
+            sleep(Duration::from_millis(500)).await;
+        }
+    };
+    timed(sim, what, wait).await;
+}
+
+async fn timed<T>(sim: &Sim, what: &'static str, wait: impl Future<Output = T>) -> T {
+    let (began, result) = (sim.now_ms(), wait.await);
+    sim.note_wait(what, began);
+    result
 }
 
 async fn expect_block(sim: &Sim) {
@@ -121,7 +141,7 @@ async fn recover(sim: &Sim, number: usize, books: Rc<Books>) {
     let office = Office::open(sim, number, books.clone(), PATIENCE);
     let booking = Booking::new(vec![vec![text(format!("dock/after/{number}"))]], office.fresh_value());
     assert_eq!(
-        office.book(&booking, false).await,
+        timed(sim, "a booking", office.book(&booking, false)).await,
         Ok(Booked::Choice(0)),
         "a booking failed after the faults"
     );
@@ -140,7 +160,7 @@ async fn recover(sim: &Sim, number: usize, books: Rc<Books>) {
         }
         let deadline = Instant::now() + PATIENCE;
         while matches!(
-            office.look_up(ticket).await.expect("a lookup failed after the faults"),
+            timed(sim, "a lookup", office.look_up(ticket)).await.expect("a lookup failed after the faults"),
             Fate::Undecided
         ) {
             assert!(Instant::now() < deadline, "{ticket} stays undecided");
@@ -155,14 +175,15 @@ async fn recover(sim: &Sim, number: usize, books: Rc<Books>) {
 async fn read_back(sim: &Sim) {
     let office = Office::open(sim, WRITERS, Rc::default(), PATIENCE);
     let keys = sim.oracle().model.keys();
-    office.get(&keys).await.expect("a read failed after the faults");
+    timed(sim, "a read", office.get(&keys)).await.expect("a read failed after the faults");
     office.list(&office.folder()).await.expect("a listing failed after the faults");
     if sim.plan.has_churn() {
         return;
     }
     let key = sim.one_of(&keys);
     let last = sim.oracle().model.newest(&key).map_or(Height(0), |row| row.position.height);
-    let reached = office.watch(&Watched::Key(key), Height(0), last, 2 * PATIENCE).await;
+    let reached =
+        timed(sim, "a watch", office.watch(&Watched::Key(key), Height(0), last, 2 * PATIENCE)).await;
     assert!(
         reached.as_ref().is_ok_and(|height| *height >= last),
         "a watch failed after the faults: {reached:?}"

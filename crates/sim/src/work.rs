@@ -31,7 +31,9 @@ pub enum Work {
     Trespass,
     Read,
     List,
+    /// Follows a key or a folder, or waits to hear who has displaced a booking.
     Watch,
+    /// Asks what became of a transaction, or who has ever written a key.
     LookUp,
     /// Submits reads from about 64 blocks ago.
     Dawdle,
@@ -91,11 +93,13 @@ impl Work {
             }
             (Self::Read, ..) => office.get(&[office.slot(), office.slot(), office.slot()]).await?,
             (Self::List, ..) => office.list(&office.folder()).await?,
+            (Self::Watch, ..) if sim.chance(0.3) => office.guard(office.slot()).await?,
             (Self::Watch, ..) => {
                 let watched = sim.one_of(&[Watched::Key(office.slot()), Watched::Folder(office.folder())]);
                 let from = office.height().minus(sim.one_of(&[0, 3, 20]));
                 office.watch(&watched, from, from.plus(25), Duration::from_secs(6)).await?;
             }
+            (Self::LookUp, ..) if sim.chance(0.2) => office.history(&office.slot()).await?,
             (Self::LookUp, _, Some(ticket)) => _ = office.look_up(ticket).await?,
             (Self::Dawdle, ..) if office.height() > Height(64) => office.dawdle().await,
             (Self::Overload, ..) if sim.plan.peers.len() < 8 && sim.chance(0.004) => office.overload().await,

@@ -50,7 +50,7 @@ pub struct Outside {
     /// Milliseconds since then, which is as finely as Tokio's clock ticks.
     pub now: u64,
     events: BTreeMap<u64, Vec<(Place, Event)>>,
-    places: HashMap<PeerKey, Vec<Place>>,
+    pub places: HashMap<PeerKey, Vec<Place>>,
     digest: DefaultHasher,
 }
 
@@ -243,6 +243,12 @@ impl Sim {
 
     pub fn count(&self, what: impl ToString) {
         self.borrow().outside.report.add(what, 1);
+    }
+
+    pub fn note_wait(&self, what: &'static str, since_ms: u64) {
+        let Outside { report, now, .. } = &mut self.borrow().outside;
+        let longest = report.waits.entry(what).or_default();
+        *longest = (*longest).max(*now - since_ms);
     }
 
     pub fn now_ms(&self) -> u64 {

@@ -2,7 +2,7 @@
 
 use std::thread;
 
-use harborline_sim::{Character, Fault, Plan, Report, Work, run, run_plans};
+use harborline_sim::{Character, Fault, Ordeal, Plan, Report, Work, run, run_plans};
 use proofs::memo;
 use protocol::liar::{Habits, Lie};
 
@@ -269,6 +269,105 @@ fn headers_that_every_disk_lost_are_sealed_again() {
 #[test]
 fn a_leap_is_not_forgotten() {
     pass(Plan::new(4336));
+}
+
+/// `count` equal peers, of which the last lies.
+fn equals(seed: u64, count: usize, lies: &[Lie]) -> Plan {
+    let peers = (0..count).map(|broker| Character { broker, ..Character::default() }).collect();
+    let mut plan = Plan { stakes: vec![1000; count], peers, work: vec![Work::Book], ..calm(seed) };
+    let last = &mut plan.peers[count - 1];
+    (last.is_faulty, last.habits) = (true, Some(Habits { lies: lies.into(), percent: 100 }));
+    plan
+}
+
+/// Seed 6802. Each epoch whose courier lied cost the archive a wait that was longer than three epochs.
+#[test]
+fn the_archive_keeps_pace_with_the_shortest_epochs_though_a_courier_lies() {
+    let mut plan = Plan { blocks: 200, rest_ms: 100, ..equals(1, 4, &[Lie::Garbled]) };
+    (plan.settings.shards, plan.settings.epoch_blocks) = (proofs::Shards::new(1).unwrap(), 2);
+    let report = pass(plan);
+    assert!(report.waits["the archive"] < 5000, "{report:?}");
+}
+
+/// Seed 7099. At every epoch on its way, a peer waited a second for a silent guide to show it a landmark.
+#[test]
+fn a_silent_guide_does_not_slow_a_peer_that_catches_up_with_no_landmark() {
+    let mut plan = Plan { ordeal: Some(Ordeal::Sleep), ..equals(1, 7, &[Lie::Garbled]) };
+    (plan.settings.epoch_blocks, plan.settings.landmark_epochs) = (3, 200);
+    pass(plan);
+}
+
+/// Seed 6953. With a third of the seats silent, one lost proposal costs a round. Skips in a row then made seats
+/// ever more patient, though no wait would have brought it.
+#[test]
+fn lost_proposals_and_66_lying_seats_do_not_wear_out_the_seats_patience() {
+    let mut plan = equals(1, 30, &[Lie::NoVote, Lie::NoBlock, Lie::BadBatches]);
+    (plan.stakes[29], plan.settings.crew, plan.settings.epoch_blocks) = (13_950, 1, 20);
+    let report = pass(Plan { loss: 0.05, blocks: 60, rest_ms: 1000, ..plan });
+    assert!(report.count("seconds") < 150, "{report:?}");
+}
+
+/// Archivists tried for ever to mend their pieces of the old one, and so never came to the new.
+#[test]
+fn a_snapshot_that_cannot_be_rebuilt_is_renewed_all_the_same() {
+    let mut plan = Plan { ordeal: Some(Ordeal::LostSnapshot), work: vec![Work::Book], ..calm(1) };
+    (plan.settings.shards, plan.settings.epoch_blocks) = (proofs::Shards::new(1).unwrap(), 4);
+    pass(plan);
+}
+
+#[test]
+fn a_fifth_of_the_peers_are_destroyed_three_times_and_nothing_is_lost() {
+    let (faults, work) = (vec![Fault::Crash, Fault::Storm], vec![Work::Book, Work::Read, Work::LookUp]);
+    let mut plan = Plan {
+        ordeal: Some(Ordeal::Attrition),
+        faults,
+        work,
+        rest_ms: 2000,
+        ..equals(1, 20, &[Lie::Garbled])
+    };
+    (plan.settings.shards, plan.settings.keepers_per_shard) = (proofs::Shards::new(4).unwrap(), 6);
+    (plan.settings.crew, plan.settings.presence_epochs) = (1, 2);
+    assert_eq!(pass(plan).count("peers destroyed"), 4 + 3 + 3);
+}
+
+#[test]
+fn a_stake_and_a_peers_keys_are_changed_amid_faults_and_only_by_those_who_may() {
+    let faults = vec![Fault::Crash, Fault::Blackout, Fault::Partition, Fault::Storm];
+    let report =
+        pass(Plan { ordeal: Some(Ordeal::Government), faults, ..equals(1, 8, &Habits::default().lies) });
+    assert_eq!(["action: resolve", "action: rotate"].map(|what| report.count(what)), [1; 2]);
+}
+
+#[test]
+fn every_kind_of_work_is_done_and_checked_amid_faults_and_a_liar() {
+    let done = [
+        "booking",
+        "release",
+        "transfer",
+        "census",
+        "read",
+        "listing",
+        "watch",
+        "lookup",
+        "history",
+        "old write",
+    ];
+    let others = ["put: Denied", "verdict: conflict", "fate: refused"].map(String::from);
+    let sights = [&done.map(|what| format!("{what}: done"))[..], &others].concat();
+    expect_to_see(&sights, |seed| Plan {
+        faults: Fault::ALL.into(),
+        ..with_liar(seed, &Habits::default().lies)
+    });
+}
+
+#[test]
+fn a_broker_hears_who_displaced_its_booking_though_keepers_lie() {
+    expect_to_see(&["displacements heard of".into()], |seed| Plan {
+        faults: vec![Fault::Crash, Fault::Storm],
+        work: vec![Work::Book, Work::Trespass, Work::Watch],
+        blocks: 100,
+        ..with_liar(seed, &Lie::OF_KEEPERS)
+    });
 }
 
 #[test]

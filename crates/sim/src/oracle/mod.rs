@@ -246,6 +246,10 @@ impl Oracle {
         self.splits.remove(&fault);
     }
 
+    pub fn rekey(&mut self, place: Place, key: PeerKey) {
+        self.machines[place].key = key;
+    }
+
     pub fn is_faulty(&self, place: Place) -> bool {
         self.machines[place].lies || self.machines[place].is_damaged
     }

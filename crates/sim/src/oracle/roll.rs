@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use proofs::genesis::Settings;
-use proofs::registry::{Action, Deed, Order};
+use proofs::registry::{Action, Decree, Deed, Order};
 use proofs::{BrokerId, Epoch, Genesis, Height, PeerId, PeerKey, Writer};
 
 pub struct Roll {
     roots: Vec<PeerKey>,
+    stakes: Vec<u64>,
     /// With whether each may write.
     peers: BTreeMap<PeerKey, (Writer, bool)>,
     enrolled: u32,
@@ -24,6 +25,7 @@ impl Roll {
         let heartbeats = genesis.registry().peers().map(|(_, peer)| (peer.key, Epoch(0))).collect();
         let mut roll = Self {
             roots,
+            stakes: genesis.registry().brokers().map(|(_, broker)| broker.stake.into()).collect(),
             peers: BTreeMap::new(),
             enrolled: 0,
             invitations: BTreeSet::new(),
@@ -46,7 +48,7 @@ impl Roll {
 
     /// A peer may speak of itself only if the block before had it. So this comes before any of a block's are taken.
     pub fn check_signer(&self, Deed { signer, action, .. }: &Deed) {
-        let is_peers_own = !matches!(**action, Action::Join(..) | Action::Order { .. });
+        let is_peers_own = !matches!(**action, Action::Join(..) | Action::Order { .. } | Action::Resolve(..));
         assert!(!is_peers_own || self.peers.contains_key(signer), "a stranger's {action:?} committed");
     }
 
@@ -71,6 +73,24 @@ impl Roll {
                     .extract_if(.., |_, (writer, _)| *writer == Writer { broker: *broker, peer: *peer });
                 assert_eq!(revoked.count(), 1, "a broker revoked a peer that was not its own");
                 "action: revoke"
+            }
+            Action::Order { broker, order: Order::Rotate(peer, card), .. } => {
+                assert_eq!(self.roots[broker.0 as usize], *signer, "a stranger changed a peer's keys");
+                let is_it = |writer: &Writer| *writer == Writer { broker: *broker, peer: *peer };
+                let old = self.peers.extract_if(.., |_, (writer, _)| is_it(writer)).next();
+                self.peers.insert(card.key, old.expect("a broker changes only its own peers' keys").1);
+                "action: rotate"
+            }
+            Action::Resolve(resolution, approvals) => {
+                let approves = |root| approvals.iter().any(|approval| approval.root == root);
+                let ayes = self.roots.iter().zip(&self.stakes).filter(|(root, _)| approves(**root));
+                let ayes: u64 = ayes.map(|(_, stake)| stake).sum();
+                assert!(3 * ayes > 2 * self.stakes.iter().sum::<u64>(), "too few brokers resolved something");
+                for decree in &resolution.decrees {
+                    let Decree::Stake(broker, stake) = decree else { panic!("no one asks for {decree:?}") };
+                    self.stakes[broker.0 as usize] = (*stake).into();
+                }
+                "action: resolve"
             }
             Action::Present(epoch) => {
                 let lapses = |last| self.settings.closing(last).plus(self.settings.presence_blocks() + 1);

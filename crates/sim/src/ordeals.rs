@@ -1,0 +1,172 @@
+//! Ordeals: troubles that take several steps, and so would seldom come about by chance. A plan may have one, and
+//! its faults and work go on until that is over.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use client::{Client, Error};
+use proofs::bls::VotingSecret;
+use proofs::bundle::Bundle;
+use proofs::codec::List;
+use proofs::committee::SEATS;
+use proofs::registry::{Action, Card, Decree, Order, Refusal, Registry, Resolution, Topic, Voter};
+use proofs::{BrokerId, Hash, Height, PeerId, SecretKey, Shard};
+use store::Store;
+
+use crate::host::Disks;
+use crate::plan::{WRITERS, text};
+use crate::world::{Sim, World};
+
+/// The first peer is the victim, where there is one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ordeal {
+    /// A peer is down until it is too far behind to follow header by header, and must then catch up.
+    Sleep,
+    /// Every piece of the first shard's snapshot is destroyed, and another snapshot must take its place.
+    LostSnapshot,
+    /// A fifth of the peers are destroyed, three times over, and the archive must be repaired each time.
+    Attrition,
+    /// Half of the brokers try to change a stake, all of them do, and a peer is given new keys.
+    Government,
+}
+
+impl Ordeal {
+    pub(crate) async fn undergo(self, sim: &Sim) {
+        let client = &sim.connect(WRITERS, Duration::from_secs(10));
+        match self {
+            Self::Sleep => sleep(sim).await,
+            Self::LostSnapshot => lose_snapshot(sim, client).await,
+            Self::Attrition => {
+                for _ in 0..3 {
+                    destroy_a_fifth(sim, client).await;
+                }
+            }
+            Self::Government => govern(sim, client).await,
+        }
+    }
+}
+
+/// Reads the registry until it shows something, which it must within `blocks`.
+async fn await_registry<T>(
+    (sim, client): (&Sim, &Client),
+    (what, blocks): (&str, u64),
+    topic: Topic,
+    shows: impl Fn(&Registry) -> Option<T>,
+) -> T {
+    let last = sim.oracle().saved.plus(blocks);
+    loop {
+        if let Some(shown) = client.registry(topic).await.ok().as_ref().and_then(&shows) {
+            return shown;
+        }
+        assert!(sim.oracle().saved < last, "waited {blocks} blocks in vain for {what}");
+        sim.rest_ms(300..=300).await;
+    }
+}
+
+async fn sleep(sim: &Sim) {
+    sim.with(|World { hosts, outside, .. }| hosts[0].kill(outside, false));
+    sim.wait_until("300 blocks", |world| world.outside.oracle.saved > Height(300)).await;
+    sim.with(|World { hosts, outside, .. }| hosts[0].release(outside, 0));
+}
+
+async fn lose_snapshot(sim: &Sim, client: &Client) {
+    let newer = async |what, than| {
+        let newer = |registry: &Registry| Some(registry.vault(Shard(0))?.snapshot?.0).filter(|at| *at > than);
+        let blocks = 32 * sim.plan.settings.epoch_blocks + 200;
+        await_registry((sim, client), (what, blocks), Topic::Vault(Shard(0)), newer).await
+    };
+    let lost = newer("a snapshot", Height(0)).await;
+    sim.with(|World { hosts, outside, .. }| {
+        for host in hosts {
+            host.kill(outside, false);
+            let opened = Store::open(Arc::new(host.disks.files.clone()), outside.genesis.id());
+            let shelf = opened.expect("the disk works").0.shelf();
+            for volume in shelf.archive().volumes(Shard(0), Some(Bundle::Snapshot(Shard(0), lost))) {
+                shelf.archive().remove(volume).expect("the disk works");
+            }
+            host.release(outside, 0);
+        }
+    });
+    newer("a snapshot in place of the lost one", lost).await;
+}
+
+async fn destroy_a_fifth(sim: &Sim, client: &Client) {
+    await_whole_archive(sim, client).await;
+    sim.with(|World { hosts, outside, .. }| {
+        let alive: Vec<_> = hosts.iter_mut().filter(|host| host.is_wanted).collect();
+        let fifth = (alive.len() + 2) / 5;
+        for host in alive.into_iter().take(fifth) {
+            host.kill(outside, true);
+            (host.is_wanted, host.disks) = (false, Disks::default());
+            outside.oracle.damage(host.place, false);
+            outside.report.add("peers destroyed", 1);
+        }
+    });
+    await_whole_archive(sim, client).await;
+}
+
+/// Waits until no vault has 30 places that are not with a living peer who holds all that is safe, and until the
+/// dead have no seats or shards.
+async fn await_whole_archive(sim: &Sim, client: &Client) {
+    let is_alive = |id: PeerId| sim.with(|world| world.hosts[id.0 as usize].is_wanted);
+    for shard in sim.plan.settings.shards.all() {
+        let is_whole = |registry: &Registry| {
+            let vault = registry.vault(shard)?;
+            let sound = vault.posts.iter().filter(|post| is_alive(post.peer) && post.epochs >= vault.safe);
+            let places: usize = sound.filter(|post| !post.is_relieved).map(|post| post.places.count()).sum();
+            (vault.safe > 0 && places + 30 > SEATS).then_some(())
+        };
+        await_registry((sim, client), ("the archive's repair", 1000), Topic::Vault(shard), is_whole).await;
+        let is_kept = |registry: &Registry| {
+            registry
+                .keepers(shard)
+                .all(|keeper| registry.find(&keeper.key).is_some_and(|(id, _)| is_alive(id)))
+                .then_some(())
+        };
+        await_registry((sim, client), ("new keepers", 1000), Topic::Keepers(shard), is_kept).await;
+    }
+    let is_unseated = |world: &mut World| {
+        let mut pools = world.hosts.iter().filter_map(|host| Some(host.status()?.0.pool));
+        pools.all(|pool| world.hosts.iter().all(|host| host.is_wanted || pool.find(&host.key).is_none()))
+    };
+    sim.wait_until("the dead to leave the pool", is_unseated).await;
+}
+
+/// Asks until the answer is proved.
+async fn insist<T>(ask: impl AsyncFn() -> Result<T, Error>) -> Result<(), Refusal> {
+    loop {
+        match ask().await {
+            Ok(_) => return Ok(()),
+            Err(Error::Refused(why)) => return Err(why),
+            Err(_) => {}
+        }
+    }
+}
+
+async fn govern(sim: &Sim, client: &Client) {
+    let (plan, federation) = (&sim.plan, client.genesis().id());
+    // More for an honest broker, so that the liars' seats stay within their bound.
+    let (stake, root) = (2 * plan.stakes[1], client.broker(plan.root(0)));
+    let resolution = Resolution { sequence: 0, decrees: List::first_of([Decree::Stake(BrokerId(1), stake)]) };
+    let resolve = |brokers: usize| {
+        let approve = |broker| resolution.approve(federation, BrokerId(broker as u32), &plan.root(broker));
+        Action::Resolve(resolution.clone(), List::first_of((0..brokers).map(approve)))
+    };
+    let by_half = insist(async || root.act(resolve(plan.stakes.len() / 2)).await).await;
+    assert!(by_half.is_err(), "half of the brokers changed a stake");
+    // This may be refused because an earlier try was saved, so it is the registry that is checked.
+    _ = insist(async || root.act(resolve(plan.stakes.len())).await).await;
+    let is_changed = |registry: &Registry| (registry.broker(BrokerId(1))?.stake == stake).then_some(());
+    await_registry((sim, client), ("the new stake", 200), Topic::Brokers, is_changed).await;
+
+    let secret = SecretKey::from_seed(Hash::of("new identity", &plan.seed).0);
+    let voting = VotingSecret::from_seed(Hash::of("new voting", &plan.seed).0);
+    let voter = Some(Voter::of(&voting));
+    let card = Card::sign((federation, BrokerId(0)), &secret, text("p0"), Some(text("p0:1")), voter);
+    _ = insist(async || root.order(BrokerId(0), Order::Rotate(PeerId(0), card.clone())).await).await;
+    // The old key's seats are empty from now until the next draws, so the plan must have that many to spare.
+    sim.with(|World { hosts, outside, .. }| hosts[0].rekey(outside, (secret, voting)));
+    let is_seated =
+        |world: &mut World| world.hosts[0].status().is_some_and(|(own, _)| own.seat.round.is_some());
+    sim.wait_until("the new key to have seats", is_seated).await;
+}
