@@ -76,7 +76,8 @@ fn a_seat_that_the_quorum_outruns_still_decides_the_block() {
     let peers = (0..16).map(|broker| Character { broker, ..Character::default() }).collect();
     let (stakes, work) = (vec![1000; 16], vec![Work::Book]);
     let mut plan = Plan { stakes, peers, work, blocks: 100, latency_ms: 2, slowness_ms: 1, ..calm(1) };
-    (plan.settings.epoch_blocks, plan.settings.crew) = (100, 5);
+    (plan.settings.epoch_blocks, plan.settings.crew, plan.rest_ms) = (100, 5, 100);
+    (plan.settings.shards, plan.settings.fold_period) = (proofs::Shards::new(32).unwrap(), 1);
     let report = pass(plan);
     assert!(report.count("folds") > 20 && report.count("sent: a call for steps") == 0, "{report:?}");
 }
