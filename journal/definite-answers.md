@@ -41,4 +41,6 @@ We did not derive the nonce from the key instead. An id also covers the read hei
 - A call that is not retried can lose to its own twin. At first it was told "not saved", which was true of the call
   and false of the request. It now reads the marker before it says so.
 - Other errors speak only of their own call. After "undecided", ask again until there is a result.
-- Markers are never removed, since nothing says how late a repeat may come.
+- Markers are never removed. We weighed a life of a day or a month, as payment services give their keys. But a laptop that is opened
+  after a holiday would then book twice, and nothing would be saved for it: a deleted key stays in its tree as a tombstone of
+  nearly the same size. [namespaces.md](../docs/namespaces.md#request-keys) tells users so.
