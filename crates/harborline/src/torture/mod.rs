@@ -12,6 +12,7 @@ mod peers;
 mod plan;
 mod requests;
 mod traffic;
+mod trespass;
 mod watches;
 pub mod wires;
 
@@ -35,6 +36,7 @@ use self::faults::{Faults, Struck};
 use self::plan::{Fault, Plan};
 use self::requests::Caller;
 use self::traffic::{Traffic, write_lines};
+use self::trespass::Neighbours;
 use self::watches::Followed;
 use crate::home;
 use crate::past::audit;
@@ -139,7 +141,9 @@ async fn torture(args: &Args, dir: &Path) -> Result<()> {
     let folders: Vec<_> = traffic.iter().map(Traffic::busiest_folders).collect::<Result<_>>()?;
     let mut watches: Vec<_> = folders.into_iter().flatten().map(|each| Followed::new(each, first)).collect();
     let mut caller =
-        Caller::new(genesis, args.churn.then(|| federation.clone()), first_writer(&federation)?, args.seed);
+        Caller::new(genesis, args.churn.then(|| federation.clone()), writer(&federation, 0)?, args.seed);
+    let broker = |number| writer(&federation, number).map(|secret| client.broker(secret));
+    let mut neighbours = Neighbours::new(broker(0)?, broker(1)?, args.seed);
 
     say!("Load and faults for {} s, from height {first}.", length.as_secs());
     let (start, start_us) = (Instant::now() + LEAD, now_us() + LEAD.as_micros() as u64);
@@ -152,6 +156,7 @@ async fn torture(args: &Args, dir: &Path) -> Result<()> {
         ended = async { tokio::try_join!(benches, strike) } => ended?,
         Err(error) = try_join_all(watches.iter_mut().map(|watch| watch.follow(&client))) => return Err(error),
         Err(error) = caller.call() => return Err(error),
+        Err(error) = neighbours.quarrel() => return Err(error),
     };
     write_lines(&dir.join("faults"), &struck)?;
     if let Some(faults) = &mut faults {
@@ -164,6 +169,7 @@ async fn torture(args: &Args, dir: &Path) -> Result<()> {
     write_lines(&dir.join("requests"), &caller.requests)?;
     let looked_up = try_join_all(traffic.iter().map(|each| lookups::settle(&client, each))).await?;
     let last = client.latest().await?;
+    violations.extend(neighbours.violations().await?);
     let read_back = Traffic::read_back(dir, &traffic, last.height)?;
     let following = try_join_all(watches.iter_mut().map(|watch| watch.follow_to(&client, last.height)));
     tokio::try_join!(read_back.run(&federation, None), following)?;
@@ -211,7 +217,7 @@ async fn torture(args: &Args, dir: &Path) -> Result<()> {
         "ops": verdict.results.values().sum::<u64>(), "committed": verdict.committed, "reads": verdict.reads,
         "looked_up": looked_up.iter().sum::<usize>(),
         "watched": watches.iter().map(|watch| watch.changes.len()).sum::<usize>(),
-        "requests": caller.requests.len(), "caller_crashes": caller.crashes,
+        "requests": caller.requests.len(), "caller_crashes": caller.crashes, "displaced": neighbours.heard,
     });
     say!("{summary}");
     ensure!(verdict.committed > 0, "nothing was ever saved");
@@ -245,9 +251,9 @@ fn saved_in_a_split(struck: &Struck, records: &[Record]) -> Option<String> {
     saved.map(|record| format!("op {} was saved while no side had two-thirds", record.id))
 }
 
-fn first_writer(federation: &Path) -> Result<SecretKey> {
+fn writer(federation: &Path, broker: usize) -> Result<SecretKey> {
     let writers = home::read(&federation.join("writers"))?;
-    let seed = hex::FromHex::from_hex(writers.get(..64).unwrap_or_default());
+    let seed = hex::FromHex::from_hex(writers.split(u8::is_ascii_whitespace).nth(broker).unwrap_or_default());
     Ok(SecretKey::from_seed(seed.context("the file of writers' keys is damaged")?))
 }
 
