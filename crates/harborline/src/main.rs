@@ -117,7 +117,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Recover(command) => recover::run(command)?,
         Command::Past(command) => Runtime::new()?.block_on(past::run(command))?,
         Command::Workload(args) => load::workload::run(&args)?,
-        Command::Bench(args) => say!("{}", Runtime::new()?.block_on(load::bench::run(&args))?),
+        Command::Bench(args) => say!("{}", load::bench::run(&args)?),
         Command::Check(args) => {
             let verdict = load::check::run(&args)?;
             say!("{verdict}");

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use client::{Attempt, Booked, Booking, Broker, Won};
 use proofs::{BadKey, Folder, Header, Height, Key, Value};
-use tokio::sync::{OwnedSemaphorePermit, watch};
+use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::history::Ending;
@@ -28,7 +28,6 @@ pub struct Finished {
     pub ended: Instant,
     pub result: Result<Ending, Trouble>,
     pub notes: Notes,
-    _place: Option<OwnedSemaphorePermit>,
 }
 
 /// What an operation leaves behind, however it ends.
@@ -78,18 +77,18 @@ impl Desk {
         due: Instant,
         earlier: Option<Earlier>,
         won: Option<watch::Sender<Option<Won>>>,
-        place: Option<OwnedSemaphorePermit>,
+        has_room: bool,
     ) -> Finished {
         let mut notes = Notes::default();
         let trouble = |ending, why: &str| Err(Trouble { ending, why: why.to_owned() });
         let result = match earlier {
-            _ if place.is_none() => trouble(Ending::Failed, "bench has too many operations under way"),
+            _ if !has_room => trouble(Ending::Failed, "bench has too many operations under way"),
             None if op.ask.earlier().is_some() => {
                 trouble(Ending::Invalid, "it names no earlier book of its broker")
             }
             earlier => self.call(&op, earlier, won.as_ref(), &mut notes).await,
         };
-        Finished { op, desk: self, due, ended: Instant::now(), result, notes, _place: place }
+        Finished { op, desk: self, due, ended: Instant::now(), result, notes }
     }
 
     async fn call(

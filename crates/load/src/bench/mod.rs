@@ -4,37 +4,42 @@
 //! counts from then. So a slow federation, or a slow `bench`, shows as latency and never as less load.
 
 mod drive;
+mod office;
 mod plan;
 mod record;
 mod report;
 mod tally;
 mod waits;
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fs::{self, File};
-use std::io::{BufWriter, Write};
+use std::io::BufWriter;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use client::{Client, Config};
 use proofs::{Genesis, SecretKey};
-use tokio::sync::{Semaphore, watch};
-use tokio::task::{self, JoinSet};
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::mpsc;
 
-use self::drive::{Desk, Earlier, Finished};
+use self::drive::Desk;
+use self::office::{Books, Office};
 use self::plan::Plan;
 use self::record::Clock;
 pub use self::report::{Group, Report, Stage};
 use self::tally::Tally;
 pub use self::waits::FOREVER_MS;
-use crate::trace::Ask;
-use crate::{Part, lines};
+use crate::Part;
 
-/// An operation that finds this many others begun and not yet recorded fails at once.
+/// An operation that finds its client's share of this many begun and not yet recorded fails at once.
 const UNDER_WAY_MAX: usize = 500_000;
+/// Keeps a client's thread about half busy. More clients would each wake as often, with less to do.
+const OPS_A_SECOND_A_CLIENT: u64 = 6000;
+/// How many pages of the trace a client may have in hand.
+const PAGES_AHEAD: usize = 64;
 const PATIENCE_SECONDS: u64 = 60;
 
 /// Run a trace against a local federation, and write down its history
@@ -54,9 +59,10 @@ pub struct Args {
     /// When the trace starts, so that all parts start together [default: once connected]
     #[arg(long, value_name = "UNIX_SECONDS")]
     pub start_at: Option<f64>,
-    /// How many clients the brokers share. Each has its own links and its own certified height
-    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u32).range(1..))]
-    pub clients: u32,
+    /// How many clients the brokers share. Each has its own thread, links and certified height [default: one
+    /// for every 6,000 operations a second, and at least 2]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    pub clients: Option<u32>,
     /// Try one choice in each transaction, instead of offering all that are free
     #[arg(long)]
     pub plain_retries: bool,
@@ -77,7 +83,7 @@ impl Args {
             history,
             part: Part::WHOLE,
             start_at: None,
-            clients: 2,
+            clients: None,
             plain_retries: false,
             patience_seconds: PATIENCE_SECONDS,
             timeline: None,
@@ -86,27 +92,44 @@ impl Args {
 }
 
 /// Returns once every operation has ended and is in the history. The report prints itself.
-pub async fn run(args: &Args) -> Result<Report> {
-    let (trace, part) = (args.trace.clone(), args.part);
-    let plan = task::spawn_blocking(move || Plan::new(&trace, part)).await??;
-    let history = create(&args.history)?;
+pub fn run(args: &Args) -> Result<Report> {
+    let mut plan = Plan::new(&args.trace, args.part)?;
+    let mut history = create(&args.history)?;
     let timeline = args.timeline.as_deref().map(create).transpose()?;
-    let desks = connect(args, &plan).await?;
+    let needed = plan.survey.ops_a_second().div_ceil(OPS_A_SECOND_A_CLIENT) as usize;
+    let count = needed.min(thread::available_parallelism()?.get()).max(2);
+    let count = args.clients.map_or(count, |clients| clients as usize);
+    let runtime = |_| Builder::new_multi_thread().worker_threads(1).enable_all().build();
+    let runtimes = (0..count).map(runtime).collect::<Result<Vec<_>, _>>()?;
+    let places = plan.survey.share_out(count);
+    let desks = connect(args, &places, &runtimes)?;
 
     let clock = Clock::starting_at(args.start_at)?;
-    let tally = Tally::new(clock.us(clock.start), clock.us(clock.start) + plan.survey.last_ms * 1000);
-    let (finished, to_record) = mpsc::channel();
-    let offering = task::spawn_blocking(move || offer(&plan, &desks, clock, &finished));
-    let recording = task::spawn_blocking(move || record_all(&to_record, clock, history, tally));
-    let tally = recording.await?.with_context(|| format!("cannot write {}", args.history.display()))?;
-    offering.await??;
-    timeline.map(|file| tally.write_timeline(file)).transpose().context("cannot write the timeline")?;
+    let (start_us, wanted) = (clock.us(clock.start), Arc::new(std::mem::take(&mut plan.survey.wanted)));
+    let tally = || Tally::new(start_us, start_us + plan.survey.last_ms * 1000);
+    let (mut all_books, mut trays, mut offices) = (Vec::new(), Vec::new(), Vec::new());
+    for (runtime, desks) in runtimes.iter().zip(desks) {
+        let (books, (tray, pages)) = (Arc::new(Books::new(tally())), mpsc::channel(PAGES_AHEAD));
+        all_books.push(books.clone());
+        trays.push(tray);
+        let office =
+            Office { desks, wanted: wanted.clone(), under_way_max: UNDER_WAY_MAX / count, clock, books };
+        offices.push(runtime.spawn(office.run(pages)));
+    }
+    let mut tally = tally();
+    let dealer = thread::spawn(move || plan.deal(&places, &trays));
+    record_all(&all_books, &mut history)
+        .with_context(|| format!("cannot write {}", args.history.display()))?;
+    offices.into_iter().try_for_each(|office| runtimes[0].block_on(office)?)?;
+    dealer.join().map_err(|_| anyhow!("the trace could not be read"))??;
+    all_books.iter().for_each(|books| books.add_to(&mut tally));
+    let timeline = timeline.map(|file| tally.write_timeline(BufWriter::new(file)));
+    timeline.transpose().context("cannot write the timeline")?;
     Ok(tally.report())
 }
 
-fn create(path: &Path) -> Result<BufWriter<File>> {
-    let file = File::create(path).with_context(|| format!("cannot write {}", path.display()))?;
-    Ok(BufWriter::with_capacity(1 << 20, file))
+fn create(path: &Path) -> Result<File> {
+    File::create(path).with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// In a test federation's folder: some peers that are running, one to a line, since the founders may have gone.
@@ -117,8 +140,12 @@ pub fn contacts(dir: &std::path::Path) -> Result<Vec<proofs::Contact>> {
     text.lines().map(str::parse).collect::<Result<_, _>>().context("the file of contacts is damaged")
 }
 
-/// A desk for each broker of this part, at a client that has caught up with the log.
-async fn connect(args: &Args, plan: &Plan) -> Result<HashMap<u32, Arc<Desk>>> {
+/// For each runtime, a client that has caught up with the log, and a desk for each broker whose place is there.
+fn connect(
+    args: &Args,
+    places: &BTreeMap<u32, usize>,
+    runtimes: &[Runtime],
+) -> Result<Vec<HashMap<u32, Arc<Desk>>>> {
     let read = |name| {
         let path = args.dir.join::<&str>(name);
         fs::read(&path)
@@ -128,21 +155,24 @@ async fn connect(args: &Args, plan: &Plan) -> Result<HashMap<u32, Arc<Desk>>> {
     let writers = String::from_utf8(read("writers")?).context("the file of writers' keys is damaged")?;
     let writers: Vec<_> = writers.lines().collect();
 
-    let (mut connecting, patience) = (JoinSet::new(), Duration::from_secs(args.patience_seconds));
-    for _ in 0..args.clients {
-        let client = Client::connect(Config {
-            patience,
-            contacts: contacts(&args.dir)?,
-            ..Config::new(genesis.clone())
-        })?;
-        connecting.spawn(async move { client.latest().await.map(|_| client) });
+    let (patience, contacts) = (Duration::from_secs(args.patience_seconds), contacts(&args.dir)?);
+    let connect = |runtime: &Runtime| {
+        let config = Config { patience, contacts: contacts.clone(), ..Config::new(genesis.clone()) };
+        runtime.spawn(async move {
+            let client = Client::connect(config)?;
+            client.latest().await.map(|_| client)
+        })
+    };
+    let mut clients = Vec::new();
+    for connecting in Vec::from_iter(runtimes.iter().map(connect)) {
+        let connected = runtimes[0].block_on(connecting)?;
+        clients.push(connected.context("nothing was sent, since the federation did not answer")?);
     }
-    let clients: Result<Vec<_>, _> = connecting.join_all().await.into_iter().collect();
-    let clients = clients.context("nothing was sent, since the federation did not answer")?;
 
     // No two clients may share a name, whichever runs and machines their histories come from.
     let run = rand::random::<u32>();
-    let desk = |(&number, (place, client)): (&u32, (usize, &Client))| {
+    let mut desks = vec![HashMap::new(); clients.len()];
+    for (&number, &place) in places {
         let seed = writers.get(number as usize).with_context(|| {
             format!(
                 "the trace names broker b{number}, and the federation has only {}: lower --brokers",
@@ -152,63 +182,23 @@ async fn connect(args: &Args, plan: &Plan) -> Result<HashMap<u32, Arc<Desk>>> {
         let seed = hex::FromHex::from_hex(seed).map_err(|_| anyhow!("broker b{number}'s key is damaged"))?;
         let desk = Desk {
             client_name: format!("{run:08x}/{}/{place}", args.part.index()),
-            broker: client.broker(SecretKey::from_seed(seed)),
+            broker: clients[place].broker(SecretKey::from_seed(seed)),
             plain_retries: args.plain_retries,
         };
-        Ok((number, Arc::new(desk)))
-    };
-    plan.survey.brokers.iter().zip(clients.iter().enumerate().cycle()).map(desk).collect()
+        desks[place].insert(number, Arc::new(desk));
+    }
+    Ok(desks)
 }
 
-/// Starts each operation as a task of its own, when it is due.
-fn offer(
-    plan: &Plan,
-    desks: &HashMap<u32, Arc<Desk>>,
-    clock: Clock,
-    finished: &mpsc::Sender<Finished>,
-) -> Result<()> {
-    let room = Arc::new(Semaphore::new(UNDER_WAY_MAX));
-    // What each broker's wanted bookings won, and how many operations have yet to ask.
-    let mut bookings: HashMap<(u32, u64), (Earlier, u32)> = HashMap::new();
-    plan.follow(clock.start, |op, due| {
-        let earlier = op.ask.earlier().and_then(|id| {
-            let (earlier, times) = bookings.remove(&(op.broker, id))?;
-            bookings.extend((times > 1).then(|| ((op.broker, id), (earlier.clone(), times - 1))));
-            Some(earlier)
-        });
-        let wanted = plan.survey.wanted.get(&op.id).filter(|_| matches!(op.ask, Ask::Book(_)));
-        let won = wanted.map(|&times| {
-            let (won, earlier) = watch::channel(None);
-            bookings.insert((op.broker, op.id), (earlier, times));
-            won
-        });
-        let desk = desks.get(&op.broker).context("the trace changed while it was being run")?.clone();
-        let (finished, place) = (finished.clone(), room.clone().try_acquire_owned().ok());
-        // Nothing hears this only if the history cannot be written, which is reported there.
-        tokio::spawn(async move { drop(finished.send(desk.run(op, due, earlier, won, place).await)) });
-        Ok(())
-    })
-}
-
-/// Writes the history and keeps the tally, on a thread that no operation waits for.
-fn record_all(
-    finished: &mpsc::Receiver<Finished>,
-    clock: Clock,
-    mut history: impl Write,
-    mut tally: Tally,
-) -> Result<Tally> {
+/// Writes the history, until no one else holds any of the books.
+fn record_all(all_books: &[Arc<Books>], history: &mut File) -> std::io::Result<()> {
     loop {
-        match finished.try_recv() {
-            Ok(finished) => {
-                let timed = record::of(finished, clock);
-                lines::write(&mut history, &timed.record)?;
-                tally.add(timed);
-            }
-            // Waking for each record would cost more than writing it.
-            Err(mpsc::TryRecvError::Empty) => {
-                history.flush().map(|()| thread::sleep(Duration::from_millis(10)))?
-            }
-            Err(mpsc::TryRecvError::Disconnected) => return Ok(history.flush().map(|()| tally)?),
+        let is_over = all_books.iter().all(|books| Arc::strong_count(books) == 1);
+        all_books.iter().try_for_each(|books| books.write(history))?;
+        if is_over {
+            return Ok(());
         }
+        // Waking for each record would cost more than writing it.
+        thread::sleep(Duration::from_millis(10));
     }
 }

@@ -1,38 +1,55 @@
-//! Streams one part of a trace, however long, and hands over each operation when it is due.
+//! Streams one part of a trace, however long, and deals its lines out among the clients.
 //!
 //! The whole trace is looked over first, so that a bad line stops the run before it has written anything.
 
-use std::collections::{BTreeSet, HashMap};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashMap};
 use std::io::BufRead;
 use std::path::Path;
-use std::sync::mpsc;
-use std::time::Duration;
-use std::{slice, thread};
+use std::slice;
 
 use anyhow::Result;
 use serde::Deserialize;
-use tokio::time::Instant;
+use tokio::sync::mpsc;
 
 use crate::Part;
 use crate::lines::{self, Lines};
 use crate::trace::Op;
 
-/// Parsing runs this far ahead, so that a burst of operations does not wait for it.
-const PARSED_AHEAD: usize = 8192;
+/// Each client gets a page of its own among every so many lines.
+const PAGE_LINES: usize = 512;
 
 pub struct Plan {
     trace: Lines,
-    part: Part,
     pub survey: Survey,
 }
 
 #[derive(Default)]
 pub struct Survey {
-    pub brokers: BTreeSet<u32>,
+    /// How many operations each has.
+    brokers: BTreeMap<u32, u64>,
     /// When the last operation of any part is due.
     pub last_ms: u64,
     /// The bookings that are later released or replaced, and how often. Only these need be remembered.
     pub wanted: HashMap<u64, u32>,
+}
+
+impl Survey {
+    pub fn ops_a_second(&self) -> u64 {
+        self.brokers.values().sum::<u64>() * 1000 / self.last_ms.max(1000)
+    }
+
+    /// Which of `count` clients each broker uses, so that they are about as busy as each other.
+    pub fn share_out(&self, count: usize) -> BTreeMap<u32, usize> {
+        let (mut brokers, mut loads) = (Vec::from_iter(&self.brokers), vec![0; count]);
+        brokers.sort_by_key(|(_, ops)| Reverse(**ops));
+        let place = |(broker, ops): (&u32, &u64)| {
+            let place = (0..count).min_by_key(|place| loads[*place]).unwrap_or(0);
+            loads[place] += ops;
+            (*broker, place)
+        };
+        brokers.into_iter().map(place).collect()
+    }
 }
 
 impl Plan {
@@ -42,47 +59,41 @@ impl Plan {
             let op: Op = lines::parse(line)?;
             survey.last_ms = survey.last_ms.max(op.at_ms);
             if part.holds(op.broker) {
-                survey.brokers.insert(op.broker);
+                *survey.brokers.entry(op.broker).or_default() += 1;
                 op.ask.earlier().inspect(|&id| *survey.wanted.entry(id).or_default() += 1);
             }
             Ok(())
         })?;
         let mut survey = Survey::default();
         for Survey { brokers, last_ms, wanted } in surveys {
-            survey.brokers.extend(brokers);
+            brokers.into_iter().for_each(|(broker, ops)| *survey.brokers.entry(broker).or_default() += ops);
             survey.last_ms = survey.last_ms.max(last_ms);
             wanted.into_iter().for_each(|(id, times)| *survey.wanted.entry(id).or_default() += times);
         }
-        Ok(Self { trace, part, survey })
+        Ok(Self { trace, survey })
     }
 
-    /// Calls `begin` with each operation and the time that it was due, until the trace ends or `begin` fails.
-    pub fn follow(&self, start: Instant, mut begin: impl FnMut(Op, Instant) -> Result<()>) -> Result<()> {
+    /// Puts each line of this part in the tray at its broker's place, until the trace ends or a tray is gone.
+    pub fn deal(&self, places: &BTreeMap<u32, usize>, trays: &[mpsc::Sender<Vec<u8>>]) -> Result<()> {
         #[derive(Deserialize)]
         struct Whose {
             broker: u32,
         }
-        let parse = |line: &[u8]| -> Result<Option<Op>> {
-            let ours = !line.is_empty()
-                && (self.part == Part::WHOLE || self.part.holds(lines::parse::<Whose>(line)?.broker));
-            ours.then(|| lines::parse(line)).transpose()
-        };
-        thread::scope(|scope| {
-            let (parsed, ops) = mpsc::sync_channel(PARSED_AHEAD);
-            scope.spawn(move || {
-                let lines = self.trace.reader(0).split(b'\n');
-                let mut ops = lines.filter_map(|line| {
-                    line.map_err(Into::into).and_then(|line| parse(line.trim_ascii())).transpose()
-                });
-                ops.try_for_each(|op| parsed.send(op).ok());
-            });
-            for op in ops {
-                let op = op?;
-                let due = start + Duration::from_millis(op.at_ms);
-                thread::sleep(due.saturating_duration_since(Instant::now()));
-                begin(op, due)?;
+        let (mut reader, mut line) = (self.trace.reader(0), Vec::new());
+        while !reader.fill_buf()?.is_empty() {
+            let mut pages = vec![Vec::new(); trays.len()];
+            for _ in 0..PAGE_LINES {
+                line.clear();
+                reader.read_until(b'\n', &mut line)?;
+                if !line.trim_ascii().is_empty() {
+                    let place = places.get(&lines::parse::<Whose>(&line)?.broker);
+                    place.into_iter().for_each(|place| pages[*place].extend_from_slice(&line));
+                }
             }
-            Ok(())
-        })
+            for (tray, page) in trays.iter().zip(pages).filter(|(_, page)| !page.is_empty()) {
+                tray.blocking_send(page)?;
+            }
+        }
+        Ok(())
     }
 }

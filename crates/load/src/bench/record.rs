@@ -49,7 +49,7 @@ impl Clock {
 }
 
 pub fn of(finished: Finished, clock: Clock) -> Timed {
-    let Finished { op, desk, due, ended, result, notes, .. } = finished;
+    let Finished { op, desk, due, ended, result, notes } = finished;
     let (result, why) =
         result.map_or_else(|trouble| (trouble.ending, Some(trouble.why)), |ending| (ending, None));
     // The pause comes just before the first submission, if there is one.

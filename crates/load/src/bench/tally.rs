@@ -78,6 +78,10 @@ fn count(results: &BTreeMap<Ending, u64>, result: Ending) -> u64 {
     results.get(&result).copied().unwrap_or(0)
 }
 
+fn add_up(results: &mut BTreeMap<Ending, u64>, more: &BTreeMap<Ending, u64>) {
+    more.iter().for_each(|(&result, count)| *results.entry(result).or_default() += count);
+}
+
 impl Tally {
     pub fn new(start_us: u64, offered_until_us: u64) -> Self {
         Self { start_us, offered_until_us, end_us: offered_until_us, ..Self::default() }
@@ -122,11 +126,32 @@ impl Tally {
         }
     }
 
+    /// Adds another client's part of the same run.
+    pub fn absorb(&mut self, other: Self) {
+        self.end_us = self.end_us.max(other.end_us);
+        self.committed_while_offered += other.committed_while_offered;
+        self.retries += other.retries;
+        self.seconds.resize_with(self.seconds.len().max(other.seconds.len()), Second::default);
+        for (second, Second { results, bookings, committed }) in self.seconds.iter_mut().zip(other.seconds) {
+            add_up(&mut second.results, &results);
+            second.bookings.absorb(&bookings);
+            second.committed += committed;
+        }
+        for (tag, Tagged { results, bookings, answers }) in other.tags {
+            let tagged = self.tags.entry(tag).or_default();
+            add_up(&mut tagged.results, &results);
+            tagged.bookings.absorb(&bookings);
+            tagged.answers.absorb(&answers);
+        }
+        self.reads.absorb(&other.reads);
+        self.staleness.absorb(&other.staleness);
+        self.stages.iter_mut().zip(&other.stages).for_each(|(stage, more)| stage.absorb(more));
+        self.troubles.extend(other.troubles);
+    }
+
     pub fn report(&self) -> Report {
         let mut results = BTreeMap::new();
-        for (&result, count) in self.tags.values().flat_map(|tagged| &tagged.results) {
-            *results.entry(result).or_default() += count;
-        }
+        self.tags.values().for_each(|tagged| add_up(&mut results, &tagged.results));
         let bookings = sum(self.tags.values().map(|tagged| &tagged.bookings));
         let committed = self.seconds.iter().map(|second| second.committed).sum();
         let seconds_until = |us: u64| us.saturating_sub(self.start_us).max(1) as f64 / 1e6;
@@ -212,6 +237,26 @@ mod tests {
         (1..=1000).for_each(|number| tally.add(booking(number * 10, number * 30, "booked")));
         let report = tally.report();
         assert_eq!((report.seconds, report.committed_per_s, report.goodput_per_s), (40.0, 25.0, 25.0));
+    }
+
+    #[test]
+    fn a_run_is_reported_alike_however_its_clients_shared_it() {
+        let [mut whole, mut first, mut second] = [(); 3].map(|()| Tally::new(0, 10_000_000));
+        for number in 0..1000 {
+            let (result, wait) =
+                (["booked", "failed", "taken"][number as usize % 50 / 24], Duration::from_millis(number));
+            let timed = || {
+                let mut timed = booking(number * 10, number * 3, result);
+                timed.record.op = if number % 7 == 0 { "get" } else { "book" }.to_owned();
+                timed.record.attempts.push(Default::default());
+                let tag = (number % 5 == 0).then(|| "race".to_owned());
+                Timed { tag, stages: Some([wait; STAGES.len()]), staleness: Some(wait), ..timed }
+            };
+            whole.add(timed());
+            if number < 300 { &mut first } else { &mut second }.add(timed());
+        }
+        first.absorb(second);
+        assert_eq!(first.report().to_string(), whole.report().to_string());
     }
 
     #[test]
