@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use parking_lot::{Mutex, RwLock};
+use proofs::read::KnownRuns;
 use proofs::registry::Topic;
 use proofs::{Contact, Shard, Shards};
 use protocol::message::Cannot;
@@ -36,6 +37,7 @@ pub struct Keepers {
 struct Listed {
     order: RwLock<Option<Arc<Order>>>,
     replaced: Notify,
+    runs: Mutex<KnownRuns>,
     /// Until when it is not to be fetched again, and how many fetches running have changed nothing.
     rest: Mutex<(Option<Instant>, u32)>,
 }
@@ -51,6 +53,18 @@ impl Keepers {
 
     fn listed(&self, shard: Shard) -> &Listed {
         &self.shards[usize::from(shard.0)]
+    }
+
+    /// The shard's unfolded runs, as of the highest read that showed them all.
+    pub fn runs(&self, shard: Shard) -> KnownRuns {
+        self.listed(shard).runs.lock().clone()
+    }
+
+    pub fn keep_runs(&self, shard: Shard, runs: KnownRuns) {
+        let kept = &mut *self.listed(shard).runs.lock();
+        if runs.stretch().through > kept.stretch().through {
+            *kept = runs;
+        }
     }
 
     fn doubt(&self, shard: Shard) {

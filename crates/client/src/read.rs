@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use proofs::codec::List;
-use proofs::read::{ListProof, ProvenRow, ReadProof};
+use proofs::read::{KnownRuns, ListProof, ProvenRow, ReadProof};
 use proofs::row::Row;
 use proofs::{CertifiedHeader, Folder, Hash, Height, Key, PeerKey, Shard};
 pub use protocol::keeper::At;
@@ -110,9 +110,14 @@ impl Core {
 
     pub async fn read(&self, keys: &[Key], at: At, deadline: Instant) -> Result<Rows, Error> {
         let groups = self.by_shard(keys);
+        if let [(shard, _)] = groups[..] {
+            let ShardRead { header, rows, .. } =
+                self.read_knowing(shard, keys, at, deadline, self.keepers.runs(shard)).await?;
+            return Ok(Rows { header, rows });
+        }
         let read = async |(shard, places): &(Shard, Vec<usize>), at| {
             let keys: Vec<_> = places.iter().map(|place| keys[*place].clone()).collect();
-            self.read_shard(*shard, &keys, at, deadline).await
+            self.read_knowing(*shard, &keys, at, deadline, self.keepers.runs(*shard)).await
         };
         let mut reads = try_join_all(groups.iter().map(|group| read(group, at))).await?;
         let newest = reads.iter().map(|read| &read.header).max_by_key(|header| header.height);
@@ -128,6 +133,7 @@ impl Core {
         Ok(Rows { header, rows: rows.into_iter().map(|(_, row)| row).collect() })
     }
 
+    /// The proof stands alone, so it can be shown to others.
     pub async fn read_shard(
         &self,
         shard: Shard,
@@ -135,9 +141,26 @@ impl Core {
         at: At,
         deadline: Instant,
     ) -> Result<ShardRead, Error> {
-        let question = |at| Question::Read { keys: List::first_of(keys.iter().cloned()), at };
+        self.read_knowing(shard, keys, at, deadline, KnownRuns::default()).await
+    }
+
+    async fn read_knowing(
+        &self,
+        shard: Shard,
+        keys: &[Key],
+        at: At,
+        deadline: Instant,
+        runs: KnownRuns,
+    ) -> Result<ShardRead, Error> {
+        let question =
+            |at| Question::Read { keys: List::first_of(keys.iter().cloned()), at, known: runs.stretch() };
         let check = |answer, table| match answer {
-            Answer::Read(proof) => Ok((proof.check(table, keys)?, proof)),
+            Answer::Read(proof) => {
+                let mut runs = runs.clone();
+                let rows = proof.check_knowing(table, keys, &mut runs)?;
+                self.keepers.keep_runs(shard, runs);
+                Ok((rows, proof))
+            }
             _ => Err(Trouble::OFF_THE_POINT),
         };
         let (header, (rows, proof)) =

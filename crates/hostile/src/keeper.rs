@@ -6,7 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::chunk::Chunk;
 use proofs::codec::List;
-use proofs::read::{ChangesProof, HistoryProof, ListProof, ReadProof, Watched};
+use proofs::read::{ChangesProof, HistoryProof, KnownRuns, ListProof, ReadProof, Stretch, Watched};
 use proofs::{Height, PeerId, PeerKey, Time};
 use protocol::keeper::{Answer, At, Effect, Feed, Input, Keeper, Lane, MemoryDisk, Question};
 use protocol::message::{self as wire, AskId, Message};
@@ -40,6 +40,8 @@ struct World {
     rebuilding: Vec<Height>,
     questions: BTreeMap<AskId, Question>,
     answered: usize,
+    /// What the last reads showed.
+    runs: KnownRuns,
 }
 
 impl World {
@@ -78,8 +80,11 @@ impl World {
             Message::Answer { id, answer: wire::Answer::Keeper(answer), .. } => {
                 self.answered += 1;
                 assert!(match (&self.questions[&id], answer) {
-                    (Question::Read { keys, .. }, Answer::Read(proof)) => {
-                        proof.check(table(proof.height()), keys).is_ok()
+                    (Question::Read { keys, known, .. }, Answer::Read(proof)) => {
+                        self.runs = Some(self.runs.clone())
+                            .filter(|_| *known != Stretch::default())
+                            .unwrap_or_default();
+                        proof.check_knowing(table(proof.height()), keys, &mut self.runs).is_ok()
                     }
                     (Question::List { folder, after, .. }, Answer::List(proof)) => {
                         proof.check(table(proof.height()), folder, after.as_ref()).is_ok()
@@ -129,10 +134,24 @@ impl World {
             }
             Move::Feed(from, height, feed) => vec![Input::Fed { from: HISTORY.other(from), height, feed }],
             Move::Ask(known, question) => {
-                let id = AskId(self.questions.len() as u64);
-                self.questions.insert(id, question.clone());
-                let question = wire::Question::Keeper(question);
-                vec![Input::Heard(HISTORY.other(3), Message::Ask { id, known, question })]
+                // A reader that says it knows runs gets to know them first, from a read that passes them all.
+                let shards = HISTORY.log.tip.table.shards();
+                let first = match (&question, question.shard(shards)) {
+                    (&Question::Read { at, known, .. }, Some(shard)) if known != Stretch::default() => {
+                        let keys = List::first_of([shards.probes().swap_remove(shard.0.into())]);
+                        Some(Question::Read { keys, at, known: Stretch::default() })
+                    }
+                    _ => None,
+                };
+                let ask = |question: Question| {
+                    let id = AskId(self.questions.len() as u64);
+                    self.questions.insert(id, question.clone());
+                    Input::Heard(
+                        HISTORY.other(3),
+                        Message::Ask { id, known, question: wire::Question::Keeper(question) },
+                    )
+                };
+                first.into_iter().chain([question]).map(ask).collect()
             }
             Move::Reply(answer) => {
                 let answer = wire::Answer::Keeper(answer);
@@ -170,7 +189,11 @@ pub fn questions() -> Vec<Question> {
     let (shard, at) = (HISTORY.log.shard(KEY), At::AtLeast(Height(0)));
     let entry = HISTORY.log.tip.table.entry(shard).unwrap();
     vec![
-        Question::Read { keys: List::first_of([key()]), at: At::Exactly(Height(TIP - 1)) },
+        Question::Read {
+            keys: List::first_of([key()]),
+            at: At::Exactly(Height(TIP - 1)),
+            known: Default::default(),
+        },
         Question::List { folder: key().folder(), after: Some(key()), limit: 1, at },
         Question::History { key: key(), at },
         Question::Changes { watched: Watched::Folder(key().folder()), from: Height(TIP - 1) },
@@ -201,6 +224,12 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let asks: Vec<_> = questions().into_iter().map(ask).collect();
     let fed = [&[Certify(9, true)], &asks[..]].concat();
     assert_eq!(play(&script::write(&fed)).answered, asks.len());
+    let known = Stretch { after: Height(0), through: Height(TIP) };
+    let knowing = vec![
+        Certify(9, true),
+        ask(Question::Read { keys: List::first_of([key()]), at: At::AtLeast(Height(0)), known }),
+    ];
+    assert_eq!(play(&script::write(&knowing)).answered, 2);
 
     let last_feed = Feed(0, Height(TIP), HISTORY.feed(TIP));
     let replies: Vec<_> =
@@ -212,5 +241,5 @@ pub fn seeds() -> Vec<Vec<u8>> {
     ];
     let caught_up = behind.map(|start| [&start[..], &replies, &replies, &[Rebuilt], &asks].concat());
     let early = [&[Certify(4, true)], &asks[..], &[last_feed, Certify(2, true), Wait(5000)]].concat();
-    caught_up.iter().chain([&fed, &early]).map(|moves| script::write(moves)).collect()
+    caught_up.iter().chain([&fed, &early, &knowing]).map(|moves| script::write(moves)).collect()
 }

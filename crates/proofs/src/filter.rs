@@ -3,6 +3,9 @@
 //! It never denies a path that the run has. Anyone can choose keys that it wrongly admits, but that only makes a
 //! read open the run.
 
+use std::iter::repeat_n;
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::codec::invalid;
@@ -11,7 +14,7 @@ use crate::codec::invalid;
 const BYTES_MAX: usize = 512;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct Filter(Vec<u8>);
+pub(crate) struct Filter(Arc<[u8]>);
 
 /// A path, hashed once for every filter that it is looked for in.
 #[derive(Clone, Copy)]
@@ -30,13 +33,18 @@ impl Probe {
 }
 
 impl Filter {
+    fn blank(len: usize) -> Self {
+        Self(repeat_n(0, len).collect())
+    }
+
     pub fn of<'a>(paths: impl ExactSizeIterator<Item = &'a [u8]>) -> Self {
         let len = if paths.len() <= BYTES_MAX { paths.len() } else { 0 };
-        let mut bytes = vec![0; len];
+        let mut filter = Self::blank(len);
+        let bytes = Arc::make_mut(&mut filter.0);
         for (byte, bit) in paths.take(len).flat_map(|path| Probe::of(path).bits(len)) {
             bytes[byte] |= bit;
         }
-        Self(bytes)
+        filter
     }
 
     pub fn admits(&self, probe: Probe) -> bool {
@@ -54,9 +62,9 @@ impl BorshSerialize for Filter {
 impl BorshDeserialize for Filter {
     fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
         let len = u16::deserialize_reader(reader)?.into();
-        let mut bytes =
-            vec![0; Some(len).filter(|len| *len <= BYTES_MAX).ok_or_else(|| invalid("a long filter"))?];
-        reader.read_exact(&mut bytes).map(|()| Self(bytes))
+        let mut filter =
+            Self::blank(Some(len).filter(|len| *len <= BYTES_MAX).ok_or_else(|| invalid("a long filter"))?);
+        reader.read_exact(Arc::make_mut(&mut filter.0)).map(|()| filter)
     }
 }
 

@@ -50,7 +50,7 @@ impl Fold {
         let mut spans: Vec<_> = paths.map(|(path, _)| Span::only(path)).collect();
         spans.sort_by_key(|span| (start_of(span.first), span.first));
         let witness = tree.prove(&spans, rows, |_| ())?;
-        let runs = List::first_of(runs.iter().map(|run| run.prove(&[Span::ALL], |_| ())));
+        let runs = List::first_of(runs.iter().map(|run| run.prove(&[Span::ALL])));
         Ok(Self { shard, from, runs, witness })
     }
 

@@ -222,13 +222,13 @@ impl Run {
         self.index().0.admits(probe)
     }
 
-    /// Shows every leaf in `spans`, and gives `shown` the index of each leaf in the proof.
-    pub(crate) fn prove(&self, spans: &[Span], shown: impl FnMut(usize)) -> RunProof {
-        RunProof {
-            height: self.height,
-            filter: self.index().0.clone(),
-            trie: self.trie().prove_with(spans, shown),
-        }
+    /// Shows every leaf in `spans`.
+    pub(crate) fn prove(&self, spans: &[Span]) -> RunProof {
+        self.proof_with(self.trie().prove_spans(spans))
+    }
+
+    pub(crate) fn proof_with(&self, trie: PartialTree) -> RunProof {
+        RunProof { height: self.height, filter: self.index().0.clone(), trie }
     }
 
     /// The rows in `span`, in order, with their paths.

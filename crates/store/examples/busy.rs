@@ -11,6 +11,7 @@ use proofs::body::Runs;
 use proofs::codec::{List, decode, encode};
 use proofs::fold::FoldResult;
 use proofs::genesis::{Founding, Settings};
+use proofs::read::KnownRuns;
 use proofs::row::Row;
 use proofs::run::Run;
 use proofs::{
@@ -144,6 +145,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
 
     let (mut header, mut table) = (CertifiedHeader::genesis(&genesis), genesis.table());
     let (half, mut counts) = (Height(blocks.len() as u64 / 2), [0, 0]);
+    // The client asks all of a block's reads before it has any answer, so what it knows is a block behind.
+    let mut known = vec![KnownRuns::default(); kept];
+    let place = |keys: &[Key]| usize::from(shards.of(&keys[0].folder_hash()).0);
     for (height, (writes, reads)) in blocks {
         if height == half {
             (bench.costs, counts) = Default::default();
@@ -161,12 +165,14 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         bench.give("write: keeper", vec![Input::Certified(header.clone()), ran]);
 
         let ask = |keys: &Vec<Key>| {
-            let read = keeper::Question::Read { keys: List::first_of(keys.clone()), at: At::AtLeast(height) };
+            let (keys, known) = (List::first_of(keys.clone()), known[place(keys)].stretch());
+            let read = keeper::Question::Read { keys, at: At::AtLeast(height), known };
             Input::Heard(me, Message::Ask { id: AskId(0), known: height, question: Question::Keeper(read) })
         };
         let answers = bench.give("read: keeper", reads.iter().map(ask).collect());
         assert_eq!(answers.len(), reads.len());
         bench.costs.add("read: bytes", answers.iter().map(Vec::len).sum::<usize>() as f64);
+        let asked_with = known.clone();
         bench.costs.time("read: client", || {
             for (answer, keys) in answers.iter().zip(&reads) {
                 let Ok(Message::Answer { answer: Answer::Keeper(keeper::Answer::Read(proof)), .. }) =
@@ -174,7 +180,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
                 else {
                     panic!("a read was refused");
                 };
-                proof.check(header.table, keys).unwrap();
+                let mut runs = asked_with[place(keys)].clone();
+                proof.check_knowing(header.table, keys, &mut runs).unwrap();
+                known[place(keys)] = runs;
             }
         });
     }

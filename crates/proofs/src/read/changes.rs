@@ -84,7 +84,7 @@ impl ChangesProof {
             }
         }
         let chain = Chain::prove(view.entry, runs, |run| {
-            Some(run.prove(if run.height() <= to { &span } else { &[] }, |_| ()))
+            Some(run.prove(if run.height() <= to { &span } else { &[] }))
         });
         Some(Self { chain, to, rows })
     }

@@ -42,7 +42,7 @@ impl ProvenHistory {
 impl HistoryProof {
     pub fn prove(view: View, key: &Key) -> Result<Self, Damaged> {
         let (path, mut past) = (Path::of(key), Past::default());
-        let chain = Chain::prove(view.entry, view.unfolded(), |run| Some(run.prove(&[path.span()], |_| ())));
+        let chain = Chain::prove(view.entry, view.unfolded(), |run| Some(run.prove(&[path.span()])));
         let tree = view.tree.prove(&[path.span()], view.rows, |kept| past = kept.past())?;
         Ok(Self { chain, tree, past })
     }

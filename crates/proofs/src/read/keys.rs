@@ -2,17 +2,23 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{Chain, View};
+use super::known::KnownRun;
+use super::{Chain, CheckedRun, KnownRuns, Stretch, View};
 use crate::codec::List;
-use crate::filter::Probe;
+use crate::filter::{Filter, Probe};
 use crate::row::{Leaf, Path, Row};
+use crate::run::Run;
+use crate::table::UNFOLDED_RUNS_MAX;
 use crate::tree::Damaged;
-use crate::trie::PartialTree;
+use crate::trie::{Checked, PartialTree, Span};
 use crate::{BadProof, Hash, Height, Key, Value};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ReadProof {
+    /// It may stop short of runs that the reader knows.
     chain: Chain,
+    /// The tries of those of them that admit a key which no newer run holds, newest first.
+    opened: List<PartialTree, UNFOLDED_RUNS_MAX>,
     /// Left out when the runs hold every key.
     tree: Option<PartialTree<Leaf>>,
     /// One for each key, in the order asked.
@@ -48,37 +54,87 @@ impl ProvenRow {
     }
 }
 
+/// A keeper's way back through the runs.
+struct Search<'a> {
+    /// In order, and each only once.
+    sought: Vec<(Span<'a>, Probe)>,
+    found: Vec<Row>,
+}
+
+impl Search<'_> {
+    /// Looks in `run`, and returns its trie's proof unless its filter admits nothing that is sought.
+    fn open(&mut self, run: &Run) -> Option<PartialTree> {
+        let admitted = self.sought.iter().filter(|(_, probe)| run.may_hold(*probe));
+        let (admitted, mut written) = (Vec::from_iter(admitted.map(|(span, _)| *span)), Vec::new());
+        let shown = run.trie().prove_with(Some(&admitted).filter(|spans| !spans.is_empty())?, |index| {
+            let path = run.trie().leaf(index).0;
+            if admitted.binary_search_by_key(&path, |span| span.first).is_ok() {
+                written.push(path);
+                self.found.push(run.row(index));
+            }
+        });
+        self.sought.retain(|(span, _)| written.binary_search(&span.first).is_err());
+        Some(shown)
+    }
+}
+
+/// The keys that no run has been shown to hold yet, each with the digest of the row that is claimed for it.
+struct Claims(Vec<(Path, Probe, Option<Hash>)>);
+
+const NOT_NEWEST: &str = "a row is not the key's newest";
+
+impl Claims {
+    fn may_be_in(&self, filter: &Filter) -> bool {
+        self.0.iter().any(|(_, probe, _)| filter.admits(*probe))
+    }
+
+    /// Settles those that the next older run holds.
+    fn pass(&mut self, filter: &Filter, trie: &Checked) -> Result<(), BadProof> {
+        for index in (0..self.0.len()).rev() {
+            let (path, probe, claimed) = &self.0[index];
+            if filter.admits(*probe)
+                && let Some(newest) = trie.get(path)?
+            {
+                BadProof::unless(*claimed == Some(newest), NOT_NEWEST)?;
+                self.0.swap_remove(index);
+            }
+        }
+        Ok(())
+    }
+}
+
 impl ReadProof {
     pub const KEYS_MAX: usize = 1024;
 
+    /// Anyone can check it.
     pub fn prove(view: View, keys: &[Key]) -> Result<Self, Damaged> {
+        Self::prove_knowing(view, keys, Stretch::default())
+    }
+
+    /// Only a reader that has the runs in `known` can check it.
+    pub fn prove_knowing(view: View, keys: &[Key], known: Stretch) -> Result<Self, Damaged> {
         let paths: Vec<_> = keys.iter().map(Path::of).collect();
         let mut sought: Vec<_> = paths.iter().map(|path| (path.span(), Probe::of(path))).collect();
         sought.sort_unstable_by_key(|(span, _)| span.first);
         sought.dedup_by_key(|(span, _)| span.first);
-        let mut found = Vec::new();
-        let chain = Chain::prove(view.entry, view.unfolded(), |run| {
-            if sought.is_empty() {
-                return None;
-            }
-            let admitted = sought.iter().filter(|(_, probe)| run.may_hold(*probe));
-            let (admitted, mut written) = (Vec::from_iter(admitted.map(|(span, _)| *span)), Vec::new());
-            let shown = run.prove(&admitted, |index| {
-                let path = run.trie().leaf(index).0;
-                if admitted.binary_search_by_key(&path, |span| span.first).is_ok() {
-                    written.push(path);
-                    found.push(run.row(index));
-                }
-            });
-            sought.retain(|(span, _)| written.binary_search(&span.first).is_err());
-            Some(shown)
+        let (mut search, unfolded) = (Search { sought, found: Vec::new() }, view.unfolded());
+
+        let reaches_the_tree = known.after <= view.entry.entry.folded.height;
+        let is_known = |(_, run): &(_, Run)| reaches_the_tree && run.height() <= known.through;
+        let (older, newer) = unfolded.split_at(unfolded.partition_point(is_known));
+        let chain = Chain::prove(view.entry, newer, |run| {
+            let hidden = || run.trie().prove_spans(&[]);
+            (!search.sought.is_empty()).then(|| run.proof_with(search.open(run).unwrap_or_else(hidden)))
         });
+        let opened = List::first_of(older.iter().rev().filter_map(|(_, run)| search.open(run)));
+
+        let Search { sought, mut found } = search;
         let sought: Vec<_> = sought.into_iter().map(|(span, _)| span).collect();
         let in_tree = || view.tree.prove(&sought, view.rows, |kept| found.push(kept.row));
         let tree = (!sought.is_empty()).then(in_tree).transpose()?;
         found.sort_unstable_by(|a, b| a.key.cmp(&b.key));
         let row = |key| found.binary_search_by(|row| row.key.cmp(key)).ok().map(|index| found[index].clone());
-        Ok(Self { chain, tree, rows: List::first_of(keys.iter().map(row)) })
+        Ok(Self { chain, opened, tree, rows: List::first_of(keys.iter().map(row)) })
     }
 
     /// The height that it claims to be of.
@@ -93,26 +149,60 @@ impl ReadProof {
 
     /// One row for each of `keys`, which must be in the order that they were asked.
     pub fn check(&self, table: Hash, keys: &[Key]) -> Result<Vec<ProvenRow>, BadProof> {
+        self.check_knowing(table, keys, &mut KnownRuns::default())
+    }
+
+    /// The same, for a proof that leaves out runs in `known`. That then has any newer ones that it showed.
+    pub fn check_knowing(
+        &self,
+        table: Hash,
+        keys: &[Key],
+        known: &mut KnownRuns,
+    ) -> Result<Vec<ProvenRow>, BadProof> {
         // Each key is looked for in each run, so the runs must be real and unfolded before that work is done.
         let entry = &self.chain.entry;
         let folded = entry.check(table)?.folded;
         BadProof::unless(self.chain.base.height >= folded.height, "the runs reach back past the tree")?;
         BadProof::unless(keys.len() == self.rows.len(), "it answers for other keys")?;
-        let runs = self.chain.runs(&keys.first().ok_or(BadProof("no key was asked for"))?.folder_hash())?;
-        let tree = self.tree.as_ref().map(|tree| self.chain.tree(tree)).transpose()?;
+        let (first, mut claims) = (keys.first().ok_or(BadProof("no key was asked for"))?, Claims(Vec::new()));
+        let first_folder = first.folder_hash();
+        let newer = self.chain.runs(&first_folder)?;
         for (key, row) in keys.iter().zip(&self.rows) {
-            let folder = key.folder_hash();
+            let folder = if key.split().0 == first.split().0 { first_folder } else { key.folder_hash() };
             BadProof::unless(entry.shards.of(&folder) == entry.shard, "it is about another shard")?;
+            BadProof::unless(row.as_ref().is_none_or(|row| row.key == *key), "a row is another key's")?;
             let path = Path::in_folder(&folder, key.name());
             let probe = Probe::of(&path);
-            let newest = match runs.iter().find_map(|run| run.get(&path, probe).transpose()) {
-                Some(in_run) => Some(in_run?),
-                None => {
-                    tree.as_ref().ok_or(BadProof("the tree is left out"))?.get(&path)?.map(|leaf| leaf.row)
-                }
+            claims.0.push((path, probe, row.as_ref().map(Row::digest)));
+        }
+        newer.iter().try_for_each(|run| claims.pass(&run.proof.filter, &run.trie))?;
+
+        let (older, mut opened) = (known.between(folded, self.chain.base), self.opened.iter());
+        for run in older.unwrap_or_default().iter().rev() {
+            if claims.may_be_in(&run.filter) {
+                let trie =
+                    opened.next().ok_or(BadProof("a run that may hold a key is not opened"))?.check()?;
+                BadProof::unless(trie.root() == run.trie, "another run is opened")?;
+                claims.pass(&run.filter, &trie)?;
+            }
+        }
+        BadProof::unless(opened.next().is_none(), "too many runs are opened")?;
+        BadProof::unless(self.tree.is_some() != claims.0.is_empty(), "the tree is left out, or not needed")?;
+        if let Some(tree) = &self.tree {
+            BadProof::unless(older.is_some(), "the runs do not reach back to the tree")?;
+            let tree = self.chain.folded_tree(tree)?;
+            for (path, _, claimed) in &claims.0 {
+                BadProof::unless(*claimed == tree.get(path)?.map(|leaf| leaf.row), NOT_NEWEST)?;
+            }
+        }
+
+        if let Some(older) = older.filter(|_| entry.entry.head.height > known.stretch().through) {
+            let keep = |run: &CheckedRun| KnownRun {
+                filter: run.proof.filter.clone(),
+                trie: run.trie.root(),
+                link: run.link,
             };
-            let claimed = row.as_ref().map(|row| (&row.key, row.digest()));
-            BadProof::unless(claimed == newest.map(|digest| (key, digest)), "a row is not the key's newest")?;
+            *known = KnownRuns::new(folded, older.iter().cloned().chain(newer.iter().rev().map(keep)));
         }
         let proven = |(key, row): (&Key, &Option<Row>)| ProvenRow {
             key: key.clone(),

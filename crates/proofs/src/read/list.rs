@@ -85,7 +85,7 @@ impl ListProof {
         let more = rows.len() < newest.len() || scanned_to.is_some();
         let (first, last) = bounds(folder, after, rows.last().filter(|_| more));
         let page = [Span { first: &first, last: &last }];
-        let chain = Chain::prove(view.entry, view.unfolded(), |run| Some(run.prove(&page, |_| ())));
+        let chain = Chain::prove(view.entry, view.unfolded(), |run| Some(run.prove(&page)));
         Ok(Self { chain, tree: view.tree.prove(&page, view.rows, |_| ())?, rows, more })
     }
 

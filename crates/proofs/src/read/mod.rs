@@ -7,6 +7,7 @@
 mod changes;
 mod history;
 mod keys;
+mod known;
 mod list;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -14,10 +15,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub use changes::{ChangesProof, ProvenChanges, Watched};
 pub use history::{HistoryProof, ProvenHistory};
 pub use keys::{ProvenRow, ReadProof};
+pub use known::{KnownRuns, Stretch};
 pub use list::{ListProof, ProvenPage};
 
 use crate::codec::List;
-use crate::filter::Probe;
 use crate::row::Leaf;
 use crate::run::{Link, Run, RunProof};
 use crate::table::EntryProof;
@@ -70,13 +71,7 @@ struct Chain {
 struct CheckedRun<'a> {
     proof: &'a RunProof,
     trie: Checked,
-}
-
-impl CheckedRun<'_> {
-    /// The digest of its row at `path`, or `None` if there is certainly none.
-    fn get(&self, path: &[u8], probe: Probe) -> Result<Option<Hash>, BadProof> {
-        if self.proof.filter.admits(probe) { self.trie.get(path) } else { Ok(None) }
-    }
+    link: Link,
 }
 
 impl Chain {
@@ -98,15 +93,23 @@ impl Chain {
     /// The runs, newest first, if they are those of the entry and the entry is that of `folder`'s shard.
     fn runs(&self, folder: &Hash) -> Result<Vec<CheckedRun<'_>>, BadProof> {
         BadProof::unless(self.entry.shards.of(folder) == self.entry.shard, "it is about another shard")?;
-        let runs = self.runs.iter().map(|proof| Ok(CheckedRun { proof, trie: proof.trie.check()? }));
-        let runs = runs.collect::<Result<Vec<_>, _>>()?;
-        let head = runs.iter().rev().fold(self.base, |link, run| run.proof.link(link, run.trie.root()));
-        BadProof::unless(head == self.entry.entry.head, "the runs are not the shard's newest").map(|()| runs)
+        let (mut runs, mut link) = (Vec::with_capacity(self.runs.len()), self.base);
+        for proof in self.runs.iter().rev() {
+            let trie = proof.trie.check()?;
+            link = proof.link(link, trie.root());
+            runs.push(CheckedRun { proof, trie, link });
+        }
+        runs.reverse();
+        BadProof::unless(link == self.entry.entry.head, "the runs are not the shard's newest").map(|()| runs)
     }
 
     /// The tree, if it is the entry's and the runs reach back to it.
     fn tree(&self, tree: &PartialTree<Leaf>) -> Result<Checked<Leaf>, BadProof> {
         BadProof::unless(self.base == self.entry.entry.folded, "the runs do not reach back to the tree")?;
+        self.folded_tree(tree)
+    }
+
+    fn folded_tree(&self, tree: &PartialTree<Leaf>) -> Result<Checked<Leaf>, BadProof> {
         let tree = tree.check()?;
         BadProof::unless(tree.root() == self.entry.entry.tree, "the tree is not the shard's").map(|()| tree)
     }

@@ -3,7 +3,7 @@
 use harborline_proofs::Folder;
 use harborline_proofs::chunk::Chunk;
 use harborline_proofs::codec::{decode, encode};
-use harborline_proofs::read::{ChangesProof, HistoryProof, ListProof, ReadProof, Watched};
+use harborline_proofs::read::{ChangesProof, HistoryProof, KnownRuns, ListProof, ReadProof, Watched};
 use harborline_proofs::trie::Sorted;
 use proptest::collection::{btree_map, vec};
 use proptest::prelude::*;
@@ -15,14 +15,23 @@ fn any_key() -> impl Strategy<Value = Key> {
     prop_oneof!["[a-c]/[abé]{1,3}", "[d-z]/[0-3]/x"].prop_map(|text| key(&text))
 }
 
-fn any_world() -> impl Strategy<Value = World> {
+/// One world after each of its blocks.
+fn any_worlds() -> impl Strategy<Value = Vec<World>> {
     let write = (any_key(), proptest::option::weighted(0.8, "[a-z]{0,4}"));
     let writes = prop_oneof![1 => Just(Vec::new()), 4 => vec(write, 1..40)];
     vec((writes, any::<bool>()), 0..20).prop_map(|blocks| {
-        let mut world = World::new();
-        blocks.into_iter().for_each(|(writes, fold)| world.block(writes, fold));
-        world
+        let mut worlds = vec![World::new()];
+        for (writes, fold) in blocks {
+            let mut world = worlds[worlds.len() - 1].clone();
+            world.block(writes, fold);
+            worlds.push(world);
+        }
+        worlds
     })
+}
+
+fn any_world() -> impl Strategy<Value = World> {
+    any_worlds().prop_map(|mut worlds| worlds.pop().unwrap())
 }
 
 impl std::fmt::Debug for World {
@@ -52,6 +61,20 @@ proptest! {
         prop_assert_eq!(rows.len(), keys.len());
         for (row, key) in rows.iter().zip(&keys) {
             prop_assert_eq!((row.key(), row.row(), row.height()), (key, world.newest(key), world.table.height()));
+        }
+    }
+
+    #[test]
+    fn a_reader_that_keeps_runs_reads_the_same_at_any_heights_in_any_order(
+        worlds in any_worlds(),
+        reads in vec((any::<prop::sample::Index>(), vec(any_key(), 1..4)), 1..12),
+    ) {
+        let mut known = KnownRuns::default();
+        for (height, keys) in reads {
+            let world = height.get(&worlds);
+            let proof = ReadProof::prove_knowing(world.view(), &keys, known.stretch()).unwrap();
+            let rows = proof.check_knowing(world.root(), &keys, &mut known).unwrap();
+            prop_assert!(rows.iter().map(|row| row.row()).eq(keys.iter().map(|key| world.newest(key))));
         }
     }
 

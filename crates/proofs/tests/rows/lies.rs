@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use harborline_proofs::chunk::Chunk;
 use harborline_proofs::codec::{decode, encode};
-use harborline_proofs::read::{ChangesProof, HistoryProof, ListProof, ReadProof, Watched};
+use harborline_proofs::read::{ChangesProof, HistoryProof, KnownRuns, ListProof, ReadProof, Watched};
 use harborline_proofs::tree::Damaged;
 use harborline_proofs::{BadProof, Folder};
 
@@ -55,6 +55,43 @@ fn no_byte_changes_a_read() {
     let (world, keys) = (world(), ["dock/0800", "dock/0900", "dock/1100", "dock/1200"].map(key));
     let proof = ReadProof::prove(world.view(), &keys).unwrap();
     no_byte_changes_what_it_proves(proof, |proof| proof.check(world.root(), &keys));
+}
+
+/// What a reader has kept once it has been through all of the unfolded runs.
+fn known(world: &World) -> KnownRuns {
+    let (mut known, keys) = (KnownRuns::default(), [key("dock/free")]);
+    ReadProof::prove(world.view(), &keys).unwrap().check_knowing(world.root(), &keys, &mut known).unwrap();
+    known
+}
+
+#[test]
+fn no_byte_changes_a_read_that_leaves_out_known_runs() {
+    let (mut world, keys) = (world(), ["dock/0800", "dock/0900", "dock/1000", "dock/1200"].map(key));
+    let known = known(&world);
+    world.block([put("dock/1000", "fresher")], false);
+    let proof = ReadProof::prove_knowing(world.view(), &keys, known.stretch()).unwrap();
+    assert!(encode(&proof).len() < encode(&ReadProof::prove(world.view(), &keys).unwrap()).len());
+    assert!(proof.check(world.root(), &keys).is_err());
+    no_byte_changes_what_it_proves(proof, |proof| {
+        proof.check_knowing(world.root(), &keys, &mut known.clone())
+    });
+}
+
+#[test]
+fn known_runs_hide_no_write_and_those_of_another_log_are_of_no_use() {
+    let world = world();
+    for (name, height) in [("dock/0800", 4), ("dock/0900", 5), ("dock/1000", 7)] {
+        for liar in forgetting(&world, height) {
+            let proof = ReadProof::prove_knowing(liar.view(), &[key(name)], known(&world).stretch()).unwrap();
+            assert!(proof.check_knowing(world.root(), &[key(name)], &mut known(&world)).is_err());
+        }
+    }
+    let (mut ours, mut theirs, keys) = (world.clone(), world, [key("dock/1200")]);
+    ours.block([put("dock/1200", "taken")], false);
+    theirs.block([put("dock/1230", "taken")], false);
+    let free = View { entry: &ours.entry, ..theirs.view() };
+    let free = ReadProof::prove_knowing(free, &keys, known(&theirs).stretch()).unwrap();
+    assert!(free.check_knowing(ours.root(), &keys, &mut known(&theirs)).is_err());
 }
 
 #[test]

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::body::Runs;
 use proofs::chunk::Chunk;
 use proofs::codec::List;
-use proofs::read::{ChangesProof, HistoryProof, ListProof, ReadProof, Watched};
+use proofs::read::{ChangesProof, HistoryProof, ListProof, ReadProof, Stretch, Watched};
 use proofs::run::{Link, Run};
 use proofs::table::{EntryProof, Table};
 use proofs::{Folder, Hash, Height, Key, Shard, Shards};
@@ -26,6 +26,8 @@ pub enum Question {
     Read {
         keys: List<Key, { ReadProof::KEYS_MAX }>,
         at: At,
+        /// The runs that the proof may leave out.
+        known: Stretch,
     },
     List {
         folder: Folder,

@@ -148,9 +148,9 @@ impl Holding {
         context: &Context,
     ) -> Result<(Answer, Option<Height>), Unanswered> {
         match question {
-            Question::Read { keys, at } => {
-                self.prove(*at, context, |view| Ok(Answer::Read(ReadProof::prove(view, keys)?.into())))
-            }
+            Question::Read { keys, at, known } => self.prove(*at, context, |view| {
+                Ok(Answer::Read(ReadProof::prove_knowing(view, keys, *known)?.into()))
+            }),
             Question::List { folder, after, limit, at } => self.prove(*at, context, |view| {
                 Ok(Answer::List(ListProof::prove(view, folder, after.as_ref(), (*limit).into())?.into()))
             }),

@@ -6,7 +6,7 @@ use proofs::codec::{List, decode, encode};
 use proofs::read::{ListProof, RUNS_MAX, ReadProof};
 use proofs::row::{Leaf, Row};
 use proofs::run::{Link, RunProof};
-use proofs::table::EntryProof;
+use proofs::table::{EntryProof, UNFOLDED_RUNS_MAX};
 use proofs::trie::PartialTree;
 use proofs::{Height, Key, PeerKey};
 
@@ -18,7 +18,8 @@ use crate::time::{Tick, ms};
 const DRIP_MS_MAX: usize = 5000;
 
 type Chain = (EntryProof, Link, List<RunProof, RUNS_MAX>);
-type Read = (Chain, Option<PartialTree<Leaf>>, List<Option<Row>, { ReadProof::KEYS_MAX }>);
+type Opened = List<PartialTree, UNFOLDED_RUNS_MAX>;
+type Read = (Chain, Opened, Option<PartialTree<Leaf>>, List<Option<Row>, { ReadProof::KEYS_MAX }>);
 type Listing = (Chain, PartialTree<Leaf>, List<Row, { ListProof::ROWS_MAX }>, bool);
 type Changes = (Chain, Height, Vec<Row>);
 
@@ -99,7 +100,7 @@ impl Liar {
             (Lie::Drip, _) => {}
             // Without its newest run, the proof shows what the keys held before that.
             (Lie::OldValue, Answer::Read(proof)) => {
-                *proof = forge(proof, |((_, _, runs), _, rows): &mut Read| {
+                *proof = forge(proof, |((_, _, runs), _, _, rows): &mut Read| {
                     let newest = runs.first()?.height;
                     let older = |row: &Option<Row>| row.clone().filter(|row| row.position.height < newest);
                     *rows = List::first_of(rows.iter().map(older));

@@ -60,8 +60,11 @@ fn listings_and_histories_span_the_disk_the_layers_and_the_runs() {
 fn a_read_waits_for_its_height_but_not_for_long() {
     let mut world = World::new(1, Vec::new());
     world.traffic(3);
-    let read =
-        |height| Question::Read { keys: List::first_of([key("dock/1/1")]), at: At::AtLeast(Height(height)) };
+    let read = |height| Question::Read {
+        keys: List::first_of([key("dock/1/1")]),
+        at: At::AtLeast(Height(height)),
+        known: Default::default(),
+    };
     let (soon, never) = (world.ask(0, read(4)), world.ask(0, read(99)));
     assert!(world.answer(soon).is_none());
     world.traffic(1);

@@ -369,7 +369,8 @@ impl World {
     /// Reads a key and checks the answer against its proof and the model. Returns the height read.
     pub fn read(&mut self, index: usize, key: &Key, at: At) -> Result<Height, Cannot> {
         let keys = List::first_of([key.clone()]);
-        let id = self.ask(index, keeper::Question::Read { keys: keys.clone(), at });
+        let id =
+            self.ask(index, keeper::Question::Read { keys: keys.clone(), at, known: Default::default() });
         let (keeper::Answer::Read(proof), header) = self.answer(id).expect("an answer at once")? else {
             panic!()
         };
