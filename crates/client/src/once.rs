@@ -64,7 +64,7 @@ impl Request<'_> {
         let (results, receipt) = match (self.run(attempt).await, marker) {
             // What it lost to may have been another call under the same name.
             (Err(conflict @ Error::Conflict { .. }), Some(marker)) => {
-                let read = client.get(std::slice::from_ref(&marker.key), Height(0)).await?;
+                let read = Box::pin(client.get(std::slice::from_ref(&marker.key), Height(0))).await?;
                 (marker.earlier(read.rows[0].row())?.ok_or(conflict)?, None)
             }
             (done, _) => done.map(|done| (done.value, done.receipt))?,

@@ -87,7 +87,7 @@ impl Client {
         // Reads are no broker's, so they share one queue.
         let _permit = self.core.reads.enter(PeerKey([0; 32])).await?;
         let (began, deadline) = (Instant::now(), self.core.deadline());
-        persist(deadline, || read(deadline)).await.inspect(|_| self.core.reads.note(began))
+        Box::pin(persist(deadline, || read(deadline))).await.inspect(|_| self.core.reads.note(began))
     }
 }
 

@@ -52,7 +52,7 @@ impl Client {
 
     pub async fn broker_name(&self, broker: BrokerId) -> Result<Name, Error> {
         if self.known_name(broker).is_none() {
-            self.registry(Topic::Writer(Writer { broker, peer: PeerId::default() })).await?;
+            Box::pin(self.registry(Topic::Writer(Writer { broker, peer: PeerId::default() }))).await?;
         }
         self.known_name(broker).ok_or(Error::BadRequest("there is no such broker"))
     }
@@ -97,7 +97,7 @@ impl Broker {
         if let Some(known) = founder.or_else(|| signers.read().get(&self.key).copied()) {
             return Ok(known);
         }
-        let registry = match self.client.registry(Topic::Peer(self.key)).await {
+        let registry = match Box::pin(self.client.registry(Topic::Peer(self.key))).await {
             Err(Error::NotHeld) => Err(Error::SignerDenied),
             found => found,
         }?;

@@ -48,6 +48,9 @@ pub struct Done<T> {
     pub is_repeat: bool,
 }
 
+/// What a body returned, and what there is to send.
+type Prepared<T> = Result<(T, Option<(Offer, SignedTransaction)>), Error>;
+
 impl Client {
     pub fn broker(&self, secret: SecretKey) -> Broker {
         Broker { client: self.clone(), key: secret.peer_key(), secret: Arc::new(secret) }
@@ -110,7 +113,10 @@ impl<'a> Request<'a> {
         let (deadline, mut losses) = (core.deadline() + self.think, 0);
         loop {
             let tx = Tx::new(core.clone(), deadline);
-            let error = match self.attempt(&tx, body(tx.clone()), deadline).await {
+            let began = Instant::now();
+            // Reading takes far more memory than the wait that follows, so that is given back at once.
+            let prepared = Box::pin(Self::prepare(self.broker, &tx, &mut body)).await;
+            let error = match self.attempt(&tx, prepared, began, deadline).await {
                 Ok(done) => return Ok(done),
                 Err(error) => error,
             };
@@ -136,11 +142,12 @@ impl<'a> Request<'a> {
     async fn attempt<T>(
         &mut self,
         tx: &Tx,
-        body: impl Future<Output = Result<T, Error>>,
+        prepared: Prepared<T>,
+        began: Instant,
         deadline: Instant,
     ) -> Result<Done<T>, Error> {
-        let (core, began) = (&self.broker.client.core, Instant::now());
-        let (value, offer, signed) = match self.prepare(tx, body).await {
+        let core = &self.broker.client.core;
+        let (value, offer, signed) = match prepared {
             Ok((value, Some((offer, signed)))) => (value, offer, signed),
             unsent => {
                 self.attempts.iter_mut().for_each(|attempts| attempts.push(tx.attempt()));
@@ -177,13 +184,12 @@ impl<'a> Request<'a> {
         Ok(Done { value, position: Some(receipt.position()), receipt: Some(receipt), is_repeat: false })
     }
 
-    async fn prepare<T>(
-        &self,
-        tx: &Tx,
-        body: impl Future<Output = Result<T, Error>>,
-    ) -> Result<(T, Option<(Offer, SignedTransaction)>), Error> {
-        let Broker { client, secret, .. } = self.broker;
-        let (value, offer) = (body.await?, tx.offer().await?);
+    async fn prepare<T, F>(broker: &Broker, tx: &Tx, body: &mut impl FnMut(Tx) -> F) -> Prepared<T>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        let Broker { client, secret, .. } = broker;
+        let (value, offer) = (body(tx.clone()).await?, tx.offer().await?);
         client.core.unforked()?;
         let signed = offer.as_ref().map(|offer| offer.sign(client.genesis().id(), secret)).transpose()?;
         Ok((value, offer.zip(signed)))
