@@ -120,10 +120,8 @@ impl Links {
             }
             shared.spawn(shared.clone().accept(listener.into_async()));
         }
-        if shared.nat.is_behind() {
-            shared.spawn(shared.clone().accept_through_relays());
-            let waiting = shared.clone();
-            shared.spawn(async move { waiting.nat.stay_at_a_relay().await });
+        for relay in &shared.nat.homes {
+            shared.spawn(shared.clone().wait_at(relay.clone()));
         }
         Self { shared, _open: Arc::new(closed.drop_guard()) }
     }
@@ -250,21 +248,25 @@ impl Shared {
         }
     }
 
-    async fn accept_through_relays(self: Arc<Self>) {
-        let mut handshakes = VecDeque::new();
+    async fn wait_at(self: Arc<Self>, relay: String) {
+        let (mut handshakes, mut has_warned) = (VecDeque::new(), false);
         loop {
-            match self.nat.next_caller().await {
-                Ok(Some(caller)) => self.admit(
-                    &mut handshakes,
-                    caller.remote_addr(),
-                    self.clone().answer_through_relay(caller),
-                ),
-                Ok(None) => return,
-                Err(fault) => {
-                    tracing::warn!(%fault, "cannot wait for calls through a relay");
-                    sleep(PAUSE_MAX).await;
+            match self.nat.endpoint_at(&relay).await {
+                Ok(endpoint) => {
+                    tracing::info!(relay, "waiting for calls at a relay");
+                    has_warned = false;
+                    while let Some(caller) = endpoint.accept().await {
+                        let from = caller.remote_addr();
+                        let answer = Nat::answer(endpoint.clone(), caller);
+                        self.admit(&mut handshakes, from, self.clone().answer_through_relay(answer));
+                    }
                 }
+                Err(fault) if !std::mem::replace(&mut has_warned, true) => {
+                    tracing::warn!(relay, %fault, "no one can call this peer through this relay for now")
+                }
+                Err(_) => {}
             }
+            sleep(PAUSE_MAX / 2).await;
         }
     }
 
@@ -297,8 +299,11 @@ impl Shared {
         self.welcome(key, stream, false).await
     }
 
-    async fn answer_through_relay(self: Arc<Self>, caller: iroh::endpoint::Incoming) -> Result<(), Fault> {
-        let (key, stream) = Nat::answer(caller).await?;
+    async fn answer_through_relay(
+        self: Arc<Self>,
+        answer: impl Future<Output = Result<(PeerKey, Stream), Fault>>,
+    ) -> Result<(), Fault> {
+        let (key, stream) = answer.await?;
         self.welcome(key, stream, true).await?;
         // A caller that can be dialled is called back, since TCP is cheaper and outlives any relay.
         let address = self.table.lock().address_of(&key);

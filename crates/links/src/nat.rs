@@ -1,19 +1,23 @@
 //! Links to and from peers that cannot be dialled, over iroh.
 //!
-//! Such a peer's address names its relays, as in `via/acme.example:7400,bolt.example:7400`. It stays connected to
-//! one of them, and a call starts there. The two ends then find a direct path if their NATs allow one. Either
+//! Such a peer's address names its relays, as in `via/acme.example:7400,bolt.example:7400`. It waits at all of them,
+//! and a call starts at whichever is quickest. The two ends then find a direct path if their NATs allow one. Either
 //! way each proves its key to the other, so a relay can drop what it carries but cannot read or change it.
+//!
+//! Each relay has an endpoint to itself. An endpoint sends to its relays from one queue, so a single relay that
+//! was down, or that a liar had made up, would hold up what was meant for all the others.
 //!
 //! No host is ever contacted but those that an address names, and the machine's own name servers.
 
+use std::collections::HashMap;
 use std::io;
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, select_ok};
 use iroh::dns::DnsResolver;
 use iroh::endpoint::{
     Connection, Incoming, NetReportConfig, QuicTransportConfig, RecvStream, SendStream, presets,
@@ -22,12 +26,13 @@ use iroh::{Endpoint, EndpointAddr, EndpointId, RelayConfig, RelayMode, RelayUrl,
 use iroh_relay::RelayQuicConfig;
 use proofs::{Address, FederationId, PeerKey, SecretKey};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::sync::OnceCell;
+use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::connection::Stream;
-use crate::{Fault, relay, tls};
+use crate::links::HANDSHAKE_TIME_MAX;
+use crate::{Fault, relay, tcp, tls};
 
 const PREFIX: &str = "via/";
 pub const RELAYS_MAX: usize = 4;
@@ -35,11 +40,14 @@ pub const RELAYS_MAX: usize = 4;
 const PROTOCOL: &[u8] = b"harborline";
 /// No one refuses a call to a peer that is down, so only this ends it.
 const CALL_TIME_MAX: Duration = Duration::from_secs(5);
-/// A link whose relay has died is noticed only by its silence, and the log may be waiting for it.
+/// A link whose relay has vanished is noticed only by its silence, and the log may be waiting for it.
 const SILENCE_MAX: Duration = Duration::from_secs(4);
 /// Bulk that has been taken for sending can no longer be overtaken. This allows 10 MB/s at 50 ms.
 const WINDOW_BYTES: u32 = 512 << 10;
-const HOMELESS_PAUSE: Duration = Duration::from_secs(1);
+/// A relay that has hung up gets this long to take us back, before its links are made again elsewhere.
+const ABSENCE_MAX: Duration = Duration::from_millis(500);
+/// An endpoint outlasts its last link by up to this, since a second try often follows.
+const LINGER: Duration = Duration::from_secs(30);
 
 /// The relays that `address` names, each as `host:port`, or none if it can be dialled.
 pub fn relays_of(address: &str) -> Vec<&str> {
@@ -76,38 +84,52 @@ pub(crate) fn own_name_servers() -> DnsResolver {
 pub(crate) struct Nat {
     secret: SecretKey,
     federation: FederationId,
-    /// Those that this key's own address names.
-    relays: Vec<RelayConfig>,
-    endpoint: OnceCell<Endpoint>,
+    /// The relays that this key's own address names.
+    pub homes: Vec<String>,
+    /// By relay. Each is kept open by whatever waits at it, calls from it or is linked through it.
+    endpoints: Arc<Mutex<HashMap<String, Weak<Endpoint>>>>,
     closed: CancellationToken,
 }
 
 impl Nat {
     pub fn new(config: &crate::Config, closed: CancellationToken) -> Self {
-        let relays = relays_of(config.address.as_deref().unwrap_or_default());
-        let home = |relay| {
-            let url = url_of(relay, &config.federation).ok()?;
-            let claim = relay::claim(&config.secret, &url);
-            Some(RelayConfig::new(url, port_of(relay).map(RelayQuicConfig::new)).with_auth_token(claim))
-        };
+        let homes = relays_of(config.address.as_deref().unwrap_or_default());
         Self {
             secret: config.secret.clone(),
             federation: config.federation,
-            relays: relays.into_iter().filter_map(home).collect(),
-            endpoint: OnceCell::new(),
+            homes: homes.into_iter().map(str::to_owned).collect(),
+            endpoints: Arc::default(),
             closed,
         }
     }
 
-    pub fn is_behind(&self) -> bool {
-        !self.relays.is_empty()
+    /// It closes once its relay is lost. The library would wait up to 16 s between tries, and keep the links waiting too.
+    pub async fn endpoint_at(&self, relay: &str) -> Result<Arc<Endpoint>, Fault> {
+        let url = url_of(relay, &self.federation)?;
+        if !self.endpoints.lock().await.contains_key(relay) {
+            tcp::connect(relay, None).await?;
+        }
+        let mut endpoints = self.endpoints.lock().await;
+        if let Some(endpoint) = endpoints.get(relay).and_then(Weak::upgrade) {
+            return Ok(endpoint);
+        }
+        let endpoint = Arc::new(self.bind(relay, url).await?);
+        endpoints.insert(relay.into(), Arc::downgrade(&endpoint));
+        let (open, relay) = (endpoint.clone(), relay.to_owned());
+        let (endpoints, closed) = (self.endpoints.clone(), self.closed.clone());
+        tokio::spawn(async move {
+            tokio::select! {
+                () = closed.cancelled() => {}
+                () = until_lost(&open) => {}
+                () = until_unused(&open) => {}
+            }
+            endpoints.lock().await.remove(&relay);
+            open.close().await;
+        });
+        Ok(endpoint)
     }
 
-    async fn endpoint(&self) -> Result<&Endpoint, Fault> {
-        self.endpoint.get_or_try_init(|| self.bind().boxed()).await
-    }
-
-    async fn bind(&self) -> Result<Endpoint, Fault> {
+    async fn bind(&self, relay: &str, url: RelayUrl) -> Result<Endpoint, Fault> {
         let limits = QuicTransportConfig::builder()
             .max_concurrent_bidi_streams(1u8.into())
             .max_concurrent_uni_streams(0u8.into())
@@ -118,66 +140,67 @@ impl Nat {
             .keep_alive_interval(SILENCE_MAX / 4);
         let mut probes = NetReportConfig::default();
         probes.captive_portal_check = false;
+        let claim = relay::claim(&self.secret, &url);
+        // A client is not told its outside address. A direct path that dies takes seconds to miss, and it would wait.
+        let mirror = port_of(relay).filter(|_| !self.homes.is_empty()).map(RelayQuicConfig::new);
+        let only = RelayConfig::new(url, mirror).with_auth_token(claim);
+        let is_home = self.homes.iter().any(|home| home == relay);
         let endpoint = Endpoint::builder(presets::Minimal)
             .crypto_provider(tls::provider())
             .secret_key(iroh::SecretKey::from_bytes(&self.secret.seed()))
-            .alpns(if self.is_behind() { vec![PROTOCOL.into()] } else { Vec::new() })
-            .relay_mode(RelayMode::Custom(self.relays.iter().cloned().collect()))
+            .alpns(if is_home { vec![PROTOCOL.into()] } else { Vec::new() })
+            .relay_mode(RelayMode::Custom([only].into_iter().collect()))
             .ca_tls_config(tls::any_relay())
             .dns_resolver(own_name_servers())
             .net_report_config(probes)
             .transport_config(limits.build());
-        let endpoint = endpoint.bind().await.map_err(|why| Fault::Broken(format!("{why:#}")))?;
-        let (open, closed) = (endpoint.clone(), self.closed.clone());
-        tokio::spawn(async move {
-            closed.cancelled().await;
-            open.close().await;
-        });
-        Ok(endpoint)
+        endpoint.bind().await.map_err(|why| Fault::Broken(format!("{why:#}")))
     }
 
-    /// Tries all of `relays` at once.
+    /// Tries all of `relays` at once. The other end takes only the call that is spoken on.
     pub async fn call(&self, key: PeerKey, relays: &[&str]) -> Result<Stream, Fault> {
-        let path = |relay: &&str| url_of(relay, &self.federation).map(TransportAddr::Relay);
-        let paths = relays.iter().map(path).collect::<Result<Vec<_>, Fault>>()?;
         let id = EndpointId::from_bytes(&key.0).map_err(|_| Fault::WrongKey)?;
-        let call = self.endpoint().await?.connect(EndpointAddr::from_parts(id, paths), PROTOCOL);
-        let Ok(Ok(connection)) = timeout(CALL_TIME_MAX, call).await else {
-            return Err(Fault::NotAtRelay(relays.join(" or ")));
-        };
-        Ok(Quic::stream(connection.open_bi().await.map_err(io::Error::from)?, connection))
+        let calls = relays.iter().map(|relay| self.call_at(relay, id).boxed());
+        match timeout(CALL_TIME_MAX, select_ok(calls)).await {
+            Ok(Ok((stream, _))) => Ok(stream),
+            _ => Err(Fault::NotAtRelay(relays.join(" or "))),
+        }
     }
 
-    /// `None` once it has closed.
-    pub async fn next_caller(&self) -> Result<Option<Incoming>, Fault> {
-        Ok(self.endpoint().await?.accept().await)
+    async fn call_at(&self, relay: &str, id: EndpointId) -> Result<Stream, Fault> {
+        let (endpoint, path) = (self.endpoint_at(relay).await?, url_of(relay, &self.federation)?);
+        let call = endpoint.connect(EndpointAddr::from_parts(id, [TransportAddr::Relay(path)]), PROTOCOL);
+        let connection = call.await.map_err(|why| Fault::Broken(format!("{why:#}")))?;
+        Ok(Quic::stream(connection.open_bi().await.map_err(io::Error::from)?, connection, endpoint))
     }
 
-    pub async fn answer(caller: Incoming) -> Result<(PeerKey, Stream), Fault> {
+    pub async fn answer(endpoint: Arc<Endpoint>, caller: Incoming) -> Result<(PeerKey, Stream), Fault> {
         let connection = caller.await.map_err(|why| Fault::Broken(format!("{why:#}")))?;
         let (key, halves) = (PeerKey(*connection.remote_id().as_bytes()), connection.accept_bi().await);
-        Ok((key, Quic::stream(halves.map_err(io::Error::from)?, connection)))
+        Ok((key, Quic::stream(halves.map_err(io::Error::from)?, connection, endpoint)))
     }
+}
 
-    /// Left to itself, the library looks for a relay that works only every 20 s or more.
-    pub async fn stay_at_a_relay(&self) {
-        let mut told = None;
-        loop {
-            sleep(HOMELESS_PAUSE).await;
-            let Some(endpoint) = self.endpoint.get() else { continue };
-            let homes = endpoint.home_relay_status().get();
-            let home =
-                homes.iter().find(|home| home.is_connected()).map(|home| home.url().authority().to_owned());
-            if told.replace(home.clone()).as_ref() != Some(&home) {
-                match &home {
-                    Some(relay) => tracing::info!(relay, "waiting for calls at a relay"),
-                    None => tracing::warn!("no relay answers, so no one can call this peer for now"),
-                }
-            }
-            if home.is_none() {
-                let first = &self.relays[0];
-                endpoint.insert_relay(first.url.clone(), Arc::new(first.clone())).await;
-            }
+async fn until_lost(endpoint: &Endpoint) {
+    let mut status = endpoint.home_relay_status();
+    let mut until_connected = async |wanted: bool| {
+        while status.get().iter().any(|relay| relay.is_connected()) != wanted {
+            status.updated().await.ok()?;
+        }
+        Some(())
+    };
+    let mut patience = HANDSHAKE_TIME_MAX;
+    while let Ok(Some(())) = timeout(patience, until_connected(true)).await {
+        until_connected(false).await;
+        patience = ABSENCE_MAX;
+    }
+}
+
+async fn until_unused(endpoint: &Arc<Endpoint>) {
+    loop {
+        sleep(LINGER).await;
+        if Arc::strong_count(endpoint) == 1 {
+            return;
         }
     }
 }
@@ -188,11 +211,16 @@ struct Quic {
     send: SendStream,
     receive: RecvStream,
     delivered: Option<BoxFuture<'static, ()>>,
+    _endpoint: Arc<Endpoint>,
 }
 
 impl Quic {
-    fn stream((send, receive): (SendStream, RecvStream), connection: Connection) -> Stream {
-        Box::new(Self { connection, send, receive, delivered: None })
+    fn stream(
+        (send, receive): (SendStream, RecvStream),
+        connection: Connection,
+        endpoint: Arc<Endpoint>,
+    ) -> Stream {
+        Box::new(Self { connection, send, receive, delivered: None, _endpoint: endpoint })
     }
 }
 

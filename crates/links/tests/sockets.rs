@@ -385,6 +385,26 @@ async fn a_peer_goes_on_to_another_relay_when_its_own_is_down() {
 }
 
 #[tokio::test]
+async fn what_waits_for_a_dead_relay_holds_up_no_link_through_another() {
+    let (doomed, sound) = (End::start(relaying(1)), End::start(relaying(2)));
+    let (lost, mut kept) = (End::start(behind(&[&doomed], 3)), End::start(behind(&[&sound], 4)));
+    let mut caller = End::start(config(5)).knowing(&lost).knowing(&kept);
+    caller.reach(&lost).await;
+    doomed.links.close();
+    lost.links.close();
+    // Each call sends a few packets, and on one machine an open link would soon have no need of its relay.
+    for seed in 10..110 {
+        let key = SecretKey::from_seed([seed; 32]).peer_key();
+        caller.links.learn(Contact { key, ..lost.contact() });
+        caller.links.dial(&key);
+    }
+    while caller.down().await.0 == lost.key {}
+    caller.reach(&kept).await;
+    caller.send(&kept, "through");
+    assert_eq!(kept.hear(caller.key).await, "through");
+}
+
+#[tokio::test]
 async fn a_relay_serves_only_its_own_federation_under_its_own_name() {
     let (relay, plain) = (End::start(relaying(1)), End::start(listening(2)));
     let (address, own) = (relay.address.as_ref().unwrap(), FederationId(Hash::ZERO));
