@@ -1,6 +1,7 @@
 //! The handle that programs hold, and the state that all of its callers share.
 
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -58,6 +59,8 @@ pub struct Core {
     pub checking: tokio::sync::Mutex<()>,
     /// When every peer was last asked for its newest header.
     pub canvassed: tokio::sync::Mutex<Option<Instant>>,
+    /// How far ahead of our clock the tip was dated when it came, in milliseconds.
+    pub lead_ms: AtomicU64,
     pub fork: OnceLock<Error>,
     pub stored: Option<Stored>,
     pub remotes: Remotes,
@@ -121,6 +124,7 @@ impl Client {
             tip_doubted: Notify::new(),
             checking: Default::default(),
             canvassed: Default::default(),
+            lead_ms: AtomicU64::new(0),
             fork: OnceLock::new(),
             stored,
             remotes: Remotes::new(Hash(random.random())),
@@ -162,8 +166,9 @@ impl Client {
 }
 
 impl Core {
+    /// A liar can date blocks seconds ahead, which must not make them look fresh for that much longer.
     pub fn age(&self, header: &Header) -> Duration {
-        self.transport.time().since(header.time)
+        (self.transport.time() + Duration::from_millis(self.lead_ms.load(Relaxed))).since(header.time)
     }
 
     pub fn deadline(&self) -> Instant {

@@ -3,6 +3,7 @@
 //! Whatever a claim needs is asked of the peer that made it. So a liar can hold up only its own answers.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -273,7 +274,11 @@ impl Core {
         header: &CertifiedHeader,
         proof: Option<(Height, ConsistencyProof)>,
     ) -> Result<bool, Trouble> {
+        let is_newest = header.height > self.height();
         let tie = self.trust.write().adopt(header, proof.as_ref());
+        if is_newest && tie == Tie::Holds {
+            self.lead_ms.store(header.time.since(self.transport.time()).as_millis() as u64, Relaxed);
+        }
         match tie {
             Tie::Holds => self.tip_moved.notify_waiters(),
             Tie::Unproved => {}

@@ -29,6 +29,8 @@ type Post = (Instant, PeerKey, Message);
 #[derive(Clone)]
 pub struct Federation {
     pub genesis: Arc<Genesis>,
+    /// How fast the peers' clocks are. A client's is right.
+    pub fast_by: Arc<Mutex<Duration>>,
     born: Instant,
     mailboxes: Arc<Mutex<BTreeMap<PeerKey, mpsc::UnboundedSender<Post>>>>,
 }
@@ -105,7 +107,8 @@ impl Federation {
 
     pub async fn with_epochs_of(blocks: u64) -> Self {
         let genesis = Arc::new(genesis(blocks));
-        let federation = Self { genesis, born: Instant::now(), mailboxes: Arc::default() };
+        let federation =
+            Self { genesis, fast_by: Arc::default(), born: Instant::now(), mailboxes: Arc::default() };
         for number in 0..PEERS {
             tokio::spawn(federation.clone().run_peer(number, federation.mailbox(peer_key(number)).1));
         }
@@ -121,7 +124,11 @@ impl Federation {
     }
 
     fn now(&self) -> Now {
-        Now { tick: Tick(self.born.elapsed()), wall: Time(1_000_000) + self.born.elapsed() }
+        Now { tick: Tick(self.born.elapsed()), wall: self.time() + *self.fast_by.lock() }
+    }
+
+    pub fn time(&self) -> Time {
+        Time(1_000_000) + self.born.elapsed()
     }
 
     fn mailbox(&self, key: PeerKey) -> (mpsc::UnboundedSender<Post>, mpsc::UnboundedReceiver<Post>) {
@@ -263,7 +270,7 @@ impl Transport for Wire {
     }
 
     fn time(&self) -> Time {
-        self.federation.lock().now().wall
+        self.federation.lock().time()
     }
 }
 

@@ -98,6 +98,40 @@ async fn an_old_free_is_not_believed_by_a_client_that_has_been_asleep() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_old_free_is_not_believed_for_being_dated_ahead() {
+    let federation = Federation::start().await;
+    *federation.fast_by.lock() = Duration::from_secs(9);
+    let (writer, _) = federation.broker(0);
+    for honest in 0..PEERS {
+        let ((client, wire), slot) = (federation.client(), format!("dock/a/{honest}"));
+        put(&writer, "dock/b/tick", "tock").await;
+        replay_a_read(&client, &wire, &slot).await(Some(honest));
+        put(&writer, &slot, "L1").await;
+        sleep(Duration::from_secs(3)).await;
+        assert_eq!(get(&client, &slot).await.unwrap(), "L1");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_log_goes_on_when_fast_clocks_are_put_right_and_they_gain_on_it_even_when_it_is_busy() {
+    let federation = Federation::start().await;
+    let (broker, _) = federation.broker(0);
+    let lead = async || {
+        futures::future::join_all((0..20).map(async |turn| {
+            sleep(Duration::from_millis(100 * turn)).await;
+            put(&broker, &format!("@b0/a/{turn}"), "L1").await
+        }))
+        .await;
+        broker.client().tip().time.since(federation.time())
+    };
+    *federation.fast_by.lock() = Duration::from_secs(3600);
+    assert!(lead().await > Duration::from_secs(3590));
+    *federation.fast_by.lock() = Duration::ZERO;
+    let (first, second) = (lead().await, lead().await);
+    assert!(second < first, "{first:?}, {second:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_changed_value_is_a_lie_and_its_sender_is_not_asked_again() {
     let federation = Federation::start().await;
     let height = put(&federation.broker(0).0, "dock/a/0800", "load L1").await;

@@ -15,7 +15,7 @@ use super::Held;
 use super::collector::{Collector, Counted};
 use super::leader::Desk;
 use super::pace::{BLOCK_GAP, CUT_TO_PROPOSAL_MAX};
-use super::proposal::{Content, Decided, Proposal, Proposed, Stage};
+use super::proposal::{Content, Date, Decided, Proposal, Proposed, Stage};
 use super::route::{self, COLLECTORS};
 use super::turn::Turn;
 use crate::agreement::Agreement;
@@ -285,7 +285,7 @@ impl Duty {
                 .proposals
                 .get(&left)
                 .map_or(held.pace.silent.contains(&self.turn.holder.leader), |proposed| {
-                    proposed.stage == Stage::Invalid || !proposed.is_timely
+                    proposed.stage == Stage::Invalid || proposed.date == Date::Wrong
                 });
             if !is_explained {
                 held.pace.skipped();
@@ -377,7 +377,9 @@ impl Duty {
         let round = self.turn.round();
         let proposed = self.proposals.get(&round);
         let skip_at = self.turn.skip_at(proposed, &held.pace);
-        if let Some(Proposed { proposal, stage: Stage::Valid(block), is_timely: true, .. }) = proposed {
+        if let Some(Proposed { proposal, stage: Stage::Valid(block), date, .. }) = proposed
+            && (*date == Date::Timely || *date == Date::Ahead && cx.is_time(self.turn.late_vote_at()))
+        {
             let motion = self.agreement.notarize(round, proposal.parent, *block);
             self.cast(cx, held, round, motion);
         }

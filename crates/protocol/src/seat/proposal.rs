@@ -55,6 +55,16 @@ pub enum Stage {
     Invalid,
 }
 
+/// How a block's time compares with our clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Date {
+    Timely,
+    /// Too far ahead, but perhaps as early as its parent allows. Clocks that were fast have since been put right,
+    /// and to refuse it would stop the log until that time came. It gets a late vote, so that our clock gains on it.
+    Ahead,
+    Wrong,
+}
+
 /// The first proposal that a round's leader sent us.
 pub struct Proposed {
     pub proposal: Arc<Proposal>,
@@ -63,7 +73,7 @@ pub struct Proposed {
     pub decided_at: Tick,
     pub stage: Stage,
     /// A block with a wrong time is still decided, since others may notarize it, but gets no vote of ours.
-    pub is_timely: bool,
+    pub date: Date,
     pub committee: Committee,
     seats: Seats,
 }
@@ -85,9 +95,12 @@ impl Proposed {
             }
             _ => Stage::Invalid,
         };
-        let skew = |content: &Content| content.time.since(cx.now.wall).max(cx.now.wall.since(content.time));
-        let is_timely = proposal.content.as_ref().is_none_or(|content| skew(content) <= CLOCK_SKEW_MAX);
-        Self { proposal, heard_at: cx.now.tick, decided_at: cx.now.tick, stage, is_timely, committee, seats }
+        let date = match proposal.content.as_ref().map(|content| content.time) {
+            Some(time) if time.since(cx.now.wall) > CLOCK_SKEW_MAX => Date::Ahead,
+            Some(time) if cx.now.wall.since(time) > CLOCK_SKEW_MAX => Date::Wrong,
+            _ => Date::Timely,
+        };
+        Self { proposal, heard_at: cx.now.tick, decided_at: cx.now.tick, stage, date, committee, seats }
     }
 
     /// Starts deciding the block once its parent's state and all of its batches are here, as of `round`.
@@ -113,6 +126,9 @@ impl Proposed {
         };
         let Some(parent) = blocks.state(self.proposal.parent.1).cloned() else { return };
 
+        if self.date == Date::Ahead && content.time != parent.header().time + BLOCK_GAP {
+            self.date = Date::Wrong;
+        }
         let is_valid = content.time >= parent.header().time + BLOCK_GAP
             && cx.federation().settings.epoch_of(parent.id.height.next()) == pool.epoch()
             && content.batches.iter().collect::<BTreeSet<_>>().len() == batches.len()

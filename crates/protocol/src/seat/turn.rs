@@ -10,7 +10,7 @@ use proofs::pool::{MemberId, Pool};
 use super::batch::CheckedBatch;
 use super::holding::Holder;
 use super::pace::{BLOCK_GAP, IDLE_WAIT, Pace};
-use super::proposal::{Proposal, Proposed, Stage};
+use super::proposal::{Date, Proposal, Proposed, Stage};
 use super::stock::Stock;
 use crate::agreement::Notarized;
 use crate::ledger::State;
@@ -122,13 +122,21 @@ impl Turn {
         }
     }
 
+    /// When a block that is dated ahead gets our vote. It adds one gap to the log's time, and takes longer than that.
+    pub fn late_vote_at(&self) -> Tick {
+        self.entered_at + BLOCK_GAP * 3 / 2
+    }
+
     /// When to vote to skip, as things stand.
     pub fn skip_at(&mut self, proposed: Option<&Proposed>, pace: &Pace) -> Tick {
         let patience = pace.patience();
         match (proposed, self.holder.told_at) {
             (Some(proposed), _) => match proposed.stage {
                 Stage::Invalid => proposed.heard_at,
-                _ if !proposed.is_timely => proposed.heard_at,
+                _ if proposed.date == Date::Wrong => proposed.heard_at,
+                Stage::Valid(_) if proposed.date == Date::Ahead => {
+                    proposed.decided_at.max(self.late_vote_at()) + patience
+                }
                 Stage::Deciding => proposed.heard_at + 6 * patience,
                 Stage::Waiting { .. } | Stage::Valid(_) => proposed.decided_at + patience,
             },
