@@ -1,10 +1,11 @@
 //! What waits for a thread: bounded, most pressing first, and fair among senders.
 //!
 //! Each rank has its own room, so no flood of one kind can push out another. A sender may hold only as much of
-//! that room as is still free, and senders are served in turn, so a flood mostly delays whoever sends it.
+//! that room as is still free, and senders are served in turn, so a flood mostly delays whoever sends it. One that
+//! has been costly can be made to let the others go first.
 
 use std::collections::{HashMap, VecDeque};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 use proofs::PeerKey;
@@ -21,10 +22,15 @@ pub enum Rank {
 const RANKS: usize = 4;
 /// Clients get about half a second of a busy peer's work. Beyond that, refusing them is kinder than queueing.
 const BYTES_MAX: [usize; RANKS] = [usize::MAX, 16 << 20, 128 << 20, 16 << 20];
+/// A sender may hold this much however full its rank is, for as many senders as a peer takes.
+const BYTES_ASSURED: usize = 8 << 10;
+const SENDERS_MAX: usize = 4096;
 /// What it costs to hold a message besides its bytes.
 const OVERHEAD_BYTES: usize = 512;
 /// A rank that has been passed over this often is served next, so that a liar's votes cannot starve the rest.
 const PASSES_MAX: usize = 64;
+/// Likewise for a sender that is giving way. One dear answer takes about as long as this many cheap ones.
+const OVERTAKINGS_MAX: usize = 1024;
 /// Stands for this peer's own threads.
 const NO_SENDER: PeerKey = PeerKey([0; 32]);
 
@@ -49,6 +55,11 @@ struct State<T> {
 struct Line<T> {
     senders: HashMap<PeerKey, (VecDeque<(T, usize)>, usize)>,
     turns: VecDeque<PeerKey>,
+    /// Until when each sender must give way, and those whose turn has come while it had to.
+    giving_way: HashMap<PeerKey, Instant>,
+    last_turns: VecDeque<PeerKey>,
+    /// How often those have been passed over.
+    overtakings: usize,
     bytes: usize,
     len: usize,
     passes: usize,
@@ -66,8 +77,23 @@ impl<T> Line<T> {
         self.len += 1;
     }
 
+    fn next_sender(&mut self) -> Option<PeerKey> {
+        while self.overtakings < OVERTAKINGS_MAX
+            && let Some(from) = self.turns.pop_front()
+        {
+            if self.giving_way.get(&from).is_some_and(|until| Instant::now() < *until) {
+                self.last_turns.push_back(from);
+            } else {
+                self.overtakings += usize::from(!self.last_turns.is_empty());
+                return Some(from);
+            }
+        }
+        self.overtakings = 0;
+        self.last_turns.pop_front()
+    }
+
     fn pop(&mut self) -> Option<T> {
-        let from = self.turns.pop_front()?;
+        let from = self.next_sender()?;
         let (items, held) = self.senders.get_mut(&from)?;
         let (item, bytes) = items.pop_front()?;
         *held -= bytes;
@@ -83,7 +109,8 @@ impl<T> Line<T> {
 
 impl<T> Default for Line<T> {
     fn default() -> Self {
-        Self { senders: HashMap::new(), turns: VecDeque::new(), bytes: 0, len: 0, passes: 0 }
+        let (senders, turns, giving_way, last_turns) = Default::default();
+        Self { senders, turns, giving_way, last_turns, overtakings: 0, bytes: 0, len: 0, passes: 0 }
     }
 }
 
@@ -101,13 +128,34 @@ impl<T> Inbox<T> {
         let State { ranks, is_closed } = &mut *state;
         let line = &mut ranks[rank as usize];
         let held = line.senders.get(&from).map_or(0, |(_, held)| *held);
-        if *is_closed || held + line.bytes >= BYTES_MAX[rank as usize] {
+        let (bytes, bytes_max) = (bytes + OVERHEAD_BYTES, BYTES_MAX[rank as usize]);
+        let is_assured = held + bytes <= BYTES_ASSURED
+            && line.bytes.saturating_sub(bytes_max) < SENDERS_MAX * BYTES_ASSURED;
+        if *is_closed || !is_assured && held + line.bytes >= bytes_max {
             return Err(item);
         }
-        line.push(from, item, bytes + OVERHEAD_BYTES);
+        line.push(from, item, bytes);
         drop(state);
         self.wake(rank);
         Ok(())
+    }
+
+    /// Has a client give way to the others for this long.
+    pub fn hold_back(&self, client: PeerKey, time: Duration) {
+        let (giving_way, now) =
+            (&mut self.state.lock().ranks[Rank::Clients as usize].giving_way, Instant::now());
+        if giving_way.len() == giving_way.capacity() {
+            giving_way.retain(|_, until| now < *until);
+        }
+        giving_way.insert(client, now + time);
+    }
+
+    pub fn held_back_until(&self, client: &PeerKey) -> Option<Instant> {
+        self.state.lock().ranks[Rank::Clients as usize]
+            .giving_way
+            .get(client)
+            .copied()
+            .filter(|until| Instant::now() < *until)
     }
 
     /// Queues an answer to something that was asked for, of which there can be no more than was asked.
@@ -201,6 +249,25 @@ mod tests {
         inbox.offer(Rank::Clients, OTHER, "read", 0).unwrap();
         let served = Vec::from_iter(inbox.waiting(Rank::Clients));
         assert_eq!((served[1], served[PASSES_MAX]), ("vote", "read"));
+    }
+
+    #[test]
+    fn many_flooders_with_large_messages_leave_room_for_a_small_one() {
+        let inbox = Inbox::default();
+        (3..99).for_each(|key| _ = inbox.offer(Rank::Clients, PeerKey([key; 32]), (), 1 << 20));
+        assert!(inbox.offer(Rank::Clients, OTHER, (), 1 << 20).is_err());
+        assert!(inbox.offer(Rank::Clients, OTHER, (), 100).is_ok());
+    }
+
+    #[test]
+    fn a_client_that_is_held_back_goes_last_but_does_not_starve() {
+        let inbox = Inbox::default();
+        inbox.hold_back(FLOODER, Duration::from_secs(3600));
+        for (from, count) in [(FLOODER, 2), (OTHER, OVERTAKINGS_MAX + 1)] {
+            (0..count).for_each(|_| inbox.offer(Rank::Clients, from, from, 0).unwrap());
+        }
+        let served = Vec::from_iter(inbox.waiting(Rank::Clients));
+        assert_eq!(served[OVERTAKINGS_MAX - 1..], [OTHER, FLOODER, OTHER, FLOODER]);
     }
 
     #[test]

@@ -2,12 +2,13 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
 use links::{Event, Fault, Lane, Links};
 use proofs::codec::{self, List};
 use proofs::{Federation, FederationId, PeerKey};
-use protocol::message::{Answer, Cannot, Message, SeatMessage, TurnedBack};
+use protocol::message::{Answer, Cannot, Message, Question, SeatMessage, TurnedBack};
 use protocol::{keeper, node};
 
 use crate::inbox::{Inbox, Rank};
@@ -15,6 +16,9 @@ use crate::metrics::Metrics;
 
 /// Decoding more than this would hold up the other links on the same thread.
 const QUICK_DECODE_BYTES_MAX: usize = 512 << 10;
+/// Whoever has a keeper make a longer answer gives way to other clients, for a microsecond a byte.
+const CHEAP_ANSWER_BYTES_MAX: usize = 64 << 10;
+pub const HOLD_BACK: Duration = Duration::from_secs(1);
 const RETRY_AFTER_MS: u32 = 500;
 
 pub struct Post {
@@ -55,6 +59,10 @@ impl Post {
         let Some(post) = post else { return };
         match event {
             Event::Heard { from, messages } => {
+                // Its link is not read meanwhile, so what it goes on sending is not even decrypted.
+                if let Some(until) = post.node.held_back_until(&from).filter(|_| !post.links.knows(&from)) {
+                    tokio::time::sleep_until(until.into()).await;
+                }
                 let is_quick = messages.iter().all(|message| message.len() <= QUICK_DECODE_BYTES_MAX);
                 if is_quick {
                     post.hear(from, &messages);
@@ -96,6 +104,11 @@ impl Post {
     fn deliver(&self, rank: Rank, from: PeerKey, message: Message, bytes: usize) {
         let refused = match keeper::Lane::of(&message, self.federation.settings.shards, self.keepers.len()) {
             Some(lane) => {
+                if let Message::Ask { question: Question::Keeper(keeper::Question::Chunk { .. }), .. } =
+                    message
+                {
+                    self.keepers[lane].hold_back(from, HOLD_BACK);
+                }
                 match self.keepers[lane].offer(rank, from, keeper::Input::Heard(from, message), bytes) {
                     Err(keeper::Input::Heard(_, message)) => message,
                     _ => return,
@@ -119,6 +132,12 @@ impl Post {
         if others.peek().is_some() {
             let lane = if message.is_bulk() { Lane::Bulk } else { Lane::Urgent };
             let bytes = Bytes::from(codec::encode(&message));
+            if let (Message::Answer { answer: Answer::Keeper(_), .. }, [client]) = (&message, to)
+                && bytes.len() > CHEAP_ANSWER_BYTES_MAX
+            {
+                let time = Duration::from_micros(bytes.len() as u64);
+                self.keepers.iter().for_each(|keeper| keeper.hold_back(*client, time));
+            }
             let count = others.map(|peer| self.links.send(peer, lane, bytes.clone())).count();
             if matches!(message, Message::Seat(SeatMessage::Vote { .. } | SeatMessage::Certificates(_))) {
                 self.metrics.vote_messages_sent.add(count);
@@ -173,7 +192,7 @@ mod tests {
     use links::{Config, Listener};
     use proofs::genesis::Settings;
     use proofs::{Contact, Hash, Height, SecretKey};
-    use protocol::message::{AskId, Question};
+    use protocol::message::AskId;
 
     use super::*;
 

@@ -23,7 +23,7 @@ use store::Store;
 use crate::data::Data;
 use crate::inbox::{Inbox, Rank, Taken};
 use crate::metrics::Metrics;
-use crate::post::Post;
+use crate::post::{HOLD_BACK, Post};
 use crate::{CannotStart, Config};
 
 /// How far the disk or a keeper may fall behind before the node waits for it.
@@ -236,6 +236,7 @@ impl Roles {
             Effect::Send(to, message) => self.post.send(&to, message),
             Effect::Learn(contact) => self.post.links.learn(contact),
             Effect::Dial(peer) => self.post.links.dial(&peer),
+            Effect::HoldBack(caller) => self.post.node.hold_back(caller, HOLD_BACK),
             Effect::Disk(write) => self.writes.put_below(BACKLOG_MAX, Rank::Own, write),
             Effect::Work(job) if job.is_for_archive() => self.archive_jobs.put(Rank::Bulk, job),
             Effect::Work(job) => {

@@ -3,7 +3,7 @@
 //! Headers come from this peer's own seat or from the seat that feeds it. When they stop, it asks around. One
 //! that is far behind leaps instead, and has no headers from before it landed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,6 +21,8 @@ use crate::time::{Tick, ms};
 const QUIET_MAX: Duration = ms(1800);
 const ASK_AGAIN: Duration = ms(400);
 const ASKED_MAX: usize = 8;
+/// Anyone can say that it is ahead, so those in no pool that we know share this pace, and half of those places.
+const STRANGER_GAP: Duration = ms(100);
 pub const NEXT_ASK: AskId = AskId(2);
 /// How far below the shelf's tip a readable header is looked for.
 const DAMAGED_MAX: usize = 4096;
@@ -86,6 +88,9 @@ pub struct Chain {
     /// The header that the last leap started from. It may open our epoch, and not be on disk yet.
     anchor: Option<CertifiedHeader>,
     extended_at: Option<Tick>,
+    ask_stranger_at: Tick,
+    /// Members that have sent a false header since the last pool was drawn. Each costs a pairing to find out.
+    forgers: BTreeSet<PeerKey>,
 }
 
 impl Chain {
@@ -106,6 +111,8 @@ impl Chain {
             contacts: Vec::new(),
             anchor: None,
             extended_at: None,
+            ask_stranger_at: now,
+            forgers: BTreeSet::new(),
             stored,
         };
         let pools = [tip.epoch, tip.epoch.next()].map(|epoch| chain.stored.pool(epoch));
@@ -211,16 +218,18 @@ impl Chain {
     fn note(&mut self, pool: Arc<Pool>, out: &mut Effects) {
         pool.members().for_each(|(_, member)| out.push(Effect::Learn(member.contact.clone())));
         self.pools.insert(pool.epoch(), pool);
+        self.forgers.clear();
     }
 
     /// A header that `from` sent unasked.
     pub fn hear_header(&mut self, now: Tick, from: PeerKey, sealed: SealedHeader, out: &mut Effects) {
         let (height, next) = (sealed.leaf.header.height, self.tip().height.next());
         match self.pool(self.epoch()) {
-            _ if height < next => {}
-            Some(pool) if height == next && self.is_member(&from) => {
-                sealed.verify(pool).into_iter().for_each(|header| self.extend(now, header, out));
-            }
+            _ if height < next || self.forgers.contains(&from) => {}
+            Some(pool) if height == next && self.is_member(&from) => match sealed.verify(pool) {
+                Ok(header) => self.extend(now, header, out),
+                Err(_) => _ = self.forgers.insert(from),
+            },
             _ => self.catch_up(now, from, out),
         }
     }
@@ -230,9 +239,16 @@ impl Chain {
         self.asked.retain(|_, at| now.since(*at) < 10 * ASK_AGAIN);
         let is_fresh = |at: &Tick| now.since(*at) < ASK_AGAIN;
         let is_crowded = self.asked.values().filter(|at| is_fresh(at)).count() >= ASKED_MAX;
-        if !is_crowded && !self.is_verifying && !self.asked.get(&peer).is_some_and(is_fresh) {
-            self.ask(now, peer, out);
+        if is_crowded || self.is_verifying || self.asked.get(&peer).is_some_and(is_fresh) {
+            return;
         }
+        if !self.is_member(&peer) && !self.contacts.contains(&peer) {
+            if now < self.ask_stranger_at {
+                return;
+            }
+            self.ask_stranger_at = now + STRANGER_GAP;
+        }
+        self.ask(now, peer, out);
     }
 
     fn ask(&mut self, now: Tick, peer: PeerKey, out: &mut Effects) {

@@ -17,6 +17,8 @@ pub enum Effect {
     Learn(Contact),
     /// Opens a link now, because it will soon be needed.
     Dial(PeerKey),
+    /// This caller has sent more than can be checked. For a moment, others go first.
+    HoldBack(PeerKey),
     Disk(Disk),
     /// Runs the job, on any thread, and hands its result back as [`node::Input::Done`].
     Work(Job),

@@ -8,6 +8,7 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -16,7 +17,7 @@ use ureq::http::{Request, Response};
 use ureq::{Agent, Body};
 
 /// Nothing takes this long, even on a busy machine, unless it is broken.
-const PATIENCE: Duration = Duration::from_secs(120);
+pub const PATIENCE: Duration = Duration::from_secs(120);
 
 pub const SLOT: &str = "dock/ORD-17/2027-01-04/0800";
 pub const DAY: &str = "dock/ORD-17/2027-01-04/";
@@ -43,7 +44,7 @@ pub struct Peer {
 /// A process that is stopped when this is dropped.
 pub struct Running {
     child: Child,
-    lines: mpsc::Receiver<String>,
+    lines: Mutex<mpsc::Receiver<String>>,
 }
 
 #[derive(Debug)]
@@ -129,13 +130,14 @@ impl Running {
         // What a test prints is shown only if it fails.
         thread::spawn(move || errors.lines().map_while(Result::ok).for_each(|line| eprintln!("{line}")));
         thread::spawn(move || out.lines().map_while(Result::ok).try_for_each(|line| said.send(line)));
-        Self { child, lines }
+        Self { child, lines: lines.into() }
     }
 
     #[track_caller]
     pub fn line_with(&self, words: &str) -> String {
         loop {
-            let line = self.lines.recv_timeout(PATIENCE).unwrap_or_else(|why| panic!("no {words:?}: {why}"));
+            let line =
+                self.lines.lock().recv_timeout(PATIENCE).unwrap_or_else(|why| panic!("no {words:?}: {why}"));
             if line.contains(words) {
                 return line;
             }
@@ -214,6 +216,7 @@ impl Federation {
             .unwrap();
         let report =
             self.run(&format!("bench --dir . --trace {name}.trace --history {name}.history")).json(0);
+        println!("{name}: {report}");
         has(&report, json!({"failed": 0, "unknown": 0}));
     }
 
@@ -266,6 +269,17 @@ impl Peer {
     pub fn setting(&self, name: &str) -> String {
         let settings = fs::read_to_string(self.data.with_file_name("settings.toml")).unwrap();
         settings.parse::<toml::Table>().unwrap()[name].as_str().unwrap().to_owned()
+    }
+
+    pub fn secret(&self, name: &str) -> [u8; 32] {
+        let secrets = fs::read_to_string(self.data.with_file_name("secrets.toml")).unwrap();
+        hex::FromHex::from_hex(secrets.parse::<toml::Table>().unwrap()[name].as_str().unwrap()).unwrap()
+    }
+
+    pub fn metric(&self, name: &str) -> f64 {
+        let metrics = self.send("GET /metrics", &[], "").into_body().read_to_string().unwrap();
+        let prefix = format!("harborline_{name} ");
+        metrics.lines().find_map(|line| line.strip_prefix(&prefix)).unwrap().parse().unwrap()
     }
 
     /// Sends the token unless `headers` has another.

@@ -68,18 +68,12 @@ fn the_doctor_explains_a_closed_port_a_full_disk_and_the_wrong_federation() {
     fs::copy(other.path("genesis"), federation.path("p0/genesis")).unwrap();
     assert!(wrong("p0", "folder").contains("different federations"));
 
-    let key = proofs::SecretKey::from_seed(seed(&federation.peers[1])).peer_key();
+    let key = proofs::SecretKey::from_seed(federation.peers[1].secret("identity")).peer_key();
     change_settings(
         &other.peers[0],
         json!({"contacts": [format!("{key}@{}", federation.peers[1].setting("listen"))]}),
     );
     assert!(wrong(other.path("p0").to_str().unwrap(), "others").contains("is of another federation"));
-}
-
-fn seed(peer: &Peer) -> [u8; 32] {
-    let secrets: toml::Table =
-        fs::read_to_string(peer.data.with_file_name("secrets.toml")).unwrap().parse().unwrap();
-    hex::FromHex::from_hex(secrets["identity"].as_str().unwrap()).unwrap()
 }
 
 #[test]

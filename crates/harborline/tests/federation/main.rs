@@ -1,6 +1,7 @@
 //! The built program from the outside: real peer processes, real sockets and real files.
 
 mod archive;
+mod attacks;
 mod bad_input;
 mod commands;
 mod dev;

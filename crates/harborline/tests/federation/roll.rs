@@ -34,16 +34,6 @@ fn is_seated(asked: &Peer, name: &str) -> bool {
     block["seats"].as_array().unwrap().contains(&json!(name))
 }
 
-fn join_proof_bytes(peer: &Peer) -> u64 {
-    let metrics = peer.send("GET /metrics", &[], "").into_body().read_to_string().unwrap();
-    metrics
-        .lines()
-        .find_map(|line| line.strip_prefix("harborline_join_proof_bytes "))
-        .unwrap()
-        .parse()
-        .unwrap()
-}
-
 #[test]
 fn an_invited_peer_books_until_it_is_revoked_and_its_code_works_once() {
     let federation = Federation::start("--epoch-blocks 10");
@@ -104,7 +94,7 @@ fn an_added_peer_serves_old_rows_and_is_stopped_and_resumed_with_the_rest() {
     let added = federation.list()[4].clone();
     has(&added.get("/v1/status"), json!({"name": "p4", "broker": "b0", "serving": true}));
     has(&added.read(SLOT, &booked), json!({"value": "load L1"}));
-    assert!((1..512 << 10).contains(&join_proof_bytes(&added)));
+    assert!((1..512 << 10).contains(&(added.metric("join_proof_bytes") as u64)));
 
     assert!(federation.stop(Signal::TERM).success());
     assert!(!added.is_up());

@@ -68,12 +68,14 @@ impl Registry {
     }
 
     /// The broker that stands behind a transaction, whether or not that will commit.
-    pub fn sponsor(&self, signer: &PeerKey, action: Option<&Action>) -> Option<BrokerId> {
+    pub fn sponsor(&self, signer: &PeerKey, action: Option<&Action>, now: Time) -> Option<BrokerId> {
         let (broker, root) = match action {
             Some(Action::Order { broker, .. }) => (*broker, *signer),
             // Anyone can copy an invitation or a resolution out of the log.
-            Some(Action::Join(invitation, _)) if invitation.terms.key == *signer => {
-                (invitation.terms.broker, invitation.root)
+            Some(Action::Join(Invitation { terms, root, .. }, _)) if terms.key == *signer => {
+                // Whoever has had a code keeps it.
+                let is_spent = self.account(terms.broker)?.spent.iter().any(|(key, _)| *key == terms.key);
+                (!is_spent && now < terms.expires).then_some((terms.broker, *root))?
             }
             Some(Action::Resolve(resolution, approvals)) if resolution.sequence == self.resolutions() => {
                 approvals.first().map(|first| (first.broker, first.root))?
@@ -85,10 +87,10 @@ impl Registry {
 
     /// Whether `action` is a cosignature that its broker has given already. Each of a broker's peers may send one.
     pub fn has_heard(&self, signer: &PeerKey, action: &Action) -> bool {
-        let (Action::Cosign(height, _), Some(broker)) = (action, self.sponsor(signer, None)) else {
+        let (Action::Cosign(height, _), Some((writer, _))) = (action, self.index.keys.get(signer)) else {
             return false;
         };
-        self.rows.landmarks.is_signed_by(broker, *height)
+        self.rows.landmarks.is_signed_by(writer.broker, *height)
     }
 
     fn is_root(&self, broker: BrokerId, key: &PeerKey) -> bool {

@@ -268,7 +268,9 @@ impl Roles {
                 let height = header.leaf.header.height;
                 cx.chain.hear_header(cx.now.tick, from, *header, cx.out);
                 self.place.fed(cx, from, height, changed);
-                cx.out.push(Effect::Keeper(keeper::Input::Fed { from, height, feed }));
+                if self.place.is_news(cx, from, height) {
+                    cx.out.push(Effect::Keeper(keeper::Input::Fed { from, height, feed }));
+                }
             }
             Message::Relay(transaction) => herald::relay(cx, &self.seat.state().registry, from, transaction),
             Message::Filled(shards) if from == cx.me.key => self.herald.filled(&shards),

@@ -23,6 +23,8 @@ const ASK_AGAIN: Duration = ms(400);
 pub const STALE_BLOCKS: u64 = 8;
 /// No one feeds a peer that counts as absent, so one that goes unfed for this long asks how it stands.
 const UNFED_BLOCKS: u64 = 2;
+/// A feed that is further than this from the tip is dropped.
+const FEED_BLOCKS: u64 = 32;
 
 /// What the registry says of this peer.
 #[derive(Clone, Debug)]
@@ -42,6 +44,7 @@ pub struct Place {
     changed: Height,
     /// Who fed us last, with which block, and when it said that the place had last changed.
     feeder: Option<(PeerKey, Height, Height)>,
+    feeds: BTreeSet<(Height, PeerKey)>,
     asked: Option<PeerKey>,
     /// An answer that waits for its header.
     offered: Option<(Height, Excerpt)>,
@@ -63,6 +66,15 @@ impl Place {
         if height <= cx.chain.tip().height && cx.chain.is_member(&from) {
             self.feeder = Some((from, height, changed.min(height)));
         }
+    }
+
+    /// Whether a feed is worth passing to the keepers. The node waits for room there, so no one may fill that at will.
+    pub fn is_news(&mut self, cx: &Context, from: PeerKey, height: Height) -> bool {
+        let tip = cx.chain.tip().height;
+        self.feeds = self.feeds.split_off(&(tip.minus(FEED_BLOCKS), PeerKey([0; 32])));
+        tip.0.abs_diff(height.0) <= FEED_BLOCKS
+            && cx.chain.is_member(&from)
+            && self.feeds.insert((height, from))
     }
 
     /// A member that this peer has a link to already.

@@ -8,13 +8,14 @@ use proofs::codec::{List, encoded_len};
 use proofs::committee::Committee;
 use proofs::fold::Fold;
 use proofs::transaction::{SignedTransaction, TransactionId};
-use proofs::{CertifiedHeader, Epoch, PeerKey, Round, Shard};
+use proofs::{BrokerId, CertifiedHeader, Epoch, PeerKey, Round, Shard};
 
 use super::batch::{BATCH_LIFE_BLOCKS, Batch, CheckedBatch};
 use super::duty::Duty;
-use super::intake::{Arrival, Client, Door, Queues};
+use super::intake::{Arrival, Client, Door, Queues, sponsor};
 use super::pace::BLOCK_GAP;
 use super::{Done, Held};
+use crate::effect::Effect;
 use crate::ledger::{Block, State};
 use crate::message::{Message, SeatMessage, Submission, TurnedBack};
 use crate::node::Context;
@@ -75,23 +76,32 @@ impl Gatherer {
         let (now, federation) = (cx.now.tick, cx.federation().id);
         let refused = submissions.into_iter().filter_map(|each| self.door.admit(now, client, each).err());
         let busy = TurnedBack::Busy { retry_after_ms: RETRY_AFTER_MS };
-        turn_back(
-            cx,
-            refused.map(|each| (client.key, each.transaction.id(federation), busy)).collect::<Vec<_>>(),
-        );
+        let refused: Vec<_> =
+            refused.map(|each| (client.key, each.transaction.id(federation), busy)).collect();
+        if !refused.is_empty() {
+            cx.out.push(Effect::HoldBack(client.key));
+            turn_back(cx, refused);
+        }
+        self.door.sift_porch(cx);
     }
 
     pub fn sifted(&mut self, cx: &mut Context, held: &mut Held, arrivals: Vec<Arrival>) {
-        self.door.sifted(&arrivals);
+        self.door.sifted(cx.now.tick, &arrivals);
         let (mut refused, mut decided) = (Vec::new(), Vec::new());
-        for Arrival { client, insist, transaction, .. } in arrivals {
+        for Arrival { client, insist, transaction, host, .. } in arrivals {
             match transaction {
                 Err((id, why)) => refused.push((client.key, id, TurnedBack::Invalid(why))),
                 Ok(transaction) => {
                     let id = transaction.id();
                     if let Some(height) = held.outcomes.find(&id, transaction.read_height()) {
                         decided.push((height, client, id));
-                    } else if let Err(why) = self.queue(&held.blocks.tip, client, transaction, insist) {
+                        continue;
+                    }
+                    let broker = sponsor(&held.blocks.tip, &transaction);
+                    if let Some(broker) = broker.filter(|_| host.is_none()) {
+                        self.door.vouch(cx.now.tick, client.key, broker);
+                    }
+                    if let Err(why) = self.queue(&held.blocks.tip, client, broker, transaction, insist) {
                         refused.push((client.key, id, why));
                     }
                 }
@@ -99,12 +109,14 @@ impl Gatherer {
         }
         turn_back(cx, refused);
         held.outcomes.send_receipts_again(cx, decided);
+        self.door.sift_porch(cx);
     }
 
     fn queue(
         &mut self,
         tip: &State,
         client: Client,
+        broker: Option<BrokerId>,
         transaction: SignedTransaction,
         insist: bool,
     ) -> Result<(), TurnedBack> {
@@ -117,7 +129,6 @@ impl Gatherer {
         if !insist && tip.dooms(&transaction) {
             return Err(TurnedBack::Doomed { by: tip.id.height });
         }
-        let broker = tip.registry.sponsor(&transaction.signer(), transaction.action().map(Arc::as_ref));
         if !self.queues.has_room(broker, &transaction) {
             return Err(TurnedBack::Busy { retry_after_ms: RETRY_AFTER_MS });
         }
@@ -330,9 +341,7 @@ impl Gatherer {
                     // If it got no outcome, its id was in the window already, and its client must look there.
                     self.waiting.remove(&transaction.id());
                 } else if self.waiting.contains_key(&transaction.id()) {
-                    let broker =
-                        tip.registry.sponsor(&transaction.signer(), transaction.action().map(Arc::as_ref));
-                    self.queues.push(broker, transaction);
+                    self.queues.push(sponsor(tip, &transaction), transaction);
                 }
             }
         }

@@ -18,6 +18,7 @@ mod outcomes;
 mod pace;
 mod proposal;
 mod route;
+mod shares;
 mod standing;
 mod status;
 mod stock;

@@ -10,7 +10,7 @@ use proofs::committee::{SEATS, Seats};
 
 use super::Done;
 use super::batch::{BATCH_LIFE_BLOCKS, Batch, BatchId, CheckedBatch};
-use crate::ledger::{BLOCK_WEIGHT_MAX, State};
+use crate::ledger::{BLOCK_WEIGHT_MAX, State, checking_weight};
 use crate::message::{BatchIds, SeatMessage};
 use crate::node::Context;
 use crate::time::Tick;
@@ -23,6 +23,11 @@ const SENDER_BATCHES_MAX: usize = 2048;
 /// Batches wait to be checked together until they have this many signatures, or this long for each member.
 const CHECK_COUNT: usize = 512;
 const CHECK_WAIT_A_MEMBER: Duration = Duration::from_micros(50);
+
+/// How much checking a sender may ask for in a second, and how far ahead of that it may get. An honest one stays
+/// under two-thirds of this. A batch that is sent again takes no room, so room is no bound on it.
+const SENDER_WEIGHT_A_SECOND: usize = 2 * BLOCK_WEIGHT_MAX;
+const SENDER_DEBT_MAX: Duration = Duration::from_millis(500);
 
 /// Who sent a batch, and how many bytes it is charged for that.
 pub type Sender = (PeerKey, usize);
@@ -49,6 +54,8 @@ pub struct Stock {
     bytes: usize,
     /// Senders of bad batches. The link proved who they were.
     shunned: BTreeSet<PeerKey>,
+    /// When the checking that each sender has asked for is paid for.
+    paid_at: BTreeMap<PeerKey, Tick>,
     /// Counts arrivals, so that no one need look through the stock unless it has changed.
     pub arrivals: u64,
 }
@@ -82,7 +89,11 @@ impl Stock {
         let bytes = encoded_len(&batch);
         let (owed, count) = self.owed.get(&from).copied().unwrap_or_default();
         let has_room = self.bytes < STOCK_BYTES_MAX || owed + bytes <= SENDER_BYTES_ASSURED;
-        if has_room && owed < SENDER_BYTES_MAX && count < SENDER_BATCHES_MAX {
+        if has_room
+            && owed < SENDER_BYTES_MAX
+            && count < SENDER_BATCHES_MAX
+            && self.pays(cx.now.tick, from, &batch)
+        {
             self.charge(from, bytes);
             if batch.transactions.is_empty() {
                 let federation = cx.federation().id;
@@ -91,6 +102,16 @@ impl Stock {
                 self.wait(cx.now.tick, (from, bytes), batch);
             }
         }
+    }
+
+    fn pays(&mut self, now: Tick, from: PeerKey, batch: &Batch) -> bool {
+        let paid_at = self.paid_at.entry(from).or_default();
+        let may = batch.transactions.is_empty() || paid_at.since(now) < SENDER_DEBT_MAX;
+        if may {
+            let weight: usize = batch.transactions.iter().map(checking_weight).sum();
+            *paid_at = now.max(*paid_at) + Duration::from_secs(weight as u64) / SENDER_WEIGHT_A_SECOND as u32;
+        }
+        may
     }
 
     fn wait(&mut self, now: Tick, sender: Sender, batch: Arc<Batch>) {
@@ -132,6 +153,7 @@ impl Stock {
 
     pub fn enter_epoch(&mut self, now: Tick, seats: Seats) {
         (self.seats, self.shunned) = (seats, BTreeSet::new());
+        self.paid_at.retain(|_, paid_at| now < *paid_at);
         let ids: Vec<_> =
             self.all().filter(|each| self.must_sign(&each.batch)).map(|each| each.batch.id()).collect();
         for id in ids {
