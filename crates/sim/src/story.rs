@@ -117,6 +117,7 @@ async fn expect(sim: &Sim, what: &'static str, lacking: impl Fn(&mut World) -> O
     let wait = async {
         while let Some(lack) = sim.with(&lacking) {
             assert!(Instant::now() < deadline, "at {} ms, waited in vain for {what}: {lack}", sim.now_ms());
+            tracing::debug!("{} ms: waiting for {what}: {lack}", sim.now_ms());
             sleep(Duration::from_millis(500)).await;
         }
     };
