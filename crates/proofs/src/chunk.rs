@@ -45,11 +45,6 @@ impl Chunk {
         Ok(Self { rows: taken.iter().map(|kept| (kept.row.clone(), kept.past())).collect(), more, ends })
     }
 
-    /// What it claims should be asked for next.
-    pub fn next(&self) -> Option<&Key> {
-        self.rows.last().filter(|_| self.more).map(|(row, _)| &row.key)
-    }
-
     pub fn check(self, tree: Hash, after: Option<&Key>) -> Result<ProvenChunk, BadProof> {
         BadProof::unless(
             self.rows.iter().all(|(_, past)| past.is_well_formed()),

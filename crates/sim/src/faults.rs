@@ -117,7 +117,7 @@ impl Fault {
             }
             Self::LostRow => {
                 let shard = Shard(sim.within(0..sim.plan.settings.shards.count() as u16));
-                sim.each(&victims, |host, _| _ = host.disks.rows.rows.damage(shard));
+                sim.each(&victims, |host, _| _ = host.disks.rows.rows.damage(shard, 0));
             }
             Self::LostShard => {
                 let clear = [Change::Clear(Shard(sim.within(0..sim.plan.settings.shards.count() as u16)))];

@@ -17,6 +17,8 @@ use crate::host::Disks;
 use crate::plan::{WRITERS, text};
 use crate::world::{Sim, World};
 
+const SNAPSHOT_EPOCHS: u64 = 32;
+
 /// The first peer is the victim, where there is one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ordeal {
@@ -24,6 +26,8 @@ pub enum Ordeal {
     Sleep,
     /// Every piece of the first shard's snapshot is destroyed, and another snapshot must take its place.
     LostSnapshot,
+    /// Every keeper loses a row just before the first snapshot is due, and there must soon be one all the same.
+    SpoiledSnapshot,
     /// A fifth of the peers are destroyed, three times over, and the archive must be repaired each time.
     Attrition,
     /// Half of the brokers try to change a stake, all of them do, and a peer is given new keys.
@@ -36,6 +40,7 @@ impl Ordeal {
         match self {
             Self::Sleep => sleep(sim).await,
             Self::LostSnapshot => lose_snapshot(sim, client).await,
+            Self::SpoiledSnapshot => spoil_snapshot(sim, client).await,
             Self::Attrition => {
                 for _ in 0..3 {
                     destroy_a_fifth(sim, client).await;
@@ -69,13 +74,27 @@ async fn sleep(sim: &Sim) {
     sim.with(|World { hosts, outside, .. }| hosts[0].release(outside, 0));
 }
 
+/// The first shard's next snapshot after the one that was asked for at `last`.
+async fn await_snapshot(sim: &Sim, client: &Client, last: Height) -> Height {
+    let newer = |registry: &Registry| Some(registry.vault(Shard(0))?.snapshot?.0).filter(|at| *at > last);
+    let blocks = SNAPSHOT_EPOCHS * sim.plan.settings.epoch_blocks + 200;
+    await_registry((sim, client), ("a new snapshot", blocks), Topic::Vault(Shard(0)), newer).await
+}
+
+async fn spoil_snapshot(sim: &Sim, client: &Client) {
+    let due = Height(SNAPSHOT_EPOCHS * sim.plan.settings.epoch_blocks);
+    sim.wait_until("a snapshot to be due", |world| world.outside.oracle.saved >= due.minus(2)).await;
+    sim.with(|world| {
+        world
+            .hosts
+            .iter()
+            .for_each(|host| _ = host.disks.rows.rows.damage(Shard(0), 50).expect("it has rows"))
+    });
+    await_snapshot(sim, client, Height(0)).await;
+}
+
 async fn lose_snapshot(sim: &Sim, client: &Client) {
-    let newer = async |what, than| {
-        let newer = |registry: &Registry| Some(registry.vault(Shard(0))?.snapshot?.0).filter(|at| *at > than);
-        let blocks = 32 * sim.plan.settings.epoch_blocks + 200;
-        await_registry((sim, client), (what, blocks), Topic::Vault(Shard(0)), newer).await
-    };
-    let lost = newer("a snapshot", Height(0)).await;
+    let lost = await_snapshot(sim, client, Height(0)).await;
     sim.with(|World { hosts, outside, .. }| {
         for host in hosts {
             host.kill(outside, false);
@@ -87,7 +106,7 @@ async fn lose_snapshot(sim: &Sim, client: &Client) {
             host.release(outside, 0);
         }
     });
-    newer("a snapshot in place of the lost one", lost).await;
+    await_snapshot(sim, client, lost).await;
 }
 
 async fn destroy_a_fifth(sim: &Sim, client: &Client) {

@@ -316,6 +316,16 @@ fn a_snapshot_that_cannot_be_rebuilt_is_renewed_all_the_same() {
     pass(plan);
 }
 
+/// Seed 88 nearly failed. A keeper did not notice that its snapshot lacked a row, and its vault then had none for
+/// a thousand blocks, while each archivist that refused it left the vault alone for 20 s.
+#[test]
+fn a_keeper_that_has_lost_a_row_makes_no_wrong_snapshot() {
+    let mut plan =
+        Plan { ordeal: Some(Ordeal::SpoiledSnapshot), work: vec![Work::Race], rest_ms: 4000, ..calm(1) };
+    (plan.settings.shards, plan.settings.fold_period) = (proofs::Shards::new(1).unwrap(), 32);
+    pass(plan);
+}
+
 #[test]
 fn a_fifth_of_the_peers_are_destroyed_three_times_and_nothing_is_lost() {
     let (faults, work) = (vec![Fault::Crash, Fault::Storm], vec![Work::Book, Work::Read, Work::LookUp]);

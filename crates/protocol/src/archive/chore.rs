@@ -46,6 +46,8 @@ pub struct Holdings {
     posts: BTreeMap<Height, Held>,
     /// How long each bundle has been sought since any of it last came.
     wasted: BTreeMap<Bundle, Duration>,
+    /// A bundle that could not be stored, and until when it is left alone.
+    pub resting: Option<(Bundle, Tick)>,
 }
 
 pub struct Chore {
@@ -212,9 +214,11 @@ impl Chore {
             }
             held.wasted.retain(|bundle, _| wants.iter().any(|(wanted, _)| wanted == bundle));
             let rank = |bundle: &Bundle| (held.wasted.get(bundle).map_or(0, turns_wasted), *bundle);
-            let first = wants.iter().map(|(bundle, _)| *bundle).min_by_key(rank);
+            let resting = held.resting.filter(|(_, until)| !cx.is_time(*until)).map(|(bundle, _)| bundle);
+            let bundles = wants.iter().map(|(bundle, _)| *bundle);
+            let first = bundles.filter(|bundle| Some(*bundle) != resting).min_by_key(rank);
             self.sought = first.map(|bundle| (bundle, cx.now.tick));
-            let Some(bundle) = first else { return true };
+            let Some(bundle) = first else { return wants.is_empty() };
             let own =
                 wants.into_iter().filter(|(wanted, _)| *wanted == bundle).map(|(_, post)| post).collect();
             self.filling =
@@ -295,7 +299,7 @@ impl Chore {
         })
     }
 
-    /// What it is filling, for an operator's log.
+    /// What it is filling.
     pub fn bundle(&self) -> Option<Bundle> {
         self.filling.as_ref().map(Filling::bundle)
     }

@@ -215,7 +215,15 @@ impl Archivist {
                         tracing::warn!(
                             "{what} cannot be archived here ({error}). No booking is lost: others hold it too"
                         );
-                        standing.rest_until = cx.now.tick + STUCK;
+                        // A wrong snapshot must not keep the vault's epochs waiting.
+                        let until = cx.now.tick + STUCK;
+                        match chore
+                            .bundle()
+                            .filter(|_| standing.held.resting.is_none_or(|(_, old)| old <= cx.now.tick))
+                        {
+                            Some(bundle) => standing.held.resting = Some((bundle, until)),
+                            None => standing.rest_until = until,
+                        }
                         self.chores.remove(&vault);
                     }
                 }

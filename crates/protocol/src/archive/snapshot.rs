@@ -9,7 +9,7 @@ use proofs::chunk::{Chunk, ProvenChunk};
 use proofs::codec::{List, decode, encode};
 use proofs::pieces::{Coded, Gathered, PIECES_NEEDED};
 use proofs::table::EntryProof;
-use proofs::tree::{Rows, Tree};
+use proofs::tree::{Damaged, Rows, Tree};
 use proofs::{CertifiedHeader, Federation, Height, Key, Shard};
 
 use super::Pieces;
@@ -31,13 +31,16 @@ pub struct Commission {
 
 impl Commission {
     /// Writes out `entry`'s tree, a chunk at a time. The contents come last, and mark the work done.
+    /// If the fault is in the rows, the error holds [`Damaged`].
     pub fn carry_out(&self, entry: EntryProof, tree: &Tree, rows: &dyn Rows) -> io::Result<()> {
         let (disk, volume) = (self.shelf.archive(), Volume::own_snapshot(self.shard, self.since));
         disk.remove(volume)?;
         let (mut chunks, mut after, mut last_two) = (Vec::new(), None, [None, None]);
         while chunks.is_empty() || after.is_some() {
             let chunk = Chunk::prove(tree, rows, after.as_ref(), CHUNK_BYTES).map_err(io::Error::other)?;
-            after = chunk.next().cloned();
+            // A row that the disk has lost would spoil the snapshot, and no other is asked for until this one lapses.
+            let proven = chunk.clone().check(entry.entry.tree, after.as_ref());
+            after = proven.map_err(|_| io::Error::other(Damaged))?.next;
             let coded = Coded::new(encode(&chunk));
             let share = coded.share((0..PIECES_NEEDED).collect());
             let pieces: Pieces = List::first_of([(0, share.clone())]);

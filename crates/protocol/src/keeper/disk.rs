@@ -83,9 +83,12 @@ impl MemoryDisk {
         self.0.lock().expect("nothing panics under the lock")
     }
 
-    /// Loses the first of a shard's rows, as a bad sector might. Returns its key.
-    pub fn damage(&self, shard: Shard) -> Option<Key> {
-        Arc::make_mut(&mut self.lock().get_mut(&shard)?.rows).pop_first().map(|(_, kept)| kept.row.key)
+    /// Loses the row that is `percent` of the way through the shard, as a bad sector might. Returns its key.
+    pub fn damage(&self, shard: Shard, percent: usize) -> Option<Key> {
+        let mut shards = self.lock();
+        let rows = Arc::make_mut(&mut shards.get_mut(&shard)?.rows);
+        let path = rows.keys().nth(rows.len() * percent / 100)?.clone();
+        rows.remove(&path).map(|kept| kept.row.key)
     }
 }
 

@@ -139,6 +139,7 @@ impl Job {
     /// If the disk has passed `version` by the time that this starts, it fails, and another is asked for.
     pub(super) fn snapshot(
         disk: &Arc<dyn Disk>,
+        spell: Spell,
         version: Version,
         entry: EntryProof,
         commission: Arc<Commission>,
@@ -148,6 +149,9 @@ impl Job {
             let rows = Layered::new(&layers, &*disk, entry.shard).map_err(std::io::Error::other);
             if let Err(error) = rows.and_then(|rows| commission.carry_out(entry, &tree, &rows)) {
                 tracing::warn!(shard = %commission.shard, "a snapshot could not be made ({error})");
+                if let Ok(damaged) = error.downcast() {
+                    return Outcome::Found(spell, Err(damaged));
+                }
             }
             Outcome::Nothing
         }))

@@ -33,7 +33,8 @@ impl Restoring {
 impl Holding {
     pub fn take_snapshot(&self, commission: Arc<Commission>, context: &mut Context) -> Option<()> {
         let (Stage::Serving(versions), newest) = (&self.stage, self.newest()?) else { return None };
-        let job = Job::snapshot(&context.disk, versions.of(&newest.entry)?, newest.clone(), commission);
+        let job =
+            Job::snapshot(&context.disk, self.spell, versions.of(&newest.entry)?, newest.clone(), commission);
         context.effects.push(Effect::Work(job));
         Some(())
     }

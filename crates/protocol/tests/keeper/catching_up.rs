@@ -156,7 +156,7 @@ fn a_damaged_row_is_never_served_and_the_shard_is_fetched_again() {
     for is_running in [true, false] {
         let mut world = large(3);
         world.traffic(150);
-        let lost = world.machines[0].disk.memory.damage(Shard(0)).unwrap();
+        let lost = world.machines[0].disk.memory.damage(Shard(0), 0).unwrap();
         if !is_running {
             world.start(0);
             world.wait(8);
