@@ -44,7 +44,7 @@ impl Path {
         Self::of_bytes(key.as_str().as_bytes())
     }
 
-    pub(crate) fn of_bytes(key: &[u8]) -> Self {
+    pub fn of_bytes(key: &[u8]) -> Self {
         let (folder, name) = Key::split_bytes(key);
         Self([&Folder::hash_of(folder).0, name, &[0]].concat())
     }

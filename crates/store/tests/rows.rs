@@ -1,15 +1,18 @@
 //! The row file against the disk that simulations use, and under damage.
 
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use harborline_store::rows::RowFile;
 use proofs::lent::Packed;
 use proofs::row::{Kept, Path, Row};
 use proofs::run::Run;
-use proofs::tree::{self, Tree};
+use proofs::tree::{self, Rows, Tree};
 use proofs::trie::Span;
-use proofs::{BrokerId, Height, Key, PeerId, Position, Shard, Writer};
+use proofs::{BrokerId, Height, Key, PeerId, Position, Shard, Value, Writer};
 use protocol::keeper::{Change, Disk, Mark, MemoryDisk, Save, import, in_order};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha12Rng;
 
 const SHARD: Shard = Shard(3);
 /// The hashes of these two start with the same six bytes, which is all that is stored of them.
@@ -30,12 +33,16 @@ fn rows(height: u64) -> Vec<Row> {
 }
 
 fn scan(disk: &dyn Disk, span: Span) -> Vec<Kept> {
+    scan_of(&*disk.rows(SHARD).unwrap(), span)
+}
+
+fn scan_of(rows: &dyn Rows, span: Span) -> Vec<Kept> {
     let mut found = Vec::new();
     let mut gather = |kept| {
         found.push(kept);
         true
     };
-    disk.rows(SHARD).unwrap().scan(span, &mut gather).unwrap();
+    rows.scan(span, &mut gather).unwrap();
     found
 }
 
@@ -84,6 +91,97 @@ fn it_holds_what_the_simulated_disk_holds() {
         }
         assert_eq!(scan(&file, path.span()).len(), 1);
     }
+}
+
+/// Writes to folders of one row, of a few and of thousands, some with values of the largest size.
+fn scattered(random: &mut ChaCha12Rng, height: u64, count: usize) -> Change {
+    let any_row = |_| {
+        let number = random.random_range(0..20_000);
+        let folder =
+            [format!("own/{number}/"), format!("door/{}/", number / 40), TWINS[number % 2].to_owned()];
+        let value = vec![height as u8; if random.random_ratio(1, 300) { Value::BYTES_MAX } else { 200 }];
+        Row { value: Value::new(value).ok(), ..row(&format!("{}{number}", folder[number % 3]), height) }
+    };
+    let written: Vec<_> = (0..count).map(any_row).collect();
+    let runs = vec![Run::new(SHARD, Height(height), written[..3].to_vec())];
+    let rows = vec![Arc::new(in_order(written).into_iter().collect())];
+    Change::Save(Box::new(Save { shard: SHARD, rows, runs, mark: Mark::default() }))
+}
+
+#[test]
+fn rows_sink_through_the_levels_unchanged_and_their_old_space_is_used_again() {
+    let (folder, memory) = (tempfile::tempdir().unwrap(), MemoryDisk::default());
+    let (path, random) = (folder.path().join("rows"), &mut ChaCha12Rng::from_seed([1; 32]));
+    let mut file = RowFile::open(&path).unwrap();
+    for height in 1..=60 {
+        let count = if height == 1 { 30_000 } else { [5, 40, 400][height as usize % 3] };
+        let change = [scattered(random, height, count)];
+        [&file as &dyn Disk, &memory].iter().for_each(|disk| disk.write(&change).unwrap());
+        if height % 20 == 0 {
+            drop(file);
+            file = RowFile::open(&path).unwrap();
+            assert!(scan(&file, Span::ALL) == scan(&memory, Span::ALL));
+        }
+        for _ in 0..20 {
+            let Change::Save(probes) = scattered(random, 0, 3) else { unreachable!() };
+            let path = probes.rows[0].get(0).path;
+            let length = [2, 6, 32, 33, 34, path.len()][random.random_range(0..6)].min(path.len());
+            let span = Span { first: &path[..length], last: &[&path[..length], &[0xff; 9]].concat() };
+            assert!(scan(&file, span) == scan(&memory, span));
+        }
+    }
+    assert_eq!(file.marked(SHARD), memory.marked(SHARD));
+    let live: usize = scan(&file, Span::ALL).iter().map(Kept::bytes).sum();
+    assert!(std::fs::metadata(&path).unwrap().len() < 2 * live as u64);
+}
+
+#[test]
+fn a_reader_keeps_its_rows_while_they_are_written_over() {
+    let (folder, random) = (tempfile::tempdir().unwrap(), &mut ChaCha12Rng::from_seed([2; 32]));
+    let file = RowFile::open(folder.path().join("rows")).unwrap();
+    file.write(&[scattered(random, 1, 1000)]).unwrap();
+    let (reader, before) = (file.rows(SHARD).unwrap(), scan(&file, Span::ALL));
+    (2..6).for_each(|height| file.write(&[Change::Clear(SHARD), scattered(random, height, 1000)]).unwrap());
+    assert!(scan_of(&*reader, Span::ALL) == before);
+}
+
+/// The first two pages are written only once all the rest are durable.
+#[test]
+fn a_power_cut_during_a_write_leaves_all_that_came_before_it() {
+    const PAGE: usize = 4096;
+    let (folder, random) = (tempfile::tempdir().unwrap(), &mut ChaCha12Rng::from_seed([3; 32]));
+    let [path, cut] = ["rows", "cut"].map(|name| folder.path().join(name));
+    let held = |disk: &RowFile| (disk.marked(SHARD), scan(disk, Span::ALL));
+    let file = RowFile::open(&path).unwrap();
+    file.write(&[scattered(random, 1, 3000)]).unwrap();
+    for height in 2..14 {
+        let (old, before) = (std::fs::read(&path).unwrap(), held(&file));
+        file.write(&[scattered(random, height, [20, 500][height as usize % 2])]).unwrap();
+        let new = std::fs::read(&path).unwrap();
+
+        let mut torn = new.clone();
+        torn[(height as usize - 1) % 2 * PAGE + 30..][..30].fill(0);
+        let mut partly = [&old[..2 * PAGE], &new[2 * PAGE..]].concat();
+        let unwritten = partly.chunks_mut(PAGE).zip(old.chunks(PAGE)).filter(|_| random.random());
+        unwritten.for_each(|(page, old)| page.copy_from_slice(old));
+        for (bytes, expected) in [(partly, &before), (torn, &before), (new, &held(&file))] {
+            std::fs::write(&cut, bytes).unwrap();
+            assert!(held(&RowFile::open(&cut).unwrap()) == *expected);
+        }
+    }
+}
+
+#[test]
+fn damage_that_a_write_comes_upon_costs_only_its_shard() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("rows");
+    let file = RowFile::open(&path).unwrap();
+    [SHARD, Shard(4)].into_iter().for_each(|shard| _ = import(&[&file], shard, in_order(rows(0))).unwrap());
+    std::fs::File::options().write(true).open(&path).unwrap().write_all_at(b"rot", 10_000).unwrap();
+    assert!(file.write(&[overwrites()]).is_err());
+    assert_eq!(file.shards(), Ok(vec![Shard(4)]));
+    import(&[&file], SHARD, in_order(rows(0))).unwrap();
+    file.write(&[overwrites()]).unwrap();
 }
 
 #[test]

@@ -1,36 +1,49 @@
-//! How a row is laid out in redb: in the trie's order, in little more than its key and value.
+//! How a row is laid out on disk: in the trie's order, in little more than its key and value.
 
 use std::cmp::Ordering;
 
 use proofs::lent::{Lent, LentRow};
+use proofs::row::Path;
 use proofs::trie::{PATH_BYTES_MAX, start_of};
 use proofs::{BrokerId, Folder, Hash, Height, Key, PeerId, Position, Value, Writer};
 
 /// A path's first bytes nearly always settle the order, and the rest can be worked out from the key.
 const START_BYTES: usize = 6;
+/// The length of the key in one byte, and that of the record in three.
+const LENGTHS_BYTES: usize = 4;
 
-/// The start of a path, and then the key. To seek, it is the start of a path, a zero and the rest of that path.
-#[derive(Debug)]
-pub struct Place;
-
-pub fn place(lent: Lent) -> Vec<u8> {
-    [&lent.path[..START_BYTES], lent.row.key].concat()
+/// A path's first bytes, as a number that sorts as they do.
+#[inline]
+pub fn start(path: &[u8]) -> u64 {
+    start_of(path) >> (8 * (8 - START_BYTES))
 }
 
-/// Sorts with `path`, which need not be any key's.
-pub fn seek(path: &[u8]) -> Vec<u8> {
-    let (start, rest) = path.split_at(path.len().min(START_BYTES));
-    [start, &[0; START_BYTES + 1][start.len()..], rest].concat()
+/// The start of a row's path, and its key.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Place<'a>(pub u64, pub &'a [u8]);
+
+impl Place<'_> {
+    #[inline]
+    pub fn is_before(self, path: &[u8]) -> bool {
+        self.0.cmp(&start(path)).then_with(|| Path::of_bytes(self.1)[..].cmp(path)).is_lt()
+    }
 }
 
-/// Whether the start of `place` is enough to show that it lies beyond `path`.
-pub fn is_past(place: &[u8], path: &[u8]) -> bool {
-    place.get(..START_BYTES).is_some_and(|start| start > path)
+impl Ord for Place<'_> {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        let (a, b) = (self.1, other.1);
+        self.0.cmp(&other.0).then_with(|| match Key::split_bytes(a).0 == Key::split_bytes(b).0 {
+            true => a.cmp(b),
+            false => Path::of_bytes(a).cmp(&Path::of_bytes(b)),
+        })
+    }
 }
 
-/// A key's folder and its name.
-fn split(key: &[u8]) -> (&[u8], &[u8]) {
-    key.split_at(key.iter().rposition(|byte| *byte == b'/').map_or(0, |slash| slash + 1))
+impl PartialOrd for Place<'_> {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 /// Works out keys' paths, hashing a folder only once for all of its keys in a row.
@@ -42,7 +55,7 @@ pub struct Paths {
 
 impl Paths {
     fn of(&mut self, key: &[u8]) -> &[u8] {
-        let (folder, name) = split(key);
+        let (folder, name) = Key::split_bytes(key);
         if self.path.is_empty() || self.folder != folder {
             folder.clone_into(&mut self.folder);
             self.path.clear();
@@ -56,79 +69,61 @@ impl Paths {
     }
 }
 
-fn rest_of_path<'a>(after_start: &'a [u8], paths: &'a mut Paths) -> &'a [u8] {
-    match after_start {
-        [0, rest @ ..] => rest,
-        key => &paths.of(key)[START_BYTES..],
-    }
-}
-
-impl redb::Key for Place {
-    fn compare(a: &[u8], b: &[u8]) -> Ordering {
-        let (Some((a_start, a)), Some((b_start, b))) =
-            (a.split_first_chunk::<START_BYTES>(), b.split_first_chunk::<START_BYTES>())
-        else {
-            return a.cmp(b);
-        };
-        start_of(a_start).cmp(&start_of(b_start)).then_with(|| {
-            if a.first() != Some(&0) && b.first() != Some(&0) && split(a).0 == split(b).0 {
-                return a.cmp(b);
-            }
-            rest_of_path(a, &mut Paths::default()).cmp(rest_of_path(b, &mut Paths::default()))
-        })
-    }
-}
-
-impl redb::Value for Place {
-    type SelfType<'a> = &'a [u8];
-    type AsBytes<'a> = &'a [u8];
-
-    fn fixed_width() -> Option<usize> {
-        None
-    }
-
-    fn from_bytes<'a>(bytes: &'a [u8]) -> &'a [u8]
-    where
-        Self: 'a,
-    {
-        bytes
-    }
-
-    fn as_bytes<'a, 'b: 'a>(bytes: &'a &'b [u8]) -> &'a [u8] {
-        bytes
-    }
-
-    fn type_name() -> redb::TypeName {
-        redb::TypeName::new("harborline place 1")
-    }
-}
-
 /// The writer, the position and the value. The past follows. Postcard writes each number in as few bytes as it needs.
 type Record<'a> = ((u32, u32), (u64, u32), Option<&'a [u8]>);
 
-pub fn record(Lent { row, past, .. }: Lent) -> Vec<u8> {
-    let (writer, position) =
-        ((row.writer.broker.0, row.writer.peer.0), (row.position.height.0, row.position.index));
-    // The value is added whole, since postcard would take it a byte at a time.
-    let head = (writer, position, row.value.map(<[u8]>::len));
-    let record = postcard::to_extend(&head, Vec::with_capacity(row.bytes() + past.len()));
-    let mut record = record.expect("a vector takes any bytes");
-    record.extend_from_slice(row.value.unwrap_or_default());
-    record.extend_from_slice(past);
-    record
+/// One row's bytes: the start of its path, two lengths, its key and its record.
+#[derive(Clone, Copy)]
+pub struct Line<'a> {
+    pub place: Place<'a>,
+    pub bytes: &'a [u8],
 }
 
-pub fn lent<'a>(place: &'a [u8], record: &'a [u8], paths: &'a mut Paths) -> Option<Lent<'a>> {
-    let (((broker, peer), (height, index), value), past) =
-        postcard::take_from_bytes::<Record>(record).ok()?;
-    let key = place.get(START_BYTES..).filter(|key| key.len() <= Key::BYTES_MAX)?;
-    let row = LentRow {
-        key,
-        value,
-        writer: Writer { broker: BrokerId(broker), peer: PeerId(peer) },
-        position: Position { height: Height(height), index },
-    };
-    let path = paths.of(key);
-    let fits = path.len() <= PATH_BYTES_MAX && value.is_none_or(|value| value.len() <= Value::BYTES_MAX);
-    fits.then_some(Lent { path, row, past })
+impl<'a> Line<'a> {
+    const HEAD_BYTES: usize = START_BYTES + LENGTHS_BYTES;
+
+    pub fn write(Lent { path, row, past }: Lent, bytes: &mut Vec<u8>) {
+        bytes.extend_from_slice(&path[..START_BYTES]);
+        let lengths = bytes.len()..bytes.len() + LENGTHS_BYTES;
+        bytes.extend_from_slice(&[0; LENGTHS_BYTES]);
+        bytes.extend_from_slice(row.key);
+        let (writer, position) =
+            ((row.writer.broker.0, row.writer.peer.0), (row.position.height.0, row.position.index));
+        // The value is added whole, since postcard would take it a byte at a time.
+        let (head, mut room) = ((writer, position, row.value.map(<[u8]>::len)), [0; 40]);
+        bytes.extend_from_slice(postcard::to_slice(&head, &mut room).expect("six numbers fit"));
+        bytes.extend_from_slice(row.value.unwrap_or_default());
+        bytes.extend_from_slice(past);
+        let record = bytes.len() - lengths.end - row.key.len();
+        bytes[lengths].copy_from_slice(&((record << 8 | row.key.len()) as u32).to_le_bytes());
+    }
+
+    /// The one that `bytes` start with, if it is all there.
+    #[inline]
+    pub fn first(bytes: &'a [u8]) -> Option<Self> {
+        let lengths = u32::from_le_bytes(*bytes.get(START_BYTES..)?.first_chunk()?) as usize;
+        let key = Self::HEAD_BYTES..Self::HEAD_BYTES + (lengths & 0xff);
+        let bytes = bytes.get(..key.end + (lengths >> 8))?;
+        Some(Self { place: Place(start(bytes), &bytes[key]), bytes })
+    }
+
+    /// Those that follow one another in `bytes`.
+    pub fn all(mut bytes: &'a [u8]) -> impl Iterator<Item = Self> {
+        std::iter::from_fn(move || Self::first(bytes).inspect(|line| bytes = &bytes[line.bytes.len()..]))
+    }
+
+    pub fn lend(self, paths: &'a mut Paths) -> Option<Lent<'a>> {
+        let key = Some(self.place.1).filter(|key| key.len() <= Key::BYTES_MAX)?;
+        let (((broker, peer), (height, index), value), past) =
+            postcard::take_from_bytes::<Record>(&self.bytes[Self::HEAD_BYTES + key.len()..]).ok()?;
+        let row = LentRow {
+            key,
+            value,
+            writer: Writer { broker: BrokerId(broker), peer: PeerId(peer) },
+            position: Position { height: Height(height), index },
+        };
+        let path = paths.of(key);
+        let fits = path.len() <= PATH_BYTES_MAX && value.is_none_or(|value| value.len() <= Value::BYTES_MAX);
+        fits.then_some(Lent { path, row, past })
+    }
 }

@@ -1,233 +1,175 @@
-//! A keeper's rows, in one redb file with a table for each shard.
+//! A keeper's rows and runs, in one file.
 //!
-//! A write is all or nothing, and durable when it returns. A file that turns out to be damaged is thrown away:
-//! the keeper notices that its rows are gone, and fetches them again.
+//! A write is all or nothing, and durable when it returns, and no read waits for it. A shard that turns out to be
+//! damaged is thrown away: the keeper notices that its rows are gone, and fetches them again.
 
 mod format;
+mod levels;
+mod sheet;
+mod space;
 
-use std::ops::Bound;
-use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::path::PathBuf;
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io;
+use std::path::Path;
 use std::sync::Arc;
-use std::{fs, io};
 
-use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
-use proofs::Shard;
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::{Mutex, RwLock};
 use proofs::codec::{decode, encode};
-use proofs::lent::{Lent, Packed};
+use proofs::lent::Lent;
 use proofs::run::Run;
 use proofs::tree::{Damaged, Rows};
 use proofs::trie::{Span, start_of};
+use proofs::{Height, Shard};
 use protocol::keeper::{Change, Disk, Mark, Save};
-use redb::{
-    CursorError, Database, Error, Key as _, ReadOnlyTable, ReadableDatabase, ReadableTable, Table,
-    TableDefinition, WriteTransaction,
-};
 
-use self::format::{Paths, Place};
+use self::format::Line;
+use self::levels::Levels;
+use self::sheet::Sheet;
+use self::space::{Extent, Space};
 
-const MARKS: TableDefinition<u16, &[u8]> = TableDefinition::new("marks");
-const RUNS: TableDefinition<(u16, u64), &[u8]> = TableDefinition::new("runs");
-/// Enough for the B-trees' upper levels. The system's own cache holds the rest, and gives it back when needed.
-const CACHE_BYTES: usize = 8 << 20;
-
-fn rows_name(shard: Shard) -> String {
-    format!("rows {shard}")
+pub struct RowFile {
+    file: File,
+    /// Held for the whole of a write.
+    space: Mutex<Space>,
+    /// Its encoding is the file's root.
+    shards: RwLock<BTreeMap<Shard, Arc<Stored>>>,
 }
 
-fn rows_table(name: &str) -> TableDefinition<'_, Place, &'static [u8]> {
-    TableDefinition::new(name)
+#[derive(Clone, Default, BorshSerialize)]
+struct Stored {
+    mark: Mark,
+    runs: Vec<Runs>,
+    levels: Levels,
 }
 
-fn corrupted(why: impl ToString) -> Error {
-    Error::Corrupted(why.to_string())
+/// A [`Stored`] as the root lists it.
+type Listed = (Mark, Vec<Runs>, Vec<Vec<Arc<Extent>>>);
+
+/// The runs that one write added.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+struct Runs {
+    extent: Arc<Extent>,
+    /// Those up to this height have been dropped since.
+    dropped: Height,
+    last: Height,
 }
 
-/// redb checks its pages only on opening, and may panic on one that is damaged later.
-fn guarded<T>(work: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
-    catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|_| Err(corrupted("a page makes no sense")))
-}
+impl Stored {
+    /// Reads all of it, and so checks it.
+    fn open(file: &File, space: &mut Space, (mark, runs, levels): Listed) -> io::Result<Self> {
+        runs.iter()
+            .map(|runs| &runs.extent)
+            .chain(levels.iter().flatten())
+            .for_each(|extent| space.hold(extent));
+        runs.iter().try_for_each(|runs| runs.extent.read(file).map(drop))?;
+        let level = |level: Vec<_>| level.into_iter().map(|extent| Sheet::read(file, extent)).collect();
+        Ok(Self { mark, runs, levels: Levels(levels.into_iter().map(level).collect::<io::Result<_>>()?) })
+    }
 
-/// A table that was never written to is empty.
-fn if_exists<T>(table: Result<T, redb::TableError>) -> Result<Option<T>, Error> {
-    match table {
-        Err(redb::TableError::TableDoesNotExist(_)) => Ok(None),
-        table => Ok(Some(table?)),
+    fn save(&mut self, file: &File, space: &mut Space, save: &Save) -> io::Result<()> {
+        self.mark = save.mark.clone();
+        if let Some(last) = save.runs.iter().map(Run::height).max() {
+            self.runs.push(Runs { extent: space.put(file, encode(&save.runs))?, dropped: Height(0), last });
+        }
+        self.runs.iter_mut().for_each(|runs| runs.dropped = runs.dropped.max(save.mark.start().height));
+        self.runs.retain(|runs| runs.last > runs.dropped);
+
+        // The sort is stable, so a key's last row wins.
+        let mut rows: Vec<_> = save.rows.iter().rev().flat_map(|rows| rows.iter()).collect();
+        rows.sort_by_cached_key(|lent| (start_of(lent.path), lent.path));
+        rows.dedup_by_key(|lent| lent.path);
+        let mut lines = Vec::new();
+        rows.into_iter().for_each(|lent| Line::write(lent, &mut lines));
+        self.levels.add(file, space, &lines)
     }
 }
 
-pub struct RowFile {
-    path: PathBuf,
-    /// `None` if it could not be opened again after a failure.
-    database: RwLock<Option<Database>>,
+fn warn_of(shard: Shard) {
+    tracing::warn!(%shard, "a shard's stored rows are damaged, so they will be fetched again");
 }
 
 impl RowFile {
     /// Creates the file if need be. Fails if another process has it open.
-    pub fn open(path: impl Into<PathBuf>) -> io::Result<Self> {
-        let file = Self { path: path.into(), database: RwLock::new(None) };
-        file.reopen(false).map(|()| file)
-    }
-
-    /// After a failed write, redb refuses all else until this is done.
-    fn reopen(&self, is_damaged: bool) -> io::Result<()> {
-        let mut database = self.database.write();
-        let _ = guarded(|| database.take().map_or(Ok(()), |old| Ok(old.close()?)));
-        let open = || {
-            guarded(|| {
-                Ok(Database::builder()
-                    .set_cache_size(CACHE_BYTES)
-                    .set_check_integrity_on_open(true)
-                    .create(&self.path)?)
-            })
-        };
-        let opened = match if is_damaged { Err(corrupted("a write came upon it")) } else { open() } {
-            Err(error) if is_damage(&error) => {
-                tracing::warn!(
-                    "{} is damaged ({error}), so its rows will be fetched again",
-                    self.path.display()
-                );
-                fs::remove_file(&self.path)?;
-                open()
-            }
-            opened => opened,
-        };
-        *database = Some(opened.map_err(io::Error::other)?);
-        Ok(())
-    }
-
-    fn database(&self) -> io::Result<MappedRwLockReadGuard<'_, Database>> {
-        let get = || RwLockReadGuard::try_map(self.database.read_recursive(), Option::as_ref).ok();
-        get().map_or_else(
-            || self.reopen(false).and_then(|()| get().ok_or(io::ErrorKind::Interrupted.into())),
-            Ok,
-        )
-    }
-
-    fn read<T>(&self, read: impl FnOnce(redb::ReadTransaction) -> Result<T, Error>) -> Result<T, Damaged> {
-        let database = self.database().map_err(|_| Damaged)?;
-        guarded(|| read(database.begin_read()?)).map_err(|_| Damaged)
-    }
-}
-
-fn is_damage(error: &Error) -> bool {
-    match error {
-        Error::Io(error) => matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof),
-        Error::Corrupted(_) | Error::TableTypeMismatch(..) | Error::UpgradeRequired(_) => true,
-        _ => false,
-    }
-}
-
-fn store_rows(table: &mut Table<Place, &[u8]>, rows: &[Arc<Packed>]) -> Result<(), Error> {
-    // In order, so that each page is written once. The sort is stable, so a key's last row wins.
-    let mut rows: Vec<_> = rows.iter().rev().flat_map(|rows| rows.iter()).collect();
-    rows.sort_by_cached_key(|lent| (start_of(lent.path), lent.path));
-    rows.dedup_by_key(|lent| lent.path);
-    let last = table.last()?.map(|(place, _)| place.value().to_vec());
-    let is_among_stored =
-        |lent: &Lent| last.as_ref().is_some_and(|last| Place::compare(&format::place(*lent), last).is_le());
-    let (among, beyond) = rows.split_at(rows.partition_point(is_among_stored));
-    for &lent in among {
-        table.insert(&format::place(lent)[..], &format::record(lent)[..])?;
-    }
-    // Imports and copies only append, which a cursor does a page at a time.
-    let mut end = table.upper_bound_mut(Bound::<&[u8]>::Unbounded)?;
-    for &lent in beyond {
-        end.insert_before(&format::place(lent)[..], &format::record(lent)[..]).map_err(
-            |error| match error {
-                CursorError::Storage(error) => error.into(),
-                unordered => corrupted(unordered),
-            },
-        )?;
-    }
-    Ok(end.close()?)
-}
-
-fn apply(transaction: &WriteTransaction, change: &Change) -> Result<(), Error> {
-    let (mut marks, mut stored_runs) = (transaction.open_table(MARKS)?, transaction.open_table(RUNS)?);
-    match change {
-        Change::Clear(shard) => {
-            marks.remove(shard.0)?;
-            stored_runs.retain_in((shard.0, 0)..=(shard.0, u64::MAX), |_, _| false)?;
-            transaction.delete_table(rows_table(&rows_name(*shard)))?;
+    pub fn open(path: impl AsRef<Path>) -> io::Result<Self> {
+        let file = File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
+        file.try_lock()?;
+        let mut space = Space::open(&file);
+        let root =
+            space.root().and_then(|root| decode::<BTreeMap<Shard, Listed>>(&root.read(&file).ok()?).ok());
+        if root.is_none() && file.metadata()?.len() > 0 {
+            tracing::warn!("{} is damaged, so its rows will be fetched again", path.as_ref().display());
         }
-        Change::Save(save) => {
-            let Save { shard, rows, runs, mark } = &**save;
-            marks.insert(shard.0, &encode(mark)[..])?;
-            for run in runs {
-                stored_runs.insert((shard.0, run.height().0), &encode(run)[..])?;
-            }
-            stored_runs.retain_in((shard.0, 0)..=(shard.0, mark.start().height.0), |_, _| false)?;
-            store_rows(&mut transaction.open_table(rows_table(&rows_name(*shard)))?, rows)?;
-        }
+        let open = |(shard, listed)| {
+            Some((
+                shard,
+                Stored::open(&file, &mut space, listed).inspect_err(|_| warn_of(shard)).ok()?.into(),
+            ))
+        };
+        let shards = RwLock::new(root.into_iter().flatten().filter_map(open).collect());
+        Ok(Self { file, space: Mutex::new(space), shards })
     }
-    Ok(())
+
+    fn stored(&self, shard: Shard) -> Option<Arc<Stored>> {
+        self.shards.read().get(&shard).cloned()
+    }
 }
 
 impl Disk for RowFile {
     fn shards(&self) -> Result<Vec<Shard>, Damaged> {
-        self.read(|transaction| {
-            let Some(marks) = if_exists(transaction.open_table(MARKS))? else { return Ok(Vec::new()) };
-            marks.iter()?.map(|entry| Ok(Shard(entry?.0.value()))).collect()
-        })
+        Ok(self.shards.read().keys().copied().collect())
     }
 
     fn marked(&self, shard: Shard) -> Result<Option<(Mark, Vec<Run>)>, Damaged> {
-        self.read(|transaction| {
-            let Some(marks) = if_exists(transaction.open_table(MARKS))? else { return Ok(None) };
-            let Some(mark) = marks.get(shard.0)? else { return Ok(None) };
-            let runs = transaction.open_table(RUNS)?;
-            let runs = runs.range((shard.0, 0)..=(shard.0, u64::MAX))?;
-            let runs =
-                runs.map(|entry| decode(entry?.1.value()).map_err(corrupted)).collect::<Result<_, _>>()?;
-            Ok(Some((decode(mark.value()).map_err(corrupted)?, runs)))
-        })
+        let Some(stored) = self.stored(shard) else { return Ok(None) };
+        let mut by_height = BTreeMap::new();
+        for Runs { extent, dropped, .. } in &stored.runs {
+            let runs: Vec<Run> =
+                decode(&extent.read(&self.file).map_err(|_| Damaged)?).map_err(|_| Damaged)?;
+            by_height.extend(
+                runs.into_iter().map(|run| (run.height(), run)).filter(|(height, _)| height > dropped),
+            );
+        }
+        Ok(Some((stored.mark.clone(), by_height.into_values().collect())))
     }
 
     fn rows(&self, shard: Shard) -> Result<Box<dyn Rows + '_>, Damaged> {
-        let _open = self.database().map_err(|_| Damaged)?;
-        let table =
-            self.read(|transaction| if_exists(transaction.open_table(rows_table(&rows_name(shard)))))?;
-        Ok(Box::new(Snapshot { table, _open }))
+        Ok(Box::new(Snapshot { file: &self.file, stored: self.stored(shard).unwrap_or_default() }))
     }
 
     fn write(&self, changes: &[Change]) -> io::Result<()> {
-        let database = self.database()?;
-        let written = guarded(|| {
-            let mut transaction = database.begin_write()?;
-            transaction.set_quick_repair(true);
-            changes.iter().try_for_each(|change| apply(&transaction, change))?;
-            Ok(transaction.commit()?)
-        });
-        drop(database);
-        written.or_else(|error| self.reopen(is_damage(&error)).and(Err(io::Error::other(error))))
+        let space = &mut *self.space.lock();
+        space.sweep(&self.file)?;
+        let mut shards = self.shards.read().clone();
+        for change in changes {
+            match change {
+                Change::Clear(shard) => drop(shards.remove(shard)),
+                Change::Save(save) => {
+                    let saved =
+                        Arc::make_mut(shards.entry(save.shard).or_default()).save(&self.file, space, save);
+                    if saved.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::InvalidData) {
+                        warn_of(save.shard);
+                        self.shards.write().remove(&save.shard);
+                    }
+                    saved?;
+                }
+            }
+        }
+        space.commit(&self.file, encode(&shards))?;
+        std::mem::swap(&mut *self.shards.write(), &mut shards);
+        Ok(())
     }
 }
 
-/// A shard's rows as they were when it was taken.
+/// A shard's rows as they were when it was taken. Their space is not used again while it lasts.
 struct Snapshot<'a> {
-    table: Option<ReadOnlyTable<Place, &'static [u8]>>,
-    _open: MappedRwLockReadGuard<'a, Database>,
+    file: &'a File,
+    stored: Arc<Stored>,
 }
 
 impl Rows for Snapshot<'_> {
     fn lend(&self, span: Span, visit: &mut dyn FnMut(Lent) -> bool) -> Result<(), Damaged> {
-        let Some(table) = &self.table else { return Ok(()) };
-        let scan = || {
-            let mut paths = Paths::default();
-            for entry in table.range(&format::seek(span.first)[..]..)? {
-                let (place, record) = entry?;
-                if format::is_past(place.value(), span.last) {
-                    break;
-                }
-                let lent = format::lent(place.value(), record.value(), &mut paths)
-                    .ok_or_else(|| corrupted("a row"))?;
-                if lent.path > span.last || !visit(lent) {
-                    break;
-                }
-            }
-            Ok(())
-        };
-        guarded(scan).map_err(|_| Damaged)
+        self.stored.levels.lend(self.file, span, visit).map_err(|_| Damaged)
     }
 }

@@ -1,0 +1,174 @@
+//! Sheets: some of a shard's rows, in order, in one extent, with enough in memory to find any of them in one read.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::sync::Arc;
+
+use borsh::BorshSerialize;
+use proofs::trie::Span;
+
+use super::format::{Line, Place, start};
+use super::space::{Extent, Space, damage};
+
+/// A sheet ends with the row that takes it past this, or sooner.
+const SHEET_BYTES: usize = 128 << 10;
+/// Memory notes one row in about this many bytes, and a read takes all that lie between two notes.
+const BLOCK_BYTES: u64 = 1536;
+/// Those who want a whole span often stop early.
+const READ_BLOCKS_MAX: usize = 8;
+
+/// Cheap to clone, and never empty.
+#[derive(Clone)]
+pub struct Sheet {
+    /// The starts of its first and last rows, so that a search among sheets seldom has to look inside one.
+    starts: [u64; 2],
+    inner: Arc<Inner>,
+}
+
+struct Inner {
+    extent: Arc<Extent>,
+    keys: [Box<[u8]>; 2],
+    /// The start of each block's first row, and where that lies.
+    blocks: Box<[(u64, u64)]>,
+}
+
+impl Sheet {
+    pub fn read(file: &File, extent: Arc<Extent>) -> io::Result<Self> {
+        Self::over(&extent.read(file)?, |_| Ok(extent))
+    }
+
+    fn over<B: AsRef<[u8]>>(bytes: B, store: impl FnOnce(B) -> io::Result<Arc<Extent>>) -> io::Result<Self> {
+        let (mut blocks, mut offset, mut last) = (Vec::new(), 0, None);
+        for line in Line::all(bytes.as_ref()) {
+            if blocks.last().is_none_or(|(_, begun)| offset - begun >= BLOCK_BYTES) {
+                blocks.push((line.place.0, offset));
+            }
+            (offset, last) = (offset + line.bytes.len() as u64, Some(line));
+        }
+        let (first, last) = Line::first(bytes.as_ref()).zip(last).ok_or_else(damage)?;
+        let (starts, keys) = ([first.place.0, last.place.0], [first.place.1.into(), last.place.1.into()]);
+        Ok(Self { starts, inner: Arc::new(Inner { extent: store(bytes)?, keys, blocks: blocks.into() }) })
+    }
+
+    /// Writes `newer` over the rows of `older`, which are in order and apart, as sheets of about equal size.
+    pub fn merge(file: &File, space: &mut Space, newer: &[u8], older: &[Self]) -> io::Result<Vec<Self>> {
+        let total = newer.len() + older.iter().map(Self::bytes).sum::<usize>();
+        let share = total.div_ceil(total.div_ceil(SHEET_BYTES).max(1));
+        let (mut sheets, mut bytes) = (Vec::new(), Vec::new());
+        let mut add = |line: Option<Line>| {
+            if !bytes.is_empty() && (line.is_none() || bytes.len() >= share) {
+                sheets.push(Self::over(std::mem::take(&mut bytes), |bytes| space.put(file, bytes))?);
+            }
+            if let Some(line) = line {
+                bytes.reserve(if bytes.is_empty() { share + share / 8 } else { 0 });
+                bytes.extend_from_slice(line.bytes);
+            }
+            io::Result::Ok(())
+        };
+        let mut newer = Line::all(newer).peekable();
+        for sheet in older {
+            for old in Line::all(&sheet.extent().read(file)?) {
+                while let Some(new) = newer.next_if(|new| new.place < old.place) {
+                    add(Some(new))?;
+                }
+                add(newer.next_if(|new| new.place == old.place).or(Some(old)))?;
+            }
+        }
+        newer.map(Some).chain([None]).try_for_each(add)?;
+        Ok(sheets)
+    }
+
+    pub fn extent(&self) -> &Arc<Extent> {
+        &self.inner.extent
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.inner.extent.len as usize
+    }
+
+    pub fn first(&self) -> Place<'_> {
+        Place(self.starts[0], &self.inner.keys[0])
+    }
+
+    pub fn last(&self) -> Place<'_> {
+        Place(self.starts[1], &self.inner.keys[1])
+    }
+
+    fn peek(&self, file: &File, from: usize, to: usize, bytes: &mut Vec<u8>) -> io::Result<()> {
+        let Inner { extent, blocks, .. } = &*self.inner;
+        extent.peek(file, blocks[from].1..blocks.get(to).map_or(extent.len, |(_, offset)| *offset), bytes)
+    }
+
+    /// A block that comes shortly before `path`, or is the first.
+    fn seek(&self, file: &File, path: &[u8], bytes: &mut Vec<u8>) -> io::Result<usize> {
+        let (blocks, start) = (&self.inner.blocks, start(path));
+        let mut low = blocks.partition_point(|block| block.0 < start).saturating_sub(1);
+        let mut high = low + blocks[low..].iter().take_while(|block| block.0 <= start).count();
+        // Only their keys tell the blocks of one large folder apart.
+        while high - low > READ_BLOCKS_MAX / 2 {
+            let middle = low.midpoint(high);
+            self.peek(file, middle, middle + 1, bytes)?;
+            let is_before = Line::first(bytes).ok_or_else(damage)?.place.is_before(path);
+            (low, high) = if is_before { (middle, high) } else { (low, middle) };
+        }
+        Ok(low)
+    }
+}
+
+impl BorshSerialize for Sheet {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.extent().serialize(writer)
+    }
+}
+
+/// Goes through sheets that are in order and apart. It may begin a little before its span, and end a little after.
+pub struct Cursor<'a> {
+    file: &'a File,
+    sheets: &'a [Sheet],
+    /// The first sheet's next block to read.
+    block: usize,
+    last_start: u64,
+    bytes: Vec<u8>,
+    offset: usize,
+}
+
+impl<'a> Cursor<'a> {
+    pub fn new(file: &'a File, sheets: &'a [Sheet], span: Span) -> io::Result<Self> {
+        let (first_start, last_start) = (start(span.first), start(span.last));
+        let is_before = |sheet: &Sheet| {
+            sheet.starts[1] < first_start
+                || sheet.starts[1] == first_start && sheet.last().is_before(span.first)
+        };
+        let (sheets, mut bytes) = (&sheets[sheets.partition_point(is_before)..], Vec::new());
+        let block = sheets.first().map_or(Ok(0), |sheet| sheet.seek(file, span.first, &mut bytes))?;
+        let mut cursor = Self { file, sheets, block, last_start, bytes, offset: 0 };
+        cursor.read_on()?;
+        while cursor.line().is_some_and(|line| line.place.0 < first_start) {
+            cursor.advance()?;
+        }
+        Ok(cursor)
+    }
+
+    #[inline]
+    pub fn line(&self) -> Option<Line<'_>> {
+        Line::first(&self.bytes[self.offset..]).filter(|line| line.place.0 <= self.last_start)
+    }
+
+    #[inline]
+    pub fn advance(&mut self) -> io::Result<()> {
+        self.offset += Line::first(&self.bytes[self.offset..]).ok_or_else(damage)?.bytes.len();
+        if self.offset == self.bytes.len() { self.read_on() } else { Ok(()) }
+    }
+
+    fn read_on(&mut self) -> io::Result<()> {
+        self.offset = 0;
+        self.bytes.clear();
+        let Some((sheet, later)) = self.sheets.split_first() else { return Ok(()) };
+        let (from, blocks) = (self.block, &sheet.inner.blocks);
+        let wanted =
+            blocks[from..].iter().take(READ_BLOCKS_MAX).take_while(|block| block.0 <= self.last_start);
+        let to = from + wanted.count();
+        (self.sheets, self.block) = if to == blocks.len() { (later, 0) } else { (self.sheets, to) };
+        if to > from { sheet.peek(self.file, from, to, &mut self.bytes) } else { Ok(()) }
+    }
+}

@@ -1,0 +1,116 @@
+//! Stretches of one file, each written once and free again when no one holds it.
+//!
+//! The file's first two pages take turns to name one stretch, the *root*. So a power cut leaves either the new root
+//! and all that was written before it, or the old root and all that was held for it.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::sync::{Arc, Weak};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofs::codec::{decode, encode};
+
+use crate::checksum::{CHECKSUM_BYTES, checksum, seal, unseal};
+
+/// No two extents share a page, so a torn write cannot harm a neighbour.
+const PAGE_BYTES: u64 = 4096;
+const FORMAT: &[u8] = b"harborline rows 2";
+const SLOT_BYTES: usize = 3 * 8 + 2 * CHECKSUM_BYTES;
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Extent {
+    offset: u64,
+    pub len: u64,
+    checksum: [u8; CHECKSUM_BYTES],
+}
+
+pub fn damage() -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, "some rows are not as they were written")
+}
+
+impl Extent {
+    /// Reads `part` of it into `bytes`, unchecked.
+    pub fn peek(&self, file: &File, part: Range<u64>, bytes: &mut Vec<u8>) -> io::Result<()> {
+        bytes.resize((part.end - part.start) as usize, 0);
+        file.read_exact_at(bytes, self.offset + part.start)
+    }
+
+    /// Fails with [`damage`] unless all of it can be read, and is as it was written.
+    pub fn read(&self, file: &File) -> io::Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        let is_sound =
+            self.peek(file, 0..self.len, &mut bytes).is_ok() && checksum(&[], &bytes) == self.checksum;
+        if is_sound { Ok(bytes) } else { Err(damage()) }
+    }
+}
+
+#[derive(Default)]
+pub struct Space {
+    /// How many roots there have been, and the last.
+    root: Option<(u64, Arc<Extent>)>,
+    taken: Vec<(Range<u64>, Weak<Extent>)>,
+    /// What was free at the last sweep, in order. The last has no end.
+    gaps: Vec<Range<u64>>,
+}
+
+impl Space {
+    /// Whatever the root leads to must be given to [`Self::hold`] before anything is written.
+    pub fn open(file: &File) -> Self {
+        let slot = |page| {
+            let mut bytes = [0; SLOT_BYTES];
+            file.read_exact_at(&mut bytes, page * PAGE_BYTES).ok()?;
+            decode::<(u64, Arc<Extent>)>(unseal(FORMAT, &bytes)?).ok()
+        };
+        let mut space =
+            Self { root: (0..2).filter_map(slot).max_by_key(|(count, _)| *count), ..Self::default() };
+        space.root().into_iter().for_each(|root| space.hold(&root));
+        space
+    }
+
+    pub fn root(&self) -> Option<Arc<Extent>> {
+        self.root.as_ref().map(|(_, root)| root.clone())
+    }
+
+    pub fn hold(&mut self, extent: &Arc<Extent>) {
+        let end = extent.offset + extent.len.next_multiple_of(PAGE_BYTES);
+        self.taken.push((extent.offset..end, Arc::downgrade(extent)));
+    }
+
+    /// Frees what has been let go, and shortens the file if that was at its end.
+    pub fn sweep(&mut self, file: &File) -> io::Result<()> {
+        self.taken.retain(|(_, extent)| extent.strong_count() > 0);
+        self.taken.sort_by_key(|(pages, _)| pages.start);
+        self.gaps.clear();
+        let mut end = 2 * PAGE_BYTES;
+        for (pages, _) in &self.taken {
+            self.gaps.extend(Some(end..pages.start).filter(|gap| !gap.is_empty()));
+            end = end.max(pages.end);
+        }
+        self.gaps.push(end..u64::MAX);
+        // What one write frees the next will mostly need, and to grow a file costs more than to write over it.
+        if file.metadata()?.len() > 2 * end { file.set_len(end) } else { Ok(()) }
+    }
+
+    /// Writes `bytes` in the first gap that fits them.
+    pub fn put(&mut self, file: &File, mut bytes: Vec<u8>) -> io::Result<Arc<Extent>> {
+        let (len, checksum) = (bytes.len() as u64, checksum(&[], &bytes));
+        let room = len.next_multiple_of(PAGE_BYTES);
+        let gap = self.gaps.iter_mut().find(|gap| gap.end - gap.start >= room).expect("the last has no end");
+        let extent = Arc::new(Extent { offset: gap.start, len, checksum });
+        gap.start += room;
+        self.hold(&extent);
+        // To write part of a page, the system would first read it.
+        bytes.resize(room as usize, 0);
+        file.write_all_at(&bytes, extent.offset).map(|()| extent)
+    }
+
+    /// Makes all that was put durable, and then makes `bytes` the root.
+    pub fn commit(&mut self, file: &File, bytes: Vec<u8>) -> io::Result<()> {
+        let root = (self.root.as_ref().map_or(0, |(count, _)| count + 1), self.put(file, bytes)?);
+        file.sync_data()?;
+        file.write_all_at(&seal(FORMAT, encode(&root)), root.0 % 2 * PAGE_BYTES)?;
+        file.sync_data().map(|()| self.root = Some(root))
+    }
+}
