@@ -82,7 +82,7 @@ impl BlsSignature {
     pub const NONE: Self = Self([0; 48]);
 
     fn point(&self) -> Option<min_sig::Signature> {
-        min_sig::Signature::uncompress(&self.0).ok()
+        memo::of("point", self, || min_sig::Signature::uncompress(&self.0).ok())
     }
 
     /// Adds signatures up without checking them. Returns nothing if one is not even a point.

@@ -236,6 +236,25 @@ async fn late_transactions_are_resent_all_together_only_once_one_has_got_through
 }
 
 #[tokio::test(start_paused = true)]
+async fn receipts_pay_for_resending_at_once_all_that_a_dead_gatherer_had() {
+    let federation = Federation::start().await;
+    let ((broker, wire), swallowed) = (federation.broker(0), Arc::new(Mutex::new(0)));
+    let names: Vec<_> = (0..440).map(|number| format!("@b0/{number}")).collect();
+    join_all(names[40..].iter().map(|name| put(&broker, name, "x"))).await;
+    let counted = swallowed.clone();
+    wire.tamper(move |_, message| match message {
+        Message::Submit { transactions, .. } => {
+            *counted.lock() += transactions.len();
+            Vec::new()
+        }
+        message => vec![message],
+    });
+    let puts = join_all(names[..40].iter().map(|name| put(&broker, name, "x")));
+    select(pin!(puts), pin!(sleep(Duration::from_millis(700)))).await;
+    assert_eq!(*swallowed.lock(), 2 * 40);
+}
+
+#[tokio::test(start_paused = true)]
 async fn lookups_share_the_blocks_that_they_rebuild() {
     let federation = Federation::start().await;
     let (broker, _) = federation.broker(0);
