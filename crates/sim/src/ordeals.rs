@@ -24,6 +24,8 @@ const SNAPSHOT_EPOCHS: u64 = 32;
 pub enum Ordeal {
     /// A peer is down until it is too far behind to follow header by header, and must then catch up.
     Sleep,
+    /// The same, and it comes back with an empty disk.
+    Amnesia,
     /// Every piece of the first shard's snapshot is destroyed, and another snapshot must take its place.
     LostSnapshot,
     /// Every keeper loses a row just before the first snapshot is due, and there must soon be one all the same.
@@ -38,7 +40,7 @@ impl Ordeal {
     pub(crate) async fn undergo(self, sim: &Sim) {
         let client = &sim.connect(WRITERS, Duration::from_secs(10));
         match self {
-            Self::Sleep => sleep(sim).await,
+            Self::Sleep | Self::Amnesia => sleep(sim, self == Self::Amnesia).await,
             Self::LostSnapshot => lose_snapshot(sim, client).await,
             Self::SpoiledSnapshot => spoil_snapshot(sim, client).await,
             Self::Attrition => {
@@ -68,10 +70,16 @@ async fn await_registry<T>(
     }
 }
 
-async fn sleep(sim: &Sim) {
+async fn sleep(sim: &Sim, loses_disk: bool) {
     sim.with(|World { hosts, outside, .. }| hosts[0].kill(outside, false));
     sim.wait_until("300 blocks", |world| world.outside.oracle.saved > Height(300)).await;
-    sim.with(|World { hosts, outside, .. }| hosts[0].release(outside, 0));
+    sim.with(|World { hosts, outside, .. }| {
+        if loses_disk {
+            hosts[0].disks = Disks::default();
+            outside.oracle.damage(0, false);
+        }
+        hosts[0].release(outside, 0);
+    });
 }
 
 /// The first shard's next snapshot after the one that was asked for at `last`.

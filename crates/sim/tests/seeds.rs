@@ -298,6 +298,14 @@ fn a_silent_guide_does_not_slow_a_peer_that_catches_up_with_no_landmark() {
     pass(plan);
 }
 
+/// Seeds 34 and 2044 nearly failed. A peer asked anyone for each old epoch's roster and headers, itself and liars too.
+#[test]
+fn an_empty_disk_is_mended_soon_though_there_are_many_epochs_and_a_liar() {
+    let mut plan = Plan { ordeal: Some(Ordeal::Amnesia), ..equals(1, 7, &[Lie::Garbled]) };
+    plan.settings.epoch_blocks = 2;
+    pass(plan);
+}
+
 /// Seed 6953. With a third of the seats silent, one lost proposal costs a round. Skips in a row then made seats
 /// ever more patient, though no wait would have brought it.
 #[test]

@@ -49,11 +49,13 @@ pub struct Mender {
     next: Option<Height>,
     is_scanning: bool,
     scan_at: Tick,
+    /// Who was asked last, and whether that helped. Every epoch takes questions, and one that fails costs a long wait.
+    source: Option<(PeerKey, bool)>,
 }
 
 impl Mender {
     pub fn new(started: Now) -> Self {
-        Self { started, next: Some(Height(1)), is_scanning: false, scan_at: Tick::default() }
+        Self { started, next: Some(Height(1)), is_scanning: false, scan_at: Tick::default(), source: None }
     }
 
     /// The height that it has got to, unless it has finished.
@@ -95,8 +97,16 @@ impl Mender {
         };
         self.scan_at = cx.now.tick + ASK_AGAIN;
         let pool = cx.chain.latest_pool().clone();
-        let anyone = cx.pick(&pool.roster().members).map(|member| member.contact.key);
-        cx.out.send_all(anyone, Message::Ask { id: MEND_ASK, known: cx.chain.tip().height, question });
+        let helpful = self.source.and_then(|(source, has_helped)| has_helped.then_some(source));
+        let source = helpful.or_else(|| Some(cx.pick(&pool.roster().members)?.contact.key));
+        self.source = source.map(|source| (source, false));
+        cx.out.send_all(source, Message::Ask { id: MEND_ASK, known: cx.chain.tip().height, question });
+    }
+
+    fn shelve(&mut self, cx: &mut Context, found: Shelved) {
+        cx.out.disk(Disk::Shelve(found));
+        self.scan_at = cx.now.tick + SHELVING;
+        self.source = self.source.map(|(source, _)| (source, true));
     }
 
     pub fn hear_headers(&mut self, cx: &mut Context, headers: Vec<SealedHeader>) -> Option<()> {
@@ -115,8 +125,7 @@ impl Mender {
     pub fn mended(&mut self, cx: &mut Context, headers: Vec<CertifiedHeader>) {
         self.is_scanning = false;
         for header in headers {
-            cx.out.disk(Disk::Shelve(Shelved::Header(Box::new(header.sealed().clone()))));
-            self.scan_at = cx.now.tick + SHELVING;
+            self.shelve(cx, Shelved::Header(Box::new(header.sealed().clone())));
         }
     }
 
@@ -127,15 +136,14 @@ impl Mender {
             && cx.chain.header(id.height).is_none();
         proof.check(id.log(), cx.chain.header(known).filter(|_| is_sought)?.id().log()).ok()?;
         let opening = CertifiedHeader::vouched(header.leaf, id).ok()?;
-        cx.out.disk(Disk::Shelve(Shelved::Header(Box::new(opening.sealed().clone()))));
+        self.shelve(cx, Shelved::Header(Box::new(opening.sealed().clone())));
         Some(())
     }
 
     pub fn hear_roster(&mut self, cx: &mut Context, roster: Roster) -> Option<()> {
         let closing = cx.chain.header(opening(&cx.federation().settings, self.next?))?;
         let pool = Pool::verify(cx.federation(), roster, &closing).ok()?;
-        cx.out.disk(Disk::Shelve(Shelved::Roster(Box::new(pool.roster().clone()))));
-        self.scan_at = cx.now.tick + SHELVING;
+        self.shelve(cx, Shelved::Roster(Box::new(pool.roster().clone())));
         Some(())
     }
 }
