@@ -21,7 +21,7 @@ We did not shorten the 600 ms instead: a seat that takes another's changes has n
 
 **2. After that it stayed a beat early, for good.** When a liar dates a block ahead, members keep to the 200 ms beat that its time sets, taking the first beat
 after their last. A member that had missed a block took one too soon, and each early beat justified the next. Its batches were then promised to the next round
-and cut during this one, so this one's leader did not wait for them. About half lost the race, and 200 ms. Early members added up, which is why the second half of a run was worse.
+and cut during this one, so this one's leader did not wait for them. Those that lost the race lost 200 ms. Early members added up, which is why the second half of a run was worse.
 Now the beat is moved only if the parent really is dated ahead.
 
 **3. All peers went to their disks at once.** They checkpointed at the same height (up to 271 ms in the journal's thread), flushed rows in the same moment
@@ -30,7 +30,7 @@ So each now takes its own turn at all three. Here 16 peers share one disk, which
 
 While reading we also saw that a leader could name a batch which seats drop on seeing its parent certified. That would skip the round. We never saw it happen, and it is fixed too.
 
-**The slower read was no stall.** A busy client lets its link rest for 3 ms, so that questions travel together. That took the read's p50 from 1 ms to 4, on purpose ([speed-of-rows](speed-of-rows.md)).
+**The slower read was no stall.** A busy client lets its link rest for 3 ms, so that questions travel together. That took the read's p50 from 1 ms to 4, on purpose ([speed](speed.md)).
 
 ## Figures
 
