@@ -16,8 +16,9 @@ use crate::Part;
 use crate::lines::{self, Lines};
 use crate::trace::Op;
 
-/// Each client gets a page of its own among every so many lines.
-const PAGE_LINES: usize = 512;
+/// Each client gets a page of its own among every so many lines. An overloaded one empties its tray only once or
+/// twice a second, so the trays must hold the lines of several seconds.
+const PAGE_LINES: usize = 4096;
 
 pub struct Plan {
     trace: Lines,
