@@ -16,24 +16,24 @@ use tokio::time::{Instant, timeout};
 use crate::Error;
 
 const WINDOW_MIN: usize = 16;
-/// A client with fewer than this under way is not why the federation is slow, so slowness alone cuts no further.
-const WINDOW_HARMLESS: usize = 1024;
+/// A client that asks for less than this is not why the federation is slow, so slowness alone cuts no further.
+const HARMLESS_A_SECOND: f64 = 820.0;
 /// What a federation is trusted to take before it has shown more.
 const WINDOW_START: usize = 4096;
 const WINDOW_MAX: usize = 1 << 16;
 const PERIOD: Duration = Duration::from_millis(500);
-/// The window aims for this latency, or twice the quickest that it sees, so that the federation never idles.
-const AIM: Duration = Duration::from_millis(1250);
+/// A window aims for this latency, or twice the quickest that it sees, so that the federation never idles.
+pub const WRITE_AIM: Duration = Duration::from_millis(1250);
+/// A write begins with a read. If reads could queue for as long as a write may take, they would squeeze writes out.
+pub const READ_AIM: Duration = Duration::from_millis(200);
 /// In overload, a broker whose queue is this old has more than it can use.
 const BACKLOG: Duration = Duration::from_millis(500);
 const WAIT_MAX: Duration = Duration::from_secs(3);
 
 pub const OVERLOADED: Error = Error::Overloaded { retry_after: Duration::from_secs(1) };
 
-#[derive(Default)]
 pub struct Admission(Mutex<State>);
 
-#[derive(Default)]
 struct State {
     window: Window,
     running: usize,
@@ -45,6 +45,7 @@ struct State {
 
 struct Window {
     size: usize,
+    aim: Duration,
     /// When the period began, the sum of its latencies, and how many there are.
     period: (Instant, Duration, u32),
     /// How many a second ended in the last period, if that one was late.
@@ -61,6 +62,13 @@ pub struct Permit<'a> {
 }
 
 impl Admission {
+    pub fn new(aim: Duration) -> Self {
+        let period = (Instant::now(), Duration::ZERO, 0);
+        let window = Window { size: WINDOW_START, aim, period, late_rate: None, cut_at: None, quickest: aim };
+        let (running, queues, queued, served_last, refused_at) = Default::default();
+        Self(Mutex::new(State { window, running, queues, queued, served_last, refused_at }))
+    }
+
     pub async fn enter(&self, broker: PeerKey) -> Result<Permit<'_>, Error> {
         let mut permit = Permit { admission: self, call: self.0.lock().join(broker)? };
         if let Some(call) = &mut permit.call {
@@ -137,18 +145,11 @@ impl Drop for Permit<'_> {
     }
 }
 
-impl Default for Window {
-    fn default() -> Self {
-        let period = (Instant::now(), Duration::ZERO, 0);
-        Self { size: WINDOW_START, period, late_rate: None, cut_at: None, quickest: AIM }
-    }
-}
-
 impl Window {
     fn note(&mut self, began: Instant, running: usize, is_full: bool) {
         let now = Instant::now();
         self.quickest = self.quickest.min(now - began);
-        let aim = AIM.max(2 * self.quickest);
+        let aim = self.aim.max(2 * self.quickest);
         if is_full && now - began < aim / 2 {
             self.size = (self.size + 1).min(WINDOW_MAX);
         }
@@ -169,9 +170,9 @@ impl Window {
         if let Some((before, rate)) = self.late_rate.zip(late_rate) {
             // Late even inside the window: the federation may have become slower, whatever its load.
             if running <= self.size && self.cut_at.is_some() {
-                self.quickest = (self.quickest * 5 / 4).min(2 * AIM);
+                self.quickest = (self.quickest * 5 / 4).min(2 * self.aim);
             }
-            self.cut((aim * rate.max(before)).max(WINDOW_HARMLESS as f64));
+            self.cut((aim * rate.max(before)).max(self.aim.as_secs_f64() * HARMLESS_A_SECOND));
         } else if latency < aim {
             let size = match self.size as f64 {
                 size if is_full => size * (aim / latency).sqrt(),
@@ -210,7 +211,7 @@ mod tests {
     /// Offers load in spells of so many milliseconds at so many a second, to a server that takes `capacity` a
     /// second and does nothing during `stall`. One operation in 20 is broker 1's, and the rest are broker 0's.
     async fn offer(capacity: u32, spells: &[(u32, u32)], stall: std::ops::Range<u64>) -> Vec<Served> {
-        let (admission, start) = (Arc::new(Admission::default()), Instant::now());
+        let (admission, start) = (Arc::new(Admission::new(WRITE_AIM)), Instant::now());
         let stall = start + Duration::from_secs(stall.start)..start + Duration::from_secs(stall.end);
         let (free_at, mut all, mut due) = (Arc::new(Mutex::new(start)), JoinSet::new(), Duration::ZERO);
         for &(ms, rate) in spells {
@@ -251,6 +252,34 @@ mod tests {
         assert!(slowest(&|each| each.ended.is_some()) < Some(6 * second));
         assert!(slowest(&|each| each.broker == 1 && each.due > 10 * second) < Some(3 * second));
         assert!(slowest(&|each| each.due > minute + 5 * second) < Some(UNLOADED * 11 / 10));
+    }
+
+    /// Keepers answer 5,000 questions a second, and are offered as many reads, and as many writes that each ask one.
+    #[tokio::test(start_paused = true)]
+    async fn reads_do_not_squeeze_out_writes() {
+        let (start, gap) = (Instant::now(), Duration::from_micros(200));
+        let kinds = [(READ_AIM, Duration::ZERO), (WRITE_AIM, UNLOADED)];
+        let kinds = kinds.map(|(aim, agreeing)| (Arc::new(Admission::new(aim)), agreeing));
+        let (free_at, mut all) = (Arc::new(Mutex::new(start)), JoinSet::new());
+        for number in 0..100_000 {
+            sleep_until(start + gap * number).await;
+            for (admission, agreeing) in kinds.clone() {
+                let free_at = free_at.clone();
+                all.spawn(async move {
+                    let _permit = admission.enter(PeerKey([0; 32])).await.ok()?;
+                    let began = Instant::now();
+                    let answered = began.max(*free_at.lock()) + gap;
+                    *free_at.lock() = answered;
+                    sleep_until(answered + agreeing).await;
+                    admission.note(began);
+                    (10..20).contains(&start.elapsed().as_secs()).then_some(agreeing.is_zero())
+                });
+            }
+        }
+        let (reads, writes): (Vec<_>, Vec<_>) =
+            all.join_all().await.into_iter().flatten().partition(|is_read| *is_read);
+        let (reads, writes) = (reads.len(), writes.len());
+        assert!(writes > 25_000 && reads > 2500, "{reads} reads and {writes} writes in the last 10 s");
     }
 
     #[tokio::test(start_paused = true)]

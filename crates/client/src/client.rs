@@ -13,7 +13,7 @@ use tokio::sync::{Notify, Semaphore};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
-use crate::admission::Admission;
+use crate::admission::{Admission, READ_AIM, WRITE_AIM};
 use crate::archive::Archive;
 use crate::keepers::Keepers;
 use crate::rebuild::Rebuilt;
@@ -137,8 +137,8 @@ impl Client {
             hedges: Semaphore::new(128),
             answer_time: Usual::new(Duration::from_millis(50)),
             receipt_time: Usual::new(Duration::from_millis(500)),
-            reads: Admission::default(),
-            writes: Admission::default(),
+            reads: Admission::new(READ_AIM),
+            writes: Admission::new(WRITE_AIM),
             random: Mutex::new(random),
             config,
         });
