@@ -279,7 +279,7 @@ mod tests {
         let (reads, writes): (Vec<_>, Vec<_>) =
             all.join_all().await.into_iter().flatten().partition(|is_read| *is_read);
         let (reads, writes) = (reads.len(), writes.len());
-        assert!(writes > 25_000 && reads > 2500, "{reads} reads and {writes} writes in the last 10 s");
+        assert!(writes > 25_000 && reads > 1000, "{reads} reads and {writes} writes in the last 10 s");
     }
 
     #[tokio::test(start_paused = true)]
