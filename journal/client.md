@@ -55,7 +55,7 @@ The trial is 4 peers pinned to 2 cores, where about 6,700 commits a second is th
 
 **That resending is harmless.** It is safe, but in overload everything is late, so everything went to every gatherer.
 Now, as in TCP's RACK, a transaction is resent once one sent well after it has a receipt. Until then 50 a second go
-as probes. Hedged reads have a bound for the same reason.
+as probes, and [a few more that receipts have paid for](patience.md). Hedged reads have a bound for the same reason.
 
 **That a burst needs a wide window.** We began at 65,536 so that a stall would refuse nothing. On a small federation
 that let in twenty seconds' work before any sign came back. Blocks grew to 27,000 transactions and took 8 s each, which

@@ -82,12 +82,44 @@ hundred that we had been running after each change were not enough.
 | 4336, 6800, 8088 | The shelf noted only its last leap over a gap, and a later note replaced it. A peer came back at an old tip, without the votes that it had cast since. | The list of leaps only grows. |
 | 3286 | Every disk lost some certified headers in a power cut. They can be sealed again from notarizations, but seats threw away those from before the last certified round, and the log stopped for good. | A seat takes any notarization of a block above its tip. |
 | 4874, 1131 | A peer that replayed the log swept a vault by a record from before a snapshot had its digest, and freed its pieces. After a blackout six of eight did so, and a snapshot that the log called safe was gone. | A renewal's pieces are kept with or without a digest. |
-| 6802 | With epochs of two blocks, the archive did not keep pace: 121 epochs of 155. | **Not fixed.** |
-| 7099 | With epochs of three blocks, a peer that had been paused for a minute stayed about nine blocks behind. | **Not fixed.** |
-| 6953 | One liar held 66 seats. Skips in a row doubled the seats' patience to its limit of 8 s, so each round that the liar led cost 8 to 12 s, and no block was certified for a minute. | **Not fixed.** The seed passes now only because its story has changed. |
+| 6802 | With epochs of two blocks, the archive did not keep pace: 121 epochs of 155. | A lying courier cost 1.5 s, which was longer than three epochs. The wait is now at most a tenth of the time that a vault has for an epoch, and a seat uses its own pieces first. |
+| 7099 | With epochs of three blocks, a peer that had been paused for a minute stayed about nine blocks behind. | At every epoch on its way it waited a second for a silent guide to show it a landmark. If no one has one, it now does not ask again for 10 s. |
+| 6953 | One liar held 66 seats. Skips in a row doubled the seats' patience to its limit of 8 s, so each round that the liar led cost 8 to 12 s, and no block was certified for a minute. | [Things are said again before a seat gives up](patience.md). |
 
-For the last, the likely cure is that a round whose leader is known to have lied should not double the wait, since it
-says nothing about the network. We have not tried it. The 10,000 have not been run again since the three fixes.
+The last three were fixed later, in 9d90db6. For each we first wrote a plan aimed at the cause, and saw it fail.
+
+## Near misses
+
+A failure in 10,000 seeds is a poor guide, since the next change to any message gives the seeds other stories. So each run
+now prints its longest wait with no fault in force. A run fails at 60 s, and we read the longest of each few thousand.
+Two of them, aimed at, became failures:
+
+| seed | waited | why | the fix |
+| --- | --- | --- | --- |
+| 88 | 38 s | A keeper that had lost a row made a snapshot without it. Each archivist refused that, and then left the whole vault alone for 20 s, again and again. No other snapshot was asked for until that one lapsed. | A keeper checks each chunk as it writes it, and refills its shard if one is wrong. Only the bundle that failed rests. |
+| 2044 | 26 s | A peer with an empty disk asked a member at random for each old epoch's roster and headers. A liar, or the peer itself, cost half a second each time. | It keeps to whoever last helped. |
+
+The waits that remain have bounds of their own: 20 s after a full disk before a bundle is tried again, and 10 s before a
+restarted peer can tell that a block is newer than its disk. A watch from genesis is the exception. It grows with the log,
+and has twice as long.
+
+## Ordeals
+
+Some troubles take several steps, and would never come about by chance in a run of 100 blocks. A plan may have one of these,
+with its faults, liars and work going on meanwhile:
+
+- a peer sleeps for 300 blocks, and comes back with its disk or without;
+- every piece of a snapshot is destroyed, or every keeper loses a row just before one is due;
+- a fifth of the peers are destroyed, three times over. Each time they must lapse, and their seats, shards and places in the
+  archive must pass to others;
+- half of the brokers try to change a stake, all of them do, and a peer is given new keys.
+
+We had suspected, from reading the code, that a lost snapshot would keep its vault from being renewed, and it did: archivists
+mend the old one first. Our first cure passed over whatever a stuck chore had been working on, and failed the same test. Each
+new epoch counted as progress, so the chore was never stuck. Now each bundle has its own count of the time wasted on it, and
+gives way after 10 s.
+
+Only aimed plans have ordeals, so that a seed's plan is still what it was for the first 10,000.
 
 ## Can it fail?
 
@@ -118,8 +150,8 @@ took 400 ms: on a quick network, a block is certified before the next leader can
 
 ## What it leaves out
 
-Links, threads and redb, which the torture test covers. Rows imported at genesis. Brokers join, leave and lapse only with
-`--churn`, which the 10,000 did not use.
+Links, threads and redb, which the torture test covers. Rows imported at genesis. Admitting or removing a broker, a peer
+that leaves politely or moves, and receipt files. Peers join and are revoked only with `--churn`, which the 10,000 do not use.
 A client's header file, so a client's
 height is checked only within one life. A quorum whose clocks are far ahead: it would date a block then, and the log
 would wait for that time.

@@ -3,8 +3,8 @@
 //! A seed draws a [`Plan`], and decides all that then happens, so a run replays exactly. Faults and liars do
 //! their worst while brokers book, an oracle checks the promises at every step, and then all must heal.
 //!
-//! To add a fault, give it an arm in `faults.rs`. To add work, give it one in `work.rs`. A new role runs in
-//! `host.rs`, and has its promises checked in `oracle/`.
+//! To add a fault, give it an arm in `faults.rs`. To add work, give it one in `work.rs`. Trouble that takes
+//! several steps goes in `ordeals.rs`. A new role runs in `host.rs`, and has its promises checked in `oracle/`.
 
 mod brokers;
 mod churn;
