@@ -14,10 +14,10 @@ ENVIRONMENT = {name: value for name, value in os.environ.items() if not name.sta
 
 
 @contextmanager
-def running(*words, **environment):
+def running(*words, errors=None, **environment):
     """The program, which is stopped however the test ends."""
-    command = [PROGRAM, *words]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True, env=ENVIRONMENT | environment) as process:
+    command, environment = [PROGRAM, *words], ENVIRONMENT | environment
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=errors, text=True, env=environment) as process:
         try:
             yield process
         finally:

@@ -1,16 +1,18 @@
 """The console in headless Chromium, against real peers. Any error in a page, or request that leaves it, fails a test."""
 
 import os
+import pty
 import re
 import shutil
 import stat
 import subprocess
+import threading
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import pytest
-from conftest import PROGRAM, running
+from conftest import PROGRAM, Federation, running
 from playwright.sync_api import expect, sync_playwright
 
 DAY = "2027-01-04"
@@ -205,23 +207,46 @@ def test_the_token_is_asked_for_and_is_kept_from_the_address_bar_and_from_other_
     assert own["token"] not in page.url
 
 
-def test_a_joining_peer_shows_its_progress_until_it_serves(federation, visit):
-    # It is enrolled, and then starts afresh while no one can answer it.
-    federation.run("dev", "add")
-    folder = federation.folder / federation.peers[-1]["name"]
-    federation.run("stop", "--dir", folder)
-    shutil.rmtree(folder / "data")
-    with ExitStack() as paused:
-        paused.enter_context(federation.pausing(0, 1, 2, 3))
-        with running("peer", "--dir", folder):
-            while not (link := subprocess.run([PROGRAM, "console", "--dir", folder], capture_output=True).stdout):
-                time.sleep(0.05)
-            page = visit(link.decode().strip() + "&view=federation")
-            expect(page.locator("#joining")).to_contain_text("Step 1 of 2")
-            expect(page.get_by_role("progressbar")).to_be_visible()
-            paused.close()
-            expect(page.locator("#shards")).to_contain_text("64 of 64")
-            expect(page.get_by_role("progressbar")).to_be_hidden()
+def test_a_joining_peer_shows_its_progress_until_it_serves(visit, tmp_path):
+    federation = Federation(tmp_path / "founded")
+    with running("dev", "--dir", federation.folder, "--keys", "160000", "--shards", "2") as dev:
+        assert any(line.startswith("ready") for line in dev.stdout)
+        federation.run("dev", "add")
+    *founders, joiner = (federation.folder / peer["name"] for peer in federation.peers)
+    shutil.rmtree(joiner / "data")
+    # At this pace the copying takes many seconds, however quick the machine is.
+    for settings in (founder / "settings.toml" for founder in founders):
+        settings.write_text("upload_kb_per_s = 600\n" + settings.read_text())
+
+    terminal, its_end = pty.openpty()
+    with ExitStack() as peers, open(terminal, "rb", buffering=0) as terminal:
+        peers.enter_context(running("peer", "--progress", "--dir", joiner, errors=its_end, TERM="xterm"))
+        os.close(its_end)
+        drawn = []
+        threading.Thread(target=lambda: copy_until_closed(terminal, drawn), daemon=True).start()
+        while not (link := subprocess.run([PROGRAM, "console", "--dir", joiner], capture_output=True).stdout):
+            time.sleep(0.05)
+        page = visit(link.decode().strip() + "&view=federation")
+        bar = page.get_by_role("progressbar")
+        expect(page.locator("#joining")).to_contain_text("Step 1 of 2")
+        expect(bar).to_be_visible()
+
+        for founder in founders:
+            peers.enter_context(running("peer", "--dir", founder))
+        expect(page.locator("#joining")).to_contain_text("Step 2 of 2")
+        expect(page.locator("#shards .copying").first).to_be_visible()
+        part = re.compile(r"^[1-9]\d?(\.|$)")
+        expect(bar).to_have_attribute("value", part)
+        page.wait_for_function("seen => document.querySelector('progress').value > seen", arg=float(bar.get_attribute("value")))
+        expect(page.locator("#shards")).to_contain_text("2 of 2")
+        expect(bar).to_be_hidden()
+    assert re.search(r"█.*░.* [1-9]\d?%  . of 2 shards", b"".join(drawn).decode(errors="replace"))
+
+
+def copy_until_closed(terminal, drawn):
+    with suppress(OSError, ValueError):
+        while some := terminal.read(4096):
+            drawn.append(some)
 
 
 def test_the_demo_stays_up_and_its_consoles_show_the_race(visit, tmp_path):

@@ -11,7 +11,7 @@ const [LEFT, RIGHT, TOP, BOTTOM] = [44, 360, 6, 82];
 export function chart(label, points, now, { floats = false } = {}) {
   const shown = points.filter(([time]) => time >= now - SPAN_MS);
   const values = shown.map(([, value]) => value);
-  const low = floats && values.length ? Math.min(...values) : 0;
+  const low = floats && values.length ? Math.floor(Math.min(...values) / 10) * 10 : 0;
   const high = low + roundUp(Math.max(low + 1, ...values) - low);
   const x = (time) => RIGHT - ((RIGHT - LEFT) * Math.max(now - time, 0)) / SPAN_MS;
   const y = (value) => BOTTOM - ((BOTTOM - TOP) * (value - low)) / (high - low);

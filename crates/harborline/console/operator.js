@@ -86,10 +86,11 @@ function drawSeats(block, ownName) {
       h("span.quiet", `${number(100 * share(member))}%`),
     );
   const which = tally.size > MEMBERS_MAX ? `The ${MEMBERS_MAX} of ${tally.size} peers that signed least` : "How often each peer signed";
+  const usual = h("p.quiet", "Around 70% is healthy. A peer near 0% is down or far away.");
   fill(
     $("seats"),
     h("h2", `Seats in round ${block.round}`),
     h("p.figure", h("b", `${block.signed_seats} of ${block.seats.length}`), `signed block ${number(block.height)}. It takes ${QUORUM}, and no one waits for the rest.`),
-    h("div.committee", seatDots(block), h("div", h("p.quiet", `${which}, in ${count(blocks.size, "block")}`), h("ul.members", shown.map(line)))),
+    h("div.committee", seatDots(block), h("div", h("p.quiet", `${which}, in ${count(blocks.size, "block")}`), h("ul.members", shown.map(line)), usual)),
   );
 }

@@ -6,9 +6,11 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
 use axum::serve::ListenerExt;
+use indicatif::{ProgressBar, ProgressStyle};
 use peer::Peer;
 use proofs::bls::VotingSecret;
 use proofs::{Genesis, SecretKey};
+use protocol::keeper::Progress;
 use tokio::net::TcpListener;
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::filter::Targets;
@@ -122,20 +124,39 @@ async fn serve(
     trouble.map_or(Ok(()), |why| Err(anyhow!(why)))
 }
 
+/// A terminal gets a bar, and anything else a line for each change.
 async fn show_progress(peer: Peer, url: String) {
-    let mut shown = String::new();
+    let style = ProgressStyle::with_template("{bar:30} {percent:>3}%  {msg}").expect("it is well formed");
+    let bar = ProgressBar::new(100).with_style(style);
     loop {
-        let status = peer.status();
-        let entry =
-            status.node.enrolled.as_ref().map(|own| &own.entry).filter(|entry| entry.presence.is_present());
-        let words = match entry.map(|entry| (entry.shards.len(), entry.filling.len())) {
-            None => format!("the log is verified up to height {}", status.node.tip.height),
-            Some((shards, _)) if status.serving => return say!("serving {shards} shards, and HTTP at {url}"),
-            Some((shards, filling)) => format!("{} of {shards} shards are copied", shards - filling),
-        };
-        if std::mem::replace(&mut shown, words) != shown {
-            say!("{shown}");
+        let (status, shards) = (peer.status(), peer.shards());
+        let is_present = status.node.enrolled.is_some_and(|own| own.entry.presence.is_present());
+        if is_present && status.serving {
+            bar.finish_and_clear();
+            return say!("serving {} shards, and HTTP at {url}", shards.len());
         }
+        let percent = |(_, progress): &(_, Progress)| match progress {
+            Progress::Copying { percent } => u64::from(*percent),
+            Progress::CatchingUp => 0,
+            Progress::Serving => 100,
+        };
+        let words = if is_present && !shards.is_empty() {
+            // A shard that has been copied catches up before it serves, and the bar must not go back then.
+            bar.set_position(
+                bar.position().max(shards.iter().map(percent).sum::<u64>() / shards.len() as u64),
+            );
+            format!(
+                "{} of {} shards are copied",
+                shards.iter().filter(|each| percent(each) == 100).count(),
+                shards.len()
+            )
+        } else {
+            format!("the log is verified up to height {}", status.node.tip.height)
+        };
+        if bar.is_hidden() && bar.message() != words {
+            say!("{words}");
+        }
+        bar.set_message(words);
         tokio::time::sleep(std::time::Duration::from_millis(100)).await;
     }
 }

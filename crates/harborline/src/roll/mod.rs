@@ -67,6 +67,9 @@ pub enum Command {
     /// List your broker's peers
     #[command(after_help = "Example:\n  harborline peers --broker b1")]
     Peers {
+        /// Print a line of JSON for each
+        #[arg(long, env = "HARBORLINE_JSON", value_parser = clap::builder::FalseyValueParser::new())]
+        json: bool,
         #[command(flatten)]
         signer: Signer,
     },
@@ -118,11 +121,19 @@ pub async fn run(command: Command) -> Result<()> {
             let height = root.order(Order::Revoke(root.peer(&peer).await?)).await?;
             say!("{peer} is revoked: nothing that it signs is saved after height {height}");
         }
-        Command::Peers { signer } => {
+        Command::Peers { json, signer } => {
             let root = signer.open().await?;
             for (id, entry) in root.client.registry(Topic::Broker(root.broker)).await?.peers_of(root.broker) {
-                let presence = if entry.presence.is_present() { "present" } else { "absent" };
-                say!("{id}\t{}\t{presence}\t{} shards", entry.peer.name, entry.shards.len());
+                let (name, present, shards) =
+                    (&*entry.peer.name, entry.presence.is_present(), entry.shards.len());
+                if json {
+                    say!(
+                        "{}",
+                        serde_json::json!({"id": id.0, "name": name, "present": present, "shards": shards})
+                    );
+                } else {
+                    say!("{id}\t{name}\t{}\t{shards} shards", if present { "present" } else { "absent" });
+                }
             }
         }
         Command::Keygen { file, name } => say!("{}", code::write(&root::Keys::create(&file)?.card(name))),

@@ -46,6 +46,10 @@ fn an_invited_peer_books_until_it_is_revoked_and_its_code_works_once() {
 
     federation.out(&format!("book {SLOT} mine --dir ann --request-key first"));
     has(&federation.run(&format!("get {SLOT} --json --dir ann")).json(0), json!({"writer": "b1"}));
+    has(
+        &federation.run("peers --broker b1 --json").json(0),
+        json!({"name": "ann", "present": true, "shards": 64}),
+    );
     federation.run("revoke ann --broker b2").says(1, "no peer named ann");
     federation.out("revoke ann --broker b1");
     federation.run("put dock/D/day/0900 mine --dir ann").says(5, "may not write");
