@@ -11,6 +11,7 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::pin::Pin;
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
@@ -18,7 +19,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, select_ok};
-use iroh::dns::DnsResolver;
+use iroh::dns::{BoxIter, DnsError, DnsResolver, Resolver, TxtRecordData};
 use iroh::endpoint::{
     Connection, Incoming, NetReportConfig, QuicTransportConfig, RecvStream, SendStream, presets,
 };
@@ -26,6 +27,7 @@ use iroh::{Endpoint, EndpointAddr, EndpointId, RelayConfig, RelayMode, RelayUrl,
 use iroh_relay::RelayQuicConfig;
 use proofs::{Address, FederationId, PeerKey, SecretKey};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::lookup_host;
 use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -75,9 +77,42 @@ pub(crate) fn url_of(relay: &str, federation: &FederationId) -> Result<RelayUrl,
     url.ok_or(Fault::Misbehaved("its relay is not a host and a port"))
 }
 
-/// Left to itself, the library falls back on public name servers.
 pub(crate) fn own_name_servers() -> DnsResolver {
-    DnsResolver::builder().with_system_defaults().disable_fallback().build()
+    DnsResolver::custom(System)
+}
+
+/// Looks names up as every other link does. The library's own way falls back on public name servers, and can
+/// wait for an IPv6 address for longer than it waits for a relay.
+#[derive(Debug)]
+struct System;
+
+type Found<T> = BoxFuture<'static, Result<BoxIter<T>, DnsError>>;
+
+fn look_up<T: 'static>(host: String, wanted: fn(IpAddr) -> Option<T>) -> Found<T> {
+    Box::pin(async move {
+        let found = Vec::from_iter(lookup_host((host, 0)).await.into_iter().flatten());
+        Ok(Box::new(found.into_iter().filter_map(move |address| wanted(address.ip()))) as BoxIter<T>)
+    })
+}
+
+impl Resolver for System {
+    fn lookup_ipv4(&self, host: String) -> Found<Ipv4Addr> {
+        look_up(host, |address| if let IpAddr::V4(address) = address { Some(address) } else { None })
+    }
+
+    fn lookup_ipv6(&self, host: String) -> Found<Ipv6Addr> {
+        look_up(host, |address| if let IpAddr::V6(address) = address { Some(address) } else { None })
+    }
+
+    fn lookup_txt(&self, host: String) -> Found<TxtRecordData> {
+        look_up(host, |_| None)
+    }
+
+    fn clear_cache(&self) {}
+
+    fn reset(&self) -> Box<dyn Resolver> {
+        Box::new(Self)
+    }
 }
 
 /// Holds no socket or task until it is first used.
