@@ -147,6 +147,8 @@ impl Connection {
             }
         }
         table.counters.sent_messages += taken as u64;
+        let charged = charges.iter().flatten().map(Charge::bytes).sum();
+        note(&self.line.unwritten, charged, taken > 0);
         true
     }
 
@@ -183,11 +185,19 @@ impl Connection {
             deadline = (held > 0).then(|| deadline.filter(|_| !progressed).unwrap_or(now + STALL_MAX));
             _charge = None;
             if let Some(budget) = &budget {
+                note(&self.line.unread, held, progressed);
                 _charge =
                     Some(budget.charge(0, held).ok_or(Fault::Broken("too many clients at once".into()))?);
             }
         }
     }
+}
+
+/// Notes that `bytes` are held now, and since when, which is now if there has been `progress`.
+fn note(held: &Mutex<Option<(std::time::Instant, usize)>>, bytes: usize, progress: bool) {
+    let mut held = held.lock();
+    let since = held.filter(|_| !progress).map(|(since, _)| since);
+    *held = (bytes > 0).then(|| (since.unwrap_or_else(std::time::Instant::now), bytes));
 }
 
 /// Feeds `incoming` with what has arrived. Returns how many bytes that was, and how the stream ended if it did.

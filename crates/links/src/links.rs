@@ -114,6 +114,7 @@ impl Links {
         });
         shared.spawn(shared.clone().deliver_news(unread_news));
         shared.spawn(shared.clone().deliver_own_mail(local));
+        shared.spawn(shared.clone().keep_to_budget());
         if let Some(listener) = config.listener {
             if let Some(relay) = &shared.relay {
                 shared.runtime.spawn(relay.run(listener.address(), closed.clone()));
@@ -178,6 +179,16 @@ impl Shared {
         while let Some(event) = news.recv().await {
             tracing::debug!(?event, "a link changed");
             (self.handler)(event).await;
+        }
+    }
+
+    /// To refuse whoever comes last would let a few who never read, or never finish, stop all large messages.
+    async fn keep_to_budget(self: Arc<Self>) {
+        let overdrawn = self.table.lock().budget.overdrawn.clone();
+        loop {
+            overdrawn.notified().await;
+            self.table.lock().call_in_debts();
+            sleep(PAUSE_MIN).await;
         }
     }
 

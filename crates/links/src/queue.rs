@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
 use crate::frame::TURN_BYTES;
 
@@ -16,22 +16,36 @@ const OVERHEAD_BYTES: usize = 96;
 /// By this age, a message to a peer that cannot be reached has been sent again or is no longer wanted.
 const STALE_AFTER: Duration = Duration::from_secs(3);
 
-/// The memory that all strangers share.
+/// The memory that all strangers share. It can be overdrawn by as much again, while some are made to give theirs back.
 #[derive(Clone)]
-pub struct Budget(Arc<Semaphore>);
+pub struct Budget {
+    left: Arc<Semaphore>,
+    bytes: usize,
+    pub overdrawn: Arc<Notify>,
+}
 
 /// A part of the budget, which returns to it when this is dropped.
 #[derive(Default)]
 pub struct Charge {
-    _permit: Option<OwnedSemaphorePermit>,
+    permit: Option<OwnedSemaphorePermit>,
+}
+
+impl Charge {
+    pub fn bytes(&self) -> usize {
+        self.permit.as_ref().map_or(0, OwnedSemaphorePermit::num_permits)
+    }
 }
 
 impl Budget {
     /// Each stranger may hold this much uncharged, so greedy ones cannot shut the others out.
-    const FREE_BYTES: usize = 16 << 10;
+    pub const FREE_BYTES: usize = 16 << 10;
 
     pub fn new(bytes: usize) -> Self {
-        Self(Arc::new(Semaphore::new(bytes)))
+        Self { left: Arc::new(Semaphore::new(2 * bytes)), bytes, overdrawn: Arc::default() }
+    }
+
+    pub fn overdraft(&self) -> usize {
+        self.bytes.saturating_sub(self.left.available_permits())
     }
 
     /// Pays for `bytes` in a place that already has `held`.
@@ -39,8 +53,11 @@ impl Budget {
         if held + bytes <= Self::FREE_BYTES {
             return Some(Charge::default());
         }
-        let permit = self.0.clone().try_acquire_many_owned(bytes.try_into().ok()?).ok()?;
-        Some(Charge { _permit: Some(permit) })
+        if self.overdraft() > 0 {
+            self.overdrawn.notify_one();
+        }
+        let permit = self.left.clone().try_acquire_many_owned(bytes.try_into().ok()?).ok()?;
+        Some(Charge { permit: Some(permit) })
     }
 }
 
@@ -57,6 +74,11 @@ impl Queue {
 
     pub fn len(&self) -> usize {
         self.messages.len()
+    }
+
+    /// Since when its oldest message has waited, and the bytes of all.
+    pub fn backlog(&self) -> Option<(Instant, usize)> {
+        self.messages.front().map(|(_, queued, _)| (*queued, self.bytes))
     }
 
     /// Says whether there was room.
@@ -86,7 +108,7 @@ impl Queue {
             && let Some((message, charge)) = self.pop()
         {
             hand.push_back(message);
-            charges.extend(charge._permit.is_some().then_some(charge));
+            charges.extend(charge.permit.is_some().then_some(charge));
         }
         charges
     }
@@ -111,7 +133,7 @@ mod tests {
 
     #[test]
     fn a_greedy_stranger_leaves_the_others_room_for_small_messages() {
-        let (budget, now) = (Budget::new(1 << 20), Instant::now());
+        let (budget, now) = (Budget::new(1 << 19), Instant::now());
         let (mut greedy, mut modest) = (Queue::default(), Queue::default());
         let (large, small) = (Bytes::from(vec![0; 100_000]), Bytes::from(vec![0; 1000]));
         while greedy.push(large.clone(), now, Some(&budget)) {}

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use proofs::{Address, Contact, PeerKey};
 use tokio::sync::{Notify, mpsc};
 use tokio_util::sync::CancellationToken;
@@ -42,12 +43,15 @@ pub struct Line {
     /// Asks its writer to send something, which will show whether the other end still knows the connection.
     pub doubted: AtomicBool,
     pub cut: CancellationToken,
+    /// Since when a stranger's message has been partly read from it, and partly written to it, with their bytes.
+    pub unread: Mutex<Option<(Instant, usize)>>,
+    pub unwritten: Mutex<Option<(Instant, usize)>>,
 }
 
 impl Line {
     pub fn new(dialled: bool, relayed: bool) -> Arc<Self> {
-        let (wake, doubted, cut) = Default::default();
-        Arc::new(Self { dialled, relayed, opened: Instant::now(), wake, doubted, cut })
+        let (wake, doubted, cut, unread, unwritten) = Default::default();
+        Arc::new(Self { dialled, relayed, opened: Instant::now(), wake, doubted, cut, unread, unwritten })
     }
 }
 
@@ -70,6 +74,15 @@ impl Link {
         self.queues.iter().any(|queue| !queue.is_empty())
     }
 
+    /// Since when it has held memory, and how much, unless that is too little to be charged for.
+    fn debt(&self) -> Option<(Instant, usize, &Line)> {
+        let line = self.current.as_deref()?;
+        let in_hand = [*line.unread.lock(), *line.unwritten.lock()];
+        let held = self.queues.iter().map(Queue::backlog).chain(in_hand).flatten();
+        let (since, bytes) = held.reduce(|(one, some), (other, more)| (one.min(other), some + more))?;
+        (bytes > Budget::FREE_BYTES).then_some((since, bytes, line))
+    }
+
     fn retire(&mut self, line: Arc<Line>) {
         line.wake.notify_one();
         if let Some(earlier) = self.retired.replace(line) {
@@ -84,7 +97,7 @@ pub struct Table {
     links: HashMap<PeerKey, Link>,
     strangers: usize,
     strangers_max: usize,
-    budget: Budget,
+    pub budget: Budget,
     /// Ups and downs are queued under the table's lock, so the handler sees them in the order that they happened.
     news: mpsc::Sender<Event>,
     pub counters: Counters,
@@ -226,6 +239,20 @@ impl Table {
         {
             line.cut.cancel();
             let _ = self.release(&key, &line, Fault::Idle);
+        }
+    }
+
+    /// Hangs up on the strangers who have held memory longest, until the rest are within the budget.
+    pub fn call_in_debts(&mut self) {
+        let strangers = self.links.values().filter(|link| link.stranger_used.is_some());
+        let mut debts: Vec<_> = strangers.filter_map(Link::debt).collect();
+        debts.sort_by_key(|(since, ..)| *since);
+        let mut overdraft = self.budget.overdraft();
+        for (_, bytes, line) in debts {
+            if overdraft > 0 {
+                line.cut.cancel();
+                overdraft = overdraft.saturating_sub(bytes);
+            }
         }
     }
 

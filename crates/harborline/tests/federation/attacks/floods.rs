@@ -31,7 +31,17 @@ impl Siege {
         (0..STRANGERS).map(|_| self.stranger()).collect()
     }
 
-    fn flood(&self, callers: &[Caller], mut next: impl FnMut() -> Vec<Message> + Send) {
+    fn flood(&self, callers: &[Caller], next: impl FnMut() -> Vec<Message> + Send) {
+        self.flood_and(callers, next, |_| {});
+    }
+
+    /// `also` is done at a peer after each newcomer's write there.
+    fn flood_and(
+        &self,
+        callers: &[Caller],
+        mut next: impl FnMut() -> Vec<Message> + Send,
+        also: impl Fn(usize),
+    ) {
         let (is_over, (began, has_begun)) = (AtomicBool::new(false), mpsc::channel());
         let flood = || {
             while !is_over.load(Ordering::Relaxed) {
@@ -49,17 +59,18 @@ impl Siege {
             let _finish = Finish(&is_over);
             scope.spawn(flood);
             (0..5).for_each(|_| has_begun.recv().unwrap());
-            self.endure(|has_booked| self.serve_newcomers(has_booked));
+            self.endure(|has_booked| self.serve_newcomers(has_booked, also));
         });
         for name in ["node_seconds_total", "node_job_seconds_total", "keeper_seconds_total"] {
             println!("{name}: {}", self.federation.peers[0].metric(name));
         }
     }
 
-    fn serve_newcomers(&self, has_booked: &AtomicBool) {
+    fn serve_newcomers(&self, has_booked: &AtomicBool, also: impl Fn(usize)) {
         for turn in (0..).take_while(|turn| *turn < HONEST || !has_booked.load(Ordering::Relaxed)) {
             let write = self.write(&self.writer(0), "@b0/new/comer", Some(&"x".repeat(2000)));
             assert_eq!(self.verdict(turn % HONEST, &write), Ok(Verdict::Committed { choice: 0 }));
+            also(turn % HONEST);
         }
     }
 
@@ -89,6 +100,17 @@ fn a_broker_that_has_been_believed_crowds_out_no_other_with_forgeries() {
         .iter()
         .for_each(|caller| caller.hear(|message| matches!(message, Message::Receipts { .. }).then_some(())));
     siege.flood(&callers, || vec![submit(siege.forgeries(1024))]);
+}
+
+#[test]
+fn a_broker_with_many_links_and_sound_transactions_takes_only_its_share() {
+    let siege = Siege::start("");
+    let (rogue, value) = (siege.writer(ROGUE), "x".repeat(4000));
+    siege.flood(&Vec::from_iter((0..4).map(|_| siege.stranger())), || {
+        let height = siege.height();
+        let write = |_| siege.sign(&rogue, Siege::offer(height, "@b4/a/b", Some(&value)));
+        (0..4).map(|_| submit((0..128).map(write))).collect()
+    });
 }
 
 /// The log is public, and holds any number of a broker's old transactions. Here they are signed as they are needed.
@@ -153,7 +175,33 @@ fn strangers_who_ask_for_much_and_read_nothing_keep_no_one_waiting() {
         let config = links::Config::new(anyone(), siege.genesis.id());
         siege.caller_with(config, mpsc::channel().1, |_| std::future::pending())
     };
-    siege.flood(&Vec::from_iter((0..STRANGERS).map(deaf)), || dear_questions(&siege));
+    // Small messages take none of the memory that strangers share.
+    let write_and_read_much = |peer| {
+        let mut offer = Siege::offer(siege.height(), "@b0/large/a", Some(&"x".repeat(16_000)));
+        offer.common.writes = List::first_of(vec![offer.common.writes[0].clone(); 40]);
+        assert_eq!(
+            siege.verdict(peer, &siege.sign(&siege.writer(0), offer)),
+            Ok(Verdict::Committed { choice: 0 })
+        );
+        let (reader, keys) = (siege.stranger(), ["@b0/large/a".parse().unwrap()]);
+        let read = keeper::Question::Read {
+            keys: List::first_of(keys),
+            at: At::AtLeast(Height(0)),
+            known: Default::default(),
+        };
+        let ask = Message::Ask { id: AskId(0), known: Height(0), question: Question::Keeper(read) };
+        (0..40).for_each(|_| reader.send(peer, &ask));
+        let mut answers = 0;
+        reader.hear(|_| {
+            answers += 1;
+            (answers == 40).then_some(())
+        });
+    };
+    siege.flood_and(
+        &Vec::from_iter((0..STRANGERS).map(deaf)),
+        || dear_questions(&siege),
+        write_and_read_much,
+    );
 }
 
 #[test]
