@@ -20,7 +20,6 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [workloads](workloads.md), [checker](checker.md) | Making load, and judging what came of it |
 | [threads](threads.md) | A peer's threads and queues |
 | [dev](dev.md), [gateway](gateway.md), [console](console.md) | A federation on one machine, and how people and programs reach a peer |
-| [patience](patience.md) | What a dead leader or a lost message costs, and how waiting longer made it worse |
 | [simulation](simulation.md), [model-check](model-check.md), [fuzzing](fuzzing.md), [torture](torture.md) | Four kinds of evidence, and the bugs that each found |
 | [recovery](recovery.md) | Going on after a committee has died |
 | [races](races.md), [held](held.md) | Offers, fairness and overload; namespaces whose rows have holders |

@@ -5,13 +5,16 @@ How long to wait for a leader, or for a gatherer, bears on no promise. But it is
 ## A minute without a block
 
 In seed 6953 of the simulation one liar held 66 seats, and no block was certified for a minute. Seats double their patience
-after skips in a row, and it had reached its limit of 8 s. We guessed that the liar's own rounds had driven it there, and
-that the cure was not to count them.
+after skips in a row, and it had reached its limit of 8 s. We guessed that the liar's own rounds had driven it there, and that
+the cure was not to count them.
 
-That guess was wrong. The log on 9d19e40 showed 14 rounds skipped in a row, where one broker's stretch of the line never leads
-twice running. That run was losing messages, and with 66 seats silent, a round fails if any one honest seat misses the
-proposal. Nothing ever sent a proposal again, and a vote was sent again only at the moment that its seat gave up. So waiting
-longer mended nothing, and each failure made the next one dearer.
+That was only part of it. The log on 9d19e40 showed 14 rounds skipped in a row, and honest leaders' among them. That run was
+losing messages, and with 66 seats silent, a round fails if any one honest seat misses the proposal. Nothing ever sent a
+proposal again, and a vote was sent again only at the moment that its seat gave up. So waiting longer mended nothing, and each
+failure made the next one dearer.
+
+The liar did lead four rounds running there, which its stake alone does not allow. We take it that honest brokers had been
+benched for their skipped rounds, and that their turns passed to it. We have not changed that.
 
 We wrote a harsher plan to work against: 30 peers, 66 lying seats, and 5% of all messages lost.
 
@@ -52,6 +55,7 @@ booking in each fault, in seconds. These are whole waits. Before any fault the s
 | 9d0255b | 4 | 4 | 0.57, 0.84 | 0.65, 0.69 | |
 | 9d0255b | 16 | 2 | worst 0.27 | worst 0.72 | |
 
-The machine had three to four times more work than cores throughout. All but the first run had priority over it, so some of
-the gain over the first row is that, and not the code. At 4 peers the slowest bookings of a dead peer mostly came as it *restarted*.
-We take it that it is heard again before it can lead, and so is waited for in full.
+Each was built just before its commit was rebased. The machine had three to four times more work than cores throughout. All but
+the first run had priority over it, so some of the gain over the first row is that, and not the code. At 4 peers the slowest
+bookings of a dead peer mostly came as it *restarted*. We take it that it is heard again before it can lead, and so is waited
+for in full.
