@@ -221,6 +221,40 @@ mod tests {
         log.sign(0, &format!("@b0/a={} ", "x".repeat(16_000)).repeat(12))
     }
 
+    fn admit(door: &mut Door, link: u8, transaction: &SignedTransaction) -> bool {
+        let client = Client { key: PeerKey([link; 32]), known: Height(0) };
+        let submission = Submission { transaction: transaction.transaction().clone(), insist: false };
+        door.admit(Tick::default(), client, submission).is_ok()
+    }
+
+    #[test]
+    fn strangers_who_fill_the_porch_keep_out_neither_a_broker_nor_a_newcomer() {
+        let (log, mut door) = (Log::default(), Door::default());
+        let (heavy, light) = (heavy(&log), log.sign(1, "dock/a=1"));
+        for link in 2..=255 {
+            while admit(&mut door, link, &heavy) || admit(&mut door, link, &light) {}
+        }
+        assert!(!admit(&mut door, 1, &heavy) && admit(&mut door, 1, &light) && door.is_empty());
+        door.vouch(Tick::default(), PeerKey([1; 32]), BrokerId(1));
+        assert!(admit(&mut door, 1, &heavy));
+        assert_eq!(door.waiting.len(), 2);
+    }
+
+    #[test]
+    fn a_forgery_keeps_its_brokers_links_in_the_porch_for_a_while() {
+        let (log, mut door, start) = (Log::default(), Door::default(), Tick::default());
+        let (sound, links) = (log.sign(0, "dock/a=1"), [1, 2, 3].map(|link| PeerKey([link; 32])));
+        links.iter().zip([0, 0, 1]).for_each(|(link, broker)| door.vouch(start, *link, BrokerId(broker)));
+        admit(&mut door, 1, &sound);
+        let (host, (client, _, weight)) = door.waiting.remove(0);
+        let transaction = Err((sound.id(), BadTransaction::BadSignature));
+        door.sifted(start, &[Arrival { client, insist: false, transaction, host, weight }]);
+        for (now, known) in [(start, &links[2..]), (start + DOUBT, &links[1..])] {
+            door.vouch(now, links[1], BrokerId(0));
+            assert!(door.hosts.keys().eq(known));
+        }
+    }
+
     #[test]
     fn heavy_transactions_win_a_broker_no_larger_share() {
         let (log, mut queues) = (Log::default(), Queues::default());

@@ -219,3 +219,26 @@ impl Stock {
         spent.into_iter().for_each(|(_, stocked)| self.refund(stocked.from, stocked.bytes));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use fixtures::Log;
+    use proofs::Height;
+
+    use super::*;
+
+    #[test]
+    fn a_sender_gets_a_block_checked_at_once_and_then_two_a_second() {
+        let one = Log::default().sign(0, "dock/a=1").transaction().clone();
+        let transactions = List::first_of(vec![one.clone(); BLOCK_WEIGHT_MAX / 8 / checking_weight(&one)]);
+        let (folds, hearsay) = Default::default();
+        let (batch, mut stock) =
+            (Batch { expires: Height(0), transactions, folds, hearsay }, Stock::default());
+        let mut taken = |ms, from| {
+            (0..100)
+                .filter(|_| stock.pays(Tick(Duration::from_millis(ms)), PeerKey([from; 32]), &batch))
+                .count()
+        };
+        assert_eq!([taken(0, 1), taken(0, 2), taken(250, 1)], [8, 8, 4]);
+    }
+}

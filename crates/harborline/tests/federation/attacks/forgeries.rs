@@ -241,7 +241,9 @@ fn a_certificate_of_another_round_epoch_or_federation_certifies_nothing() {
             assert!((0..20).all(|_| !show_child(peer, peer)));
         }
     });
-    // The same, but signed for what they are shown as, are believed.
+    // A forger's later headers are not so much as checked.
+    assert!((0..20).all(|_| !show_child(0, 3)));
+    // The same, but signed for what they are shown as, are believed by the peer that was not lied to.
     assert_eq!(show(3, 3), FAR);
     eventually("a well signed header is taken", || show_child(3, 3).then_some(()));
 }
