@@ -21,6 +21,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [threads](threads.md) | A peer's threads and queues |
 | [dev](dev.md), [gateway](gateway.md), [console](console.md) | A federation on one machine, and how people and programs reach a peer |
 | [simulation](simulation.md), [model-check](model-check.md), [fuzzing](fuzzing.md), [torture](torture.md) | Four kinds of evidence, and the bugs that each found |
+| [attacks](attacks.md) | What a stranger and a rogue broker could do, and the porch |
 | [recovery](recovery.md) | Going on after a committee has died |
 | [races](races.md), [held](held.md) | Offers, fairness and overload; namespaces whose rows have holders |
 | [registry](registry.md), [presence](presence.md), [keepers](keepers.md), [landmarks](landmarks.md) | Peers that come and go |

@@ -104,7 +104,7 @@ Five more were changed later. Of these, only `check_signer` and the example had 
 | `check_signer` called a peer a stranger if the same block revoked it | The test was wrong: a revocation counts from the next block. The new form is stricter, since it judges every kind of a peer's own action and not one. This is by reading |
 | `a_watch_resumes_from_further_back_than_keepers_hold` forged the keepers' refusal on the link | Weaker, since no real keeper refused. They keep old runs until those hold 512 rows, so 400 blocks of one row did not outrun them either. It now writes 600 rows, and forges nothing |
 | The `torture` example outlasted the documents' deadline of four minutes, and was marked `# takes minutes` | The deadline was wrong for a run with a pause of a minute in it. `--skip-nothing` runs it with the same seed and flags, and `torture` has deadlines of its own. Any other run checks only its flags, and says so |
-| `test_a_joining_peer_shows_its_progress_until_it_serves` now wipes an enrolled peer, and pauses the rest | It is sure to see the first step and the end. **It never sees the second step**, the copying, so we cannot call it as strict. We tried losing only the rows, but a peer that no one answers does not know that it is present, and stays at the first |
+| `test_a_joining_peer_shows_its_progress_until_it_serves` now wipes an enrolled peer, and pauses the rest | It is sure to see the first step and the end. **It never sees the second step**, the copying, so we cannot call it as strict. We tried losing only the rows, but a peer that no one answers does not know that it is present, and stays at the first. In 242d435 its founders were made to send slowly, and it now sees both steps, the bar part full and rising, and the end |
 
 Our first plan for the new `lagging` test stopped the log. It gave its liar exactly 33% of the stake, which is 67 seats when the
 line is shuffled, and so was outside the promise. It has 32.5% now.
