@@ -22,7 +22,7 @@ const HARMLESS_A_SECOND: f64 = 820.0;
 const WINDOW_START: usize = 4096;
 const WINDOW_MAX: usize = 1 << 16;
 const PERIOD: Duration = Duration::from_millis(500);
-/// A window aims for this latency, or twice the quickest that it sees, so that the federation never idles.
+/// A window aims for this latency, or four times the quickest that it sees, so that the federation never idles.
 pub const WRITE_AIM: Duration = Duration::from_millis(1250);
 /// A write begins with a read. If reads could queue for as long as a write may take, they would squeeze writes out.
 pub const READ_AIM: Duration = Duration::from_millis(200);
@@ -64,7 +64,7 @@ pub struct Permit<'a> {
 impl Admission {
     pub fn new(aim: Duration) -> Self {
         let period = (Instant::now(), Duration::ZERO, 0);
-        let window = Window { size: WINDOW_START, aim, period, late_rate: None, cut_at: None, quickest: aim };
+        let window = Window { size: WINDOW_START, aim, period, late_rate: None, cut_at: None, quickest: 2 * aim };
         let (running, queues, queued, served_last, refused_at) = Default::default();
         Self(Mutex::new(State { window, running, queues, queued, served_last, refused_at }))
     }
@@ -149,7 +149,7 @@ impl Window {
     fn note(&mut self, began: Instant, running: usize, is_full: bool) {
         let now = Instant::now();
         self.quickest = self.quickest.min(now - began);
-        let aim = self.aim.max(2 * self.quickest);
+        let aim = self.aim.max(4 * self.quickest);
         if is_full && now - began < aim / 2 {
             self.size = (self.size + 1).min(WINDOW_MAX);
         }

@@ -15,6 +15,9 @@ use crate::Trouble;
 use crate::client::Core;
 use crate::remote::Remote;
 
+/// How long a gatherer that has said that it is busy counts as that.
+const BUSY_MS: u64 = 1000;
+
 /// How many seconds a failing is remembered for.
 #[derive(Clone, Copy)]
 pub struct Blame(u64);
@@ -45,13 +48,15 @@ impl Blame {
 pub struct Standing {
     born: Instant,
     blamed_until: AtomicU64,
+    busy_until: AtomicU64,
     /// When it was last blamed, and the transactions that it is suspected of swallowing.
     record: Mutex<(Option<Instant>, VecDeque<TransactionId>)>,
 }
 
 impl Standing {
     pub fn new() -> Self {
-        Self { born: Instant::now(), blamed_until: AtomicU64::new(0), record: Mutex::default() }
+        let (blamed_until, busy_until, record) = Default::default();
+        Self { born: Instant::now(), blamed_until, busy_until, record }
     }
 
     fn left_ms(&self, now: Instant) -> u64 {
@@ -72,6 +77,10 @@ impl Standing {
             record.0 = Some(now);
         }
         is_new || left < more / 2
+    }
+
+    pub fn note_busy(&self) {
+        self.busy_until.store(self.ms(Instant::now()) + BUSY_MS, Relaxed);
     }
 
     /// It has said nothing of `id`. That is forgiven if it still delivers: the log may only have stalled.
@@ -108,6 +117,14 @@ pub enum Load {
 impl Order {
     pub fn all(&self) -> &[Arc<Remote>] {
         &self.remotes
+    }
+
+    /// Whether more say that they are busy than could be lying. Among hundreds of gatherers, a few always do.
+    pub fn is_busy(&self) -> bool {
+        let now = Instant::now();
+        let says_so =
+            |remote: &&Arc<Remote>| remote.standing.busy_until.load(Relaxed) > remote.standing.ms(now);
+        3 * self.remotes.iter().filter(says_so).count() > self.remotes.len()
     }
 
     /// The least blamed of those not in `passed`.
@@ -214,5 +231,22 @@ impl Usual {
     pub fn note(&self, taken: Duration) {
         let usual = self.get();
         self.0.store(((usual * 15 + taken.min(usual * 8)) / 16).as_micros() as u64 + 1, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_third_of_the_gatherers_cannot_make_a_federation_seem_busy() {
+        let contact = |number| Contact { key: PeerKey([number; 32]), address: "a:1".parse().unwrap() };
+        let gatherers = Remotes::new(Hash::ZERO).order((0..64).map(contact), 48);
+        gatherers.all()[..21].iter().for_each(|liar| liar.standing.note_busy());
+        assert!(!gatherers.is_busy());
+        gatherers.all()[21].standing.note_busy();
+        assert!(gatherers.is_busy());
+        tokio::time::advance(Duration::from_millis(BUSY_MS)).await;
+        assert!(!gatherers.is_busy());
     }
 }

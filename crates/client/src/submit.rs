@@ -306,9 +306,8 @@ impl Chase<'_> {
                 (None, PROOF_TIME_MAX)
             }
             // One gatherer's word must not be enough to slow a client down.
-            TurnedBack::Busy { retry_after_ms } => match self.said_busy.replace(from.key) {
+            TurnedBack::Busy { retry_after_ms } => match self.note_busy(from, sent) {
                 Some(first) if first != from.key || self.core.gatherers().all().len() == 1 => {
-                    self.core.writes.note_busy(sent);
                     let pause =
                         Duration::from_millis(retry_after_ms.into()).clamp(RESPITE / 2, BUSY_PAUSE_MAX);
                     (Some(Blame::SLIGHT), pause + self.core.up_to(pause / 2))
@@ -316,6 +315,15 @@ impl Chase<'_> {
                 _ => (Some(Blame::SLIGHT), Duration::ZERO),
             },
         }
+    }
+
+    /// Returns the last gatherer that said so of this transaction.
+    fn note_busy(&mut self, from: &Remote, sent: Instant) -> Option<PeerKey> {
+        from.standing.note_busy();
+        if self.core.gatherers().is_busy() {
+            self.core.writes.note_busy(sent);
+        }
+        self.said_busy.replace(from.key)
     }
 
     fn prove_doomed(&mut self, by: Height) {
