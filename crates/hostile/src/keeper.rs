@@ -64,6 +64,7 @@ impl World {
                 match effect {
                     Effect::Send(to, message) => self.hear(to, message),
                     Effect::Work(job) => inputs.push_back(Input::Done(job.run())),
+                    Effect::Open => inputs.push_back(Input::Opened),
                     Effect::Rebuild(height) => self.rebuilding.push(height),
                     _ => {}
                 }

@@ -66,6 +66,12 @@ fn now(started: Instant) -> Now {
     Now { tick: Tick(started.elapsed()), wall: Time(wall.as_millis() as u64) }
 }
 
+/// Lets this thread wait for those that a round or a reader is waiting for. Only on Linux has each its own priority.
+fn give_way() {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::process::nice(8);
+}
+
 impl Roles {
     pub fn open(
         config: &Config,
@@ -292,6 +298,7 @@ impl Roles {
                         keeper::Effect::Send(to, message) => self.post.send(&[to], message),
                         keeper::Effect::Learn(contact) => self.post.links.learn(contact),
                         keeper::Effect::Work(job) => self.keeper_jobs.put(Rank::Bulk, (lane, job)),
+                        keeper::Effect::Open => self.post.node.put(Rank::Own, node::Input::Open),
                         keeper::Effect::Rebuild(height) => {
                             self.post.node.put(Rank::Own, node::Input::Rebuild(height))
                         }
@@ -308,6 +315,7 @@ impl Roles {
     }
 
     fn work_for_archivist(&self) {
+        give_way();
         while let Taken::Item(job) = self.archive_jobs.take(Rank::Bulk, None) {
             let done = self.post.metrics.archive_job_time.time(|| job.run());
             self.post.node.put(Rank::Own, node::Input::Done(done));
@@ -315,6 +323,7 @@ impl Roles {
     }
 
     fn work_for_keepers(&self) {
+        give_way();
         while let Taken::Item((lane, job)) = self.keeper_jobs.take(Rank::Bulk, None) {
             let done = self.post.metrics.keeper_job_time.time(|| job.run());
             self.post.keepers[lane].put(Rank::Own, keeper::Input::Done(done));

@@ -102,17 +102,51 @@ impl BlsSignature {
     pub fn is_by<'a>(&self, keys: impl IntoIterator<Item = &'a VotingKey>, digest: &Hash) -> bool {
         let keys: Vec<_> = keys.into_iter().collect();
         let check = || {
-            let keys = keys.iter().map(|key| key.point().copied()).collect::<Option<Vec<_>>>();
-            // Added all at once, keys share their divisions.
-            let sum = keys.filter(|keys| !keys.is_empty()).map(|keys| keys.add().to_public_key());
-            sum.zip(self.point()).is_some_and(|(sum, point)| {
+            sum_of(&keys).zip(self.point()).is_some_and(|(sum, point)| {
                 point.verify(true, &digest.0, SIGNING, &[], &sum, false) == BLST_ERROR::BLST_SUCCESS
             })
         };
+        self.was_seen_made_by(&keys, digest) || memo::of("is by", &(self, &keys, digest), check)
+    }
+
+    fn was_seen_made_by(&self, keys: &[&VotingKey], digest: &Hash) -> bool {
         let is_theirs =
             |made: Makers| made.iter().map(|(key, of)| (key, of)).eq(keys.iter().map(|key| (*key, digest)));
-        memo::recall(MADE_BY, self).is_some_and(is_theirs) || memo::of("is by", &(self, &keys, digest), check)
+        memo::recall(MADE_BY, self).is_some_and(is_theirs)
     }
+
+    /// Whether each [`Self::is_by`] its keys. All after the first cost half as much.
+    pub fn are_by(claims: &[(Self, Vec<&VotingKey>, Hash)]) -> bool {
+        let all_hold = || {
+            let sums = claims.iter().map(|(_, keys, _)| sum_of(keys)).collect::<Option<Vec<_>>>()?;
+            let points =
+                claims.iter().map(|(signature, ..)| signature.point()).collect::<Option<Vec<_>>>()?;
+            let digests: Vec<_> = claims.iter().map(|(.., digest)| &digest.0[..]).collect();
+            // The weights come from the claims themselves, so no one can make two errors that cancel.
+            let seed = Hash::of("weights", claims);
+            let weight = |place: u64| blst::blst_scalar { b: Hash::of("weight", &(seed, place)).0 };
+            let weights: Vec<_> = (0..claims.len() as u64).map(weight).collect();
+            let (sums, points) = (Vec::from_iter(&sums), Vec::from_iter(&points));
+            let verify = min_sig::Signature::verify_multiple_aggregate_signatures;
+            Some(
+                verify(&digests, SIGNING, &sums, false, &points, true, &weights, 128)
+                    == BLST_ERROR::BLST_SUCCESS,
+            )
+        };
+        match claims {
+            [(signature, keys, digest)] => signature.is_by(keys.iter().copied(), digest),
+            _ if claims.iter().all(|(signature, keys, digest)| signature.was_seen_made_by(keys, digest)) => {
+                true
+            }
+            _ => all_hold() == Some(true),
+        }
+    }
+}
+
+/// Added all at once, keys share their divisions.
+fn sum_of(keys: &[&VotingKey]) -> Option<min_sig::PublicKey> {
+    let points = keys.iter().map(|key| key.point().copied()).collect::<Option<Vec<_>>>()?;
+    (!points.is_empty()).then(|| points.add().to_public_key())
 }
 
 impl PartialEq for VotingKey {

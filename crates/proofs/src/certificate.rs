@@ -115,14 +115,22 @@ impl Aggregate {
     }
 
     pub fn verify(self, pool: &Arc<Pool>) -> Result<Certificate, BadProof> {
-        BadProof::unless(self.statement.epoch == pool.epoch(), "the certificate is of another epoch")?;
-        BadProof::unless(self.seats.is_quorum(), "fewer than 134 seats signed")?;
-        // A peer signs once, however many seats it holds.
-        let signers = pool.committee(self.statement.round).holders_of(self.seats.iter());
-        let keys = signers.iter().map(|signer| &pool.member(*signer).voting);
-        let signed = self.signature.is_by(keys, &self.statement.digest(pool.federation().id));
-        BadProof::unless(signed, "the seats named did not sign this")?;
-        Ok(Certificate(self))
+        Self::verify_all(&[self], pool).map(|_| Certificate(self))
+    }
+
+    /// Accepts all or none, at about half the cost of one at a time.
+    pub fn verify_all(all: &[Self], pool: &Arc<Pool>) -> Result<Vec<Certificate>, BadProof> {
+        let claim = |Self { statement, seats, signature }: &Self| {
+            BadProof::unless(statement.epoch == pool.epoch(), "the certificate is of another epoch")?;
+            BadProof::unless(seats.is_quorum(), "fewer than 134 seats signed")?;
+            // A peer signs once, however many seats it holds.
+            let signers = pool.committee(statement.round).holders_of(seats.iter());
+            let keys = signers.into_iter().map(|signer| &pool.member(signer).voting).collect();
+            Ok((*signature, keys, statement.digest(pool.federation().id)))
+        };
+        let claims = all.iter().map(claim).collect::<Result<Vec<_>, _>>()?;
+        BadProof::unless(BlsSignature::are_by(&claims), "the seats named did not sign this")?;
+        Ok(all.iter().copied().map(Certificate).collect())
     }
 }
 

@@ -97,12 +97,21 @@ impl Leaf {
 
 impl SealedHeader {
     pub fn verify(self, pool: &Arc<Pool>) -> Result<CertifiedHeader, BadProof> {
-        let own = self.votes.verify(pool)?;
-        let descendant = match self.descendant {
-            Some(descendant) => Some((descendant.votes.verify(pool)?, descendant.extends)),
-            None => None,
+        Ok(Self::verify_all(vec![self], pool)?.remove(0))
+    }
+
+    /// Accepts all or none, at about half the cost of one at a time.
+    pub fn verify_all(all: Vec<Self>, pool: &Arc<Pool>) -> Result<Vec<CertifiedHeader>, BadProof> {
+        let votes = |each: &Self| {
+            std::iter::once(each.votes).chain(each.descendant.as_ref().map(|later| later.votes))
         };
-        CertifiedHeader::seal(self.leaf, own, descendant)
+        let mut certificates =
+            Aggregate::verify_all(&Vec::from_iter(all.iter().flat_map(votes)), pool)?.into_iter();
+        let mut next = || certificates.next().expect("one for each aggregate");
+        let seal = |Self { leaf, descendant, .. }| {
+            CertifiedHeader::seal(leaf, next(), descendant.map(|later| (next(), later.extends)))
+        };
+        all.into_iter().map(seal).collect()
     }
 }
 

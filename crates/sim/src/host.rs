@@ -35,6 +35,7 @@ pub enum Chore {
     Job(Job),
     KeeperJob(keeper::Job),
     Rebuild(Height),
+    Open,
 }
 
 /// All that outlasts a crash.
@@ -239,6 +240,7 @@ impl Host {
                 Chore::Write => self.write(outside),
                 Chore::Job(job) => self.tell_node(outside, Input::Done(job.run())),
                 Chore::KeeperJob(job) => self.tell_keeper(outside, keeper::Input::Done(job.run())),
+                Chore::Open => self.tell_node(outside, Input::Open),
                 Chore::Rebuild(height) => self.tell_node(outside, Input::Rebuild(height)),
             },
         }
@@ -377,6 +379,7 @@ impl Host {
                 keeper::Effect::Send(to, message) => outside.send((self.place, self.key), &[to], &message),
                 keeper::Effect::Learn(_) => {}
                 keeper::Effect::Work(job) => self.slow_chore(outside, Chore::KeeperJob(job)),
+                keeper::Effect::Open => self.chore(outside, 0, Chore::Open),
                 keeper::Effect::Rebuild(height) => self.chore(outside, 0, Chore::Rebuild(height)),
             }
         }

@@ -180,6 +180,7 @@ impl Federation {
                             keeper.handle(self.now(), keeper::Input::Done(job.run()), &mut kept)
                         }
                         keeper::Effect::Rebuild(height) => inputs.push(node::Input::Rebuild(height)),
+                        keeper::Effect::Open => inputs.push(node::Input::Open),
                         keeper::Effect::Learn(_) => {}
                     }
                 }

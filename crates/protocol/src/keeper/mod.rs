@@ -53,6 +53,7 @@ const DISK_PAUSE: Duration = ms(10_000);
 const FEED_PATIENCE: Duration = ms(200);
 /// How many feeds may wait for their headers. A sender gets one place at each height.
 const EARLY_FEEDS_MAX: usize = 16;
+const PUT_OFF_MAX: usize = 256;
 
 #[derive(Clone)]
 pub enum Input {
@@ -77,6 +78,8 @@ pub enum Input {
         height: Height,
         feed: Feed,
     },
+    /// Answers [`Effect::Open`].
+    Opened,
     /// Answers [`Effect::Rebuild`].
     Rebuilt {
         height: Height,
@@ -100,6 +103,8 @@ pub enum Effect {
     Learn(Contact),
     /// Runs the job, and hands its result back to this same keeper as [`Input::Done`].
     Work(Job),
+    /// Has the node check the headers that it has put off, since someone is waiting for the newest rows.
+    Open,
     /// Rebuilds a block from its pieces, trying until it succeeds.
     Rebuild(Height),
 }
@@ -152,6 +157,8 @@ pub struct Keeper {
     /// `None` until the first assignment.
     holdings: Option<BTreeMap<Shard, Holding>>,
     early_feeds: BTreeMap<(Height, PeerKey), Feed>,
+    /// The questions that wait for the node to check those feeds' headers.
+    put_off: Vec<Request>,
     /// When to ask for the tip's feed, and how often that has been tried.
     unfed: Option<(Tick, usize)>,
     is_storing: bool,
@@ -184,6 +191,7 @@ impl Keeper {
             imported: table.shards().all().filter(has_rows).collect(),
             holdings: None,
             early_feeds: BTreeMap::new(),
+            put_off: Vec::new(),
             unfed: None,
             is_storing: false,
             must_free: false,
@@ -211,12 +219,26 @@ impl Keeper {
         if let Input::Heard(from, Message::Ask { id, known, question: wire::Question::Keeper(question) }) =
             input
         {
-            self.asked(Request { from, id, known, question });
+            self.hear(Request { from, id, known, question });
         } else {
             self.take(input);
             self.settle();
         }
         effects.append(&mut self.context.effects);
+    }
+
+    fn hear(&mut self, request: Request) {
+        if !self.has_early_feed() || self.put_off.len() >= PUT_OFF_MAX {
+            return self.asked(request);
+        }
+        if self.put_off.is_empty() {
+            self.context.effects.push(Effect::Open);
+        }
+        self.put_off.push(request);
+    }
+
+    fn has_early_feed(&self) -> bool {
+        self.early_feeds.keys().next().is_some_and(|(height, _)| *height == self.context.tip().next())
     }
 
     fn asked(&mut self, request: Request) {
@@ -231,6 +253,9 @@ impl Keeper {
         let (context, mut holdings) = (&mut self.context, self.holdings.iter_mut().flatten());
         match input {
             Input::Certified(header) => self.certified(header),
+            Input::Opened => {
+                std::mem::take(&mut self.put_off).into_iter().for_each(|request| self.asked(request))
+            }
             Input::Pool(pool) => context.pool = pool,
             Input::Assigned { me, shards } => self.assign(me, shards),
             Input::Filling(shards) => {
@@ -252,7 +277,11 @@ impl Keeper {
             }
             Input::Fed { from, height, feed }
             | Input::Heard(from, Message::Answer { answer: wire::Answer::Feed { height, feed }, .. }) => {
+                let is_awaited = holdings.any(|(_, holding)| !holding.waiting.is_empty());
                 self.fed(from, height, feed);
+                if self.has_early_feed() && (is_awaited || !self.is_serving()) {
+                    self.context.effects.push(Effect::Open);
+                }
             }
             Input::Rebuilt { height, runs } => {
                 context.rebuilding.remove(&height);

@@ -42,6 +42,12 @@ pub struct Waiting {
     until: Option<Tick>,
 }
 
+impl Waiting {
+    pub fn is_empty(&self) -> bool {
+        self.requests.is_empty()
+    }
+}
+
 enum Unanswered {
     /// It might be answered at a later height.
     NotYet,

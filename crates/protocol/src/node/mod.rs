@@ -10,6 +10,7 @@ mod joiner;
 mod mend;
 mod place;
 mod rebuild;
+mod unopened;
 mod warm;
 
 use std::sync::Arc;
@@ -27,6 +28,7 @@ use self::mend::{MEND_ASK, Mender};
 pub use self::place::Enrolled;
 use self::place::{PLACE_ASK, Place};
 use self::rebuild::Rebuilder;
+use self::unopened::Unopened;
 use self::warm::Warmer;
 use crate::archive::{self, Archivist};
 use crate::chain::{Chain, NEXT_ASK, Stored};
@@ -73,6 +75,8 @@ pub enum Input {
     Done(Done),
     /// The keeper wants this block's runs.
     Rebuild(Height),
+    /// The keeper wants the headers that have come. It is told [`keeper::Input::Opened`] after them.
+    Open,
     /// The peer is about to stop, and should say so.
     Leave,
     Woke,
@@ -125,6 +129,7 @@ struct Roles {
     seat: Seat,
     rebuilder: Rebuilder,
     mender: Mender,
+    unopened: Unopened,
     warmer: Warmer,
     joiner: Joiner,
     place: Place,
@@ -166,6 +171,7 @@ impl Node {
                 seat: Seat::start(&genesis, journal, trust_disk),
                 rebuilder: Rebuilder::default(),
                 mender: Mender::new(now),
+                unopened: Unopened::default(),
                 warmer: Warmer::default(),
                 joiner: Joiner::default(),
                 place: Place::default(),
@@ -216,8 +222,12 @@ impl Node {
             out,
             wake_at: now.tick + ms(60_000),
         };
+        let is_awaited = matches!(input, Input::Open);
         self.roles.take(cx, input);
         self.roles.advance(cx);
+        if is_awaited {
+            cx.out.push(Effect::Keeper(keeper::Input::Opened));
+        }
         self.wake_at = cx.wake_at;
     }
 }
@@ -246,6 +256,7 @@ impl Roles {
             Input::Done(Done(Finished::Mended(headers))) => self.mender.mended(cx, headers),
             Input::Done(Done(Finished::Landmark(from, landmark))) => self.joiner.checked(cx, from, landmark),
             Input::Done(Done(Finished::Archive(done))) => self.archivist.done(cx, done),
+            Input::Open => self.unopened.open(cx, &mut self.place),
             Input::Leave => self.herald.leave(),
             Input::Rebuild(height) if height <= cx.federation().settings.origin => {
                 rebuild::inherited(cx, height)
@@ -262,12 +273,12 @@ impl Roles {
                 self.seat.hear_submit(cx, Client { key: from, known }, transactions.into_vec())
             }
             Message::Ask { id, known, question } => {
+                self.unopened.open(cx, &mut self.place);
                 answer::answer(cx, &self.seat, Client { key: from, known }, id, question)
             }
             Message::Feed { header, feed, changed } => {
                 let height = header.leaf.header.height;
-                cx.chain.hear_header(cx.now.tick, from, *header, cx.out);
-                self.place.fed(cx, from, height, changed);
+                self.unopened.hear(cx, &mut self.place, (from, *header, changed));
                 if self.place.is_news(cx, from, height) {
                     cx.out.push(Effect::Keeper(keeper::Input::Fed { from, height, feed }));
                 }
@@ -321,6 +332,7 @@ impl Roles {
     }
 
     fn advance(&mut self, cx: &mut Context) {
+        self.unopened.advance(cx, &mut self.place);
         self.joiner.advance(cx);
         self.seat.seal(cx);
         let fresh = cx.chain.take_fresh();
@@ -348,8 +360,10 @@ impl Roles {
         if has_moved {
             self.warmer.advance(cx);
         }
-        let poll_at = cx.chain.poll(cx.now.tick, cx.out);
-        cx.wake_by(poll_at);
+        if self.unopened.is_empty() {
+            let poll_at = cx.chain.poll(cx.now.tick, cx.out);
+            cx.wake_by(poll_at);
+        }
     }
 }
 

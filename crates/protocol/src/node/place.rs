@@ -77,6 +77,11 @@ impl Place {
             && self.feeds.insert((height, from))
     }
 
+    /// Whether the place that we hold is no older than a change at that height.
+    pub fn knows_of(&self, changed: Height) -> bool {
+        self.enrolled.is_some() && changed <= self.as_of
+    }
+
     /// A member that this peer has a link to already.
     pub fn feeder(&self, cx: &Context) -> Option<PeerKey> {
         self.feeder

@@ -216,6 +216,7 @@ impl World {
         match effect {
             Effect::Learn(_) => {}
             Effect::Work(job) => machine.jobs.push((self.steps + machine.job_steps, job)),
+            Effect::Open => self.inputs.push_back((index, Input::Opened)),
             Effect::Rebuild(height) => {
                 self.counts.rebuilds += 1;
                 self.inputs.push_back((
