@@ -64,7 +64,8 @@ pub struct Permit<'a> {
 impl Admission {
     pub fn new(aim: Duration) -> Self {
         let period = (Instant::now(), Duration::ZERO, 0);
-        let window = Window { size: WINDOW_START, aim, period, late_rate: None, cut_at: None, quickest: 2 * aim };
+        let window =
+            Window { size: WINDOW_START, aim, period, late_rate: None, cut_at: None, quickest: 2 * aim };
         let (running, queues, queued, served_last, refused_at) = Default::default();
         Self(Mutex::new(State { window, running, queues, queued, served_last, refused_at }))
     }
@@ -158,7 +159,8 @@ impl Window {
             *opened = now;
         }
         (*sum, *count) = (*sum + (now - began), *count + 1);
-        if now - *opened < PERIOD {
+        // Receipts come a block at a time, so a period must span a few.
+        if now - *opened < PERIOD.max(2 * self.quickest) {
             return;
         }
         let aim = aim.as_secs_f64();

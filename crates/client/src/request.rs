@@ -168,7 +168,10 @@ impl<'a> Request<'a> {
         // A caller whose abort is final gets it certified, even if a gatherer could see it coming.
         let (fate, answered) =
             core.decide(&signed, doubt, !self.retries, deadline.max(sent + core.config.patience / 4)).await;
-        core.writes.note(began + think);
+        // One that is doomed ends before it has cost a block, and says nothing of how long that takes.
+        if !matches!(fate, Fate::Doomed { .. }) {
+            core.writes.note(began + think);
+        }
         if let Fate::Included(receipt) = &fate
             && let Err(error) = core.report(receipt.header().clone()).await
         {

@@ -215,22 +215,47 @@ impl Core {
     }
 }
 
-/// How long something has lately been taking.
-pub struct Usual(AtomicU64);
+/// How long something has lately been taking, and by how much that varies.
+pub struct Usual(Mutex<Lately>);
+
+struct Lately {
+    mean: f64,
+    spread: f64,
+    /// How many samples they stand for. That fades with time, since a busy client gets hundreds from one block.
+    weight: f64,
+    noted: Instant,
+}
 
 impl Usual {
+    const WEIGHT_MIN: f64 = 16.0;
+    const FADES_IN: Duration = Duration::from_secs(4);
+
     pub fn new(guess: Duration) -> Self {
-        Self(AtomicU64::new(guess.as_micros() as u64))
+        Self(Mutex::new(Lately {
+            mean: guess.as_secs_f64(),
+            spread: 0.0,
+            weight: 0.0,
+            noted: Instant::now(),
+        }))
     }
 
     pub fn get(&self) -> Duration {
-        Duration::from_micros(self.0.load(Relaxed))
+        Duration::from_secs_f64(self.0.lock().mean)
     }
 
-    /// Two callers at once may lose a sample, which costs less than a lock would.
+    /// What it seldom takes longer than.
+    pub fn limit(&self) -> Duration {
+        let Lately { mean, spread, .. } = *self.0.lock();
+        Duration::from_secs_f64(mean + (mean / 2.0).max(3.0 * spread))
+    }
+
     pub fn note(&self, taken: Duration) {
-        let usual = self.get();
-        self.0.store(((usual * 15 + taken.min(usual * 8)) / 16).as_micros() as u64 + 1, Relaxed);
+        let Lately { mean, spread, weight, noted } = &mut *self.0.lock();
+        let passed = std::mem::replace(noted, Instant::now()).elapsed().div_duration_f64(Self::FADES_IN);
+        *weight = (*weight * (1.0 - passed) + 1.0).max(Self::WEIGHT_MIN);
+        let error = taken.as_secs_f64().min(8.0 * *mean + 1e-3) - *mean;
+        *mean += error / *weight;
+        *spread += (error.abs() - *spread) / *weight;
     }
 }
 

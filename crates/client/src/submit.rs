@@ -127,7 +127,7 @@ impl Core {
             tried: Vec::new(),
             awaited: None,
             send_at: Instant::now(),
-            patience: (self.receipt_time.get() * 3 / 2).clamp(RESEND_MIN, RESEND_MAX),
+            patience: self.receipt_time.limit().clamp(RESEND_MIN, RESEND_MAX),
             insist,
             said_busy: None,
             is_proving: false,

@@ -4,6 +4,8 @@ use std::fmt::Write;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
+use protocol::message::{Answer, Message, Question, SeatMessage};
+
 use crate::Status;
 
 #[derive(Default)]
@@ -31,9 +33,55 @@ impl Counter {
     }
 }
 
+/// What a message is for.
+#[derive(Clone, Copy, Debug)]
+pub enum Kind {
+    Votes,
+    Leading,
+    Batches,
+    Folds,
+    Steps,
+    Feeds,
+    Rows,
+    Archive,
+    Transactions,
+    Log,
+}
+
+impl Kind {
+    const ALL: [Self; 10] = {
+        use Kind::*;
+        [Votes, Leading, Batches, Folds, Steps, Feeds, Rows, Archive, Transactions, Log]
+    };
+
+    pub fn of(message: &Message) -> Self {
+        use SeatMessage::*;
+        match message {
+            Message::Seat(Vote { .. } | Certificates(_)) => Self::Votes,
+            Message::Seat(Promise { .. } | Holding { .. } | Proposal(_)) => Self::Leading,
+            Message::Seat(Batch(batch)) if batch.transactions.is_empty() => Self::Folds,
+            Message::Seat(Fold(_)) => Self::Folds,
+            Message::Seat(Batch(_) | Reminder(_) | WantBatches(_)) => Self::Batches,
+            Message::Seat(_) => Self::Steps,
+            Message::Feed { .. } => Self::Feeds,
+            Message::Ask { question: Question::Keeper(_), .. }
+            | Message::Answer { answer: Answer::Keeper(_), .. } => Self::Rows,
+            Message::Parcel(_)
+            | Message::Ask { question: Question::Archive(_), .. }
+            | Message::Answer { answer: Answer::Pieces(_) | Answer::Contents(_), .. } => Self::Archive,
+            Message::Submit { .. }
+            | Message::Relay(_)
+            | Message::Receipts { .. }
+            | Message::TurnedBack(_) => Self::Transactions,
+            _ => Self::Log,
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct Metrics {
-    pub vote_messages_sent: Counter,
+    /// Messages and bytes, by kind.
+    sent: [[Counter; 2]; Kind::ALL.len()],
     pub join_proof_bytes: Counter,
     pub malformed_messages: Counter,
     pub refused_messages: Counter,
@@ -47,6 +95,27 @@ pub struct Metrics {
 }
 
 impl Metrics {
+    pub fn note_sent(&self, kind: Kind, copies: usize, bytes: usize) {
+        let [messages, all_bytes] = &self.sent[kind as usize];
+        messages.add(copies);
+        all_bytes.add(copies * bytes);
+    }
+
+    fn sent_by_kind(&self) -> String {
+        let mut text = String::new();
+        for (place, what) in ["messages", "bytes"].into_iter().enumerate() {
+            let name = format!("harborline_offered_{what}_total");
+            let _ =
+                writeln!(text, "# HELP {name} The {what} handed to links, by kind.\n# TYPE {name} counter");
+            for kind in Kind::ALL {
+                let label = format!("{kind:?}").to_lowercase();
+                let _ =
+                    writeln!(text, "{name}{{kind=\"{label}\"}} {}", self.sent[kind as usize][place].get());
+            }
+        }
+        text
+    }
+
     pub fn text(&self, status: &Status, links: links::Counters) -> String {
         let (node, archive) = (&status.node, status.node.archive.health);
         #[rustfmt::skip]
@@ -63,7 +132,7 @@ impl Metrics {
             ("archive_filling_vaults", node.archive.filling.unwrap_or(0) as f64, "Vaults in which this peer has work left."),
             ("connections", links.connections as f64, "Open connections, clients' included."),
             ("handshakes_total", links.handshakes as f64, "Connections made."),
-            ("vote_messages_sent_total", self.vote_messages_sent.get(), "Votes and certificates sent to others."),
+            ("vote_messages_sent_total", self.sent[Kind::Votes as usize][0].get(), "Votes and certificates sent to others."),
             ("sent_bytes_total", links.sent_bytes as f64, "Bytes sent, before encryption."),
             ("sent_messages_total", links.sent_messages as f64, "Messages sent."),
             ("received_bytes_total", links.received_bytes as f64, "Bytes received, after decryption."),
@@ -79,7 +148,7 @@ impl Metrics {
             ("keeper_seconds_total", self.keeper_time.seconds(), "Time that the keepers' threads were busy."),
             ("keeper_job_seconds_total", self.keeper_job_time.seconds(), "Time that their workers were busy."),
         ];
-        all.into_iter().fold(String::new(), |mut text, (name, value, help)| {
+        all.into_iter().fold(self.sent_by_kind(), |mut text, (name, value, help)| {
             let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
             let name = format!("harborline_{name}");
             let _ = writeln!(text, "# HELP {name} {help}\n# TYPE {name} {kind}\n{name} {value}");

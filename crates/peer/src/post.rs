@@ -8,11 +8,11 @@ use bytes::Bytes;
 use links::{Event, Fault, Lane, Links};
 use proofs::codec::{self, List};
 use proofs::{Federation, FederationId, PeerKey};
-use protocol::message::{Answer, Cannot, Message, Question, SeatMessage, TurnedBack};
+use protocol::message::{Answer, Cannot, Message, Question, TurnedBack};
 use protocol::{keeper, node};
 
 use crate::inbox::{Inbox, Rank};
-use crate::metrics::Metrics;
+use crate::metrics::{Kind, Metrics};
 
 /// Decoding more than this would hold up the other links on the same thread.
 const QUICK_DECODE_BYTES_MAX: usize = 512 << 10;
@@ -139,9 +139,7 @@ impl Post {
                 self.keepers.iter().for_each(|keeper| keeper.hold_back(*client, time));
             }
             let count = others.map(|peer| self.links.send(peer, lane, bytes.clone())).count();
-            if matches!(message, Message::Seat(SeatMessage::Vote { .. } | SeatMessage::Certificates(_))) {
-                self.metrics.vote_messages_sent.add(count);
-            }
+            self.metrics.note_sent(Kind::of(&message), count, bytes.len());
         }
         if to.contains(&own) {
             let bytes = codec::encoded_len(&message);

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant, SystemTime};
 use parking_lot::Mutex;
 use proofs::{Genesis, Time};
 use protocol::Stored;
-use protocol::effect::{Disk, Effect, Effects, Job};
+use protocol::effect::{Disk, Effect, Effects, Job, Urgency};
 use protocol::keeper::{self, Keeper};
 use protocol::liar::{Habits, Liar};
 use protocol::message::Message;
@@ -44,7 +44,7 @@ pub struct Roles {
     /// For each lane, how far it has got with each of its shards.
     pub progress: Vec<Mutex<Vec<(proofs::Shard, keeper::Progress)>>>,
     writes: Inbox<Disk>,
-    /// Those that a round waits for rank as the peer's own, and the rest as bulk.
+    /// Ranked by their urgency.
     node_jobs: Inbox<Job>,
     archive_jobs: Inbox<Job>,
     keeper_jobs: Inbox<(usize, keeper::Job)>,
@@ -67,9 +67,9 @@ fn now(started: Instant) -> Now {
 }
 
 /// Lets this thread wait for those that a round or a reader is waiting for. Only on Linux has each its own priority.
-fn give_way() {
+fn give_way(niceness: i32) {
     #[cfg(target_os = "linux")]
-    let _ = rustix::process::nice(8);
+    let _ = rustix::process::nice(niceness);
 }
 
 impl Roles {
@@ -139,12 +139,15 @@ impl Roles {
         thread::scope(|scope| {
             let _stop = OnExit(|| self.stop());
             self.spawn(scope, "journal", || written = self.write(store));
-            // One worker is kept for what a round is waiting for, since a fold can occupy any other for long.
+            // One worker is kept for what this round is waiting for, since a batch can occupy any other for long.
             self.spawn(scope, "urgent worker", || self.work_for_node(Rank::Own));
             // Each thread that has had a stripe keeps the memory, so only one ever does.
             self.spawn(scope, "archivist", || self.work_for_archivist());
             for _ in 0..workers {
-                self.spawn(scope, "node worker", || self.work_for_node(Rank::Bulk));
+                self.spawn(scope, "node worker", || {
+                    give_way(4);
+                    self.work_for_node(Rank::Bulk);
+                });
             }
             for (lane, keeper) in keepers.into_iter().enumerate() {
                 self.spawn(scope, "keeper", move || self.keep(lane, keeper));
@@ -205,7 +208,11 @@ impl Roles {
                     (*self.status.lock(), published) = (status, now.tick);
                 }
             });
-            let last = match self.node_jobs.len(Rank::Own) + self.node_jobs.len(Rank::Bulk) {
+            let last = match [Rank::Own, Rank::Votes, Rank::Bulk]
+                .map(|rank| self.node_jobs.len(rank))
+                .iter()
+                .sum()
+            {
                 ..JOBS_MAX_FOR_CLIENTS => Rank::Clients,
                 JOBS_MAX_FOR_CLIENTS..JOBS_MAX_FOR_BULK => Rank::Bulk,
                 _ => Rank::Votes,
@@ -244,11 +251,12 @@ impl Roles {
             Effect::Dial(peer) => self.post.links.dial(&peer),
             Effect::HoldBack(caller) => self.post.node.hold_back(caller, HOLD_BACK),
             Effect::Disk(write) => self.writes.put_below(BACKLOG_MAX, Rank::Own, write),
-            Effect::Work(job) if job.is_for_archive() => self.archive_jobs.put(Rank::Bulk, job),
-            Effect::Work(job) => {
-                let rank = if job.is_urgent() { Rank::Own } else { Rank::Bulk };
-                self.node_jobs.put_below(2 * JOBS_MAX_FOR_BULK, rank, job);
-            }
+            Effect::Work(job) => match job.urgency() {
+                Urgency::Now => self.node_jobs.put_below(2 * JOBS_MAX_FOR_BULK, Rank::Own, job),
+                Urgency::Soon => self.node_jobs.put_below(2 * JOBS_MAX_FOR_BULK, Rank::Votes, job),
+                Urgency::Later => self.node_jobs.put_below(2 * JOBS_MAX_FOR_BULK, Rank::Bulk, job),
+                Urgency::Archive => self.archive_jobs.put(Rank::Bulk, job),
+            },
             Effect::Keeper(input) => {
                 self.post
                     .keepers
@@ -315,7 +323,7 @@ impl Roles {
     }
 
     fn work_for_archivist(&self) {
-        give_way();
+        give_way(8);
         while let Taken::Item(job) = self.archive_jobs.take(Rank::Bulk, None) {
             let done = self.post.metrics.archive_job_time.time(|| job.run());
             self.post.node.put(Rank::Own, node::Input::Done(done));
@@ -323,7 +331,7 @@ impl Roles {
     }
 
     fn work_for_keepers(&self) {
-        give_way();
+        give_way(8);
         while let Taken::Item((lane, job)) = self.keeper_jobs.take(Rank::Bulk, None) {
             let done = self.post.metrics.keeper_job_time.time(|| job.run());
             self.post.keepers[lane].put(Rank::Own, keeper::Input::Done(done));

@@ -35,7 +35,7 @@ pub struct Header {
     pub next_pool: Option<Hash>,
     pub body: Coding,
     pub transactions: u32,
-    /// A moving average of the bytes in a block.
+    /// A moving average of the bytes in a block, which rises faster than it falls.
     pub load: u32,
 }
 

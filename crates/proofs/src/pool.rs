@@ -176,8 +176,11 @@ impl Pool {
     ///
     /// Each gatherer sends every seat a message a block, and one costs as much as many kilobytes do. So there
     /// are few while the load is light, and more as it grows, since each carries its share to 200 seats.
+    /// A large pool starts with more, or a sudden load would swamp their links before any block could show it.
     pub fn gatherers(&self, latest: &Header) -> &[Member] {
-        let wanted = (latest.load as usize / (24 << 10)).next_power_of_two().clamp(4, 256);
+        let wanted = (latest.load as usize / (24 << 10))
+            .next_power_of_two()
+            .clamp(4.max(self.roster.members.len() / 24), 256);
         &self.roster.members[..wanted.min(self.roster.members.len())]
     }
 }

@@ -8,9 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofs::pool::{Pool, Roster};
-use proofs::{CertifiedHeader, Epoch, Federation, Genesis, Height, PeerKey, SealedHeader};
+use proofs::{CertifiedHeader, Contact, Epoch, Federation, Genesis, Height, PeerKey, SealedHeader};
 
-use crate::effect::{Disk, Effect, Effects};
+use crate::effect::{Disk, Effect, Effects, Urgency};
 use crate::message::{AskId, Message, Question};
 use crate::node::{Done, Finished};
 use crate::recent::Recent;
@@ -20,6 +20,11 @@ use crate::time::{Tick, ms};
 /// Even an idle federation makes a block in less than this.
 const QUIET_MAX: Duration = ms(1800);
 const ASK_AGAIN: Duration = ms(400);
+const ASK_AGAIN_MAX: Duration = ms(4000);
+/// In a pool larger than this, a peer outside it keeps to a few members.
+const SMALL_POOL_MAX: usize = 64;
+/// Over this many blocks at most, everyone outside the pool fetches the next one.
+const FETCHING_BLOCKS_MAX: u64 = 32;
 const ASKED_MAX: usize = 8;
 /// Anyone can say that it is ahead, so those in no pool that we know share this pace, and half of those places.
 const STRANGER_GAP: Duration = ms(100);
@@ -78,6 +83,8 @@ pub struct Chain {
     asked: BTreeMap<PeerKey, Tick>,
     poll_at: Tick,
     polls: usize,
+    /// The member that last fed us.
+    pub feeder: Option<PeerKey>,
     is_verifying: bool,
     /// While the joiner is at work it does all the asking, so that no roster is fetched twice.
     pub is_joining: bool,
@@ -105,6 +112,7 @@ impl Chain {
             asked: BTreeMap::new(),
             poll_at: now,
             polls: 0,
+            feeder: None,
             is_verifying: false,
             is_joining: false,
             floor: Height(0),
@@ -200,11 +208,39 @@ impl Chain {
         self.recent.push(header);
         self.moved_at = now;
         // A member that draws the pool itself is given a moment to do so.
-        self.poll_at = now + if self.lacks_pool() { ms(50) } else { QUIET_MAX };
+        self.poll_at = now + if self.is_time_for_pool(self.tip().height) { ms(50) } else { QUIET_MAX };
     }
 
     fn lacks_pool(&self) -> bool {
         self.tip().next_pool.is_some() && self.pool(self.tip().epoch.next()).is_none()
+    }
+
+    /// Were all to fetch it at the block that draws it, each member would send a hundred rosters at once.
+    pub fn is_time_for_pool(&self, height: Height) -> bool {
+        let (settings, tip) = (self.stored.federation.settings, self.tip());
+        let turn = self.own_place() as u64 % (settings.epoch_blocks / 8).clamp(1, FETCHING_BLOCKS_MAX);
+        self.lacks_pool() && (!self.keeps_to_a_few() || height >= settings.drawing(tip.epoch).plus(turn))
+    }
+
+    fn own_place(&self) -> usize {
+        u16::from_le_bytes([self.me.0[0], self.me.0[1]]).into()
+    }
+
+    fn keeps_to_a_few(&self) -> bool {
+        self.latest_pool().members().len() > SMALL_POOL_MAX && !self.is_member(&self.me)
+    }
+
+    /// A member to ask, by `lot`. It is mostly one of a few, since each new one costs both ends a handshake, and
+    /// thousands of peers have questions just when the log is slow.
+    pub fn some_member(&self, lot: usize) -> &Contact {
+        let (pool, few) = (self.latest_pool(), lot % 8);
+        let members = &pool.roster().members;
+        let place = match self.feeder.and_then(|feeder| pool.find(&feeder)) {
+            _ if !self.keeps_to_a_few() => self.own_place() + lot % members.len(),
+            Some(feeder) if few % 2 == 1 => feeder.0.into(),
+            _ => self.own_place() + if few == 0 { lot / 8 % members.len() } else { few / 3 },
+        };
+        &members[place % members.len()].contact
     }
 
     /// Takes the next pool, if the tip names it.
@@ -283,7 +319,7 @@ impl Chain {
         }
         self.is_verifying = true;
         // Those of a later epoch fail, and are asked for again once its pool is known.
-        out.urgent_work(move || {
+        out.work(Urgency::Now, move || {
             Done(Finished::Headers(
                 from,
                 headers.into_iter().map_while(|sealed| sealed.verify(&pool).ok()).collect(),
@@ -307,15 +343,16 @@ impl Chain {
         }
         if now >= self.poll_at {
             let quiet = now.since(self.moved_at);
-            if self.polls == 0 || self.lacks_pool() || quiet >= QUIET_MAX {
+            if self.polls == 0 || self.is_time_for_pool(self.tip().height) || quiet >= QUIET_MAX {
                 self.polls += 1;
-                let members = &self.latest_pool().roster().members;
-                let turn = usize::from(u16::from_le_bytes([self.me.0[0], self.me.0[1]])) + self.polls;
-                self.ask(now, members[turn % members.len()].contact.key, out);
+                self.ask(now, self.some_member(self.polls).key, out);
+                let turn = self.own_place() + self.polls;
                 let contact = turn.checked_rem(self.contacts.len()).filter(|_| quiet >= QUIET_MAX);
                 contact.into_iter().for_each(|contact| self.catch_up(now, self.contacts[contact], out));
             }
-            self.poll_at = now + ASK_AGAIN;
+            // One that has been fed will be again when the log moves.
+            let is_patient = self.keeps_to_a_few() && self.feeder.is_some();
+            self.poll_at = now + if is_patient { quiet.clamp(ASK_AGAIN, ASK_AGAIN_MAX) } else { ASK_AGAIN };
         }
         self.poll_at
     }

@@ -4,7 +4,7 @@ use proofs::{Contact, Epoch, Height, PeerKey};
 
 use crate::message::Message;
 use crate::record::{Record, Shelved};
-use crate::{archive, keeper, node};
+use crate::{keeper, node};
 
 /// Names one request to sync. They count up.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -42,8 +42,18 @@ pub enum Disk {
 /// Work that is too slow to keep votes waiting for. It is pure, except that it may read the shelf and use the archive.
 pub struct Job {
     work: Box<dyn FnOnce() -> node::Done + Send>,
-    is_urgent: bool,
-    is_for_archive: bool,
+    urgency: Urgency,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Urgency {
+    /// This round is waiting for it.
+    Now,
+    /// The next round will be.
+    Soon,
+    Later,
+    /// It is the archivist's, and may wait for a disk. There are only ever a few.
+    Archive,
 }
 
 impl Job {
@@ -51,14 +61,8 @@ impl Job {
         (self.work)()
     }
 
-    /// Whether a round is waiting for this job, so that it should go before those that nothing waits for.
-    pub fn is_urgent(&self) -> bool {
-        self.is_urgent
-    }
-
-    /// Whether it is the archivist's, which may wait for a disk and is in no hurry. There are only ever a few.
-    pub fn is_for_archive(&self) -> bool {
-        self.is_for_archive
+    pub fn urgency(&self) -> Urgency {
+        self.urgency
     }
 }
 
@@ -90,27 +94,11 @@ impl Effects {
         self.push(Effect::Disk(write));
     }
 
-    pub(crate) fn work<D: Into<node::Done>>(&mut self, work: impl FnOnce() -> D + Send + 'static) {
-        self.push(Effect::Work(Job {
-            work: Box::new(|| work().into()),
-            is_urgent: false,
-            is_for_archive: false,
-        }));
-    }
-
-    pub(crate) fn archive_work(&mut self, work: impl FnOnce() -> archive::Done + Send + 'static) {
-        self.push(Effect::Work(Job {
-            work: Box::new(|| work().into()),
-            is_urgent: false,
-            is_for_archive: true,
-        }));
-    }
-
-    pub(crate) fn urgent_work<D: Into<node::Done>>(&mut self, work: impl FnOnce() -> D + Send + 'static) {
-        self.push(Effect::Work(Job {
-            work: Box::new(|| work().into()),
-            is_urgent: true,
-            is_for_archive: false,
-        }));
+    pub(crate) fn work<D: Into<node::Done>>(
+        &mut self,
+        urgency: Urgency,
+        work: impl FnOnce() -> D + Send + 'static,
+    ) {
+        self.push(Effect::Work(Job { work: Box::new(|| work().into()), urgency }));
     }
 }

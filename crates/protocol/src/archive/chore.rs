@@ -18,7 +18,7 @@ use super::fill::{Filling, Step};
 use super::snapshot::Commission;
 use super::view::View;
 use super::{Done, Tools};
-use crate::effect::Effect;
+use crate::effect::{Effect, Urgency};
 use crate::keeper;
 use crate::ledger::State;
 use crate::node::Context;
@@ -109,7 +109,7 @@ impl Chore {
     ) {
         let (number, shelf) = (self.number, cx.chain.stored.shelf.clone());
         self.is_working = true;
-        cx.out.archive_work(move || Done::Chore(number, work(shelf.archive())));
+        cx.out.work(Urgency::Archive, move || Done::Chore(number, work(shelf.archive())));
     }
 
     /// Returns whether nothing is left to do.

@@ -15,7 +15,7 @@ use proofs::{Contact, Hash, Height, PeerKey, Shard};
 use super::gather::Gathering;
 use super::view::View;
 use super::{Done, FIRST_ASK, Question};
-use crate::effect::Effect;
+use crate::effect::{Effect, Urgency};
 use crate::ledger::State;
 use crate::message::{self, Answer, AskId, Message};
 use crate::node::Context;
@@ -128,8 +128,7 @@ impl Fetcher {
             fetch.ask_at = cx.wake_by(cx.now.tick + ASK_AGAIN / 2);
             let has_met = own.view.is_some() && own.met_at >= met;
             let topic = if has_met { Topic::Vault(number) } else { Topic::Archivists(number) };
-            let pool = cx.chain.latest_pool().clone();
-            let member = cx.pick(&pool.roster().members)?.contact.key;
+            let member = cx.some_member().key;
             own.asked = Some((member, topic));
             cx.out.send(
                 member,
@@ -156,9 +155,8 @@ impl Fetcher {
                 if own.sources.is_empty() {
                     let archivists =
                         view.archivists(bundle, cx.random() as usize).into_iter().map(|(peer, _)| peer);
-                    let pool = cx.chain.latest_pool().clone();
-                    let member = cx.pick(&pool.roster().members).map(|member| member.contact.clone());
-                    let origin = view.maker(bundle).or(member).filter(|_| !view.is_safe(bundle));
+                    let origin =
+                        view.maker(bundle).or(Some(cx.some_member())).filter(|_| !view.is_safe(bundle));
                     own.sources = origin.into_iter().chain(archivists.take(3)).collect();
                 }
                 ask(cx, Vec::from_iter(own.sources.pop_front()), fetch.id, question);
@@ -220,7 +218,7 @@ impl Fetcher {
                 Answer::Contents(contents) if own.catalog.is_none() && !own.is_checking => {
                     let digest = own.digest;
                     own.is_checking = true;
-                    cx.out.archive_work(move || {
+                    cx.out.work(Urgency::Archive, move || {
                         let catalog = contents.check(federation, bundle, digest).ok();
                         Done::Catalogued(
                             bundle,

@@ -14,6 +14,7 @@ use proofs::{Height, Key, Shard};
 use super::Done;
 use super::fetch::Fetcher;
 use super::snapshot::unpack;
+use crate::effect::Urgency;
 use crate::keeper;
 use crate::ledger::State;
 use crate::node::Context;
@@ -80,7 +81,7 @@ impl Reader {
             if heights.last() == Some(&last) {
                 fetcher.forget_stripe(bundle, &items);
             }
-            cx.out.archive_work(move || {
+            cx.out.work(Urgency::Archive, move || {
                 let rebuilt = |height: Height| {
                     let body: Body = decode(&gathered[height.since(lowest) as usize].rebuild()?).ok()?;
                     Some(keeper::Input::Rebuilt {
@@ -114,7 +115,7 @@ impl Reader {
         let gathered = fetcher.stripe(cx, (&view, &catalog), &items, true)?;
         fetcher.forget_stripe(bundle, &items);
         self.chunks.remove(&shard);
-        cx.out.archive_work(move || {
+        cx.out.work(Urgency::Archive, move || {
             let chunk =
                 unpack(&catalog, &gathered[(asked.item - items.start) as usize], asked.after.as_ref());
             Done::Read(Vec::from_iter(chunk.zip(catalog.entry()).map(|(chunk, proof)| {

@@ -128,7 +128,7 @@ impl State {
             next_pool: next_pool.as_ref().map(|pool| pool.digest()),
             body,
             transactions: changes.outcomes.all().len() as u32,
-            load: parent.load - parent.load / 8 + body.len / 8,
+            load: (parent.load - parent.load / 8 + body.len / 8).max(body.len / 2),
         };
         let leaf = Leaf { header, before: self.leaf.after() };
         let step = Arc::new(Step { leaf: leaf.clone(), changes });

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofs::bls::VotingSecret;
-use proofs::{Federation, Genesis, Hash, PeerKey, SecretKey};
+use proofs::{Contact, Federation, Genesis, Hash, PeerKey, SecretKey};
 
 use super::{Done, Finished, Options};
 use crate::chain::Chain;
-use crate::effect::Effects;
+use crate::effect::{Effects, Urgency};
 use crate::message::Message;
 use crate::time::{Now, Tick};
 
@@ -63,6 +63,11 @@ impl Context<'_> {
         among.get((self.random() as usize).checked_rem(among.len())?)
     }
 
+    pub fn some_member(&mut self) -> Contact {
+        let lot = self.random() as usize;
+        self.chain.some_member(lot).clone()
+    }
+
     /// Asks `peer`, who seems to be ahead of us, for headers.
     pub fn catch_up(&mut self, peer: PeerKey) {
         self.chain.catch_up(self.now.tick, peer, self.out);
@@ -90,7 +95,7 @@ impl Context<'_> {
             self.me.serving < if self.chain.is_member(asker) { SERVING_MAX } else { SERVING_STRANGERS_MAX };
         if has_room {
             self.me.serving += 1;
-            self.out.work(|| Done(Finished::Served(work())));
+            self.out.work(Urgency::Later, || Done(Finished::Served(work())));
         }
         has_room
     }

@@ -12,7 +12,7 @@ use proofs::pool::Pool;
 use proofs::{CertifiedHeader, Contact, Height, PeerKey};
 
 use super::{Context, Done, Finished};
-use crate::effect::Effect;
+use crate::effect::{Effect, Urgency};
 use crate::message::{Advance, Answer, AskId, Cannot, Message, Question};
 use crate::time::{Tick, ms};
 
@@ -109,7 +109,7 @@ impl Joiner {
                 if let Some((route, leaf)) = route.map(|found| *found) {
                     let (genesis, trusted) = (cx.me.genesis.clone(), Self::trusted(cx));
                     *checking += 1;
-                    cx.out.urgent_work(move || {
+                    cx.out.work(Urgency::Now, move || {
                         Done(Finished::Landmark(from, route.verify(&genesis, &trusted, leaf).ok()))
                     });
                 }

@@ -12,7 +12,7 @@ use proofs::{CertifiedHeader, Height, PeerKey, SealedHeader, Time};
 use super::rebuild::Rebuilder;
 use super::{Context, Done, Finished};
 use crate::chain::Stored;
-use crate::effect::Disk;
+use crate::effect::{Disk, Urgency};
 use crate::message::{Advance, AskId, Message, Question};
 use crate::record::Shelved;
 use crate::time::{Now, Tick, ms};
@@ -78,7 +78,9 @@ impl Mender {
             let started = self.started.wall.max(Time(cx.chain.tip().time.0.saturating_sub(running)));
             let (stored, me) = (cx.chain.stored.clone(), cx.me.key);
             let last = last.min(first.plus(SCAN_BLOCKS));
-            cx.out.work(move || Done(Finished::Scanned(scan(&stored, me, started, first, last))));
+            cx.out.work(Urgency::Later, move || {
+                Done(Finished::Scanned(scan(&stored, me, started, first, last)))
+            });
         }
     }
 
@@ -96,9 +98,8 @@ impl Mender {
             Some(Lack::Roster) => Question::Roster(cx.federation().settings.epoch_of(next)),
         };
         self.scan_at = cx.now.tick + ASK_AGAIN;
-        let pool = cx.chain.latest_pool().clone();
         let helpful = self.source.and_then(|(source, has_helped)| has_helped.then_some(source));
-        let source = helpful.or_else(|| Some(cx.pick(&pool.roster().members)?.contact.key));
+        let source = helpful.or_else(|| Some(cx.some_member().key));
         self.source = source.map(|source| (source, false));
         cx.out.send_all(source, Message::Ask { id: MEND_ASK, known: cx.chain.tip().height, question });
     }
@@ -114,7 +115,7 @@ impl Mender {
         self.next.filter(|next| *next == first && !self.is_scanning)?;
         let (stored, tip) = (cx.chain.stored.clone(), cx.chain.tip().height);
         self.is_scanning = true;
-        cx.out.work(move || {
+        cx.out.work(Urgency::Later, move || {
             let pool = stored.pool(stored.federation.settings.epoch_of(first));
             let good = headers.into_iter().map_while(|sealed| sealed.verify(pool.as_ref()?).ok());
             Done(Finished::Mended(good.filter(|header| header.height <= tip).collect()))

@@ -62,8 +62,9 @@ impl Place {
         self.omissions >= 4
     }
 
-    pub fn fed(&mut self, cx: &Context, from: PeerKey, height: Height, changed: Height) {
+    pub fn fed(&mut self, cx: &mut Context, from: PeerKey, height: Height, changed: Height) {
         if height <= cx.chain.tip().height && cx.chain.is_member(&from) {
+            cx.chain.feeder = Some(from);
             self.feeder = Some((from, height, changed.min(height)));
         }
     }
@@ -119,9 +120,7 @@ impl Place {
         if self.enrolled.is_some() && is_current {
             self.tries = 0;
         } else if !cx.chain.is_joining && (self.tries == 0 || cx.is_time(self.ask_at)) {
-            let pool = cx.chain.latest_pool().clone();
-            let anyone = cx.pick(&pool.roster().members).map(|member| member.contact.key);
-            self.asked = feeder.filter(|_| self.tries == 0).or(anyone);
+            self.asked = feeder.filter(|_| self.tries == 0).or(Some(cx.some_member().key));
             self.ask_at = cx.wake_by(cx.now.tick + ASK_AGAIN * (1 + self.tries / 8).min(25));
             self.tries += 1;
             cx.out.send_all(

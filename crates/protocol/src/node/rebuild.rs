@@ -11,7 +11,7 @@ use proofs::pool::MemberId;
 use proofs::{CertifiedHeader, Height, Leaf, PeerKey, codec};
 
 use super::{Context, Done, Finished};
-use crate::effect::{Disk, Effect};
+use crate::effect::{Disk, Effect, Urgency};
 use crate::keeper;
 use crate::message::{AskId, Message, Question};
 use crate::record::Shelved;
@@ -122,7 +122,7 @@ impl Rebuilder {
             let Rebuilding { wanted, gathering, .. } = self.blocks.remove(&height)?;
             self.recoding.extend(wanted.to_mend.then_some(height));
             let (Gathering { header, committee, pieces, .. }, me) = (gathering?, cx.me.key);
-            cx.out.work(move || {
+            cx.out.work(Urgency::Later, move || {
                 let pool = committee.pool();
                 let body = pieces.rebuild().and_then(|bytes| codec::decode::<Body>(&bytes).ok());
                 let body = |is_wanted| body.as_ref().filter(|_| is_wanted);
@@ -151,7 +151,7 @@ impl Rebuilder {
 /// Rebuilds a block from before a recovery, which no one else is asked for.
 pub fn inherited(cx: &mut Context, height: Height) {
     let (genesis, shelf) = (cx.me.genesis.clone(), cx.chain.stored.shelf.clone());
-    cx.out.work(move || {
+    cx.out.work(Urgency::Later, move || {
         let body = crate::recovery::inherited(&genesis, &*shelf, height).map(|(_, body)| body);
         let runs = body.map(|body| Arc::new(body.runs(height, genesis.federation().settings.shards)));
         Done(Finished::Rebuilt(Box::new(Rebuilt { height, runs, share: None })))

@@ -35,6 +35,7 @@ impl Unopened {
         let is_routine = header.height == tip.height.next().plus(self.fed.len() as u64)
             && header.height < cx.federation().settings.closing(tip.epoch)
             && header.next_pool == tip.next_pool
+            && !cx.chain.is_time_for_pool(header.height)
             && place.knows_of(*changed);
         let may_wait = is_routine && cx.chain.is_member(from) && !cx.chain.is_member(&cx.me.key);
         if !may_wait {

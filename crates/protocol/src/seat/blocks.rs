@@ -12,7 +12,7 @@ use proofs::registry::{Excerpt, Gap};
 use proofs::{Height, PeerKey};
 
 use super::Done;
-use crate::effect::Disk;
+use crate::effect::{Disk, Urgency};
 use crate::ledger::{Block, Snapshot, State, Step};
 use crate::message::SeatMessage;
 use crate::node::Context;
@@ -248,7 +248,7 @@ impl Blocks {
                 let (step, stored) = (step.clone(), cx.chain.stored.clone());
                 let pool = cx.chain.pool(step.leaf.header.epoch).cloned();
                 self.applying.insert(id);
-                cx.out.urgent_work(move || {
+                cx.out.work(Urgency::Now, move || {
                     let pool = pool.or_else(|| stored.pool(step.leaf.header.epoch));
                     Done::Applied {
                         id,

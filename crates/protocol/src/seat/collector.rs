@@ -1,6 +1,7 @@
 //! Collecting votes into certificates. Any member collects the votes that it is sent.
 //!
-//! Signatures are added up first and checked once. Only if that fails are the spoilers looked for.
+//! Signatures are added up first and checked once. Only if that fails are the spoilers looked for. In a large
+//! committee there are always some, so votes are also checked a few dozen at a time while the rest are on their way.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,7 +12,10 @@ use proofs::committee::{Committee, Seats};
 use proofs::pool::MemberId;
 
 use super::Done;
-use crate::effect::Effects;
+use crate::effect::{Effects, Urgency};
+
+/// So many votes are checked together, ahead of the count.
+const EARLY_VOTES: usize = 24;
 
 type Signed = (MemberId, BlsSignature);
 
@@ -22,6 +26,9 @@ struct Ballot {
     seats: BTreeMap<Motion, Seats>,
     /// Motions whose votes are being added up, or have been.
     closed: BTreeSet<Motion>,
+    /// The votes that no job has been given yet, and those that one has found to be good.
+    unchecked: BTreeMap<Motion, Vec<Signed>>,
+    sound: BTreeSet<(Motion, MemberId)>,
 }
 
 #[derive(Default)]
@@ -36,6 +43,9 @@ pub struct Collector {
 pub struct Counted {
     pub statement: Statement,
     pub certificate: Option<Certificate>,
+    /// Whether it was a try at a certificate, and not only a check of some votes.
+    was_whole: bool,
+    checked: Vec<Signed>,
     spoilers: Vec<MemberId>,
 }
 
@@ -54,6 +64,8 @@ impl Collector {
             votes: BTreeMap::new(),
             seats: BTreeMap::new(),
             closed: BTreeSet::new(),
+            unchecked: BTreeMap::new(),
+            sound: BTreeSet::new(),
         });
         if self.shunned.contains(&voter) || !ballot.committee.has(voter) {
             return None;
@@ -69,6 +81,7 @@ impl Collector {
         if earlier.iter().all(|other| other.statement != vote.statement) {
             earlier.push(vote);
             *ballot.seats.entry(motion).or_default() |= ballot.committee.seats_of(voter);
+            ballot.unchecked.entry(motion).or_default().push((voter, vote.signature));
             ballot.count(vote.statement, out);
         }
         None
@@ -77,7 +90,9 @@ impl Collector {
     pub fn counted(&mut self, counted: &Counted, out: &mut Effects) {
         self.shunned.extend(&counted.spoilers);
         let Some(ballot) = self.ballots.get_mut(&counted.statement.round) else { return };
+        let motion = counted.statement.motion;
         if counted.certificate.is_none() {
+            ballot.sound.extend(counted.checked.iter().map(|(voter, _)| (motion, *voter)));
             ballot.votes.retain(|voter, _| !self.shunned.contains(voter));
             ballot.seats.clear();
             for (voter, votes) in &ballot.votes {
@@ -86,7 +101,7 @@ impl Collector {
                         ballot.committee.seats_of(*voter);
                 }
             }
-            ballot.closed.remove(&counted.statement.motion);
+            ballot.closed.retain(|closed| *closed != motion || !counted.was_whole);
             ballot.count(counted.statement, out);
         }
     }
@@ -106,35 +121,60 @@ impl Collector {
 
 impl Ballot {
     fn count(&mut self, statement: Statement, out: &mut Effects) {
-        if !self.seats.get(&statement.motion).is_some_and(Seats::is_quorum)
-            || !self.closed.insert(statement.motion)
-        {
+        let motion = statement.motion;
+        let is_whole = self.seats.get(&motion).is_some_and(Seats::is_quorum);
+        let is_due = is_whole || self.unchecked.get(&motion).is_some_and(|votes| votes.len() >= EARLY_VOTES);
+        if !is_due || self.closed.contains(&motion) {
             return;
         }
+        let (unchecked, committee) =
+            (self.unchecked.remove(&motion).unwrap_or_default(), self.committee.clone());
+        if !is_whole {
+            return out.work(Urgency::Now, move || {
+                let spoilers = if adds_up(&committee, statement, &unchecked) {
+                    Vec::new()
+                } else {
+                    spoilers(&committee, statement, &unchecked)
+                };
+                let counted =
+                    Counted { statement, certificate: None, was_whole: false, checked: unchecked, spoilers };
+                Done::Counted(Box::new(counted))
+            });
+        }
+        self.closed.insert(motion);
         let votes = self.votes.iter().flat_map(|(voter, votes)| votes.iter().map(|vote| (*voter, vote)));
         let signed: Vec<_> = votes
             .filter(|(_, vote)| vote.statement == statement)
             .map(|(voter, vote)| (voter, vote.signature))
             .collect();
-        let committee = self.committee.clone();
-        out.urgent_work(move || {
+        let checked: Vec<_> =
+            signed.iter().copied().filter(|(voter, _)| !self.sound.contains(&(motion, *voter))).collect();
+        out.work(Urgency::Now, move || {
             let aggregate = Aggregate::of(statement, &committee, &signed);
             let certificate = aggregate.and_then(|aggregate| aggregate.verify(committee.pool()).ok());
-            let spoilers =
-                if certificate.is_some() { Vec::new() } else { spoilers(&committee, statement, &signed) };
-            Done::Counted(Box::new(Counted { statement, certificate, spoilers }))
+            let spoilers = match certificate {
+                Some(_) => Vec::new(),
+                // Two liars' errors can cancel out, so even votes that passed together may be to blame.
+                None if checked.is_empty() || adds_up(&committee, statement, &checked) => {
+                    spoilers(&committee, statement, &signed)
+                }
+                None => spoilers(&committee, statement, &checked),
+            };
+            Done::Counted(Box::new(Counted { statement, certificate, was_whole: true, checked, spoilers }))
         });
     }
 }
 
+fn adds_up(committee: &Committee, statement: Statement, signed: &[Signed]) -> bool {
+    let pool = committee.pool();
+    let keys = signed.iter().map(|(voter, _)| &pool.member(*voter).voting);
+    let sum = BlsSignature::aggregate(signed.iter().map(|(_, signature)| signature));
+    sum.is_some_and(|sum| sum.is_by(keys, &statement.digest(pool.federation().id)))
+}
+
 /// Finds who spoiled `signed`, which is known not to add up, by halving it.
 fn spoilers(committee: &Committee, statement: Statement, signed: &[Signed]) -> Vec<MemberId> {
-    let pool = committee.pool();
-    let adds_up = |part: &[Signed]| {
-        let keys = part.iter().map(|(voter, _)| &pool.member(*voter).voting);
-        let sum = BlsSignature::aggregate(part.iter().map(|(_, signature)| signature));
-        sum.is_some_and(|sum| sum.is_by(keys, &statement.digest(pool.federation().id)))
-    };
+    let adds_up = |part| adds_up(committee, statement, part);
     if signed.len() <= 1 {
         return signed.iter().map(|(voter, _)| *voter).collect();
     }

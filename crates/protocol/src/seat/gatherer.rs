@@ -15,7 +15,7 @@ use super::duty::Duty;
 use super::intake::{Arrival, Client, Door, Queues, sponsor};
 use super::pace::BLOCK_GAP;
 use super::{Done, Held};
-use crate::effect::Effect;
+use crate::effect::{Effect, Urgency};
 use crate::ledger::{Block, State};
 use crate::message::{Message, SeatMessage, Submission, TurnedBack};
 use crate::node::Context;
@@ -160,7 +160,11 @@ impl Gatherer {
                 folds: List::first_of([fold]),
                 hearsay: List::default(),
             });
-            cx.out.work(move || Done::Fold { shard: key.0, from, batch: batch.check(federation) });
+            cx.out.work(Urgency::Later, move || Done::Fold {
+                shard: key.0,
+                from,
+                batch: batch.check(federation),
+            });
         }
     }
 

@@ -12,6 +12,7 @@ use proofs::{BrokerId, Height, PeerKey};
 
 use super::Done;
 use super::shares::Shares;
+use crate::effect::Urgency;
 use crate::ledger::{State, checking_weight, weight};
 use crate::message::Submission;
 use crate::node::Context;
@@ -152,7 +153,7 @@ impl Door {
 
 fn check(cx: &mut Context, waiting: Vec<(Option<BrokerId>, Unchecked)>) {
     let federation = cx.federation().id;
-    cx.out.urgent_work(move || {
+    cx.out.work(Urgency::Now, move || {
         let transactions = waiting.iter().map(|(_, (_, each, _))| each.transaction.clone()).collect();
         let checked = waiting.into_iter().zip(SignedTransaction::sift(federation, transactions));
         let arrivals = checked.map(|((host, (client, each, weight)), transaction)| Arrival {

@@ -20,6 +20,7 @@ use super::blocks::Blocks;
 use super::pace::{BLOCK_GAP, CLOCK_SKEW_MAX};
 use super::stock::Stock;
 use crate::agreement::Notarized;
+use crate::effect::Urgency;
 use crate::ledger::{BLOCK_WEIGHT_MAX, Block, Opening};
 use crate::message::{BatchIds, SeatMessage};
 use crate::node::Context;
@@ -137,7 +138,7 @@ impl Proposed {
         if is_valid {
             let opening = Opening { round: self.proposal.round, time: content.time, lot: content.lot };
             let (digest, seats) = (self.committee.lot_digest(), self.seats);
-            cx.out.urgent_work(move || {
+            cx.out.work(Urgency::Now, move || {
                 let is_leaders_lot = opening.lot.is_by([&pool.member(leader).voting], &digest);
                 let ran = is_leaders_lot.then(|| parent.decide(&pool, &opening, &batches));
                 let block = ran.map(|ran| (ran.block, ran.coded.share(seats)));

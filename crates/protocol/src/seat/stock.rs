@@ -10,6 +10,7 @@ use proofs::committee::{SEATS, Seats};
 
 use super::Done;
 use super::batch::{BATCH_LIFE_BLOCKS, Batch, BatchId, CheckedBatch};
+use crate::effect::Urgency;
 use crate::ledger::{BLOCK_WEIGHT_MAX, State, checking_weight};
 use crate::message::{BatchIds, SeatMessage};
 use crate::node::Context;
@@ -97,7 +98,9 @@ impl Stock {
             self.charge(from, bytes);
             if batch.transactions.is_empty() {
                 let federation = cx.federation().id;
-                cx.out.work(move || Done::Batches(vec![((from, bytes), batch.check(federation))]));
+                cx.out.work(Urgency::Later, move || {
+                    Done::Batches(vec![((from, bytes), batch.check(federation))])
+                });
             } else {
                 self.wait(cx.now.tick, (from, bytes), batch);
             }
@@ -129,7 +132,7 @@ impl Stock {
             let (senders, batches): (Vec<_>, Vec<_>) =
                 std::mem::take(&mut self.waiting).0.into_iter().unzip();
             let (federation, seats) = (cx.federation().id, self.seats);
-            cx.out.urgent_work(move || {
+            cx.out.work(Urgency::Soon, move || {
                 Done::Batches(senders.into_iter().zip(Batch::check_all(batches, federation, seats)).collect())
             });
         }
