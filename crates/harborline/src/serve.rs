@@ -172,7 +172,11 @@ fn start_log(home: &Home, level: LevelFilter) -> Result<()> {
     let log = tracing_subscriber::fmt().log_internal_errors(false).json().flatten_event(true);
     // These warn of every caller who goes away.
     let libraries = if level >= LevelFilter::DEBUG { level } else { LevelFilter::OFF };
-    let wanted = Targets::new().with_default(level).with_targets([("iroh", libraries), ("noq", libraries)]);
+    let wanted = Targets::new().with_default(level).with_targets([
+        ("iroh", libraries),
+        ("noq", libraries),
+        ("rustls", LevelFilter::OFF),
+    ]);
     log.with_max_level(level).with_writer(file).finish().with(wanted).init();
     Ok(())
 }

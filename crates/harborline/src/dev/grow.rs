@@ -13,7 +13,7 @@ use proofs::registry::{Order, Refusal};
 use proofs::{BrokerId, Contact, Epoch, PeerId};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
-use tokio::time::{interval, sleep};
+use tokio::time::{Instant, interval_at, sleep};
 
 use super::found::Share;
 use super::list::{self, Listed};
@@ -59,11 +59,13 @@ pub async fn add(args: &Add) -> Result<()> {
 /// Replaces the oldest peer with an empty one, `percent` of this machine's peers an hour, for ever.
 pub async fn churn(dir: &Path, percent: f64) -> Result<()> {
     let (grower, mut oldest) = (Grower::new(dir)?, VecDeque::from(list::read(dir)?));
-    let mut due = interval(Duration::try_from_secs_f64(3600.0 * 100.0 / percent / oldest.len() as f64)?);
+    let period = Duration::try_from_secs_f64(3600.0 * 100.0 / percent / oldest.len() as f64)?;
+    // Machines take turns.
+    let first = period * (grower.share.machine + 1) / grower.share.machines;
+    let mut due = interval_at(Instant::now() + first, period);
     // The dead keep their seats for up to two epochs, and a third of the seats would stop the log for good.
     let dead = Arc::new(Semaphore::new(oldest.len() / 6));
     let mut replacing = JoinSet::new();
-    due.tick().await;
     loop {
         tokio::select! {
             _ = due.tick(), if !oldest.is_empty() => {

@@ -46,7 +46,7 @@ pub struct Counted {
     /// Whether it was a try at a certificate, and not only a check of some votes.
     was_whole: bool,
     checked: Vec<Signed>,
-    spoilers: Vec<MemberId>,
+    pub spoilers: Vec<MemberId>,
 }
 
 impl Collector {

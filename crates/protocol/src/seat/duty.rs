@@ -205,6 +205,7 @@ impl Duty {
     }
 
     pub fn counted(&mut self, cx: &mut Context, held: &mut Held, counted: &Counted) {
+        tracing::debug!(round = counted.statement.round.0, motion = ?counted.statement.motion, is_done = counted.certificate.is_some(), spoilers = counted.spoilers.len(), "votes were counted");
         self.collector.counted(counted, cx.out);
         if let Some(certificate) = counted.certificate {
             let to = route::certificate(&self.pool, self.me, &certificate.statement, cx.chain.tip());
@@ -263,8 +264,9 @@ impl Duty {
             proposed.advance(cx, self.turn.round(), &held.blocks, &held.stock);
         }
         self.certify(cx, held);
-        if !parent.is_some_and(|parent| self.agreement.is_closing(parent.1)) {
-            self.turn.tell_leaders(cx, &held.stock, self.proposals.get(&self.turn.round()));
+        let is_proposed = self.proposals.contains_key(&self.turn.round());
+        if !is_proposed && !parent.is_some_and(|parent| self.agreement.is_closing(parent.1)) {
+            self.turn.tell_leader(cx, &held.stock);
         }
         if self.turn.holder.is_on_duty() {
             self.lead(cx, held);
@@ -307,13 +309,19 @@ impl Duty {
         tracing::debug!(
             round = left.0,
             was_skipped,
+            is_leader = self.turn.holder.leader == cx.me.key,
+            is_on_duty = self.turn.holder.is_on_duty(),
             due_ms = after(self.turn.due()),
+            parent_ms = self.turn.parent.as_ref().map(|parent| after(parent.held_at)),
             proposed_ms = proposed.map(|proposed| after(proposed.heard_at)),
-            decided_ms = proposed.map(|proposed| after(proposed.decided_at)),
+            supplied_ms = proposed.and_then(|proposed| proposed.supplied_at).map(after),
+            decided_ms = proposed
+                .filter(|proposed| matches!(proposed.stage, Stage::Valid(_)))
+                .map(|proposed| after(proposed.decided_at)),
             ended_ms = after(cx.now.tick),
             "a round ended"
         );
-        self.turn.give_way(Turn::new(cx.now.tick, &self.pool, round, self.me, &held.pace));
+        self.turn = Turn::new(cx.now.tick, &self.pool, round, self.me, &held.pace);
         let oldest = round.minus(ROUNDS_NEAR);
         self.collector.forget_before(oldest);
         self.sent.retain(|vote| vote.statement.round >= oldest);
@@ -367,6 +375,12 @@ impl Duty {
             return None;
         }
         let batches = desk.choose(&held.stock, &state);
+        tracing::debug!(
+            round = self.turn.round().0,
+            named = batches.len(),
+            held = held.stock.all().count(),
+            "proposing"
+        );
         held.stock.vouch_for(&batches);
         let cut = Time(cx.now.wall.0.saturating_sub(CUT_TO_PROPOSAL_MAX.as_millis() as u64));
         let lot = cx.me.voting.as_ref()?.sign(&self.turn.committee().lot_digest());

@@ -1,5 +1,4 @@
-//! Telling a round's leader which batches we hold. That can begin before the round does, so that its leader is
-//! ready to propose the moment that the round before is notarized.
+//! Telling a round's leader which batches we hold. It hears this from 200 seats, so each may say it only a few times.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -16,7 +15,7 @@ use crate::node::Context;
 use crate::time::Tick;
 
 /// What each member of a committee adds to the time between one word to the leader and the next.
-const GAP_A_MEMBER: Duration = Duration::from_micros(100);
+const GAP_A_MEMBER: Duration = Duration::from_micros(300);
 
 /// Our place in one round.
 pub struct Holder {
@@ -45,11 +44,6 @@ impl Holder {
 
     pub fn is_on_duty(&self) -> bool {
         self.seats != Seats::default()
-    }
-
-    /// Has the whole stock looked through again, since what is wanted of it has changed.
-    pub fn reconsider(&mut self) {
-        self.arrivals = None;
     }
 
     /// Names the batches that are `wanted`, but not before they are `due`.

@@ -70,6 +70,8 @@ pub enum Date {
 pub struct Proposed {
     pub proposal: Arc<Proposal>,
     pub heard_at: Tick,
+    /// When all of its batches were here.
+    pub supplied_at: Option<Tick>,
     /// The same, until its block has been decided.
     pub decided_at: Tick,
     pub stage: Stage,
@@ -101,7 +103,16 @@ impl Proposed {
             Some(time) if cx.now.wall.since(time) > CLOCK_SKEW_MAX => Date::Wrong,
             _ => Date::Timely,
         };
-        Self { proposal, heard_at: cx.now.tick, decided_at: cx.now.tick, stage, date, committee, seats }
+        Self {
+            proposal,
+            heard_at: cx.now.tick,
+            supplied_at: None,
+            decided_at: cx.now.tick,
+            stage,
+            date,
+            committee,
+            seats,
+        }
     }
 
     /// Starts deciding the block once its parent's state and all of its batches are here, as of `round`.
@@ -125,6 +136,7 @@ impl Proposed {
             }
             return;
         };
+        self.supplied_at.get_or_insert(cx.now.tick);
         let Some(parent) = blocks.state(self.proposal.parent.1).cloned() else { return };
 
         if self.date == Date::Ahead && content.time != parent.header().time + BLOCK_GAP {

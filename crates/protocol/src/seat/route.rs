@@ -52,7 +52,12 @@ pub fn certificate(
             || number < gatherers
             || waiting.binary_search(&id).is_ok()
     };
-    pool.members().filter(|(id, _)| *id != me && is_ours(*id)).map(|(_, member)| member.contact.key).collect()
+    let mut to: Vec<_> = pool.members().map(|(id, _)| id).filter(|id| *id != me && is_ours(*id)).collect();
+    // Hundreds of messages take a while to send, so each collector starts with its own share of those who wait.
+    to.sort_by_key(|id| {
+        (waiting.binary_search(id).is_err(), (usize::from(id.0) + place.unwrap_or(0)) % COLLECTORS)
+    });
+    to.into_iter().map(|id| pool.key(id)).collect()
 }
 
 /// The first seat whose crew each member of `pool` is in.

@@ -7,7 +7,6 @@ use proofs::Round;
 use proofs::committee::Committee;
 use proofs::pool::{MemberId, Pool};
 
-use super::batch::CheckedBatch;
 use super::holding::Holder;
 use super::pace::{BLOCK_GAP, IDLE_WAIT, Pace};
 use super::proposal::{Date, Proposal, Proposed, Stage};
@@ -23,8 +22,6 @@ const SILENT_PATIENCE: Duration = ms(60);
 
 pub struct Turn {
     pub holder: Holder,
-    /// Our place in the round after.
-    next: Holder,
     pub entered_at: Tick,
     /// The block that this round should extend, once we have its state.
     pub parent: Option<Parent>,
@@ -42,6 +39,7 @@ pub struct Turn {
 pub struct Parent {
     pub notarized: Notarized,
     pub state: Arc<State>,
+    pub held_at: Tick,
     /// When the round's batches are cut, which may be before the round began.
     pub due: Tick,
 }
@@ -50,7 +48,6 @@ impl Turn {
     pub fn new(now: Tick, pool: &Arc<Pool>, round: Round, me: MemberId, pace: &Pace) -> Self {
         Self {
             holder: Holder::new(pool.committee(round), me),
-            next: Holder::new(pool.committee(round.next()), me),
             entered_at: now,
             parent: None,
             own_proposal: None,
@@ -59,15 +56,6 @@ impl Turn {
             resend_at: now + BLOCK_GAP + IDLE_WAIT + 2 * pace.resend_gap(),
             resends: 0,
             ask_at: now + ms(80),
-        }
-    }
-
-    /// Begins `turn` in this one's place.
-    pub fn give_way(&mut self, turn: Self) {
-        let mut ahead = std::mem::replace(self, turn).next;
-        if ahead.committee.round() == self.round() {
-            ahead.reconsider();
-            self.holder = ahead;
         }
     }
 
@@ -90,29 +78,13 @@ impl Turn {
 
     pub fn set_parent(&mut self, cx: &Context, pace: &mut Pace, notarized: Notarized, state: Arc<State>) {
         let due = pace.due(cx.now, self.entered_at, state.header());
-        self.parent = Some(Parent { notarized, state, due });
+        self.parent = Some(Parent { notarized, state, held_at: cx.now.tick, due });
     }
 
-    /// Tells this round's leader what we hold until it has `proposed`, and the next round's from then on.
-    pub fn tell_leaders(&mut self, cx: &mut Context, stock: &Stock, proposed: Option<&Proposed>) {
+    pub fn tell_leader(&mut self, cx: &mut Context, stock: &Stock) {
         let parent = self.parent.as_ref();
-        let is_untaken = |batch: &CheckedBatch| parent.is_none_or(|parent| !batch.is_in(&parent.state));
-        if proposed.is_none() && self.holder.is_on_duty() {
-            return self.holder.tell(
-                cx,
-                stock,
-                parent.map_or(self.entered_at, |parent| parent.due),
-                is_untaken,
-            );
-        }
-        let named = proposed
-            .and_then(|proposed| proposed.proposal.content.as_ref())
-            .map_or(&[][..], |content| &content.batches);
-        if let Some(parent) = parent {
-            self.next.tell(cx, stock, parent.due + BLOCK_GAP, |batch| {
-                !named.contains(&batch.id()) && is_untaken(batch)
-            });
-        }
+        let due = parent.map_or(self.entered_at, |parent| parent.due);
+        self.holder.tell(cx, stock, due, |batch| parent.is_none_or(|parent| !batch.is_in(&parent.state)));
     }
 
     pub fn send_proposal(&self, cx: &mut Context) {
