@@ -128,7 +128,7 @@ pub async fn run(args: &Args) -> Result<()> {
                 }
             }
         };
-        match args.churn {
+        match args.churn.filter(|_| count > 0) {
             Some(percent) => {
                 tokio::select! { never = deaths => never, ended = grow::churn(&federation.dir, percent.into()) => ended }
             }

@@ -14,8 +14,9 @@ use super::job::Job;
 use super::{Context, Effect};
 use crate::message::SeatMessage;
 
-/// Counted in blocks, so that no one steps in while the log stands still. A fold lands in about half of this.
-const STEP_IN_BLOCKS: u64 = 8;
+/// Counted in blocks, so that no one steps in while the log stands still. A fold lands in about half of this. One
+/// sent twice costs 133 seats twice, so keepers wait half a period if that is longer.
+const STEP_IN_BLOCKS_MIN: u64 = 8;
 const RESEND_BLOCKS: u64 = 32;
 
 /// When this keeper is to send a fold from the tree as of `from`.
@@ -50,9 +51,10 @@ impl Holding {
         let turn = self.turn.get_or_insert_with(|| {
             let lot = (entry.folded.hash.number() >> 1) + u64::from(self.spell.shard.0) + self.place as u64;
             let rank = lot % (self.fellows.len() as u64 + 1);
+            let step_in = STEP_IN_BLOCKS_MIN.max(context.pool.federation().settings.fold_period / 2);
             Turn {
                 from: entry.folded,
-                at: newest.height.plus(STEP_IN_BLOCKS * u64::from((rank + 1).ilog2())),
+                at: newest.height.plus(step_in * u64::from((rank + 1).ilog2())),
                 sent: 0,
             }
         });

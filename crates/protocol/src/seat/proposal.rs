@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::bls::BlsSignature;
 use proofs::certificate::{Aggregate, BlockId};
 use proofs::codec::List;
-use proofs::committee::{Committee, Seats};
+use proofs::committee::{Committee, SEATS, Seats};
 use proofs::pieces::Share;
 use proofs::{Epoch, Round, Time};
 
@@ -28,6 +28,8 @@ use crate::time::{Tick, ms};
 
 /// A batch that a proposal names is probably just behind it, so it is not asked for at once.
 const BATCH_GRACE: Duration = ms(60);
+/// The more seats there are, the longer it takes to reach the last, and the more would all ask the leader.
+const GRACE_A_MEMBER: Duration = Duration::from_micros(500);
 const ASK_AGAIN: Duration = ms(300);
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -88,13 +90,17 @@ pub struct Decided {
     pub block: Option<(Block, Share)>,
 }
 
+fn grace(committee: &Committee) -> Duration {
+    BATCH_GRACE + GRACE_A_MEMBER * committee.pool().members().len().min(SEATS) as u32
+}
+
 impl Proposed {
     pub fn new(cx: &Context, proposal: Arc<Proposal>, committee: Committee, seats: Seats) -> Self {
         let closing = cx.federation().settings.closing(proposal.epoch);
         let stage = match (&proposal.content, proposal.parent.1) {
             (None, parent) if parent.height == closing => Stage::Valid(parent),
             (Some(_), parent) if parent.height < closing => {
-                Stage::Waiting { ask_at: cx.now.tick + BATCH_GRACE }
+                Stage::Waiting { ask_at: cx.now.tick + grace(&committee) }
             }
             _ => Stage::Invalid,
         };
@@ -126,7 +132,7 @@ impl Proposed {
         let Some(batches) = batches else {
             if cx.is_time(ask_at) {
                 // The leader first, and then whoever else may have told it that they hold them.
-                let is_first = ask_at == self.heard_at + BATCH_GRACE;
+                let is_first = ask_at == self.heard_at + grace(&self.committee);
                 let holder = cx.pick(self.committee.holders()).filter(|_| !is_first).unwrap_or(&leader);
                 cx.out.send(
                     pool.key(*holder),
