@@ -100,8 +100,10 @@ Two of them, aimed at, became failures:
 | 2044 | 26 s | A peer with an empty disk asked a member at random for each old epoch's roster and headers. A liar, or the peer itself, cost half a second each time. | It keeps to whoever last helped. |
 
 The waits that remain have bounds of their own: 20 s after a full disk before a bundle is tried again, and 10 s before a
-restarted peer can tell that a block is newer than its disk. A watch from genesis is the exception. It grows with the log,
-and has twice as long.
+restarted peer can tell that a block is newer than its disk. A watch from genesis has twice as long, and took up to 35 s:
+every 32 blocks it went round keepers that drip. Once refused, it now leaves them alone until it is within 96 blocks. That bounds the
+turns, but shortened only one of the six seeds that we tried, from 35 s to 21. With `--churn`, one seed waited 40 s for the
+archive, which we did not change.
 
 ## Ordeals
 

@@ -18,6 +18,8 @@ use crate::{At, Broker, Client, Error, Trouble};
 
 /// How many old blocks are rebuilt before the keepers are tried again.
 const REBUILT_MAX: u64 = 32;
+/// Keepers that have refused to follow a key are not tried again while it is this far behind. Liars make that slow.
+const FAR_BLOCKS: u64 = 96;
 
 /// A place in the changes to a key or a folder. An error or a cancelled call leaves it where it was.
 #[derive(Clone)]
@@ -25,6 +27,8 @@ pub struct Watch {
     client: Client,
     watched: Watched,
     height: Height,
+    /// Whether the keepers, when they were last asked, did not reach back to it.
+    was_refused: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -58,7 +62,7 @@ type Step = (Vec<Displaced>, Height);
 impl Client {
     /// Follows the changes after height `from`.
     pub fn watch(&self, watched: Watched, from: Height) -> Watch {
-        Watch { client: self.clone(), watched, height: from }
+        Watch { client: self.clone(), watched, height: from, was_refused: false }
     }
 }
 
@@ -82,10 +86,21 @@ impl Watch {
         let core = &self.client.core;
         loop {
             let (began, deadline) = (Instant::now(), core.deadline() + WATCH_PATIENCE);
-            let (writes, to) =
-                persist(deadline, || core.writes_after(&self.watched, self.height, deadline)).await?;
+            let (watched, from) = (&self.watched, self.height);
+            let is_far = matches!(watched, Watched::Key(_)) && core.height().since(from) > FAR_BLOCKS;
+            let asks_keepers = !(self.was_refused && is_far);
+            let step = || async move {
+                if asks_keepers {
+                    match core.writes_after(watched, from, deadline).await {
+                        Err(Error::NotHeld) => {}
+                        answer => return Ok((answer?, false)),
+                    }
+                }
+                Ok((core.old_writes_after(watched, from, deadline).await?, true))
+            };
+            let ((writes, to), was_refused) = persist(deadline, step).await?;
             core.report(core.tip()).await?;
-            self.height = to;
+            (self.height, self.was_refused) = (to, was_refused);
             if !writes.is_empty() {
                 return Ok(writes);
             }
@@ -118,16 +133,11 @@ impl Core {
             _ => Err(Trouble::OFF_THE_POINT),
         };
         let (shard, pace) = (self.shard(&watched.folder_hash()), Pace::Parked(WATCH_PATIENCE));
-        match self.ask_keepers(shard, At::AtLeast(from), pace, deadline, question, check).await {
-            Ok((header, (changes, proof))) => {
-                let proof = Witness::Changes(from, proof);
-                let write =
-                    |row: &Row| Displaced { row: row.clone(), header: header.clone(), proof: proof.clone() };
-                Ok((changes.rows().iter().map(write).collect(), changes.to()))
-            }
-            Err(Error::NotHeld) => self.old_writes_after(watched, from, deadline).await,
-            Err(error) => Err(error),
-        }
+        let (header, (changes, proof)) =
+            self.ask_keepers(shard, At::AtLeast(from), pace, deadline, question, check).await?;
+        let proof = Witness::Changes(from, proof);
+        let write = |row: &Row| Displaced { row: row.clone(), header: header.clone(), proof: proof.clone() };
+        Ok((changes.rows().iter().map(write).collect(), changes.to()))
     }
 
     /// Goes on from a height that keepers no longer reach back to.
