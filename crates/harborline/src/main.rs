@@ -22,6 +22,7 @@ mod dev;
 mod found;
 mod gateway;
 mod home;
+mod memory;
 mod past;
 mod recover;
 mod roll;
@@ -38,10 +39,6 @@ use proofs::registry::Registry;
 use proofs::{BrokerId, Time};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Runtime;
-
-/// Most of what a peer allocates is freed by another thread, which the system's allocator does slowly.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A transactional key-value store that its users' peers run together, though some of them may lie
 #[derive(Debug, Parser)]

@@ -112,6 +112,7 @@ async fn serve(
     let gateway = Gateway::new(peer.clone(), settings, secret, &secrets.token, config);
     let http = http.tap_io(|socket| _ = socket.set_nodelay(true));
     tokio::spawn(axum::serve(http, gateway.router()).into_future());
+    tokio::spawn(crate::memory::spare_off_duty(peer.clone()));
     if args.progress {
         tokio::spawn(show_progress(peer.clone(), settings.gateway_url()));
     }

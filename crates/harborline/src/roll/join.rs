@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::num::NonZero;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,6 +21,8 @@ use crate::home::{self, Home, Secrets, Settings};
 
 /// How long a contact gets to send what a code lacks.
 const FETCH_TIME_MAX: Duration = Duration::from_secs(5);
+/// A seat at the peak keeps two cores busy, and each more that a peer may use costs it three threads' memory.
+const THREADS_MAX: NonZero<usize> = NonZero::new(8).unwrap();
 
 /// Join a federation with an invitation, and run the new peer
 #[derive(Debug, clap::Args)]
@@ -102,7 +105,7 @@ impl Newcomer {
             relay: self.relay,
             contacts: contacts.iter().map(Contact::to_string).collect(),
             http_port: ports[1],
-            threads: std::thread::available_parallelism()?,
+            threads: std::thread::available_parallelism()?.min(THREADS_MAX),
             upload_kb_per_s: None,
             patience_seconds: 30,
             archive_megabytes: Settings::archive_megabytes(),
