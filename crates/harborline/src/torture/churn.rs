@@ -16,7 +16,7 @@ use tokio::time::sleep;
 
 use super::peers::{Peer, has_caught_up};
 use super::wires::Wires;
-use super::{archived, now_us};
+use super::{archive, now_us};
 use crate::dev::{Claims, Grower, Listed, list};
 
 const PAUSE: Duration = Duration::from_millis(500);
@@ -100,7 +100,7 @@ impl Churn {
                 }
             };
             let last = grower.revoke(&root, id).await;
-            while !archived(&grower.client).await.is_ok_and(|archived| archived >= last) {
+            while !archive(&grower.client).await.is_ok_and(|health| health.archived >= last) {
                 sleep(PAUSE).await;
             }
             Ok(Progress { place, began_us, enrolled: None })

@@ -8,6 +8,8 @@ mod delays;
 mod disk;
 mod faults;
 mod lookups;
+mod outcasts;
+mod past;
 mod peers;
 mod plan;
 mod requests;
@@ -25,9 +27,9 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, bail, ensure};
 use clap::value_parser;
 use client::{Client, Config};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use load::history::{Ending, Outcome, Record};
-use proofs::registry::Topic;
+use proofs::registry::{Health, Topic};
 use proofs::{Epoch, SecretKey, Shard};
 use serde_json::json;
 use tokio::time::Instant;
@@ -38,6 +40,7 @@ use self::requests::Caller;
 use self::traffic::{Traffic, write_lines};
 use self::trespass::Neighbours;
 use self::watches::Followed;
+use crate::dev::Grower;
 use crate::home;
 use crate::past::audit;
 use crate::signals::Signals;
@@ -68,6 +71,9 @@ pub struct Args {
     /// Blocks in an epoch [default: as for `dev`]
     #[arg(long)]
     epoch_blocks: Option<u64>,
+    /// Start with this many made-up rows, which must all be there at the end. Faults wait until the archive has them
+    #[arg(long, conflicts_with = "outside")]
+    keys: Option<u64>,
     /// Chooses the plan of faults and the traces
     #[arg(long, default_value_t = 1, value_parser = value_parser!(u64).range(..10_000))]
     seed: u64,
@@ -86,7 +92,8 @@ pub struct Args {
     /// Only these kinds of fault
     #[arg(long, value_delimiter = ',')]
     only: Vec<Fault>,
-    /// Meanwhile, replace peer after peer with an empty, newly invited one. Each takes about four epochs
+    /// Meanwhile, replace peer after peer with an empty, newly invited one. Each takes about four epochs. Keys that
+    /// only write are enrolled and revoked too
     #[arg(long, conflicts_with_all = ["timings", "outside"])]
     churn: bool,
     /// Another checker. It is run last, with the live federation's folder and the histories, and must succeed
@@ -137,6 +144,10 @@ async fn torture(args: &Args, dir: &Path) -> Result<()> {
 
     let genesis = Arc::new(home::read_genesis(&federation)?);
     let client = Client::connect(Config::new(genesis.clone()))?;
+    if args.keys.is_some() {
+        let shards = genesis.federation().settings.shards.count();
+        await_archive(&client, "the first rows", |health| usize::from(health.snapshots) == shards).await?;
+    }
     let first = client.latest().await?.height;
     let folders: Vec<_> = traffic.iter().map(Traffic::busiest_folders).collect::<Result<_>>()?;
     let mut watches: Vec<_> = folders.into_iter().flatten().map(|each| Followed::new(each, first)).collect();
@@ -152,9 +163,17 @@ async fn torture(args: &Args, dir: &Path) -> Result<()> {
         let Some(faults) = &mut faults else { return Ok(Vec::new()) };
         faults.follow(&plan, &federation, start).await
     };
+    let mut revoked = 0;
+    let revoke = async {
+        if !args.churn {
+            return std::future::pending().await;
+        }
+        outcasts::revoke_keys(&Grower::new(&federation)?.root(args.brokers() - 1)?, &mut revoked).await
+    };
     let (_, struck) = tokio::select! {
         ended = async { tokio::try_join!(benches, strike) } => ended?,
         Err(error) = try_join_all(watches.iter_mut().map(|watch| watch.follow(&client))) => return Err(error),
+        Err(error) = revoke => return Err(error),
         Err(error) = caller.call() => return Err(error),
         Err(error) = neighbours.quarrel() => return Err(error),
     };
@@ -177,6 +196,17 @@ async fn torture(args: &Args, dir: &Path) -> Result<()> {
     say!("Waiting for the archive, and auditing every block.");
     violations
         .extend(audit(&client, &federation, last.epoch.previous()).await.err().map(|why| format!("{why:#}")));
+    say!("Checking histories, receipts and an export.");
+    let histories = join_all(watches.iter().map(|watch| past::check_history(&client, watch, first))).await;
+    let receipts: usize = histories.iter().flatten().sum();
+    violations.extend(histories.into_iter().filter_map(Result::err).map(|why| format!("{why:#}")));
+    // Another's federation may be very large, and may be written to meanwhile.
+    if args.outside.is_none() {
+        let exported =
+            past::check_export(&client, &dir.join("export"), &read_back.records()?, args.keys.unwrap_or(0))
+                .await;
+        violations.extend(exported.err().map(|why| format!("{why:#}")));
+    }
     if let Some(program) = &args.checker {
         let mut checker = tokio::process::Command::new(program);
         checker.arg(&federation).args(traffic.iter().chain([&read_back]).map(Traffic::history));
@@ -217,6 +247,7 @@ async fn torture(args: &Args, dir: &Path) -> Result<()> {
         "ops": verdict.results.values().sum::<u64>(), "committed": verdict.committed, "reads": verdict.reads,
         "looked_up": looked_up.iter().sum::<usize>(),
         "watched": watches.iter().map(|watch| watch.changes.len()).sum::<usize>(),
+        "receipts": receipts, "revoked": revoked,
         "requests": caller.requests.len(), "caller_crashes": caller.crashes, "displaced": neighbours.heard,
     });
     say!("{summary}");
@@ -229,16 +260,21 @@ async fn torture(args: &Args, dir: &Path) -> Result<()> {
 
 /// Every epoch up to `epoch` must reach the archive, and every block must replay.
 async fn audit(client: &Client, federation: &Path, epoch: Epoch) -> Result<()> {
-    let deadline = Instant::now() + PATIENCE;
-    while archived(client).await? < epoch {
-        ensure!(Instant::now() < deadline, "epoch {epoch} has not reached the archive");
-        tokio::time::sleep(Duration::from_millis(500)).await;
-    }
+    await_archive(client, &format!("epoch {epoch}"), |health| health.archived >= epoch).await?;
     audit::run(&audit::Args { dir: federation.into(), ..Default::default() }).await
 }
 
-async fn archived(client: &Client) -> Result<Epoch> {
-    Ok(client.registry(Topic::Vault(Shard(0))).await?.archive().archived)
+async fn await_archive(client: &Client, what: &str, has_it: impl Fn(Health) -> bool) -> Result<()> {
+    let deadline = Instant::now() + PATIENCE;
+    while !has_it(archive(client).await?) {
+        ensure!(Instant::now() < deadline, "the archive has not got {what}");
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
+    Ok(())
+}
+
+async fn archive(client: &Client) -> Result<Health> {
+    Ok(client.registry(Topic::Vault(Shard(0))).await?.archive())
 }
 
 /// With no side at two-thirds, nothing that is sent can be saved until the cut heals.

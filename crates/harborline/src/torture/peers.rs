@@ -10,6 +10,7 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use super::Args;
 use super::wires::{self, Wires};
+use crate::bulk::Source;
 use crate::desk::Remote;
 use crate::dev::{self, Federation, Listed};
 use crate::gateway::shapes::Status;
@@ -26,7 +27,8 @@ pub struct Peer {
 /// Founds a federation and leaves it stopped, with each peer behind a forwarder if this system allows that.
 pub async fn found(args: &Args, dir: PathBuf) -> Result<(Vec<Peer>, Option<Wires>)> {
     let (peers, brokers) = (Some(args.peers), Some(args.brokers()));
-    let flags = dev::Args { dir, peers, brokers, liars: args.liars, ..Default::default() };
+    let rows = Source { keys: args.keys, import: None };
+    let flags = dev::Args { dir, peers, brokers, rows, liars: args.liars, ..Default::default() };
     let federation = Federation::start(&dev::Args { epoch_blocks: args.epoch_blocks, ..flags }).await?;
     let peers: Vec<_> = federation.peers.iter().cloned().map(Peer::of).collect();
     federation.stop().await;

@@ -17,16 +17,16 @@ use super::PATIENCE;
 #[derive(Serialize)]
 pub struct Followed {
     folder: String,
-    through: u64,
+    pub through: u64,
     pub changes: Vec<Change>,
 }
 
 #[derive(Debug, PartialEq, Serialize)]
 pub struct Change {
-    height: u32,
+    pub height: u32,
     index: u32,
-    key: String,
-    value: Option<String>,
+    pub key: String,
+    pub value: Option<String>,
 }
 
 impl Followed {

@@ -192,7 +192,7 @@ async fn a_forged_or_foreign_transaction_is_turned_back() {
         [(forged, BadTransaction::BadSignature), (foreign, BadTransaction::OtherFederation)]
     {
         let id = transaction.id(genesis.id());
-        let transactions = List::first_of([Submission { transaction: transaction.into(), insist: true }]);
+        let transactions = List::first_of([Submission { transaction, insist: true }]);
         links.send(
             &gatherer.key,
             Lane::Urgent,

@@ -9,5 +9,8 @@ fn every_promise_holds_under_every_kind_of_fault() {
     let summary = run(&mut harborline("torture --longest 1 --rate 50 --burst 300 --epoch-blocks 30")).json(0);
     has(&summary, json!({"ok": true}));
     assert!(summary["faults"].as_object().unwrap().len() >= 9, "{summary}");
-    assert!(["watched", "caller_crashes", "displaced"].iter().all(|count| summary[count] != 0), "{summary}");
+    assert!(
+        ["watched", "receipts", "caller_crashes", "displaced"].iter().all(|count| summary[count] != 0),
+        "{summary}"
+    );
 }
