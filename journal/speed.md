@@ -52,7 +52,7 @@ By the prototypes' figures, witnesses are four-fifths of a seat's bytes at 500 m
 | two halves, with 67 signers needed in each | 100 | Not built. 34 silent seats in one half would stop the log, so it needs a second, slower path |
 | ask about 85, and aggregate 67 attestations | 85 or so | Not built. Each fold would cost every seat a pairing, and add a round trip |
 
-The same would work for signatures. It would save 2 µs of a seat's 25, and `SignedTransaction` would no longer mean signed.
+The same would work for signatures. It would save 2 µs of a seat's 25, and `SignedTransaction` would no longer mean signed. (We did it after all, in 9.)
 
 ## 6. A starved federation starved itself (50152c2)
 
@@ -81,9 +81,25 @@ began. They now tell it during the round before. The median fell to 82 ms and th
 was no quicker (p50 754 ms against 676, in a run that happened to draw three times as many lying leaders), because eight seats shared
 each two cores and the round was waiting for those. We kept it on the argument, and not on that evidence.
 
-## Considered and not built: peers outside the pool checking fewer certificates
+[Among thousands of peers](many-machines.md) it swamped the leader, and was removed in 91122de.
 
-Every peer checks every block's certificate, at over 1 ms. For 20,000 peers that is over 100 cores, as much as half of the seats' work. A
-keeper that no one is reading from could check every fourth, since it vouches for those before it. But it would then store, and might serve, votes
-that it had not checked, and a lying feeder could get an honest keeper taken for a liar. Checking four at once keeps that safe, but by our estimate
-saves under half.
+## 9. A seat spent more on memory than on judging (4b1a444)
+
+With 300 peers a booking cost each seat about 36 µs, of which signatures were under 10. The rest had no peak in the profile: a dozen allocations to
+decode a transaction, three encodings of it, and a hasher and eight vectors for each shard's run, which in a large store has two or three rows.
+
+A transaction now stays in its bytes and is read where it lies. All of a block's runs share one sort and one hasher. Batches wait up to 10 ms to have
+their signatures checked together, and only 133 seats check them, by the same argument as for folds. We had turned that down in 5 since it
+would change what `SignedTransaction` means. It did not have to: the ledger takes an `Admissible`, and only the stock says when one may be voted for.
+
+| µs a booking, on the Xeon, one run each | decoding | checking | deciding | in all |
+| --- | --- | --- | --- | --- |
+| 8,000 a block in 128 batches, 1,024 shards: before | 1.0 | 8.2 | 10.1 | 19.7 |
+| after | 0.3 | 4.3 | 6.5 | **11.2** |
+| 1,000 in 8, 256 shards: before, after | 1.1, 0.2 | 7.0, 4.4 | 7.3, 5.6 | 15.7, **10.3** |
+| 6,000 in 8, 64 shards: before, after | 0.9, 0.4 | 4.9, 4.8 | 7.6, 7.8 | 13.7, 13.1 |
+
+That is `cargo run --release -p harborline-protocol --example seat`, with warm caches. The last row gains nothing: its batches and runs were large already.
+
+Two other ways to spare the seats were considered and not built. One signature over many of a broker's transactions would flatter `bench`, where one process
+holds every broker's key, but a real broker books from 66 laptops. And having clients cosign a batch with BLS would add a round trip to every booking.
