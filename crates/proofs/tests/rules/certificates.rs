@@ -128,3 +128,13 @@ fn only_one_peers_contradiction_in_one_round_is_evidence() {
     assert!(!accuses(vote("b0.0", 2, Motion::Certify(log.tip.id))));
     assert!(!accuses(vote("b1.0", 1, Motion::Certify(log.tip.id))));
 }
+
+#[test]
+fn certificates_that_are_checked_together_cannot_cover_for_each_other() {
+    let pool = log(0).genesis.pool().clone();
+    let [a, b, c] = [1, 2, 3].map(|round| votes(&pool, Statement { round: Round(round), ..SKIP }, 0..134));
+    assert_eq!(Aggregate::verify_all(&[a, b, c], &pool).unwrap().len(), 3);
+    // Their sum is what it should be.
+    let swapped = [a, Aggregate { signature: c.signature, ..b }, Aggregate { signature: b.signature, ..c }];
+    assert!(Aggregate::verify_all(&swapped, &pool).is_err());
+}

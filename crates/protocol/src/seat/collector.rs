@@ -186,3 +186,40 @@ fn spoilers(committee: &Committee, statement: Statement, signed: &[Signed]) -> V
     };
     bad.into_iter().flatten().flat_map(|half| spoilers(committee, statement, half)).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use fixtures::{found, settings, voting};
+    use proofs::Epoch;
+
+    use super::*;
+    use crate::effect::Effect;
+    use crate::node::Finished;
+
+    #[test]
+    fn liars_whose_errors_cancel_in_an_early_check_get_no_honest_seat_shunned() {
+        let pool = found(&[(1, 1); 200], settings()).pool().clone();
+        let statement = Statement { epoch: Epoch(1), round: Round(1), motion: Motion::Skip };
+        let committee = pool.committee(statement.round);
+        let sign = |id| (id, statement.sign(pool.federation().id, &voting(&pool.member(id).name)));
+        let mut votes: Vec<_> = committee.members().into_iter().map(sign).collect();
+        (votes[0].1, votes[1].1) = (votes[1].1, votes[0].1);
+        let liars = BTreeSet::from([votes[0].0, votes[1].0]);
+        // Once both have passed, one gets itself shunned, and leaves the other's error behind.
+        let block = proofs::certificate::BlockId { height: proofs::Height(1), root: proofs::Hash::ZERO };
+        let contradiction = Statement { motion: Motion::Certify(block), ..statement };
+        votes.insert(EARLY_VOTES, (votes[0].0, Vote { statement: contradiction, ..votes[0].1 }));
+
+        let (mut collector, mut out, mut certificate) = (Collector::default(), Effects::default(), None);
+        for (voter, vote) in votes {
+            collector.hear(|| committee.clone(), voter, vote, &mut out);
+            while let Some(Effect::Work(job)) = Vec::from_iter(out.drain()).pop() {
+                let Finished::Seat(Done::Counted(counted)) = job.run().0 else { unreachable!() };
+                certificate = certificate.or(counted.certificate);
+                collector.counted(&counted, &mut out);
+            }
+        }
+        assert!(certificate.is_some());
+        assert_eq!(collector.shunned, liars);
+    }
+}
