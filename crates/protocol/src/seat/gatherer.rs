@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofs::codec::{List, encoded_len};
-use proofs::committee::Committee;
+use proofs::committee::{Committee, SEATS};
 use proofs::fold::Fold;
 use proofs::transaction::{SignedTransaction, TransactionId};
 use proofs::{BrokerId, CertifiedHeader, Epoch, PeerKey, Round, Shard};
@@ -14,6 +14,7 @@ use super::batch::{BATCH_LIFE_BLOCKS, Batch, CheckedBatch};
 use super::duty::Duty;
 use super::intake::{Arrival, Client, Door, Queues, sponsor};
 use super::pace::BLOCK_GAP;
+use super::trickle::{self, Trickle};
 use super::{Done, Held};
 use crate::effect::{Effect, Urgency};
 use crate::ledger::{Block, State};
@@ -40,6 +41,7 @@ struct Outgoing {
     reminded: (Epoch, Round),
     /// Who has been sent it, and whether with its witnesses.
     sent_to: BTreeMap<PeerKey, bool>,
+    trickle: Trickle,
 }
 
 #[derive(Default)]
@@ -182,7 +184,9 @@ impl Gatherer {
             duty.and_then(|duty| duty.turn.parent.as_ref()).map_or(&held.blocks.tip, |parent| &parent.state);
         let is_useful = |batch: &CheckedBatch| batch.folds().iter().all(|fold| latest.table.accepts(fold));
         if let Some((duty, batch)) = duty.zip(batch.filter(is_useful)) {
-            self.offer(cx, held, &duty.pool.committee(duty.turn.round().plus(2)), (batch, Vec::new()), bytes);
+            let sending = trickle::time_for(bytes * duty.pool.members().len().min(SEATS) * 2 / 3);
+            let round = duty.turn.round().plus(2 + sending.div_duration_f32(held.pace.round) as u32);
+            self.offer(cx, held, &duty.pool.committee(round), (batch, Vec::new()), bytes);
         }
     }
 
@@ -203,6 +207,7 @@ impl Gatherer {
             offered: round,
             reminded: round,
             sent_to: [(cx.me.key, true)].into(),
+            trickle: Trickle::default(),
         };
         outgoing.send(cx, committee);
         self.outgoing.push(outgoing);
@@ -211,6 +216,7 @@ impl Gatherer {
     /// Cuts batches when they are due, and keeps the leader and the seats supplied.
     pub fn advance(&mut self, cx: &mut Context, held: &mut Held, duty: &Duty) {
         self.door.sift(cx, false);
+        self.outgoing.iter_mut().for_each(|each| each.trickle.advance(cx, each.batch.batch()));
         let Some(parent) =
             duty.turn.parent.as_ref().filter(|parent| !duty.agreement.is_closing(parent.state.id))
         else {
@@ -378,6 +384,10 @@ impl Outgoing {
         if !hearsay.is_empty() {
             cx.out.send_all(hearsay, SeatMessage::Batch(self.batch.as_hearsay()));
         }
-        cx.out.send_all(whole, SeatMessage::Batch(self.batch.batch().clone()));
+        if self.batch.folds().is_empty() {
+            cx.out.send_all(whole, SeatMessage::Batch(self.batch.batch().clone()));
+        } else {
+            self.trickle.add(cx, whole, self.batch.batch());
+        }
     }
 }

@@ -22,6 +22,7 @@ mod shares;
 mod standing;
 mod status;
 mod stock;
+mod trickle;
 mod turn;
 
 use std::collections::{BTreeMap, BTreeSet};
