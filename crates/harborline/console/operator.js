@@ -91,6 +91,6 @@ function drawSeats(block, ownName) {
     $("seats"),
     h("h2", `Seats in round ${block.round}`),
     h("p.figure", h("b", `${block.signed_seats} of ${block.seats.length}`), `signed block ${number(block.height)}. It takes ${QUORUM}, and no one waits for the rest.`),
-    h("div.committee", seatDots(block), h("div", h("p.quiet", `${which}, in ${count(blocks.size, "block")}`), h("ul.members", shown.map(line)), usual)),
+    h("div.committee", h("div", seatDots(block), usual), h("div", h("p.quiet", `${which}, in ${count(blocks.size, "block")}`), h("ul.members", shown.map(line)))),
   );
 }

@@ -31,8 +31,7 @@ struct Siege {
     federation: Federation,
     genesis: Genesis,
     runtime: Runtime,
-    /// One siege is as much as a small machine can take.
-    _alone: MutexGuard<'static, ()>,
+    _turn: MutexGuard<'static, ()>,
 }
 
 /// Someone with a link to each honest peer.
@@ -67,13 +66,19 @@ fn submit(transactions: impl IntoIterator<Item = Transaction>) -> Message {
 impl Siege {
     /// The first epoch outlasts the test, so the genesis file names the pool.
     fn start(flags: &str) -> Self {
-        static ALONE: Mutex<()> = Mutex::new(());
-        let _alone = ALONE.lock();
+        // A siege can keep eight cores busy.
+        static TURNS: [Mutex<()>; 4] = [const { Mutex::new(()) }; 4];
+        let turns = &TURNS[..(thread::available_parallelism().unwrap().get() / 8).clamp(1, TURNS.len())];
+        let _turn = loop {
+            if let Some(turn) = turns.iter().find_map(|turn| turn.try_lock_for(Duration::from_millis(50))) {
+                break turn;
+            }
+        };
         let federation = Federation::start(&format!("--peers 5 --epoch-blocks 10000 {flags}"));
         federation.peers[ROGUE].kill();
         let genesis = Genesis::from_file(&fs::read(federation.path("genesis")).unwrap()).unwrap();
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build();
-        Self { federation, genesis, runtime: runtime.unwrap(), _alone }
+        Self { federation, genesis, runtime: runtime.unwrap(), _turn }
     }
 
     /// Runs `attack` while honest brokers book. It is told once they have been through a whole workload.
