@@ -36,8 +36,9 @@ use crate::Part;
 
 /// An operation that finds its client's share of this many begun and not yet recorded fails at once.
 const UNDER_WAY_MAX: usize = 500_000;
-/// Keeps a client's thread about half busy. More clients would each wake as often, with less to do.
-const OPS_A_SECOND_A_CLIENT: u64 = 6000;
+/// About a third of a core, which is all that one thread may get on a machine that it shares with busy peers. More
+/// clients would each wake as often, with less to do.
+const OPS_A_SECOND_A_CLIENT: u64 = 3000;
 /// How many pages of the trace a client may have in hand.
 const PAGES_AHEAD: usize = 64;
 const PATIENCE_SECONDS: u64 = 60;
@@ -60,7 +61,7 @@ pub struct Args {
     #[arg(long, value_name = "UNIX_SECONDS")]
     pub start_at: Option<f64>,
     /// How many clients the brokers share. Each has its own thread, links and certified height [default: one
-    /// for every 6,000 operations a second, and at least 2]
+    /// for every 3,000 operations a second, and at least 2]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     pub clients: Option<u32>,
     /// Try one choice in each transaction, instead of offering all that are free
