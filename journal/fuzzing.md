@@ -59,5 +59,5 @@ because its history is tiny and its inputs are short: it finds crashes, not cost
 
 ## Not fuzzed
 
-TLS and the greeting, redb's file and the rows in it, the HTTP gateway, settings files, and a live client, though
+TLS and the greeting, the file of rows, the HTTP gateway, settings files, and a live client, though
 every verifier that a client calls is.

@@ -152,7 +152,7 @@ took 400 ms: on a quick network, a block is certified before the next leader can
 
 ## What it leaves out
 
-Links, threads and redb, which the torture test covers. Rows imported at genesis. Admitting or removing a broker, a peer
+Links, threads and the file of rows, which the torture test covers. Rows imported at genesis. Admitting or removing a broker, a peer
 that leaves politely or moves, and receipt files. Peers join and are revoked only with `--churn`, which the 10,000 do not use.
 A client's header file, so a client's
 height is checked only within one life. A quorum whose clocks are far ahead: it would date a block then, and the log

@@ -82,15 +82,47 @@ The price is that the first read at an old height is slow.
 By arithmetic that saves 16 peers and their load about 35 µs a booking, of the 860 that they may spend, and gains 4
 peers nothing. Our one race of real peers was starved of cores and showed nothing, so `dev` still picks 32.
 
+## 6. A B-tree paid a page for each scattered write (3d7f1ac)
+
+After all that, a write to a large shard still cost about 30 µs. Each booking's record falls on a page of its own, which redb
+read, copied, split and wrote. Doubling its cache to 16 MB had given 25 to 33 µs against 27 to 30. Worse, an import fills its pages, so the
+first write to each splits it, and ten minutes of the peak doubled the file. Twenty such shards would not fit an 8 GiB disk.
+
+So we raced the design that we had left untried. A shard's rows are now *sheets* of up to 128 KB, in order, in levels that are each a
+twelfth of the next. A flush is merged into the top level, and sheets sink one at a time, so no merge needs room for a second copy of the shard.
+A read takes about 2 KB from each of up to four levels, and there is no cache but the system's. All shards share one file, whose space is
+written once and reused only when neither the durable root nor any reader holds it. A write is still two syncs.
+
+These are single runs, old (3ece153) and new side by side. The last is ten minutes of one shard's share of 40,000 a second.
+
+    harborline workload bookings --rate 14000 --seconds 60 --brokers 300 --seed 5 | busy 64 64 0 32
+    harborline workload bookings --rate 40000 --seconds 51 --brokers 300 --seed 5 | busy 256 2 2000000 32
+    harborline workload bookings --rate 2500 --seconds 600 --brokers 300 --seed 6 | busy 16 1 2000000 32
+
+| redb, and then sheets | 64 small shards | two of 2 million rows | one, for ten minutes |
+| --- | --- | --- | --- |
+| a write: every keeper, µs | 6.0, **2.8** | 28.7, **8.6** | 33.3, **12.4** |
+| the keeper that makes the fold, besides | 3.1, 2.5 | 8.2, 5.4 | 10.6, 7.5 |
+| written to disk, with the import, MB | 375, 193 | 577, 477 | 1,054, 354 |
+| the file at the end, MB | | | 570, **256** |
+
+The price is 690 lines of our own where 370 had wrapped a library, and a file that older peers wrote is thrown away. fjall is a library of this kind, but it took
+29 MB of memory in the prototypes. The twelfth and the sizes were chosen by arithmetic, and no others were tried. Damage now costs one shard, and not all of them.
+
+## What folds cost a seat in a large store
+
+We expected witnesses to be most of a seat's work at 500 million keys, from the prototypes' 430 bytes and 6 to 10 µs a write. They are not, since half
+of a booking's writes lie side by side in a door's folder. With 256 shards of 2 million keys at 40,000 a second, a fold is **197 bytes and 1.3 µs a
+write**. A transaction has 2.25 writes and 133 of the 200 seats check each fold, so the mean seat spends 0.30 KB and 1.9 µs on it. With 16 times as
+many doors to a shard, as in the ten-minute run, it was 234 bytes and 1.9 µs. These are on the Xeon, with AVX-512.
+
+Folding every 64 blocks gave 178 bytes, and made a first read 5.1 KB where it was 3.1. So we changed nothing in folds.
+
 ## What is still slow
 
-A write to a large shard costs about 30 µs, as it did. Each booking's record falls on a page of its own, which redb
-reads, copies, splits and writes, and often writes again once it has its checksum. Its reads and writes are about three
-quarters of that cost. Doubling its cache to 16 MB gave 25 to 33 µs against 27 to 30, so it stays at 8.
-
-The next thing to race is files of sorted rows that are only ever merged and written whole. It was not built. Nor was a
-cache of leaf hashes: by arithmetic it breaks the memory budget of a large shard, and would leave the writes as they are.
-A fold's bytes are mostly sibling hashes, so shorter leaves were not tried either.
+A read rebuilds its page from several layers in memory and the levels on disk, and hashes it: most of its 12 to 28 µs, and much of that in cache misses.
+A seat that also keeps rows hashes each run twice, once for its root and again to serve it. And a busy peer's memory has not fallen: one of four, with all
+64 shards, took about 900 MB after 30 s at 31,000 a second. By arithmetic most of that is the 64 heights that it must serve and the rows that wait for a flush.
 
 ## Found on the way
 

@@ -3,6 +3,8 @@
 Figures are from an Intel Xeon (Emerald Rapids) VM that others were loading heavily, mostly in single runs, so times
 are rough. Figures from the prototypes say so.
 
+redb has since given way to [sorted sheets](speed-of-rows.md) (3d7f1ac). The layout of a row and the rest of this design stand.
+
 ## The problem
 
 A laptop must keep 2 million rows of 100 bytes in 60 MB of memory and 300 MB of disk. A peer in a federation of four

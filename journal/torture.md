@@ -5,7 +5,7 @@ Figures were measured on an Intel Xeon (Emerald Rapids) VM with 32 cores that ot
 
 ## The problem
 
-The simulation leaves out links, threads, redb and the kernel, and its oracle looks inside the peers. `torture` is the
+The simulation leaves out links, threads, the file of rows and the kernel, and its oracle looks inside the peers. `torture` is the
 other half: the program that ships, judged only by what its clients were told. It had to run without root.
 
 ## Cutting a link without root
