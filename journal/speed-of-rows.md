@@ -106,6 +106,8 @@ These are single runs, old (3ece153) and new side by side. The last is ten minut
 | written to disk, with the import, MB | 375, 193 | 577, 477 | 1,054, 354 |
 | the file at the end, MB | | | 570, **256** |
 
+The `shard` example's 2 million rows now take 239 MB of disk and 31 MB of memory, open in 1.0 s, and prove a key in 14 µs. [storage](storage.md) had 252 MB, 37 MB, 2.1 s and 26 µs.
+
 The price is 690 lines of our own where 370 had wrapped a library, and a file that older peers wrote is thrown away. fjall is a library of this kind, but it took
 29 MB of memory in the prototypes. The twelfth and the sizes were chosen by arithmetic, and no others were tried. Damage now costs one shard, and not all of them.
 
