@@ -105,6 +105,17 @@ every 32 blocks it went round keepers that drip. Once refused, it now leaves the
 turns, but shortened only one of the six seeds that we tried, from 35 s to 21. With `--churn`, one seed waited 40 s for the
 archive, which we did not change.
 
+## With churn
+
+Seeds 1 to 183 were also run with `--churn`, except the hundredth, on one commit or another from b1d55de to 107f4e4. Two failed.
+
+- **168 was the test's mistake.** A run ends by leaving each shard one honest keeper, but it chose among the founders, who had
+  all been replaced. One shard had only liars, and the error that the client got was right. It now chooses among the present keepers.
+- **151 is not fixed.** A founder with 53% of the stake was revoked while the 29 or so places of two earlier ones were still too few to
+  be repaired. That left an old epoch with a liar alone, which is outside the archive's promise. Keeping the founder up for 1,000
+  more blocks did not help: by our reading, a revoked peer's address leaves the registry with it, so no heir asks it. And since
+  a post holds epochs in order, the vault then makes no later epoch safe.
+
 ## Ordeals
 
 Some troubles take several steps, and would never come about by chance in a run of 100 blocks. A plan may have one of these,

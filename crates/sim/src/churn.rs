@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use client::Error;
-use proofs::registry::{Action, Card, Order, Refusal, Terms, Topic, Voter};
+use proofs::registry::{Action, Card, Order, Refusal, Registry, Terms, Topic, Voter};
 use proofs::{BrokerId, Contact, Hash, PeerId, SecretKey, Time};
 
+use crate::ordeals::await_registry;
 use crate::plan::{WRITERS, text};
 use crate::world::{Sim, World};
 
@@ -48,6 +49,17 @@ pub async fn replace_founders(sim: &Sim) {
             hosts[old].kill(outside, true);
         });
         sim.count("founders replaced");
+    }
+}
+
+/// Newcomers have taken the shards at random, so each is left one honest keeper afresh.
+pub async fn reform_keepers(sim: &Sim) {
+    let client = sim.connect(WRITERS, Duration::from_secs(10));
+    for shard in sim.plan.settings.shards.all() {
+        let keepers = |registry: &Registry| Some(Vec::from_iter(registry.keepers(shard)));
+        let keepers =
+            await_registry((sim, &client), ("the keepers", 100), Topic::Keepers(shard), keepers).await;
+        sim.with(|world| world.reform_one(keepers));
     }
 }
 

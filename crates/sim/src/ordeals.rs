@@ -54,7 +54,7 @@ impl Ordeal {
 }
 
 /// Reads the registry until it shows something, which it must within `blocks`.
-async fn await_registry<T>(
+pub async fn await_registry<T>(
     (sim, client): (&Sim, &Client),
     (what, blocks): (&str, u64),
     topic: Topic,

@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use client::{Booked, Booking, Error, Fate, Ticket};
 use futures::future::{Either, join, join_all, select};
-use proofs::Height;
 use proofs::read::Watched;
 use proofs::registry::Health;
+use proofs::{Contact, Height};
 use rand::RngExt;
 use tokio::task::{JoinSet, LocalSet};
 use tokio::time::{Instant, sleep};
@@ -76,6 +76,9 @@ async fn story(sim: &Sim) {
     tracing::debug!("{} ms: the faults are over", sim.now_ms());
 
     expect_block(sim).await;
+    if sim.plan.has_churn() {
+        churn::reform_keepers(sim).await;
+    }
     expect(sim, "every honest peer to catch up", World::lagging).await;
     join_all((0..WRITERS).map(|office| recover(sim, office, books[office].clone()))).await;
     read_back(sim).await;
@@ -193,17 +196,22 @@ async fn read_back(sim: &Sim) {
 
 impl World {
     fn heal(&mut self) {
-        let Self { hosts, outside, .. } = self;
-        outside.network.weather =
-            Weather { delay_ms: outside.network.weather.delay_ms, ..Weather::default() };
-        let genesis = outside.genesis.clone();
+        let weather = &mut self.outside.network.weather;
+        *weather = Weather { delay_ms: weather.delay_ms, ..Weather::default() };
+        let genesis = self.outside.genesis.clone();
         for shard in genesis.federation().settings.shards.all() {
-            let keeper = genesis.registry().keepers(shard).map(|contact| contact.key).min_by_key(|key| {
-                hosts.iter().find(|host| host.key == *key).map(|host| (host.habits.is_some(), host.is_faulty))
-            });
-            let machines = hosts.iter_mut().filter(|host| Some(host.key) == keeper && host.habits.is_some());
-            machines.for_each(|host| host.reform(outside));
+            self.reform_one(genesis.registry().keepers(shard));
         }
+    }
+
+    /// Makes one of `keepers` honest, unless one is.
+    pub fn reform_one(&mut self, keepers: impl IntoIterator<Item = Contact>) {
+        let Self { hosts, outside, .. } = self;
+        let keeper = keepers.into_iter().map(|contact| contact.key).min_by_key(|key| {
+            hosts.iter().find(|host| host.key == *key).map(|host| (host.habits.is_some(), host.is_faulty))
+        });
+        let machines = hosts.iter_mut().filter(|host| Some(host.key) == keeper && host.habits.is_some());
+        machines.for_each(|host| host.reform(outside));
     }
 
     /// An honest peer that is not back at work.
