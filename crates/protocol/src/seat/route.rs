@@ -73,13 +73,17 @@ pub fn warm_from(next: &Pool, member: MemberId) -> Height {
     next.federation().settings.closing(next.epoch().previous()).minus(12 + u64::from(member.0 % 32))
 }
 
-/// Who a seat on duty passes a block's changes to: its crewmates, and those who will soon be.
+/// Who a seat on duty passes a block's changes to: its crewmates, and those who will soon be. The next leader
+/// gets them from two more seats, since a whole round would wait if its own crewmate were slow or lying.
 pub fn step(committee: &Committee, me: MemberId, state: &State, chain: &Chain) -> Vec<PeerKey> {
     let pool = committee.pool();
     let is_ours = |homes: &[usize], id: MemberId| committee.holders()[homes[usize::from(id.0)]] == me;
     let (homes, on_duty) = (home_seats(pool), committee.members());
-    let off_duty =
-        pool.members().filter(|(id, _)| is_ours(&homes, *id) && on_duty.binary_search(id).is_err());
+    let leader = pool.committee(committee.round().next()).leader();
+    let helps = |step: usize| committee.holders()[(homes[usize::from(leader.0)] + step) % SEATS] == me;
+    let helps_leader = helps(SEATS / 3) || helps(2 * SEATS / 3);
+    let wants = |id: MemberId| is_ours(&homes, id) || id == leader && helps_leader;
+    let off_duty = pool.members().filter(|(id, _)| wants(*id) && on_duty.binary_search(id).is_err());
     let mut to: Vec<_> = off_duty.map(|(_, member)| member.contact.key).collect();
     if let Some(next) = chain.pool(pool.epoch().next()) {
         let homes = home_seats(next);
