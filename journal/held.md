@@ -15,4 +15,6 @@ These are single runs, from before the change to signature checks in [races](rac
 | highest rate with p99 <= 2 s | 10,000/s | 4,774/s; 5,208/s did not hold |
 
 So holding costs six times the bytes and half of the capacity. That is on a nearly empty store, and proofs lengthen as a shard fills.
+On 203412b and an Intel Xeon, at the same rate, it was 3,409 bytes against 411, and 100 µs of a peer against 35. A federation of 300 peers shared the machine
+then, and the held run did not keep up, while the open one had a p99 of 0.32 s. So the gap has grown as open bookings became cheaper, and we have not measured the highest rate again.
 It is why holding is a choice for each namespace, and not the rule.

@@ -1,58 +1,93 @@
 # Monday morning: races, a hot counter and overload
 
-`scripts/monday` repeats all of this. The 16 peers and the load shared 12 cores of a quiet AMD EPYC without AVX-512, with a second such
-federation on 12 others. Every history passed `check`. There were two rounds, before and after the fix under "Overload": the highest
-rate that held was 10,000/s and then 11,458/s, and the background ran at half of it.
+`scripts/monday` repeats all of this. The 16 peers and the load shared 12 cores, with a second such federation on 12 others, and the background
+ran at half of the highest rate that held for 15 s. Every history passed `check`.
+
+| round | commit | machine | highest rate |
+| --- | --- | --- | --- |
+| first | before 98e1d91 | a quiet AMD EPYC without AVX-512 | 10,000/s |
+| second | after it | the same | 11,458/s |
+| third | e1b0c0f, and 203412b where it says so | an Intel Xeon that others were compiling on, so we ran at a higher priority | 20,000/s; 23,000/s did not hold |
+
+The third round gave `bench` ten clients. Its own choice was then one thread for 6,000 operations a second, and beside 16 busy peers a thread gets a third of a core:
+so it failed at 15,000/s in one run, and held 18,000/s in the next. A ladder beside a federation of 300 peers found 8,841/s, which says nothing.
 
 ## Offers against plain retries
 
-500 brokers want the same 32 slots in the same order. One run each, in the first round:
+500 brokers want the same 32 slots in the same order. One run each, and in the third round with no priority:
 
-| | blocks with a winner | transactions sent | slowest answer | background's p99 |
-| --- | --- | --- | --- | --- |
-| **offers** | 1 | 500 | 0.41 s | 0.35 s |
-| plain retries | 32 | 14,379 | 6.98 s | 0.61 s |
+| | round | blocks with a winner | transactions sent | slowest answer | background's p99 |
+| --- | --- | --- | --- | --- | --- |
+| **offers** | first | 1 | 500 | 0.41 s | 0.35 s |
+| | third | 1 | 500 | 0.52 s | 0.73 s |
+| plain retries | first | 32 | 14,379 | 6.98 s | 0.61 s |
+| | third | 32 | 10,526 | 7.47 s | 0.96 s |
 
 With retries everyone wants the same best free slot, so a block hands out one. An offer names them all, and the seats go down its list.
 
 ## A race every second
 
-Each run has 15 races, and is compared with the same background alone. All 270 races had exactly 32 winners, or 1.
+Each run has 15 races, and is compared with the same background alone. All 405 races had exactly 32 winners, or 1. The background's p99 may rise by a
+quarter, and the bold runs miss that.
 
-| shape | slowest answer in six runs | change in the background's p99, first round | second round |
-| --- | --- | --- | --- |
-| one ranked list | 0.93 s | +16%, +5%, **+143%** | +4%, -13%, -10% |
-| overlapping lists | 0.62 s | **+58%**, **+30%**, **+36%** | +4%, +1%, -21% |
-| one slot | 0.96 s | **+50%**, +1%, **+61%** | **+65%**, -15%, **+56%** |
+| shape | change in the background's p99, first round | second | third | slowest answers in the third |
+| --- | --- | --- | --- | --- |
+| one ranked list | +16%, +5%, **+143%** | +4%, -13%, -10% | **+30%**, +2%, +5% | **never**, 0.33 s, 0.34 s |
+| overlapping lists | **+58%**, **+30%**, **+36%** | +4%, +1%, -21% | -69%, -1%, -2% | 0.36 s, 0.32 s, 0.30 s |
+| one slot | **+50%**, +1%, **+61%** | **+65%**, -15%, **+56%** | -70%, 0%, +5% | 0.32 s, 0.32 s, 0.34 s |
 
-The target is a rise of at most a quarter, and the bold runs miss it. We have not shown that it holds for one slot, nor found why.
-The background alone had a p99 of 0.33 to 0.84 s in seven runs, so one slow block in 15 s may be all that these figures see. Longer runs would tell.
+The first two rounds' misses came and went with no regard to shape, and that code had [stalls](stalls.md) enough to explain them. In the third round's first turn the
+background alone had a p99 of 1,073 ms, against 315 and 309 in the others, and in the run after it at least one racer failed. Builds and another federation
+shared the machine and its disk then, which we suppose was why.
 
 ## Fairness
 
-In 200 races, the 6,400 wins were spread over 500 brokers with a chi-squared of 508 on 499 degrees of freedom (p = 0.38; first round).
+In 200 races, the 6,400 wins were spread over 500 brokers with a chi-squared of 508 on 499 degrees of freedom (p = 0.38) in the first round, and 523 (p = 0.22) in the
+third (203412b). A federation of 300 peers shared the machine with that run, and at least one racer failed. One more run, with no priority on a machine whose load
+was over 200, **missed**: racers failed, only 5,257 slots were won, and chi-squared was 1,239. So we have not shown that wins are even in overload.
 
 That test is weaker than it looks: the trace shuffles who starts first, so first come, first served would pass too. By fifths of the order
-of starting, the wins were 1,603, 1,456, 1,271, 1,080 and 990. The lottery orders one block, and we suppose that a race which straddles two goes
-to those in the first. So being early is worth something, though the last fifth still won 15% where 20% is even.
+of starting, the first round's wins were 1,603, 1,456, 1,271, 1,080 and 990. The lottery orders one block, and we suppose that a race which straddles two goes
+to those in the first. So being early can be worth something. The third round's were 1,231, 1,311, 1,335, 1,302 and 1,221.
 
 ## A hot counter
 
-16 brokers added to one counter at once, three times a run. The sums were right, and the slowest took 3.3 s and 3.7 s.
+16 brokers added to one counter at once, three times a run. The sums were right, and the slowest took 3.3 s and 3.7 s in the first two rounds. In the third it took
+11.3 s with no priority, on a machine whose load was over 200, and 3.4 s with it (203412b).
 
 ## Overload
 
-Three times the highest rate for a minute, with the load still on the peers' cores. No operation ended as unknown.
+Three times a rate for a minute, with the load still on the peers' cores. No operation ended as unknown. Goodput is to stay above 80% of that rate.
 
-| round | goodput | in each 10 s | largest peer in each 10 s, MB |
-| --- | --- | --- | --- |
-| first | 7,962/s, 79.6%: a miss | 9,053 8,442 7,851 7,978 7,871 6,576 | 202 287 342 424 460 468 |
-| second | 9,640/s, 84% | 12,820 12,190 9,687 9,542 6,480 7,120 | 263 359 432 454 459 453 |
+| round | rate | goodput | in each 10 s | largest peer in each 10 s, MB |
+| --- | --- | --- | --- | --- |
+| first | 10,000 | 7,962/s, **79.6%** | 9,053 8,442 **7,851 7,978 7,871 6,576** | 202 287 342 424 460 468 |
+| second | 11,458 | 9,640/s, 84% | 12,820 12,190 9,687 9,542 **6,480 7,120** | 263 359 432 454 459 453 |
+| third | 20,000 | 16,032/s, 80.2% | 17,357 18,374 16,611 **15,914 14,129 13,807** | 310 459 566 614 660 668 |
+| third | 16,000 | 17,725/s, 111% | 21,778 20,187 17,479 16,989 15,252 14,662 | 380 537 668 698 746 716 |
 
-Both times each second's p99 was under 0.9 s from the third second after. Memory grows for half a minute before
-it is flat. Goodput sags, to about 60% in the last 20 s, and we have not found why: a longer overload would probably miss the 80%.
+Each second's p99 was under 1 s from the third second after, and in the third round back at about 0.33 s from the fourth. Memory grows for 40 s before it is flat.
 
-**The fix.** A profile gave nearly half of a peer's time to checking signatures. The library that is three times quicker than zebra with AVX-512
+**Why it sags.** Mostly because capacity does. An empty store has nothing to fold, and in 15 s it has hardly begun. Over a minute of overload the keepers' workers went from 4%
+of the cores to 17%, and the rate fell with the share left for the rest. At a steady 6,000/s with no overload, folds and flushes likewise went from nothing to 1.1 cores in 45 s.
+So the rate that holds for 15 s is not one that holds for a minute: 16,000/s did not, in our one run of it, though that was the noisy turn above. Against 16,000/s the
+worst 10 s had 92%. Against 20,000/s they had 69%, which misses. We did not find the highest rate that holds for a minute.
+
+**Reads squeezed out writes.** A client has one window for reads and one for writes, and both aimed at 1.25 s. But a write begins with a read, so a queue at the keepers that was
+fine for reads was too long for writes, and only the writes' window shrank. With two clients and a third of the cores taken by others, bookings fell from 16,200/s
+to 2,000/s while plain reads stayed at 9,000/s, nearly all that were offered. Reads now aim at 200 ms. In the model in `admission.rs`, writes got 30% of the keepers' answers before
+and get 97% now, so in overload it is plain reads that are refused first. With twelve clients on real peers the change gave 19,392/s against 18,693/s, which may be noise.
+
+**A wrong guess.** A twelfth of the transactions were resent in overload, and many reads were asked twice, so we had a client do neither while it was refusing work. Resends fell tenfold and the peers' CPU
+for a commit did not move. We suppose that most had their receipts already, waiting in the client's own queue. That code was never landed.
+
+**The load was late too.** `bench` dealt its trace half a second ahead, and an overloaded client came for more less often than that. The whole trace slipped by up to 13 s, which looked like a slow recovery.
+
+**Signatures.** Between the first two rounds, a profile gave nearly half of a peer's time to checking signatures. The library that is three times quicker than zebra with AVX-512
 IFMA is far slower without it. That had left 16 peers no better than the baseline, and cut 300 peers from its 1,600/s to
 600/s. Such processors now check batches with zebra, and one test holds both libraries to the same verdicts. 300 peers then held 1,600/s again
 for 15 s, though at a p99 of 1.6 s against the baseline's 1.2 s. 4 peers held 27,000/s, the most that was tried.
+
+## The window
+
+1,280,000 bookings in 64 blocks take 30.7 MB, and the worst transactions that the limits allow take 61.9 MB of a cap of 62.5 (`protocol`'s `tests/ledger/window.rs`).
