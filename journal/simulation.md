@@ -107,7 +107,7 @@ archive, which we did not change.
 
 ## With churn
 
-Seeds 1 to 183 were also run with `--churn`, except the hundredth, on one commit or another from b1d55de to 107f4e4. Two failed.
+187 of the first 193 seeds were also run with `--churn`, on one commit or another from b1d55de to 107f4e4. Two failed.
 
 - **168 was the test's mistake.** A run ends by leaving each shard one honest keeper, but it chose among the founders, who had
   all been replaced. One shard had only liars, and the error that the client got was right. It now chooses among the present keepers.
