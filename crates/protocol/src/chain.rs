@@ -156,6 +156,10 @@ impl Chain {
         self.pools.values().any(|pool| pool.find(peer).is_some())
     }
 
+    pub fn has_forged(&self, member: &PeerKey) -> bool {
+        self.forgers.contains(member)
+    }
+
     pub fn take_fresh(&mut self) -> Vec<CertifiedHeader> {
         std::mem::take(&mut self.fresh)
     }
@@ -261,7 +265,7 @@ impl Chain {
     pub fn hear_header(&mut self, now: Tick, from: PeerKey, sealed: SealedHeader, out: &mut Effects) {
         let (height, next) = (sealed.leaf.header.height, self.tip().height.next());
         match self.pool(self.epoch()) {
-            _ if height < next || self.forgers.contains(&from) => {}
+            _ if height < next || self.has_forged(&from) => {}
             Some(pool) if height == next && self.is_member(&from) => match sealed.verify(pool) {
                 Ok(header) => self.extend(now, header, out),
                 Err(_) => _ = self.forgers.insert(from),

@@ -36,6 +36,7 @@ impl Unopened {
             && header.height < cx.federation().settings.closing(tip.epoch)
             && header.next_pool == tip.next_pool
             && !cx.chain.is_time_for_pool(header.height)
+            && !cx.chain.has_forged(from)
             && place.knows_of(*changed);
         let may_wait = is_routine && cx.chain.is_member(from) && !cx.chain.is_member(&cx.me.key);
         if !may_wait {
