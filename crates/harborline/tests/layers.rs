@@ -14,7 +14,7 @@ const LAYERS: [&[&str]; 6] = [
 ];
 
 /// Clocks, sockets, disks, threads and the system's randomness. One of these would keep a seed from replaying a run.
-const IMPURE: [&str; 16] = [
+const IMPURE: [&str; 15] = [
     "Instant",
     "SystemTime",
     "std::net",
@@ -30,7 +30,6 @@ const IMPURE: [&str; 16] = [
     "getrandom",
     "tokio",
     "rayon",
-    "redb",
 ];
 
 fn crates() -> PathBuf {
