@@ -17,7 +17,7 @@ pub enum Command {
         #[command(flatten)]
         peer: Which,
         /// Print JSON
-        #[arg(long, env = "HARBORLINE_JSON")]
+        #[arg(long, env = "HARBORLINE_JSON", value_parser = clap::builder::FalseyValueParser::new())]
         json: bool,
     },
     /// Stop a peer, and wait until it has gone
