@@ -73,7 +73,7 @@ impl Broker {
         let offer = Offer::to_act(core.nonce(), read_height, action);
         let signed = offer.sign(self.client.genesis().id(), &self.secret)?;
         let doubt = Doubt { ticket: Ticket { id: signed.id(), read_height }, absent_through: core.height() };
-        let (fate, _) = core.decide(&signed, doubt, true, deadline).await;
+        let (fate, _) = core.see_through(&signed, doubt, true, deadline).await;
         committed(fate, &offer, doubt.ticket)
     }
 

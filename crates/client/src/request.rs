@@ -166,8 +166,9 @@ impl<'a> Request<'a> {
         // Its nonce is new, so it cannot be in any block that is certified already.
         let doubt = Doubt { ticket: Ticket { id: signed.id(), read_height }, absent_through: core.height() };
         // A caller whose abort is final gets it certified, even if a gatherer could see it coming.
-        let (fate, answered) =
-            core.decide(&signed, doubt, !self.retries, deadline.max(sent + core.config.patience / 4)).await;
+        let (fate, answered) = core
+            .see_through(&signed, doubt, !self.retries, deadline.max(sent + core.config.patience / 4))
+            .await;
         // One that is doomed ends before it has cost a block, and says nothing of how long that takes.
         if !matches!(fate, Fate::Doomed { .. }) {
             core.writes.note(began + think);

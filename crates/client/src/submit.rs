@@ -112,7 +112,7 @@ struct Chase<'a> {
 
 impl Core {
     /// Returns the fate, and when its proof arrived.
-    pub async fn decide(
+    pub async fn see_through(
         &self,
         signed: &SignedTransaction,
         doubt: Doubt,

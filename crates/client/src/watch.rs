@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use futures::{Stream, TryStreamExt, stream};
+use futures::TryStreamExt;
 use proofs::body::Body;
 use proofs::read::{ChangesProof, Watched};
 use proofs::row::Row;
@@ -76,10 +76,6 @@ impl Watch {
     pub async fn next(&mut self) -> Result<Changes, Error> {
         let rows = self.next_writes().await?.into_iter().map(|write| write.row).collect();
         Ok(Changes { rows, to: self.height })
-    }
-
-    pub fn into_stream(self) -> impl Stream<Item = Result<Changes, Error>> {
-        stream::unfold(self, async |mut watch| Some((watch.next().await, watch)))
     }
 
     async fn next_writes(&mut self) -> Result<Vec<Displaced>, Error> {

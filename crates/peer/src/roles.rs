@@ -208,19 +208,19 @@ impl Roles {
                     (*self.status.lock(), published) = (status, now.tick);
                 }
             });
-            let last = match [Rank::Own, Rank::Votes, Rank::Bulk]
-                .map(|rank| self.node_jobs.len(rank))
-                .iter()
-                .sum()
-            {
-                ..JOBS_MAX_FOR_CLIENTS => Rank::Clients,
-                JOBS_MAX_FOR_CLIENTS..JOBS_MAX_FOR_BULK => Rank::Bulk,
-                _ => Rank::Votes,
-            };
-            match self.next(&self.post.node, last, Some(node.wake_at()), node::Input::Woke) {
+            match self.next(&self.post.node, self.last_heard(), Some(node.wake_at()), node::Input::Woke) {
                 Some(next) => input = next,
                 None => return,
             }
+        }
+    }
+
+    /// The lowest rank that the node takes in, given the jobs that it has waiting.
+    fn last_heard(&self) -> Rank {
+        match [Rank::Own, Rank::Votes, Rank::Bulk].map(|rank| self.node_jobs.len(rank)).iter().sum() {
+            ..JOBS_MAX_FOR_CLIENTS => Rank::Clients,
+            JOBS_MAX_FOR_CLIENTS..JOBS_MAX_FOR_BULK => Rank::Bulk,
+            _ => Rank::Votes,
         }
     }
 

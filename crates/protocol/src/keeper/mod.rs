@@ -12,6 +12,7 @@ mod folds;
 mod holding;
 mod import;
 mod job;
+mod lane;
 mod message;
 mod restore;
 mod serve;
@@ -26,7 +27,7 @@ use proofs::codec::List;
 use proofs::pool::Pool;
 use proofs::table::Table;
 use proofs::tree::Damaged;
-use proofs::{CertifiedHeader, Contact, Genesis, Height, PeerId, PeerKey, Shard, Shards, trie};
+use proofs::{CertifiedHeader, Contact, Genesis, Height, PeerId, PeerKey, Shard, trie};
 
 use self::context::Context;
 pub use self::disk::{Change, Disk, Mark, MemoryDisk, Save};
@@ -34,10 +35,11 @@ use self::holding::{Holding, Stage};
 pub use self::import::{import, in_order};
 pub use self::job::{Done, Job};
 use self::job::{Finding, Outcome, Spell};
+pub use self::lane::Lane;
 pub use self::message::{Answer, At, Feed, Question};
 use self::serve::Request;
 use crate::archive::{Commission, Restored};
-use crate::message::{self as wire, AskId, Cannot, Message};
+use crate::message::{self as wire, Cannot, Message};
 use crate::recent::Recent;
 use crate::time::{Now, Tick, ms};
 
@@ -45,7 +47,7 @@ use crate::time::{Now, Tick, ms};
 const HEIGHTS_SERVED: u64 = 64;
 /// How long a watch is held while nothing changes. It is then answered with the proof that nothing did.
 pub const WATCH_PATIENCE: Duration = ms(4000);
-/// What a crash loses must be fetched again, and each flush costs two syncs and a page for most rows.
+/// What a crash loses must be fetched again, but each flush costs two syncs and a merge.
 const FLUSH_PERIOD: Duration = ms(5000);
 /// How long the shards rest after the disk has refused a write.
 const DISK_PAUSE: Duration = ms(10_000);
@@ -107,40 +109,6 @@ pub enum Effect {
     Open,
     /// Rebuilds a block from its pieces, trying until it succeeds.
     Rebuild(Height),
-}
-
-/// One of a peer's keepers. They share out its shards and nothing else, so that each can have a thread.
-///
-/// Every lane needs every input but `Heard` and `Done`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Lane {
-    pub index: usize,
-    pub count: usize,
-}
-
-impl Lane {
-    pub const ONLY: Self = Self { index: 0, count: 1 };
-    /// Tells a keeper's questions from those of the peer's other roles.
-    const ASKER: u64 = 1 << 63;
-
-    /// Which of `count` lanes `message` is for, if it is for a keeper.
-    pub fn of(message: &Message, shards: Shards, count: usize) -> Option<usize> {
-        match message {
-            Message::Ask { question: wire::Question::Keeper(question), .. } => {
-                Some(question.shard(shards).map_or(0, |shard| usize::from(shard.0) % count))
-            }
-            Message::Answer { id, .. } => Some((id.0.checked_sub(Self::ASKER)? % count as u64) as usize),
-            _ => None,
-        }
-    }
-
-    fn holds(self, shard: Shard) -> bool {
-        usize::from(shard.0) % self.count == self.index
-    }
-
-    fn ask_id(self, serial: u64) -> AskId {
-        AskId(Self::ASKER + serial * self.count as u64 + self.index as u64)
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -258,14 +226,7 @@ impl Keeper {
             }
             Input::Pool(pool) => context.pool = pool,
             Input::Assigned { me, shards } => self.assign(me, shards),
-            Input::Filling(shards) => {
-                let serving = self.progress().filter(|(_, progress)| *progress == Progress::Serving);
-                let filled =
-                    List::first_of(serving.map(|(shard, _)| shard).filter(|shard| shards.contains(shard)));
-                if !filled.is_empty() {
-                    self.context.effects.push(Effect::Send(self.context.key, Message::Filled(filled)));
-                }
-            }
+            Input::Filling(shards) => self.tell_filled(&shards),
             Input::Ran { height, table, runs } => {
                 for (shard, holding) in holdings {
                     holding.chain.rebuilt(height, runs.get(shard).cloned());
@@ -305,19 +266,35 @@ impl Keeper {
                     .and_then(|(_, holding)| holding.take_snapshot(commission, context));
             }
             Input::LinkDown(peer) => holdings.for_each(|(_, holding)| holding.link_down(peer, context)),
-            Input::Done(Done(Outcome::Found(spell, finding))) => self.found(spell, finding),
-            Input::Done(Done(Outcome::Stored(findings))) => {
+            Input::Done(Done(outcome)) => self.done(outcome),
+            Input::Heard(..) | Input::Woke => {}
+        }
+    }
+
+    fn done(&mut self, outcome: Outcome) {
+        match outcome {
+            Outcome::Found(spell, finding) => self.found(spell, finding),
+            Outcome::Stored(findings) => {
                 self.is_storing = false;
                 findings.into_iter().for_each(|(spell, finding)| self.found(spell, finding));
             }
-            Input::Done(Done(Outcome::NotStored(error))) => {
+            Outcome::NotStored(error) => {
                 tracing::error!(
                     "rows cannot be written ({error}). No booking is lost. Check the disk's free space"
                 );
                 self.is_storing = false;
-                holdings.for_each(|(_, holding)| holding.close(false, DISK_PAUSE, context));
+                let holdings = self.holdings.iter_mut().flatten();
+                holdings.for_each(|(_, holding)| holding.close(false, DISK_PAUSE, &mut self.context));
             }
-            Input::Done(Done(Outcome::Nothing)) | Input::Heard(..) | Input::Woke => {}
+            Outcome::Nothing => {}
+        }
+    }
+
+    fn tell_filled(&mut self, shards: &[Shard]) {
+        let serving = self.progress().filter(|(_, progress)| *progress == Progress::Serving);
+        let filled = List::first_of(serving.map(|(shard, _)| shard).filter(|shard| shards.contains(shard)));
+        if !filled.is_empty() {
+            self.context.effects.push(Effect::Send(self.context.key, Message::Filled(filled)));
         }
     }
 

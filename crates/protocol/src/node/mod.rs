@@ -34,7 +34,7 @@ use crate::archive::{self, Archivist};
 use crate::chain::{Chain, NEXT_ASK, Stored};
 use crate::effect::{Disk, Effect, Effects, SyncId};
 use crate::keeper;
-use crate::message::{Answer, Cannot, Message};
+use crate::message::{Advance, Answer, AskId, Cannot, Message};
 use crate::record::{Record, Shelf};
 use crate::seat::{self, Client, Seat, SeatStatus};
 use crate::time::{Now, Tick, ms};
@@ -289,45 +289,51 @@ impl Roles {
                 self.archivist.restore(cx, shard, bookmark)
             }
             Message::Parcel(parcel) => self.archivist.hear_parcel(cx, parcel),
-            Message::Answer { id, answer, .. } if Archivist::asked(id) => {
-                self.archivist.hear(cx, from, id, answer)
+            Message::Receipts { advance, outcomes } if cx.chain.is_member(&from) => {
+                self.seat.hear_receipts(cx, advance.header, &outcomes)
             }
-            Message::Answer { id: JOIN_ASK, advance, answer } => self.joiner.hear(cx, from, advance, answer),
-            Message::Answer { id: NEXT_ASK, answer: Answer::Far, .. } => {
+            Message::Answer { id, advance, answer } => self.hear_answer(cx, from, id, advance, answer),
+            Message::Receipts { .. } | Message::TurnedBack(_) | Message::Filled(_) | Message::Restore(..) => {
+            }
+        }
+    }
+
+    /// Hands an answer to the role that asked, which its `id` tells.
+    fn hear_answer(
+        &mut self,
+        cx: &mut Context,
+        from: PeerKey,
+        id: AskId,
+        advance: Option<Box<Advance>>,
+        answer: Answer,
+    ) {
+        match (id, answer) {
+            (_, answer) if Archivist::asked(id) => self.archivist.hear(cx, from, id, answer),
+            (JOIN_ASK, answer) => self.joiner.hear(cx, from, advance, answer),
+            (NEXT_ASK, Answer::Far) => self.joiner.turned_away(cx, from, true),
+            (NEXT_ASK, Answer::Cannot(Cannot::NotHeld)) => self.joiner.turned_away(cx, from, false),
+            (NEXT_ASK, _) if cx.chain.tip().height < cx.chain.floor => {
                 self.joiner.turned_away(cx, from, true)
             }
-            Message::Answer { id: NEXT_ASK, answer: Answer::Cannot(Cannot::NotHeld), .. } => {
-                self.joiner.turned_away(cx, from, false)
-            }
-            Message::Answer { id: NEXT_ASK, .. } if cx.chain.tip().height < cx.chain.floor => {
-                self.joiner.turned_away(cx, from, true)
-            }
-            Message::Answer { id: PLACE_ASK, answer: Answer::Registry(height, excerpt), .. } => {
+            (PLACE_ASK, Answer::Registry(height, excerpt)) => {
                 if height > cx.chain.tip().height.next() || self.place.feeder(cx).is_none() {
                     cx.catch_up(from);
                 }
                 self.place.hear(from, height, *excerpt);
             }
-            Message::Receipts { advance, outcomes } if cx.chain.is_member(&from) => {
-                self.seat.hear_receipts(cx, advance.header, &outcomes)
+            (_, Answer::Share(share)) => _ = self.rebuilder.hear(cx, from, id, Some(share)),
+            (_, Answer::Cannot(_)) => _ = self.rebuilder.hear(cx, from, id, None),
+            (_, Answer::Headers(headers)) if id != MEND_ASK => {
+                cx.chain.hear_headers(from, headers.into_vec(), cx.out)
             }
-            Message::Answer { id, advance, answer } => match (answer, advance) {
-                (Answer::Share(share), _) => _ = self.rebuilder.hear(cx, from, id, Some(share)),
-                (Answer::Cannot(_), _) => _ = self.rebuilder.hear(cx, from, id, None),
-                (Answer::Headers(headers), _) if id != MEND_ASK => {
-                    cx.chain.hear_headers(from, headers.into_vec(), cx.out)
-                }
-                (Answer::Roster(roster), _) if id != MEND_ASK => {
-                    cx.chain.hear_roster(cx.now.tick, from, *roster, cx.out)
-                }
-                _ if !cx.chain.is_member(&from) => {}
-                (Answer::Roster(roster), _) => _ = self.mender.hear_roster(cx, *roster),
-                (Answer::Header, Some(advance)) => _ = self.mender.hear_opening(cx, *advance),
-                (Answer::Headers(headers), _) => _ = self.mender.hear_headers(cx, headers.into_vec()),
-                _ => {}
-            },
-            Message::Receipts { .. } | Message::TurnedBack(_) | Message::Filled(_) | Message::Restore(..) => {
+            (_, Answer::Roster(roster)) if id != MEND_ASK => {
+                cx.chain.hear_roster(cx.now.tick, from, *roster, cx.out)
             }
+            _ if !cx.chain.is_member(&from) => {}
+            (_, Answer::Roster(roster)) => _ = self.mender.hear_roster(cx, *roster),
+            (_, Answer::Header) => _ = advance.map(|advance| self.mender.hear_opening(cx, *advance)),
+            (_, Answer::Headers(headers)) => _ = self.mender.hear_headers(cx, headers.into_vec()),
+            _ => {}
         }
     }
 

@@ -122,25 +122,38 @@ impl Collector {
 impl Ballot {
     fn count(&mut self, statement: Statement, out: &mut Effects) {
         let motion = statement.motion;
-        let is_whole = self.seats.get(&motion).is_some_and(Seats::is_quorum);
-        let is_due = is_whole || self.unchecked.get(&motion).is_some_and(|votes| votes.len() >= EARLY_VOTES);
-        if !is_due || self.closed.contains(&motion) {
+        if self.closed.contains(&motion) {
             return;
         }
-        let (unchecked, committee) =
-            (self.unchecked.remove(&motion).unwrap_or_default(), self.committee.clone());
-        if !is_whole {
-            return out.work(Urgency::Now, move || {
-                let spoilers = if adds_up(&committee, statement, &unchecked) {
-                    Vec::new()
-                } else {
-                    spoilers(&committee, statement, &unchecked)
-                };
-                let counted =
-                    Counted { statement, certificate: None, was_whole: false, checked: unchecked, spoilers };
-                Done::Counted(Box::new(counted))
-            });
+        if self.seats.get(&motion).is_some_and(Seats::is_quorum) {
+            self.add_up(statement, out);
+        } else if self.unchecked.get(&motion).is_some_and(|votes| votes.len() >= EARLY_VOTES) {
+            self.check_early(statement, out);
         }
+    }
+
+    fn check_early(&mut self, statement: Statement, out: &mut Effects) {
+        let checked = self.unchecked.remove(&statement.motion).unwrap_or_default();
+        let committee = self.committee.clone();
+        out.work(Urgency::Now, move || {
+            let spoilers = match adds_up(&committee, statement, &checked) {
+                true => Vec::new(),
+                false => spoilers(&committee, statement, &checked),
+            };
+            Done::Counted(Box::new(Counted {
+                statement,
+                certificate: None,
+                was_whole: false,
+                checked,
+                spoilers,
+            }))
+        });
+    }
+
+    /// Tries for a certificate, and otherwise finds who spoiled it.
+    fn add_up(&mut self, statement: Statement, out: &mut Effects) {
+        let (motion, committee) = (statement.motion, self.committee.clone());
+        self.unchecked.remove(&motion);
         self.closed.insert(motion);
         let votes = self.votes.iter().flat_map(|(voter, votes)| votes.iter().map(|vote| (*voter, vote)));
         let signed: Vec<_> = votes

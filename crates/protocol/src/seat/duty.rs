@@ -14,7 +14,7 @@ use proofs::{PeerKey, Round, Time};
 use super::Held;
 use super::collector::{Collector, Counted};
 use super::leader::Desk;
-use super::pace::{BLOCK_GAP, CUT_TO_PROPOSAL_MAX};
+use super::pace::{BLOCK_GAP, CUT_TO_PROPOSAL_MAX, Pace};
 use super::proposal::{Content, Date, Decided, Proposal, Proposed, Stage};
 use super::route::{self, COLLECTORS};
 use super::turn::Turn;
@@ -205,7 +205,13 @@ impl Duty {
     }
 
     pub fn counted(&mut self, cx: &mut Context, held: &mut Held, counted: &Counted) {
-        tracing::debug!(round = counted.statement.round.0, motion = ?counted.statement.motion, is_done = counted.certificate.is_some(), spoilers = counted.spoilers.len(), "votes were counted");
+        tracing::debug!(
+            round = counted.statement.round.0,
+            motion = ?counted.statement.motion,
+            is_done = counted.certificate.is_some(),
+            spoilers = counted.spoilers.len(),
+            "votes were counted"
+        );
         self.collector.counted(counted, cx.out);
         if let Some(certificate) = counted.certificate {
             let to = route::certificate(&self.pool, self.me, &certificate.statement, cx.chain.tip());
@@ -281,29 +287,47 @@ impl Duty {
     fn enter_round(&mut self, cx: &mut Context, held: &mut Held) {
         let (left, round) = (self.turn.round(), self.agreement.round());
         let was_skipped = self.agreement.parent().is_some_and(|(notarized, _)| notarized < left);
+        self.adjust_pace(cx, &mut held.pace, was_skipped);
+        self.log_round(cx, was_skipped);
+        self.turn = Turn::new(cx.now.tick, &self.pool, round, self.me, &held.pace);
+        let oldest = round.minus(ROUNDS_NEAR);
+        self.collector.forget_before(oldest);
+        self.sent.retain(|vote| vote.statement.round >= oldest);
+        self.desks = self.desks.split_off(&round);
+        let tip = held.blocks.tip.id.height;
+        self.proposals.retain(|round, proposed| *round >= oldest && proposed.proposal.parent.1.height >= tip);
+    }
+
+    /// Learns from the round that has just ended how long to wait in the next.
+    fn adjust_pace(&self, cx: &Context, pace: &mut Pace, was_skipped: bool) {
+        let left = self.turn.round();
         if was_skipped {
             // A leader that was known to be gone, or whose block was wrong, says nothing about the network.
             let is_explained = self
                 .proposals
                 .get(&left)
-                .map_or(held.pace.silent.contains(&self.turn.holder.leader), |proposed| {
+                .map_or(pace.silent.contains(&self.turn.holder.leader), |proposed| {
                     proposed.stage == Stage::Invalid || proposed.date == Date::Wrong
                 });
             if !is_explained {
-                held.pace.skipped();
+                pace.skipped();
             }
             if self.turn.holder.is_on_duty() && !self.proposals.contains_key(&left) {
-                held.pace.silent.insert(self.turn.holder.leader);
+                pace.silent.insert(self.turn.holder.leader);
             }
         } else {
             if self.gave_up == left && self.proposals.contains_key(&left) {
-                held.pace.was_hasty();
+                pace.was_hasty();
             }
             // An idle leader waits on purpose, so then only the time since it proposed says anything.
             let proposed_at = self.proposals.get(&left).map(|proposed| proposed.heard_at);
             let since = if self.turn.is_busy() { Some(self.turn.entered_at) } else { proposed_at };
-            held.pace.notarized(since.map(|since| cx.now.tick.since(since)));
+            pace.notarized(since.map(|since| cx.now.tick.since(since)));
         }
+    }
+
+    fn log_round(&self, cx: &Context, was_skipped: bool) {
+        let left = self.turn.round();
         let (proposed, after) =
             (self.proposals.get(&left), |tick: Tick| tick.since(self.turn.entered_at).as_millis());
         tracing::debug!(
@@ -321,13 +345,6 @@ impl Duty {
             ended_ms = after(cx.now.tick),
             "a round ended"
         );
-        self.turn = Turn::new(cx.now.tick, &self.pool, round, self.me, &held.pace);
-        let oldest = round.minus(ROUNDS_NEAR);
-        self.collector.forget_before(oldest);
-        self.sent.retain(|vote| vote.statement.round >= oldest);
-        self.desks = self.desks.split_off(&round);
-        let tip = held.blocks.tip.id.height;
-        self.proposals.retain(|round, proposed| *round >= oldest && proposed.proposal.parent.1.height >= tip);
     }
 
     fn certify(&mut self, cx: &mut Context, held: &mut Held) {

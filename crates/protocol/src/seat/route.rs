@@ -1,5 +1,7 @@
 //! Who is sent what. A block takes a few thousand votes and certificates, however large the network is.
 
+use std::sync::Arc;
+
 use proofs::certificate::{Motion, Statement};
 use proofs::committee::{Committee, SEATS};
 use proofs::pool::{MemberId, Pool};
@@ -28,12 +30,7 @@ pub fn resent_vote(committee: &Committee, resends: u32) -> Vec<PeerKey> {
 
 /// Who a collector sends a certificate to. Those who wait for it hear from every collector, and the rest of
 /// the pool from one.
-pub fn certificate(
-    pool: &std::sync::Arc<Pool>,
-    me: MemberId,
-    statement: &Statement,
-    tip: &Header,
-) -> Vec<PeerKey> {
+pub fn certificate(pool: &Arc<Pool>, me: MemberId, statement: &Statement, tip: &Header) -> Vec<PeerKey> {
     let committee = pool.committee(statement.round);
     let collectors = committee.collectors(COLLECTORS);
     let closing = pool.federation().settings.closing(pool.epoch());

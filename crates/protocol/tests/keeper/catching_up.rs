@@ -1,3 +1,5 @@
+//! A keeper that has missed runs, or lost its rows, gets them back from fellows that may lie.
+
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 

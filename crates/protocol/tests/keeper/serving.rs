@@ -1,3 +1,5 @@
+//! A keeper answers only what it can prove, and sends its folds, whatever it is fed.
+
 use harborline_protocol::keeper::{Answer, At, Disk, Feed, Input, Question};
 use harborline_protocol::message::Cannot;
 use proofs::body::Runs;

@@ -1,0 +1,59 @@
+//! `status`: how far the log has got and, if it is stuck, why.
+
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+
+use super::{How, Whose};
+use crate::gateway::shapes::{self, Status};
+
+/// The peer may not have started yet, or even have a folder.
+pub fn wait_until_well(whose: &Whose, patience: Duration) -> bool {
+    let (deadline, mut first) = (Instant::now() + patience, None);
+    while Instant::now() < deadline {
+        if let Ok(Status { serving: true, stuck: None, height, .. }) =
+            whose.gateway().and_then(|gateway| gateway.get("/v1/status", &[]))
+            && *first.get_or_insert(height) < height
+        {
+            return true;
+        }
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    false
+}
+
+pub fn show(status: &Status, how: &How) -> Result<ExitCode> {
+    let Status { name, broker, federation, height, root, age_ms, epoch, round, trouble, stuck, .. } = status;
+    let serving = match (status.serving, status.mending) {
+        (true, false) => "serving",
+        (true, true) => "serving while it checks its disk",
+        (false, _) => "catching up",
+    };
+    let mut words = format!(
+        "Peer {name} of broker {broker} is {serving}, in federation {federation}.\n\
+         The log is at height {height} (epoch {epoch}, round {round}), with root {root}.\n\
+         Its newest block is {:.1} s old.",
+        *age_ms as f64 / 1000.0
+    );
+    if let shapes::Archive { archived_epoch, weakest_places: Some(weakest), bytes, .. } = status.archive {
+        words += &format!(
+            "\nThe archive has every epoch up to {archived_epoch}. Its weakest vault has {weakest} sound places of 200, \
+             and needs 50. This peer holds {:.1} MB of it.",
+            bytes as f64 / 1e6
+        );
+    }
+    if let Some(trouble) = trouble {
+        words += &format!("\nThis peer needs attention: {trouble}.");
+    }
+    if let Some(stuck) = stuck {
+        words += &format!("\nThe log is stuck: {}.", stuck.why);
+        if !stuck.waiting_for.is_empty() {
+            words += &format!(
+                "\nIt is waiting for {}. If they are gone for good, see `harborline recover`.",
+                stuck.waiting_for.join(", ")
+            );
+        }
+    }
+    how.show(status, words)
+}

@@ -1,0 +1,37 @@
+//! A lane is one of a peer's keepers. They share out its shards and nothing else, so that each can have a thread.
+
+use proofs::{Shard, Shards};
+
+use crate::message::{self as wire, AskId, Message};
+
+/// Every lane needs every input but `Heard` and `Done`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Lane {
+    pub index: usize,
+    pub count: usize,
+}
+
+impl Lane {
+    pub const ONLY: Self = Self { index: 0, count: 1 };
+    /// Tells a keeper's questions from those of the peer's other roles.
+    const ASKER: u64 = 1 << 63;
+
+    /// Which of `count` lanes `message` is for, if it is for a keeper.
+    pub fn of(message: &Message, shards: Shards, count: usize) -> Option<usize> {
+        match message {
+            Message::Ask { question: wire::Question::Keeper(question), .. } => {
+                Some(question.shard(shards).map_or(0, |shard| usize::from(shard.0) % count))
+            }
+            Message::Answer { id, .. } => Some((id.0.checked_sub(Self::ASKER)? % count as u64) as usize),
+            _ => None,
+        }
+    }
+
+    pub(super) fn holds(self, shard: Shard) -> bool {
+        usize::from(shard.0) % self.count == self.index
+    }
+
+    pub(super) fn ask_id(self, serial: u64) -> AskId {
+        AskId(Self::ASKER + serial * self.count as u64 + self.index as u64)
+    }
+}
