@@ -63,7 +63,7 @@ good, so now it takes two running.
 
 ## Mending old pieces
 
-The first version stopped mending a seat's own pieces once their epoch was safe. That is sound, but the simulation holds
+The first version, which was never committed, stopped mending a seat's own pieces once their epoch was safe. That is sound, but the simulation holds
 honest seats to having every block, and we did not want to weaken that. So they are mended until they are pruned, and are given
 up only if the archive has them and their seats do not answer.
 

@@ -59,7 +59,7 @@ replays the blocks that were made meanwhile. The file holds rows with their past
 `verify` works out every shard's root and chain again. Those blocks' writes are held in memory, which suits a quiet log and
 not a peak.
 
-The first version asked the pool for the shard table's entries, as a keeper does, and got nothing: the pool tells only
+The first version, which was never committed, asked the pool for the shard table's entries, as a keeper does, and got nothing: the pool tells only
 enrolled peers. It now reads one key of each shard, since every read's proof starts from the entry.
 
 An import keeps each row's broker, which matters in a held namespace. It drops pasts and deleted keys.

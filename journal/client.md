@@ -65,7 +65,7 @@ In the last run the load then dropped to 3,000/s. Refusals ended within 2 s, and
 Its rate sagged from over 8,000 to 1,400 a second by the end of the 30 s, while the machine's load rose to 380. We could
 not tell how much of that was ours, so it needs repeating on a quiet machine.
 
-The window aims at 1.25 s, or twice the quickest latency seen. At first that floor crept up by 1% a period, in case
+The window aims at 1.25 s, or twice the quickest latency seen (four times, since 996e9cb). At first (68a0425) that floor crept up by 1% a period, in case
 the network had slowed. Under lasting overload the floor then chased the queue that it had allowed, which the model
 in `admission.rs` caught. Now it rises only when operations are late even inside the window.
 

@@ -38,7 +38,7 @@ and each choice of an offer writes its own.
 We did not derive the nonce from the key instead. An id also covers the read height, and is unique only for a window.
 
 - A result that wrote nothing, such as "taken", is stored too. Otherwise asking again could book after all.
-- A call that is not retried can lose to its own twin. At first it was told "not saved", which was true of the call
+- A call that is not retried can lose to its own twin. Until e0161c9 it was told "not saved", which was true of the call
   and false of the request. It now reads the marker before it says so.
 - Other errors speak only of their own call. After "undecided", ask again until there is a result.
 - Markers are never removed. We weighed a life of a day or a month, as payment services give their keys. But a laptop that is opened

@@ -20,7 +20,7 @@ A bad entry before the noted length is damage, and a damaged journal counts as n
 fails before the last note reaches the disk, *and* a bit flips in that same last group. That looks like a torn tail.
 It is the design's rolled-back disk, and counts as a faulty seat.
 
-There are two notes, overwritten in turn, so that tearing one leaves the other. Our first version always began with
+There are two notes, overwritten in turn, so that tearing one leaves the other. Our first version, which was never committed, always began with
 the first note after a restart. The crash test found the flaw on its first run: one power loss tears the second note,
 the next tears the first, and a sound journal is thrown away. It now begins with the older or the broken one.
 

@@ -23,7 +23,7 @@ took 40 ms and the next two 21 and 17, each with the start of its own process. S
 409 for "taken" and 504 for "undecided" would be more usual. But HTTP libraries throw away the body of an error, and
 proxies and retry loops repeat a 5xx, which is just what must not follow "undecided". So a status other than 200 always
 means that nothing changed, and `result` says the rest. Exit codes keep the same three apart. At first `outcome` gave 1 both
-for "proved not saved" and for "the peer is down", which would have let a script book twice. Proof now gives 3.
+for "proved not saved" and for "the peer is down", which would have let a script book twice. Proof gives 3 since 3d28e3b.
 
 ## `Idempotency-Key` lives in the log
 

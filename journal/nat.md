@@ -50,7 +50,7 @@ The price of 4 s is a packet a second on each idle link through iroh.
 **The first two runs at 4 s looked like a cure, and were not.** In half of the six, the log went on only in fits until the dead
 peer was back, 15 s later, though the other relay was up. We guessed at the library's pause before it goes
 back to a relay that has been down, and tried a new endpoint after 3 s with no relay. Four runs of that refused 16, 6,130, 0 and 0,
-and it failed the test of going on to another relay, so it was not kept.
+and it failed the test of going on to another relay, so it was not kept, or committed.
 
 **The cause was one queue.** Reading the library showed that one task hands packets to each relay's queue of 64, and waits when
 that is full. A relay that refuses connections never empties its queue. So once 64 packets were meant for the dead relay, none went to the

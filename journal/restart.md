@@ -25,7 +25,7 @@ client would, and reads the round from the receipt. Any outcome will do, even a 
 
 When the log is stuck without it, it waits 2.5 s and then asks the round's twelve first collectors, who are all that it could have
 voted to, for certificates and for its own votes. It resumes once two-thirds of them have answered, and asks more of the
-committee while they do not. At first it asked all 200 seats, and the 20,000 handshakes were part of why 640 peers on eight
+committee while they do not. Until 50152c2 it asked all 200 seats, and the 20,000 handshakes were part of why 640 peers on eight
 small machines never made a first block. A founder's first start
 goes this way too. We thought of a shortcut for a journal that has never been used, and dropped it: a disk rolled back to its
 first day looks exactly the same.

@@ -64,7 +64,7 @@ were against 4 peers on the same 32 cores, which others kept fully busy, with 3,
 
 Parsing, pacing and recording are 14% of it, by `perf`. The rest is spent on the workers, in the client library. The
 largest items in the whole profile are waking threads (17%) and `malloc` (17%), ahead of signing and hashing. mimalloc
-saved a seventh and doubled the memory. The peers are the same program, so it was not kept.
+saved a seventh and doubled the memory. The peers are the same program, so it was not kept. [It was later](speed.md), in 11a8cc9.
 
 The fifth row is a collapse. Six workers could not keep up, 5 s of load took 56 s, and 16,000 bookings outlived
 their window or were refused and had to begin again. The history still passed `check`. With the client's changes
