@@ -88,10 +88,18 @@ All on one 32-core Intel Xeon (Emerald Rapids) VM, with a load average of 300 to
   commit each, and took 66 and 79 µs. That includes what epochs cost anyway. The machine was too busy for either run to keep up,
   so we do not know what the archive does to the p99. The four coded copies are a fixed cost, which more peers share.
 
+Later, in release builds on the same machine:
+
+- The same `scripts/destroy` passed at 40af7e8 and at 45d2abe, with 11,681 and 13,704 commits, and no operation failed.
+  Each repair took 18 to 22 s. `scripts/destroy 30 --keys 200000 --liars 17` passed at 8fecbb1, with repairs of 23 to 47 s.
+- Twenty peers committed 86,020 bookings, and their archives then held 103 MB: 300 bytes a booking, four times over. We tried to
+  measure a repair's traffic in that run, and could not tell it from the 5 MB/s that they sent before it. With epochs of 20
+  blocks, that is about what the audits should cost.
+
 ## What it does not do
 
 - A client or peer that needs a pruned header to follow the log, because no landmark bridges the gap, does not look for it in
-  the archive. Clients look there for old blocks only once they are at the tip.
+  the archive. Clients look there for old blocks once they are at the tip, and to tie a landmark to their own header.
 - A lost shard is rebuilt from whole blocks, which takes hours at full scale.
 - An epoch's contents go in one message, so epochs of over about 100,000 blocks cannot be archived.
 - A recovered federation starts an archive of its own, and does not serve the old one.

@@ -26,6 +26,8 @@ than they are. We did not run that. One key a folder gives 21 levels, but every 
 
 Each peer then spent about 3 s of processor time to check its file and hash its trees, which is most of the wait.
 
+Since rows moved to sorted sheets, the first of those is ready in 28 s, with 4.5 GB on disk (8fecbb1, one run).
+
 Hashing alone takes 1.3 µs a key (20 million in 26 s, with 108 MB). That is 11 minutes of one core for 500 million, which no
 machine of a large run should repeat. So `harborline roots` does it once, and `dev --roots` takes the result. A machine checks
 the roots of the shards that it builds, and a wrong root for any other gives a federation of its own, which no one joins.
@@ -35,7 +37,7 @@ before. So `--import` still takes hundreds of megabytes for each shard in progre
 
 ## A peer with one large shard
 
-The aim is 60 MB of memory and 300 MB of disk. **The disk meets it, and the memory does not.** Kiosks, which never hold a seat,
+The aim is 60 MB of memory and 300 MB of disk. At first only the disk met it. Kiosks, which never hold a seat,
 joined a federation with one shard of 2 million rows. They copied it, and were measured after 15 s or more of light load. Each
 figure is one peer. Resident memory includes 21 MB of the program itself, which peers on one machine share.
 
@@ -50,6 +52,26 @@ figure is one peer. Resident memory includes 21 MB of the program itself, which 
 
 So much of it is memory that the allocator has not given back. We tried turning huge pages off while a peer is outside the pool.
 The last row is that, and showed no gain, so it was not kept. Purging at once costs a busy peer time, which we did not measure.
+
+We came back to it with `scripts/join`, and a count of live bytes by size. By then a kiosk on 32 cores rested at 96 to 112 MB.
+Little of that was live: 10 MB of redb's pages, and the tree's branches, which are 16 MB by arithmetic. Another 29 MB was the program's file,
+and the rest had been freed. The allocator puts new pages on memory that it has not yet given back, and they pin all of it.
+So a peer outside the pool now gives memory back at once (d734eed). That cost a kiosk a million page faults, 2 s, while it copied
+the shard, and about 200 a second after. Members do not: with the allocator's newer version, 4 peers at 20,000 a second spent 42 and 40 µs
+a commit, against 40 and 42. A new peer also takes at most 8 cores, and the sheets have no cache.
+
+These are at 40 bookings a second, which is one shard's share of the peak. Each row is one run.
+
+| | resident, MB | of which its own | disk, MB |
+| --- | --- | --- | --- |
+| giving back at once; redb; 32 cores | 71 to 75 | 41 to 44 | 250 to 263 |
+| with sheets | 62 to 64 | 33 to 35 | 239 |
+| and 8 cores, in its first minute | 60 to 64 | 31 to 35 | 240 |
+| the same, after five minutes | 69 | 39 | 245 |
+@LTO@
+**The disk meets the aim. The memory does only in a build with link-time optimization, and narrowly**, since that maps 7 MB less
+of the program. Each booking in a new folder adds a branch of 128 bytes. Pages of 32 rows would halve the tree, but every read
+and fold would hash twice as many, so we left that. At 2,000 bookings a second on the one shard, the kiosk took 150 MB.
 
 ## Export
 

@@ -44,3 +44,9 @@ We did not derive the nonce from the key instead. An id also covers the read hei
 - Markers are never removed. We weighed a life of a day or a month, as payment services give their keys. But a laptop that is opened
   after a holiday would then book twice, and nothing would be saved for it: a deleted key stays in its tree as a tombstone of
   nearly the same size. [namespaces.md](../docs/namespaces.md#request-keys) tells users so.
+
+## A liar with a long memory (7d7b018)
+
+A lookup turns to the pieces when the pool says that it has forgotten. A liar that always said "busy" could put that off for
+only 5 s. But one that kept the outcomes could give a true answer about one block every few seconds, and so start the 5 s again
+65 times. Now a short answer sends the next question to someone else, and once most of those asked have forgotten, the rest is rebuilt.

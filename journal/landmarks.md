@@ -23,33 +23,50 @@ stretch, if anyone still has its headers.
 
 ## What it costs
 
-Measured by `cargo run -p harborline-protocol --example registry`, on a real ledger with no network, and 1,000
-brokers. The total is the worst case: the route, three rosters with a header each, and one shard's keepers.
+Measured by `cargo run -p harborline-protocol --example joining` (45d2abe), on a real ledger with no network, and 1,000
+brokers. The total is the worst case among honest peers: six routes, three rosters with a header each, the newcomer's own
+row, one shard's keepers and one read. [scale.md](../docs/scale.md#joining) has the plot.
 
-| epochs | peers | route and leaf | roster | header | keepers | total bytes |
-| --- | --- | --- | --- | --- | --- | --- |
-| 12 | 1,000 | 666 | 102,318 | 569 | 9,721 | 319,048 |
-| 108 | 1,000 | 730 | 104,412 | 633 | 9,721 | 325,586 |
-| 1,008 | 1,000 | 794 | 102,312 | 697 | 9,721 | 319,542 |
-| 10,008 | 1,000 | 794 | 100,822 | 697 | 9,721 | 315,072 |
-| 12 | 5,000 | 666 | 139,357 | 569 | 10,065 | 430,509 |
-| 12 | 20,000 | 666 | 149,404 | 569 | 11,657 | 462,242 |
+| epochs | keys | peers | route | header | rows | read | rosters | total bytes |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 12 | 10,000 | 1,000 | 666 | 537 | 11,574 | 873 | 304,701 | 322,755 |
+| 108 | 10,000 | 1,000 | 730 | 601 | 14,129 | 873 | 303,402 | 324,587 |
+| 1,008 | 10,000 | 1,000 | 794 | 665 | 40,981 | 873 | 312,759 | 361,372 |
+| 10,008 | 10,000 | 1,000 | 794 | 665 | 41,590 | 873 | 310,470 | 359,692 |
+| 12 | 100,000 | 1,000 | 666 | 537 | 11,574 | 1,011 | 304,701 | 322,893 |
+| 12 | 1,000,000 | 1,000 | 666 | 537 | 11,574 | 1,113 | 304,701 | 322,995 |
+| 12 | 20,000,000 | 1,000 | 666 | 537 | 11,574 | 1,281 | 304,701 | 323,163 |
+| 12 | 10,000 | 2,000 | 666 | 537 | 11,314 | 873 | 370,320 | 388,114 |
+| 12 | 10,000 | 5,000 | 666 | 537 | 11,671 | 873 | 415,449 | 433,600 |
+| 12 | 10,000 | 10,000 | 666 | 537 | 12,623 | 873 | 433,275 | 452,378 |
+| 12 | 10,000 | 20,000 | 666 | 537 | 13,227 | 873 | 446,673 | 466,380 |
 
 Rosters are nearly all of it, and stop growing at 1,000 members. Names and addresses here take about 15 bytes together:
-another 20 bytes a member would pass 512 KB in the worst case, and landmarks would then have to be one epoch apart. The
-number of keys bears only on the read's own proof, which [state-proofs](state-proofs.md) measures. A peer's gateway is a
-client, and fetches the same again, from its own peer first. The metric counts the peer's.
+another 20 bytes a member would pass 512 KB in the worst case, and so would a liar who sent a wrong roster of that size.
+Landmarks would then have to be one epoch apart. The read is of an idle shard, one of 1,024; a busy one's unfolded runs add a
+few KB. A peer's gateway is a client, and fetches the same again, from its own peer first. The metric counts the peer's, and
+so leaves out the read.
 
-On real processes, four peers had one shard of 2 million keys and 200 bookings a second, at height 158 with epochs of 20 blocks.
-From the start of `dev add`, the newcomer made its first verified read in 1.2 s, and served the shard in 19 s, on 10,826 bytes of
-proofs. That is one run, in the test profile, on a machine with ten times as much work as cores.
+On real processes, `scripts/join 2000000` has a kiosk join four peers that have one shard of 2 million keys. Times are from
+the start of `harborline join`. Each row is one run, on a machine that others were using.
+
+| commit | bookings a second | first verified read | serving | proof bytes |
+| --- | --- | --- | --- | --- |
+| just after 3ece153 | 200 | 0.1 s | 5.4 s | 5,323 |
+| between those, six runs | 40 | 0.1 to 1.3 s | 5.8 to 22 s | 2,472 to 3,149 |
+| 45d2abe | 2,000 | 0.2 s | 9.3 s | 5,259 |
 
 ## What gave way
 
 A client moves only to a root that is proved to extend its own. But a peer that joined by a landmark has no older headers,
-and so cannot make that proof, and after a month every peer may be such a one. A client that skips ahead still asks for the
-proof, and refuses a wrong one. If the peer says that it has none, the client goes on the word of over half of the stake
-that its own header names.
+and so cannot make that proof, and after a month every peer may be such a one. At first a client that skipped ahead believed a
+peer that said it had none, and went on the word of over half of the stake. One liar could so switch the check off.
+
+Since 7d7b018 the client makes the proof itself. It needs one old header for each doubling of the gap, and the archive has them
+all. It need not trust the member that names the archivists, since the proof is checked at the end. We could have believed the
+closing root that the new registry lists for the client's old epoch, which is one question, but that is again the new log's own
+word. The price is an epoch's contents for each header: about 10 MB after a month, by arithmetic. The test runs the same keys
+twice, so that both logs have good landmarks. A *peer* that leaps still asks for no such proof. Its gateway does.
 
 Retired voting keys cannot sign a landmark. But someone with a quorum of the first pool's keys can forge a log that is too young
 to need one, and a newcomer who has only genesis and hears no honest peer cannot tell. A rule by the clock would also refuse
@@ -70,3 +87,8 @@ The second run, with the same command, replaced all 300 in 435 s. Of 45,809 oper
 key read back, and `check` found no violation. The p99 of each half minute was between 6 and 41 s on that machine. Links had also
 been changed between the runs, to spend less on handshakes when starved, so we cannot say which change ended the stall. This run
 was made before the archive existed.
+
+With the archive, and an `audit` at the end, the same command ran in a release build at 9d0255b with the allocator of d734eed.
+It replaced all 300 in 414 s. `check` found no violation in 54,033 operations, every key read back, and `audit` passed from
+block 1 to 1,299. The p99 of each half minute was 1.3 to 2.9 s, but in one 16 operations failed, having written nothing. The
+script kept no reason for that, and now prints them. The stall of 85 s did not come back, and is still unexplained.

@@ -46,6 +46,21 @@ have put a file read that can fail behind every accessor.
 We started 20 peers of a federation of 20,000 with 3,000 brokers, without the rest, so with no traffic. Those outside the pool
 each took 27 MB, of which 7.8 MB was their own and the rest the test build's shared pages. The one member took 67 MB.
 
+## In parts (40af7e8)
+
+A snapshot carried the whole registry, and in the first half of an epoch the frozen one too. With voting keys that is about
+290 bytes a peer, twice, so 90,000 to 110,000 peers would have passed a link's 64 MiB.
+
+A larger limit would let every member make us hold that much. Cutting the encoded bytes would tie a newcomer to one sender,
+who could lie in the last part. So we used the columns again: a snapshot shows the first 2 MB of peers and of vaults, and each
+further part fills in rows whose hashes are known already. Members keep the last 256 versions, which share their rows, so any
+of them can send any part. The frozen registry goes as its difference from the present one, and so does a second snapshot for a
+member that fell behind meanwhile.
+
+The registry of 200,000 peers in the table above went in nine parts, the largest of 2.9 MB. That is in one process, as is the
+simulation's test with 30,000 keys and a liar. The test failed at first because no part was ever sent: every simulated peer
+had the whole genesis file, and filled the gaps from that. Now only the first pool has it, as in a real federation.
+
 ## What was wrong
 
 - We let an invitation expire by the inviter's clock, and a block's time can lag that under load. It now counts from the log's.
@@ -55,6 +70,5 @@ each took 27 MB, of which 7.8 MB was their own and the rest the test build's sha
 
 ## Known limits
 
-- A snapshot carries the whole registry, and in the first half of an epoch the frozen one too. With voting keys that is about
-290 bytes a peer, twice, so about 110,000 peers would pass a link's 64 MiB. It would have to go in parts.
+- A member writes the whole registry to its journal every 128 blocks.
 - A rotated peer's old keys keep their seats for up to two epochs, and the new ones cannot vote in them.
