@@ -92,14 +92,14 @@ impl Core {
     where
         F: Future<Output = Result<T, Trouble>>,
     {
-        self.ask_the_way(deadline.min(Instant::now() + STEP_TIME_MAX)).await;
+        self.ask_the_way(0, deadline.min(Instant::now() + STEP_TIME_MAX)).await;
         loop {
             let members = self.gatherers();
             // Every member that it knows of may have gone, and its contacts may only have been slow.
             let replaced = async {
-                while Arc::ptr_eq(&members, &self.gatherers()) {
+                for turn in (1..).take_while(|_| Arc::ptr_eq(&members, &self.gatherers())) {
                     sleep(CANVASS_GAP).await;
-                    self.ask_the_way(deadline).await;
+                    self.ask_the_way(turn, deadline).await;
                 }
             };
             tokio::select! {
@@ -110,9 +110,11 @@ impl Core {
         }
     }
 
-    async fn ask_the_way(&self, deadline: Instant) {
+    /// An old header is a good answer, so each `turn` begins with another contact.
+    async fn ask_the_way(&self, turn: usize, deadline: Instant) {
         if !self.config.contacts.is_empty() && self.age(&self.tip()) > AWAY {
-            let contacts = self.remotes.strangers(&self.config.contacts);
+            let (later, first) = self.config.contacts.split_at(turn % self.config.contacts.len());
+            let contacts = self.remotes.strangers(&[first, later].concat());
             let ask = |from: Arc<Remote>| async move { self.tip_of(&from).await };
             _ = Box::pin(self.ask_any(&contacts, Pace::Slow, deadline, ask)).await;
         }
