@@ -68,7 +68,8 @@ These are at 40 bookings a second, which is one shard's share of the peak. Each 
 | with sheets | 62 to 64 | 33 to 35 | 239 |
 | and 8 cores, in its first minute | 60 to 64 | 31 to 35 | 240 |
 | the same, after five minutes | 69 | 39 | 245 |
-@LTO@
+| link-time optimization; redb with a cache of 3 MB; 32 cores; its first 40 s | 55 to 58 | 33 to 36 | 249 to 260 |
+
 **The disk meets the aim. The memory does only in a build with link-time optimization, and narrowly**, since that maps 7 MB less
 of the program. Each booking in a new folder adds a branch of 128 bytes. Pages of 32 rows would halve the tree, but every read
 and fold would hash twice as many, so we left that. At 2,000 bookings a second on the one shard, the kiosk took 150 MB.

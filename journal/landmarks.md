@@ -92,3 +92,8 @@ With the archive, and an `audit` at the end, the same command ran in a release b
 It replaced all 300 in 414 s. `check` found no violation in 54,033 operations, every key read back, and `audit` passed from
 block 1 to 1,299. The p99 of each half minute was 1.3 to 2.9 s, but in one 16 operations failed, having written nothing. The
 script kept no reason for that, and now prints them. The stall of 85 s did not come back, and is still unexplained.
+
+A second run, at e086653, passed too: 49,884 operations of which none failed, and `audit` to block 1,394. The log never stood
+still, but the last of its twelve loads took 50 s longer than the others, outside its timed part. We think that its new client
+was slow to find the pool, when 22 founders were left. By reading, we found one way for that: a contact that answered with an old
+header was asked again every second, and no other was. Each try now begins with another. That has no test, and may not be the cause.
