@@ -31,8 +31,8 @@ pub const REPLAY_RUNS: usize = 512;
 const RUNS_MAX: usize = 4096;
 const LAYERS_MAX: usize = 256;
 
-/// Storing a row rewrites its page, which costs less the more rows share it. So while every flush stores a shard's
-/// runs, only one in this many stores its rows.
+/// Storing rows merges them with older ones, which costs less a row the more go together. So while every flush stores
+/// a shard's runs, only one in this many stores its rows.
 const FLUSHES_FOR_ROWS: u64 = 4;
 /// A run is seldom opened once its fold is this many blocks old.
 const OPEN_BLOCKS: u64 = 8;
