@@ -92,7 +92,8 @@ The last three were fixed later, in 9d90db6. For each we first wrote a plan aime
 
 A failure in 10,000 seeds is a poor guide, since the next change to any message gives the seeds other stories. So each run
 now prints its longest wait with no fault in force. A run fails at 60 s, and we read the longest of each few thousand.
-Two of them, aimed at, became failures:
+We ran 4,652 of the seeds that way, 18 of them with 300 peers, on one commit or another from just before 9d90db6 to e3b8046. Most were
+chosen for short epochs or many liars. None failed, but two of the longest waits, aimed at, became failures:
 
 | seed | waited | why | the fix |
 | --- | --- | --- | --- |
