@@ -5,8 +5,9 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
+use client::Error;
 use proofs::registry::{Card, Order, Topic};
-use proofs::{Key, SecretKey};
+use proofs::{Height, Key, SecretKey};
 use tokio::time::sleep;
 
 use crate::roll::root::Root;
@@ -31,20 +32,28 @@ async fn revoke_one(root: &Root) -> Option<Result<()>> {
     let (id, _) = client.registry(Topic::Peer(key)).await.ok()?.find(&key)?;
 
     let own = Key::new(&format!("@{}/outcasts/{name}", client.known_name(root.broker)?)).ok()?;
-    let (outcast, writes) = (client.broker(secret), [(own, name.parse().ok())]);
-    let write = async || Some(outcast.request().put(&writes).await.ok()?.position?.height);
-    let mut last = write().await?;
+    let (outcast, writes) = (client.broker(secret), [(own.clone(), name.parse().ok())]);
+    let write = async || outcast.request().put(&writes).await;
+    write().await.ok()?;
     let keep_writing = async {
-        while let Some(height) = write().await {
-            last = height;
-        }
+        while write().await.is_ok() {}
         std::future::pending::<Infallible>().await
     };
     let revoked_at = tokio::select! {
         ordered = root.order(Order::Revoke(id)) => ordered.ok()?,
         never = keep_writing => match never {},
     };
-    let last = write().await.unwrap_or(last);
-    let wrong = || anyhow!("VIOLATION: {name} was revoked at height {revoked_at}, and wrote at {last}");
-    Some((last <= revoked_at).then_some(()).ok_or_else(wrong))
+    let (is_denied, mut last) = match write().await {
+        Ok(done) => (false, done.position?.height),
+        Err(error) => (error == Error::SignerDenied, Height(0)),
+    };
+    // The row also shows a write that was cut short or undecided.
+    let rows = client.get(&[own], revoked_at).await.into_iter().flat_map(|read| read.rows);
+    rows.for_each(|read| last = last.max(read.row().map_or(last, |row| row.position.height)));
+    if last > revoked_at {
+        return Some(Err(anyhow!(
+            "VIOLATION: {name} was revoked at height {revoked_at}, and wrote at {last}"
+        )));
+    }
+    is_denied.then_some(Ok(()))
 }

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use client::Client;
 use load::history::Record;
 use proofs::provenance::ReceiptFile;
-use proofs::row::Row;
+use proofs::row::{Past, Row};
 use proofs::{Height, Key};
 
 use super::watches::{Change, Followed};
@@ -33,7 +33,8 @@ pub async fn check_history(client: &Client, watch: &Followed, first: Height) -> 
     let told = history.heights().iter().copied().filter(|height| (first.next()..=through).contains(height));
     let (told, seen): (Vec<_>, Vec<_>) =
         (told.collect(), changes.iter().map(|change| Height(change.height.into())).collect());
-    let agrees = if history.is_whole() { told == seen } else { seen.ends_with(&told) };
+    let may_be_cut = !history.is_whole() && history.heights().len() >= Past::HEIGHTS_MAX;
+    let agrees = if may_be_cut { seen.ends_with(&told) } else { told == seen };
     ensure!(agrees, "the history of {key} has heights {told:?}, where a watch gave {seen:?}");
 
     let sample: Vec<_> = changes.iter().zip(seen).step_by(changes.len().div_ceil(WRITES_FETCHED)).collect();
