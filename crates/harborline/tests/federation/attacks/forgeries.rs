@@ -86,6 +86,32 @@ fn a_forged_or_replayed_transaction_changes_nothing() {
     siege.gate_is("shut");
 }
 
+/// A member need not go through an honest gatherer, and not every seat checks every signature.
+#[test]
+fn a_member_gets_its_own_batches_into_blocks_but_no_forgery_in_them() {
+    let siege = Siege::start("");
+    siege.endure(|_| {
+        let (rogue, owner, rival) = (siege.rogue(), siege.writer(0), siege.writer(ROGUE));
+        let shut = siege.write(&owner, GATE, Some("shut"));
+        assert_eq!(siege.verdict(0, &shut), COMMITTED);
+        // This comes first, since seats stop listening to whoever has sent them a forgery.
+        eventually("a sound batch has been saved", || {
+            let tip = siege.height();
+            rogue.gather(tip, [siege.write(&rival, "@b4/a/mark", Some("made"))]);
+            let mark = siege.federation.peers[1].read("@b4/a/mark", &json!({"height": tip.0}));
+            (mark["value"] == "made").then_some(())
+        });
+        let last = siege.height().plus(20);
+        eventually("the first forged batches have expired", || {
+            let tip = siege.height();
+            let forged = siege.forge(&owner, &Siege::offer(tip, GATE, Some("open")), &shut);
+            rogue.gather(tip, [siege.write(&rival, "@b4/a/b", None), forged]);
+            (tip > last).then_some(())
+        });
+    });
+    siege.gate_is("shut");
+}
+
 #[test]
 fn a_voting_key_is_taken_only_from_whoever_holds_its_secret() {
     let siege = Siege::start("");
