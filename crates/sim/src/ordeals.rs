@@ -10,7 +10,7 @@ use proofs::bundle::Bundle;
 use proofs::codec::List;
 use proofs::committee::SEATS;
 use proofs::registry::{Action, Card, Decree, Order, Refusal, Registry, Resolution, Topic, Voter};
-use proofs::{BrokerId, Hash, Height, PeerId, SecretKey, Shard};
+use proofs::{BrokerId, Epoch, Hash, Height, PeerId, SecretKey, Shard};
 use store::Store;
 
 use crate::host::Disks;
@@ -30,6 +30,8 @@ pub enum Ordeal {
     LostSnapshot,
     /// Every keeper loses a row just before the first snapshot is due, and there must soon be one all the same.
     SpoiledSnapshot,
+    /// No peer has room for the archive until long after its first blocks could otherwise have been dropped.
+    FullArchive,
     /// A fifth of the peers are destroyed, three times over, and the archive must be repaired each time.
     Attrition,
     /// Half of the brokers try to change a stake, all of them do, and a peer is given new keys.
@@ -43,6 +45,7 @@ impl Ordeal {
             Self::Sleep | Self::Amnesia => sleep(sim, self == Self::Amnesia).await,
             Self::LostSnapshot => lose_snapshot(sim, client).await,
             Self::SpoiledSnapshot => spoil_snapshot(sim, client).await,
+            Self::FullArchive => fill_archive(sim, client).await,
             Self::Attrition => {
                 for _ in 0..3 {
                     destroy_a_fifth(sim, client).await;
@@ -115,6 +118,28 @@ async fn lose_snapshot(sim: &Sim, client: &Client) {
         }
     });
     await_snapshot(sim, client, lost).await;
+}
+
+async fn fill_archive(sim: &Sim, client: &Client) {
+    let allow = |bytes| {
+        sim.with(|World { hosts, outside, .. }| {
+            for host in hosts {
+                host.kill(outside, false);
+                host.options.archive_bytes_max = bytes;
+                host.release(outside, 0);
+            }
+        })
+    };
+    let archived = |registry: &Registry| Some(registry.archive().archived);
+    allow(Some(0));
+    // An idle log makes a block a second.
+    for height in (400..=3200).step_by(400) {
+        sim.wait_until("the log to go on", |world| world.outside.oracle.saved > Height(height)).await;
+    }
+    let stuck_at = await_registry((sim, client), ("an answer", 200), Topic::Vault(Shard(0)), archived).await;
+    assert_eq!(stuck_at, Epoch(0), "peers took more of the archive than they had room for");
+    assert_eq!(sim.oracle().pruned(), Height(0), "blocks were dropped before they were archived");
+    allow(None);
 }
 
 async fn destroy_a_fifth(sim: &Sim, client: &Client) {

@@ -136,6 +136,14 @@ fn the_first_blocks_can_be_read_after_every_shelf_has_dropped_them() {
 }
 
 #[test]
+fn no_block_is_dropped_while_the_archive_has_no_room_for_it() {
+    let mut plan =
+        Plan { ordeal: Some(Ordeal::FullArchive), work: vec![Work::Book], rest_ms: 20_000, ..calm(1) };
+    (plan.settings.shards, plan.settings.epoch_blocks) = (proofs::Shards::new(2).unwrap(), 100);
+    assert!(pass(plan).count("epochs archived") >= 32);
+}
+
+#[test]
 fn two_votes_are_kept_as_evidence_that_verifies() {
     assert!(pass(with_liar(1, &[Lie::TwoBlocks, Lie::TwoVotes])).count("evidence kept") > 0);
 }

@@ -83,6 +83,11 @@ impl Disks {
 }
 
 impl Oracle {
+    /// Some peer was told that it may drop the blocks below this.
+    pub fn pruned(&self) -> Height {
+        self.disks.pruned()
+    }
+
     /// Notes a group of writes. Returns how many of all those unsynced come before its last request to sync.
     pub fn writing(&mut self, place: Place, writes: &[Disk]) -> usize {
         let (Stored { unsynced, pruned, .. }, mut promised) = (self.disks.0.entry(place).or_default(), 0);
