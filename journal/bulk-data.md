@@ -69,8 +69,9 @@ These are at 40 bookings a second, which is one shard's share of the peak. Each 
 | and 8 cores, in its first minute | 60 to 64 | 31 to 35 | 240 |
 | the same, after five minutes | 69 | 39 | 245 |
 | link-time optimization; redb with a cache of 3 MB; 32 cores; its first 40 s | 55 to 58 | 33 to 36 | 249 to 260 |
+| link-time optimization; sheets; 8 cores; its first two minutes | 51 to 56 | 30 to 35 | 240 |
 
-**The disk meets the aim. The memory does only in a build with link-time optimization, and narrowly**, since that maps 7 MB less
+**The disk meets the aim. The memory does only with link-time optimization (`--profile dist`), and narrowly**: that maps 8 MB less
 of the program. Each booking in a new folder adds a branch of 128 bytes. Pages of 32 rows would halve the tree, but every read
 and fold would hash twice as many, so we left that. At 2,000 bookings a second on the one shard, the kiosk took 150 MB.
 

@@ -96,4 +96,5 @@ script kept no reason for that, and now prints them. The stall of 85 s did not c
 A second run, at e086653, passed too: 49,884 operations of which none failed, and `audit` to block 1,394. The log never stood
 still, but the last of its twelve loads took 50 s longer than the others, outside its timed part. We think that its new client
 was slow to find the pool, when 22 founders were left. By reading, we found one way for that: a contact that answered with an old
-header was asked again every second, and no other was. Each try now begins with another. That has no test, and may not be the cause.
+header was asked again every second, and no other was. Each try now begins with another. That has no test, and may not be the cause:
+before the change, 2,947 new clients among 30 churning peers each took under 2 s.
