@@ -1,6 +1,8 @@
 //! The row file against the disk that simulations use, and under damage.
 
+use std::io::Write;
 use std::os::unix::fs::FileExt;
+use std::process::Command;
 use std::sync::Arc;
 
 use harborline_store::rows::RowFile;
@@ -169,6 +171,30 @@ fn a_power_cut_during_a_write_leaves_all_that_came_before_it() {
             assert!(held(&RowFile::open(&cut).unwrap()) == *expected);
         }
     }
+}
+
+/// The test above takes the order of writes and syncs on trust, so this one watches it make them.
+#[test]
+fn a_root_is_named_only_between_two_syncs() {
+    let trace = tempfile::NamedTempFile::new().unwrap();
+    let strace = || {
+        let mut command = Command::new("strace");
+        command.args(["-f", "-s0", "-e", "trace=pwrite64,fdatasync,fsync", "-o"]).arg(trace.path());
+        command
+    };
+    if !strace().arg("true").status().is_ok_and(|ended| ended.success()) {
+        return writeln!(std::io::stderr(), "skipped: the order of syncs, which needs strace").unwrap();
+    }
+    let watched = strace().arg(std::env::current_exe().unwrap()).arg("a_power_cut_during_a_write").output();
+    assert!(watched.unwrap().status.success());
+    let call = |line: &str| match line {
+        _ if line.contains("sync(") => Some("sync"),
+        _ if line.contains(", 0)") || line.contains(", 4096)") => Some("root"),
+        _ => line.contains("pwrite64(").then_some("rows"),
+    };
+    let mut calls: Vec<_> = std::fs::read_to_string(trace.path()).unwrap().lines().filter_map(call).collect();
+    calls.dedup();
+    assert_eq!(calls, ["rows", "sync", "root", "sync"].repeat(13));
 }
 
 #[test]
