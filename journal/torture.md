@@ -108,3 +108,41 @@ Five more were changed later. Of these, only `check_signer` and the example had 
 
 Our first plan for the new `lagging` test stopped the log. It gave its liar exactly 33% of the stake, which is 67 seats when the
 line is shuffled, and so was outside the promise. It has 32.5% now.
+
+## The tests, looked at again
+
+This section is by a third person, who wrote none of the system. We read every change to a test, an oracle or a limit from 3ece153 on.
+**None loosened a limit, or changed a seed or a workload to hide a fault of the system's.**
+
+| change | judgement |
+| --- | --- |
+| After churn, the simulation leaves an honest keeper among a shard's present keepers (5b7bb5f, after seed 168 failed) | The test was wrong: it asked for an answer from a shard that had only liars. It reforms no one where one is honest, so it is as strict |
+| Some of the simulation's watches and lookups became checks of displacement and history (9d90db6) | Stricter. But it changed what seeds do, so a seed that is pinned for an old bug may no longer meet it. The aimed plans do not have that weakness |
+| The oracle lets anyone carry a resolution, and follows new stakes and keys | Right, since the approvals give the right. But it does not check their signatures, and no test forged one, so we added `a_resolution_takes_no_approval_that_was_not_given_for_it` |
+| The simulation remembers more results (1a1aafa, 9d0255b) | Each is kept under all of its inputs, and a test replays a seed with the memo and without |
+| The hostile keeper's reader may say that it knows runs | As strict. A proof for one that knows none must still stand alone |
+| The console's joining test (242d435) | Stricter than either earlier form, since it sees both steps and a rising bar |
+| Sieges share a large machine (9da666f), and `bench` takes more clients for a burst | Each only adds load |
+
+Then we asked whether the newer checks can fail, by planting bugs. Those in the first six rows were planted together, and each test failed at the line meant for its own.
+
+| planted bug | caught by |
+| --- | --- |
+| A voting key needs no proof of possession | `a_voting_key_is_taken_only_from_whoever_holds_its_secret` |
+| An invitation is not remembered | `an_invitation_admits_one_peer_and_only_on_its_own_terms` |
+| An id is not looked for in the window | `a_forged_or_replayed_transaction_changes_nothing` |
+| A vote does not name its federation | `a_certificate_of_another_round_epoch_or_federation_certifies_nothing` |
+| No seat checks a batch's signatures | **A new attack.** The others hand their forgeries to an honest gatherer, so we added `a_member_gets_its_own_batches_into_blocks_but_no_forgery_in_them` |
+| Blocks are dropped whether or not they are archived | **A new test.** The oracle compares the two only at the end, after it has waited for the archive, and the one run that is long enough passed. We added `no_block_is_dropped_while_the_archive_has_no_room_for_it` |
+| The file of rows is never synced | **A new test.** The power cut's test makes its torn files by hand, and passed. We added `a_root_is_named_only_between_two_syncs`, and saw it fail with only the first of the two gone |
+| An epoch is safe at one place | `an_epoch_is_safe_at_134_places_and_no_sooner`, and none of the five simulations that we tried. The oracle asks for 50 honest pieces, once, at the end, and never looks at a snapshot |
+
+The first forms of two of our own tests failed by our mistakes, and were not committed. One expected a sound batch to be taken from a
+member that had just sent a forged one, which seats rightly shun. The other gave an idle log, at a block a second, 900 s for 1,600 blocks.
+
+Two of `torture`'s newer checks could pass on nothing, and were tightened. A history that called itself cut short could be empty. And a revoked
+key counted as denied after any error, even "undecided": now the error must be a denial, and the row is read.
+
+The attacks cover forged and replayed transactions, rogue keys, foreign certificates, reused invitations, floods, slow callers and sizes.
+The floods prove less than their names say. They fail only if a newcomer is turned back or a booking is given up on, after a minute, so
+one that made every booking take ten seconds would pass. We planted nothing for those or for the sizes.

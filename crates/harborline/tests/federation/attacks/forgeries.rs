@@ -8,7 +8,7 @@ use proofs::bls::{BlsSignature, VotingSecret};
 use proofs::certificate::{Aggregate, Motion, Statement};
 use proofs::codec::{self, List};
 use proofs::outcome::{Denial, Verdict};
-use proofs::registry::{Action, Card, Order, Refusal, Terms, Voter};
+use proofs::registry::{Action, Approval, Card, Decree, Order, Refusal, Resolution, Terms, Voter};
 use proofs::transaction::{BadTransaction, Offer, TRANSACTION_BYTES_MAX, Transaction, WINDOW_BLOCKS};
 use proofs::{BrokerId, Epoch, FederationId, Hash, Height, PeerId, Round, SecretKey};
 use protocol::message::{Message, SeatMessage, TurnedBack};
@@ -205,6 +205,40 @@ fn an_invitation_admits_one_peer_and_only_on_its_own_terms() {
         let Some(Action::Join(_, card)) = winner.action().map(AsRef::as_ref) else { unreachable!() };
         siege.federation.run(&format!("revoke {} --broker b0", &*card.name)).says(0, "");
         assert_eq!(answer(&code, Action::clone(winner.action().unwrap())), refused(Refusal::Spent));
+    });
+}
+
+#[test]
+fn a_resolution_takes_no_approval_that_was_not_given_for_it() {
+    let siege = Siege::start("");
+    siege.endure(|_| {
+        let (own, rogue) = (siege.genesis.id(), siege.root(ROGUE));
+        let raise = |sequence, stake| Resolution {
+            sequence,
+            decrees: List::first_of([Decree::Stake(BrokerId(ROGUE as u32), stake)]),
+        };
+        let wanted = raise(0, 1_000_000);
+        let answer = |approve: &dyn Fn(BrokerId, &SecretKey) -> Approval| {
+            let approvals = (0..=ROGUE).map(|broker| approve(BrokerId(broker as u32), &siege.root(broker)));
+            siege.verdict(0, &siege.act(&rogue, Action::Resolve(wanted.clone(), List::first_of(approvals))))
+        };
+        let in_their_names = answer(&|broker, root| {
+            let mut approval = wanted.approve(own, broker, &rogue);
+            approval.root = root.peer_key();
+            approval
+        });
+        let forged = [
+            in_their_names,
+            answer(&|broker, root| raise(0, 1).approve(own, broker, root)),
+            answer(&|broker, root| raise(1, 1_000_000).approve(own, broker, root)),
+            answer(&|broker, root| wanted.approve(FederationId(Hash::ZERO), broker, root)),
+        ];
+        assert_eq!(forged, [invalid(BadTransaction::BadAction); 4]);
+        assert_eq!(
+            answer(&|broker, _| wanted.approve(own, broker, &rogue)),
+            refused(Refusal::TooFewApprovals)
+        );
+        assert_eq!(answer(&|broker, root| wanted.approve(own, broker, root)), COMMITTED);
     });
 }
 
