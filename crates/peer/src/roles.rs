@@ -66,12 +66,6 @@ fn now(started: Instant) -> Now {
     Now { tick: Tick(started.elapsed()), wall: Time(wall.as_millis() as u64) }
 }
 
-/// Lets this thread wait for those that a round or a reader is waiting for. Only on Linux has each its own priority.
-fn give_way(niceness: i32) {
-    #[cfg(target_os = "linux")]
-    let _ = rustix::process::nice(niceness);
-}
-
 impl Roles {
     pub fn open(
         config: &Config,
@@ -144,10 +138,7 @@ impl Roles {
             // Each thread that has had a stripe keeps the memory, so only one ever does.
             self.spawn(scope, "archivist", || self.work_for_archivist());
             for _ in 0..workers {
-                self.spawn(scope, "node worker", || {
-                    give_way(4);
-                    self.work_for_node(Rank::Bulk);
-                });
+                self.spawn(scope, "node worker", || self.work_for_node(Rank::Bulk));
             }
             for (lane, keeper) in keepers.into_iter().enumerate() {
                 self.spawn(scope, "keeper", move || self.keep(lane, keeper));
@@ -323,7 +314,9 @@ impl Roles {
     }
 
     fn work_for_archivist(&self) {
-        give_way(8);
+        // Nothing waits for the archive. Only on Linux has each thread its own priority.
+        #[cfg(target_os = "linux")]
+        let _ = rustix::process::nice(8);
         while let Taken::Item(job) = self.archive_jobs.take(Rank::Bulk, None) {
             let done = self.post.metrics.archive_job_time.time(|| job.run());
             self.post.node.put(Rank::Own, node::Input::Done(done));
@@ -331,7 +324,6 @@ impl Roles {
     }
 
     fn work_for_keepers(&self) {
-        give_way(8);
         while let Taken::Item((lane, job)) = self.keeper_jobs.take(Rank::Bulk, None) {
             let done = self.post.metrics.keeper_job_time.time(|| job.run());
             self.post.keepers[lane].put(Rank::Own, keeper::Input::Done(done));
