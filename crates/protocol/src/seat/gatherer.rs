@@ -162,7 +162,7 @@ impl Gatherer {
                 folds: List::first_of([fold]),
                 hearsay: List::default(),
             });
-            cx.out.work(Urgency::Later, move || Done::Fold {
+            cx.out.work(Urgency::Soon, move || Done::Fold {
                 shard: key.0,
                 from,
                 batch: batch.check(federation),

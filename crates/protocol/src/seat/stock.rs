@@ -98,7 +98,7 @@ impl Stock {
             self.charge(from, bytes);
             if batch.transactions.is_empty() {
                 let federation = cx.federation().id;
-                cx.out.work(Urgency::Later, move || {
+                cx.out.work(Urgency::Soon, move || {
                     Done::Batches(vec![((from, bytes), batch.check(federation))])
                 });
             } else {
