@@ -48,7 +48,13 @@ impl Pace {
     /// How long after a proposal is due a seat votes to skip.
     pub fn patience(&self) -> Duration {
         let doublings = (self.skips.saturating_sub(SKIPS_BY_CHANCE).div_ceil(2)).min(5);
-        (self.patience * (1 << doublings)).min(PATIENCE_MAX)
+        // A leader that gives up on slow batches makes a thin block, which costs the seats as many pairings as a full one.
+        (self.patience.max(PATIENCE_MIN + 2 * self.lag()) * (1 << doublings)).min(PATIENCE_MAX)
+    }
+
+    /// How far busy rounds have lately run over their gap. Liars can be late on purpose, so only so much counts.
+    pub fn lag(&self) -> Duration {
+        (self.round - BLOCK_GAP).min(PATIENCE_MIN)
     }
 
     /// How long before what was said in a round is said again. No wait will bring a lost message, so a seat that
@@ -107,6 +113,16 @@ mod tests {
             Header { height: Height(height), time: Time(0) + made + ahead, ..*Log::busy(1).certified(1) };
         let now = Now { tick: Tick(made + ms(15)), wall: Time(0) + made + ms(15) };
         pace.due(now, now.tick, &parent).since(now.tick)
+    }
+
+    #[test]
+    fn slow_rounds_make_a_member_patient_within_a_bound_and_only_while_they_last() {
+        let mut pace = Pace::default();
+        let mut after_rounds_of = |took| {
+            (0..100).for_each(|_| pace.notarized(Some(ms(took))));
+            pace.patience().as_millis()
+        };
+        assert_eq!([200, 5000, 400, 150].map(&mut after_rounds_of), [330, 990, 730, 330]);
     }
 
     #[test]

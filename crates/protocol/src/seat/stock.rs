@@ -124,10 +124,11 @@ impl Stock {
         waiting.push((sender, batch));
     }
 
-    /// Starts checking the batches that wait, once it is time.
-    pub fn advance(&mut self, cx: &mut Context) {
+    /// Starts checking the batches that wait, once it is time. When rounds `lag`, checking more at once saves more
+    /// than the wait costs.
+    pub fn advance(&mut self, cx: &mut Context, lag: Duration) {
         let (_, since, count) = self.waiting;
-        let wait = CHECK_WAIT_A_MEMBER * cx.chain.latest_pool().members().len().min(SEATS) as u32;
+        let wait = CHECK_WAIT_A_MEMBER * cx.chain.latest_pool().members().len().min(SEATS) as u32 + lag / 4;
         if count >= CHECK_COUNT || count > 0 && cx.is_time(since + wait) {
             let (senders, batches): (Vec<_>, Vec<_>) =
                 std::mem::take(&mut self.waiting).0.into_iter().unzip();
