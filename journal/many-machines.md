@@ -49,7 +49,8 @@ the seats had decided, but the slowest still took a second or more.
 ## 5. Priorities (28ba8ce): no gain that we could see
 
 Checking the next round's batches now ranks below deciding this one, and runs on threads that give way. Clients resend after the mean wait and three
-spreads, and not half as much again. Neither moved the result. They are kept because they are right for a laptop that has other work.
+spreads, and not half as much again. Neither moved the result. Worse, threads that gave way fell behind in [an overload](races.md), and so did folds that
+ranked below batches. b86d2f4 and 0ca16cc undid those parts.
 
 ## 6. The leader heard from each seat sixteen times (91122de)
 
@@ -61,3 +62,15 @@ checked. That had been [kept on an argument](speed.md) and without evidence, in 
 With every member logging, a round of about 550 ms was 200 for the leader to see a quorum hold its batches, 30 to 400 for its proposal to arrive, 80 to decide and 100 to
 notarize. The network alone would take 35 ms for each step. The rest is waiting for a core, or behind bulk in the machine's one tunnel: batches and
 folds were 5 to 8 MB a block from each machine, about twice what the bookings need, because a batch that misses its round goes to the next crew as well.
+
+## Changes that no machines could be had to try
+
+After those runs the cluster was given back, and no other could be started. These four follow from the logs above, and **none has been measured at that scale**.
+
+- Keepers wait half a fold period before stepping in for a slow one, and seats in a large committee wait longer before asking the leader for a batch (2a5c403).
+- A fold goes to its seats a few at a time, and is aimed at a later round (3d84c95). It was to be raced against sending it at once.
+- The next leader gets a block's changes from three seats (b7c8360). About one leader in five had waited 100 ms or more for its crewmate.
+- Patience grows with the time that rounds have lately taken (9d5eacb), which doubled the rate of 1,000 peers on one machine.
+
+The design that we would race next is a crew of one, which is a setting. It has no second crew to send a late batch to, and no changes to pass on. Its price
+is that a committee then stays for a whole epoch, so an attacker has minutes to flood it and not a moment.

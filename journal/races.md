@@ -73,6 +73,21 @@ of the cores to 17%, and the rate fell with the share left for the rest. At a st
 So the rate that holds for 15 s is not one that holds for a minute: 16,000/s did not, in our one run of it, though that was the noisy turn above. Against 16,000/s the
 worst 10 s had 92%. Against 20,000/s they had 69%, which misses. We did not find the highest rate that holds for a minute.
 
+**Later, on the Xeon.** A ladder of 60 s runs on 12 cores held 15,000/s at a p99 of 0.43 s, and not 16,500/s (2297486). Each row offers 45,000/s, and is one run.
+
+| | goodput, and its worst 10 s | largest peer in each 10 s, MB | p99 under 1 s from this second after |
+| --- | --- | --- | --- |
+| 2297486 | 20,314/s, 16,733 | 396 678 883 1,003 1,166 1,176 | 7th |
+| the same | 19,994/s, 14,914 | 381 672 858 1,021 1,188 1,283 | 5th |
+| only the archivist gives way (b86d2f4) | 21,548/s, 18,783 | 360 585 732 886 897 977 | 4th |
+| the same, for two minutes | 23,246/s, 17,267 | 369 549 758 919 971 1,029, and then 1,050 to 1,188 | 10th |
+| with an aim of 0.6 s for writes (never committed) | 20,252/s, 18,810 | 291 483 673 835 894 1,018 | 5th |
+| **folds checked as soon as batches (0ca16cc)** | 21,569/s, 19,158 | 353 532 727 873 901 921 | 4th |
+| both (never committed) | 18,920/s, 15,708 | 304 507 676 805 859 1,031 | 7th |
+
+Goodput is now well above the aim. **Memory is not flat**: it grows for 40 s or more before it levels off. By our reading, a keeper holds the last 64 blocks and those that
+are not yet folded or stored, and here every peer keeps every shard. We expected a shorter aim to halve blocks, and memory with them. It did nothing, so that reading is at best incomplete.
+
 **Reads squeezed out writes.** A client has one window for reads and one for writes, and both aimed at 1.25 s. But a write begins with a read, so a queue at the keepers that was
 fine for reads was too long for writes, and only the writes' window shrank. With two clients and a third of the cores taken by others, bookings fell from 16,200/s
 to 2,000/s while plain reads stayed at 9,000/s, nearly all that were offered. Reads now aim at 200 ms. In the model in `admission.rs`, writes got 30% of the keepers' answers before
