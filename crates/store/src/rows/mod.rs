@@ -116,6 +116,13 @@ impl RowFile {
     }
 }
 
+/// Closing it is not enough: a child process that is just being started shares the lock for a moment.
+impl Drop for RowFile {
+    fn drop(&mut self) {
+        _ = self.file.unlock();
+    }
+}
+
 impl Disk for RowFile {
     fn shards(&self) -> Result<Vec<Shard>, Damaged> {
         Ok(self.shards.read().keys().copied().collect())
