@@ -140,6 +140,9 @@ Then we asked whether the newer checks can fail, by planting bugs. Those in the 
 The first forms of two of our own tests failed by our mistakes, and were not committed. One expected a sound batch to be taken from a
 member that had just sent a forged one, which seats rightly shun. The other gave an idle log, at a block a second, 900 s for 1,600 blocks.
 
+Our test of syncs then made a neighbour fail on 2f56efd. While it starts `strace`, the child shares the lock on every open file of rows, so one
+that had just been closed could not be opened. The store was changed to unlock it (c3a466c), no test was touched, and `torture` was run again.
+
 Two of `torture`'s newer checks could pass on nothing, and were tightened. A history that called itself cut short could be empty. And a revoked
 key counted as denied after any error, even "undecided": now the error must be a denial, and the row is read.
 
