@@ -199,7 +199,8 @@ impl Chore {
         let turns_wasted = |wasted: &Duration| wasted.as_millis() / TURN.as_millis();
         let is_stuck = self.sought.as_mut().is_some_and(|(bundle, noted)| {
             let wasted = held.wasted.entry(*bundle).or_default();
-            *wasted += cx.now.tick.since(std::mem::replace(noted, cx.now.tick));
+            // A laptop that slept has not been seeking it all that time.
+            *wasted += cx.now.tick.since(std::mem::replace(noted, cx.now.tick)).min(TURN);
             *wasted >= TURN
         });
         if self.filling.is_none() || is_stuck {
