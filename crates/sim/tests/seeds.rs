@@ -280,6 +280,18 @@ fn a_leap_is_not_forgotten() {
     pass(Plan::new(4336));
 }
 
+/// A flipped bit lengthened the shelf's last item, which read well until the next was added.
+#[test]
+fn a_piece_that_seems_whole_after_a_flipped_bit_stays_whole() {
+    pass(Plan::new(8588));
+}
+
+/// A minute's pause counted as a minute wasted on one epoch, so a withheld snapshot had the next minute to itself.
+#[test]
+fn a_pause_is_not_held_against_the_bundle_that_was_being_sought() {
+    pass(Plan::new(1206));
+}
+
 /// `count` equal peers, of which the last lies.
 fn equals(seed: u64, count: usize, lies: &[Lie]) -> Plan {
     let peers = (0..count).map(|broker| Character { broker, ..Character::default() }).collect();

@@ -87,6 +87,8 @@ impl Reader {
         lines.find_map(|line| {
             let place = codec::decode::<Place>(line).ok().filter(|place| place.len <= ITEM_BYTES_MAX)?;
             let sealed = self.files.read(&file, place.offset, place.len.into()).ok()?;
+            // A length that has grown would still give the file's last item, but only until another follows it.
+            let sealed = Some(sealed).filter(|sealed| sealed.len() == place.len as usize)?;
             codec::decode(unseal(&digest, &sealed)?).ok()
         })
     }
@@ -210,5 +212,22 @@ impl Writer {
             self.has_new_files = true;
         }
         if std::mem::take(&mut self.has_new_files) { files.sync_names() } else { Ok(()) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Simulated;
+
+    #[test]
+    fn a_length_that_has_grown_spoils_the_last_item_at_once() {
+        let (disk, log) = (Simulated::default(), fixtures::Log::busy(1));
+        let mut writer = Writer::open(Arc::new(disk.clone()), log.genesis.id(), &[]).unwrap();
+        let header = Shelved::Header(Box::new(log.sealed(1)));
+        writer.put(Title::of(&header), codec::encode(&header)).unwrap();
+        assert!(writer.reader.header(Height(1)).is_some());
+        disk.write("blocks-0.index", 6, &[1]).unwrap();
+        assert!(writer.reader.header(Height(1)).is_none());
     }
 }
