@@ -26,7 +26,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [races](races.md), [held](held.md) | Offers, fairness and overload; namespaces whose rows have holders |
 | [registry](registry.md), [presence](presence.md), [keepers](keepers.md), [landmarks](landmarks.md) | Peers that come and go |
 | [archive](archive.md), [bulk-data](bulk-data.md) | History, imports and snapshots |
-| [speed](speed.md), [speed-of-rows](speed-of-rows.md), [speed-of-clients](speed-of-clients.md), [many-machines](many-machines.md) | Each bottleneck, in the order found |
+| [speed](speed.md), [speed-of-rows](speed-of-rows.md), [speed-of-clients](speed-of-clients.md), [many-machines](many-machines.md), [thin-blocks](thin-blocks.md) | Each bottleneck, in the order found |
 | [stalls](stalls.md), [patience](patience.md) | What held a block or two up, and how long to wait for a leader or a gatherer |
 | [founding](founding.md), [nat](nat.md) | Rivals' first day, and laptops that cannot be dialled |
 
