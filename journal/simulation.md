@@ -106,6 +106,17 @@ every 32 blocks it went round keepers that drip. Once refused, it now leaves the
 turns, but shortened only one of the six seeds that we tried, from 35 s to 21. With `--churn`, one seed waited 40 s for the
 archive, which we did not change.
 
+## Ten thousand again
+
+On 2f56efd, two of the 10,000 failed.
+
+| seed | what happened | the fix |
+| --- | --- | --- |
+| 1206 | A peer's minute of pause was counted as a minute wasted on the epoch that it was mending. So a liar's withheld snapshot had the next minute to itself. | A gap counts for one turn at most (e54f65f). |
+| 8588 | **A synced piece was lost.** A flipped bit made the length of the shelf's last item too great. A read stops at the end of the file, so the item passed its checksum, and was not put back from the journal. Once another item followed it, it never read again. | An item must be exactly as long as its line says (1cab14f). |
+
+The store's own test flips 2,000 bits, and had missed the second because it writes again only what it finds lost. The block was not lost: other seats had their pieces.
+
 ## With churn
 
 187 of the first 193 seeds were also run with `--churn`, on one commit or another from b1d55de to 107f4e4. Two failed.
