@@ -71,6 +71,7 @@ impl Config {
 #[derive(Clone)]
 pub struct Links {
     shared: Arc<Shared>,
+    port_free: CancellationToken,
     _open: Arc<DropGuard>,
 }
 
@@ -115,16 +116,23 @@ impl Links {
         shared.spawn(shared.clone().deliver_news(unread_news));
         shared.spawn(shared.clone().deliver_own_mail(local));
         shared.spawn(shared.clone().keep_to_budget());
+        let port_free = CancellationToken::new();
+        let port_held = port_free.clone().drop_guard();
         if let Some(listener) = config.listener {
             if let Some(relay) = &shared.relay {
                 shared.runtime.spawn(relay.run(listener.address(), closed.clone()));
             }
-            shared.spawn(shared.clone().accept(listener.into_async()));
+            let accept = shared.clone().accept(listener.into_async());
+            let accept = closed.child_token().run_until_cancelled_owned(Box::pin(accept));
+            shared.runtime.spawn(async move {
+                accept.await;
+                drop(port_held);
+            });
         }
         for relay in &shared.nat.homes {
             shared.spawn(shared.clone().wait_at(relay.clone()));
         }
-        Self { shared, _open: Arc::new(closed.drop_guard()) }
+        Self { shared, port_free, _open: Arc::new(closed.drop_guard()) }
     }
 
     pub fn key(&self) -> PeerKey {
@@ -166,6 +174,11 @@ impl Links {
     /// Drops the port, every connection and whatever is queued. A handler that holds a clone needs this.
     pub fn close(&self) {
         self.shared.closed.cancel();
+    }
+
+    /// Returns once the port can be listened on again, which is a little after [`Self::close`].
+    pub async fn port_free(&self) {
+        self.port_free.cancelled().await;
     }
 }
 

@@ -295,6 +295,17 @@ fn a_port_in_use_is_a_clear_error() {
 }
 
 #[tokio::test]
+async fn closed_links_say_when_their_port_is_free() {
+    let config = listening(1);
+    let address = config.listener.as_ref().unwrap().address().to_string();
+    let links = Links::start(config, |_| async {});
+    links.close();
+    assert!(Listener::bind(&address).is_err(), "on one thread, the task that has the port has not run yet");
+    links.port_free().await;
+    Listener::bind(&address).unwrap();
+}
+
+#[tokio::test]
 async fn a_limit_is_shared_by_all_connections() {
     let mut peers = [1, 2].map(|seed| End::start(listening(seed)));
     let limited = Config { sent_bytes_per_s: 1_000_000.try_into().ok(), ..config(3) };

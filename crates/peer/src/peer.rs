@@ -166,12 +166,13 @@ impl Peer {
         _ = tokio::time::timeout(LEAVING_TIME_MAX, said).await;
     }
 
-    /// Returns once its threads have ended and its folder is free.
+    /// Returns once its threads have ended and its folder and its port are free.
     pub async fn stop(&self) {
         self.shared.state.lock().must_stop = true;
         self.shared.told_to_stop.notify_all();
         self.shared.roles().stop();
         self.stopped().await;
+        self.shared.roles().post.links.port_free().await;
     }
 }
 
