@@ -117,6 +117,8 @@ On 2f56efd, two of the 10,000 failed.
 
 The store's own test flips 2,000 bits, and had missed the second because it writes again only what it finds lost. The block was not lost: other seats had their pieces.
 
+With both fixes, on 1cab14f, all 10,000 passed, in 829 s on 32 cores.
+
 ## With churn
 
 187 of the first 193 seeds were also run with `--churn`, on one commit or another from b1d55de to 107f4e4. Two failed.
