@@ -172,7 +172,10 @@ impl Peer {
         self.shared.told_to_stop.notify_all();
         self.shared.roles().stop();
         self.stopped().await;
-        self.shared.roles().post.links.port_free().await;
+        // If its disk was mended meanwhile, these are new roles, which nothing has stopped.
+        let roles = self.shared.roles();
+        roles.stop();
+        roles.post.links.port_free().await;
     }
 }
 
