@@ -149,3 +149,11 @@ key counted as denied after any error, even "undecided": now the error must be a
 The attacks cover forged and replayed transactions, rogue keys, foreign certificates, reused invitations, floods, slow callers and sizes.
 The floods prove less than their names say. They fail only if a newcomer is turned back or a booking is given up on, after a minute, so
 one that made every booking take ten seconds would pass. We planted nothing for those or for the sizes.
+
+## Stopping, and a failure that is not explained
+
+A restart in one process found its port in use, because the task that accepts calls ends a little after the links close. `stop` now waits for the port (9e52032).
+That first fix could wait for ever, on the links of roles that a mended disk had just brought back. A reviewer showed it by delaying `listen`, and `stop` now closes those too.
+
+The test of peers that leave or vanish then failed in two runs of all the tests, with a write undecided. Our wrong guess was that the two peers drew 67 seats by chance:
+it failed again in the very next run, and ten runs of it alone passed. The cause is not known, and the test is unchanged.
