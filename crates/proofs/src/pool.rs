@@ -2,6 +2,8 @@
 //!
 //! The stake is laid on a line and cut into 200 equal parts, and each seat's crew is drawn from its own part.
 //! So a broker's share of the seats barely varies, which gives better odds than 200 draws from the whole line.
+//! Nor does a large peer's: each voter has as many whole parts' length of its broker's stretch as it is due, and only
+//! the rest goes by lot. Otherwise a few dead peers with a quarter of the stake would now and then hold 67 seats.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -88,8 +90,11 @@ impl Pool {
             let (layer, seat) = (place / SEATS, spread(place));
             let lot = |what| Hash::of(what, &(seed, layer as u8, seat as u8)).number();
             let point = seat as u64 * total + lot("stake") % total;
-            let Stake { broker, voters, is_present, .. } = &line[ends.partition_point(|end| *end <= point)];
-            let peer = voters[(lot("peer") % voters.len() as u64) as usize];
+            let nth = ends.partition_point(|end| *end <= point);
+            let Stake { broker, stake, voters, is_present } = &line[nth];
+            let (stretch, count) = (u64::from(*stake) * SEATS as u64, voters.len() as u64);
+            let (along, own) = (point + stretch - ends[nth], stretch / count / total * total);
+            let peer = voters[if along < own * count { along / own } else { lot("peer") % count } as usize];
             crews[layer * SEATS + seat] = *ids.entry(peer.key).or_insert_with(|| {
                 members.push(Member {
                     name: peer.name.clone(),

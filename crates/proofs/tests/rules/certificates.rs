@@ -8,9 +8,9 @@ use harborline_proofs::{BadProof, Epoch, Hash, Round, SealedHeader, codec};
 
 const SKIP: Statement = Statement { epoch: Epoch(1), round: Round(1), motion: Motion::Skip };
 
-/// Enough peers that no two rounds have the same signers.
+/// More peers than seats, so that no two rounds have the same signers.
 fn log(blocks: u64) -> Log {
-    let mut log = Log::new(found(&[(1, 10); 20], settings()));
+    let mut log = Log::new(found(&[(1, 11); 20], settings()));
     log.idle(blocks);
     log
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use fixtures::{chi_squared, found, settings};
+use fixtures::{chi_squared, found, secret, settings};
 use harborline_proofs::genesis::Settings;
 use harborline_proofs::pool::{MemberId, Pool};
 use harborline_proofs::{BrokerId, Epoch, Genesis, Hash, Round, Shards};
@@ -46,6 +46,19 @@ fn seats_and_leaders_follow_stake() {
     assert!(chi_squared(&laptops, &[1; 5]) < 18.5, "{laptops:?}");
     // The test can tell: a tenth more stake for one broker would not explain these seats.
     assert!(chi_squared(&seats, &[1, 3, 7, 20, 33, 77, 170, 331]) > UNFAIR);
+}
+
+/// A round in which the absent hold 67 seats stops the log for good, so luck must never give them that.
+#[test]
+fn two_of_eight_equal_peers_hold_a_quarter_of_every_round_whatever_brokers_they_are_of() {
+    let genesis = found(&[(1, 2); 4], settings());
+    for pool in pools(&genesis, &[]) {
+        for round in Round(1).through(Round(10)) {
+            let committee = pool.committee(round);
+            let seats = |peer| committee.seats_of(pool.find(&secret(peer).peer_key()).unwrap()).count();
+            assert_eq!(seats("b2.1") + seats("b3.1"), 50);
+        }
+    }
 }
 
 #[test]
