@@ -85,6 +85,8 @@ impl Disk for Volumes {
         let (offset, len): (u64, u32) =
             decode(&self.files.read(&index, line(page), LINE_BYTES).ok()?).ok()?;
         let mut sealed = self.files.read(&file, offset, len.min(PAGE_BYTES_MAX).into()).ok()?;
+        // A length that has grown would pass while its page is the last, and never again.
+        (sealed.len() == len as usize).then_some(())?;
         sealed.truncate(unseal(&encode(&(self.federation, volume, page)), &sealed)?.len());
         Some(sealed)
     }
@@ -113,5 +115,22 @@ impl Disk for Volumes {
         self.names(volume).iter().try_for_each(|name| self.files.remove(name))?;
         self.ends.lock().remove(&volume);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Simulated;
+
+    #[test]
+    fn a_length_that_has_grown_spoils_the_last_page_at_once() {
+        let (disk, federation) = (Simulated::default(), FederationId(proofs::Hash::ZERO));
+        let volumes = Volumes::open(Arc::new(disk.clone()), federation).unwrap();
+        let volume = Volume { vault: Shard(0), bundle: Bundle::Epoch(Epoch(1)), post: Height(9) };
+        volumes.write(volume, Page::Contents, vec![7]).unwrap();
+        assert_eq!(volumes.read(volume, Page::Contents), Some(vec![7]));
+        disk.write(&volumes.names(volume)[1], 9, &[1]).unwrap();
+        assert_eq!(volumes.read(volume, Page::Contents), None);
     }
 }

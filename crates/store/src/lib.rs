@@ -11,6 +11,7 @@ mod shelf;
 mod simulated;
 mod store;
 
+pub use archive::Volumes;
 pub use files::{Directory, Files};
 pub use journal::CannotOpen;
 pub use simulated::Simulated;

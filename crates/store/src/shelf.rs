@@ -158,6 +158,8 @@ impl Writer {
         // A disk keeps unsynced writes in any order, so the tip is where the first gap is.
         let mut tip = Height(recent("blocks-").next().unwrap_or(0) * RANGE).previous();
         let landings = files.read(LANDING, 0, u64::MAX).unwrap_or_default();
+        // The last process may have died between noting one and syncing it.
+        writer.has_landed = !landings.is_empty();
         let landings =
             landings.chunks_exact(size_of::<Height>()).filter_map(|bytes| codec::decode(bytes).ok());
         tip = landings.filter(|landing| reader.header(*landing).is_some()).fold(tip, Ord::max);
@@ -217,8 +219,25 @@ impl Writer {
 
 #[cfg(test)]
 mod tests {
+    use rand::SeedableRng;
+    use rand_chacha::ChaCha8Rng;
+
     use super::*;
     use crate::Simulated;
+
+    #[test]
+    fn a_leap_that_outlived_a_crash_outlives_a_power_cut() {
+        let log = fixtures::Log::busy(3);
+        for seed in 0..20 {
+            let disk = Simulated::default();
+            let open = || Writer::open(Arc::new(disk.clone()), log.genesis.id(), &[]).unwrap();
+            let header = Shelved::Header(Box::new(log.sealed(3)));
+            open().put(Title::of(&header), codec::encode(&header)).unwrap();
+            assert_eq!(open().reader.tip(), Height(3));
+            disk.lose_power(&mut ChaCha8Rng::seed_from_u64(seed));
+            assert_eq!(open().reader.tip(), Height(3));
+        }
+    }
 
     #[test]
     fn a_length_that_has_grown_spoils_the_last_item_at_once() {
