@@ -1,21 +1,23 @@
 //! Who holds each vault's places, and when they are replaced. No peer has a say in it.
 //!
 //! A bundle is safe once 134 places hold it, which leaves 68 honest ones of the 50 that are needed. A holder is
-//! never let go before its heirs have all that it had. Repair waits until 30 places are weak: most absences end
-//! before that, and each stripe is then rebuilt once for all 30.
+//! never let go before its heirs have all that it had, even if it has been revoked. Repair waits until 30 places
+//! are weak: most absences end before that, and each stripe is then rebuilt once for all 30.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::vault::{PANEL, POSTS_MAX};
-use super::{Draft, Duty, Health, Post, Refusal, Renewal, Report, Vault, panel};
+use super::{Draft, Duty, Health, Orders, Post, Refusal, Renewal, Report, Vault, panel};
 use crate::bundle::Bundle;
 use crate::codec::List;
-use crate::committee::{SEATS, Seats};
+use crate::committee::{QUORUM, SEATS, Seats};
 use crate::pieces::PIECES_NEEDED;
 use crate::table::Table;
 use crate::{BrokerId, Epoch, Hash, Header, Leaf, PeerId, Shard};
 
 const WEAK_PLACES_MAX: usize = 30;
+/// What this many places say that they hold can be had, even if 66 of them lie.
+const PLACES_ENOUGH: usize = PIECES_NEEDED + SEATS - QUORUM;
 const LAPSES_MAX: u8 = 3;
 const VAULTS_A_BLOCK_MAX: u64 = 16;
 /// A snapshot is renewed after as many epochs as there are vaults, and no fewer than this.
@@ -35,11 +37,15 @@ impl Post {
     }
 
     fn is_whole(&self, vault: &Vault) -> bool {
-        self.epochs >= vault.safe && (self.has_snapshot || vault.snapshot.is_none())
+        self.epochs.lacking(0..vault.safe).next().is_none() && (self.has_snapshot || vault.snapshot.is_none())
     }
 }
 
 impl Vault {
+    fn is_filled(&self) -> bool {
+        self.safe > 0 || self.snapshot.is_some()
+    }
+
     fn edit_posts(&mut self, edit: impl FnMut(&mut Post)) {
         let mut posts = std::mem::take(&mut self.posts).into_vec();
         posts.iter_mut().for_each(edit);
@@ -52,16 +58,16 @@ impl Draft<'_> {
         let was = self.registry.vault(number).ok_or(Refusal::NoSuch)?;
         let mut vault = was.clone();
         match *report {
-            Report::Held { post: since, epochs, ref snapshots } => vault.edit_posts(|post| {
-                let before = *post;
+            Report::Held { post: since, ref epochs, ref snapshots } => vault.edit_posts(|post| {
                 if (post.peer, post.since) == (id, since) {
-                    post.epochs = post.epochs.max(epochs.min(was.epochs()));
+                    let before = post.clone();
+                    post.epochs = post.epochs.with(epochs, was.epochs());
                     post.has_snapshot |= was.snapshot.is_some_and(|(at, _)| snapshots.contains(&at));
                     post.has_renewal |= was
                         .renewal
                         .is_some_and(|next| next.digest.is_some() && snapshots.contains(&next.since));
                     post.stalled.take_if(|_| {
-                        (post.epochs, post.has_snapshot) != (before.epochs, before.has_snapshot)
+                        (&post.epochs, post.has_snapshot) != (&before.epochs, before.has_snapshot)
                     });
                 }
             }),
@@ -92,6 +98,18 @@ impl Draft<'_> {
         self.file(number, vault, called);
         self.reported.insert(number);
         Ok(())
+    }
+
+    /// `id` is being revoked. Its pieces prove themselves, so there is no harm in asking it for them.
+    pub(super) fn keep_address(&mut self, id: PeerId) -> Option<()> {
+        let entry = self.registry.entry(id)?;
+        let contact = entry.peer.contact()?;
+        for Duty { vault: number, .. } in entry.duties.clone() {
+            let mut vault = self.registry.vault(number)?.clone();
+            vault.revoked = List::first_of(vault.revoked.into_iter().chain([(id, contact.clone())]));
+            self.file(number, vault, BTreeSet::new());
+        }
+        Some(())
     }
 
     /// Files the epoch that `last` closed, if it did, and looks at a few vaults in turn.
@@ -129,7 +147,8 @@ impl Draft<'_> {
 
     /// One vault is audited in each epoch.
     fn begin_audit(&mut self, epoch: Epoch) -> Option<()> {
-        let filled: Vec<_> = self.registry.rows.vaults.iter().filter(|(_, vault)| vault.sound > 0).collect();
+        let filled: Vec<_> =
+            self.registry.rows.vaults.iter().filter(|(_, vault)| vault.is_filled()).collect();
         let (number, vault) = filled[(epoch.0 as usize + filled.len() / 2).checked_rem(filled.len())?];
         let (mut vault, panel) =
             (Vault { audit: Some((self.height, Seats::default())), ..vault.clone() }, panel(self.height));
@@ -162,8 +181,8 @@ impl Draft<'_> {
         if vault.epochs() > 0 || vault.snapshots().next().is_some() {
             self.repair(number, &mut vault, &is_up, last);
         }
-        let is_filled = vault.safe > 0 || vault.snapshot.is_some();
-        let sound = vault.posts.iter().filter(|post| is_filled && is_up(post) && post.is_whole(&vault));
+        let sound =
+            vault.posts.iter().filter(|post| vault.is_filled() && is_up(post) && post.is_whole(&vault));
         vault.sound = places(sound).count() as u8;
         if vault == *was {
             return None;
@@ -189,7 +208,7 @@ impl Draft<'_> {
         let holding = |vault: &Vault, holds: &dyn Fn(&Post) -> bool| {
             places(vault.posts.iter().filter(|post| is_up(post) && holds(post)))
         };
-        while holding(vault, &|post| post.epochs > vault.safe).is_quorum() {
+        while holding(vault, &|post| post.epochs.has(vault.safe)).is_quorum() {
             vault.safe += 1;
         }
         let Some(Renewal { keeper, since, digest }) = vault.renewal else { return };
@@ -235,23 +254,31 @@ impl Draft<'_> {
     fn dismiss_relieved(&self, vault: &mut Vault, is_up: &impl Fn(&Post) -> bool) {
         let is_needed = |old: &&Post| {
             let is_heir = |post: &&Post| {
-                !post.is_relieved && is_up(post) && post.is_whole(vault) && post.epochs >= old.epochs
+                let has_all = post.epochs.has_all(&old.epochs) && (post.has_snapshot || !old.has_snapshot);
+                !post.is_relieved && is_up(post) && has_all
             };
             !old.is_relieved
-                || (old.epochs > 0 || old.has_snapshot)
-                    && self.registry.entry(old.peer).is_some()
+                || (old.epochs != Orders::default() || old.has_snapshot)
                     && places(vault.posts.iter().filter(is_heir)) & old.places != old.places
         };
-        vault.posts = List::first_of(vault.posts.iter().filter(is_needed).copied());
+        vault.posts = List::first_of(vault.posts.iter().filter(is_needed).cloned());
+        let has_post = |(id, _): &&(PeerId, _)| vault.posts.iter().any(|post| post.peer == *id);
+        vault.revoked = List::first_of(vault.revoked.iter().filter(has_post).cloned());
     }
 
-    /// No one is blamed for lacking an epoch that too few others have to give.
+    /// No one is blamed for lacking what too few others have to give, or liars would inherit a vault that has had a loss.
     fn note_stalls(&self, vault: &mut Vault, is_up: &impl Fn(&Post) -> bool) {
-        let ahead = places(vault.posts.iter().filter(|post| is_up(post) && post.epochs > vault.safe));
-        let (due, has_snapshot) =
-            (vault.safe + u32::from(ahead.count() >= PIECES_NEEDED), vault.snapshot.is_some());
+        let up = Vec::from_iter(vault.posts.iter().filter(|post| is_up(post)).cloned());
+        let holding = |order| places(up.iter().filter(|post| post.epochs.has(order))).count();
+        let has_snapshot = places(up.iter().filter(|post| post.has_snapshot)).count() >= PLACES_ENOUGH;
+        // The next epoch can also be had from its seats.
+        let (safe, mut can_be_had) =
+            (vault.safe, BTreeMap::from([(vault.safe, holding(vault.safe) >= PIECES_NEEDED)]));
         vault.edit_posts(|post| {
-            let is_behind = post.epochs < due || has_snapshot && !post.has_snapshot;
+            let oldest = post.epochs.lacking(0..safe).take(1);
+            let is_behind = (oldest.chain(post.epochs.lacking(safe.saturating_sub(1)..safe + 1)))
+                .any(|order| *can_be_had.entry(order).or_insert_with(|| holding(order) >= PLACES_ENOUGH))
+                || has_snapshot && !post.has_snapshot;
             post.stalled = is_behind.then(|| post.stalled.unwrap_or(self.height));
         });
     }
@@ -278,20 +305,20 @@ impl Draft<'_> {
         let shunned = BTreeSet::from_iter(spent.iter().map(|(id, _)| *id));
         let Some(heirs) = self.draw_heirs(number, &vacant, &shunned, last) else { return };
         vault.edit_posts(|post| post.is_relieved |= is_spent(post));
-        let (epochs, has_snapshot, has_renewal, is_relieved, faults, stalled) = Default::default();
+        let (has_snapshot, has_renewal, is_relieved, faults, stalled) = Default::default();
         let since = self.height;
         let post = |(peer, places)| Post {
             peer,
             since,
             places,
-            epochs,
+            epochs: Orders::default(),
             has_snapshot,
             has_renewal,
             is_relieved,
             faults,
             stalled,
         };
-        vault.posts = List::first_of(vault.posts.iter().copied().chain(heirs.into_iter().map(post)));
+        vault.posts = List::first_of(vault.posts.iter().cloned().chain(heirs.into_iter().map(post)));
     }
 
     /// Whether a peer has over twice its share of all the places, as the first peers do once others have joined.
@@ -374,9 +401,7 @@ impl Draft<'_> {
         while registry.is_safe(health.archived.next(), self.settings.shards) {
             health.archived = health.archived.next();
         }
-        for (_, vault) in
-            registry.rows.vaults.iter().filter(|(_, vault)| vault.safe > 0 || vault.snapshot.is_some())
-        {
+        for (_, vault) in registry.rows.vaults.iter().filter(|(_, vault)| vault.is_filled()) {
             health.weakest = Some(health.weakest.map_or(vault.sound, |weakest| weakest.min(vault.sound)));
             health.repairing += u16::from(usize::from(vault.sound) + WEAK_PLACES_MAX <= SEATS);
             health.snapshots += u16::from(vault.snapshot.is_some());

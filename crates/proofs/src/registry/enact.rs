@@ -214,6 +214,7 @@ impl Draft<'_> {
 
     pub(super) fn revoke(&mut self, id: PeerId) {
         let shards = self.registry.shards_kept_by(id).to_vec();
+        self.keep_address(id);
         self.registry.put(id, None);
         shards.into_iter().for_each(|shard| self.dismiss(id, shard));
     }

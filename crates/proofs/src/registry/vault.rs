@@ -5,11 +5,11 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{Entry, Registry};
+use super::{Entry, Orders, Registry};
 use crate::bundle::Bundle;
 use crate::codec::List;
 use crate::committee::{SEATS, Seats};
-use crate::{Epoch, Hash, Height, PeerId, Shard, Shards};
+use crate::{Contact, Epoch, Hash, Height, PeerId, Shard, Shards};
 
 pub(super) const POSTS_MAX: usize = 4 * SEATS;
 /// Audits and inspections are made by a panel of this many places, of which most must agree.
@@ -19,6 +19,8 @@ pub(super) const PANEL: usize = 20;
 pub struct Vault {
     /// Those that have not been relieved share out the places between them.
     pub posts: List<Post, POSTS_MAX>,
+    /// Where to find those holders that have been revoked, and so have no entry. Their heirs may need them.
+    pub revoked: List<(PeerId, Contact), POSTS_MAX>,
     /// The digests of its epochs, oldest first.
     pub(super) epochs: List<Hash, { (1 << 24) - 1 }>,
     /// How many of them a quorum of places has held.
@@ -35,13 +37,12 @@ pub struct Vault {
 }
 
 /// The places that one peer was given at once.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Post {
     pub peer: PeerId,
     pub since: Height,
     pub places: Seats,
-    /// It holds this many of the vault's epochs, from the first.
-    pub epochs: u32,
+    pub epochs: Orders,
     pub has_snapshot: bool,
     pub has_renewal: bool,
     /// Its places have gone to others. It keeps what it has until they have it too.
@@ -74,7 +75,7 @@ pub struct Duty {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Report {
     /// All of the pieces for the post that it got at that height have been checked, and are on its disk.
-    Held { post: Height, epochs: u32, snapshots: List<Height, 2> },
+    Held { post: Height, epochs: Orders, snapshots: List<Height, 2> },
     /// From the keeper that was asked for the snapshot at that height: the digest of its contents.
     Snapshot(Height, Hash),
     /// From the panel of the audit that began at that height: the places that could not show a piece.
@@ -101,10 +102,6 @@ pub fn panel(since: Height) -> Seats {
     (Hash::of("panel", &since).number() as usize % step..SEATS).step_by(step).collect()
 }
 
-fn order(epoch: Epoch, shards: Shards) -> Option<u32> {
-    Some(epoch.0.checked_sub(1)? / shards.count() as u32)
-}
-
 impl Duty {
     /// When it was last called. `entry` is the one that has it.
     pub fn called(&self, entry: &Entry) -> Height {
@@ -122,10 +119,15 @@ impl Vault {
         Bundle::Epoch(Epoch(order * shards.count() as u32 + u32::from(own.0) + 1))
     }
 
+    /// How many others come before `epoch` in its vault.
+    pub fn order(epoch: Epoch, shards: Shards) -> Option<u32> {
+        Some(epoch.0.checked_sub(1)? / shards.count() as u32)
+    }
+
     /// The digest of `bundle`, which belongs in this vault, if it is there.
     pub fn digest(&self, bundle: Bundle, shards: Shards) -> Option<Hash> {
         match bundle {
-            Bundle::Epoch(epoch) => self.epochs.get(order(epoch, shards)? as usize).copied(),
+            Bundle::Epoch(epoch) => self.epochs.get(Self::order(epoch, shards)? as usize).copied(),
             Bundle::Snapshot(_, since) => {
                 self.snapshots().find(|(at, _)| *at == since).map(|(_, digest)| digest)
             }
@@ -141,7 +143,7 @@ impl Vault {
 
     pub fn is_safe(&self, bundle: Bundle, shards: Shards) -> bool {
         match bundle {
-            Bundle::Epoch(epoch) => order(epoch, shards).is_some_and(|order| order < self.safe),
+            Bundle::Epoch(epoch) => Self::order(epoch, shards).is_some_and(|order| order < self.safe),
             Bundle::Snapshot(_, since) => self.snapshot.is_some_and(|(at, _)| at == since),
         }
     }
@@ -149,7 +151,7 @@ impl Vault {
     /// Whether `post` has said that it holds `bundle`.
     pub fn holds(&self, post: &Post, bundle: Bundle, shards: Shards) -> bool {
         match bundle {
-            Bundle::Epoch(epoch) => order(epoch, shards).is_some_and(|order| order < post.epochs),
+            Bundle::Epoch(epoch) => Self::order(epoch, shards).is_some_and(|order| post.epochs.has(order)),
             _ if self.is_safe(bundle, shards) => post.has_snapshot,
             Bundle::Snapshot(..) => post.has_renewal,
         }

@@ -8,7 +8,7 @@ use harborline_proofs::bundle::{Bundle, Contents};
 use harborline_proofs::codec::List;
 use harborline_proofs::committee::Seats;
 use harborline_proofs::genesis::Settings;
-use harborline_proofs::registry::{Action, Deed, Post, Registry, Report, Vault, panel};
+use harborline_proofs::registry::{Action, Deed, Orders, Post, Registry, Report, Vault, panel};
 use harborline_proofs::{CertifiedHeader, Epoch, Hash, Height, Leaf, PeerId, Shard, Shards};
 
 const VAULT: Shard = Shard(0);
@@ -21,6 +21,8 @@ struct Archive {
     dead: BTreeSet<PeerId>,
     /// Whether those who are alive say that they hold every epoch.
     is_diligent: bool,
+    /// How many of the first epochs no one can get any more.
+    lost: u32,
 }
 
 impl Archive {
@@ -31,7 +33,8 @@ impl Archive {
         let genesis = found(brokers, settings);
         let (registry, last) =
             ((**genesis.registry()).clone(), CertifiedHeader::genesis(&genesis).leaf().clone());
-        let mut archive = Self { registry, settings, last, dead: BTreeSet::new(), is_diligent: false };
+        let mut archive =
+            Self { registry, settings, last, dead: BTreeSet::new(), is_diligent: false, lost: 0 };
         archive.idle(9);
         archive
     }
@@ -43,11 +46,15 @@ impl Archive {
     fn block(&mut self, reports: impl IntoIterator<Item = (PeerId, Report)>) {
         let (height, vault) = (self.last.header.height, self.vault());
         let is_alive = |id: &PeerId| !self.dead.contains(id);
-        let held = vault
-            .posts
-            .iter()
-            .filter(|post| self.is_diligent && is_alive(&post.peer) && post.epochs < vault.epochs());
-        let reports = reports.into_iter().chain(held.map(|post| holds(post, vault.epochs(), None)));
+        let held = vault.posts.iter().filter(|post| {
+            self.is_diligent
+                && is_alive(&post.peer)
+                && post.epochs.lacking(self.lost..vault.epochs()).next().is_some()
+        });
+        let reports = reports.into_iter().chain(held.map(|post| {
+            let (epochs, snapshots) = (Orders::of(self.lost..vault.epochs()), List::default());
+            (post.peer, Report::Held { post: post.since, epochs, snapshots })
+        }));
         let heartbeats =
             self.registry.peers().map(|(id, _)| id).filter(|id| height.0 % 8 == 1 && is_alive(id));
         let heartbeats = heartbeats.map(|id| (id, Action::Present(self.last.header.epoch)));
@@ -78,7 +85,7 @@ impl Archive {
     }
 
     fn serving(&self) -> Vec<Post> {
-        self.vault().posts.iter().copied().filter(|post| !post.is_relieved).collect()
+        self.vault().posts.iter().filter(|post| !post.is_relieved).cloned().collect()
     }
 
     fn places_of(&self, is_counted: impl Fn(PeerId) -> bool) -> usize {
@@ -87,7 +94,10 @@ impl Archive {
 }
 
 fn holds(post: &Post, epochs: u32, snapshot: Option<Height>) -> (PeerId, Report) {
-    (post.peer, Report::Held { post: post.since, epochs, snapshots: List::first_of(snapshot) })
+    (
+        post.peer,
+        Report::Held { post: post.since, epochs: Orders::of(0..epochs), snapshots: List::first_of(snapshot) },
+    )
 }
 
 #[test]
@@ -97,7 +107,7 @@ fn an_epoch_is_safe_at_134_places_and_no_sooner() {
     assert_eq!(posts.len(), 200);
     // A second word counts once, a word for no post not at all, and no one holds what is yet to come.
     let twice = posts[..133].iter().chain(&posts[..133]).map(|post| holds(post, 9, None));
-    let unknown = Report::Held { post: Height(3), epochs: 1, snapshots: List::default() };
+    let unknown = Report::Held { post: Height(3), epochs: Orders::of(0..1), snapshots: List::default() };
     archive.block(twice.chain([(posts[133].peer, unknown)]));
     assert_eq!(archive.registry.archive().archived, Epoch(0));
     archive.block([holds(&posts[133], 1, None)]);
@@ -132,6 +142,22 @@ fn absence_is_waited_out_until_30_places_are_weak_and_no_one_is_let_go_before_it
     archive.work(2);
     assert_eq!((relieved(&archive), archive.registry.archive().weakest), (0, Some(200)));
     assert!(archive.registry.entry(PeerId(0)).unwrap().duties.is_empty());
+}
+
+#[test]
+fn heirs_are_not_replaced_for_lacking_what_is_lost_though_liars_say_that_they_have_it() {
+    let mut archive = Archive::new(&[(1, 1); 200]);
+    archive.work(20);
+    (archive.dead, archive.lost) = ((60..200).map(PeerId).collect(), archive.vault().safe);
+    archive.work(120);
+    let (heirs, safe) =
+        (Vec::from_iter(archive.serving().iter().map(|post| post.since)), archive.vault().safe);
+    assert_eq!((archive.places_of(|id| id.0 < 60), archive.registry.archive().weakest), (200, Some(60)));
+    archive.work(320);
+    assert!(archive.serving().iter().map(|post| post.since).eq(heirs));
+    assert_eq!(archive.vault().safe, safe + 40);
+    // The dead may yet come back with it.
+    assert_eq!(archive.vault().posts.iter().filter(|post| post.is_relieved).count(), 140);
 }
 
 #[test]

@@ -35,7 +35,8 @@ impl Audit {
         let items = cx.pick(catalog.stripes()).expect("a bundle has a stripe").clone();
         let holders =
             view.vault.posts.iter().filter(|post| !post.is_relieved && view.holds(post, catalog.bundle()));
-        let doubted = holders.filter_map(|post| Some((view.present(post.peer)?.clone(), *post))).collect();
+        let doubted =
+            holders.filter_map(|post| Some((view.present(post.peer)?.clone(), post.clone()))).collect();
         Self { id, catalog, items, doubted, tries: 0, ask_at: cx.now.tick }
     }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use proofs::bundle::{Bundle, Contents};
 use proofs::codec::{List, decode};
 use proofs::committee::Seats;
-use proofs::registry::{Post, Report, Vault, panel};
+use proofs::registry::{Orders, Post, Report, Vault, panel};
 use proofs::{Hash, Height, PeerId, Shard};
 
 use super::audit::Audit;
@@ -35,7 +35,7 @@ const LOOK_AGAIN: Duration = ms(500);
 /// What one post has been seen to have on disk, since this peer started.
 #[derive(Default)]
 pub struct Held {
-    epochs: u32,
+    epochs: Orders<{ 1 << 16 }>,
     snapshots: Vec<Height>,
 }
 
@@ -141,7 +141,7 @@ impl Chore {
         let is_settled = is_current && is_done && is_audited && is_made && reports.is_empty();
         // Until an epoch is safe its seats must keep it, so that is never kept waiting.
         let is_awaited =
-            |report: &Report| !matches!(report, Report::Held { epochs, .. } if *epochs <= view.vault.safe);
+            |report: &Report| !matches!(report, Report::Held { epochs, .. } if !epochs.has(view.vault.safe));
         reports.retain(|report| {
             is_done || is_awaited(report) || tip.since(self.reported.0.max(self.called)) >= PROGRESS_BLOCKS
         });
@@ -204,24 +204,36 @@ impl Chore {
             *wasted >= TURN
         });
         if self.filling.is_none() || is_stuck {
-            let mut wants = Vec::new();
+            let (mut wants, given_way) =
+                (Vec::new(), held.wasted.values().filter(|time| **time >= TURN).count());
             for post in view.posts_of(me) {
                 let held = held.posts.entry(post.since).or_default();
-                let epoch = (held.epochs < view.vault.epochs())
-                    .then(|| Vault::epoch(self.number, held.epochs, view.shards));
+                let lacking = |among| held.epochs.lacking(among).take(given_way + 1);
+                let orders = lacking(0..view.vault.safe).chain(lacking(view.vault.safe..view.vault.epochs()));
+                let epochs = orders.map(|order| Vault::epoch(self.number, order, view.shards));
                 let snapshots = view.vault.snapshots().filter(|(since, _)| !held.snapshots.contains(since));
                 let snapshots = snapshots.map(|(since, _)| Bundle::Snapshot(self.number, since));
-                wants.extend(epoch.into_iter().chain(snapshots).map(|bundle| (bundle, *post)));
+                wants.extend(epochs.chain(snapshots).map(|bundle| (bundle, post)));
             }
             held.wasted.retain(|bundle, _| wants.iter().any(|(wanted, _)| wanted == bundle));
-            let rank = |bundle: &Bundle| (held.wasted.get(bundle).map_or(0, turns_wasted), *bundle);
+            // Where one old epoch is lost, many may be, and a new one must not wait while each is sought.
+            let rank = |bundle: &Bundle| {
+                (
+                    held.wasted.get(bundle).map_or(0, turns_wasted),
+                    given_way > 0 && view.is_safe(*bundle),
+                    *bundle,
+                )
+            };
             let resting = held.resting.filter(|(_, until)| !cx.is_time(*until)).map(|(bundle, _)| bundle);
             let bundles = wants.iter().map(|(bundle, _)| *bundle);
             let first = bundles.filter(|bundle| Some(*bundle) != resting).min_by_key(rank);
             self.sought = first.map(|bundle| (bundle, cx.now.tick));
             let Some(bundle) = first else { return wants.is_empty() };
-            let own =
-                wants.into_iter().filter(|(wanted, _)| *wanted == bundle).map(|(_, post)| post).collect();
+            let own = wants
+                .into_iter()
+                .filter(|(wanted, _)| *wanted == bundle)
+                .map(|(_, post)| post.clone())
+                .collect();
             self.filling =
                 self.filling.take().filter(|filling| filling.bundle() == bundle).or_else(|| {
                     Some(Filling::new(view.clone(), tools.fetcher.catalog(cx, view, bundle)?, own))
@@ -246,9 +258,11 @@ impl Chore {
         let Some(since) = Self::open_audit(view, me).filter(is_new) else { return true };
         if self.audit.is_none() {
             let epochs = (0..view.vault.safe).map(|order| Vault::epoch(self.number, order, view.shards));
-            let safe = Vec::from_iter(
-                epochs.chain(view.vault.snapshot.map(|(since, _)| Bundle::Snapshot(self.number, since))),
-            );
+            let safe =
+                epochs.chain(view.vault.snapshot.map(|(since, _)| Bundle::Snapshot(self.number, since)));
+            // One that this peer lacks may be lost, contents and all.
+            let own = Vec::from_iter(view.posts_of(me));
+            let safe = Vec::from_iter(safe.filter(|bundle| own.iter().any(|post| view.holds(post, *bundle))));
             self.audited =
                 self.audited.filter(|bundle| safe.contains(bundle)).or_else(|| cx.pick(&safe).copied());
             let catalog = self.audited.and_then(|bundle| tools.fetcher.catalog(cx, view, bundle));
@@ -267,9 +281,10 @@ impl Chore {
             let current =
                 view.vault.snapshots().map(|(since, _)| since).filter(|since| held.snapshots.contains(since));
             let snapshots: List<_, 2> = List::first_of(current);
-            let is_news = held.epochs > post.epochs
+            let epochs = post.epochs.with(&held.epochs, view.vault.epochs());
+            let is_news = epochs != post.epochs
                 || snapshots.iter().any(|since| !view.holds(post, Bundle::Snapshot(self.number, *since)));
-            is_news.then_some(Report::Held { post: post.since, epochs: held.epochs, snapshots })
+            is_news.then_some(Report::Held { post: post.since, epochs, snapshots })
         };
         let is_awaited = |since| {
             view.vault.renewal.is_some_and(|renewal| renewal.since == since && renewal.digest.is_none())
@@ -296,7 +311,7 @@ impl Chore {
             let lacks = |since| {
                 view.holds(post, Bundle::Snapshot(self.number, since)) && !held.snapshots.contains(&since)
             };
-            held.epochs >= post.epochs && !view.vault.snapshots().any(|(since, _)| lacks(since))
+            held.epochs.has_all(&post.epochs) && !view.vault.snapshots().any(|(since, _)| lacks(since))
         })
     }
 
@@ -334,7 +349,10 @@ impl Chore {
                 for post in &filling.own {
                     let held = held.posts.entry(post.since).or_default();
                     match filling.bundle() {
-                        Bundle::Epoch(_) => held.epochs += 1,
+                        Bundle::Epoch(epoch) => {
+                            let order = Vault::order(epoch, cx.federation().settings.shards).unwrap_or(0);
+                            held.epochs = held.epochs.with(&Orders::<2>::of(order..order + 1), u32::MAX);
+                        }
                         Bundle::Snapshot(_, since) => {
                             held.snapshots.retain(|old| {
                                 self.view.iter().any(|view| view.vault.snapshots().any(|(at, _)| at == *old))

@@ -32,7 +32,8 @@ impl View {
             let entry = registry.entry(id)?;
             Some((id, (entry.peer.contact()?, entry.presence.is_present())))
         };
-        let contacts = vault.peers().filter_map(contact).collect();
+        let revoked = vault.revoked.iter().map(|(id, contact)| (*id, (contact.clone(), false)));
+        let contacts = vault.peers().filter_map(contact).chain(revoked).collect();
         Some(Self { height, vault, number, shards, contacts })
     }
 
