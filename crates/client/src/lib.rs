@@ -31,6 +31,7 @@ mod attempt;
 mod booking;
 mod client;
 mod error;
+pub mod export;
 mod fate;
 mod follow;
 mod history;
