@@ -1,11 +1,12 @@
 //! A broker's machine: a real client, all of whose answers are checked against the oracle.
 
 use std::cell::{Cell, RefCell};
+use std::io::Cursor;
 use std::rc::Rc;
 use std::time::Duration;
 
 use client::{Attempt, Booked, Booking, Broker, Client, Done, Error, Fate, Outcome, Ticket, Won};
-use futures::future::{join_all, select};
+use futures::future::{join, join_all, select};
 use proofs::read::Watched;
 use proofs::row::Row;
 use proofs::{BrokerId, CertifiedHeader, Folder, Height, Key, Value};
@@ -48,9 +49,18 @@ pub async fn work(sim: Sim, number: usize, books: Rc<Books>) {
                 let _ = sim.one_of(&sim.plan.work).perform(&office).await;
             }
         };
+        let exporting = async {
+            if sim.plan.imported == 0 || number > 0 {
+                return;
+            }
+            loop {
+                sim.rest_ms(0..=15_000).await;
+                let _ = office.export().await;
+            }
+        };
         let working = async {
             let _ = office.finish_bookings().await;
-            join_all((0..CLERKS).map(clerk)).await
+            join(join_all((0..CLERKS).map(clerk)), exporting).await
         };
         select(Box::pin(working), Box::pin(sim.rest_ms(0..=40_000))).await;
     }
@@ -119,6 +129,25 @@ impl Office {
         Ok(())
     }
 
+    /// Exports every row while others are being written, and reads the file as one who has only genesis would.
+    pub async fn export(&self) -> Result<(), Box<dyn std::error::Error>> {
+        let (floor, mut file, mut rows) = (self.height(), Vec::new(), Vec::new());
+        self.client.export::<Box<dyn std::error::Error>>(Cursor::new(Vec::new()), &mut file).await?;
+        let keep = |row| {
+            rows.push(row);
+            Ok::<_, Box<dyn std::error::Error>>(())
+        };
+        let provenance = client::export::read(&file[..], keep).expect("an export can be read");
+        let header = provenance.verify(self.client.genesis()).expect("an export verifies").header;
+        self.check_header(&header, floor);
+        rows.sort_by(|a, b| a.key.cmp(&b.key));
+        let is_true =
+            rows.iter().eq(self.sim.oracle().model.rows(header.height).filter(|row| row.value.is_some()));
+        assert!(is_true, "an export at height {} is wrong", header.height);
+        self.sim.count("export: done");
+        Ok(())
+    }
+
     /// Follows `watched` until it has passed `to`, and checks that nothing is missed or repeated.
     pub async fn watch(
         &self,
@@ -169,7 +198,12 @@ impl Office {
         let history = result?;
         let truth = self.sim.oracle().model.changes(&Watched::Key(key.clone()), Height(0), history.height());
         let heights: Vec<_> = truth.iter().map(|row| row.position.height).collect();
-        assert_eq!(history.heights(), heights, "the history of {key} is wrong");
+        let imported = self.sim.oracle().model.row(key, Height(0)).map(|_| Height(0));
+        assert_eq!(
+            history.heights(),
+            [imported.as_slice(), &heights].concat(),
+            "the history of {key} is wrong"
+        );
         let result = self.client.writes(key, Vec::from_iter(heights.last().copied())).await;
         self.note("old write", &result);
         assert_eq!(

@@ -10,6 +10,9 @@ use crate::ordeals::await_registry;
 use crate::plan::{WRITERS, text};
 use crate::world::{Sim, World};
 
+/// Keepers may withhold a snapshot, and each that does gets four times as long as the last.
+const SNAPSHOTS_BLOCKS: u64 = 6000;
+
 impl World {
     /// A few peers to ask the way. Some may be down, and some may lie.
     pub fn contacts(&self) -> Vec<Contact> {
@@ -25,6 +28,11 @@ impl World {
 pub async fn replace_founders(sim: &Sim) {
     let spares = (0..sim.plan.peers.len()).filter_map(|peer| Some((peer, sim.plan.peers[peer].replaces?)));
     for (new, old) in spares {
+        while !sim.has_archived_its_rows() {
+            let height = sim.oracle().saved;
+            assert!(height.0 < SNAPSHOTS_BLOCKS, "the first rows have not been archived");
+            sim.wait_until("the log to go on", |world| world.outside.oracle.saved > height).await;
+        }
         let broker = sim.plan.peers[new].broker;
         while let Err(error) = enrol(sim, new, broker).await {
             tracing::debug!("{} ms: peer {new} is not enrolled yet: {error}", sim.now_ms());
@@ -44,6 +52,11 @@ pub async fn replace_founders(sim: &Sim) {
         let unseated = settings.closing(settings.epoch_of(revoked).plus(2)).plus(2);
         sim.wait_until("a revoked peer's seats to pass on", |world| world.outside.oracle.saved >= unseated)
             .await;
+        // This waits only where its going would leave too few honest places for anything to be promised.
+        let is_spare = |World { hosts, outside, .. }: &mut World| {
+            outside.oracle.is_covered_by(|place| place != old && hosts[place].is_wanted)
+        };
+        sim.wait_until("a revoked peer to hand on its pieces", is_spare).await;
         sim.with(|World { hosts, outside, .. }| {
             hosts[old].is_wanted = false;
             hosts[old].kill(outside, true);

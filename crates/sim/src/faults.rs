@@ -60,6 +60,9 @@ impl Fault {
             sim.one_of(&[0.0, 0.0, 0.2, 0.5])
         });
         tracing::debug!("{} ms: fault {number} is {self:?}, of {victims:?}", sim.now_ms());
+        if matches!(self, Self::LostRow | Self::LostShard | Self::EmptyDisk) && !sim.has_archived_its_rows() {
+            return;
+        }
         match self {
             Self::Crash | Self::Blackout => {
                 let loses_power = self == Self::Blackout || sim.chance(0.5);
@@ -140,6 +143,12 @@ impl Fault {
 }
 
 impl Sim {
+    /// Until the archive has them, imported rows are promised to last only as long as their keepers do.
+    pub fn has_archived_its_rows(&self) -> bool {
+        let snapshots = self.oracle().registry().archive().snapshots;
+        self.plan.imported == 0 || usize::from(snapshots) == self.plan.settings.shards.count()
+    }
+
     /// One machine, and about this share of the others.
     fn victims(&self, share: f64) -> Vec<Place> {
         let hosts = self.with(|world| world.hosts.len());

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use proofs::bls::VotingSecret;
 use proofs::tree::{Damaged, Rows};
-use proofs::{Genesis, Height, PeerKey, SecretKey, Shard, Time};
+use proofs::{FederationId, Genesis, Height, PeerKey, SecretKey, Shard, Time};
 use protocol::Message;
 use protocol::effect::{Disk, Effect, Effects, Job, SyncId};
 use protocol::keeper::{self, Keeper, Lane, MemoryDisk};
@@ -18,7 +18,7 @@ use protocol::message::SeatMessage;
 use protocol::node::{self, Input, Node};
 use protocol::time::{Now, Tick};
 use rand::RngExt;
-use store::{Simulated, Store};
+use store::{Simulated, Store, Volumes};
 
 use crate::Plan;
 use crate::network::Place;
@@ -95,6 +95,11 @@ impl Disks {
         copy
     }
 
+    /// To look at, whether or not its peer is running.
+    pub fn archive(&self, federation: FederationId) -> Box<dyn protocol::archive::Disk> {
+        Box::new(Volumes::open(Arc::new(self.files.clone()), federation).expect("it can be read"))
+    }
+
     pub fn set_room(&self, bytes: Option<usize>) {
         self.files.set_room(bytes);
         self.rows.is_full.store(bytes.is_some(), Relaxed);
@@ -127,6 +132,10 @@ impl Host {
     pub fn found(plan: &Plan, genesis: &Genesis, place: Place, peer: usize) -> Self {
         let (secrets, disks) = (plan.secrets(peer), Disks::default());
         Store::found(Arc::new(disks.files.clone()), genesis.id()).expect("a new disk works");
+        let own = genesis.registry().find(&secrets.0.peer_key()).filter(|_| plan.imported > 0);
+        for shard in own.map_or(&[][..], |(id, _)| genesis.registry().shards_kept_by(id)) {
+            plan.import(*shard, &[&*disks.rows]);
+        }
         Self {
             key: secrets.0.peer_key(),
             is_faulty: plan.peers[peer].is_faulty,

@@ -11,7 +11,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// Runs seeded simulations of a federation under faults, and checks its promises.
 #[derive(Parser)]
 struct Args {
-    /// The first seed. Every hundredth has 300 peers.
+    /// The first seed. Every hundredth has 300 peers, and those over 10,000 have churn, imported rows or both.
     first: u64,
     /// How many seeds to run.
     #[arg(default_value_t = 1)]
@@ -22,13 +22,16 @@ struct Args {
     /// Replace every founder with a newly invited peer during each run.
     #[arg(long)]
     churn: bool,
+    /// Pass over the seeds that have more founders than this. With --churn, a large one takes many minutes.
+    #[arg(long, default_value_t = 300)]
+    peers_max: usize,
     /// What to show of each run: "debug" for its faults and blocks, "trace" for its messages too.
     #[arg(long)]
     log: Option<tracing::Level>,
 }
 
 fn main() -> ExitCode {
-    let Args { first, count, cores, churn, log } = Args::parse();
+    let Args { first, count, cores, churn, peers_max, log } = Args::parse();
     if let Some(level) = log {
         tracing_subscriber::fmt()
             .with_max_level(level)
@@ -39,8 +42,11 @@ fn main() -> ExitCode {
     }
     let cores = cores.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
     let plans = (first..first + count).map(harborline_sim::Plan::new);
-    let plans = plans.map(|plan| if churn { plan.with_churn() } else { plan }).collect();
-    let began = Instant::now();
+    let plans =
+        plans.filter(|plan| plan.peers.iter().filter(|peer| peer.replaces.is_none()).count() <= peers_max);
+    let plans =
+        Vec::from_iter(plans.map(|plan| if churn && !plan.has_churn() { plan.with_churn() } else { plan }));
+    let (began, count) = (Instant::now(), plans.len());
     let (sum, failures) = harborline_sim::run_plans(plans, cores, |plan, result, took| match result {
         Ok(report) => {
             let (what, ms) = report.waits.iter().max_by_key(|(_, ms)| **ms).expect("every run waits");

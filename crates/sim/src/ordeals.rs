@@ -9,7 +9,7 @@ use proofs::bls::VotingSecret;
 use proofs::bundle::Bundle;
 use proofs::codec::List;
 use proofs::committee::SEATS;
-use proofs::registry::{Action, Card, Decree, Order, Refusal, Registry, Resolution, Topic, Voter};
+use proofs::registry::{Action, Card, Decree, Order, Orders, Refusal, Registry, Resolution, Topic, Voter};
 use proofs::{BrokerId, Epoch, Hash, Height, PeerId, SecretKey, Shard};
 use store::Store;
 
@@ -28,6 +28,9 @@ pub enum Ordeal {
     Amnesia,
     /// Every piece of the first shard's snapshot is destroyed, and another snapshot must take its place.
     LostSnapshot,
+    /// Every piece of the first two epochs is destroyed, and two peers are revoked. Their heirs must take all the
+    /// other epochs, and new ones must be archived. The plan needs churn, so that no one has a seat's pieces.
+    LostEpochs,
     /// Every keeper loses a row just before the first snapshot is due, and there must soon be one all the same.
     SpoiledSnapshot,
     /// No peer has room for the archive until long after its first blocks could otherwise have been dropped.
@@ -44,6 +47,7 @@ impl Ordeal {
         match self {
             Self::Sleep | Self::Amnesia => sleep(sim, self == Self::Amnesia).await,
             Self::LostSnapshot => lose_snapshot(sim, client).await,
+            Self::LostEpochs => lose_epochs(sim, client).await,
             Self::SpoiledSnapshot => spoil_snapshot(sim, client).await,
             Self::FullArchive => fill_archive(sim, client).await,
             Self::Attrition => {
@@ -106,18 +110,57 @@ async fn spoil_snapshot(sim: &Sim, client: &Client) {
 
 async fn lose_snapshot(sim: &Sim, client: &Client) {
     let lost = await_snapshot(sim, client, Height(0)).await;
+    destroy(sim, Bundle::Snapshot(Shard(0), lost));
+    await_snapshot(sim, client, lost).await;
+}
+
+async fn lose_epochs(sim: &Sim, client: &Client) {
+    let since = sim.oracle().saved;
+    (1..=2).for_each(|epoch| destroy(sim, Bundle::Epoch(Epoch(epoch))));
+    let revoked = Vec::from_iter(
+        sim.oracle()
+            .registry()
+            .peers()
+            .filter(|(_, peer)| peer.voter.is_some())
+            .take(2)
+            .map(|(id, peer)| (id, peer.broker)),
+    );
+    for (id, broker) in revoked {
+        let root = client.broker(sim.plan.root(broker.0 as usize));
+        _ = insist(async || root.order(broker, Order::Revoke(id)).await).await;
+    }
+    let epochs = sim.oracle().registry().archive().archived.0 + 10;
+    sim.with(|world| {
+        world.hosts.iter_mut().filter(|host| host.is_wanted).take(2).for_each(|host| host.is_wanted = false)
+    });
+    let has_the_rest = |registry: &Registry| {
+        let mut posts = registry.vault(Shard(0))?.posts.iter().filter(|post| !post.is_relieved);
+        let has_heirs = posts.clone().any(|post| post.since > since);
+        (has_heirs && posts.all(|post| post.epochs.has_all(&Orders::of(2..epochs)))).then_some(())
+    };
+    await_registry(
+        (sim, client),
+        ("the epochs that are not lost", 600),
+        Topic::Vault(Shard(0)),
+        has_the_rest,
+    )
+    .await;
+}
+
+/// Destroys every piece of one of the first vault's bundles.
+fn destroy(sim: &Sim, bundle: Bundle) {
+    sim.oracle().write_off(bundle);
     sim.with(|World { hosts, outside, .. }| {
         for host in hosts {
             host.kill(outside, false);
             let opened = Store::open(Arc::new(host.disks.files.clone()), outside.genesis.id());
             let shelf = opened.expect("the disk works").0.shelf();
-            for volume in shelf.archive().volumes(Shard(0), Some(Bundle::Snapshot(Shard(0), lost))) {
+            for volume in shelf.archive().volumes(Shard(0), Some(bundle)) {
                 shelf.archive().remove(volume).expect("the disk works");
             }
             host.release(outside, 0);
         }
     });
-    await_snapshot(sim, client, lost).await;
 }
 
 async fn fill_archive(sim: &Sim, client: &Client) {
@@ -164,7 +207,10 @@ async fn await_whole_archive(sim: &Sim, client: &Client) {
     for shard in sim.plan.settings.shards.all() {
         let is_whole = |registry: &Registry| {
             let vault = registry.vault(shard)?;
-            let sound = vault.posts.iter().filter(|post| is_alive(post.peer) && post.epochs >= vault.safe);
+            let sound = vault
+                .posts
+                .iter()
+                .filter(|post| is_alive(post.peer) && post.epochs.has_all(&Orders::of(0..vault.safe)));
             let places: usize = sound.filter(|post| !post.is_relieved).map(|post| post.places.count()).sum();
             (vault.safe > 0 && places + 30 > SEATS).then_some(())
         };

@@ -12,7 +12,9 @@ use proofs::codec::List;
 use proofs::committee::SEATS;
 use proofs::genesis::{Founding, Settings};
 use proofs::registry::{Broker, Namespace, Peer, Registry, Sharing, Voter};
-use proofs::{BrokerId, Genesis, Hash, SecretKey, Shards, Time};
+use proofs::row::Row;
+use proofs::{BrokerId, Genesis, Hash, SecretKey, Shard, Shards, Time, Writer};
+use protocol::keeper;
 use protocol::liar::{Habits, Lie};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
@@ -24,6 +26,8 @@ pub const FAULTY_SEATS_MAX: usize = 66;
 pub const FOUNDED: Time = Time(1_800_000_000_000);
 /// The brokers that have clients. The first is the steward of the held namespace.
 pub const WRITERS: usize = 3;
+/// Every seed after these has churn, or imported rows, or both.
+const PLAIN_SEEDS: u64 = 10_000;
 
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -34,6 +38,8 @@ pub struct Plan {
     pub peers: Vec<Character>,
     /// Enrolled keys that do nothing but make the registry large.
     pub idle_keys: u32,
+    /// How many rows it is founded with. If there are any, brokers export all the rows now and then.
+    pub imported: u32,
     pub faults: Vec<Fault>,
     pub work: Vec<Work>,
     pub ordeal: Option<Ordeal>,
@@ -111,6 +117,7 @@ impl Plan {
                 .map(|peer| Character { broker: peer % brokers, ..Character::default() })
                 .collect(),
             idle_keys: 0,
+            imported: 0,
             faults: some_of(Fault::ALL, rng),
             work: some_of(Work::ALL, rng),
             ordeal: None,
@@ -126,7 +133,44 @@ impl Plan {
             rest_ms: one_of(&[200, 1000, 4000], rng),
         };
         plan.cast_liars(rng);
-        plan
+        // Churn takes three epochs for each peer, which is too long for a large federation.
+        let may_churn = size <= 16;
+        match (seed > PLAIN_SEEDS).then_some(seed % 3) {
+            None => plan,
+            Some(0) if may_churn => plan.with_churn(),
+            Some(1) if may_churn => plan.with_rows(one_of(&[30, 300], rng)).with_churn(),
+            Some(_) => plan.with_rows(one_of(&[30, 300, 3000], rng)),
+        }
+    }
+
+    /// Has it start with `count` rows, and go on until their first snapshots are due.
+    pub fn with_rows(self, count: u32) -> Self {
+        Self { imported: count, blocks: self.blocks.max(3 * self.settings.epoch_blocks + 30), ..self }
+    }
+
+    /// The first few are slots that brokers go on to book, and the held ones are not the steward's.
+    pub fn rows(&self) -> Vec<Row> {
+        let row = |number: u32| {
+            let key = match number {
+                0..8 => format!("{}/{}/0", ["dock", "held"][number as usize % 2], number / 2),
+                _ => format!("dock/past/{}/{}", number / 8, number % 8),
+            };
+            let writer = Writer { broker: BrokerId(1), ..Writer::default() };
+            Row {
+                key: text(key),
+                value: Some(text(format!("{number:0400}"))),
+                writer,
+                position: Default::default(),
+            }
+        };
+        (0..self.imported).map(row).collect()
+    }
+
+    /// Stores a shard's first rows on `disks`, and returns their root.
+    pub fn import(&self, shard: Shard, disks: &[&dyn keeper::Disk]) -> Hash {
+        let mut rows = self.rows();
+        rows.retain(|row| self.settings.shards.of(&row.key.folder_hash()) == shard);
+        keeper::import(disks, shard, keeper::in_order(rows)).expect("a new disk works")
     }
 
     /// Has every founder replaced by a peer like it. Old pieces leave with their holders, so no disk is spoiled
@@ -255,7 +299,9 @@ impl Plan {
             time: FOUNDED,
             settings: self.settings,
             registry: Arc::new(registry.expect("a plan's registry is sound")),
-            imported: List::default(),
+            imported: List::first_of(
+                self.settings.shards.all().filter(|_| self.imported > 0).map(|shard| self.import(shard, &[])),
+            ),
             predecessor: None,
         };
         Arc::new(Genesis::new(founding).expect("a plan's settings are sound"))

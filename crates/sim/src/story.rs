@@ -181,6 +181,9 @@ async fn read_back(sim: &Sim) {
     let keys = sim.oracle().model.keys();
     timed(sim, "a read", office.get(&keys)).await.expect("a read failed after the faults");
     office.list(&office.folder()).await.expect("a listing failed after the faults");
+    if sim.plan.imported > 0 {
+        timed(sim, "an export", office.export()).await.expect("an export failed after the faults");
+    }
     if sim.plan.has_churn() {
         return;
     }
@@ -248,18 +251,23 @@ impl World {
 
     /// Cuts the power to all, and checks what their disks then hold.
     fn report(&mut self) -> Report {
-        let (archive, mut shelves) = (self.archive(), Vec::new());
+        let (archive, mut shelves, mut living) = (self.archive(), Vec::new(), Vec::new());
         let Self { hosts, outside, .. } = self;
-        for host in hosts {
+        for host in hosts.iter_mut() {
             host.kill(outside, true);
             let files = Arc::new(host.disks.files.clone());
             let (store, journal) = store::Store::open(files, outside.genesis.id()).expect("the disk works");
             outside.oracle.reopened(host.place, &journal, &*store.shelf());
             shelves.extend((!outside.oracle.is_faulty(host.place)).then(|| store.shelf()));
+            living.extend((!outside.oracle.is_faulty(host.place) && host.is_wanted).then(|| store.shelf()));
         }
+        let federation = outside.genesis.id();
+        outside
+            .oracle
+            .audit_vaults(&|place| hosts[place].is_wanted.then(|| hosts[place].disks.archive(federation)));
         let (oracle, mut report) = (&outside.oracle, std::mem::take(&mut outside.report));
         oracle.audit();
-        oracle.audit_archive(outside.genesis.federation().settings, archive.archived, &shelves);
+        oracle.audit_archive(archive.archived, &Vec::from_iter(living.iter().map(|shelf| shelf.archive())));
         report.add("epochs archived", archive.archived.0.into());
         report.add(
             "shelves pruned",

@@ -153,7 +153,11 @@ impl World {
             }
         }
         match (self.hosts.get_mut(place), self.clients.get(&place), event) {
-            (Some(host), _, event) => host.happen(outside, event),
+            (Some(host), _, event) => {
+                host.happen(outside, event);
+                let (hosts, federation) = (&self.hosts, outside.genesis.id());
+                outside.oracle.check_newly_safe(&|place| Some(hosts[place].disks.archive(federation)));
+            }
             (_, Some((_, inbox)), Event::Arrives { from, message, .. }) => {
                 inbox.heard(from.1, Rc::unwrap_or_clone(message));
             }
@@ -183,7 +187,11 @@ impl Sim {
         hosts.iter().for_each(|host| places.entry(host.key).or_default().push(host.place));
         let weather = Weather { delay_ms: plan.latency_ms, ..Weather::default() };
         let outside = Outside {
-            oracle: Oracle::new(genesis.clone(), hosts.iter().map(|host| (host.key, host.is_faulty))),
+            oracle: Oracle::new(
+                genesis.clone(),
+                plan.rows(),
+                hosts.iter().map(|host| (host.key, host.is_faulty)),
+            ),
             rng: ChaCha8Rng::seed_from_u64(!plan.seed),
             network: Network { weather, ..Network::default() },
             report: Report::default(),

@@ -422,6 +422,43 @@ fn every_founder_is_replaced_amid_faults_and_a_liar_and_nothing_is_lost() {
     }
 }
 
+/// Seed 151, with churn. A revoked peer's address left the registry with it, so its heirs never asked it for its
+/// pieces. The 28 places of the two that go before it are too few to be repaired, which leaves only the liar's.
+#[test]
+fn a_revoked_peer_with_half_of_the_stake_hands_on_its_part_of_the_archive() {
+    let plan = Plan { stakes: vec![1400, 1400, 10_700, 6499], ..equals(1, 4, &[Lie::Garbled]) };
+    pass(plan.with_churn());
+    pass(Plan::new(151).with_churn());
+}
+
+/// The same seed. A post held its vault's epochs only from the first on.
+#[test]
+fn a_vault_that_has_lost_some_epochs_keeps_the_others_and_takes_new_ones() {
+    let mut plan = Plan { ordeal: Some(Ordeal::LostEpochs), ..equals(1, 10, &[Lie::Garbled]) }.with_churn();
+    (plan.settings.shards, plan.settings.epoch_blocks) = (proofs::Shards::new(1).unwrap(), 4);
+    pass(plan);
+}
+
+#[test]
+fn imported_rows_are_archived_and_exported_and_outlive_every_keeper() {
+    let (faults, lies) = (vec![Fault::LostShard, Fault::Crash, Fault::Storm], Habits::default().lies);
+    let mut plan = Plan { faults, blocks: 400, rest_ms: 2000, ..with_liar(1, &lies) }.with_rows(3000);
+    plan.settings.shards = proofs::Shards::new(1).unwrap();
+    let report = pass(plan);
+    assert!(
+        ["fault: LostShard", "export: done", "snapshots rebuilt"].iter().all(|what| report.count(what) > 1),
+        "{report:?}"
+    );
+}
+
+#[test]
+fn the_first_seeds_with_churn_or_imported_rows_keep_every_promise() {
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    let plans = (10_001..).map(Plan::new).filter(|plan| plan.peers.len() <= 16).take(3 * cores.min(10));
+    let (_, failures) = run_plans(plans.collect(), cores, |_, _, _| {});
+    assert!(failures.is_empty(), "{failures:#?}");
+}
+
 #[test]
 fn no_stall_or_restart_makes_a_live_peer_look_absent_however_short_the_epochs() {
     let faults = vec![Fault::Blackout, Fault::Crash, Fault::Partition];

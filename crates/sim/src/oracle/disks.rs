@@ -2,15 +2,10 @@
 //! whatever a crash or a power loss did to its files, it is held to its word.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
-use proofs::bundle::Bundle;
 use proofs::certificate::{BlockId, Statement};
-use proofs::codec::decode;
-use proofs::genesis::Settings;
 use proofs::pieces::{Gathered, Share};
-use proofs::{Epoch, Height, Leaf};
-use protocol::archive::{Page, Pieces};
+use proofs::{Height, Leaf};
 use protocol::effect::Disk;
 use protocol::record::{Record, Shelf, Shelved};
 
@@ -117,37 +112,6 @@ impl Oracle {
         }
     }
 
-    /// Whatever the log calls archived must be in the archive on these honest disks, with no help from any seat.
-    pub fn audit_archive(&self, settings: Settings, archived: Epoch, honest: &[Arc<dyn Shelf>]) {
-        assert!(
-            self.disks.pruned() <= settings.closing(archived),
-            "blocks were dropped before they were archived"
-        );
-        for epoch in Epoch(1).through(archived) {
-            let (bundle, opening) = (Bundle::Epoch(epoch), settings.closing(epoch.previous()).0 as usize);
-            let blocks = &self.log[opening + 1..][..settings.epoch_blocks as usize];
-            let mut gathered: Vec<_> =
-                blocks.iter().map(|block| Gathered::new(self.leaves[block].0.header.body)).collect();
-            for disk in honest.iter().map(|shelf| shelf.archive()) {
-                for volume in disk.volumes(bundle.vault(settings.shards), Some(bundle)) {
-                    let pages = (0..blocks.len())
-                        .filter_map(|first| Some((first, disk.read(volume, Page::Stripe(first as u32))?)));
-                    for (first, page) in pages {
-                        for (nth, share) in decode::<Pieces>(&page).expect("a page decodes") {
-                            gathered[first + usize::from(nth)]
-                                .add(share)
-                                .expect("an honest peer stores the right pieces");
-                        }
-                    }
-                }
-            }
-            assert!(
-                gathered.iter().all(|block| block.missing() == 0),
-                "honest archivists lack pieces of {bundle}"
-            );
-        }
-    }
-
     pub fn reopened(&mut self, place: Place, journal: &[Record], shelf: &dyn Shelf) {
         let stored = self.disks.0.entry(place).or_default();
         let found = self.leaves.keys().filter_map(|block| Some((*block, shelf.share(*block)?.1)));
@@ -163,7 +127,7 @@ impl Oracle {
             // A vote may be dropped once the disk also holds a header that shows its round to be over.
             let tip = shelf.header(shelf.tip()).map(|tip| (tip.leaf.header.epoch, tip.leaf.header.round));
             let lost = stored.votes.difference(&votes).find(|vote| Some((vote.epoch, vote.round)) >= tip);
-            assert_eq!(lost, None, "peer {place} lost a vote that it had synced");
+            assert_eq!(lost, None, "peer {place} lost a vote that it had synced, and its tip is at {tip:?}");
         }
         let has_journal = journal.iter().any(|record| matches!(record, Record::Complete));
         let pruned = stored.pruned;

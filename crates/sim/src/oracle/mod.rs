@@ -3,6 +3,7 @@
 //! It believes no certificate and shares no logic with the seat. It counts the votes itself, and at the moment
 //! that a block has enough, rebuilds it from what honest disks have synced and replays it in a plain model.
 
+mod archive;
 mod disks;
 mod model;
 mod roll;
@@ -14,12 +15,15 @@ use std::sync::Arc;
 use proofs::body::Body;
 use proofs::certificate::{BlockId, Evidence, Motion, Statement};
 use proofs::committee::SEATS;
+use proofs::genesis::Settings;
 use proofs::pool::Pool;
+use proofs::row::Row;
 use proofs::{CertifiedHeader, Epoch, Genesis, Hash, Height, Leaf, PeerKey, codec};
 use protocol::effect::{Disk, Effect};
 use protocol::message::{Message, SeatMessage};
 use protocol::record::{Record, Shelved};
 
+use self::archive::Archive;
 use self::disks::Disks;
 pub use self::model::Model;
 use self::votes::Votes;
@@ -38,6 +42,7 @@ struct Suspect {
     lies: bool,
     /// Its disk was old, empty or damaged, and it has not caught up.
     is_damaged: bool,
+    was_damaged: bool,
     /// What it cast before its disk was rolled back. If the log is stuck, it may contradict these.
     forgotten: Vec<Statement>,
     /// The blocks that it had voted for, and must have its pieces of again.
@@ -56,6 +61,8 @@ pub struct Oracle {
     pub saved: Height,
     pub evidence: u64,
     pub faulty_seats: usize,
+    settings: Settings,
+    archive: Archive,
     machines: Vec<Suspect>,
     pools: BTreeMap<Epoch, Arc<Pool>>,
     votes: Votes,
@@ -69,13 +76,25 @@ pub struct Oracle {
 
 impl Oracle {
     /// Takes each place's key, and whether it is a faulty seat.
-    pub fn new(genesis: Arc<Genesis>, machines: impl Iterator<Item = (PeerKey, bool)>) -> Self {
-        let suspect =
-            |(key, lies)| Suspect { key, lies, is_damaged: false, forgotten: Vec::new(), owed: Vec::new() };
+    pub fn new(
+        genesis: Arc<Genesis>,
+        imported: Vec<Row>,
+        machines: impl Iterator<Item = (PeerKey, bool)>,
+    ) -> Self {
+        let suspect = |(key, lies)| Suspect {
+            key,
+            lies,
+            is_damaged: false,
+            was_damaged: false,
+            forgotten: Vec::new(),
+            owed: Vec::new(),
+        };
         Self {
             saved: Height(0),
             evidence: 0,
             faulty_seats: 0,
+            settings: genesis.federation().settings,
+            archive: Archive::new(&genesis),
             machines: machines.map(suspect).collect(),
             pools: [(Epoch(1), genesis.pool().clone())].into(),
             votes: Votes::default(),
@@ -83,7 +102,7 @@ impl Oracle {
             leaves: BTreeMap::new(),
             log: vec![CertifiedHeader::genesis(&genesis).id()],
             splits: BTreeMap::new(),
-            model: Model::new(genesis),
+            model: Model::new(genesis, imported),
         }
     }
 
@@ -175,6 +194,7 @@ impl Oracle {
             body.unwrap_or_else(|| panic!("{block:?} is certified, but honest disks cannot rebuild it"));
         self.check_valid(&leaf, &body);
         self.model.replay(&leaf.header, &body);
+        self.follow_archive(&leaf, &body);
         self.log.push(block);
     }
 
@@ -256,6 +276,7 @@ impl Oracle {
 
     pub fn damage(&mut self, place: Place, is_rolled_back: bool) {
         self.machines[place].is_damaged = true;
+        self.machines[place].was_damaged = true;
         self.disks.doubt(place);
         let cast = self.votes.cast_by(place);
         let notarized = cast.iter().filter(|vote| matches!(vote.motion, Motion::Notarize(_)));

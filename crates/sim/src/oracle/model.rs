@@ -39,8 +39,9 @@ enum Expected {
 }
 
 impl Model {
-    pub fn new(genesis: Arc<Genesis>) -> Self {
-        let (writes, folders, outcomes, ruled_out, requests, counts) = Default::default();
+    pub fn new(genesis: Arc<Genesis>, imported: Vec<Row>) -> Self {
+        let writes = imported.into_iter().map(|row| (row.key.clone(), vec![row])).collect();
+        let (folders, outcomes, ruled_out, requests, counts) = Default::default();
         Self { roll: Roll::new(&genesis), genesis, writes, folders, outcomes, ruled_out, requests, counts }
     }
 
@@ -57,7 +58,7 @@ impl Model {
         }
     }
 
-    fn count(&mut self, what: &'static str) {
+    pub fn count(&mut self, what: &'static str) {
         *self.counts.entry(what).or_default() += 1;
     }
 
@@ -159,6 +160,11 @@ impl Model {
     /// The newest write to `key` up to `height`.
     pub fn row(&self, key: &Key, height: Height) -> Option<&Row> {
         self.writes.get(key)?.iter().rfind(|row| row.position.height <= height)
+    }
+
+    /// Every key's newest write up to `height`, in order.
+    pub fn rows(&self, height: Height) -> impl Iterator<Item = &Row> {
+        self.writes.keys().filter_map(move |key| self.row(key, height))
     }
 
     pub fn value(&self, key: &Key, height: Height) -> Option<&Value> {

@@ -1,0 +1,221 @@
+//! The log's record of the archive, held against the disks and the model.
+//!
+//! At the moment that a bundle is called safe, 134 places must have it, and a snapshot must be the model's rows.
+//! Only liars and damaged disks are taken at their word.
+
+use std::collections::BTreeSet;
+
+use proofs::body::Body;
+use proofs::bundle::{Bundle, Contents};
+use proofs::chunk::Chunk;
+use proofs::codec::decode;
+use proofs::pieces::{Coding, Gathered, Share};
+use proofs::registry::{Post, Registry, Vault};
+use proofs::{Epoch, Genesis, Leaf, PeerId};
+use protocol::archive::{Disk, Page, Pieces, Volume};
+
+use super::{Oracle, QUORUM};
+use crate::network::Place;
+
+const PIECES_NEEDED: usize = 50;
+
+pub struct Archive {
+    registry: Registry,
+    last: Leaf,
+    /// What has just been called safe, and has not been looked for yet.
+    newly_safe: Vec<Bundle>,
+    /// What an ordeal has destroyed on purpose.
+    lost: BTreeSet<Bundle>,
+}
+
+/// A machine's archive, if it is to be looked at.
+pub type Disks<'a> = &'a dyn Fn(Place) -> Option<Box<dyn Disk>>;
+
+impl Archive {
+    pub fn new(genesis: &Genesis) -> Self {
+        let last = proofs::CertifiedHeader::genesis(genesis).leaf().clone();
+        Self { registry: (**genesis.registry()).clone(), last, newly_safe: Vec::new(), lost: BTreeSet::new() }
+    }
+}
+
+/// Each item's share in `volume`, of which there are `count`.
+fn shares(disk: &dyn Disk, volume: Volume, count: usize) -> impl Iterator<Item = (usize, Share)> {
+    let pages =
+        (0..count).filter_map(move |first| Some((first, disk.read(volume, Page::Stripe(first as u32))?)));
+    pages.flat_map(|(first, page)| {
+        let pieces = decode::<Pieces>(&page).expect("a page decodes").into_iter();
+        pieces.map(move |(nth, share)| (first + usize::from(nth), share))
+    })
+}
+
+impl Oracle {
+    pub fn registry(&self) -> &Registry {
+        &self.archive.registry
+    }
+
+    pub fn write_off(&mut self, bundle: Bundle) {
+        self.archive.lost.insert(bundle);
+    }
+
+    pub(super) fn follow_archive(&mut self, leaf: &Leaf, body: &Body) {
+        let (Archive { registry, last, newly_safe, .. }, shards) = (&mut self.archive, self.settings.shards);
+        let next = registry.next(self.settings, last, leaf.header.time, &Vec::from_iter(body.deeds()));
+        assert_eq!(next.root(), leaf.header.registry, "{:?} has the wrong registry", leaf.id());
+        for (number, old, new) in
+            shards.all().filter_map(|at| Some((at, registry.vault(at)?, next.vault(at)?)))
+        {
+            newly_safe.extend((old.safe..new.safe).map(|order| Vault::epoch(number, order, shards)));
+            let snapshot = new.snapshot.filter(|_| new.snapshot != old.snapshot);
+            newly_safe.extend(snapshot.map(|(since, _)| Bundle::Snapshot(number, since)));
+        }
+        (*registry, *last) = (next, leaf.clone());
+    }
+
+    /// The machine of a peer that has an entry, or a post in `vault`.
+    fn place_of(&self, vault: &Vault, id: PeerId) -> Option<Place> {
+        let revoked = vault.revoked.iter().find(|(other, _)| *other == id).map(|(_, contact)| contact.key);
+        let key = self.registry().peer(id).map(|peer| peer.key).or(revoked)?;
+        self.machines.iter().position(|machine| machine.key == key)
+    }
+
+    /// The posts that say that they hold `bundle`, each with its machine.
+    fn holders(&self, bundle: Bundle) -> impl Iterator<Item = (&Post, Option<Place>)> {
+        let (shards, vault) =
+            (self.settings.shards, self.registry().vault(bundle.vault(self.settings.shards)));
+        vault.into_iter().flat_map(move |vault| {
+            let posts = vault.posts.iter().filter(move |post| vault.holds(post, bundle, shards));
+            posts.map(|post| (post, self.place_of(vault, post.peer)))
+        })
+    }
+
+    /// Whether the archive's promise would still apply if only the peers that `stay` did: 50 of each safe bundle's
+    /// places are honest and there, and so are 50 pieces of each block that is in none.
+    pub fn is_covered_by(&self, stay: impl Fn(Place) -> bool) -> bool {
+        let is_left = |place: Place| stay(place) && !self.is_faulty(place);
+        let is_held = |bundle| {
+            let left = self.holders(bundle).filter(|(_, place)| place.is_some_and(is_left));
+            BTreeSet::from_iter(left.flat_map(|(post, _)| post.places.iter())).len() >= PIECES_NEEDED
+        };
+        let newest = &self.log[self.settings.closing(self.registry().archive().archived).0 as usize + 1..];
+        let is_kept = |block| {
+            is_held(Bundle::Epoch(self.leaves[block].0.header.epoch))
+                || self.disks.pieces(&self.leaves[block].0, is_left).missing() == 0
+        };
+        self.safe_bundles().all(is_held) && newest.iter().all(is_kept)
+    }
+
+    /// All that the log calls safe, but for what was destroyed on purpose.
+    fn safe_bundles(&self) -> impl Iterator<Item = Bundle> {
+        let shards = self.settings.shards;
+        let vaults = shards.all().filter_map(|number| Some((number, self.registry().vault(number)?)));
+        let all = vaults.flat_map(move |(number, vault)| {
+            let snapshot = vault.snapshot.map(|(since, _)| Bundle::Snapshot(number, since));
+            (0..vault.safe).map(move |order| Vault::epoch(number, order, shards)).chain(snapshot)
+        });
+        all.filter(|bundle| !self.archive.lost.contains(bundle))
+    }
+
+    pub fn check_newly_safe(&mut self, disks: Disks) {
+        for bundle in std::mem::take(&mut self.archive.newly_safe) {
+            let places = BTreeSet::from_iter(self.holders(bundle).flat_map(|(post, _)| post.places.iter()));
+            assert!(places.len() >= QUORUM, "{bundle} is called safe at {} places", places.len());
+            // A disk that has been mended may have been wiped while its word was on the way.
+            let was_damaged = Vec::from_iter(self.machines.iter().map(|machine| machine.was_damaged));
+            self.check_bundle(bundle, &|place| disks(place).filter(|_| !was_damaged[place]));
+            self.model.count("bundles found at 134 places");
+        }
+    }
+
+    /// At the end, the living must still have all that they said, and enough to rebuild every snapshot.
+    pub fn audit_vaults(&mut self, living: Disks) {
+        for bundle in Vec::from_iter(self.safe_bundles()) {
+            let is_whole = self.check_bundle(bundle, living);
+            assert!(
+                is_whole || matches!(bundle, Bundle::Epoch(_)),
+                "honest archivists lack pieces of {bundle}"
+            );
+        }
+    }
+
+    /// Holds each honest holder to its word. Returns whether they have enough pieces between them.
+    fn check_bundle(&mut self, bundle: Bundle, disks: Disks) -> bool {
+        let (vault, mut found) = (bundle.vault(self.settings.shards), None);
+        for (post, place) in self.holders(bundle) {
+            let Some(disk) = place.filter(|place| !self.is_faulty(*place)).and_then(disks) else { continue };
+            let (volume, lacks) =
+                (Volume { vault, bundle, post: post.since }, || format!("{post:?} lacks {bundle}"));
+            let contents = disk.read(volume, Page::Contents).unwrap_or_else(|| panic!("{}", lacks()));
+            let (_, items) = found.get_or_insert_with(|| {
+                let contents = decode::<Contents>(&contents).expect("a page decodes");
+                let items = Vec::from_iter(self.codings(bundle, &contents).into_iter().map(Gathered::new));
+                (contents, items)
+            });
+            let (places, mut count) = (post.places.iter().take(PIECES_NEEDED).collect(), 0);
+            for (item, share) in shares(&*disk, volume, items.len()) {
+                assert!(share.seats() == places && item == count, "{}", lacks());
+                items[item].add(share).expect("an honest peer stores the right pieces");
+                count += 1;
+            }
+            assert_eq!(count, items.len(), "{}", lacks());
+        }
+        let whole = found.filter(|(_, items)| items.iter().all(|item| item.missing() == 0));
+        if let Some((Contents::Snapshot { entry, .. }, chunks)) = &whole {
+            let (mut rows, mut after) = (Vec::new(), None);
+            for chunk in chunks {
+                let chunk = chunk.rebuild().and_then(|bytes| decode::<Chunk>(&bytes).ok());
+                let chunk = chunk.and_then(|chunk| chunk.check(entry.entry.tree, after.as_ref()).ok());
+                let chunk = chunk.unwrap_or_else(|| panic!("{bundle} is called safe, and cannot be read"));
+                rows.extend(chunk.rows.into_iter().map(|kept| kept.row));
+                after = chunk.next;
+            }
+            rows.sort_by(|a, b| a.key.cmp(&b.key));
+            let is_own = |row: &&proofs::row::Row| self.settings.shards.of(&row.key.folder_hash()) == vault;
+            let truth = self.model.rows(entry.entry.folded.height).filter(is_own);
+            assert!(rows.iter().eq(truth), "{bundle} has the wrong rows");
+            self.model.count("snapshots rebuilt");
+        }
+        whole.is_some()
+    }
+
+    fn codings(&self, bundle: Bundle, contents: &Contents) -> Vec<Coding> {
+        match (bundle, contents) {
+            (Bundle::Epoch(epoch), Contents::Epoch { .. }) => self.bodies(epoch),
+            (Bundle::Snapshot(..), Contents::Snapshot { chunks, .. }) => chunks.to_vec(),
+            _ => panic!("{bundle} has another kind of contents"),
+        }
+    }
+
+    fn bodies(&self, epoch: Epoch) -> Vec<Coding> {
+        let blocks = &self.log[self.settings.closing(epoch.previous()).0 as usize + 1..];
+        blocks[..self.settings.epoch_blocks as usize]
+            .iter()
+            .map(|block| self.leaves[block].0.header.body)
+            .collect()
+    }
+
+    /// Whatever the log calls archived must be in the archive on these honest disks, with no help from any seat.
+    pub fn audit_archive(&self, archived: Epoch, honest: &[&dyn Disk]) {
+        let settings = self.settings;
+        assert!(
+            self.disks.pruned() <= settings.closing(archived),
+            "blocks were dropped before they were archived"
+        );
+        for epoch in
+            Epoch(1).through(archived).filter(|epoch| !self.archive.lost.contains(&Bundle::Epoch(*epoch)))
+        {
+            let bundle = Bundle::Epoch(epoch);
+            let mut gathered = Vec::from_iter(self.bodies(epoch).into_iter().map(Gathered::new));
+            for disk in honest {
+                for volume in disk.volumes(bundle.vault(settings.shards), Some(bundle)) {
+                    for (item, share) in shares(*disk, volume, gathered.len()) {
+                        gathered[item].add(share).expect("an honest peer stores the right pieces");
+                    }
+                }
+            }
+            assert!(
+                gathered.iter().all(|block| block.missing() == 0),
+                "honest archivists lack pieces of {bundle}"
+            );
+        }
+    }
+}
