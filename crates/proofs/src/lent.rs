@@ -154,6 +154,16 @@ impl Packed {
         self.offsets.is_empty()
     }
 
+    pub fn shrink_to_fit(&mut self) {
+        self.bytes.shrink_to_fit();
+        self.offsets.shrink_to_fit();
+        self.starts.shrink_to_fit();
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
     /// Sorts as the row's path does, but faster.
     #[inline]
     pub fn order(&self, index: usize) -> (u64, &[u8]) {

@@ -219,11 +219,18 @@ pub fn written<T>(old: Option<Lent>, writes: &[Write], with: impl FnOnce(Lent) -
     }
 }
 
+/// The rows that a fold changed, in order: as they are now, and as they were, for those that were there.
+#[derive(Debug, Default)]
+pub struct Changed {
+    pub rows: Packed,
+    pub replaced: Packed,
+}
+
 /// Merges writes into a tree's rows, from left to right.
 struct Merger<'a> {
     writes: &'a [Write<'a>],
     planter: Planter,
-    changed: Packed,
+    changed: Changed,
 }
 
 impl Merger<'_> {
@@ -234,8 +241,9 @@ impl Merger<'_> {
         self.writes = rest;
         written(old, key, |lent| {
             self.planter.push(lent);
-            self.changed.push(lent);
+            self.changed.rows.push(lent);
         });
+        old.into_iter().for_each(|old| self.changed.replaced.push(old));
     }
 
     fn write_while(&mut self, is_due: impl Fn(&[u8]) -> bool) {
@@ -316,13 +324,14 @@ impl Tree {
         Ok(prover.finish())
     }
 
-    /// The tree with `runs` folded in, and the rows that differ in it, in order.
+    /// The tree with `runs` folded in, and the rows that differ in it.
     ///
     /// A damaged row gives a wrong root, so compare the root with the shard table's before trusting either.
-    pub fn fold(&self, runs: &[Run], rows: &dyn Rows) -> Result<(Self, Packed), Damaged> {
+    pub fn fold(&self, runs: &[Run], rows: &dyn Rows) -> Result<(Self, Changed), Damaged> {
         let writes = writes(runs);
         let bytes = writes.iter().map(|(path, row)| 1 + path.len() + row.bytes()).sum::<usize>();
-        let changed = Packed::with_capacity(writes.len(), bytes + bytes / 16);
+        let rows_after = Packed::with_capacity(writes.len(), bytes + bytes / 16);
+        let changed = Changed { rows: rows_after, replaced: Packed::default() };
         let mut merger = Merger { writes: &writes, planter: Planter::default(), changed };
         // The first and the last of the pages that are written to and have not been read yet.
         let (mut first, mut last) = (None, Trail::default());
@@ -345,6 +354,7 @@ impl Tree {
         }
         merger.pages(first, &last, rows)?;
         merger.write_while(|_| true);
+        merger.changed.replaced.shrink_to_fit();
         Ok((merger.planter.finish(), merger.changed))
     }
 }

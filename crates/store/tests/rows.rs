@@ -64,6 +64,7 @@ fn overwrites() -> Change {
         shard: SHARD,
         rows: vec![layer(&[5]), layer(&[5, 300])],
         runs,
+        forgotten: Height(0),
         mark: Mark::default(),
     }))
 }
@@ -107,7 +108,7 @@ fn scattered(random: &mut ChaCha12Rng, height: u64, count: usize) -> Change {
     let written: Vec<_> = (0..count).map(any_row).collect();
     let runs = vec![Run::new(SHARD, Height(height), written[..3].to_vec())];
     let rows = vec![Arc::new(in_order(written).into_iter().collect())];
-    Change::Save(Box::new(Save { shard: SHARD, rows, runs, mark: Mark::default() }))
+    Change::Save(Box::new(Save { shard: SHARD, rows, runs, forgotten: Height(0), mark: Mark::default() }))
 }
 
 #[test]

@@ -88,7 +88,8 @@ impl World {
             assert!(self.table.accepts(&folds[0]));
             let (tree, changed) = self.tree.fold(&self.cut_runs(), &self.rows).unwrap();
             self.tree = tree;
-            self.rows.extend(changed.iter().filter_map(Lent::to_kept).map(|kept| (kept.path.clone(), kept)));
+            self.rows
+                .extend(changed.rows.iter().filter_map(Lent::to_kept).map(|kept| (kept.path.clone(), kept)));
         }
         let run = (!rows.is_empty()).then(|| Run::new(SHARD, height, rows.into_iter().rev().collect()));
         self.table =

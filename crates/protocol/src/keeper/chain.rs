@@ -50,11 +50,29 @@ impl Chain {
     /// Takes back stored runs, if they lead from `start` to `head`.
     pub fn resume(&mut self, start: Link, runs: &[Run], head: Link, through: Height) {
         self.restart(start);
-        let runs = runs.iter().filter(|run| run.height() <= head.height);
+        let runs = runs.iter().filter(|run| start.height < run.height() && run.height() <= head.height);
         if runs.clone().fold(start, |link, run| run.link(link)) == head {
             runs.for_each(|run| self.push(run.clone()));
             self.through = self.through.max(through);
         }
+    }
+
+    /// The link before the oldest run that it still has.
+    pub fn base(&self) -> Link {
+        self.runs.first().map_or(self.head, |(before, _)| *before)
+    }
+
+    /// Takes back the runs after `start` that it had forgotten. Fails unless `stored` has them all.
+    pub fn recall(&mut self, start: Link, stored: &[Run]) -> Result<(), Damaged> {
+        let (base, mut link) = (self.base(), start);
+        let lacking = stored.iter().filter(|run| start.height < run.height() && run.height() <= base.height);
+        let chained = |run: &Run| {
+            let before = link;
+            link = run.link(before);
+            (before, run.shrunk())
+        };
+        let older: Vec<_> = lacking.map(chained).collect();
+        (link == base).then(|| _ = self.runs.splice(..0, older)).ok_or(Damaged)
     }
 
     fn push(&mut self, run: Run) {

@@ -33,7 +33,7 @@ impl Mark {
         Self { whole: Some(Link::default()), ..Self::default() }
     }
 
-    /// The link that replaying starts from. Runs up to it are of no more use.
+    /// The link that replaying starts from.
     pub fn start(&self) -> Link {
         self.copied.as_ref().map(|(link, _)| *link).or(self.whole).unwrap_or_default()
     }
@@ -49,8 +49,9 @@ pub struct Save {
     pub shard: Shard,
     /// Each goes over any row with its key that was stored, or that is in an earlier one of these.
     pub rows: Vec<Arc<Packed>>,
-    /// These are added, and those up to the mark's start are dropped.
+    /// These are added, and those up to `forgotten` are dropped. That is never past the mark's start.
     pub runs: Vec<Run>,
+    pub forgotten: Height,
     pub mark: Mark,
 }
 
@@ -121,12 +122,12 @@ impl Disk for MemoryDisk {
             match change {
                 Change::Clear(shard) => drop(shards.remove(shard)),
                 Change::Save(save) => {
-                    let Save { shard, rows, runs, mark } = &**save;
+                    let Save { shard, rows, runs, forgotten, mark } = &**save;
                     let stored = shards.entry(*shard).or_default();
                     let rows = rows.iter().flat_map(|rows| rows.iter()).filter_map(Lent::to_kept);
                     Arc::make_mut(&mut stored.rows).extend(rows.map(|kept| (kept.path.clone(), kept)));
                     stored.runs.extend(runs.iter().map(|run| (run.height(), run.clone())));
-                    stored.runs.retain(|height, _| *height > mark.start().height);
+                    stored.runs.retain(|height, _| height > forgotten);
                     stored.mark = mark.clone();
                 }
             }

@@ -32,8 +32,11 @@ const RUNS_MAX: usize = 4096;
 const LAYERS_MAX: usize = 256;
 
 /// Storing rows merges them with older ones, which costs less a row the more go together. So while every flush stores
-/// a shard's runs, only one in this many stores its rows.
+/// a shard's runs, only one in this many stores its rows, unless they take this much memory.
 const FLUSHES_FOR_ROWS: u64 = 4;
+const UNSAVED_BYTES_MAX: usize = 256 << 10;
+/// A watch that is kept up with never needs a run older than this, so those that the disk has can leave memory.
+const WATCHED_BLOCKS: u64 = 32;
 /// A run is seldom opened once its fold is this many blocks old.
 const OPEN_BLOCKS: u64 = 8;
 
@@ -73,6 +76,8 @@ pub struct Holding {
     /// The root that the rows being loaded must have.
     loading: Option<Hash>,
     flushes: u64,
+    /// Runs that were read back from the disk stay until this height, so no one can have that done often.
+    recalled_until: Height,
 }
 
 impl Holding {
@@ -92,6 +97,7 @@ impl Holding {
             loading: None,
             // The shards take turns.
             flushes: Hash::of("flushes", &spell.shard).number() % FLUSHES_FOR_ROWS,
+            recalled_until: Height(0),
         }
     }
 
@@ -142,7 +148,7 @@ impl Holding {
                 self.stage = Stage::Serving(Versions::new(link, tree));
             }
             (Finding::Loaded(..), _) => return Err(Damaged),
-            (Finding::Saved(up_to), Stage::Serving(versions)) => versions.saved(up_to),
+            (Finding::Saved(up_to), Stage::Serving(versions)) => versions.save(up_to),
             (Finding::Folded(link, tree, layer), Stage::Serving(versions)) => {
                 versions.folding = None;
                 versions.push(link, tree, layer);
@@ -173,6 +179,26 @@ impl Holding {
         self.answer_waiting(context);
     }
 
+    /// Has the chain reach back to height `after`, or else to the oldest tree.
+    pub fn recall(&mut self, after: Height, context: &Context) -> Result<(), Damaged> {
+        let Stage::Serving(versions) = &self.stage else { return Ok(()) };
+        let oldest = versions.oldest().link;
+        if self.chain.base().height > after.max(oldest.height) {
+            let (_, stored) = context.disk.marked(self.spell.shard)?.ok_or(Damaged)?;
+            self.chain.recall(oldest, &stored)?;
+            self.recalled_until = context.tip().plus(HEIGHTS_SERVED);
+        }
+        Ok(())
+    }
+
+    /// The height up to which runs have been folded for long enough that they are seldom opened.
+    fn long_folded(&self) -> Height {
+        let lately = self
+            .newest()
+            .and_then(|newest| self.entries.range(..=newest.height.minus(OPEN_BLOCKS)).next_back());
+        lately.map_or(Height(0), |(_, lately)| lately.entry.folded.height)
+    }
+
     fn follow(&mut self, context: &mut Context) -> Result<(), Damaged> {
         let Some((oldest, newest)) = self.entries.values().next().zip(self.entries.values().next_back())
         else {
@@ -182,13 +208,14 @@ impl Holding {
             return Ok(());
         }
         self.chain.extend(newest)?;
+        let long_folded = self.long_folded();
         if let Stage::Serving(versions) = &mut self.stage {
             versions.confirm(self.entries.values().rev().map(|proof| &proof.entry))?;
             versions.forget_before(oldest.entry.folded.height);
-            self.chain.forget(versions.oldest().link.height, SPARE_ROWS);
-            if let Some((_, lately)) = self.entries.range(..=newest.height.minus(OPEN_BLOCKS)).next_back() {
-                self.chain.shrink(lately.entry.folded.height.min(versions.newest().link.height));
-            }
+            let stored = versions.saved().min(newest.height.minus(WATCHED_BLOCKS));
+            let stored = if newest.height < self.recalled_until { Height(0) } else { stored };
+            self.chain.forget(stored.max(versions.oldest().link.height.min(versions.saved())), SPARE_ROWS);
+            self.chain.shrink(long_folded.min(versions.newest().link.height));
             self.fold(context);
         }
         self.catch_up(context);
@@ -197,6 +224,7 @@ impl Holding {
 
     /// What the disk should do for this shard now. Unless `is_flush`, only what cannot wait.
     pub fn errand(&mut self, now: Tick, is_flush: bool) -> Option<Errand> {
+        let long_folded = if is_flush { self.long_folded() } else { Height(0) };
         match &mut self.stage {
             &mut Stage::Closed { clear, at } if at <= now => {
                 self.stage = Stage::Opening;
@@ -204,24 +232,31 @@ impl Holding {
             }
             Stage::Filling { chunks } if !chunks.is_empty() => {
                 let chunks = std::mem::take(chunks);
-                Some(Errand::Save { save: self.save(chunks), replay: Vec::new(), load: false })
+                Some(Errand::Save {
+                    save: self.save(chunks, self.mark.start()),
+                    replay: Vec::new(),
+                    load: false,
+                })
             }
             Stage::Filling { .. } => self.replay(is_flush),
             Stage::Serving(versions) if is_flush => {
                 self.flushes += 1;
                 let has_runs = self.chain.up_to(self.mark.head).is_some();
                 let is_turn = self.flushes.is_multiple_of(FLUSHES_FOR_ROWS) || !has_runs;
-                let (oldest, rows) =
-                    (versions.oldest().link, if is_turn { versions.unsaved() } else { Vec::new() });
+                let is_heavy = |rows: &[Arc<Packed>]| {
+                    rows.iter().map(|rows| rows.bytes()).sum::<usize>() > UNSAVED_BYTES_MAX
+                };
+                let unsaved = versions.unsaved(long_folded).filter(|(_, rows)| is_turn || is_heavy(rows));
                 // Noting a quiet stretch now saves rebuilding all of its blocks to find the run after it.
                 let is_stale = self.chain.through().since(self.mark.through) > HEIGHTS_SERVED;
-                if rows.is_empty() && self.chain.head() == self.mark.head && !is_stale {
+                if unsaved.is_none() && self.chain.head() == self.mark.head && !is_stale {
                     return None;
                 }
-                if is_turn {
-                    (self.mark.whole, self.mark.newest) = (Some(oldest), oldest.height);
+                let (oldest, mut rows) = (versions.oldest().link, Vec::new());
+                if let Some((link, unsaved)) = unsaved {
+                    (self.mark.whole, self.mark.newest, rows) = (Some(link), link.height, unsaved);
                 }
-                Some(Errand::Save { save: self.save(rows), replay: Vec::new(), load: false })
+                Some(Errand::Save { save: self.save(rows, oldest), replay: Vec::new(), load: false })
             }
             _ => None,
         }
@@ -250,15 +285,17 @@ impl Holding {
             (self.stage, self.loading) = (Stage::Loading, Some(entry.tree));
         }
         self.mark.newest = self.mark.newest.max(end.height);
-        let save = self.save(Vec::new());
+        let save = self.save(Vec::new(), self.mark.start());
         self.chain.forget(end.height.min(self.chain.through().minus(2 * HEIGHTS_SERVED)), SPARE_ROWS);
         Some(Errand::Save { save, replay, load })
     }
 
-    fn save(&mut self, rows: Vec<Arc<Packed>>) -> Box<Save> {
-        let stored = self.mark.head.height.max(self.mark.start().height);
+    /// The disk is to keep the runs after `oldest`, and all that it would have to replay.
+    fn save(&mut self, rows: Vec<Arc<Packed>>, oldest: Link) -> Box<Save> {
+        let forgotten = oldest.height.min(self.mark.start().height);
+        let stored = self.mark.head.height.max(forgotten);
         (self.mark.head, self.mark.through) = (self.chain.head(), self.chain.through());
         let runs = self.chain.between(stored, self.mark.through);
-        Box::new(Save { shard: self.spell.shard, rows, runs, mark: self.mark.clone() })
+        Box::new(Save { shard: self.spell.shard, rows, runs, forgotten, mark: self.mark.clone() })
     }
 }

@@ -7,7 +7,7 @@ use proofs::lent::Packed;
 use proofs::row::{Kept, Past, Row};
 use proofs::tree::Planter;
 use proofs::trie::start_of;
-use proofs::{Hash, Shard};
+use proofs::{Hash, Height, Shard};
 
 use super::disk::{Change, Disk, Mark, Save};
 
@@ -31,7 +31,7 @@ pub fn import(disks: &[&dyn Disk], shard: Shard, rows: impl IntoIterator<Item = 
         }
         let is_last = rows.peek().is_none();
         let mark = if is_last { Mark::genesis() } else { Mark::default() };
-        let save = Save { shard, rows: vec![Arc::new(taken)], runs: Vec::new(), mark };
+        let save = Save { shard, rows: vec![Arc::new(taken)], runs: Vec::new(), forgotten: Height(0), mark };
         let changes = Vec::from_iter(clear.take().into_iter().chain([Change::Save(save.into())]));
         disks.iter().try_for_each(|disk| disk.write(&changes))?;
         if is_last {

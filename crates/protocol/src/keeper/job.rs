@@ -8,7 +8,7 @@ use proofs::lent::Packed;
 use proofs::row::{Kept, Path};
 use proofs::run::{Link, Run};
 use proofs::table::EntryProof;
-use proofs::tree::{self, Damaged, Tree};
+use proofs::tree::{self, Changed, Damaged, Tree};
 use proofs::trie::Span;
 use proofs::{Height, Shard};
 
@@ -136,7 +136,8 @@ impl Job {
         }))
     }
 
-    /// If the disk has passed `version` by the time that this starts, it fails, and another is asked for.
+    /// If the disk has passed all the trees that there are now by the time that this starts, it does nothing, and
+    /// another is asked for.
     pub(super) fn snapshot(
         disk: &Arc<dyn Disk>,
         spell: Spell,
@@ -145,8 +146,13 @@ impl Job {
         commission: Arc<Commission>,
     ) -> Self {
         let (disk, tree, layers) = (disk.clone(), version.tree.clone(), version.layers.to_vec());
+        let height = version.link.height;
         Self(Box::new(move || {
-            let rows = Layered::new(&layers, &*disk, entry.shard).map_err(std::io::Error::other);
+            let rows = Layered::new(height, &layers, &*disk, entry.shard).map_err(std::io::Error::other);
+            let newest = layers.last().map_or(height, |layer| layer.height.max(height));
+            if disk.marked(entry.shard).ok().flatten().is_some_and(|(mark, _)| mark.newest > newest) {
+                return Outcome::Nothing;
+            }
             if let Err(error) = rows.and_then(|rows| commission.carry_out(entry, &tree, &rows)) {
                 tracing::warn!(shard = %commission.shard, "a snapshot could not be made ({error})");
                 if let Ok(damaged) = error.downcast() {
@@ -164,10 +170,11 @@ impl Job {
         work: impl FnOnce(&Tree, &Layered) -> Result<Finding, Damaged> + Send + 'static,
     ) -> Self {
         let (disk, tree, layers) = (disk.clone(), version.tree.clone(), version.layers.to_vec());
+        let height = version.link.height;
         Self(Box::new(move || {
             Outcome::Found(
                 spell,
-                Layered::new(&layers, &*disk, spell.shard).and_then(|rows| work(&tree, &rows)),
+                Layered::new(height, &layers, &*disk, spell.shard).and_then(|rows| work(&tree, &rows)),
             )
         }))
     }
@@ -181,8 +188,12 @@ impl Job {
         to: Link,
     ) -> Self {
         Self::on(disk, spell, version, move |tree, rows| {
-            let (tree, changed) = tree.fold(&runs, rows)?;
-            Ok(Finding::Folded(to, tree, Layer { height: to.height, rows: Arc::new(changed) }))
+            let (tree, Changed { rows, replaced }) = tree.fold(&runs, rows)?;
+            Ok(Finding::Folded(
+                to,
+                tree,
+                Layer { height: to.height, rows: rows.into(), replaced: replaced.into() },
+            ))
         })
     }
 

@@ -105,7 +105,11 @@ impl Holding {
     fn consider(&mut self, until: Tick, request: Request, context: &mut Context) {
         let keys = if let Question::Read { keys, .. } = &request.question { keys.len() } else { 1 };
         let may_wait = context.now < until && self.waiting.keys + keys <= WAITING_KEYS_MAX;
-        match self.answer(&request.question, may_wait, context) {
+        let recalled = self.reach(&request.question).map_or(Ok(()), |after| self.recall(after, context));
+        match recalled
+            .map_err(Unanswered::from)
+            .and_then(|()| self.answer(&request.question, may_wait, context))
+        {
             Ok((answer, height)) => context.answer(&request, answer, height),
             Err(Unanswered::NotYet) if may_wait => {
                 self.waiting.keys += keys;
@@ -122,6 +126,20 @@ impl Holding {
                 self.damaged(context);
                 context.wake_by(context.now);
             }
+        }
+    }
+
+    /// The height after which `question` needs every run, if it can be an old one.
+    fn reach(&self, question: &Question) -> Option<Height> {
+        match question {
+            Question::Read { at, .. } | Question::List { at, .. } | Question::History { at, .. } => {
+                match at {
+                    At::Exactly(height) => Some(self.entries.get(height)?.entry.folded.height),
+                    At::AtLeast(_) => None,
+                }
+            }
+            Question::Changes { from: after, .. } | Question::Runs { after, .. } => Some(*after),
+            Question::Chunk { .. } => None,
         }
     }
 
@@ -142,7 +160,7 @@ impl Holding {
         prove: impl FnOnce(View) -> Result<Answer, Unanswered>,
     ) -> Result<(Answer, Option<Height>), Unanswered> {
         let Snapshot { entry, runs, version } = self.at(at, context.tip())?;
-        let rows = Layered::new(version.layers, &*context.disk, self.spell.shard)?;
+        let rows = Layered::new(version.link.height, version.layers, &*context.disk, self.spell.shard)?;
         Ok((prove(View { entry, runs, tree: version.tree, rows: &rows })?, Some(entry.height)))
     }
 
@@ -170,7 +188,8 @@ impl Holding {
                 let Stage::Serving(versions) = &self.stage else { return Err(Unanswered::NotHeld) };
                 let version =
                     versions.find(|version| version.tree.root() == *tree).ok_or(Unanswered::NotHeld)?;
-                let rows = Layered::new(version.layers, &*context.disk, self.spell.shard)?;
+                let rows =
+                    Layered::new(version.link.height, version.layers, &*context.disk, self.spell.shard)?;
                 Ok((Answer::Chunk(Chunk::prove(version.tree, &rows, after.as_ref(), BULK_BYTES)?), None))
             }
             Question::Runs { after, last, .. } => {

@@ -1,7 +1,8 @@
 //! The trees that a shard had over the last 64 heights, and those that its pending cuts will give it.
 //!
-//! The disk is never newer than the oldest of them. What each later fold changed lies over it in memory as a
-//! layer, so any of the trees can be read while another is being made or an old layer is being written.
+//! The disk holds the rows of one of them. A later fold's rows lie over it in memory, as a layer. An earlier tree
+//! is read by leaving out the rows that are too new, and putting back those that they replaced, which for bookings
+//! are few. So any of the trees can be read while another is being made or a layer is being written.
 
 use std::sync::Arc;
 
@@ -18,26 +19,39 @@ use super::disk::Disk;
 #[derive(Clone)]
 pub struct Layer {
     pub height: Height,
+    /// Emptied once the disk has them.
     pub rows: Arc<Packed>,
+    pub replaced: Arc<Packed>,
 }
 
-/// A tree's rows: layers, oldest first, over the disk.
+/// The rows of the tree as of `height`, whichever tree's the disk has.
 pub struct Layered<'a> {
+    height: Height,
     layers: &'a [Layer],
     disk: Box<dyn Rows + 'a>,
 }
 
 impl<'a> Layered<'a> {
-    pub fn new(layers: &'a [Layer], disk: &'a dyn Disk, shard: Shard) -> Result<Self, Damaged> {
-        Ok(Self { layers, disk: disk.rows(shard)? })
+    pub fn new(
+        height: Height,
+        layers: &'a [Layer],
+        disk: &'a dyn Disk,
+        shard: Shard,
+    ) -> Result<Self, Damaged> {
+        Ok(Self { height, layers, disk: disk.rows(shard)? })
     }
 }
 
 impl Rows for Layered<'_> {
     fn lend(&self, span: Span, visit: &mut dyn FnMut(Lent) -> bool) -> Result<(), Damaged> {
-        let layers = self.layers.iter().rev().map(|layer| (&*layer.rows, layer.rows.within(span)));
+        let mut visit = |lent: Lent| lent.row.position.height > self.height || visit(lent);
+        let (own, later) =
+            self.layers.split_at(self.layers.partition_point(|layer| layer.height <= self.height));
+        let layers =
+            later.iter().map(|layer| &*layer.replaced).chain(own.iter().rev().map(|layer| &*layer.rows));
+        let layers = layers.map(|rows| (rows, rows.within(span)));
         let mut layers: Vec<_> = layers.filter(|(_, left)| !left.is_empty()).collect();
-        // The first row that is left in any layer, as the newest of them has it.
+        // The first row that is left in any layer, as the first of them has it.
         let take_first = || {
             let firsts = layers.iter().filter(|(_, left)| !left.is_empty());
             let (rows, left) = firsts.min_by_key(|(rows, left)| rows.order(left.start))?;
@@ -67,6 +81,7 @@ impl Rows for Layered<'_> {
 pub struct Version<'a> {
     pub link: Link,
     pub tree: &'a Tree,
+    /// All of the shard's, oldest first.
     pub layers: &'a [Layer],
 }
 
@@ -76,6 +91,8 @@ pub struct Versions {
     layers: Vec<Layer>,
     /// The trees up to this height are known to be right. Only they may reach the disk.
     confirmed: Height,
+    /// The tree whose rows the disk has. It has the runs that lead there from the oldest tree, too.
+    saved: Height,
     /// The trees that jobs are reading, to make the next tree and to make a fold. The disk must not pass them.
     pub folding: Option<Height>,
     pub proving: Option<Height>,
@@ -88,16 +105,14 @@ impl Versions {
             trees: vec![(link, tree)],
             layers: Vec::new(),
             confirmed: link.height,
+            saved: link.height,
             folding: None,
             proving: None,
         }
     }
 
     fn all(&self) -> impl DoubleEndedIterator<Item = Version<'_>> {
-        self.trees.iter().map(|(link, tree)| {
-            let layers = &self.layers[..self.layers.partition_point(|layer| layer.height <= link.height)];
-            Version { link: *link, tree, layers }
-        })
+        self.trees.iter().map(|(link, tree)| Version { link: *link, tree, layers: &self.layers })
     }
 
     pub fn find(&self, is_wanted: impl FnMut(&Version) -> bool) -> Option<Version<'_>> {
@@ -135,21 +150,38 @@ impl Versions {
         Ok(())
     }
 
-    /// Drops the trees that are of no use to anyone who reads the tree as of `needed` or later.
+    /// The place of the newest tree up to `height` that is known to be right, and is not past one that a job reads.
+    fn settled(&self, height: Height) -> usize {
+        let height =
+            [self.folding, self.proving].into_iter().flatten().fold(height.min(self.confirmed), Ord::min);
+        self.trees.partition_point(|(link, _)| link.height <= height).saturating_sub(1)
+    }
+
+    /// Drops what is of no use to anyone who reads the tree as of `needed` or later.
     pub fn forget_before(&mut self, needed: Height) {
-        let needed =
-            [self.folding, self.proving].into_iter().flatten().fold(needed.min(self.confirmed), Ord::min);
-        self.trees.drain(..self.trees.partition_point(|(link, _)| link.height <= needed).saturating_sub(1));
+        self.trees.drain(..self.settled(needed));
+        let spent = self.saved.min(self.oldest().link.height);
+        self.layers.retain(|layer| layer.height > spent);
     }
 
-    /// The rows that would bring the disk up to the oldest tree.
-    pub fn unsaved(&self) -> Vec<Arc<Packed>> {
-        self.oldest().layers.iter().map(|layer| layer.rows.clone()).collect()
+    /// How far the disk may be brought, but not past `height`, and the rows that would do it.
+    pub fn unsaved(&self, height: Height) -> Option<(Link, Vec<Arc<Packed>>)> {
+        let (link, _) = self.trees[self.settled(height)];
+        let due = self.layers.iter().filter(|layer| self.saved < layer.height && layer.height <= link.height);
+        (link.height > self.saved).then(|| (link, due.map(|layer| layer.rows.clone()).collect()))
     }
 
-    /// Drops the layers that the disk now has.
-    pub fn saved(&mut self, up_to: Height) {
-        self.layers.retain(|layer| layer.height > up_to);
+    /// Drops the rows that the disk now has.
+    pub fn save(&mut self, up_to: Height) {
+        self.saved = up_to;
+        self.layers
+            .iter_mut()
+            .filter(|layer| layer.height <= up_to)
+            .for_each(|layer| layer.rows = Arc::default());
+    }
+
+    pub fn saved(&self) -> Height {
+        self.saved
     }
 
     pub fn layers(&self) -> usize {

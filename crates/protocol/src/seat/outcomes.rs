@@ -16,6 +16,9 @@ use crate::node::Context;
 const BLOCKS_MAX: usize = 256;
 /// A search stops once it has had to hash this many outcomes again. Its asker goes on from there.
 const SEARCH_HASHED_MAX: usize = 16_384;
+/// Under load, only this many blocks are sure to be kept: a window, and half as long again to ask about it.
+const BLOCKS_ASSURED: usize = 3 * WINDOW_BLOCKS as usize / 2;
+const OUTCOMES_SPARE: usize = (8 << 20) / size_of::<Outcome>();
 /// At the heaviest loads this bound comes first, and still leaves a whole window.
 const OUTCOMES_MAX: usize = (64 << 20) / size_of::<Outcome>();
 
@@ -47,7 +50,8 @@ impl RecentOutcomes {
         }
         self.count += outcomes.all().len();
         self.blocks.push_back((height, Kept { outcomes, tree: Arc::downgrade(&block.outcomes) }));
-        while self.blocks.len() > BLOCKS_MAX || self.count > OUTCOMES_MAX {
+        let blocks_max = |count| if count > OUTCOMES_SPARE { BLOCKS_ASSURED } else { BLOCKS_MAX };
+        while self.blocks.len() > blocks_max(self.count) || self.count > OUTCOMES_MAX {
             self.count -= self.blocks.pop_front().map_or(0, |(_, kept)| kept.outcomes.all().len());
         }
     }

@@ -27,6 +27,42 @@ fn any_of_the_last_64_heights_can_be_read() {
     );
 }
 
+/// Its rows are large enough to be stored at every flush, and its runs too many to be spared.
+fn busy(blocks: u64) -> World {
+    let mut world = World::new(1, Vec::new());
+    for block in 0..blocks {
+        let write = |n: u64| {
+            (key(&format!("dock/{}/{n}", n % 7)), (n % 9 != block % 9).then(|| format!("{block:0900}")))
+        };
+        world.block((0..80).map(|index| write(block * 40 + index)).chain([write(block % 50)]));
+    }
+    world
+}
+
+#[test]
+fn a_busy_shard_is_stored_past_its_old_heights_and_still_proves_them() {
+    let mut world = busy(150);
+    let (tip, keys) = (world.tip(), Vec::from_iter(world.model.keys().step_by(41).cloned()));
+    let (mark, _) = world.machines[0].disk.marked(Shard(0)).unwrap().unwrap();
+    assert!(mark.start().height > tip.minus(48));
+    for height in Vec::from_iter(tip.minus(64).through(tip)).into_iter().rev() {
+        keys.iter().for_each(|key| assert_eq!(world.read(0, key, At::Exactly(height)), Ok(height)));
+    }
+    assert_eq!(world.counts, Counts { folds: world.counts.folds, ..Counts::default() });
+}
+
+#[test]
+fn a_watch_from_64_heights_back_gets_the_runs_that_have_left_memory() {
+    let mut world = busy(150);
+    let (from, folder) = (world.tip().minus(64), key("dock/3/0").folder());
+    let watched = Watched::Folder(folder.clone());
+    let id = world.ask(0, Question::Changes { watched: watched.clone(), from });
+    let Some(Ok((Answer::Changes(proof), header))) = world.answer(id) else { panic!() };
+    let written = world.model.values().flatten();
+    let written = written.filter(|row| folder.holds(&row.key) && row.position.height > from);
+    assert_eq!(proof.check(header.table, &watched, from).unwrap().rows().len(), written.count());
+}
+
 #[test]
 fn listings_and_histories_span_the_disk_the_layers_and_the_runs() {
     let mut world = World::new(1, Vec::new());

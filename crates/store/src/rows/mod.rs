@@ -73,7 +73,7 @@ impl Stored {
         if let Some(last) = save.runs.iter().map(Run::height).max() {
             self.runs.push(Runs { extent: space.put(file, encode(&save.runs))?, dropped: Height(0), last });
         }
-        self.runs.iter_mut().for_each(|runs| runs.dropped = runs.dropped.max(save.mark.start().height));
+        self.runs.iter_mut().for_each(|runs| runs.dropped = runs.dropped.max(save.forgotten));
         self.runs.retain(|runs| runs.last > runs.dropped);
 
         // The sort is stable, so a key's last row wins.
