@@ -41,6 +41,8 @@ struct State {
     queued: usize,
     served_last: Option<PeerKey>,
     refused_at: Option<Instant>,
+    /// How many more have come than have ended lately, while there was a queue, and as of when.
+    excess: (f64, Instant),
 }
 
 struct Window {
@@ -67,7 +69,8 @@ impl Admission {
         let window =
             Window { size: WINDOW_START, aim, period, late_rate: None, cut_at: None, quickest: 2 * aim };
         let (running, queues, queued, served_last, refused_at) = Default::default();
-        Self(Mutex::new(State { window, running, queues, queued, served_last, refused_at }))
+        let excess = (0.0, Instant::now());
+        Self(Mutex::new(State { window, running, queues, queued, served_last, refused_at, excess }))
     }
 
     pub async fn enter(&self, broker: PeerKey) -> Result<Permit<'_>, Error> {
@@ -96,14 +99,23 @@ impl Admission {
 }
 
 impl State {
+    /// What came or ended a period ago counts for about a third.
+    fn add_excess(&mut self, count: f64) -> f64 {
+        let ((excess, at), now) = (self.excess, Instant::now());
+        self.excess = (excess * (-(now - at).div_duration_f64(PERIOD)).exp() + count, now);
+        self.excess.0
+    }
+
     fn join(&mut self, broker: PeerKey) -> Result<Option<oneshot::Receiver<()>>, Error> {
         if self.queued == 0 && self.running < self.window.size {
             self.running += 1;
             return Ok(None);
         }
+        // A stall's backlog cuts the window too, but more end than come while it drains.
+        let is_growing = self.add_excess(1.0) > 0.0;
         let oldest = self.queues.get(&broker).and_then(VecDeque::front);
         let is_overloaded =
-            self.refused_at.max(self.window.cut_at).is_some_and(|at| at.elapsed() < 2 * PERIOD);
+            is_growing && self.refused_at.max(self.window.cut_at).is_some_and(|at| at.elapsed() < 2 * PERIOD);
         let backlog = if is_overloaded { BACKLOG } else { WAIT_MAX };
         if self.queued == WINDOW_MAX || oldest.is_some_and(|(joined, _)| joined.elapsed() > backlog) {
             self.refused_at = Some(Instant::now());
@@ -117,6 +129,9 @@ impl State {
 
     fn leave(&mut self) {
         self.running -= 1;
+        if self.queued > 0 {
+            self.add_excess(-1.0);
+        }
         while self.running < self.window.size {
             let after = self.served_last.map_or(Unbounded, Excluded);
             let Some((&broker, _)) = self.queues.range((after, Unbounded)).chain(&self.queues).next() else {
@@ -288,6 +303,12 @@ mod tests {
     async fn a_stall_and_then_a_burst_refuse_nothing() {
         let all = offer(CAPACITY, &[(8000, CAPACITY / 2), (10, 50_000), (3000, CAPACITY / 2)], 3..5).await;
         assert!(all.iter().all(|each| each.ended.is_some()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn nothing_is_refused_while_a_stalls_backlog_drains() {
+        let all = offer(CAPACITY, &[(20_000, CAPACITY / 2)], 3..9).await;
+        assert_eq!(all.iter().filter(|each| each.ended.is_none()).count(), 0);
     }
 
     #[tokio::test(start_paused = true)]
