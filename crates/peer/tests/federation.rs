@@ -13,6 +13,8 @@ use proofs::{BrokerId, Genesis, Height, SecretKey, Shards, Time};
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 
+const PATIENCE: Duration = Duration::from_secs(120);
+
 struct Federation {
     genesis: Arc<Genesis>,
     addresses: Vec<String>,
@@ -95,7 +97,7 @@ async fn until(holds: impl Fn() -> bool) {
             sleep(Duration::from_millis(10)).await;
         }
     };
-    timeout(Duration::from_secs(120), wait).await.unwrap();
+    timeout(PATIENCE, wait).await.unwrap();
 }
 
 /// Waits until all of `peers` serve, `blocks` past the highest of them. Returns that height.
@@ -150,6 +152,33 @@ async fn a_peer_whose_disk_fails_says_so_and_votes_again_once_it_is_mended() {
     stop(&peers[..1]).await;
     advance(&peers[1..], 3).await;
     stop(&peers).await;
+}
+
+#[tokio::test]
+async fn a_peer_stops_even_if_its_disk_is_mended_at_that_very_moment() {
+    let federation = Federation::found();
+    let (data, elsewhere) = (federation.data(1), federation.folder.path().join("unplugged"));
+    let mut peers = federation.start();
+    loop {
+        let is_stopped = || peers[1].status().trouble.is_some();
+        std::fs::rename(&data, &elsewhere).unwrap();
+        until(is_stopped).await;
+        std::fs::rename(&elsewhere, &data).unwrap();
+        // It fills this file to see whether there is room, after it has last looked whether it should stop.
+        let trying = async {
+            while is_stopped() && !data.join("room").exists() {
+                tokio::task::yield_now().await;
+            }
+        };
+        timeout(PATIENCE, trying).await.unwrap();
+        let told = async { tokio::join!(biased; peers[1].stop(), async { is_stopped() }).1 };
+        let was_stopped = timeout(PATIENCE, told).await.expect("it never stopped");
+        let was_in_time = was_stopped && !is_stopped();
+        peers[1] = Peer::start(federation.config(1)).unwrap();
+        if was_in_time {
+            return stop(&peers).await;
+        }
+    }
 }
 
 #[tokio::test]
