@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, OptionFuture};
 use parking_lot::Mutex;
 use proofs::{Address, Contact, FederationId, PeerKey, SecretKey};
 use tokio::io::AsyncWriteExt;
@@ -119,13 +119,11 @@ impl Links {
         let port_free = CancellationToken::new();
         let port_held = port_free.clone().drop_guard();
         if let Some(listener) = config.listener {
-            if let Some(relay) = &shared.relay {
-                shared.runtime.spawn(relay.run(listener.address(), closed.clone()));
-            }
+            let relay = shared.relay.as_ref().map(|relay| relay.run(listener.address(), closed.clone()));
             let accept = shared.clone().accept(listener.into_async());
             let accept = closed.child_token().run_until_cancelled_owned(Box::pin(accept));
             shared.runtime.spawn(async move {
-                accept.await;
+                tokio::join!(accept, OptionFuture::from(relay));
                 drop(port_held);
             });
         }

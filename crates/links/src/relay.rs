@@ -4,8 +4,9 @@
 //! serves whoever names its federation, since clients are in no registry. Of keys outside the address book it
 //! holds a bounded number, and one more displaces the oldest. No one can take the place of a peer that waits here.
 
-use std::net::SocketAddr;
+use std::net::{SocketAddr, UdpSocket};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 use std::{fmt, future};
 
 use futures::future::BoxFuture;
@@ -27,6 +28,7 @@ use iroh_relay::server::{
 use parking_lot::Mutex;
 use proofs::{FederationId, Hash, PeerKey, SecretKey, codec};
 use tokio::net::TcpStream;
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::links::{Shared, in_time};
@@ -34,6 +36,8 @@ use crate::{Config, Fault, nat, tcp, tls};
 
 /// The first byte of a TLS handshake, which no HTTP request starts with.
 const TLS_HANDSHAKE: u8 = 22;
+/// A port that is not free by then may be another program's.
+const DRAIN_TIME_MAX: Duration = Duration::from_secs(5);
 
 /// Whether a peer of this federation could wait for calls at `relay`.
 pub async fn check_relay(relay: &str, federation: &FederationId) -> Result<(), Fault> {
@@ -73,7 +77,7 @@ impl Relay {
         Some(Self { service, secret: config.secret.clone() })
     }
 
-    /// Answers over UDP until `closed`, and then lets every caller go.
+    /// Answers over UDP until `closed`, and then lets every caller go. It ends once the port is free.
     pub fn run(&self, port: SocketAddr, closed: CancellationToken) -> impl Future<Output = ()> + use<> {
         let (mut mirror, mut config) = (QuicConfig::new(port), ServerConfig::default());
         mirror.server_config = Some(tls::open_server(&self.secret));
@@ -85,7 +89,14 @@ impl Relay {
                 tracing::warn!(%error, "cannot use UDP at {port}, so peers behind NAT find fewer direct paths");
             }
             closed.cancelled().await;
-            service.shutdown().await;
+            // The library keeps the socket until its connections have drained, and does not say when that is.
+            let was_held = mirror.map(drop).is_ok();
+            let freed = async {
+                while was_held && UdpSocket::bind(port).is_err() {
+                    sleep(DRAIN_TIME_MAX / 500).await;
+                }
+            };
+            _ = timeout(DRAIN_TIME_MAX, futures::future::join(service.shutdown(), freed)).await;
         }
     }
 

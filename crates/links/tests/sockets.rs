@@ -426,6 +426,18 @@ async fn a_relay_serves_only_its_own_federation_under_its_own_name() {
     End::start(config(3)).knowing(&relay).reach(&relay).await;
 }
 
+#[tokio::test]
+async fn a_relays_port_is_free_only_once_it_is_so_for_udp_too() {
+    let relay = End::start(relaying(1));
+    // Whoever waits at a relay asks it over UDP how the world sees it.
+    let (hidden, port) = (End::start(behind(&[&relay], 2)), relay.address.unwrap());
+    End::start(config(3)).knowing(&hidden).reach(&hidden).await;
+    assert!(std::net::UdpSocket::bind(&port).is_err());
+    relay.links.close();
+    relay.links.port_free().await;
+    std::net::UdpSocket::bind(port).unwrap();
+}
+
 /// Answers the relay's challenge as `seed`'s key, and makes no claim.
 async fn call_at(relay: &End, seed: u8) -> Option<Client> {
     let url = format!("http://{}/?federation={}", relay.address.as_ref().unwrap(), Hash::ZERO);

@@ -195,6 +195,8 @@ impl Shared {
             );
             tracing::error!("{trouble}");
             self.state.lock().trouble = Some(trouble);
+            // A relay whose old socket was still open would do without UDP from then on.
+            Handle::current().block_on(self.roles().post.links.port_free());
             let Some(reopened) = self.reopen(&config, &data) else { return };
             tracing::info!("the disk takes writes again");
             machines = reopened;
