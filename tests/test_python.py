@@ -99,6 +99,8 @@ def test_a_watch_times_out_is_interrupted_and_resumes_without_a_gap(brokers, day
     watch = bob.watch(day)
     with pytest.raises(TimeoutError):
         watch.next(timeout=0.3)
+    # Python leaves Ctrl-C ignored if it was started so, as a shell's background jobs are.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
     with pytest.raises(KeyboardInterrupt):
         threading.Timer(0.3, os.kill, [os.getpid(), signal.SIGINT]).start()
         next(watch)
