@@ -26,6 +26,7 @@ pub fn wait_until_well(whose: &Whose, patience: Duration) -> bool {
 pub fn show(status: &Status, how: &How) -> Result<ExitCode> {
     let Status { name, broker, federation, height, root, age_ms, epoch, round, trouble, stuck, .. } = status;
     let serving = match (status.serving, status.mending) {
+        _ if trouble.is_some() => "not working",
         (true, false) => "serving",
         (true, true) => "serving while it checks its disk",
         (false, _) => "catching up",
@@ -44,7 +45,7 @@ pub fn show(status: &Status, how: &How) -> Result<ExitCode> {
         );
     }
     if let Some(trouble) = trouble {
-        words += &format!("\nThis peer needs attention: {trouble}.");
+        words += &format!("\n{trouble} Until then, ask another peer how far the log has got.");
     }
     if let Some(stuck) = stuck {
         words += &format!("\nThe log is stuck: {}.", stuck.why);

@@ -100,13 +100,14 @@ pub async fn status(State(gateway): Shared) -> Json<Status> {
             bytes: node.archive.bytes,
             filling: node.archive.filling,
         },
-        trouble,
-        stuck: (age > STUCK_AFTER).then(|| {
+        // A peer that has stopped hears no one, and so knows nothing of the log.
+        stuck: (age > STUCK_AFTER && trouble.is_none()).then(|| {
             let Stuck { why, waiting_for } = stuck(node.seat);
             let moved = "some peers are now of another federation. If it was recovered, give this peer the new \
                 genesis with `harborline accept`. Otherwise, ";
             Stuck { why: if has_met_another { moved.to_owned() + &why } else { why }, waiting_for }
         }),
+        trouble,
     })
 }
 

@@ -51,7 +51,7 @@ pub struct Status {
     pub revoked: bool,
     /// What is wrong with this peer itself, such as a full disk.
     pub trouble: Option<String>,
-    /// Null while the log is moving.
+    /// Null while the log is moving, and while this peer has `trouble`, since it then cannot tell.
     pub stuck: Option<Stuck>,
     /// The shards that it is to keep.
     pub shards: Vec<u16>,

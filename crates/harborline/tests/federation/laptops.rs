@@ -77,6 +77,20 @@ fn the_doctor_explains_a_closed_port_a_full_disk_and_the_wrong_federation() {
 }
 
 #[test]
+fn a_peer_whose_disk_has_failed_blames_its_disk_and_no_one_else() {
+    let federation = Federation::start("");
+    let ann = &federation.peers[0];
+    fs::rename(&ann.data, federation.path("unplugged")).unwrap();
+    // With a block this old, a peer that is well says that the log is stuck.
+    let is_old = |status: &Value| status["trouble"].is_string() && status["age_ms"].as_u64() > Some(6000);
+    let status = eventually("its newest block is old", || Some(ann.get("/v1/status")).filter(is_old));
+    has(&status, json!({"stuck": null}));
+    let said = federation.run("status --dir p0");
+    said.says(0, "cannot be written");
+    assert!(["stuck", "waiting", "catching up"].iter().all(|words| !said.out.contains(words)), "{said:?}");
+}
+
+#[test]
 fn each_row_of_a_csv_file_gets_its_own_result_and_a_dry_run_changes_nothing() {
     let federation = Federation::start("");
     let taken = federation.peers[1].book(SLOT, "load L9");
