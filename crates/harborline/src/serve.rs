@@ -5,7 +5,6 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
-use axum::serve::ListenerExt;
 use indicatif::{ProgressBar, ProgressStyle};
 use peer::Peer;
 use proofs::bls::VotingSecret;
@@ -110,8 +109,7 @@ async fn serve(
         ..client::Config::new(genesis.clone())
     };
     let gateway = Gateway::new(peer.clone(), settings, secret, &secrets.token, config);
-    let http = http.tap_io(|socket| _ = socket.set_nodelay(true));
-    tokio::spawn(axum::serve(http, gateway.router()).into_future());
+    tokio::spawn(gateway.serve(http));
     tokio::spawn(crate::memory::spare_off_duty(peer.clone()));
     if args.progress {
         tokio::spawn(show_progress(peer.clone(), settings.gateway_url()));

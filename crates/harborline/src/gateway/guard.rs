@@ -3,7 +3,7 @@
 //! Every refusal is JSON that says what to change, whichever layer made it.
 
 use axum::body::to_bytes;
-use axum::extract::{FromRequest, Request, State};
+use axum::extract::{Extension, FromRequest, Request, State};
 use axum::http::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, HOST, ORIGIN, WWW_AUTHENTICATE};
 use axum::http::{HeaderValue, StatusCode};
 use axum::middleware::Next;
@@ -14,6 +14,7 @@ use proofs::transaction::TRANSACTION_BYTES_MAX;
 use proofs::{BadKey, Hash};
 use serde::de::DeserializeOwned;
 
+use super::door::Caller;
 use super::shapes::Problem;
 use super::{DOCUMENT, Shared, console};
 
@@ -57,10 +58,22 @@ impl IntoResponse for Refusal {
     }
 }
 
-pub async fn admit(State(gateway): Shared, request: Request, next: Next) -> Result<Response, Refusal> {
+pub async fn admit(
+    State(gateway): Shared,
+    Extension(caller): Extension<Caller>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Refusal> {
     let (headers, path) = (request.headers(), request.uri().path());
     let header = |name| headers.get(name).map(|value| value.to_str().unwrap_or_default());
     let forbid = |why: &str| Err(Refusal(StatusCode::FORBIDDEN, why.into()));
+
+    // Digests are compared, so that the time this takes says nothing about the token.
+    let shown = header(AUTHORIZATION).and_then(|text| text.split_once(' '));
+    let token =
+        shown.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")).map(|(_, token)| digest(token));
+    let has_token = token == Some(gateway.token);
+    caller.let_in(has_token).await;
 
     // Another site can point its own name at loopback, but its pages then send that name.
     let host = header(HOST).unwrap_or_default();
@@ -72,11 +85,7 @@ pub async fn admit(State(gateway): Shared, request: Request, next: Next) -> Resu
     if header(ORIGIN).is_some_and(|origin| origin.strip_prefix("http://") != Some(host)) {
         return forbid("another site's page may not use this gateway: send the request from a program");
     }
-    // Digests are compared, so that the time this takes says nothing about the token.
-    let shown = header(AUTHORIZATION).and_then(|text| text.split_once(' '));
-    let token =
-        shown.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")).map(|(_, token)| digest(token));
-    if token != Some(gateway.token) && path != DOCUMENT && !console::has(path) {
+    if !has_token && path != DOCUMENT && !console::has(path) {
         let advice = "send 'Authorization: Bearer TOKEN', with the token in this peer's secrets.toml";
         return Err(Refusal(StatusCode::UNAUTHORIZED, advice.into()));
     }

@@ -5,6 +5,7 @@
 //! it, so a gateway that no one uses holds one socket and does no work.
 
 mod console;
+mod door;
 mod guard;
 mod health;
 pub mod history;
@@ -23,6 +24,7 @@ use axum::{Json, Router, middleware};
 use client::Client;
 use peer::Peer;
 use proofs::{BrokerId, Hash, Key, SecretKey};
+use tokio::net::TcpListener;
 use tokio::sync::OnceCell;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{ContentBuilder, OpenApi, Ref, ResponseBuilder};
@@ -71,12 +73,13 @@ impl Gateway {
         Self { peer, name, broker, secret, token, config, client: OnceCell::new() }
     }
 
-    pub fn router(self) -> Router {
+    pub async fn serve(self, listener: TcpListener) {
         let gateway = Arc::new(self);
         let (router, _) = routes();
-        (router.route(DOCUMENT, get(async || Json(document()))).merge(console::routes()))
+        let router = (router.route(DOCUMENT, get(async || Json(document()))).merge(console::routes()))
             .layer(middleware::from_fn_with_state(gateway.clone(), guard::admit))
-            .with_state(gateway)
+            .with_state(gateway);
+        door::serve(listener, router).await;
     }
 
     async fn client(&self) -> Result<&Client, Refusal> {

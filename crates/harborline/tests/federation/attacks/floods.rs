@@ -19,7 +19,7 @@ use protocol::keeper::{self, At};
 use protocol::message::{AskId, Message, Question, SeatMessage};
 
 use super::forgeries::batch;
-use super::{Caller, Finish, HONEST, ROGUE, Siege, anyone, false_child, feed, submit};
+use super::{Caller, Finish, HONEST, ROGUE, Siege, allow_many_files, anyone, false_child, feed, submit};
 use crate::harness::eventually;
 
 const STRANGERS: usize = 64;
@@ -207,9 +207,7 @@ fn strangers_who_ask_for_much_and_read_nothing_keep_no_one_waiting() {
 #[test]
 fn callers_who_never_finish_keep_no_one_from_the_port() {
     let siege = Siege::start("");
-    let files = rustix::process::getrlimit(rustix::process::Resource::Nofile);
-    let all = rustix::process::Rlimit { current: files.maximum, ..files };
-    rustix::process::setrlimit(rustix::process::Resource::Nofile, all).unwrap();
+    allow_many_files();
     let slow = |_| {
         let config = links::Config::new(anyone(), siege.genesis.id());
         siege.caller(links::Config { sent_bytes_per_s: std::num::NonZero::new(200_000), ..config })

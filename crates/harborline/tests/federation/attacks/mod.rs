@@ -4,6 +4,8 @@
 
 mod floods;
 mod forgeries;
+#[cfg(target_os = "linux")]
+mod gateway;
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc;
@@ -19,6 +21,7 @@ use proofs::registry::Action;
 use proofs::transaction::{Offer, Part, Transaction, Write};
 use proofs::{Genesis, Hash, Height, PeerId, PeerKey, SealedHeader, SecretKey};
 use protocol::message::{AskId, Message, Question, Submission, TurnedBack};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Runtime;
 
 use crate::harness::{Federation, PATIENCE};
@@ -52,6 +55,11 @@ impl Drop for Finish<'_> {
 
 fn anyone() -> SecretKey {
     SecretKey::from_seed(rand::random())
+}
+
+fn allow_many_files() {
+    let files = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).unwrap();
 }
 
 fn seed(hex: &str) -> [u8; 32] {

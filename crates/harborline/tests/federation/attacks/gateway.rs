@@ -1,0 +1,96 @@
+//! Another user of the machine, who has no token, attacks a gateway while its broker books through it.
+
+use std::collections::VecDeque;
+use std::io::{BufRead, BufReader, ErrorKind, Read, Write};
+use std::net::{Shutdown, TcpStream};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::Instant;
+
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
+use serde_json::json;
+
+use super::{Finish, Siege, allow_many_files};
+use crate::harness::{DAY, Federation, PATIENCE, Peer, has};
+
+/// The most files that many systems let a process have.
+const FILES: u64 = 4096;
+const DOCUMENT: &str = "GET /openapi.json HTTP/1.1\r\nhost: localhost\r\n\r\n";
+
+fn call(peer: &Peer, words: &str) -> TcpStream {
+    let mut socket = TcpStream::connect(&peer.http["http://".len()..]).unwrap();
+    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    _ = socket.write_all(words.as_bytes());
+    socket
+}
+
+/// Books ten slots, each on a new connection. The rogue's peer is dead, so the log cannot do without this one.
+fn book(peer: &Peer, mut between: impl FnMut()) {
+    for slot in 0..10 {
+        between();
+        let began = Instant::now();
+        has(&peer.book(&format!("{DAY}{slot}"), "load L1"), json!({"result": "booked"}));
+        println!("booked in {:?}", began.elapsed());
+    }
+    has(&peer.get("/v1/status"), json!({"trouble": null, "serving": true}));
+}
+
+#[test]
+fn callers_who_never_finish_take_neither_the_peers_files_nor_its_brokers_connections() {
+    let siege = Siege::start("");
+    let ann = &siege.federation.peers[0];
+    allow_many_files();
+    let few = Rlimit { current: Some(FILES), maximum: Some(FILES) };
+    prlimit(Pid::from_raw(ann.pid as i32), Resource::Nofile, few).unwrap();
+    let watch = ann.send(&format!("GET /v1/watch/{DAY}"), &[], "").into_body().into_reader();
+
+    let half_a_body = "POST /v1/bookings HTTP/1.1\r\nhost: localhost\r\ncontent-length: 99999999999\r\n\r\n{";
+    let mut ways = ["", "GET /v1/status HTTP/1.1\r\nhost: loc", half_a_body, DOCUMENT].into_iter().cycle();
+    let mut sockets = VecDeque::new();
+    book(ann, || {
+        sockets.extend(ways.by_ref().take(1000).map(|words| call(ann, words)));
+        sockets.drain(..sockets.len().saturating_sub(2 * FILES as usize));
+    });
+    // It is older than any of those.
+    assert!(
+        BufReader::new(watch).lines().map_while(Result::ok).any(|line| line.contains(&format!("{DAY}9")))
+    );
+}
+
+#[test]
+fn a_flood_of_requests_is_answered_slowly_and_leaves_the_peer_its_time() {
+    let siege = Siege::start("");
+    let ann = &siege.federation.peers[0];
+    let (sockets, is_over) = (Vec::from_iter((0..256).map(|_| call(ann, ""))), AtomicBool::new(false));
+    let (many, began) = (DOCUMENT.repeat(100), Instant::now());
+    let answered: usize = thread::scope(|scope| {
+        let ask = |mut socket: &TcpStream| {
+            let (mut answered, mut lines) = (0, BufReader::new(socket).split(b'\n').map_while(Result::ok));
+            while !is_over.load(Ordering::Relaxed) && socket.write_all(many.as_bytes()).is_ok() {
+                let heads = lines.by_ref().take_while(|_| !is_over.load(Ordering::Relaxed));
+                answered += heads.filter(|line| line == b"\r").take(100).count();
+            }
+            answered
+        };
+        let finish = Finish(&is_over);
+        let askers = Vec::from_iter(sockets.iter().map(|socket| scope.spawn(move || ask(socket))));
+        book(ann, || {});
+        drop(finish);
+        sockets.iter().for_each(|socket| _ = socket.shutdown(Shutdown::Both));
+        askers.into_iter().map(|asker| asker.join().unwrap()).sum()
+    });
+    println!("{answered} answers in {:?}", began.elapsed());
+    // A busy machine can only make them fewer.
+    assert!((1..=1 + began.elapsed().as_millis() as usize / 5).contains(&answered));
+}
+
+#[test]
+fn a_long_head_is_not_waited_for() {
+    let federation = Federation::start("--peers 1");
+    let endless = format!("GET /openapi.json HTTP/1.1\r\ncookie: {}", "x".repeat(200_000));
+    // It hangs up with some of that unread, which may lose its answer.
+    match call(&federation.peers[0], &endless).read_to_end(&mut Vec::new()) {
+        Ok(_) => {}
+        Err(why) => assert_eq!(why.kind(), ErrorKind::ConnectionReset),
+    }
+}
