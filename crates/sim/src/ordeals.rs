@@ -37,6 +37,8 @@ pub enum Ordeal {
     FullArchive,
     /// A fifth of the peers are destroyed, three times over, and the archive must be repaired each time.
     Attrition,
+    /// Three tenths of the peers die soon after the first block, and the log must reach the plan's height without them.
+    Desertion,
     /// Half of the brokers try to change a stake, all of them do, and a peer is given new keys.
     Government,
 }
@@ -55,6 +57,7 @@ impl Ordeal {
                     destroy_a_fifth(sim, client).await;
                 }
             }
+            Self::Desertion => desert(sim).await,
             Self::Government => govern(sim, client).await,
         }
     }
@@ -86,6 +89,20 @@ async fn sleep(sim: &Sim, loses_disk: bool) {
             outside.oracle.damage(0, false);
         }
         hosts[0].release(outside, 0);
+    });
+}
+
+async fn desert(sim: &Sim) {
+    let first = sim.plan.peers.len() - sim.plan.peers.len() * 3 / 10;
+    sim.wait_until("a block", |world| world.outside.oracle.saved > Height(0)).await;
+    sim.rest_ms(0..=500).await;
+    sim.with(|World { hosts, outside, .. }| {
+        hosts[first..].iter_mut().for_each(|host| host.kill(outside, false))
+    });
+    let last = Height(sim.plan.blocks);
+    sim.wait_until("the log to go on without them", |world| world.outside.oracle.saved >= last).await;
+    sim.with(|World { hosts, outside, .. }| {
+        hosts[first..].iter_mut().for_each(|host| host.release(outside, 0))
     });
 }
 

@@ -70,6 +70,15 @@ fn with_no_faults_the_log_moves_through_epochs() {
     assert!(report.count("epochs") >= 5 && report.count("folds") > 0, "{report:?}");
 }
 
+/// The dead are due 60 seats. When each of a broker's seats went by lot, one round in seven gave them 67.
+#[test]
+fn luck_gives_no_third_of_the_seats_to_dead_peers_whose_brokers_have_others() {
+    let peers = (0..20).map(|peer| Character { broker: peer % 4, ..Character::default() }).collect();
+    let mut plan = Plan { peers, work: vec![Work::Book], ordeal: Some(Ordeal::Desertion), ..calm(1) };
+    plan.settings.epoch_blocks = 4;
+    pass(plan);
+}
+
 /// With a quick network a block is certified before a seat that lacks one of its batches has even asked for it.
 #[test]
 fn a_seat_that_the_quorum_outruns_still_decides_the_block() {
