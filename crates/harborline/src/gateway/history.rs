@@ -23,7 +23,7 @@ pub struct History {
     pub height: u64,
     /// False only for a key that has been written in over 10,000 blocks. Its oldest writes are then left out.
     pub complete: bool,
-    /// Whether the federation was founded with a value for this key.
+    /// Whether the federation was founded or recovered with a value for this key.
     pub imported: bool,
     /// Oldest first.
     pub writes: Vec<Written>,
@@ -113,8 +113,12 @@ pub async fn receipt(
         )
     };
     let height = which.height.map(Height).or(proven.heights().last().copied());
-    let height =
-        height.filter(|height| gateway.origin() < *height && *height <= proven.height()).ok_or_else(none)?;
+    let height = height.filter(|height| *height <= proven.height()).ok_or_else(none)?;
+    if height <= gateway.origin() {
+        let why = "that is from before this federation was founded or recovered, so no receipt can be had for it: \
+            read the key instead";
+        return Err(Refusal(StatusCode::NOT_FOUND, why.into()));
+    }
     Ok((
         [(CONTENT_TYPE, "application/octet-stream")],
         client.receipt(&key, height).await?.ok_or_else(none)?.to_file(),
