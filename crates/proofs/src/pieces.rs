@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use commonware_cryptography::reed_solomon::{self, Decoder, Encoder, SHARD_CHUNK_BYTES};
 
 use crate::codec::List;
 use crate::committee::{SEATS, Seats};
@@ -13,6 +14,9 @@ use crate::log::{Subtree, Tree, node_hash};
 use crate::{BadProof, Hash, memo};
 
 pub const PIECES_NEEDED: usize = 50;
+const RECOVERY: usize = SEATS - PIECES_NEEDED;
+/// Rebuilding from this much of each piece at a time gives the same bytes, in a space that stays in the cache.
+const SLICE_BYTES: usize = 32 * SHARD_CHUNK_BYTES;
 
 /// The tree over the pieces is padded to be complete.
 const LEVELS: u32 = SEATS.next_power_of_two().ilog2();
@@ -50,6 +54,13 @@ fn piece_len(len: usize) -> usize {
     len.div_ceil(PIECES_NEEDED).max(1).next_multiple_of(2)
 }
 
+/// The pieces that follow the first 50.
+fn recovery(originals: &[Bytes]) -> Result<Vec<Bytes>, reed_solomon::Error> {
+    let mut encoder = Encoder::new(PIECES_NEEDED, RECOVERY, originals[0].len())?;
+    originals.iter().try_for_each(|piece| encoder.add_original_shard(piece))?;
+    Ok(encoder.encode()?.recovery_iter().map(Bytes::copy_from_slice).collect())
+}
+
 fn piece_hash(piece: &[u8]) -> Hash {
     Hash(blake3::hash(piece).into())
 }
@@ -82,8 +93,7 @@ impl Coded {
         bytes.resize(each * PIECES_NEEDED, 0);
         let bytes = Bytes::from(bytes);
         let mut pieces: Vec<_> = bytes.chunks(each).map(|piece| bytes.slice_ref(piece)).collect();
-        let recovery = reed_solomon_simd::encode(PIECES_NEEDED, SEATS - PIECES_NEEDED, &pieces);
-        pieces.extend(recovery.expect("the pieces are even and equal").into_iter().map(Bytes::from));
+        pieces.extend(recovery(&pieces).expect("the pieces are even and equal"));
         let mut leaves: Vec<_> = pieces.iter().map(|piece| piece_hash(piece)).collect();
         leaves.resize(1 << LEVELS, Hash::ZERO);
         Self { pieces, tree: Tree::new(leaves), len: len as u32 }
@@ -148,18 +158,22 @@ impl Gathered {
     }
 
     fn decode(&self) -> Option<Vec<u8>> {
-        let original = self.pieces.range(..PIECES_NEEDED).map(|(seat, piece)| (*seat, piece));
-        let recovery = self.pieces.range(PIECES_NEEDED..).map(|(seat, piece)| (seat - PIECES_NEEDED, piece));
-        let restored =
-            reed_solomon_simd::decode(PIECES_NEEDED, SEATS - PIECES_NEEDED, original, recovery).ok()?;
-        let mut bytes = Vec::new();
-        for seat in 0..PIECES_NEEDED {
-            bytes.extend_from_slice(
-                self.pieces
-                    .get(&seat)
-                    .map(|piece| &piece[..])
-                    .or(restored.get(&seat).map(|piece| &piece[..]))?,
-            );
+        let each = (self.missing() == 0).then(|| piece_len(self.coding.len as usize))?;
+        let mut bytes = vec![0; each * PIECES_NEEDED];
+        for (seat, piece) in self.pieces.range(..PIECES_NEEDED) {
+            bytes[seat * each..][..each].copy_from_slice(piece);
+        }
+        for slice in (0..each).step_by(SLICE_BYTES).map(|start| start..each.min(start + SLICE_BYTES)) {
+            let mut decoder = Decoder::new(PIECES_NEEDED, RECOVERY, slice.len()).ok()?;
+            for (seat, piece) in &self.pieces {
+                match seat.checked_sub(PIECES_NEEDED) {
+                    None => decoder.add_original_shard(*seat, &piece[slice.clone()]).ok()?,
+                    Some(index) => decoder.add_recovery_shard(index, &piece[slice.clone()]).ok()?,
+                }
+            }
+            for (seat, part) in decoder.decode().ok()?.iter().flat_map(|decoded| decoded.original_iter()) {
+                bytes[seat * each..][slice.clone()].copy_from_slice(part);
+            }
         }
         bytes.truncate(self.coding.len as usize);
         Some(bytes)

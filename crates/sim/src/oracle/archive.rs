@@ -65,6 +65,9 @@ impl Oracle {
             shards.all().filter_map(|at| Some((at, registry.vault(at)?, next.vault(at)?)))
         {
             newly_safe.extend((old.safe..new.safe).map(|order| Vault::epoch(number, order, shards)));
+            if new.renewal != old.renewal {
+                tracing::debug!("vault {number}'s next snapshot is {:?}", new.renewal);
+            }
             let snapshot = new.snapshot.filter(|_| new.snapshot != old.snapshot);
             newly_safe.extend(snapshot.map(|(since, _)| Bundle::Snapshot(number, since)));
         }
