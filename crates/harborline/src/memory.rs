@@ -23,6 +23,7 @@ pub async fn spare_off_duty(peer: Peer) {
         let seat = peer.status().node.seat;
         let is_member = seat.round.is_some() || seat.window_bytes > 0;
         option_set(mi_option_purge_delay, if is_member { usual } else { 0 });
+        peer::tidy::want(!is_member);
         tokio::time::sleep(LOOK_EVERY).await;
     }
 }

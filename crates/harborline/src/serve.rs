@@ -59,6 +59,7 @@ pub fn run(args: &Args) -> Result<()> {
     settings.threads = settings.threads.min(std::thread::available_parallelism()?);
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(settings.threads.get())
+        .on_thread_park(|| _ = peer::tidy::before_waiting())
         .enable_all()
         .build()?;
     let served = runtime.block_on(serve(args, &home, &settings, secrets, genesis.into()));

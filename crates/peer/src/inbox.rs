@@ -7,8 +7,10 @@
 use std::collections::{HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use proofs::PeerKey;
+
+use crate::tidy;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Rank {
@@ -181,7 +183,7 @@ impl<T> Inbox<T> {
 
     /// The next item of any rank up to `last`.
     pub fn take(&self, last: Rank, deadline: Option<Instant>) -> Taken<T> {
-        let mut state = self.state.lock();
+        let (mut state, mut tidy_at) = (self.state.lock(), None);
         loop {
             let lines = &mut state.ranks[..=last as usize];
             lines.iter_mut().for_each(|line| line.passes += usize::from(line.len > 0));
@@ -191,11 +193,18 @@ impl<T> Inbox<T> {
                 return Taken::Item(item);
             }
             let filled = &self.filled[last as usize];
-            match deadline {
+            match (deadline, tidy_at) {
                 _ if state.is_closed => return Taken::Closed,
-                Some(deadline) if deadline <= Instant::now() => return Taken::TimedOut,
-                Some(deadline) => drop(filled.wait_until(&mut state, deadline)),
-                None => filled.wait(&mut state),
+                (Some(deadline), _) if deadline <= Instant::now() => return Taken::TimedOut,
+                (_, None) if tidy::is_wanted() => tidy_at = Some(MutexGuard::unlocked(&mut state, tidy::before_waiting)),
+                (_, Some(Some(at))) if at <= Instant::now() => {
+                    MutexGuard::unlocked(&mut state, tidy::now);
+                    tidy_at = Some(None);
+                }
+                _ => match deadline.into_iter().chain(tidy_at.flatten()).min() {
+                    Some(until) => drop(filled.wait_until(&mut state, until)),
+                    None => filled.wait(&mut state),
+                },
             }
         }
     }

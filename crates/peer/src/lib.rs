@@ -16,6 +16,7 @@ mod metrics;
 mod peer;
 mod post;
 mod roles;
+pub mod tidy;
 
 pub use data::{CannotStart, found, inherit, rows_file, salvage};
 pub use peer::{Config, Peer, Status};
