@@ -196,7 +196,9 @@ impl<T> Inbox<T> {
             match (deadline, tidy_at) {
                 _ if state.is_closed => return Taken::Closed,
                 (Some(deadline), _) if deadline <= Instant::now() => return Taken::TimedOut,
-                (_, None) if tidy::is_wanted() => tidy_at = Some(MutexGuard::unlocked(&mut state, tidy::before_waiting)),
+                (_, None) if tidy::is_wanted() => {
+                    tidy_at = Some(MutexGuard::unlocked(&mut state, tidy::before_waiting))
+                }
                 (_, Some(Some(at))) if at <= Instant::now() => {
                     MutexGuard::unlocked(&mut state, tidy::now);
                     tidy_at = Some(None);

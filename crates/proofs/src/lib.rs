@@ -36,6 +36,7 @@ pub mod table;
 pub mod transaction;
 pub mod tree;
 pub mod trie;
+mod twig;
 
 pub use genesis::{Federation, Genesis};
 pub use hash::{FederationId, Hash};

@@ -16,6 +16,7 @@ use crate::run::Run;
 use crate::trie::{
     Builder, EMPTY, Hasher, Later, PartialTree, Prefix, Prover, Sorted, Span, Trail, start_of,
 };
+use crate::twig::{self, Twig};
 
 /// Larger pages save memory, and cost hashing on every read and write.
 const PAGE_ROWS_MAX: usize = 16;
@@ -56,11 +57,17 @@ impl<T: Rows> Rows for Arc<T> {
     }
 }
 
-/// Without a branch, it is a page.
 #[derive(Clone, Debug)]
 struct Node {
     hash: Hash,
-    branch: Option<Arc<Branch>>,
+    below: Grown,
+}
+
+#[derive(Clone, Debug)]
+enum Grown {
+    Page,
+    Twig(Arc<[u8]>),
+    Branch(Arc<Branch>),
 }
 
 #[derive(Debug)]
@@ -71,6 +78,7 @@ struct Branch {
 }
 
 impl Branch {
+    #[inline]
     fn prefix(&self) -> Prefix<'_> {
         Prefix { bytes: &self.prefix, bits: self.bits.into() }
     }
@@ -79,36 +87,55 @@ impl Branch {
 /// A node whose hash is not known yet.
 struct Sprout {
     hash: Later,
-    /// It need be right only while it is a page's.
+    /// These need be right only while it is a page, and while it fits in a twig.
     rows: usize,
+    pages: usize,
     below: Below,
 }
 
 enum Below {
-    Grown(Option<Arc<Branch>>),
+    Grown(Grown),
     Growing(Box<(u16, smallvec::SmallVec<[u8; 8]>, [Sprout; 2])>),
 }
 
 impl Sprout {
     fn join(hasher: &mut Hasher, prefix: Prefix, left: Self, right: Self) -> Self {
         let (hash, rows) = (hasher.branch(prefix, left.hash, right.hash), left.rows + right.rows);
-        let below = if rows > PAGE_ROWS_MAX {
-            Below::Growing(Box::new((prefix.bits as u16, prefix.used_bytes().into(), [left, right])))
-        } else {
-            Below::Grown(None)
-        };
-        Self { hash, rows, below }
+        if rows <= PAGE_ROWS_MAX {
+            return Self { hash, rows, pages: 1, below: Below::Grown(Grown::Page) };
+        }
+        let pages = left.pages + right.pages;
+        let below = Below::Growing(Box::new((prefix.bits as u16, prefix.used_bytes().into(), [left, right])));
+        Self { hash, rows, pages, below }
     }
 
     fn grow(&mut self, hasher: &mut Hasher) -> Node {
-        let branch = match std::mem::replace(&mut self.below, Below::Grown(None)) {
-            Below::Grown(branch) => branch,
+        let below = match &mut self.below {
+            Below::Grown(grown) => std::mem::replace(grown, Grown::Page),
+            Below::Growing(_) if self.pages <= twig::PAGES_MAX => {
+                let mut bytes = Vec::with_capacity(48 * self.pages);
+                self.pack(hasher, &mut bytes);
+                Grown::Twig(bytes.into())
+            }
             Below::Growing(growing) => {
-                let (bits, prefix, mut sides) = *growing;
-                Some(Arc::new(Branch { bits, prefix, sides: sides.each_mut().map(|side| side.grow(hasher)) }))
+                let (bits, prefix, sides) = &mut **growing;
+                let (prefix, sides) =
+                    (std::mem::take(prefix), sides.each_mut().map(|side| side.grow(hasher)));
+                Grown::Branch(Arc::new(Branch { bits: *bits, prefix, sides }))
             }
         };
-        Node { hash: hasher.get(self.hash), branch }
+        Node { hash: hasher.get(self.hash), below }
+    }
+
+    fn pack(&self, hasher: &mut Hasher, bytes: &mut Vec<u8>) {
+        match &self.below {
+            Below::Growing(growing) => {
+                let prefix = Prefix { bytes: &growing.1, bits: growing.0.into() };
+                Twig::write(bytes, prefix, |bytes, side| growing.2[side].pack(hasher, bytes));
+            }
+            Below::Grown(Grown::Twig(twig)) => bytes.extend_from_slice(twig),
+            Below::Grown(_) => bytes.extend_from_slice(&hasher.get(self.hash).0),
+        }
     }
 }
 
@@ -125,13 +152,23 @@ impl Planter {
 
     pub fn push(&mut self, lent: Lent) {
         let hash = lent.leaf_hash(&mut self.hasher);
-        self.add(Prefix::whole(lent.path), Sprout { hash, rows: 1, below: Below::Grown(None) });
+        self.add(
+            Prefix::whole(lent.path),
+            Sprout { hash, rows: 1, pages: 1, below: Below::Grown(Grown::Page) },
+        );
     }
 
-    /// Takes a subtree of an older tree. It can only be joined at its old parent, which had more rows than a page.
-    fn graft(&mut self, prefix: Prefix, node: &Node) {
-        let hash = self.hasher.known(node.hash);
-        self.add(prefix, Sprout { hash, rows: PAGE_ROWS_MAX, below: Below::Grown(node.branch.clone()) });
+    /// Takes a subtree of an older tree. It can only be joined at its old parent, which had more rows than a page
+    /// and, unless it was in a twig, more pages than one of those.
+    fn graft(&mut self, prefix: Prefix, subtree: Subtree) {
+        let ((hash, pages), grown) = match subtree {
+            Subtree::Node(node) => ((self.hasher.known(node.hash), twig::PAGES_MAX), node.below.clone()),
+            Subtree::Twig(twig) => (
+                twig.hash(&mut self.hasher),
+                twig.page().map_or_else(|| Grown::Twig(twig.0.into()), |_| Grown::Page),
+            ),
+        };
+        self.add(prefix, Sprout { hash, rows: PAGE_ROWS_MAX, pages, below: Below::Grown(grown) });
     }
 
     #[inline]
@@ -142,7 +179,7 @@ impl Planter {
             let grown: Vec<_> = builder.loose().map(|sprout| sprout.grow(hasher)).collect();
             hasher.clear();
             for (sprout, node) in builder.loose().zip(grown) {
-                (sprout.hash, sprout.below) = (hasher.known(node.hash), Below::Grown(node.branch));
+                (sprout.hash, sprout.below) = (hasher.known(node.hash), Below::Grown(node.below));
             }
         }
     }
@@ -155,11 +192,11 @@ impl Planter {
 }
 
 /// The rows of the page at `trail`, and the trie over them.
-fn page(trail: &Trail, rows: &dyn Rows) -> Result<(Packed, Sorted<Leaf>), Damaged> {
+fn page(trail: &Trail, rows: &dyn Rows, hasher: &mut Hasher) -> Result<(Packed, Sorted<Leaf>), Damaged> {
     let mut page = Packed::with_capacity(PAGE_ROWS_MAX + 1, 4096);
-    let mut hasher = Hasher::with_capacity(PAGE_ROWS_MAX + 1);
+    hasher.clear();
     let mut gather = |lent: Lent| {
-        lent.row.digest(&mut hasher);
+        lent.row.digest(hasher);
         page.push(lent);
         page.len() <= PAGE_ROWS_MAX
     };
@@ -167,26 +204,56 @@ fn page(trail: &Trail, rows: &dyn Rows) -> Result<(Packed, Sorted<Leaf>), Damage
     if !(1..page.len()).all(|index| page.order(index - 1) < page.order(index)) {
         return Err(Damaged);
     }
-    let trie = Sorted::new(page.iter().zip(hasher.finish()).map(|(lent, row)| (lent.path, lent.leaf(row))));
+    let trie = Sorted::new(page.iter().zip(hasher.all()).map(|(lent, row)| (lent.path, lent.leaf(*row))));
     Ok((page, trie))
 }
 
-/// A node, and the branch and side that lead to it.
+#[derive(Clone, Copy)]
+enum Subtree<'a> {
+    Node(&'a Node),
+    /// A part of a twig.
+    Twig(Twig<'a>),
+}
+
+/// A subtree, and the branch and side that lead to it.
 #[derive(Clone, Copy)]
 struct Step<'a> {
-    node: &'a Node,
-    from: Option<(&'a Branch, u8)>,
+    subtree: Subtree<'a>,
+    from: Option<(Prefix<'a>, u8)>,
 }
 
 impl<'a> Step<'a> {
-    fn sides(branch: &'a Branch) -> [Self; 2] {
-        [0, 1].map(|side| Self { node: &branch.sides[usize::from(side)], from: Some((branch, side)) })
+    /// Its top branch, unless it is a page.
+    #[inline]
+    fn branch(self) -> Option<(Prefix<'a>, [Self; 2])> {
+        let packed = |twig: Twig<'a>| twig.branch().map(|(prefix, sides)| (prefix, sides.map(Subtree::Twig)));
+        let (prefix, [left, right]) = match self.subtree {
+            Subtree::Node(Node { below: Grown::Page, .. }) => None,
+            Subtree::Node(Node { below: Grown::Branch(branch), .. }) => {
+                Some((branch.prefix(), branch.sides.each_ref().map(Subtree::Node)))
+            }
+            Subtree::Node(Node { below: Grown::Twig(bytes), .. }) => packed(Twig(bytes)),
+            Subtree::Twig(twig) => packed(twig),
+        }?;
+        Some((
+            prefix,
+            [(left, 0), (right, 1)].map(|(subtree, side)| Self { subtree, from: Some((prefix, side)) }),
+        ))
+    }
+
+    /// Its hash or, if that is not kept, the twig that gives it.
+    #[inline]
+    fn hash(self) -> Result<Hash, Twig<'a>> {
+        match self.subtree {
+            Subtree::Node(node) => Ok(node.hash),
+            Subtree::Twig(twig) => twig.page().ok_or(twig),
+        }
     }
 
     fn lay(self, trail: &mut Trail) {
-        if let Some((branch, side)) = self.from {
-            trail.set(branch.prefix());
-            trail.turn(branch.bits.into(), side);
+        if let Some((prefix, side)) = self.from {
+            trail.set(prefix);
+            trail.turn(prefix.bits, side);
         }
     }
 }
@@ -290,7 +357,7 @@ impl Tree {
     }
 
     fn top(&self) -> Option<Step<'_>> {
-        self.0.as_ref().map(|node| Step { node, from: None })
+        self.0.as_ref().map(|node| Step { subtree: Subtree::Node(node), from: None })
     }
 
     /// Shows every leaf in `spans`, which must be in order and apart, and gives `found` their rows in order.
@@ -301,18 +368,23 @@ impl Tree {
         mut found: impl FnMut(Kept),
     ) -> Result<PartialTree<Leaf>, Damaged> {
         let (mut prover, mut trail) = (Prover::default(), Trail::default());
-        let mut stack = Vec::from_iter(self.top().map(|top| (top, spans)));
+        let (mut stack, hasher) = (Vec::with_capacity(32), &mut Hasher::with_capacity(2 * PAGE_ROWS_MAX));
+        stack.extend(self.top().map(|top| (top, spans)));
+        // The hashes that twigs lack are cheaper all at once.
+        let mut blanks = Vec::new();
         while let Some((step, spans)) = stack.pop() {
-            let known = step.from.map_or(0, |(branch, _)| usize::from(branch.bits) + 1);
+            let known = step.from.map_or(0, |(prefix, _)| prefix.bits + 1);
             if spans.is_empty() {
-                prover.hidden(&step.node.hash);
-            } else if let Some(branch) = &step.node.branch {
-                prover.branch(known, branch.prefix());
-                stack.extend(Step::sides(branch).into_iter().zip(branch.prefix().sides(spans)).rev());
+                let place = prover.hidden(&step.hash().unwrap_or_default());
+                blanks.extend(step.hash().err().map(|twig| (place, twig)));
+            } else if let Some((prefix, sides)) = step.branch() {
+                prover.branch(known, prefix);
+                let spans = prefix.sides(spans);
+                stack.extend([(sides[1], spans[1]), (sides[0], spans[0])]);
             } else {
                 step.lay(&mut trail);
-                let (page, trie) = page(&trail, rows)?;
-                if trie.root() != step.node.hash {
+                let (page, trie) = page(&trail, rows, hasher)?;
+                if step.hash().ok() != Some(trie.root()) {
                     return Err(Damaged);
                 }
                 trie.show(known, spans, &mut prover, |_| ());
@@ -321,6 +393,9 @@ impl Tree {
                 }
             }
         }
+        hasher.clear();
+        let blanks = Vec::from_iter(blanks.into_iter().map(|(place, twig)| (place, twig.hash(hasher).0)));
+        blanks.into_iter().for_each(|(place, hash)| prover.fill(place, &hasher.get(hash)));
         Ok(prover.finish())
     }
 
@@ -344,9 +419,9 @@ impl Tree {
             if ahead.peek().is_none_or(|path| prefix.compare(path).is_lt()) {
                 merger.pages(first.take(), &last, rows)?;
                 merger.write_while(|path| prefix.compare(path).is_gt());
-                merger.planter.graft(prefix, step.node);
-            } else if let Some(branch) = &step.node.branch {
-                stack.extend(Step::sides(branch).into_iter().rev());
+                merger.planter.graft(prefix, step.subtree);
+            } else if let Some((_, sides)) = step.branch() {
+                stack.extend(sides.into_iter().rev());
             } else {
                 first.get_or_insert_with(|| trail.clone());
                 last.set(prefix);

@@ -152,7 +152,11 @@ impl Hasher {
                 }
                 if count == LANES || each.previous.is_none() {
                     let (mut lanes, count) = ([[0; 32]; LANES], std::mem::take(&mut count));
-                    hash_many(&messages[..count], &mut lanes);
+                    // Four take no longer than two.
+                    hash_many(
+                        &messages[..if count > 1 { count.next_multiple_of(4) } else { count }],
+                        &mut lanes,
+                    );
                     (0..count).for_each(|lane| hashes[numbers[lane] as usize] = Hash(lanes[lane]));
                 }
             }
@@ -175,6 +179,11 @@ impl Hasher {
     }
 
     /// Every hash, by its number.
+    pub fn all(&mut self) -> &[Hash] {
+        self.catch_up();
+        &self.hashes
+    }
+
     pub fn finish(mut self) -> Vec<Hash> {
         self.catch_up();
         self.hashes

@@ -35,9 +35,15 @@ impl Default for Prover {
 }
 
 impl Prover {
-    pub fn hidden(&mut self, hash: &Hash) {
+    /// Returns where the hash is, for [`Self::fill`].
+    pub fn hidden(&mut self, hash: &Hash) -> usize {
         self.0.push(HIDDEN);
         self.0.extend_from_slice(&hash.0);
+        self.0.len() - hash.0.len()
+    }
+
+    pub fn fill(&mut self, place: usize, hash: &Hash) {
+        self.0[place..][..hash.0.len()].copy_from_slice(&hash.0);
     }
 
     fn bits_after(&mut self, known: usize, prefix: Prefix) {

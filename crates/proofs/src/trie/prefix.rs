@@ -54,6 +54,7 @@ impl<'a> Prefix<'a> {
     }
 
     /// Whether all that starts with this prefix sorts before `path` or after it. `Equal` if `path` starts with it.
+    #[inline]
     pub fn compare(self, path: &[u8]) -> Ordering {
         let whole = self.bits / 8;
         let differs = (0..whole).find(|&index| self.bytes[index] != byte_at(path, index));
@@ -62,12 +63,17 @@ impl<'a> Prefix<'a> {
     }
 
     /// Those of `spans`, which are in order and apart, that reach into each side of the branch with this prefix.
+    #[inline]
     pub fn sides<'s, 'p>(self, spans: &'s [Span<'p>]) -> [&'s [Span<'p>]; 2] {
         let side_of = |path| match self.compare(path) {
             Ordering::Greater => -1,
             Ordering::Equal => i32::from(byte_at(path, self.bits / 8) >> (7 - self.bits % 8) & 1),
             Ordering::Less => 2,
         };
+        if let [span] = spans {
+            let reach = side_of(span.first)..=side_of(span.last);
+            return [0, 1].map(|side| if reach.contains(&side) { spans } else { &[] });
+        }
         [0, 1].map(|side| {
             let rest = &spans[spans.partition_point(|span| side_of(span.last) < side)..];
             &rest[..rest.partition_point(|span| side_of(span.first) <= side)]

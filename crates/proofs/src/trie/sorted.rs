@@ -125,7 +125,8 @@ impl<Leaf: BorshSerialize> Sorted<Leaf> {
         mut shown: impl FnMut(usize),
     ) {
         if spans.is_empty() && !self.is_empty() {
-            return prover.hidden(&self.root);
+            prover.hidden(&self.root);
+            return;
         }
         let mut stack = Vec::with_capacity(16);
         stack.extend(self.hashes.len().checked_sub(1).map(|top| (top, known, spans)));

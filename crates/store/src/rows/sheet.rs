@@ -13,7 +13,7 @@ use super::space::{Extent, Space, damage};
 /// A sheet ends with the row that takes it past this, or sooner.
 const SHEET_BYTES: usize = 128 << 10;
 /// Memory notes one row in about this many bytes, and a read takes all that lie between two notes.
-const BLOCK_BYTES: u64 = 1536;
+const BLOCK_BYTES: u32 = 1536;
 /// Those who want a whole span often stop early.
 const READ_BLOCKS_MAX: usize = 8;
 
@@ -29,7 +29,8 @@ struct Inner {
     extent: Arc<Extent>,
     keys: [Box<[u8]>; 2],
     /// The start of each block's first row, and where that lies.
-    blocks: Box<[(u64, u64)]>,
+    blocks: Box<[u64]>,
+    offsets: Box<[u32]>,
 }
 
 impl Sheet {
@@ -38,16 +39,19 @@ impl Sheet {
     }
 
     fn over<B: AsRef<[u8]>>(bytes: B, store: impl FnOnce(B) -> io::Result<Arc<Extent>>) -> io::Result<Self> {
-        let (mut blocks, mut offset, mut last) = (Vec::new(), 0, None);
+        let (mut blocks, mut offsets, mut offset, mut last) = (Vec::new(), Vec::new(), 0, None);
         for line in Line::all(bytes.as_ref()) {
-            if blocks.last().is_none_or(|(_, begun)| offset - begun >= BLOCK_BYTES) {
-                blocks.push((line.place.0, offset));
+            if offsets.last().is_none_or(|begun| offset - begun >= BLOCK_BYTES) {
+                blocks.push(line.place.0);
+                offsets.push(offset);
             }
-            (offset, last) = (offset + line.bytes.len() as u64, Some(line));
+            (offset, last) = (offset + line.bytes.len() as u32, Some(line));
         }
         let (first, last) = Line::first(bytes.as_ref()).zip(last).ok_or_else(damage)?;
         let (starts, keys) = ([first.place.0, last.place.0], [first.place.1.into(), last.place.1.into()]);
-        Ok(Self { starts, inner: Arc::new(Inner { extent: store(bytes)?, keys, blocks: blocks.into() }) })
+        let inner =
+            Inner { extent: store(bytes)?, keys, blocks: blocks[..].into(), offsets: offsets[..].into() };
+        Ok(Self { starts, inner: Arc::new(inner) })
     }
 
     /// Writes `newer` over the rows of `older`, which are in order and apart, as sheets of about equal size.
@@ -95,15 +99,19 @@ impl Sheet {
     }
 
     fn peek(&self, file: &File, from: usize, to: usize, bytes: &mut Vec<u8>) -> io::Result<()> {
-        let Inner { extent, blocks, .. } = &*self.inner;
-        extent.peek(file, blocks[from].1..blocks.get(to).map_or(extent.len, |(_, offset)| *offset), bytes)
+        let Inner { extent, offsets, .. } = &*self.inner;
+        extent.peek(
+            file,
+            offsets[from].into()..offsets.get(to).map_or(extent.len, |offset| (*offset).into()),
+            bytes,
+        )
     }
 
     /// A block that comes shortly before `path`, or is the first.
     fn seek(&self, file: &File, path: &[u8], bytes: &mut Vec<u8>) -> io::Result<usize> {
         let (blocks, start) = (&self.inner.blocks, start(path));
-        let mut low = blocks.partition_point(|block| block.0 < start).saturating_sub(1);
-        let mut high = low + blocks[low..].iter().take_while(|block| block.0 <= start).count();
+        let mut low = blocks.partition_point(|block| *block < start).saturating_sub(1);
+        let mut high = low + blocks[low..].iter().take_while(|block| **block <= start).count();
         // Only their keys tell the blocks of one large folder apart.
         while high - low > READ_BLOCKS_MAX / 2 {
             let middle = low.midpoint(high);
@@ -166,7 +174,7 @@ impl<'a> Cursor<'a> {
         let Some((sheet, later)) = self.sheets.split_first() else { return Ok(()) };
         let (from, blocks) = (self.block, &sheet.inner.blocks);
         let wanted =
-            blocks[from..].iter().take(READ_BLOCKS_MAX).take_while(|block| block.0 <= self.last_start);
+            blocks[from..].iter().take(READ_BLOCKS_MAX).take_while(|block| **block <= self.last_start);
         let to = from + wanted.count();
         (self.sheets, self.block) = if to == blocks.len() { (later, 0) } else { (self.sheets, to) };
         if to > from { sheet.peek(self.file, from, to, &mut self.bytes) } else { Ok(()) }
