@@ -220,8 +220,9 @@ impl Draft<'_> {
             vault.edit_posts(|post| post.has_snapshot = post.has_renewal);
         }
         // The log cannot tell a large shard from a lying keeper, so each try gets longer than the last.
-        let has_lapsed = self.height.since(since) > self.settings.archive_patience() << (2 * vault.lapses);
-        vault.lapses = if is_safe { 0 } else { (vault.lapses + u8::from(has_lapsed)).min(LAPSES_MAX) };
+        let has_lapsed =
+            self.height.since(since) > self.settings.archive_patience() << (2 * vault.lapses.min(LAPSES_MAX));
+        vault.lapses = if is_safe { 0 } else { vault.lapses.wrapping_add(has_lapsed.into()) };
         if is_safe || has_lapsed || digest.is_none() && !self.is_present(keeper) {
             vault.renewal = None;
             vault.edit_posts(|post| post.has_renewal = false);
@@ -245,9 +246,11 @@ impl Draft<'_> {
                 let entry = self.registry.entry(**id).filter(|entry| entry.presence.is_present());
                 entry.is_some_and(|entry| entry.filling.iter().all(|(other, _)| *other != shard))
             };
-            let ready = self.registry.keeper_ids(shard).iter().filter(is_ready);
-            let keeper = ready.min_by_key(|id| Hash::of("snapshot's keeper", &(last.lot, shard, id)));
-            vault.renewal = keeper.map(|&keeper| Renewal { keeper, since: self.height, digest: None });
+            // They take turns, so that one who withholds it is not asked again before all the others.
+            let mut ready = Vec::from_iter(self.registry.keeper_ids(shard).iter().filter(is_ready));
+            ready.sort_by_cached_key(|id| Hash::of("snapshot's keeper", &(shard, vault.snapshot, id)));
+            let keeper = ready.iter().cycle().nth(vault.lapses.into());
+            vault.renewal = keeper.map(|&&keeper| Renewal { keeper, since: self.height, digest: None });
         }
     }
 

@@ -214,12 +214,14 @@ fn a_snapshot_is_safe_only_once_most_of_its_panel_holds_it() {
 #[test]
 fn a_snapshot_that_takes_too_long_gets_longer_the_next_time() {
     let mut archive = Archive::new(&[(1, 1); 4]);
-    let mut asked = BTreeSet::new();
+    let (mut asked, mut keepers) = (BTreeSet::new(), BTreeSet::new());
     for _ in 0..1600 {
         archive.work(1);
+        keepers.extend(archive.vault().renewal.map(|renewal| renewal.keeper));
         asked.extend(archive.vault().renewal.map(|renewal| renewal.since.0));
     }
     assert_eq!(Vec::from_iter(asked), [257, 257 + 257, 257 + 257 + 1025]);
+    assert_eq!(keepers.len(), archive.registry.keepers(VAULT).count().min(3));
 }
 
 #[test]
