@@ -153,11 +153,13 @@ impl Fetcher {
                 cx.out.send(cx.me.key, Message::Ask { id: fetch.id, known: Height(0), question });
             } else {
                 if own.sources.is_empty() {
-                    let archivists =
-                        view.archivists(bundle, cx.random() as usize).into_iter().map(|(peer, _)| peer);
+                    let archivists = view.archivists(bundle, cx.random() as usize);
+                    // The likeliest may all be new or lying, and the last honest holder absent or revoked.
+                    let anyone = [(); 2].map(|()| cx.pick(&archivists).cloned()).into_iter().flatten();
+                    let archivists = archivists.into_iter().take(3).chain(anyone).map(|(peer, _)| peer);
                     let origin =
                         view.maker(bundle).or(Some(cx.some_member())).filter(|_| !view.is_safe(bundle));
-                    own.sources = origin.into_iter().chain(archivists.take(3)).collect();
+                    own.sources = origin.into_iter().chain(archivists).collect();
                 }
                 ask(cx, Vec::from_iter(own.sources.pop_front()), fetch.id, question);
             }

@@ -65,8 +65,12 @@ impl Oracle {
             shards.all().filter_map(|at| Some((at, registry.vault(at)?, next.vault(at)?)))
         {
             newly_safe.extend((old.safe..new.safe).map(|order| Vault::epoch(number, order, shards)));
-            if new.renewal != old.renewal {
-                tracing::debug!("vault {number}'s next snapshot is {:?}", new.renewal);
+            if new != old {
+                let posts = new
+                    .posts
+                    .iter()
+                    .map(|post| (post.peer.0, post.places.count(), post.is_relieved, &post.epochs));
+                tracing::debug!(posts = ?Vec::from_iter(posts), new.safe, ?new.snapshot, ?new.renewal, "vault {number}");
             }
             let snapshot = new.snapshot.filter(|_| new.snapshot != old.snapshot);
             newly_safe.extend(snapshot.map(|(since, _)| Bundle::Snapshot(number, since)));
