@@ -132,36 +132,23 @@ async fn lose_snapshot(sim: &Sim, client: &Client) {
 }
 
 async fn lose_epochs(sim: &Sim, client: &Client) {
-    let since = sim.oracle().saved;
+    let (since, registry) =
+        sim.with(|World { outside, .. }| (outside.oracle.saved, outside.oracle.registry().clone()));
     (1..=2).for_each(|epoch| destroy(sim, Bundle::Epoch(Epoch(epoch))));
-    let revoked = Vec::from_iter(
-        sim.oracle()
-            .registry()
-            .peers()
-            .filter(|(_, peer)| peer.voter.is_some())
-            .take(2)
-            .map(|(id, peer)| (id, peer.broker)),
-    );
-    for (id, broker) in revoked {
-        let root = client.broker(sim.plan.root(broker.0 as usize));
-        _ = insist(async || root.order(broker, Order::Revoke(id)).await).await;
+    for (id, peer) in registry.peers().filter(|(_, peer)| peer.voter.is_some()).take(2) {
+        let root = client.broker(sim.plan.root(peer.broker.0 as usize));
+        _ = insist(async || root.order(peer.broker, Order::Revoke(id)).await).await;
+        sim.with(|world| world.hosts.iter_mut().for_each(|host| host.is_wanted &= host.key != peer.key));
     }
     let epochs = sim.oracle().registry().archive().archived.0 + 10;
-    sim.with(|world| {
-        world.hosts.iter_mut().filter(|host| host.is_wanted).take(2).for_each(|host| host.is_wanted = false)
-    });
+    let lies = |id| registry.peer(id).is_some_and(|peer| sim.plan.peers[peer.broker.0 as usize].is_faulty);
     let has_the_rest = |registry: &Registry| {
-        let mut posts = registry.vault(Shard(0))?.posts.iter().filter(|post| !post.is_relieved);
+        let vault = registry.vault(Shard(0)).filter(|vault| vault.safe >= epochs)?;
+        let mut posts = vault.posts.iter().filter(|post| !post.is_relieved && !lies(post.peer));
         let has_heirs = posts.clone().any(|post| post.since > since);
         (has_heirs && posts.all(|post| post.epochs.has_all(&Orders::of(2..epochs)))).then_some(())
     };
-    await_registry(
-        (sim, client),
-        ("the epochs that are not lost", 600),
-        Topic::Vault(Shard(0)),
-        has_the_rest,
-    )
-    .await;
+    await_registry((sim, client), ("the other epochs", 600), Topic::Vault(Shard(0)), has_the_rest).await;
 }
 
 /// Destroys every piece of one of the first vault's bundles.
