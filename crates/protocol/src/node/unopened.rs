@@ -1,7 +1,7 @@
 //! Headers that a peer outside the pool has been fed, and has not needed to check yet.
 //!
 //! Checking certificates is most of what such a peer does, and several at once cost half as much each. So they wait
-//! until someone asks the peer something, or for a few seconds. Nothing is believed of one before it is checked.
+//! until someone asks the peer something, or for a second or so. Nothing is believed of one before it is checked.
 
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use crate::time::{Tick, ms};
 
 const HEADERS_MAX: usize = 8;
 /// Each wait is between half of this and all of it, so that peers which share a machine do not check together.
-const WAIT_MAX: Duration = ms(4000);
+const WAIT_MAX: Duration = ms(1600);
 
 /// A header, who sent it, and when that member says that our place in the registry last changed.
 pub type Fed = (PeerKey, SealedHeader, Height);
