@@ -15,6 +15,7 @@ mod oracle;
 mod ordeals;
 mod plan;
 mod story;
+mod timing;
 mod work;
 mod world;
 
@@ -39,11 +40,20 @@ pub struct Report {
     pub counts: BTreeMap<String, u64>,
     /// The longest that each thing was waited for with no fault in force, in ms. It shows how near the run came to failing.
     pub waits: BTreeMap<&'static str, u64>,
+    /// How long each booking took, if the plan is a timed one.
+    pub bookings_ms: Vec<u64>,
 }
 
 impl Report {
     pub fn count(&self, what: &str) -> u64 {
         self.counts.get(what).copied().unwrap_or(0)
+    }
+
+    /// The bookings' waits at the median, and at the 90th and 99th percentiles.
+    pub fn percentiles_ms(&self) -> Option<[u64; 3]> {
+        let mut waits = self.bookings_ms.clone();
+        waits.sort_unstable();
+        (!waits.is_empty()).then(|| [50, 90, 99].map(|percent| waits[waits.len() * percent / 100]))
     }
 
     pub fn add(&mut self, what: impl ToString, count: u64) {
@@ -96,7 +106,10 @@ pub fn run_plans(
             each(plan, &result, began.elapsed());
             let (sum, failures) = &mut *results.lock().expect("nothing panics under the lock");
             match result {
-                Ok(report) => report.counts.into_iter().for_each(|(what, count)| sum.add(what, count)),
+                Ok(report) => {
+                    report.counts.into_iter().for_each(|(what, count)| sum.add(what, count));
+                    sum.bookings_ms.extend(report.bookings_ms);
+                }
                 Err(why) => _ = failures.insert(plan.seed, why),
             }
         }

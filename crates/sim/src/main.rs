@@ -4,6 +4,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
+use harborline_sim::Plan;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -25,13 +26,16 @@ struct Args {
     /// Pass over the seeds that have more founders than this. With --churn, a large one takes many minutes.
     #[arg(long, default_value_t = 300)]
     peers_max: usize,
+    /// Have no faults but liars and distance, and say how long bookings wait.
+    #[arg(long, conflicts_with = "churn")]
+    timed: bool,
     /// What to show of each run: "debug" for its faults and blocks, "trace" for its messages too.
     #[arg(long)]
     log: Option<tracing::Level>,
 }
 
 fn main() -> ExitCode {
-    let Args { first, count, cores, churn, peers_max, log } = Args::parse();
+    let Args { first, count, cores, churn, peers_max, timed, log } = Args::parse();
     if let Some(level) = log {
         tracing_subscriber::fmt()
             .with_max_level(level)
@@ -41,13 +45,14 @@ fn main() -> ExitCode {
             .init();
     }
     let cores = cores.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
-    let plans = (first..first + count).map(harborline_sim::Plan::new);
+    let plans = (first..first + count).map(if timed { Plan::timed } else { Plan::new });
     let plans =
         plans.filter(|plan| plan.peers.iter().filter(|peer| peer.replaces.is_none()).count() <= peers_max);
     let plans =
         Vec::from_iter(plans.map(|plan| if churn && !plan.has_churn() { plan.with_churn() } else { plan }));
     let (began, count) = (Instant::now(), plans.len());
     let (sum, failures) = harborline_sim::run_plans(plans, cores, |plan, result, took| match result {
+        Ok(report) if timed => println!("passed {plan}: {}", waits(report)),
         Ok(report) => {
             let (what, ms) = report.waits.iter().max_by_key(|(_, ms)| **ms).expect("every run waits");
             let blocks = report.count("blocks");
@@ -56,6 +61,16 @@ fn main() -> ExitCode {
         Err(why) => println!("FAILED {plan}: {why}"),
     });
     sum.counts.iter().for_each(|(what, count)| println!("{count:>12}  {what}"));
+    if timed {
+        println!("in all: {}", waits(&sum));
+    }
     println!("{} of {count} seeds failed, in {:.1?} on {cores} cores", failures.len(), began.elapsed());
     if failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn waits(report: &harborline_sim::Report) -> String {
+    let [p50, p90, p99] = report.percentiles_ms().unwrap_or_default();
+    let (count, blocks, seconds) =
+        (report.bookings_ms.len(), report.count("blocks"), report.count("seconds"));
+    format!("{count} bookings and {blocks} blocks in {seconds} s, p50 {p50} ms, p90 {p90} ms, p99 {p99} ms")
 }

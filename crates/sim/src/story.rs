@@ -20,7 +20,7 @@ use crate::brokers::{self, Books, Office};
 use crate::network::Weather;
 use crate::plan::{FAULTY_SEATS_MAX, WRITERS, text};
 use crate::world::{Sim, World};
-use crate::{Plan, Report, churn};
+use crate::{Plan, Report, churn, timing};
 
 /// Once the faults are over, the log must move within this, and each request must succeed within it.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -58,6 +58,9 @@ async fn story(sim: &Sim) {
             }
         }
     });
+    if sim.plan.is_timed() {
+        return timing::book_steadily(sim).await;
+    }
     let (books, mut offices): ([Rc<Books>; WRITERS], JoinSet<()>) = Default::default();
     for (office, books) in books.iter().enumerate() {
         offices.spawn_local(brokers::work(sim.clone(), office, books.clone()));
