@@ -90,7 +90,7 @@ pub fn files(bytes: &[u8]) {
         Ok(File::Founding(founding)) => {
             let Ok(genesis) = Genesis::new(founding) else { return };
             let (committee, settings) = (genesis.pool().committee(Round(1)), genesis.federation().settings);
-            assert!(committee.has(committee.leader()) && !committee.collectors(3).is_empty());
+            assert!(committee.has(committee.drawn_leader()) && !committee.collectors(3).is_empty());
             _ = (genesis.header(), settings.drawing(Epoch(u32::MAX)), settings.epoch_of(Height(u64::MAX)));
         }
         Ok(File::Damage(file, offset, bytes)) => {

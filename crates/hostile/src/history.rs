@@ -72,7 +72,7 @@ impl History {
                 certificates: List::default(),
                 content: Some(Content { time: opening.time, lot: opening.lot, batches: ids }),
             };
-            say(pool.key(pool.committee(round).leader()), SeatMessage::Proposal(Arc::new(proposal)));
+            say(pool.key(parent.leader(&pool.committee(round))), SeatMessage::Proposal(Arc::new(proposal)));
 
             let ran = log.decide(&batches);
             let id = ran.block.state.id;

@@ -173,9 +173,9 @@ fn play(bytes: &[u8]) -> Victim {
             Move::Propose(mut proposal) => {
                 let pool = victim.node.status().pool;
                 let committee = pool.committee(proposal.round);
-                let lot = voting(&pool.member(committee.leader()).name).sign(&committee.lot_digest());
+                let lot = voting(&pool.member(committee.drawn_leader()).name).sign(&committee.lot_digest());
                 proposal.content.iter_mut().for_each(|content| content.lot = lot);
-                victim.hear(pool.key(committee.leader()), SeatMessage::Proposal(Arc::new(proposal)));
+                victim.hear(pool.key(committee.drawn_leader()), SeatMessage::Proposal(Arc::new(proposal)));
             }
             Move::Submit(offer) => {
                 let Ok(signed) = offer.sign(log.genesis.id(), &secret("b1.0")) else { continue };

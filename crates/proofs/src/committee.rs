@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::bls::BlsSignature;
 use crate::pool::{MemberId, Pool};
 use crate::{Hash, Round};
 
@@ -12,6 +13,13 @@ pub const SEATS: usize = 200;
 
 /// Any two quorums share 68 seats, which is more than may be faulty.
 pub const QUORUM: usize = 134;
+
+/// A leader whose blocks are saved leads this many rounds, and one that fails leads no more. So a liar gets to spoil
+/// a round only when a term begins, however it behaves.
+const TERM: u32 = 8;
+/// The rounds of a term are this far apart: enough for all to know how the last one ended, and for a leader that
+/// leaves a booking out to delay it by only one block. It is one more than a multiple of [`TERM`].
+const TERM_GAP: u32 = 9;
 
 /// The `turn`th seat in an order that visits all 200, and leaps far along the line of stake at each step.
 pub(crate) fn spread(turn: usize) -> usize {
@@ -121,25 +129,44 @@ impl Committee {
         self.holders_of(0..SEATS)
     }
 
-    /// The holders in this round's order of precedence, with those who may not lead left out.
-    fn precedence(&self, from: usize) -> impl Iterator<Item = MemberId> {
-        let start = self.pool.roster().seed.0[0] as usize + self.round.0 as usize + from;
+    /// The holders in order from the `turn`th, with those who may not lead left out.
+    fn precedence(&self, turn: usize) -> impl Iterator<Item = MemberId> {
+        let start = self.pool.roster().seed.0[0] as usize + turn;
         (start..start + SEATS)
             .map(|turn| self.holders[spread(turn)])
             .filter(|id| self.pool.member(*id).may_lead)
     }
 
-    /// Each seat leads once in 200 rounds, and one broker rarely leads twice running, so that a dead peer
-    /// does not cost several timeouts in a row.
-    pub fn leader(&self) -> MemberId {
-        self.precedence(0).next().unwrap_or(self.holders[0])
+    /// Who leads if no one has a term to finish. Each seat's turn comes once in 200 rounds, and one broker's rarely
+    /// twice running, so that a dead peer does not cost several timeouts in a row.
+    pub fn drawn_leader(&self) -> MemberId {
+        let (term, place) = ((self.round.0 / TERM) as usize, (self.round.0 % TERM) as usize);
+        self.precedence(term + place * SEATS / TERM as usize).next().unwrap_or(self.holders[0])
+    }
+
+    /// The earlier rounds of this one's term, latest first.
+    fn term(&self) -> impl Iterator<Item = Round> {
+        let earlier = (1..=self.round.0 % TERM).map(|turns| self.round.minus(turns * TERM_GAP));
+        earlier.take_while(|round| *round > Round(0))
+    }
+
+    /// Who leads, given which earlier rounds `have_blocks`. It need hold no seat in this one.
+    pub fn leader(&self, have_blocks: impl Fn(Round) -> bool) -> MemberId {
+        let first = self.term().take_while(|round| have_blocks(*round)).last();
+        first.map_or_else(|| self.drawn_leader(), |first| self.pool.committee(first).drawn_leader())
+    }
+
+    /// Whether `lot` is by one who could have led, however the earlier rounds ended.
+    pub fn is_leaders(&self, lot: &BlsSignature) -> bool {
+        let firsts = Vec::from_iter([self.round].into_iter().chain(self.term()));
+        let voting = |first| &self.pool.member(self.pool.committee(first).drawn_leader()).voting;
+        firsts.into_iter().rev().any(|first| lot.is_by([voting(first)], &self.lot_digest()))
     }
 
     /// Up to `count` different members who turn this round's votes into certificates.
     pub fn collectors(&self, count: usize) -> Vec<MemberId> {
         let mut collectors = Vec::with_capacity(count);
-        // The leader is busy, so collectors are taken from well after it.
-        for member in self.precedence(SEATS / 2).chain(self.holders) {
+        for member in self.precedence(self.round.0 as usize + SEATS / 2).chain(self.holders) {
             if collectors.len() == count {
                 break;
             }

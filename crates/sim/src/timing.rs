@@ -16,8 +16,8 @@ use crate::plan::{WRITERS, text};
 use crate::world::Sim;
 use crate::{Character, Plan};
 
-const PEERS: usize = 100;
-const BLOCKS: u64 = 400;
+const PEERS: usize = 300;
+const BLOCKS: u64 = 300;
 const WARM_UP_MS: u64 = 10_000;
 
 impl Plan {
@@ -40,6 +40,7 @@ impl Plan {
             settings,
             stakes: vec![1; PEERS],
             peers: (0..PEERS).map(character).collect(),
+            imported: 0,
             faults: Vec::new(),
             work: Vec::new(),
             blocks: BLOCKS,

@@ -100,8 +100,7 @@ async fn check(client: &Client, height: Height) -> Result<Checked> {
         let federation = pool.federation().id;
         let header = header.sealed().clone().verify(&pool)?;
         let (committee, transactions) = (pool.committee(header.round), body.transactions.iter());
-        let leader = &pool.member(committee.leader()).voting;
-        ensure!(header.lot.is_by([leader], &committee.lot_digest()), "its lot is not its leader's");
+        ensure!(committee.is_leaders(&header.lot), "its lot is not its leader's");
         let signed = SignedTransaction::verify_all(
             federation,
             transactions.map(|each| each.transaction.clone()).collect(),

@@ -38,7 +38,7 @@ fn seats_and_leaders_follow_stake() {
         }
         Round(1)
             .through(Round(10))
-            .for_each(|each| tally(&mut leaders, &pool, pool.committee(each).leader()));
+            .for_each(|each| tally(&mut leaders, &pool, pool.committee(each).drawn_leader()));
     }
     let stakes = BROKERS.map(|(stake, _)| stake);
     assert!(chi_squared(&seats, &stakes) < UNFAIR, "{seats:?}");
@@ -69,7 +69,7 @@ fn each_round_has_another_committee_from_the_same_crews() {
     for pair in committees.windows(2) {
         let stayed = pair[0].holders().iter().zip(pair[1].holders()).filter(|(a, b)| a == b).count();
         assert!(stayed < 100, "{stayed} seats stayed");
-        assert!(pair[0].has(pair[0].leader()));
+        assert!(pair[0].has(pair[0].drawn_leader()));
         assert!((0..200).all(|seat| genesis.pool().crew(seat).any(|id| id == pair[0].holders()[seat])));
     }
 }
@@ -81,7 +81,7 @@ fn benched_brokers_keep_their_seats_and_at_most_a_third_of_the_stake_sits_out() 
     for pool in pools(&genesis, &[6, 7].map(BrokerId)) {
         let committee = pool.committee(Round(1));
         tally(&mut seats, &pool, committee.holders()[0]);
-        tally(&mut leaders, &pool, committee.leader());
+        tally(&mut leaders, &pool, committee.drawn_leader());
     }
     assert!(seats[6] > 0 && leaders[6] == 0 && leaders[7] > 0, "{seats:?} {leaders:?}");
 }
@@ -120,4 +120,20 @@ fn each_of_300_peers_keeps_a_small_share() {
         // 1,024 shards with 20 places each are 68.3 a peer.
         assert!((66..=70).contains(&registry.shards_kept_by(id).len()));
     }
+}
+
+#[test]
+fn one_who_fails_leads_only_when_a_term_begins_and_no_one_leads_for_long() {
+    let pool = found(&[(1, 1); 200], settings()).pool().clone();
+    let fails = |leader: &MemberId| pool.member(*leader).broker.0.is_multiple_of(4);
+    let mut leaders = Vec::<MemberId>::new();
+    for round in Round(1).through(Round(1600)) {
+        leaders.push(pool.committee(round).leader(|earlier| !fails(&leaders[earlier.0 as usize - 1])));
+    }
+    // Were each round's leader drawn afresh, 400 would fail.
+    let failures = leaders.iter().filter(|leader| fails(leader)).count();
+    assert!((50..160).contains(&failures), "{failures}");
+    let most = |rounds: &[MemberId]| rounds.iter().filter(|leader| **leader == rounds[0]).count();
+    assert!(leaders.windows(4).all(|rounds| most(rounds) <= 2));
+    assert!(leaders.windows(200).all(|rounds| most(rounds) <= 24));
 }

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofs::pool::Pool;
+use proofs::committee::Committee;
+use proofs::pool::{MemberId, Pool};
 use proofs::registry::{Excerpt, Registry};
 use proofs::{BrokerId, Hash, Round};
 
@@ -23,14 +24,16 @@ pub struct Draw {
     /// A hash of every lot so far. Those since the registry was frozen are what make the seed unforeseeable.
     lots: Hash,
     strikes: BTreeMap<BrokerId, u8>,
+    /// Which of this epoch's last 64 rounds have a block, with the latest in the lowest bit.
+    blocks: u64,
     /// The registry as the last epoch left it, until it is drawn from. No one can change it to suit a lot.
     frozen: Option<Arc<Registry>>,
 }
 
 impl Draw {
     pub fn digest(&self) -> Hash {
-        match (self.lots, &self.strikes, self.frozen.as_ref().map(|frozen| frozen.root())) {
-            (Hash::ZERO, strikes, None) if strikes.is_empty() => Hash::ZERO,
+        match (self.lots, &self.strikes, self.blocks, self.frozen.as_ref().map(|frozen| frozen.root())) {
+            (Hash::ZERO, strikes, 0, None) if strikes.is_empty() => Hash::ZERO,
             gathered => Hash::of("draw", &gathered),
         }
     }
@@ -49,16 +52,28 @@ impl Draw {
         self.frozen = Some(registry);
     }
 
+    /// Who leads `committee`, if the epoch's latest block so far was proposed in round `latest`.
+    pub fn leader(&self, committee: &Committee, latest: Round) -> MemberId {
+        committee.leader(|round| {
+            let bits = latest.0.checked_sub(round.0).and_then(|age| self.blocks.checked_shr(age));
+            bits.is_some_and(|bits| bits & 1 == 1)
+        })
+    }
+
     /// Takes in a block whose parent was proposed in round `after`.
     pub fn record(&mut self, pool: &Arc<Pool>, after: Round, opening: &Opening) {
-        let broker = |round| pool.member(pool.committee(round).leader()).broker;
-        for skipped in after.next().through(opening.round.previous()).take(BLAMED_ROUNDS_MAX) {
-            let strikes = self.strikes.entry(broker(skipped)).or_default();
+        let broker = |round| pool.member(self.leader(&pool.committee(round), after)).broker;
+        let skipped = after.next().through(opening.round.previous()).take(BLAMED_ROUNDS_MAX);
+        let (failed, succeeded) = (Vec::from_iter(skipped.map(broker)), broker(opening.round));
+        for broker in failed {
+            let strikes = self.strikes.entry(broker).or_default();
             *strikes = strikes.saturating_add(STRIKES_A_ROUND).min(STRIKES_MAX);
         }
-        if let Some(strikes) = self.strikes.get_mut(&broker(opening.round)) {
+        if let Some(strikes) = self.strikes.get_mut(&succeeded) {
             *strikes = strikes.saturating_sub(STRIKES_A_ROUND);
         }
+        let earlier = self.blocks.checked_shl(opening.round.0.saturating_sub(after.0));
+        self.blocks = earlier.filter(|_| after > Round(0)).unwrap_or(0) | 1;
         self.lots = Hash::of("lots", &(self.lots, opening.lot));
     }
 

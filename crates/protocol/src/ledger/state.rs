@@ -6,10 +6,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::body::Runs;
 use proofs::certificate::BlockId;
 use proofs::codec::List;
+use proofs::committee::Committee;
 use proofs::fold::FoldResult;
 use proofs::outcome::{BLOCK_TRANSACTIONS_MAX, OutcomeTree, Outcomes};
 use proofs::pieces::Coding;
-use proofs::pool::{Pool, Roster};
+use proofs::pool::{MemberId, Pool, Roster};
 use proofs::registry::{Deed, Excerpt, Registry};
 use proofs::run::RunSummary;
 use proofs::table::Table;
@@ -84,6 +85,12 @@ impl State {
 
     pub fn header(&self) -> &Header {
         &self.leaf.header
+    }
+
+    /// Who leads a later round, as far as this state shows.
+    pub fn leader(&self, committee: &Committee) -> MemberId {
+        let is_same_epoch = self.header().epoch == committee.pool().epoch();
+        self.draw.leader(committee, if is_same_epoch { self.header().round } else { Round(0) })
     }
 
     /// The block after this one. `pool` is that block's.

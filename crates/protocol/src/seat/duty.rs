@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use proofs::certificate::{Aggregate, BlockId, Certificate, Motion, Statement, Vote};
 use proofs::codec::List;
+use proofs::committee::Committee;
 use proofs::pool::{MemberId, Pool};
 use proofs::{PeerKey, Round, Time};
 
@@ -23,7 +24,7 @@ use crate::effect::Disk;
 use crate::message::SeatMessage;
 use crate::node::Context;
 use crate::record::Shelved;
-use crate::time::{Tick, ms};
+use crate::time::ms;
 
 /// Votes and proposals for rounds further than this from ours are of no use, and are dropped.
 const ROUNDS_NEAR: u32 = 4;
@@ -54,7 +55,7 @@ impl Duty {
         let opening = cx.chain.header(settings.closing(epoch.previous()))?;
         let mut duty = Self {
             agreement: Agreement::new(opening.id(), settings.closing(epoch)),
-            turn: Turn::new(cx.now.tick, &pool, Round(1), me, &held.pace),
+            turn: Turn::new(cx.now.tick, &pool, Round(1), me, held),
             collector: Collector::default(),
             proposals: BTreeMap::new(),
             desks: BTreeMap::new(),
@@ -99,12 +100,12 @@ impl Duty {
         let now = cx.now.tick;
         match message {
             SeatMessage::Promise { round, batches, is_last, .. } => {
-                self.desk(round)
+                self.desk(held, round)
                     .into_iter()
                     .for_each(|desk| desk.hear_promise(now, from, batches.clone(), is_last));
             }
             SeatMessage::Holding { round, batches, .. } => {
-                self.desk(round).into_iter().for_each(|desk| desk.hear_holding(now, from, &batches));
+                self.desk(held, round).into_iter().for_each(|desk| desk.hear_holding(now, from, &batches));
             }
             SeatMessage::Proposal(proposal) => self.hear_proposal(cx, held, from, proposal),
             SeatMessage::Vote { vote, is_resent } => self.hear_vote(cx, held, from, vote, is_resent),
@@ -116,10 +117,17 @@ impl Duty {
         }
     }
 
-    fn desk(&mut self, round: Round) -> Option<&mut Desk> {
+    /// A round keeps the leader that it began with, though more may be certified meanwhile.
+    pub fn leader(&self, held: &Held, committee: &Committee) -> MemberId {
+        let begun =
+            (committee.round() == self.turn.round()).then(|| self.pool.find(&self.turn.holder.leader));
+        begun.flatten().unwrap_or_else(|| held.blocks.tip.leader(committee))
+    }
+
+    fn desk(&mut self, held: &Held, round: Round) -> Option<&mut Desk> {
         if !self.desks.contains_key(&round) && round >= self.agreement.round() && self.is_near(round) {
-            let committee =
-                Some(self.pool.committee(round)).filter(|committee| committee.leader() == self.me)?;
+            let committee = Some(self.pool.committee(round));
+            let committee = committee.filter(|committee| self.leader(held, committee) == self.me)?;
             self.desks.insert(round, Desk::new(committee));
         }
         self.desks.get_mut(&round)
@@ -127,7 +135,10 @@ impl Duty {
 
     fn hear_proposal(&mut self, cx: &mut Context, held: &mut Held, from: MemberId, proposal: Arc<Proposal>) {
         let (round, committee) = (proposal.round, self.pool.committee(proposal.round));
-        if committee.leader() != from || !committee.has(self.me) || self.proposals.contains_key(&round) {
+        if self.leader(held, &committee) != from
+            || !committee.has(self.me)
+            || self.proposals.contains_key(&round)
+        {
             return;
         }
         self.hear_certificates(cx, held, from, &proposal.certificates);
@@ -136,7 +147,7 @@ impl Duty {
                 held.pace.was_hasty();
             }
             let seats = committee.seats_of(self.me);
-            self.proposals.insert(round, Proposed::new(cx, proposal, committee, seats));
+            self.proposals.insert(round, Proposed::new(cx, proposal, from, committee, seats));
         }
     }
 
@@ -214,7 +225,7 @@ impl Duty {
         );
         self.collector.counted(counted, cx.out);
         if let Some(certificate) = counted.certificate {
-            let to = route::certificate(&self.pool, self.me, &certificate.statement, cx.chain.tip());
+            let to = route::certificate(&self.pool, self.me, &certificate.statement, &held.blocks.tip);
             cx.out.send_all(to, SeatMessage::Certificates(List::first_of([*certificate])));
             self.learn(cx, held, certificate);
         }
@@ -274,8 +285,8 @@ impl Duty {
         if !is_proposed && !parent.is_some_and(|parent| self.agreement.is_closing(parent.1)) {
             self.turn.tell_leader(cx, &held.stock);
         }
+        self.lead(cx, held);
         if self.turn.holder.is_on_duty() {
-            self.lead(cx, held);
             self.vote(cx, held);
         }
         self.fetch_certificates(cx);
@@ -288,8 +299,11 @@ impl Duty {
         let (left, round) = (self.turn.round(), self.agreement.round());
         let was_skipped = self.agreement.parent().is_some_and(|(notarized, _)| notarized < left);
         self.adjust_pace(cx, &mut held.pace, was_skipped);
-        self.log_round(cx, was_skipped);
-        self.turn = Turn::new(cx.now.tick, &self.pool, round, self.me, &held.pace);
+        self.turn.log_end(cx, self.proposals.get(&left), was_skipped);
+        self.turn = Turn::new(cx.now.tick, &self.pool, round, self.me, held);
+        if was_skipped {
+            self.desks.values_mut().for_each(Desk::expect_more);
+        }
         let oldest = round.minus(ROUNDS_NEAR);
         self.collector.forget_before(oldest);
         self.sent.retain(|vote| vote.statement.round >= oldest);
@@ -319,32 +333,20 @@ impl Duty {
             if self.gave_up == left && self.proposals.contains_key(&left) {
                 pace.was_hasty();
             }
+            if let Some(proposed) = self.proposals.get(&left) {
+                self.turn
+                    .busy_since()
+                    .into_iter()
+                    .for_each(|since| pace.proposing.note(proposed.heard_at.since(since)));
+                if matches!(proposed.stage, Stage::Valid(_)) {
+                    pace.voting.note(cx.now.tick.since(proposed.decided_at));
+                }
+            }
             // An idle leader waits on purpose, so then only the time since it proposed says anything.
             let proposed_at = self.proposals.get(&left).map(|proposed| proposed.heard_at);
             let since = if self.turn.is_busy() { Some(self.turn.entered_at) } else { proposed_at };
             pace.notarized(since.map(|since| cx.now.tick.since(since)));
         }
-    }
-
-    fn log_round(&self, cx: &Context, was_skipped: bool) {
-        let left = self.turn.round();
-        let (proposed, after) =
-            (self.proposals.get(&left), |tick: Tick| tick.since(self.turn.entered_at).as_millis());
-        tracing::debug!(
-            round = left.0,
-            was_skipped,
-            is_leader = self.turn.holder.leader == cx.me.key,
-            is_on_duty = self.turn.holder.is_on_duty(),
-            due_ms = after(self.turn.due()),
-            parent_ms = self.turn.parent.as_ref().map(|parent| after(parent.held_at)),
-            proposed_ms = proposed.map(|proposed| after(proposed.heard_at)),
-            supplied_ms = proposed.and_then(|proposed| proposed.supplied_at).map(after),
-            decided_ms = proposed
-                .filter(|proposed| matches!(proposed.stage, Stage::Valid(_)))
-                .map(|proposed| after(proposed.decided_at)),
-            ended_ms = after(cx.now.tick),
-            "a round ended"
-        );
     }
 
     fn certify(&mut self, cx: &mut Context, held: &mut Held) {
@@ -386,7 +388,7 @@ impl Duty {
         // Transactions that are notarized but not certified are saved only by another block.
         let is_awaited = parent.notarized.0.next() < self.turn.round()
             || (parent.notarized != self.agreement.certified() && state.header().transactions > 0);
-        let desk = self.desk(self.turn.round())?;
+        let desk = self.desk(held, self.turn.round())?;
         let at = desk.propose_at(cx.now.tick, due, held.pace.patience(), &held.stock, &state);
         if !cx.is_time(if is_awaited && !desk.is_busy() { due + BLOCK_GAP } else { at }) {
             return None;

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofs::codec::{List, encoded_len};
-use proofs::committee::{Committee, SEATS};
+use proofs::committee::{Committee, SEATS, Seats};
 use proofs::fold::Fold;
+use proofs::pool::MemberId;
 use proofs::transaction::{SignedTransaction, TransactionId};
 use proofs::{BrokerId, CertifiedHeader, Epoch, PeerKey, Round, Shard};
 
@@ -209,7 +210,7 @@ impl Gatherer {
             sent_to: [(cx.me.key, true)].into(),
             trickle: Trickle::default(),
         };
-        outgoing.send(cx, committee);
+        outgoing.send(cx, committee, &held.blocks.tip);
         self.outgoing.push(outgoing);
     }
 
@@ -225,7 +226,12 @@ impl Gatherer {
         let now = (duty.pool.epoch(), duty.turn.round());
         if self.topped_up < now {
             self.topped_up = now;
-            self.top_up(cx, duty.turn.committee(), &parent.state);
+            let has_offered = self.top_up(cx, duty.turn.committee(), &parent.state);
+            // Those who have waited longest must not wait for another round, so the leader is promised them too.
+            if parent.notarized.0.next() < now.1 {
+                self.cut = self.cut.min((now.0, now.1.previous()));
+                self.promised = if has_offered { now } else { self.promised };
+            }
         }
 
         // Once this round's batches are cut, the next round's go out while this one is still voting.
@@ -285,7 +291,7 @@ impl Gatherer {
                 self.outgoing.iter().filter(|each| each.offered == (epoch, round) && each.batch.weight() > 0);
             let batches = List::first_of(ours.map(|each| each.batch.id()));
             cx.out.send(
-                committee.pool().key(committee.leader()),
+                committee.pool().key(held.blocks.tip.leader(committee)),
                 SeatMessage::Promise { epoch, round, batches, is_last },
             );
             self.promised = (epoch, round);
@@ -296,23 +302,25 @@ impl Gatherer {
     }
 
     /// Offers what earlier rounds left to this one's committee.
-    fn top_up(&mut self, cx: &mut Context, committee: &Committee, parent: &State) {
+    fn top_up(&mut self, cx: &mut Context, committee: &Committee, parent: &State) -> bool {
         let now = (committee.pool().epoch(), committee.round());
-        let mut forgotten = Vec::new();
+        let (mut forgotten, mut has_offered) = (Vec::new(), false);
         for outgoing in
             self.outgoing.iter_mut().filter(|each| each.offered < now && !each.batch.is_in(parent))
         {
             outgoing.offered = now;
-            outgoing.send(cx, committee);
+            has_offered |= outgoing.batch.weight() > 0;
+            outgoing.send(cx, committee, parent);
             if outgoing.reminded < (now.0, now.1.previous()) {
                 outgoing.reminded = now;
                 forgotten.push(outgoing.batch.id());
             }
         }
         if !forgotten.is_empty() {
-            let seats = committee.members().into_iter().map(|id| committee.pool().key(id));
+            let seats = holders(committee, parent).into_keys().map(|id| committee.pool().key(id));
             cx.out.send_all(seats, SeatMessage::Reminder(List::first_of(forgotten)));
         }
+        has_offered
     }
 
     /// Sends the receipts that a certified block holds.
@@ -370,10 +378,17 @@ impl Gatherer {
     }
 }
 
+/// Who must hold a round's batches: its seats, and its leader.
+fn holders(committee: &Committee, state: &State) -> BTreeMap<MemberId, Seats> {
+    let mut holders = committee.seats_by_member();
+    holders.entry(state.leader(committee)).or_default();
+    holders
+}
+
 impl Outgoing {
-    fn send(&mut self, cx: &mut Context, committee: &Committee) {
+    fn send(&mut self, cx: &mut Context, committee: &Committee, state: &State) {
         let (mut whole, mut hearsay) = (Vec::new(), Vec::new());
-        for (member, seats) in committee.seats_by_member() {
+        for (member, seats) in holders(committee, state) {
             let needs_whole = self.batch.folds().is_empty() || self.batch.id().is_checked_by(seats);
             let key = committee.pool().key(member);
             if self.sent_to.get(&key).is_none_or(|has_whole| needs_whole && !has_whole) {

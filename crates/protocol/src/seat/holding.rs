@@ -10,6 +10,7 @@ use proofs::pool::MemberId;
 
 use super::batch::{BatchId, CheckedBatch};
 use super::stock::Stock;
+use crate::ledger::State;
 use crate::message::SeatMessage;
 use crate::node::Context;
 use crate::time::Tick;
@@ -31,9 +32,9 @@ pub struct Holder {
 }
 
 impl Holder {
-    pub fn new(committee: Committee, me: MemberId) -> Self {
+    pub fn new(committee: Committee, me: MemberId, tip: &State) -> Self {
         Self {
-            leader: committee.pool().key(committee.leader()),
+            leader: committee.pool().key(tip.leader(&committee)),
             seats: committee.seats_of(me),
             committee,
             told_at: None,

@@ -60,6 +60,11 @@ impl Desk {
         }
     }
 
+    /// The round before was skipped, so gatherers have more for this one than they said.
+    pub fn expect_more(&mut self) {
+        self.promises.values_mut().for_each(|(_, is_last)| *is_last = false);
+    }
+
     pub fn is_busy(&self) -> bool {
         self.busy_since.is_some()
     }

@@ -1,6 +1,6 @@
 //! How long a seat waits. None of this bears on safety: it only decides how soon a round is given up.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use proofs::{Header, Height, PeerKey};
@@ -28,8 +28,31 @@ pub struct Pace {
     last_due: (Height, Tick),
     /// A moving average of how long a busy round takes.
     pub round: Duration,
+    /// How long leaders have lately taken to propose, and quorums to vote.
+    pub proposing: Lately,
+    pub voting: Lately,
     /// Peers whose link broke, or who did not propose, and that have not been heard from since.
     pub silent: BTreeSet<PeerKey>,
+}
+
+/// One step of the last few rounds.
+#[derive(Default)]
+pub struct Lately {
+    times: VecDeque<Duration>,
+    /// What two in three took no longer than, so that liars who are late on purpose do not move it.
+    usual: Duration,
+}
+
+impl Lately {
+    const ROUNDS: usize = 9;
+
+    pub fn note(&mut self, took: Duration) {
+        self.times.push_front(took);
+        self.times.truncate(Self::ROUNDS);
+        let mut sorted = Vec::from(self.times.clone());
+        sorted.sort_unstable();
+        self.usual = sorted[(sorted.len() - 1) * 2 / 3];
+    }
 }
 
 impl Default for Pace {
@@ -39,6 +62,8 @@ impl Default for Pace {
             skips: 0,
             last_due: Default::default(),
             round: BLOCK_GAP,
+            proposing: Lately::default(),
+            voting: Lately::default(),
             silent: BTreeSet::new(),
         }
     }
@@ -49,7 +74,8 @@ impl Pace {
     pub fn patience(&self) -> Duration {
         let doublings = (self.skips.saturating_sub(SKIPS_BY_CHANCE).div_ceil(2)).min(5);
         // A leader that gives up on slow batches makes a thin block, which costs the seats as many pairings as a full one.
-        (self.patience.max(PATIENCE_MIN + 2 * self.lag()) * (1 << doublings)).min(PATIENCE_MAX)
+        let needed = (2 * self.proposing.usual.max(self.voting.usual)).min(3 * PATIENCE_MIN);
+        (self.patience.max(needed) * (1 << doublings)).min(PATIENCE_MAX)
     }
 
     /// How far busy rounds have lately run over their gap. Liars can be late on purpose, so only so much counts.
@@ -116,13 +142,24 @@ mod tests {
     }
 
     #[test]
-    fn slow_rounds_make_a_member_patient_within_a_bound_and_only_while_they_last() {
+    fn slow_steps_make_a_member_patient_within_a_bound_and_only_while_they_last() {
         let mut pace = Pace::default();
-        let mut after_rounds_of = |took| {
-            (0..100).for_each(|_| pace.notarized(Some(ms(took))));
+        let mut after_steps_of = |took| {
+            (0..9).for_each(|_| pace.proposing.note(ms(took)));
             pace.patience().as_millis()
         };
-        assert_eq!([200, 5000, 400, 150].map(&mut after_rounds_of), [330, 990, 730, 330]);
+        assert_eq!([100, 5000, 300, 150].map(&mut after_steps_of), [330, 990, 600, 330]);
+    }
+
+    #[test]
+    fn neither_distance_nor_a_third_of_the_leaders_dawdling_makes_a_silent_one_cost_more() {
+        let mut pace = Pace::default();
+        for round in 0..30 {
+            pace.proposing.note(ms(if round % 3 == 2 { 320 } else { 120 }));
+            pace.voting.note(ms(150));
+            pace.notarized(Some(ms(500)));
+            assert_eq!(pace.patience(), PATIENCE_MIN);
+        }
     }
 
     #[test]

@@ -13,6 +13,7 @@ use proofs::certificate::{Aggregate, BlockId};
 use proofs::codec::List;
 use proofs::committee::{Committee, SEATS, Seats};
 use proofs::pieces::Share;
+use proofs::pool::MemberId;
 use proofs::{Epoch, Round, Time};
 
 use super::Done;
@@ -80,6 +81,7 @@ pub struct Proposed {
     /// A block with a wrong time is still decided, since others may notarize it, but gets no vote of ours.
     pub date: Date,
     pub committee: Committee,
+    leader: MemberId,
     seats: Seats,
 }
 
@@ -95,7 +97,13 @@ fn grace(committee: &Committee) -> Duration {
 }
 
 impl Proposed {
-    pub fn new(cx: &Context, proposal: Arc<Proposal>, committee: Committee, seats: Seats) -> Self {
+    pub fn new(
+        cx: &Context,
+        proposal: Arc<Proposal>,
+        leader: MemberId,
+        committee: Committee,
+        seats: Seats,
+    ) -> Self {
         let closing = cx.federation().settings.closing(proposal.epoch);
         let stage = match (&proposal.content, proposal.parent.1) {
             (None, parent) if parent.height == closing => Stage::Valid(parent),
@@ -117,6 +125,7 @@ impl Proposed {
             stage,
             date,
             committee,
+            leader,
             seats,
         }
     }
@@ -128,7 +137,7 @@ impl Proposed {
         let checkers = if round > self.proposal.round { Seats::default() } else { self.seats };
         let batches = content.batches.iter().map(|id| stock.checked_for(id, checkers).cloned());
         let batches = batches.collect::<Option<Vec<_>>>();
-        let (pool, leader) = (self.committee.pool().clone(), self.committee.leader());
+        let (pool, leader) = (self.committee.pool().clone(), self.leader);
         let Some(batches) = batches else {
             if cx.is_time(ask_at) {
                 // The leader first, and then whoever else may have told it that they hold them.

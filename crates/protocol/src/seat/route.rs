@@ -5,7 +5,7 @@ use std::sync::Arc;
 use proofs::certificate::{Motion, Statement};
 use proofs::committee::{Committee, SEATS};
 use proofs::pool::{MemberId, Pool};
-use proofs::{Header, Height, PeerKey};
+use proofs::{Height, PeerKey};
 
 use crate::chain::Chain;
 use crate::ledger::State;
@@ -30,7 +30,7 @@ pub fn resent_vote(committee: &Committee, resends: u32) -> Vec<PeerKey> {
 
 /// Who a collector sends a certificate to. Those who wait for it hear from every collector, and the rest of
 /// the pool from one.
-pub fn certificate(pool: &Arc<Pool>, me: MemberId, statement: &Statement, tip: &Header) -> Vec<PeerKey> {
+pub fn certificate(pool: &Arc<Pool>, me: MemberId, statement: &Statement, tip: &State) -> Vec<PeerKey> {
     let committee = pool.committee(statement.round);
     let collectors = committee.collectors(COLLECTORS);
     let closing = pool.federation().settings.closing(pool.epoch());
@@ -38,10 +38,11 @@ pub fn certificate(pool: &Arc<Pool>, me: MemberId, statement: &Statement, tip: &
     let place = collectors.iter().position(|id| *id == me);
     let is_awaited_by_all = matches!(statement.motion, Motion::Certify(block) if block.height == closing);
     if !matches!(statement.motion, Motion::Certify(_)) {
-        waiting.extend(pool.committee(statement.round.next()).members());
+        let next = pool.committee(statement.round.next());
+        waiting.extend(next.members().into_iter().chain([tip.leader(&next)]));
         waiting.sort_unstable();
     }
-    let gatherers = pool.gatherers(tip).len();
+    let gatherers = pool.gatherers(tip.header()).len();
     let is_ours = |id: MemberId| {
         let number = usize::from(id.0);
         is_awaited_by_all
@@ -76,7 +77,7 @@ pub fn step(committee: &Committee, me: MemberId, state: &State, chain: &Chain) -
     let pool = committee.pool();
     let is_ours = |homes: &[usize], id: MemberId| committee.holders()[homes[usize::from(id.0)]] == me;
     let (homes, on_duty) = (home_seats(pool), committee.members());
-    let leader = pool.committee(committee.round().next()).leader();
+    let leader = state.leader(&pool.committee(committee.round().next()));
     let helps = |step: usize| committee.holders()[(homes[usize::from(leader.0)] + step) % SEATS] == me;
     let helps_leader = helps(SEATS / 3) || helps(2 * SEATS / 3);
     let wants = |id: MemberId| is_ours(&homes, id) || id == leader && helps_leader;

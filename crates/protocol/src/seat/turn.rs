@@ -7,6 +7,7 @@ use proofs::Round;
 use proofs::committee::Committee;
 use proofs::pool::{MemberId, Pool};
 
+use super::Held;
 use super::holding::Holder;
 use super::pace::{BLOCK_GAP, IDLE_WAIT, Pace};
 use super::proposal::{Date, Proposal, Proposed, Stage};
@@ -45,15 +46,15 @@ pub struct Parent {
 }
 
 impl Turn {
-    pub fn new(now: Tick, pool: &Arc<Pool>, round: Round, me: MemberId, pace: &Pace) -> Self {
+    pub fn new(now: Tick, pool: &Arc<Pool>, round: Round, me: MemberId, held: &Held) -> Self {
         Self {
-            holder: Holder::new(pool.committee(round), me),
+            holder: Holder::new(pool.committee(round), me, &held.blocks.tip),
             entered_at: now,
             parent: None,
             own_proposal: None,
             supplied_at: now,
             certified: None,
-            resend_at: now + BLOCK_GAP + IDLE_WAIT + 2 * pace.resend_gap(),
+            resend_at: now + BLOCK_GAP + IDLE_WAIT + 2 * held.pace.resend_gap(),
             resends: 0,
             ask_at: now + ms(80),
         }
@@ -76,6 +77,11 @@ impl Turn {
         self.parent.as_ref().is_some_and(|parent| parent.state.header().transactions > 0)
     }
 
+    /// Since when the leader has had something to propose.
+    pub fn busy_since(&self) -> Option<Tick> {
+        self.holder.told_at.map(|(first, _)| first.max(self.due()))
+    }
+
     pub fn set_parent(&mut self, cx: &Context, pace: &mut Pace, notarized: Notarized, state: Arc<State>) {
         let due = pace.due(cx.now, self.entered_at, state.header());
         self.parent = Some(Parent { notarized, state, held_at: cx.now.tick, due });
@@ -92,6 +98,25 @@ impl Turn {
             let seats = self.committee().members().into_iter().map(|id| self.committee().pool().key(id));
             cx.out.send_all(seats, SeatMessage::Proposal(proposal));
         }
+    }
+
+    pub fn log_end(&self, cx: &Context, proposed: Option<&Proposed>, was_skipped: bool) {
+        let after = |tick: Tick| tick.since(self.entered_at).as_millis();
+        tracing::debug!(
+            round = self.round().0,
+            was_skipped,
+            is_leader = self.holder.leader == cx.me.key,
+            is_on_duty = self.holder.is_on_duty(),
+            due_ms = after(self.due()),
+            parent_ms = self.parent.as_ref().map(|parent| after(parent.held_at)),
+            proposed_ms = proposed.map(|proposed| after(proposed.heard_at)),
+            supplied_ms = proposed.and_then(|proposed| proposed.supplied_at).map(after),
+            decided_ms = proposed
+                .filter(|proposed| matches!(proposed.stage, Stage::Valid(_)))
+                .map(|proposed| after(proposed.decided_at)),
+            ended_ms = after(cx.now.tick),
+            "a round ended"
+        );
     }
 
     /// When a block that is dated ahead gets our vote. It adds one gap to the log's time, and takes longer than that.

@@ -202,7 +202,13 @@ impl Oracle {
     fn check_valid(&self, leaf: &Leaf, body: &Body) {
         let (header, pool) = (&leaf.header, &self.pools[&leaf.header.epoch]);
         let committee = pool.committee(header.round);
-        let is_leaders = header.lot.is_by([&pool.member(committee.leader()).voting], &committee.lot_digest());
+        let earlier = self.log.iter().rev().filter_map(|block| Some(&self.leaves.get(block)?.0.header));
+        let rounds =
+            Vec::from_iter(earlier.take_while(|each| each.epoch == header.epoch).map(|each| each.round));
+        // Seats follow the drawn leader if they have yet to see the term's last round certified.
+        let leaders = [committee.leader(|round| rounds.contains(&round)), committee.drawn_leader()];
+        let is_leaders =
+            leaders.iter().any(|id| header.lot.is_by([&pool.member(*id).voting], &committee.lot_digest()));
         assert!(is_leaders, "{header:?} has a lot that its leader chose");
         let earliest =
             self.leaves.get(&leaf.parent()).map_or(0, |(parent, _)| parent.header.time.0 + BLOCK_GAP_MS);
