@@ -192,8 +192,9 @@ impl Files for Simulated {
         let state = &mut *self.alive()?;
         state.syncs += 1;
         state.synced_names = state.names.clone();
+        let named = std::collections::BTreeSet::from_iter(state.names.values().copied());
         for (number, file) in state.files.iter_mut().enumerate() {
-            if !state.names.values().any(|named| *named == number) {
+            if !named.contains(&number) {
                 *file = File::default();
             }
         }
