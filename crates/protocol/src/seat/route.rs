@@ -29,7 +29,7 @@ pub fn resent_vote(committee: &Committee, resends: u32) -> Vec<PeerKey> {
 }
 
 /// Who a collector sends a certificate to. Those who wait for it hear from every collector, and the rest of
-/// the pool from one.
+/// the pool from one. The rest are spared a notarization, since the votes to certify will tell them as much.
 pub fn certificate(pool: &Arc<Pool>, me: MemberId, statement: &Statement, tip: &State) -> Vec<PeerKey> {
     let committee = pool.committee(statement.round);
     let collectors = committee.collectors(COLLECTORS);
@@ -42,11 +42,12 @@ pub fn certificate(pool: &Arc<Pool>, me: MemberId, statement: &Statement, tip: &
         waiting.extend(next.members().into_iter().chain([tip.leader(&next)]));
         waiting.sort_unstable();
     }
+    let is_for_all = !matches!(statement.motion, Motion::Notarize(_));
     let gatherers = pool.gatherers(tip.header()).len();
     let is_ours = |id: MemberId| {
         let number = usize::from(id.0);
         is_awaited_by_all
-            || place == Some(number % collectors.len())
+            || is_for_all && place == Some(number % collectors.len())
             || number < gatherers
             || waiting.binary_search(&id).is_ok()
     };
