@@ -305,25 +305,27 @@ impl Chase<'_> {
                 self.prove_doomed(by);
                 (None, PROOF_TIME_MAX)
             }
-            // One gatherer's word must not be enough to slow a client down.
-            TurnedBack::Busy { retry_after_ms } => match self.note_busy(from, sent) {
-                Some(first) if first != from.key || self.core.gatherers().all().len() == 1 => {
-                    let pause =
-                        Duration::from_millis(retry_after_ms.into()).clamp(RESPITE / 2, BUSY_PAUSE_MAX);
-                    (Some(Blame::SLIGHT), pause + self.core.up_to(pause / 2))
+            TurnedBack::Busy { retry_after_ms } => {
+                from.standing.note_busy();
+                if self.core.gatherers().is_busy() {
+                    self.core.writes.note_busy(sent);
                 }
-                _ => (Some(Blame::SLIGHT), Duration::ZERO),
-            },
+                (Some(Blame::SLIGHT), self.pause(from, Duration::from_millis(retry_after_ms.into())))
+            }
+            // Were the window cut for this, strangers could make a client refuse its own broker's bookings.
+            TurnedBack::Crowded => (Some(Blame::SLIGHT), self.pause(from, BUSY_PAUSE_MAX / 2)),
         }
     }
 
-    /// Returns the last gatherer that said so of this transaction.
-    fn note_busy(&mut self, from: &Remote, sent: Instant) -> Option<PeerKey> {
-        from.standing.note_busy();
-        if self.core.gatherers().is_busy() {
-            self.core.writes.note_busy(sent);
+    /// How long to wait now that `from` has no room. One gatherer's word must not be enough to slow a client down.
+    fn pause(&mut self, from: &Remote, asked: Duration) -> Duration {
+        match self.said_busy.replace(from.key) {
+            Some(first) if first != from.key || self.core.gatherers().all().len() == 1 => {
+                let pause = asked.clamp(RESPITE / 2, BUSY_PAUSE_MAX);
+                pause + self.core.up_to(pause / 2)
+            }
+            _ => Duration::ZERO,
         }
-        self.said_busy.replace(from.key)
     }
 
     fn prove_doomed(&mut self, by: Height) {

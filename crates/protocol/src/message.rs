@@ -175,6 +175,9 @@ pub enum TurnedBack {
     },
     /// This peer is not in the pool, or no longer.
     NotGathering,
+    /// There is no more room for links that have not yet brought anything of a broker's. Strangers can cause that,
+    /// so it says nothing of the federation's load.
+    Crowded,
 }
 
 pub type BatchIds = List<BatchId, BLOCK_BATCHES_MAX>;

@@ -42,6 +42,7 @@ async fn a_no_from_gatherers_that_pass_it_on_all_the_same_is_not_believed() {
         TurnedBack::Invalid(BadTransaction::BadSignature),
         TurnedBack::Busy { retry_after_ms: u32::MAX },
         TurnedBack::NotGathering,
+        TurnedBack::Crowded,
         TurnedBack::Doomed { by: height },
         TurnedBack::Doomed { by: Height(u64::MAX) },
     ];
@@ -150,6 +151,27 @@ async fn what_no_gatherer_takes_is_undecided_until_its_window_closes() {
     assert!(matches!(client.look_up(ticket).await, Ok(Fate::Undecided)));
     federation.reach(ticket.last_height()).await;
     assert!(matches!(client.look_up(ticket).await, Ok(Fate::NeverIncluded)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_holds_writes_back_when_gatherers_are_busy_but_not_when_strangers_crowd_them() {
+    let federation = Federation::start().await;
+    let id = federation.genesis.id();
+    for (why, is_any_refused) in
+        [(TurnedBack::Busy { retry_after_ms: 250 }, true), (TurnedBack::Crowded, false)]
+    {
+        let ((broker, wire), until) = (federation.broker(0), Instant::now() + Duration::from_secs(6));
+        wire.tamper(move |_, message| {
+            vec![turn_back(id, &message, why).filter(|_| Instant::now() < until).unwrap_or(message)]
+        });
+        let book = async |number: u32| {
+            sleep(Duration::from_millis(20) * number).await;
+            broker.request().book(&booking(&[&format!("dock/{is_any_refused}/{number}")], "L1")).await.err()
+        };
+        let errors = Vec::from_iter(join_all((0..100).map(book)).await.into_iter().flatten());
+        assert!(errors.iter().all(|error| matches!(error, Error::Overloaded { .. })), "{errors:?}");
+        assert_eq!(!errors.is_empty(), is_any_refused, "{why:?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

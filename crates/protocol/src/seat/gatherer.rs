@@ -77,10 +77,13 @@ pub fn turn_back(cx: &mut Context, answers: impl IntoIterator<Item = (PeerKey, T
 impl Gatherer {
     pub fn hear_submit(&mut self, cx: &mut Context, client: Client, submissions: Vec<Submission>) {
         let (now, federation) = (cx.now.tick, cx.federation().id);
+        let why = match self.door.is_vouched_for(&client.key) {
+            true => TurnedBack::Busy { retry_after_ms: RETRY_AFTER_MS },
+            false => TurnedBack::Crowded,
+        };
         let refused = submissions.into_iter().filter_map(|each| self.door.admit(now, client, each).err());
-        let busy = TurnedBack::Busy { retry_after_ms: RETRY_AFTER_MS };
         let refused: Vec<_> =
-            refused.map(|each| (client.key, each.transaction.id(federation), busy)).collect();
+            refused.map(|each| (client.key, each.transaction.id(federation), why)).collect();
         if !refused.is_empty() {
             cx.out.push(Effect::HoldBack(client.key));
             turn_back(cx, refused);

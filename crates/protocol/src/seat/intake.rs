@@ -133,10 +133,13 @@ impl Door {
         }
     }
 
+    pub fn is_vouched_for(&self, link: &PeerKey) -> bool {
+        self.hosts.contains_key(link)
+    }
+
     /// `link` has brought a transaction of `broker`'s that it cannot have copied from the log.
     pub fn vouch(&mut self, now: Tick, link: PeerKey, broker: BrokerId) {
-        if self.hosts.contains_key(&link) || self.doubted_until.get(&broker).is_some_and(|until| now < *until)
-        {
+        if self.is_vouched_for(&link) || self.doubted_until.get(&broker).is_some_and(|until| now < *until) {
             return;
         }
         // Most of them have gone, and the rest are vouched for again by their next transaction.
