@@ -131,7 +131,9 @@ impl<T> Inbox<T> {
         let line = &mut ranks[rank as usize];
         let held = line.senders.get(&from).map_or(0, |(_, held)| *held);
         let (bytes, bytes_max) = (bytes + OVERHEAD_BYTES, BYTES_MAX[rank as usize]);
-        let is_assured = held + bytes <= BYTES_ASSURED
+        // A few long messages can take all that is free, and then a modest sender would be refused for others' flood.
+        let half_a_share = bytes_max / (line.senders.len() + 1) / 2;
+        let is_assured = held + bytes <= BYTES_ASSURED.max(half_a_share)
             && line.bytes.saturating_sub(bytes_max) < SENDERS_MAX * BYTES_ASSURED;
         if *is_closed || !is_assured && held + line.bytes >= bytes_max {
             return Err(item);
@@ -268,6 +270,14 @@ mod tests {
         (3..99).for_each(|key| _ = inbox.offer(Rank::Clients, PeerKey([key; 32]), (), 1 << 20));
         assert!(inbox.offer(Rank::Clients, OTHER, (), 1 << 20).is_err());
         assert!(inbox.offer(Rank::Clients, OTHER, (), 100).is_ok());
+    }
+
+    #[test]
+    fn flooders_that_overfill_a_rank_leave_room_for_a_backlog_of_small_messages() {
+        let inbox = Inbox::default();
+        (3..67).for_each(|key| _ = inbox.offer(Rank::Clients, PeerKey([key; 32]), (), 256 << 10));
+        assert!(inbox.offer(Rank::Clients, FLOODER, (), 256 << 10).is_err());
+        assert!((0..100).all(|_| inbox.offer(Rank::Clients, OTHER, (), 300).is_ok()));
     }
 
     #[test]
