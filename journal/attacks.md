@@ -58,6 +58,34 @@ Senders took turns by message, and one message can ask for 2 MB. We first held b
 answer. Reads still waited 12 s, since each fresh link got one chunk before anyone knew. A question for a chunk now goes
 last from the start.
 
+## A busy gatherer that was only crowded
+
+The two floods of forgeries failed three times in seven runs of their suite, at load averages of 110 to 590, with bookings *refused*. Four at once on each of
+three sets of four cores brought that about at will. In every run that failed, and no other, the broker's own client had cut its window to under 200 writes.
+It does that when over a third of the gatherers say that they are busy, and strangers could make them say so in two ways.
+
+| | runs that failed |
+| --- | --- |
+| at first | 6 of 24 |
+| A link that finds the porch full is told `Crowded`, which makes it pause but cuts no window | 1 of 48, by the second way |
+| A peer's inbox assures each sender half of an equal share, where it was 8 KB | 1 of 48, and none was told "busy". One booking ran out of its minute |
+
+The last runs were slower, but so was the machine. Side by side, the median run's p50 was 10 s with the inbox's change and 12 s without, and one of the 12 without it was refused.
+We thought of never cutting a window below what is harmless, but then thousands of small clients would not back off in a true overload.
+
+## The gateway
+
+It listens on loopback, where any user of the machine can call it, and it shares a process with the peer. These attacks have no token, and are single runs on a busy machine.
+
+| attack | before | after (bf0bb33) |
+| --- | --- | --- |
+| Connections that never finish, against a limit of 4,096 files | **The peer stopped**, as if its disk had failed: it could not open its journal | Bookings took 0.03 to 0.56 s, and an older watch lived on |
+| 256 connections ask for the OpenAPI document | 11,500 answers a second, and bookings took 1.8 to 6.2 s | 143 a second, and 0.03 to 0.56 s |
+| A head of 200 KB | It was read and answered | It is cut off at 64 KB |
+
+We chose no time limit for an idle connection, since to close one just as a broker's program sends a booking on it would leave that booking undecided.
+The flood's test bounds how many answers it got, and not how long bookings took, since a busy machine can only make those fewer.
+
 ## Clocks
 
 - After a quorum with fast clocks had dated a block an hour ahead, every later block was more than 10 s from every

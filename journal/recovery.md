@@ -62,3 +62,7 @@ In those runs the last notarized block was also certified. Keeping one that was 
 
 The new federation does not serve the old one's blocks, which stay in each peer's `retired-` folder. A shard whose every
 keeper is gone is not refilled from there, and a draft only warns of it. A draft holds all its salvages in memory.
+
+Serving them is not a small change. No one folder has a block: it takes 50 seats' pieces, or 50 places of a vault, after a third of the seats have gone.
+So questions would have to name a federation, peers would have to serve a second store and clients trust a second chain of pools, and nothing would audit or
+repair the old vaults. Until then `receipt` says that a write is from before the recovery. It used to say that no such write was made.

@@ -25,6 +25,20 @@ hold 67 or more in 1 round of 230.
 
 **So the margin in a large federation is about 15% of the stake, not a third.**
 
+## A peer's share should not be luck either
+
+At first each of a broker's seats went to one of its voters by lot. With four brokers of two peers, and one dead in each of two,
+the dead then held 67 seats in 1 round of 2,300, and [the log stopped for good](torture.md).
+
+| how a broker's stretch is shared | |
+| --- | --- |
+| each seat by lot | 49 of 3,000 such runs stopped within 28 blocks |
+| its voters side by side along all of it | No luck. But among 300 peers most seats kept their holder from round to round, which a test of the draw caught |
+| **each has as much as is worth whole seats, and the rest goes by lot** | None of 3,000 stopped. Where peers are due under a seat each, the draw is as it was |
+
+Each voter's expected share is the same in all three, and seats are still drawn independently, so the table above is still a bound.
+The price is that a federation of 200 peers or fewer may now have much the same committee in every round, as one with a peer for each broker always had.
+
 ## Leaders take turns
 
 The design drew the leader at random each round. With four peers and one dead, that gives two dead leaders in a row

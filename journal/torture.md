@@ -150,10 +150,26 @@ The attacks cover forged and replayed transactions, rogue keys, foreign certific
 The floods prove less than their names say. They fail only if a newcomer is turned back or a booking is given up on, after a minute, so
 one that made every booking take ten seconds would pass. We planted nothing for those or for the sizes.
 
-## Stopping, and a failure that is not explained
+## Stopping
 
 A restart in one process found its port in use, because the task that accepts calls ends a little after the links close. `stop` now waits for the port (9e52032).
 That first fix could wait for ever, on the links of roles that a mended disk had just brought back. A reviewer showed it by delaying `listen`, and `stop` now closes those too.
+Its test (4de6004) watches for the file with which a peer tries its disk, and stops it just then. Without the fix it never stopped.
+A relay's UDP socket outlived `stop` as well, so that a relay which started again at once could be left without UDP (42e9bb6).
 
-The test of peers that leave or vanish then failed in two runs of all the tests, with a write undecided. Our wrong guess was that the two peers drew 67 seats by chance:
-it failed again in the very next run, and ten runs of it alone passed. The cause is not known, and the test is unchanged.
+## A quarter of the stake, with a third of the seats
+
+The test of peers that leave or vanish failed in two of five runs of all the tests, with a write undecided. Our first guess was that its two dead peers had drawn
+67 seats by chance. We dropped that, since it failed twice running and the chance was small, and suspected the ends of epochs, where both tickets were.
+
+Then we ran its scenario 20 to 40 at a time, and kept every peer's `status` when a write was late. One run stopped, in mid-epoch, and all six peers said that
+round 3 had heard from only 132 seats, and waited for the two. So the first guess was a true fault, and [the draw was changed](sortition.md) (c402b3b). The test was not.
+
+| | before | after |
+| --- | --- | --- |
+| the scenario, with real processes | 1 of 260 stopped (release build) | 0 of 200 (debug build) |
+| the same in the simulation, for 28 blocks | 49 of 3,000, where the odds give about 48 | 0 of 3,000 |
+| the test itself, in the debug build, within or beside the rest of its suite | 2 of 5 | 0 of 139 |
+
+Those odds make two failures in five runs a chance of about 1 in 400, and their logs do not say who held the seats. So we looked for a second cause, which is
+what the right column is, and found none. `luck_gives_no_third_of_the_seats_to_dead_peers_whose_brokers_have_others` has worse odds, and fails without the fix.
