@@ -108,7 +108,12 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Peer(args) => serve::run(&args)?,
         Command::Roots(args) => bulk::print_roots(&args)?,
         Command::Desk(command) => return Ok(desk::run(command)),
-        Command::Roll(command) => Runtime::new()?.block_on(roll::run(command))?,
+        // `join` goes on to be the peer, which has threads of its own.
+        Command::Roll(command) => tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(1)
+            .enable_all()
+            .build()?
+            .block_on(roll::run(command))?,
         Command::Care(command) => return Runtime::new()?.block_on(care::run(command)),
         Command::Found(command) => found::run(command)?,
         Command::Recover(command) => recover::run(command)?,

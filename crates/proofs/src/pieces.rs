@@ -163,8 +163,9 @@ impl Gathered {
         for (seat, piece) in self.pieces.range(..PIECES_NEEDED) {
             bytes[seat * each..][..each].copy_from_slice(piece);
         }
+        let mut decoder = Decoder::new(PIECES_NEEDED, RECOVERY, each.min(SLICE_BYTES)).ok()?;
         for slice in (0..each).step_by(SLICE_BYTES).map(|start| start..each.min(start + SLICE_BYTES)) {
-            let mut decoder = Decoder::new(PIECES_NEEDED, RECOVERY, slice.len()).ok()?;
+            decoder.reset(PIECES_NEEDED, RECOVERY, slice.len()).ok()?;
             for (seat, piece) in &self.pieces {
                 match seat.checked_sub(PIECES_NEEDED) {
                     None => decoder.add_original_shard(*seat, &piece[slice.clone()]).ok()?,
