@@ -440,6 +440,15 @@ fn a_revoked_peer_with_half_of_the_stake_hands_on_its_part_of_the_archive() {
     pass(Plan::new(151).with_churn());
 }
 
+/// The same for a snapshot, which no seat has. It must be handed on long before the next would take its place.
+#[test]
+fn a_revoked_peer_that_alone_has_enough_of_a_snapshot_hands_it_on() {
+    let mut plan = Plan { stakes: vec![800, 800, 800, 17_600], work: vec![Work::Book], ..calm(1) };
+    plan.settings.shards = proofs::Shards::new(1).unwrap();
+    let report = pass(plan.with_rows(30).with_churn());
+    assert!(report.count("epochs") < 32, "{report:?}");
+}
+
 /// The same seed. A post held its vault's epochs only from the first on.
 #[test]
 fn a_vault_that_has_lost_some_epochs_keeps_the_others_and_takes_new_ones() {
