@@ -14,7 +14,7 @@ use proofs::registry::Topic;
 use proofs::{Contact, Shard, Shards};
 use protocol::message::Cannot;
 use tokio::sync::Notify;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::ask::Pace;
 use crate::client::{Core, until};
@@ -37,6 +37,8 @@ pub struct Keepers {
 struct Listed {
     order: RwLock<Option<Arc<Order>>>,
     replaced: Notify,
+    /// Held while the first list is fetched, so that those who wait for it do not each ask.
+    fetching: tokio::sync::Mutex<()>,
     runs: Mutex<KnownRuns>,
     /// Until when it is not to be fetched again, and how many fetches running have changed nothing.
     rest: Mutex<(Option<Instant>, u32)>,
@@ -76,13 +78,17 @@ impl Keepers {
 }
 
 impl Core {
-    /// The founders are the first guess, if the genesis file was read whole.
+    /// The founders are the first guess, if the genesis file was read whole and they still are most of the gatherers.
+    /// A guess that is all wrong would have every waiting read dial them all.
     fn keepers_of(&self, shard: Shard) -> Arc<Order> {
         let order = &self.keepers.listed(shard).order;
         let known = order.read().clone();
-        let founders =
-            || Arc::new(self.remotes.order(self.config.genesis.registry().keepers(shard), usize::MAX));
-        known.unwrap_or_else(|| order.write().get_or_insert_with(founders).clone())
+        known.unwrap_or_else(|| {
+            let (first, gatherers) = (self.config.genesis.registry(), self.gatherers());
+            let founders = gatherers.all().iter().filter(|member| first.find(&member.key).is_some()).count();
+            let guess = first.keepers(shard).filter(|_| 2 * founders > gatherers.all().len());
+            order.write().get_or_insert_with(|| Arc::new(self.remotes.order(guess, usize::MAX))).clone()
+        })
     }
 
     /// Like [`Self::ask_any`], among whoever keeps `shard`. Also returns who those turned out to be.
@@ -112,7 +118,10 @@ impl Core {
                 }
             };
             if keepers.all().is_empty() {
-                Box::pin(self.refresh_keepers(shard, deadline)).await?;
+                let _turn = timeout_at(deadline, listed.fetching.lock()).await;
+                if newer().is_none() {
+                    Box::pin(self.refresh_keepers(shard, deadline)).await?;
+                }
                 newer().ok_or(Error::NotHeld)?;
                 continue;
             }
