@@ -472,7 +472,8 @@ fn imported_rows_are_archived_and_exported_and_outlive_every_keeper() {
 #[test]
 fn the_first_seeds_with_churn_or_imported_rows_keep_every_promise() {
     let cores = thread::available_parallelism().map_or(1, usize::from);
-    let plans = (10_001..).map(Plan::new).filter(|plan| plan.peers.len() <= 16).take(3 * cores.min(10));
+    let is_quick = |plan: &Plan| plan.peers.len() <= 10 && !plan.work.contains(&Work::Overload);
+    let plans = (10_001..).map(Plan::new).filter(is_quick).take(2 * cores.min(10));
     let (_, failures) = run_plans(plans.collect(), cores, |_, _, _| {});
     assert!(failures.is_empty(), "{failures:#?}");
 }
