@@ -78,11 +78,6 @@ impl Pace {
         (self.patience.max(needed) * (1 << doublings)).min(PATIENCE_MAX)
     }
 
-    /// How far busy rounds have lately run over their gap. Liars can be late on purpose, so only so much counts.
-    pub fn lag(&self) -> Duration {
-        (self.round - BLOCK_GAP).min(PATIENCE_MIN)
-    }
-
     /// How long before what was said in a round is said again. No wait will bring a lost message, so a seat that
     /// has grown patient must say it again well before it gives up, or it would only grow more patient still.
     pub fn resend_gap(&self) -> Duration {

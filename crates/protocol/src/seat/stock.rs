@@ -48,6 +48,8 @@ pub struct Stock {
     taken: [BTreeMap<BatchId, Arc<Batch>>; 2],
     /// Those that wait to be checked, since when, and how many signatures they have.
     waiting: (Vec<(Sender, Arc<Batch>)>, Tick, usize),
+    /// How many are being checked.
+    checking: usize,
     /// The seats that we may hold in this epoch.
     seats: Seats,
     /// The bytes and batches that each sender has here, those still being checked included.
@@ -98,6 +100,7 @@ impl Stock {
             self.charge(from, bytes);
             if batch.transactions.is_empty() {
                 let federation = cx.federation().id;
+                self.checking += 1;
                 cx.out.work(Urgency::Soon, move || {
                     Done::Batches(vec![((from, bytes), batch.check(federation))])
                 });
@@ -124,12 +127,13 @@ impl Stock {
         waiting.push((sender, batch));
     }
 
-    /// Starts checking the batches that wait, once it is time. When rounds `lag`, checking more at once saves more
-    /// than the wait costs.
-    pub fn advance(&mut self, cx: &mut Context, lag: Duration) {
+    /// Starts checking the batches that wait, once it is time. A few wait for the last check to end, so the busier
+    /// the cores are, the more are checked at once, and the less each costs.
+    pub fn advance(&mut self, cx: &mut Context) {
         let (_, since, count) = self.waiting;
-        let wait = CHECK_WAIT_A_MEMBER * cx.chain.latest_pool().members().len().min(SEATS) as u32 + lag / 4;
-        if count >= CHECK_COUNT || count > 0 && cx.is_time(since + wait) {
+        let wait = CHECK_WAIT_A_MEMBER * cx.chain.latest_pool().members().len().min(SEATS) as u32;
+        if count >= CHECK_COUNT || count > 0 && self.checking == 0 && cx.is_time(since + wait) {
+            self.checking += self.waiting.0.len();
             let (senders, batches): (Vec<_>, Vec<_>) =
                 std::mem::take(&mut self.waiting).0.into_iter().unzip();
             let (federation, seats) = (cx.federation().id, self.seats);
@@ -140,6 +144,7 @@ impl Stock {
     }
 
     pub fn checked(&mut self, now: Tick, (from, bytes): Sender, batch: Option<CheckedBatch>) {
+        self.checking -= 1;
         match batch {
             Some(batch) if self.must_sign(&batch) => {
                 return self.wait(now, (from, bytes), batch.batch().clone());
