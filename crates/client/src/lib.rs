@@ -38,6 +38,7 @@ mod history;
 mod keepers;
 mod leap;
 mod once;
+mod pen;
 mod read;
 mod rebuild;
 mod registry;

@@ -71,7 +71,7 @@ impl Broker {
         let (core, deadline) = (&self.client.core, self.client.core.deadline());
         let read_height = core.latest(deadline).await?.height;
         let offer = Offer::to_act(core.nonce(), read_height, action);
-        let signed = offer.sign(self.client.genesis().id(), &self.secret)?;
+        let signed = offer.sign(self.client.genesis().id(), &self.pen.secret)?;
         let doubt = Doubt { ticket: Ticket { id: signed.id(), read_height }, absent_through: core.height() };
         let (fate, _) = core.see_through(&signed, doubt, true, deadline).await;
         committed(fate, &offer, doubt.ticket)

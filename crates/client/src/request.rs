@@ -12,17 +12,18 @@ use tokio::time::{Instant, sleep};
 use crate::admission::OVERLOADED;
 use crate::client::RESPITE;
 use crate::fate::Doubt;
+use crate::pen::Pen;
 use crate::{Attempt, Client, Error, Fate, Ticket, Tx};
 
 const BACKOFF_MIN: Duration = Duration::from_millis(25);
 /// After this many lost races a request no longer backs off, which puts it ahead of those that have lost fewer.
 const BACKOFFS_MAX: u32 = 4;
 
-/// A client, and a key that writes for one broker. Cheap to clone.
+/// A client, and a key that writes for one broker. Cheap to clone, and a busy one's clones share signatures.
 #[derive(Clone)]
 pub struct Broker {
     pub(crate) client: Client,
-    pub(crate) secret: Arc<SecretKey>,
+    pub(crate) pen: Arc<Pen>,
     pub(crate) key: PeerKey,
 }
 
@@ -53,7 +54,7 @@ type Prepared<T> = Result<(T, Option<(Offer, SignedTransaction)>), Error>;
 
 impl Client {
     pub fn broker(&self, secret: SecretKey) -> Broker {
-        Broker { client: self.clone(), key: secret.peer_key(), secret: Arc::new(secret) }
+        Broker { client: self.clone(), key: secret.peer_key(), pen: Arc::new(Pen::new(secret)) }
     }
 }
 
@@ -192,11 +193,12 @@ impl<'a> Request<'a> {
     where
         F: Future<Output = Result<T, Error>>,
     {
-        let Broker { client, secret, .. } = broker;
+        let Broker { client, pen, .. } = broker;
         let (value, offer) = (body(tx.clone()).await?, tx.offer().await?);
         client.core.unforked()?;
-        let signed = offer.as_ref().map(|offer| offer.sign(client.genesis().id(), secret)).transpose()?;
-        Ok((value, offer.zip(signed)))
+        let Some(offer) = offer else { return Ok((value, None)) };
+        let signed = pen.sign(client.genesis().id(), &offer).await?;
+        Ok((value, Some((offer, signed))))
     }
 }
 

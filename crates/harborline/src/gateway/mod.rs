@@ -56,6 +56,8 @@ pub struct Gateway {
     token: Hash,
     config: client::Config,
     client: OnceCell<Client>,
+    /// All writes go through one, so that they can share signatures.
+    writer: OnceCell<client::Broker>,
 }
 
 type Shared = State<Arc<Gateway>>;
@@ -70,7 +72,7 @@ impl Gateway {
         config: client::Config,
     ) -> Self {
         let (name, broker, token) = (settings.name.clone(), BrokerId(settings.broker), guard::digest(token));
-        Self { peer, name, broker, secret, token, config, client: OnceCell::new() }
+        Self { peer, name, broker, secret, token, config, client: OnceCell::new(), writer: OnceCell::new() }
     }
 
     pub async fn serve(self, listener: TcpListener) {

@@ -172,7 +172,8 @@ impl Call {
         let key = headers.get("idempotency-key").map(|key| str::from_utf8(key.as_bytes()).map(str::to_owned));
         let key =
             key.transpose().map_err(|_| Refusal::bad("an Idempotency-Key is UTF-8 text: choose another"))?;
-        let broker = gateway.client().await?.broker(gateway.secret.clone());
+        let client = gateway.client().await?;
+        let broker = gateway.writer.get_or_init(async || client.broker(gateway.secret.clone())).await.clone();
         Ok(Self { once: Once { key }, broker, attempts: Vec::new() })
     }
 

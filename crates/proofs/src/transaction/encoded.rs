@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{CHOICES_MAX, Holders, NAMES_MAX, Offer, TRANSACTION_BYTES_MAX, TransactionId, WRITES_MAX};
+use super::sheaf::LEVELS_MAX;
+use super::{CHOICES_MAX, Holders, NAMES_MAX, Offer, Path, TRANSACTION_BYTES_MAX, TransactionId, WRITES_MAX};
 use crate::codec::{decode, encode, invalid};
 use crate::identity::Signature;
 use crate::registry::{Action, Deed};
@@ -26,6 +27,8 @@ pub struct Transaction {
     bytes: Arc<[u8]>,
     name_count: u32,
     writes_max: u32,
+    /// Where the offer ends, and its path begins.
+    path_at: u32,
     rare: Option<Arc<Rare>>,
 }
 
@@ -129,14 +132,14 @@ pub(super) fn id_of(federation: FederationId, claim: &[u8]) -> TransactionId {
 }
 
 impl Transaction {
-    /// Says that `signer` signed `offer` in `federation`, truly or not. There is none if that would be too large.
+    /// Says that `signer` signed `offer` alone in `federation`, truly or not. There is none if that would be too large.
     pub fn new(
         federation: FederationId,
         signer: PeerKey,
         offer: &Offer,
         signature: Signature,
     ) -> Option<Self> {
-        Self::of(encode(&(tag(federation), signer, offer, signature)).into())
+        Self::of(encode(&(tag(federation), signer, offer, Path::default(), signature)).into())
     }
 
     pub(super) fn of(bytes: Arc<[u8]>) -> Option<Self> {
@@ -151,9 +154,20 @@ impl Transaction {
             name_count += u32::from(choice.name_count());
             chosen_max = chosen_max.max(choice.writes.0);
         }
-        let rare = if **rest == [0, 0] { None } else { Some(decode(rest).ok()?) };
+        let rare = match rest.strip_prefix(&[0, 0]) {
+            Some(after) => {
+                *rest = after;
+                None
+            }
+            None => Some(BorshDeserialize::deserialize(rest).ok()?),
+        };
+        let path_at = (end - rest.len()) as u32;
+        let (levels, path) = rest.split_first()?;
+        if usize::from(*levels) > LEVELS_MAX || path.len() != usize::from(*levels) * size_of::<Hash>() {
+            return None;
+        }
         let writes_max = u32::from(common.writes.0 + chosen_max);
-        Some(Self { bytes, name_count, writes_max, rare })
+        Some(Self { bytes, name_count, writes_max, path_at, rare })
     }
 
     fn field<const LEN: usize>(&self, at: usize) -> [u8; LEN] {
@@ -177,8 +191,18 @@ impl Transaction {
         Signature(self.field(self.bytes.len() - SIGNATURE_BYTES))
     }
 
+    /// Its path and its signature, which are all that its id does not cover.
+    pub fn seal(&self) -> &[u8] {
+        &self.bytes[self.path_at as usize..]
+    }
+
+    pub(super) fn path(&self) -> impl Iterator<Item = Hash> {
+        let path = &self.bytes[self.path_at as usize + 1..self.bytes.len() - SIGNATURE_BYTES];
+        path.as_chunks().0.iter().copied().map(Hash)
+    }
+
     fn claim(&self) -> &[u8] {
-        &self.bytes[SIGNER_AT..self.bytes.len() - SIGNATURE_BYTES]
+        &self.bytes[SIGNER_AT..self.path_at as usize]
     }
 
     pub fn id(&self, federation: FederationId) -> TransactionId {

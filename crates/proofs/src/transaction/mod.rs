@@ -4,6 +4,7 @@
 //! unchanged, and no other choice takes effect. With no choices, the common part stands alone.
 
 mod encoded;
+mod sheaf;
 mod signed;
 
 use std::sync::Arc;
@@ -11,6 +12,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 pub use self::encoded::{LentPart, LentWrite, Transaction};
+pub use self::sheaf::{Path, SHEAF_MAX, Unsigned};
 pub use self::signed::{Admissible, BadTransaction, Rejected, SignedTransaction};
 use crate::codec::List;
 use crate::read::ReadProof;

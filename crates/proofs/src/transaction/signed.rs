@@ -4,11 +4,9 @@ use std::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::encoded::{id_of, tag};
-use super::{NAMES_MAX, Offer, TRANSACTION_BYTES_MAX, Transaction, TransactionId, WRITES_MAX};
-use crate::codec::encode;
+use super::{NAMES_MAX, TRANSACTION_BYTES_MAX, Transaction, TransactionId, WRITES_MAX};
+use crate::FederationId;
 use crate::identity::all_signed;
-use crate::{FederationId, SecretKey};
 
 /// A transaction of this federation that is within the limits, so that it can be judged. It may be forged.
 #[derive(Clone, Debug)]
@@ -19,7 +17,7 @@ pub struct Admissible {
 
 /// An admissible transaction that is well signed.
 #[derive(Clone, Debug)]
-pub struct SignedTransaction(Admissible);
+pub struct SignedTransaction(pub(super) Admissible);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
 pub enum BadTransaction {
@@ -37,22 +35,8 @@ pub enum BadTransaction {
 
 pub type Rejected = (TransactionId, BadTransaction);
 
-impl Offer {
-    pub fn sign(
-        &self,
-        federation: FederationId,
-        secret: &SecretKey,
-    ) -> Result<SignedTransaction, BadTransaction> {
-        let mut bytes = encode(&(tag(federation), secret.peer_key(), self));
-        let id = id_of(federation, &bytes[tag(federation).len()..]);
-        bytes.extend(secret.sign(&id.0).0);
-        let transaction = Transaction::of(bytes.into()).ok_or(BadTransaction::TooLarge)?;
-        Admissible::limited(id, transaction).map(SignedTransaction)
-    }
-}
-
 impl Admissible {
-    fn limited(id: TransactionId, transaction: Transaction) -> Result<Self, BadTransaction> {
+    pub(super) fn limited(id: TransactionId, transaction: Transaction) -> Result<Self, BadTransaction> {
         // Every seat checks the holders while a round waits, and only names are weighed for that.
         let shown: usize = transaction.holders().map(|(keys, _)| keys.len()).sum();
         if (shown..=NAMES_MAX).contains(&transaction.name_count()) && transaction.writes_max() <= WRITES_MAX {
@@ -77,9 +61,13 @@ impl Admissible {
         }
     }
 
-    /// The more there are, the less each costs.
+    /// The more there are, the less each costs. Those of one sheaf cost as one.
     pub fn are_signed<'a>(all: impl Iterator<Item = &'a Self>) -> bool {
-        all_signed(&all.map(|each| (each.signer(), each.id.0, each.signature())).collect::<Vec<_>>())
+        let mut claims =
+            Vec::from_iter(all.map(|each| (each.signer(), each.signed_digest(each.id), each.signature())));
+        claims.sort_unstable_by_key(|(_, digest, _)| digest.number());
+        claims.dedup();
+        all_signed(&claims)
     }
 
     pub fn id(&self) -> TransactionId {
@@ -103,7 +91,8 @@ impl SignedTransaction {
     pub fn sift(federation: FederationId, transactions: Vec<Transaction>) -> Vec<Result<Self, Rejected>> {
         let all: Vec<_> = transactions.into_iter().map(|each| Admissible::check(federation, each)).collect();
         let are_signed = Admissible::are_signed(all.iter().flatten());
-        let check = |each: Admissible| match are_signed || each.signer().signed(&each.id.0, &each.signature())
+        let check = |each: Admissible| match are_signed
+            || each.signer().signed(&each.signed_digest(each.id), &each.signature())
         {
             true => Ok(Self(each)),
             false => Err((each.id, BadTransaction::BadSignature)),

@@ -3,7 +3,9 @@
 use fixtures::{Log, damaged, found, secret, settings};
 use harborline_proofs::codec::{decode, encode};
 use harborline_proofs::identity::{Signature, all_signed, all_signed_narrow, all_signed_wide};
-use harborline_proofs::transaction::{BadTransaction, Offer, SignedTransaction, Transaction};
+use harborline_proofs::transaction::{
+    BadTransaction, Offer, Path, SHEAF_MAX, SignedTransaction, Transaction, Unsigned,
+};
 use harborline_proofs::{Hash, PeerKey, Value};
 
 /// Each of the 14 encodings of a point of small order, canonical or not, with its sign bit clear or set.
@@ -64,16 +66,17 @@ fn a_changed_byte_in_a_transaction_spoils_it_and_no_other() {
 #[test]
 fn a_transaction_decodes_exactly_when_its_offer_does_and_reads_the_same() {
     let draft = Log::default().draft(0, "dock/ dock/é @b0/a=1").choosing(["dock/a:=1", "", "dock/c dock/b="]);
-    let good = encode(draft.sign().transaction());
-    for (at, byte) in (3..good.len()).flat_map(|at| (0..=u8::MAX).map(move |byte| (at, byte))) {
+    let both = [draft.sign().transaction(), &sheaf(2)[0]].map(encode);
+    let places = both.iter().flat_map(|good| (3..good.len()).map(move |at| (good, at)));
+    for ((good, at), byte) in places.flat_map(|place| (0..=u8::MAX).map(move |byte| (place, byte))) {
         let mut bytes = good.clone();
         bytes[at] = byte;
-        let whole = decode::<([u8; 4], PeerKey, Offer, Signature)>(&bytes[3..]);
+        let whole = decode::<([u8; 4], PeerKey, Offer, Path, Signature)>(&bytes[3..]);
         let Ok(transaction) = decode::<Transaction>(&bytes) else {
             assert!(whole.is_err());
             continue;
         };
-        let (_, signer, offer, signature) = whole.unwrap();
+        let (_, signer, offer, _, signature) = whole.unwrap();
         assert_eq!((transaction.signer(), transaction.signature()), (signer, signature));
         assert_eq!(
             (transaction.read_height(), transaction.name_count()),
@@ -99,4 +102,31 @@ fn another_federations_transaction_is_refused_even_if_it_is_relabelled() {
     let sifted = SignedTransaction::sift(here.genesis.id(), vec![stray, relabelled.unwrap()]);
     let reasons: Vec<_> = sifted.into_iter().map(|each| each.unwrap_err().1).collect();
     assert_eq!(reasons, [BadTransaction::OtherFederation, BadTransaction::BadSignature]);
+}
+
+fn sheaf(count: usize) -> Vec<Transaction> {
+    let (log, secret) = (Log::default(), fixtures::secret("b0.0"));
+    let unsigned = |number| {
+        log.draft(0, &format!("dock/a={number}")).offer.unsigned(log.genesis.id(), secret.peer_key())
+    };
+    let signed = Unsigned::sign_all((0..count).map(unsigned).collect(), &secret);
+    signed.into_iter().map(|each| each.unwrap().transaction().clone()).collect()
+}
+
+#[test]
+fn each_of_a_sheaf_stands_alone_and_no_forgery_hides_among_them() {
+    let federation = Log::default().genesis.id();
+    for all in (1..=SHEAF_MAX).map(sheaf) {
+        assert!(all.iter().all(|each| each.signature() == all[0].signature()));
+        assert!(
+            all.iter().all(|each| SignedTransaction::verify_all(federation, vec![each.clone()]).is_some())
+        );
+        let good = encode(&all[0]);
+        let flip =
+            |at: usize| decode::<Transaction>(&[&good[..at], &[good[at] ^ 1], &good[at + 1..]].concat()).ok();
+        for forged in (0..good.len()).filter_map(flip) {
+            let sifted = SignedTransaction::sift(federation, [&all[..], &[forged]].concat());
+            assert!(sifted.iter().map(Result::is_ok).eq((0..=all.len()).map(|place| place < all.len())));
+        }
+    }
 }

@@ -106,8 +106,8 @@ impl CheckedBatch {
     }
 
     fn new(batch: Arc<Batch>, transactions: Vec<Admissible>, folds: Vec<FoldResult>) -> Self {
-        // Signatures go into the block, so two batches that differ only in those must not share an id.
-        let signed: Vec<_> = transactions.iter().map(|each| (each.id(), each.signature())).collect();
+        // Signatures and paths go into the block, so two batches that differ only in those must not share an id.
+        let signed: Vec<_> = transactions.iter().map(|each| (each.id(), each.seal())).collect();
         let id = BatchId(Hash::of("batch", &(batch.expires, signed, &folds)));
         let weight = batch.transactions.iter().map(ledger::weight).sum();
         Self { id, batch, is_signed: transactions.is_empty(), transactions, folds, weight }

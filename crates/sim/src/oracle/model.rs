@@ -64,7 +64,10 @@ impl Model {
 
     fn run(&mut self, position: Position, Decided { transaction, verdict, .. }: &Decided) {
         let (id, offer) = (transaction.id(self.genesis.id()), &transaction.offer());
-        assert!(transaction.signer().signed(&id.0, &transaction.signature()), "{id} is badly signed");
+        assert!(
+            transaction.signer().signed(&transaction.signed_digest(id), &transaction.signature()),
+            "{id} is badly signed"
+        );
         assert!(offer.read_height < position.height, "{id} read at a height to come");
         let age = position.height.0 - 1 - offer.read_height.0;
         assert!(

@@ -336,7 +336,7 @@ fn whatever_is_too_large_is_refused() {
         let (sound, tag) = (codec::encode(&submit([largest.clone()])), &siege.genesis.id().0.0[..4]);
         let start = &sound[..sound.len() - codec::encode(&largest).len() - 1];
         let with = |offer: Offer| {
-            let bytes = [tag, &codec::encode(&(signer.peer_key(), offer, largest.signature()))].concat();
+            let bytes = [tag, &codec::encode(&(signer.peer_key(), offer, 0u8, largest.signature()))].concat();
             [start, &bytes.len().to_le_bytes()[..3], &bytes, &[1]].concat()
         };
         assert!(with(largest.offer()) == sound);
