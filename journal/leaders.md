@@ -1,0 +1,57 @@
+# Liars set the p99
+
+## The problem
+
+On real machines 15 to 30% of rounds were skipped, and no run had a p99 that we could explain: distance, load and liars were all mixed up. So we gave the
+simulation a timed plan, `harborline-sim 1 4 --timed`. It has 300 peers and no load to speak of. A message takes up to 70 ms, a job or a sync up to 50, and a tenth of the
+stake lies four times in five. It has one epoch, since among 3,000 brokers a liar leads about once in ten epochs, and benching it for four does nothing.
+
+**With no load at all, the p99 was 2.46 s.** So no saving of CPU could have met the goal.
+
+To see which lies cost that, we let the liars tell one kind at a time (150 peers, after the first two changes below):
+
+| lies of | no one | keepers | gatherers | voters, collectors and batches | leaders | all |
+| --- | --- | --- | --- | --- | --- | --- |
+| p99, ms | 1,294 | 1,279 | 1,294 | 1,386 | 1,833 | 2,110 |
+
+## What was raced
+
+Each row adds to the one above. All have the same four seeds, with 300 blocks and about 1,000 bookings each. One seed's p99 differs from another's by up to 450 ms, so the
+p90 is the steadier guide. The first three rows were settings of a throwaway build.
+
+| ms | p50 | p90 | p99 |
+| --- | --- | --- | --- |
+| the rules of 9266307 | 932 | 1,519 | 2,464 |
+| 1. patience follows the step that is waited for | 885 | 1,294 | 1,933 |
+| 2. what a skipped round held goes into the very next block | 880 | 1,299 | 1,796 |
+| 3. leaders have terms (0cd518d) | 869 | 1,150 | 1,635 |
+| 4. batches no longer wait a quarter of the lag to be checked (85fa557) | 841 | 1,077 | 1,535 |
+
+**1.** [To cure thin blocks](thin-blocks.md) we had let patience grow with how far a whole round ran over 200 ms. That was right for busy cores and wrong for distance: four hops make a
+healthy round 350 ms, and so a silent leader was waited for about twice as long as the design asks. A member now times the two things that it can wait for, a proposal and a quorum.
+It allows twice what two in three of the last nine took, so a third of the leaders can dawdle without moving it.
+
+**2.** Gatherers had already told the next leader that they had no more for it. So the bookings that had waited longest were the ones that it did not wait for. With 100 peers this gained nothing
+(1,686 against 1,730), since nearly every member is then on duty in every round and holds them already.
+
+**3.** A leader whose block is saved leads again nine rounds later, up to eight times, and one that fails leads no more. A liar can spoil only one round for each term that it is drawn for,
+whether it fails at once or first earns trust. With 150 peers and six seeds, terms of one, four and eight rounds gave 1,828, 1,575 and 1,484 ms. Longer terms would not fit the 64 rounds that the state remembers.
+
+The committee still changes every round, so a leader often has no seat in the round that it leads. It is sent the batches all the same, and has nothing else to do then. Safety never depended on who leads.
+Seats go by the certified log, and one that has not seen the term's last round certified follows the drawn leader. If they differ, a round is skipped.
+
+The price is that a leader who is slow, but never slow enough to be skipped, keeps its term. Its share of all rounds is still its share of the stake.
+
+## What did not help
+
+With 150 peers and rows 1 to 4, the p99 was 1,451 ms. It was 1,478 if the leader waited twice as long for stragglers, 1,460 if seats told it twice as often what they held, and 1,484
+if batches were cut 60 ms earlier. With 100 peers, not allowing for batches that are still arriving made it worse (1,831 against 1,730).
+
+## What was not built
+
+- **One leader for many rounds running.** It skips as seldom, and needs no rule about earlier rounds. But a liar could then leave a rival's bookings out for seconds on end.
+- **A deputy, who proposes if the leader is silent.** A liar that sends two blocks has spent the seats' votes, so it would only choose that lie. Skipping at once on a wrong parent, or on proof of two blocks,
+  has the same fault. Each would have flattered our own liars, and done nothing against one who simply waits.
+- **Sending to the next epoch's gatherers early.** Bookings in an epoch's first blocks wait up to 500 ms longer. With an epoch of 100 blocks and no liars, that took the p99 from 1,191 to 1,320 ms. Real epochs are longer.
+
+**None of this has been measured on real machines**, since none could be had. The simulation has no bandwidth, and its cores are never busy with anything else.
