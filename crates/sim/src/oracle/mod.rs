@@ -18,7 +18,7 @@ use proofs::committee::SEATS;
 use proofs::genesis::Settings;
 use proofs::pool::Pool;
 use proofs::row::Row;
-use proofs::{CertifiedHeader, Epoch, Genesis, Hash, Height, Leaf, PeerKey, codec};
+use proofs::{CertifiedHeader, Epoch, Genesis, Hash, Header, Height, Leaf, PeerKey, codec};
 use protocol::effect::{Disk, Effect};
 use protocol::message::{Message, SeatMessage};
 use protocol::record::{Record, Shelved};
@@ -137,9 +137,13 @@ impl Oracle {
         assert_eq!(certified, Some(&block), "{who} for a block that {QUORUM} seats have not certified");
     }
 
-    /// A seat that had been given a wrong state would make another header of the same block.
+    /// A seat that had been given a wrong state would make another header of the same block. Two who each think
+    /// that they lead a round may propose blocks that differ only in their lots.
     fn note_decided(&mut self, now: u64, leaf: &Leaf) {
-        let inputs = |leaf: &Leaf| (leaf.parent(), leaf.header.round, leaf.header.time, leaf.header.body);
+        let inputs = |leaf: &Leaf| {
+            let Header { round, time, lot, body, .. } = leaf.header;
+            (leaf.parent(), round, time, lot, body)
+        };
         let id = leaf.id();
         if !self.leaves.contains_key(&id) {
             let mut rivals =
