@@ -25,7 +25,8 @@ pub struct Code {
     pub seed: [u8; 32],
     /// The block that closed the last epoch, so that keys which were retired before it can fool no one.
     pub pin: BlockId,
-    pub contacts: List<Contact, 4>,
+    /// Enough that one is nearly always honest and there, even just after a fifth of all peers have gone.
+    pub contacts: List<Contact, 8>,
     pub witness: Option<[u8; 32]>,
 }
 

@@ -23,6 +23,7 @@ use crate::home::{self, Home, Secrets, Settings};
 const FETCH_TIME_MAX: Duration = Duration::from_secs(5);
 /// A seat at the peak keeps two cores busy, and each more that a peer may use costs it three threads' memory.
 const THREADS_MAX: NonZero<usize> = NonZero::new(8).unwrap();
+const KIOSK_THREADS_MAX: NonZero<usize> = NonZero::new(2).unwrap();
 
 /// Join a federation with an invitation, and run the new peer
 #[derive(Debug, clap::Args)]
@@ -150,7 +151,11 @@ pub async fn run(mut args: Args) -> Result<()> {
     if !home.exists() {
         args.new.settle_relays(code.federation, &code.contacts).await?;
     }
-    redeem(&code, &home, &args.new.settings(code.invitation.terms.broker, &code.contacts)?).await?;
+    let mut settings = args.new.settings(code.invitation.terms.broker, &code.contacts)?;
+    if !code.invitation.terms.may_vote {
+        settings.threads = settings.threads.min(KIOSK_THREADS_MAX);
+    }
+    redeem(&code, &home, &settings).await?;
     say!("enrolled. From now on, start this peer with `harborline peer --dir {}`", home.dir().display());
     let serve = crate::serve::Args::showing_progress(home.dir().into());
     tokio::task::spawn_blocking(move || crate::serve::run(&serve)).await?
