@@ -23,6 +23,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [simulation](simulation.md), [model-check](model-check.md), [fuzzing](fuzzing.md), [torture](torture.md) | Four kinds of evidence, and the bugs that each found |
 | [attacks](attacks.md) | What a stranger and a rogue broker could do, and the porch |
 | [recovery](recovery.md) | Going on after a committee has died |
+| [memory](memory.md) | Who holds a busy peer's bytes, and what an idle one costs |
 | [races](races.md), [held](held.md) | Offers, fairness and overload; namespaces whose rows have holders |
 | [registry](registry.md), [presence](presence.md), [keepers](keepers.md), [landmarks](landmarks.md) | Peers that come and go |
 | [archive](archive.md), [bulk-data](bulk-data.md) | History, imports and snapshots |

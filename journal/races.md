@@ -103,6 +103,33 @@ IFMA is far slower without it. That had left 16 peers no better than the baselin
 600/s. Such processors now check batches with zebra, and one test holds both libraries to the same verdicts. 300 peers then held 1,600/s again
 for 15 s, though at a p99 of 1.6 s against the baseline's 1.2 s. 4 peers held 27,000/s, the most that was tried.
 
+## All of it again, on a quiet machine
+
+479ff7e ran three times on a 32-core AMD EPYC VM that did nothing else, with two federations on 12 cores each and `bench` choosing its clients. Ladders of 15 s and of 60 s both
+held 15,950/s and not 17,400. Every history passed `check`.
+
+| | first | second | third |
+| --- | --- | --- | --- |
+| the background alone, p99 in ms | 307 | 307 | 305 |
+| one ranked list: slowest answer in ms, and the background's p99 | 352, +9% | 356, +13% | 362, +13% |
+| overlapping lists | 354, +12% | 338, +8% | 342, +8% |
+| one slot | 344, +9% | 307, +4% | 324, +6% |
+| 200 races: chi-squared on 499, and p | 492, 0.58 | 521, 0.24 | 483, 0.68 |
+| the counter's slowest, in s | 3.3 | 3.3 | 3.3 |
+| slowest answer with offers, and with plain retries, in s | 0.37, 6.4 | 0.25, 6.4 | 0.25, 6.4 |
+| overload: goodput, and its worst 10 s | 90%, **78%** | 99%, 86% | 90%, 84% |
+| the largest peer in each 10 s, MB | **251 499 657 709 711 786** | **267 487 638 692 736 804** | **283 507 584 640 734 764** |
+| p99 under 1 s for good, from this second after | **17th** | **14th** | **20th** |
+
+Every race had exactly its winners, no racer failed, and every sum was right. **Overload misses on this machine**: [memory](memory.md) is not flat, and latency is not back in 5 s.
+On the Xeon, 5da2f89 offered 45,000/s with ten clients gave 20,469/s, at least 17,719 in each 10 s, and a p99 under 1 s from the fourth second after, in one run. We have no profile of the slow recovery,
+and did not run an older commit's overload on this machine.
+
+**Why a racer failed.** The third round kept no reasons, so we tried to repeat it by pausing all the peers, or half. One pause of 1 s gave the background a p99 of 1.5 s, like that round's noisy turn,
+so a run of 15 s has the p99 of its worst stall. Single pauses of up to 2.5 s failed nothing. Three of 1 s failed 778 operations, though no racer, and those were due *after* the last pause. A backlog
+is late, so it cuts the client's window, and the client took the queue behind it for overload. It now refuses early only while more come than end (5da2f89). In the model in `admission.rs`
+a stall of 6 s cost 269 refusals, and now costs none. That is the only way that we found to fail at half of capacity, but we cannot show that it is what happened then.
+
 ## The window
 
 1,280,000 bookings in 64 blocks take 30.7 MB, and the worst transactions that the limits allow take 61.9 MB of a cap of 62.5 (`protocol`'s `tests/ledger/window.rs`).
