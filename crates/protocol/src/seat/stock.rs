@@ -48,7 +48,7 @@ pub struct Stock {
     taken: [BTreeMap<BatchId, Arc<Batch>>; 2],
     /// Those that wait to be checked, since when, and how many signatures they have.
     waiting: (Vec<(Sender, Arc<Batch>)>, Tick, usize),
-    /// How many are being checked.
+    /// How many jobs are checking some that waited. Each takes all that wait, so no sender can keep another's waiting.
     checking: usize,
     /// The seats that we may hold in this epoch.
     seats: Seats,
@@ -100,10 +100,7 @@ impl Stock {
             self.charge(from, bytes);
             if batch.transactions.is_empty() {
                 let federation = cx.federation().id;
-                self.checking += 1;
-                cx.out.work(Urgency::Soon, move || {
-                    Done::Batches(vec![((from, bytes), batch.check(federation))])
-                });
+                cx.out.work(Urgency::Soon, move || Done::Batch((from, bytes), batch.check(federation)));
             } else {
                 self.wait(cx.now.tick, (from, bytes), batch);
             }
@@ -133,7 +130,7 @@ impl Stock {
         let (_, since, count) = self.waiting;
         let wait = CHECK_WAIT_A_MEMBER * cx.chain.latest_pool().members().len().min(SEATS) as u32;
         if count >= CHECK_COUNT || count > 0 && self.checking == 0 && cx.is_time(since + wait) {
-            self.checking += self.waiting.0.len();
+            self.checking += 1;
             let (senders, batches): (Vec<_>, Vec<_>) =
                 std::mem::take(&mut self.waiting).0.into_iter().unzip();
             let (federation, seats) = (cx.federation().id, self.seats);
@@ -143,8 +140,12 @@ impl Stock {
         }
     }
 
-    pub fn checked(&mut self, now: Tick, (from, bytes): Sender, batch: Option<CheckedBatch>) {
+    pub fn checked_together(&mut self, now: Tick, all: Vec<(Sender, Option<CheckedBatch>)>) {
         self.checking -= 1;
+        all.into_iter().for_each(|(sender, batch)| self.checked(now, sender, batch));
+    }
+
+    pub fn checked(&mut self, now: Tick, (from, bytes): Sender, batch: Option<CheckedBatch>) {
         match batch {
             Some(batch) if self.must_sign(&batch) => {
                 return self.wait(now, (from, bytes), batch.batch().clone());
