@@ -243,6 +243,12 @@ fn overload_is_turned_back_and_breaks_no_promise() {
 }
 
 #[test]
+fn transactions_that_share_a_signature_are_saved_amid_lies() {
+    let plan = |seed| Plan { rest_ms: 50, ..with_liar(seed, &Habits::default().lies) };
+    expect_to_see(&["signed in a sheaf".into()], plan);
+}
+
+#[test]
 fn a_peer_that_is_far_behind_catches_up_from_a_snapshot() {
     let plan = |seed| Plan { faults: vec![Fault::EmptyDisk], blocks: 80, ..calm(seed) };
     expect_to_see(&["sent: snapshot", "sent: pieces"].map(String::from), plan);

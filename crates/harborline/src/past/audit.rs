@@ -66,6 +66,11 @@ pub async fn run(args: &Args) -> Result<()> {
         let follows = last.replace(header.id()).is_none_or(|last| last == header.leaf().parent());
         ensure!(follows, "{}: it does not follow the block before", failed());
         if let Some(state) = &mut state {
+            // The blocks before it leave only two who could have led.
+            let committee = pool.committee(header.round);
+            let is_by = |id| header.lot.is_by([&pool.member(id).voting], &committee.lot_digest());
+            let is_leaders = is_by(state.leader(&committee)) || is_by(committee.drawn_leader());
+            ensure!(is_leaders, "{}: its lot is not its leader's", failed());
             *state = state.replay(&pool, &header, &signed, &body).with_context(failed)?;
         }
         transactions += signed.len();

@@ -138,12 +138,15 @@ mod tests {
 
     #[test]
     fn slow_steps_make_a_member_patient_within_a_bound_and_only_while_they_last() {
-        let mut pace = Pace::default();
-        let mut after_steps_of = |took| {
-            (0..9).for_each(|_| pace.proposing.note(ms(took)));
-            pace.patience().as_millis()
-        };
-        assert_eq!([100, 5000, 300, 150].map(&mut after_steps_of), [330, 990, 600, 330]);
+        for is_voting in [false, true] {
+            let mut pace = Pace::default();
+            let mut after_steps_of = |took| {
+                let step = if is_voting { &mut pace.voting } else { &mut pace.proposing };
+                (0..9).for_each(|_| step.note(ms(took)));
+                pace.patience().as_millis()
+            };
+            assert_eq!([100, 5000, 300, 150].map(&mut after_steps_of), [330, 990, 600, 330]);
+        }
     }
 
     #[test]

@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use proofs::body::{Body, Decided};
+use proofs::codec::decode;
 use proofs::outcome::Verdict;
 use proofs::read::Watched;
 use proofs::row::Row;
-use proofs::transaction::{Offer, Part, Read, TransactionId};
-use proofs::{BrokerId, Folder, Genesis, Header, Height, Key, Position, Value, Writer};
+use proofs::transaction::{Offer, Part, Path, Read, TransactionId};
+use proofs::{BrokerId, Folder, Genesis, Hash, Header, Height, Key, Position, Value, Writer};
 
 use super::roll::Roll;
 
@@ -64,10 +65,14 @@ impl Model {
 
     fn run(&mut self, position: Position, Decided { transaction, verdict, .. }: &Decided) {
         let (id, offer) = (transaction.id(self.genesis.id()), &transaction.offer());
-        assert!(
-            transaction.signer().signed(&transaction.signed_digest(id), &transaction.signature()),
-            "{id} is badly signed"
-        );
+        // The way to a sheaf's root is written out, so that one which leaves out the id does not go unseen.
+        let (path, signature): (Path, _) = decode(transaction.seal()).expect("a seal decodes");
+        let root =
+            path.iter().fold(id.0, |one, other| Hash::of("sheaf", &[one.min(*other), one.max(*other)]));
+        assert!(transaction.signer().signed(&root, &signature), "{id} is badly signed");
+        if !path.is_empty() {
+            self.count("signed in a sheaf");
+        }
         assert!(offer.read_height < position.height, "{id} read at a height to come");
         let age = position.height.0 - 1 - offer.read_height.0;
         assert!(
