@@ -67,6 +67,21 @@ The first version, which was never committed, stopped mending a seat's own piece
 honest seats to having every block, and we did not want to weaken that. So they are mended until they are pruned, and are given
 up only if the archive has them and their seats do not answer.
 
+## Handing on, and going on after a loss
+
+[The simulation](simulation.md#with-churn) lost an epoch by revoking a peer with half of the stake. Its address left the registry with
+its entry, and its post was dropped at once. The vault now keeps the address for as long as the post is needed (5c9f77e). To keep a dead
+entry would have touched everything that asks whether a peer is enrolled. To repair at each revocation, without waiting for 30 places,
+would cost up to 20 times the traffic.
+
+A post held its vault's epochs from the first on, so after that loss no heir could take any. The log could write a lost epoch off, but then
+a long partition could make it free one that was only out of reach. Instead a post says which stretches it holds, up to four. Heirs try
+each missing epoch for 10 s, take new ones first meanwhile, and never stop asking. Reading the rules with a loss in mind showed another
+trap: every honest heir would be blamed for lacking the epoch, and shunned, while a liar could claim it. The liars would have ended with
+the whole vault. Now no one is blamed for what fewer than 116 places hold.
+
+A shard's keepers are now asked for its snapshot in turn (125a303). By lot, the one who had just withheld it could be asked again, with four times as long.
+
 ## What was run
 
 All on one 32-core Intel Xeon (Emerald Rapids) VM, with a load average of 300 to 600 from other work.
@@ -96,12 +111,18 @@ Later, in release builds on the same machine:
   measure a repair's traffic in that run, and could not tell it from the 5 MB/s that they sent before it. With epochs of 20
   blocks, that is about what the audits should cost.
 
+With the changes above, `scripts/destroy 30 --keys 200000 --liars 17` **failed** once, just before b754483, at its first blow. Nothing was lost, but one newcomer could not
+join: none of the four contacts in its invitation gave it the genesis file, with six peers just dead and five lying. A code now names eight. At 1817a18 the
+script passed: all keepers of a shard, and then a fifth of the peers four times, with repairs of 24 to 52 s. None of 23,530 commits was lost, no operation
+failed, and `audit` passed from block 1 to 1,190.
+
 ## What it does not do
 
 - A client or peer that needs a pruned header to follow the log, because no landmark bridges the gap, does not look for it in
   the archive. Clients look there for old blocks once they are at the tip, and to tie a landmark to their own header.
 - A lost shard is rebuilt from whole blocks, which takes hours at full scale.
 - An epoch's contents go in one message, so epochs of over about 100,000 blocks cannot be archived.
+- If an epoch is lost before it is ever safe, later ones are still spread over the archivists, but none counts as archived, and so seats drop nothing.
 - A recovered federation starts an archive of its own, and does not serve the old one.
 - A vault fills one bundle at a time, so an epoch waits behind a snapshot of the same vault. Its seats keep it meanwhile.
 - A new peer that lacks the header which a snapshot names cannot inspect it.

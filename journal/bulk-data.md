@@ -71,9 +71,37 @@ These are at 40 bookings a second, which is one shard's share of the peak. Each 
 | link-time optimization; redb with a cache of 3 MB; 32 cores; its first 40 s | 55 to 58 | 33 to 36 | 249 to 260 |
 | link-time optimization; sheets; 8 cores; its first two minutes | 51 to 56 | 30 to 35 | 240 |
 
-**The disk meets the aim. The memory does only with link-time optimization (`--profile dist`), and narrowly**: that maps 8 MB less
-of the program. Each booking in a new folder adds a branch of 128 bytes. Pages of 32 rows would halve the tree, but every read
-and fold would hash twice as many, so we left that. At 2,000 bookings a second on the one shard, the kiosk took 150 MB.
+So the disk met the aim, and the memory did only with link-time optimization, which maps 8 MB less of the program.
+At 2,000 bookings a second on the one shard, the kiosk took 150 MB.
+
+### Getting under
+
+Those runs had been lucky. A kiosk that is given places in the archive, and so fills and inspects a snapshot, rested at **95 MB** (9266307).
+Counting live bytes by size showed 31 MB in use, of 61 MB of its own.
+
+| | was | is | |
+| --- | --- | --- | --- |
+| the tree's branches | 18 MB | 9 MB | The lowest are packed, up to 16 pages to a *twig*, without the hashes in between (97dd2de). With a folder for each key, the whole process that loads a shard fell from 30 MB to 15. |
+| the table for coding pieces | 8 MB | 2 MB | Commonware's copy of the same library uses GFNI, and makes the same pieces. It rebuilds a small block in 15 µs and not 420, and 2 MB in 3.8 ms and not 9 (cd5ef6f). Without GFNI the table is still 8 MB. |
+| freed, and not given back | 30 MB | 13 MB | What one thread allocates and another frees stays with the first until it runs short. Off duty, each now gathers that up before it waits (059efae). The allocator's own options for this gained less. |
+| threads | 57 | 13 | `join` kept 32 idle ones from enrolling. Each that works holds pages of its own, so a kiosk now has two of each kind, and not eight. |
+
+A twig costs a read about six more hashes, which was 4 to 8% at first. Hashing them together, filling the lanes to a multiple of four, and a shorter way down
+for one key won that back: a proof takes 21 to 22 µs, as before. Applying a sparse fold is still 5 to 15% slower in `examples/rows`, and in
+`examples/busy` that was lost in the noise. By arithmetic, a twig that kept every hash would have saved only a third, and pages of 32 rows would double a read's hashing.
+
+Both rows are `scripts/join 2000000` for seven minutes at 40 bookings a second, in a plain release build on a machine with a load of 200. About 27 MB of each figure is the program's file.
+
+| | after five minutes, MB | while it filled and inspected snapshots | its peak | first read | serving |
+| --- | --- | --- | --- | --- | --- |
+| eight threads, as a voter on this machine has (just before b754483) | 57.5 to 59.2 | 52 to 63 | 71 | 0.2 s | 16 s |
+| two, as a kiosk has (1817a18) | 52.9 to 53.6 | 50 to 55 | 59.4 | 0.5 s | 23 s |
+
+Run again for ten minutes, neither grew. From the fifth minute on, the first swung between 54.8 and 60.9 MB, and the second between 50.9 and 56.8.
+
+Before it has any part in the archive, it takes 47 MB. The shard takes 240 MB of disk. Its pieces of the snapshot are besides that, and among five peers
+were another 110 MB, and three times that while one replaced another. **With two threads the aim is met at every moment. With eight it is
+only about met**, and is missed while a snapshot is coded. `threads` in `settings.toml` chooses.
 
 ## Export
 

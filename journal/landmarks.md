@@ -98,3 +98,13 @@ still, but the last of its twelve loads took 50 s longer than the others, outsid
 was slow to find the pool, when 22 founders were left. By reading, we found one way for that: a contact that answered with an old
 header was asked again every second, and no other was. Each try now begins with another. That has no test, and may not be the cause:
 before the change, 2,947 new clients among 30 churning peers each took under 2 s.
+
+A third run, at 7d43d21, **failed** at its read-back: 510 of 4,820 reads were refused as overload. Started again, the federation gave every key, and
+`check` and `audit` passed. The machine's load was over 200, and those reads take most of a core. But the client made it worse. It guessed
+that each shard's founders were still its keepers, so every waiting read dialled 20 dead peers in turn. It now guesses so only while most gatherers
+are founders, and fetches a shard's first list once for all who wait (b754483). On that federation, with priority, the reads' p99 was 367, 598 and 1,270 ms
+before, and 209, 289 and 455 after. Without priority, one of two runs before had 1,724 refusals, and neither after had any. This has no test of its own.
+
+The fourth, with that change, replaced all 300 in 424 s. None of 49,884 operations failed, every key read back, and `audit` passed from block 1
+to 772. In the last two runs the slowest booking took 13 and 14 s, each while the machine had several times more work than cores, and otherwise at most
+10 s. **The stall of 85 s has not come back in five runs, and we still do not know its cause.** Its logs were not kept.

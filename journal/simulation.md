@@ -125,10 +125,40 @@ With both fixes, on 1cab14f, all 10,000 passed, in 829 s on 32 cores.
 
 - **168 was the test's mistake.** A run ends by leaving each shard one honest keeper, but it chose among the founders, who had
   all been replaced. One shard had only liars, and the error that the client got was right. It now chooses among the present keepers.
-- **151 is not fixed.** A founder with 53% of the stake was revoked while the 29 or so places of two earlier ones were still too few to
-  be repaired. That left an old epoch with a liar alone, which is outside the archive's promise. Keeping the founder up for 1,000
-  more blocks did not help: by our reading, a revoked peer's address leaves the registry with it, so no heir asks it. And since
-  a post holds epochs in order, the vault then makes no later epoch safe.
+- **151 lost an epoch.** A founder with 53% of the stake was revoked while the 29 or so places of two earlier ones were still too
+  few to be repaired, and its heirs never asked it. [The archive](archive.md#handing-on-and-going-on-after-a-loss) has the fixes.
+
+### What the oracle did not look at
+
+Its last audit counted the disks of founders who had gone, so with churn it could hardly fail. It did not count places, or open
+a snapshot. It now follows the registry itself. At the moment that a bundle is called safe, 134 places must claim it, and every honest
+one must have it on disk. A snapshot is rebuilt and compared with the model's rows. After the last power cut, the living must have
+all that they claimed (4af7789).
+
+That audit would fail wherever a run destroys most of a vault at once, which nothing promises to survive. So a revoked founder now
+stays until 50 honest places are left without it, and the run fails if that never comes. Where that holds already, nothing waits.
+
+Seeds 1 to 10,000 have the plans that they had. Every later one has churn, or imported rows, or both. With rows, a broker exports
+them amid the faults, and the file must verify and equal the model. No fault destroys rows before their first snapshot is safe.
+
+| seed | what went wrong | the fix |
+| --- | --- | --- |
+| 269, 277 and an ordeal | **A synced page of the archive was lost.** It was seed 8588's bug again, in the archive's own files: a power cut lengthened the last page's line. | 797edf6 |
+| 165 | **Synced votes were lost.** A peer noted a leap, and died before it synced that. The next process synced everything but that note, and a later power cut took it. | 797edf6 |
+| 151 again | The first fix was not enough, though the seed had passed. An heir asked only the three likeliest archivists for a bundle's contents, and those who are present come first. | 22c5e97 |
+| 10090 and three more | The test's mistake. It gave a withheld snapshot 6,000 blocks, where the plan's own settings gave it 11,220. Plans with both rows and churn now have no one who withholds. | 125a303 |
+| the ordeal of lost epochs | The test's mistake. It asked that a liar fill its post too. | 7d43d21 |
+| 1699 | The oracle's mistake. Since leaders have terms, two can each think that they lead a round, and their empty blocks differed only in the lot. | 2e3f416 |
+
+The third and the fifth also failed on f8c22ca (the tag `failing-two`), a side commit with leaders' terms and neither fix. We replayed both there, and each
+passed with its own fix. Seed 151 had stopped failing before we began, and as a test it passed with the first fix taken out again. So did our first
+aimed plan, probably since newcomers to a young log have all its headers. The test that fails without either fix uses a snapshot, which no seat has.
+
+About 3,200 seeds were run with `--churn`, and 860 of those over 10,000, on one commit or another from 4af7789 on. Nearly all had at most seven founders,
+since larger ones take minutes. The table has every failure. On 1817a18, the last, 2,075 and 462 were run, and none failed.
+
+Of 29 plain seeds, 21 failed with a bundle made safe at 100 places, and all with an archivist that did not sync. Of 18 later ones, 4 failed with an
+export that left out the blocks made meanwhile.
 
 ## Ordeals
 
@@ -177,8 +207,8 @@ took 400 ms: on a quick network, a block is certified before the next leader can
 
 ## What it leaves out
 
-Links, threads and the file of rows, which the torture test covers. Rows imported at genesis. Admitting or removing a broker, a peer
-that leaves politely or moves, and receipt files. Peers join and are revoked only with `--churn`, which the 10,000 do not use.
+Links, threads and the file of rows, which the torture test covers. Admitting or removing a broker, a peer
+that leaves politely or moves, and receipt files. The first 10,000 seeds have no churn unless `--churn` is given, and no large federation has.
 A client's header file, so a client's
 height is checked only within one life. A quorum whose clocks are far ahead: it would date a block then, and the log
 would wait for that time.
