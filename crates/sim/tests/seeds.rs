@@ -475,6 +475,15 @@ fn imported_rows_are_archived_and_exported_and_outlive_every_keeper() {
     );
 }
 
+/// The seeds that have both rows and churn leave this liar out, since they would wait 510 epochs for it.
+#[test]
+fn imported_rows_outlive_churn_though_the_first_keeper_asked_withholds_their_snapshot() {
+    let mut plan = equals(1, 4, &[Lie::Garbled]);
+    (plan.settings.shards, plan.settings.presence_epochs) = (proofs::Shards::new(4).unwrap(), 8);
+    let (lapse, report) = (plan.settings.archive_patience(), pass(plan.with_churn().with_rows(30)));
+    assert!(report.count("blocks") > lapse, "no snapshot was withheld: {report:?}");
+}
+
 #[test]
 fn the_first_seeds_with_churn_or_imported_rows_keep_every_promise() {
     let cores = thread::available_parallelism().map_or(1, usize::from);
