@@ -20,6 +20,8 @@ use crate::time::{Tick, ms};
 
 /// All the time that a leader gets, if it has been silent since it last failed.
 const SILENT_PATIENCE: Duration = ms(60);
+/// After a block of so many, more will be waiting when the next is due.
+const STEADY_TRANSACTIONS: u32 = 16;
 
 pub struct Turn {
     pub holder: Holder,
@@ -77,9 +79,14 @@ impl Turn {
         self.parent.as_ref().is_some_and(|parent| parent.state.header().transactions > 0)
     }
 
-    /// Since when the leader has had something to propose.
+    /// Since when the leader has had something to propose. Under a steady load that is at once, however long our own
+    /// checks took. If those did not count, busy cores would never earn leaders the time to fill a block.
     pub fn busy_since(&self) -> Option<Tick> {
-        self.holder.told_at.map(|(first, _)| first.max(self.due()))
+        let is_steady = self
+            .parent
+            .as_ref()
+            .is_some_and(|parent| parent.state.header().transactions >= STEADY_TRANSACTIONS);
+        self.holder.told_at.map(|(first, _)| if is_steady { self.due() } else { first.max(self.due()) })
     }
 
     pub fn set_parent(&mut self, cx: &Context, pace: &mut Pace, notarized: Notarized, state: Arc<State>) {
