@@ -29,6 +29,8 @@ const CHECK_WAIT_A_MEMBER: Duration = Duration::from_micros(50);
 /// under two-thirds of this. A batch that is sent again takes no room, so room is no bound on it.
 const SENDER_WEIGHT_A_SECOND: usize = 2 * BLOCK_WEIGHT_MAX;
 const SENDER_DEBT_MAX: Duration = Duration::from_millis(500);
+/// Even an empty batch takes a worker's turn.
+const BATCH_WEIGHT_MIN: usize = 2 << 10;
 
 /// Who sent a batch, and how many bytes it is charged for that.
 pub type Sender = (PeerKey, usize);
@@ -57,8 +59,9 @@ pub struct Stock {
     bytes: usize,
     /// Senders of bad batches. The link proved who they were.
     shunned: BTreeSet<PeerKey>,
-    /// When the checking that each sender has asked for is paid for.
-    paid_at: BTreeMap<PeerKey, Tick>,
+    /// When the checking that each sender has asked for is paid for. Folds have an account of their own, so that a
+    /// large one holds up no booking.
+    paid_at: BTreeMap<(PeerKey, bool), Tick>,
     /// Counts arrivals, so that no one need look through the stock unless it has changed.
     pub arrivals: u64,
 }
@@ -108,10 +111,11 @@ impl Stock {
     }
 
     fn pays(&mut self, now: Tick, from: PeerKey, batch: &Batch) -> bool {
-        let paid_at = self.paid_at.entry(from).or_default();
-        let may = batch.transactions.is_empty() || paid_at.since(now) < SENDER_DEBT_MAX;
+        let paid_at = self.paid_at.entry((from, batch.transactions.is_empty())).or_default();
+        let may = paid_at.since(now) < SENDER_DEBT_MAX;
         if may {
-            let weight: usize = batch.transactions.iter().map(checking_weight).sum();
+            let signatures: usize = batch.transactions.iter().map(checking_weight).sum();
+            let weight = (signatures + encoded_len(&batch.folds)).max(BATCH_WEIGHT_MIN);
             *paid_at = now.max(*paid_at) + Duration::from_secs(weight as u64) / SENDER_WEIGHT_A_SECOND as u32;
         }
         may
@@ -250,5 +254,17 @@ mod tests {
                 .count()
         };
         assert_eq!([taken(0, 1), taken(0, 2), taken(250, 1)], [8, 8, 4]);
+    }
+
+    #[test]
+    fn folds_are_paid_for_too_but_hold_up_no_booking() {
+        let (log, mut stock) = (Log::busy(7), Stock::default());
+        let booking = CheckedBatch::of(Height(0), &[log.sign(0, "dock/a=1")]).batch().clone();
+        let folds = List::first_of(vec![Arc::new(log.fold("dock/1", 7)); 255]);
+        let folds = Batch { transactions: List::default(), folds, ..Batch::clone(&booking) };
+        let mut pays = |batch: &Batch| stock.pays(Tick::default(), PeerKey([1; 32]), batch);
+        let taken = (0..10_000).take_while(|_| pays(&folds)).count();
+        assert_eq!(taken, BLOCK_WEIGHT_MAX.div_ceil(encoded_len(&folds.folds)));
+        assert!(pays(&booking));
     }
 }
