@@ -260,7 +260,7 @@ mod tests {
     fn folds_are_paid_for_too_but_hold_up_no_booking() {
         let (log, mut stock) = (Log::busy(7), Stock::default());
         let booking = CheckedBatch::of(Height(0), &[log.sign(0, "dock/a=1")]).batch().clone();
-        let folds = List::first_of(vec![Arc::new(log.fold("dock/1", 7)); 255]);
+        let folds = List::first_of(std::iter::repeat_n(Arc::new(log.fold("dock/1", 7)), 255));
         let folds = Batch { transactions: List::default(), folds, ..Batch::clone(&booking) };
         let mut pays = |batch: &Batch| stock.pays(Tick::default(), PeerKey([1; 32]), batch);
         let taken = (0..10_000).take_while(|_| pays(&folds)).count();
