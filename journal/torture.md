@@ -173,3 +173,31 @@ round 3 had heard from only 132 seats, and waited for the two. So the first gues
 
 Those odds make two failures in five runs a chance of about 1 in 400, and their logs do not say who held the seats. So we looked for a second cause, which is
 what the right column is, and found none. `luck_gives_no_third_of_the_seats_to_dead_peers_whose_brokers_have_others` has worse odds, and fails without the fix.
+
+## The tests, looked at a third time
+
+This section is by a fourth person, who wrote none of the system. We read every change to a test, an oracle or a limit from 9266307 on.
+**Five left something weaker than it was**, though none hid a fault that we could find.
+
+| weaker | what we did |
+| --- | --- |
+| After seed 10090 and three more failed, plans with both rows and churn lost the liar who withholds a snapshot (125a303) | Their limit was wrong, but this changed the workload. `imported_rows_outlive_churn_though_the_first_keeper_asked_withholds_their_snapshot` puts the liar back with a shorter lapse, and fails if nothing was withheld. REPLAYS |
+| The test of seeds over 10,000 went from 30 seeds of up to 16 peers to 20 of up to 10 with no overload, after one ran for nine minutes (508a7fa) | DROPPED |
+| With terms, `audit` took a lot from any of eight leaders, where seats take one from two | From the first block it now allows those two (026e59c). From any other it lacks the earlier rounds, and still allows eight |
+| The oracle checked a sheaf with the very function that it judges | It has its own, and a test now fails if no sheaf is saved |
+| The new test of patience never made the votes slow | It does both steps |
+
+| as strict | why |
+| --- | --- |
+| The tests of certificates have 220 peers and not 200 (c402b3b) | With the new draw, 200 peers have the same seats in every round, so another round's signers are the right ones. No assertion changed |
+| The oracle takes a lot from the term's leader or the drawn one, and counts it among a block's inputs (2e3f416) | Honest seats may follow either, and a lot does change the header. A third leader still fails the run |
+| Only honest heirs must fill their posts after a loss (7d43d21) | The test was wrong: a liar promises nothing. It now also asks that the vault's later epochs are safe |
+| A revoked founder stays until 50 honest places are left without it | This is a change of timing after seed 151 failed, but the system was mended too, the wait is the promise's own condition, and it fails if that never comes. The last audit is stricter, since it no longer counts the disks of those who have gone. But the wait knows who lies, which an operator does not, so it does not test the runbook's rule |
+| The test of Ctrl-C restores the signal's handler | It changes only how the test was started |
+
+We also read sheaves, terms, the new draw, a keeper's newer disk and the archive's stretches as an attacker would, and found no way to a wrong answer.
+A sheaf's path shows its neighbours' ids and carries their signature, so one that was signed and never sent could be sent by whoever guessed its bytes. Its 16 random bytes prevent that.
+
+**One member could slow every light booking.** From 85fa557, a few signatures waited until no batch was being checked, and a batch with only folds is free to send.
+Among five real peers at 100 bookings a second, one sent the same batch of folds every 10 ms. The median booking went from 0.13 s to 1.5 and 2.9 s in two runs, and the slowest took 6 s.
+Since 1c67ebe only signatures are waited for, and the same flood gave 0.14 and 0.18 s. No test of floods would have failed, since none bounds a wait. Such batches still cost each seat a core or more.
