@@ -177,12 +177,12 @@ what the right column is, and found none. `luck_gives_no_third_of_the_seats_to_d
 ## The tests, looked at a third time
 
 This section is by a fourth person, who wrote none of the system. We read every change to a test, an oracle or a limit from 9266307 on.
-**Five left something weaker than it was**, though none hid a fault that we could find.
+**Five left something weaker than it was**, and the first hid a slowness of the system's.
 
 | weaker | what we did |
 | --- | --- |
-| After seed 10090 and three more failed, plans with both rows and churn lost the liar who withholds a snapshot (125a303) | Their limit was wrong, but this changed the workload. `imported_rows_outlive_churn_though_the_first_keeper_asked_withholds_their_snapshot` puts the liar back with a shorter lapse, and fails if nothing was withheld. REPLAYS |
-| The test of seeds over 10,000 went from 30 seeds of up to 16 peers to 20 of up to 10 with no overload, after one ran for nine minutes (508a7fa) | DROPPED |
+| After seed 10090 and three more failed, plans with both rows and churn lost the liar who withholds a snapshot (125a303) | Their limit was wrong, but this changed the workload. `imported_rows_outlive_churn_though_the_first_keeper_asked_withholds_their_snapshot` puts the liar back with a shorter lapse, and fails if nothing was withheld. We also ran such seeds as they had been: see below |
+| The test of seeds over 10,000 went from 30 seeds of up to 16 peers to 20 of up to 10 with no overload, after one ran for nine minutes (508a7fa) | We ran all 41 such seeds from 10,001 to 10,045 on 7f5474c. They passed, in 106 s on five cores. The test was left small |
 | With terms, `audit` took a lot from any of eight leaders, where seats take one from two | From the first block it now allows those two (026e59c). From any other it lacks the earlier rounds, and still allows eight |
 | The oracle checked a sheaf with the very function that it judges | It has its own, and a test now fails if no sheaf is saved |
 | The new test of patience never made the votes slow | It does both steps |
@@ -200,4 +200,25 @@ A sheaf's path shows its neighbours' ids and carries their signature, so one tha
 
 **One member could slow every light booking.** From 85fa557, a few signatures waited until no batch was being checked, and a batch with only folds is free to send.
 Among five real peers at 100 bookings a second, one sent the same batch of folds every 10 ms. The median booking went from 0.13 s to 1.5 and 2.9 s in two runs, and the slowest took 6 s.
-Since 1c67ebe only signatures are waited for, and the same flood gave 0.14 and 0.18 s. No test of floods would have failed, since none bounds a wait. Such batches still cost each seat a core or more.
+Since 1c67ebe only signatures are waited for, and the same flood gave 0.14 and 0.18 s. Since 93082ce folds are paid for too: a peer's jobs took 2.6 s of the processor
+and not 23, and the medians were 0.20 and 0.26 s. No test of floods would have failed, since none bounds a wait.
+
+### What the missing liar hid
+
+We put it back into the seeds with rows and churn, on c01d83e, and gave the first snapshots as long as the settings do. Of 170 that finished, 162 had no snapshot withheld. Eight waited
+thousands of blocks for a snapshot to lapse, so churn began with an archive of over 500 epochs and not of a few. Several more had not finished after nine to twenty minutes.
+
+| of those eight | |
+| --- | --- |
+| 10573, 10654, 10771 | Passed |
+| 10027, 10333, 11077 | A revoked peer had not handed on its pieces after 900 s. With ten times as long, the first two passed, after 7,833 and 1,382 s. We did not try the third |
+| 10528, 10957 | A minute after the faults, the archive was 20 and 14 epochs behind. In the first, heirs with 93 places were still filling its oldest epochs, so no new one could reach 134 |
+
+We saw nothing lost. But an heir should take the newest epochs first, since seats must keep those until it does. And under faults an heir fills out of order, so that its post has more than
+the four stretches that the log records, and is taken to hold less than it does. Neither was changed, and no test in the suite has so long an archive under churn.
+
+### When Porcupine ran out of time
+
+At 2,000 bookings a second, one group of four keys had 388 operations, and no verdict after two minutes. The other seven groups each took under half a second.
+One of its keys shares no operation with the other three, and apart the two parts took 0 and 117 ms. Together they took 7 minutes 37 s, and were linearizable.
+So the checker should split a group into the parts that no operation joins, which would be as strict. We did not change it, since no one else was left to check the change.
