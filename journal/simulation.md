@@ -160,6 +160,10 @@ since larger ones take minutes. The table has every failure. On 1817a18, the las
 Of 29 plain seeds, 21 failed with a bundle made safe at 100 places, and all with an archivist that did not sync. Of 18 later ones, 4 failed with an
 export that left out the blocks made meanwhile.
 
+Seed 3589 wiped a peer's disk while its word for a snapshot was on the way to the log, and the peer then called itself mended without
+the snapshot. It doubted only the vaults in the first entry that it read, and only until one record agreed with its disk: here the record
+at height 167 did, and the one at 171 did not. Now it judges each record afresh, though it can still seem mended before it has read the one with its late word.
+
 ## Ordeals
 
 Some troubles take several steps, and would never come about by chance in a run of 100 blocks. A plan may have one of these,

@@ -276,6 +276,12 @@ fn a_snapshot_is_not_freed_on_the_word_of_an_older_record() {
     pass(Plan::new(4874));
 }
 
+/// Seed 3589. A peer's word for a snapshot reached the log after its disk was wiped, and it called itself mended.
+#[test]
+fn a_peer_is_mending_while_it_lacks_what_it_reported_before_its_disk_was_lost() {
+    pass(Plan::new(3589));
+}
+
 /// Seed 257. Each old write cost a turn round all the keepers, and a liar could hold each turn for seconds.
 #[test]
 fn a_watch_from_long_ago_is_not_held_up_by_lying_keepers() {

@@ -302,17 +302,17 @@ impl Chore {
             .collect()
     }
 
-    /// Whether the disk has been seen to hold all that the log says.
-    pub fn has_kept_its_word(&self, me: PeerId, held: &Holdings) -> bool {
-        let Some(view) = &self.view else { return false };
-        view.posts_of(me).all(|post| {
+    /// Whether the disk has been seen to hold all that the log says, once that has been read.
+    pub fn has_kept_its_word(&self, me: PeerId, held: &Holdings) -> Option<bool> {
+        let view = self.view.as_ref()?;
+        Some(view.posts_of(me).all(|post| {
             let nothing = Held::default();
             let held = held.posts.get(&post.since).unwrap_or(&nothing);
             let lacks = |since| {
                 view.holds(post, Bundle::Snapshot(self.number, since)) && !held.snapshots.contains(&since)
             };
             held.epochs.has_all(&post.epochs) && !view.vault.snapshots().any(|(since, _)| lacks(since))
-        })
+        }))
     }
 
     /// What it is filling.

@@ -147,7 +147,7 @@ struct Standing {
     called: Option<Height>,
     answered: Option<Height>,
     is_listed: bool,
-    /// This peer had a part in it when it started, and its disk may lack what the log says that it holds.
+    /// Its disk has not been seen, since this peer started, to have all that the log says that it holds.
     is_in_doubt: bool,
     rest_until: Tick,
     held: Holdings,
@@ -293,7 +293,10 @@ impl Archivist {
             let Some(standing) = self.vaults.get_mut(vault) else { return false };
             chore.called = standing.called.unwrap_or(chore.called);
             let is_settled = chore.advance(cx, &mut self.tools, state, own.id, &mut standing.held);
-            standing.is_in_doubt = standing.is_in_doubt && !chore.has_kept_its_word(own.id, &standing.held);
+            // A report made before the disk was lost may reach the log after it, so each record is judged afresh.
+            if let Some(is_kept) = chore.has_kept_its_word(own.id, &standing.held) {
+                standing.is_in_doubt = !is_kept;
+            }
             if is_settled {
                 (standing.called, standing.answered) = (None, Some(chore.called));
                 return false;
