@@ -119,6 +119,12 @@ The store's own test flips 2,000 bits, and had missed the second because it writ
 
 With both fixes, on 1cab14f, all 10,000 passed, in 829 s on 32 cores.
 
+On 7f5474c seed 4568 failed: a peer that started on an old disk with its clock 15 s behind **said that it had caught up while it
+lacked pieces**. It reckoned its start as the tip's time less the 18 s that it had run, but the log had stalled for most of those, so it
+took a block that it had voted for in its last life for a new one. Now it takes off only the time for which it has seen the log
+move, and also reckons back from its clock as that is now. This is still a guess from times: a peer whose clock stays behind, and
+that is shown only old blocks one after another for over 10 s, could stop too soon.
+
 ## With churn
 
 187 of the first 193 seeds were also run with `--churn`, on one commit or another from b1d55de to 107f4e4. Two failed.

@@ -508,3 +508,11 @@ fn no_stall_or_restart_makes_a_live_peer_look_absent_however_short_the_epochs() 
     assert!(report.count("action: heartbeat") >= 4 * 4);
     assert_eq!(report.count("heartbeats that came late"), 0);
 }
+
+/// Peer 17 starts on an old disk with its clock 15 s behind, and then sees the log stand still for 15 s.
+#[test]
+fn a_stall_does_not_end_the_mending_of_a_peer_that_started_with_its_clock_behind() {
+    let report = pass(Plan::new(4568));
+    let faults = ["fault: OldDisk", "fault: ClockJump", "fault: OneWayPartition"];
+    assert!(faults.iter().all(|fault| report.count(fault) > 0), "{report:?}");
+}

@@ -25,6 +25,8 @@ const MENDING_MAX: usize = 16;
 const ASK_AGAIN: Duration = ms(500);
 /// About how long it takes for what was fetched to be read back.
 const SHELVING: Duration = ms(30);
+/// An idle log moves about this often. The rest of a longer wait is a stall, or we were cut off.
+const MOVE_GAP_MAX: Duration = ms(1000);
 pub const MEND_ASK: AskId = AskId(1);
 
 /// Where a scan stopped, and why.
@@ -45,6 +47,8 @@ enum Lack {
 
 pub struct Mender {
     started: Now,
+    /// For how long we have seen the log moving, and when it last did.
+    watched: (Duration, Tick),
     /// Everything below this is whole. It is `None` once there is no more to check.
     next: Option<Height>,
     is_scanning: bool,
@@ -55,7 +59,14 @@ pub struct Mender {
 
 impl Mender {
     pub fn new(started: Now) -> Self {
-        Self { started, next: Some(Height(1)), is_scanning: false, scan_at: Tick::default(), source: None }
+        Self {
+            started,
+            watched: (Duration::ZERO, started.tick),
+            next: Some(Height(1)),
+            is_scanning: false,
+            scan_at: Tick::default(),
+            source: None,
+        }
     }
 
     /// The height that it has got to, unless it has finished.
@@ -65,6 +76,8 @@ impl Mender {
 
     /// A peer can have held no seats before it was first present, and owes nothing of the blocks up to `pruned`.
     pub fn advance(&mut self, cx: &mut Context, rebuilder: &Rebuilder, own: &Entry, pruned: Height) {
+        let ((watched, before), moved_at) = (self.watched, cx.chain.moved_at);
+        self.watched = (watched + moved_at.since(before).min(MOVE_GAP_MAX), moved_at);
         self.next = self
             .next
             .filter(|_| own.presence != Presence::Never)
@@ -73,15 +86,23 @@ impl Mender {
         let Some(first) = self.next.filter(|first| *first <= last) else { return };
         if !self.is_scanning && rebuilder.mending().count() < MENDING_MAX && cx.is_time(self.scan_at) {
             self.is_scanning = true;
-            // A machine that is restored from an old image has an old clock too, and then the log knows better.
-            let running = cx.now.tick.since(self.started.tick).as_millis() as u64;
-            let started = self.started.wall.max(Time(cx.chain.tip().time.0.saturating_sub(running)));
+            let started = self.start_time(cx);
             let (stored, me) = (cx.chain.stored.clone(), cx.me.key);
             let last = last.min(first.plus(SCAN_BLOCKS));
             cx.out.work(Urgency::Later, move || {
                 Done(Finished::Scanned(scan(&stored, me, started, first, last)))
             });
         }
+    }
+
+    /// When we started. Too late a guess only makes the scan longer, so this is the latest of three.
+    ///
+    /// A machine that is restored from an old image has an old clock too. That may have been put right since, and if
+    /// not the log knows better. But the tip's time stands still while the tip does, so such waits are not taken off it.
+    fn start_time(&self, cx: &Context) -> Time {
+        let before = |time: Time, span: Duration| Time(time.0.saturating_sub(span.as_millis() as u64));
+        let by_clock = before(cx.now.wall, cx.now.tick.since(self.started.tick));
+        self.started.wall.max(by_clock).max(before(cx.chain.tip().time, self.watched.0))
     }
 
     pub fn scanned(&mut self, cx: &mut Context, rebuilder: &mut Rebuilder, Scanned { next, lacks }: Scanned) {
