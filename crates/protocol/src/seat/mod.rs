@@ -69,7 +69,6 @@ const LATE_GRACE: Duration = ms(600);
 pub(crate) enum Done {
     Sifted(Vec<intake::Arrival>),
     Fold { shard: Shard, from: PeerKey, batch: Option<CheckedBatch> },
-    Batch(stock::Sender, Option<CheckedBatch>),
     Batches(Vec<(stock::Sender, Option<CheckedBatch>)>),
     Decided(Box<proposal::Decided>),
     Applied { id: BlockId, from: Option<PeerKey>, block: Option<Box<Block>> },
@@ -267,8 +266,9 @@ impl Seat {
             (Done::Fold { shard, from, batch }, duty) => {
                 self.gatherer.fold_checked(cx, held, duty.as_ref(), (shard, from), batch)
             }
-            (Done::Batch(sender, batch), _) => held.stock.checked(cx.now.tick, sender, batch),
-            (Done::Batches(all), _) => held.stock.checked_together(cx.now.tick, all),
+            (Done::Batches(all), _) => {
+                all.into_iter().for_each(|(sender, batch)| held.stock.checked(cx.now.tick, sender, batch))
+            }
             (Done::Applied { id, from, block }, _) => {
                 held.blocks.applied(cx, id, from, block.map(|block| *block))
             }
@@ -315,7 +315,7 @@ impl Seat {
             self.enter_epoch(cx);
         }
         self.join_or_leave(cx);
-        self.held.stock.advance(cx);
+        self.held.stock.advance(cx, self.held.pace.lag());
         // One with no journal must not wait until it is drawn: were the log stuck then, it could never vote.
         let must_hurry = !self.held.journal.is_complete && cx.me.voting.is_some() && !cx.chain.is_joining;
         if self.is_following || must_hurry {

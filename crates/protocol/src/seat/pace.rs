@@ -74,8 +74,14 @@ impl Pace {
     pub fn patience(&self) -> Duration {
         let doublings = (self.skips.saturating_sub(SKIPS_BY_CHANCE).div_ceil(2)).min(5);
         // A leader that gives up on slow batches makes a thin block, which costs the seats as many pairings as a full one.
-        let needed = (2 * self.proposing.usual.max(self.voting.usual)).min(3 * PATIENCE_MIN);
-        (self.patience.max(needed) * (1 << doublings)).min(PATIENCE_MAX)
+        // So once proposals take longer than distance explains, they are allowed for steeply.
+        let needed = (4 * self.proposing.usual).saturating_sub(BLOCK_GAP).max(2 * self.voting.usual);
+        (self.patience.max(needed.min(3 * PATIENCE_MIN)) * (1 << doublings)).min(PATIENCE_MAX)
+    }
+
+    /// How far busy rounds have lately run over their gap. Liars can be late on purpose, so only so much counts.
+    pub fn lag(&self) -> Duration {
+        (self.round - BLOCK_GAP).min(PATIENCE_MIN)
     }
 
     /// How long before what was said in a round is said again. No wait will bring a lost message, so a seat that
@@ -138,14 +144,14 @@ mod tests {
 
     #[test]
     fn slow_steps_make_a_member_patient_within_a_bound_and_only_while_they_last() {
-        for is_voting in [false, true] {
+        for (is_voting, expected) in [(false, [330, 990, 800, 400]), (true, [330, 990, 500, 330])] {
             let mut pace = Pace::default();
             let mut after_steps_of = |took| {
                 let step = if is_voting { &mut pace.voting } else { &mut pace.proposing };
                 (0..9).for_each(|_| step.note(ms(took)));
                 pace.patience().as_millis()
             };
-            assert_eq!([100, 5000, 300, 150].map(&mut after_steps_of), [330, 990, 600, 330]);
+            assert_eq!([100, 5000, 250, 150].map(&mut after_steps_of), expected);
         }
     }
 
