@@ -54,4 +54,32 @@ if batches were cut 60 ms earlier. With 100 peers, not allowing for batches that
   has the same fault. Each would have flattered our own liars, and done nothing against one who simply waits.
 - **Sending to the next epoch's gatherers early.** Bookings in an epoch's first blocks wait up to 500 ms longer. With an epoch of 100 blocks and no liars, that took the p99 from 1,191 to 1,320 ms. Real epochs are longer.
 
-**None of this has been measured on real machines**, since none could be had. The simulation has no bandwidth, and its cores are never busy with anything else.
+## On real machines
+
+50 peers ran on ten two-core VMs in four sites 20 to 70 ms apart, with five of them lying, at 1,500 bookings a second. Each run is 55 s on a fresh federation, and every history passed `check`.
+They ran as new, new, old, new, old, new, old, since a fault in our script lost the first two old ones. No booking failed.
+
+| | rounds skipped, of about 270 | p50, ms | p90 | p99 |
+| --- | --- | --- | --- | --- |
+| 9266307 | 17, 23, 22 | 391, 389, 403 | 528, 668, 676 | 922, 950, 909 |
+| 7959b27 | 8, 1, 3, 2 | 381, 375, 381, 395 | 508, 471, 471, 498 | 991, 602, 778, 737 |
+
+The worst p99 is a new one's. Its slowest seconds were its first four, and without the first five it is 901. Rounds here took 200 ms, so the old patience had not grown, and the gain is the terms'.
+
+## What the simulation hid
+
+Its cores are never busy with anything else. With rows 1 and 4, [1,000 peers on one machine](thin-blocks.md) committed 2,386, 2,319 and 2,180 of 3,100 a second (7f5474c), where 9266307 in turn committed 2,896, 2,899 and 2,756.
+They moved more bytes for each, so we take it that batches missed their rounds again. Our first guess was that seats left their own slow checks out of the timing. Counting those (7959b27) was in that race, and had not cured it.
+Then we ran each of these once:
+
+| patience | batches are checked | terms | committed of 3,100 | p99 at 3,100, and at 2,000 |
+| --- | --- | --- | --- | --- |
+| steep | when a worker is free | yes | 2,314, on a busy host | ∞, ∞ |
+| by the lag | when a worker is free | yes | 2,935, on a busy host | 2.6 s, ∞ |
+| **steep** | **after a quarter of the lag** | **yes** | 2,899 | 2.7 s, 2.0 s |
+| by the lag | after a quarter of the lag | yes | 2,773 | ∞, 1.7 s |
+| by the lag | after a quarter of the lag | no | 2,886 | 2.5 s, 1.6 s |
+| steep | when a worker is free | no | 2,894 | 2.7 s, 1.9 s |
+
+"Steep" is four times a proposal's usual time, less 200 ms. It is unchanged where only distance is at work, and grows quickly where cores are short. b90087a takes it, and undoes row 4.
+Single runs cannot say which of the two was to blame. Row 4 had also let [a member's folds keep bookings waiting](../crates/hostile/tests/crowding.rs), which a review found (1c67ebe).

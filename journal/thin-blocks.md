@@ -37,3 +37,4 @@ The last run above had a p99 of 1.83 s. With 20 million keys and 3,100 offered, 
 Signatures now take 8.2 cores, pairings 3.4, and clearing pages 1.7. Three runs that saw 91,000 to 142,000 handshakes were also slow, and we think that was the next pool linking up.
 
 Not built, since by arithmetic or the profile each saves under 3%: checking the leader's lot at only 133 seats, sparing members off duty a notarization, and publishing a seat's status less often.
+The second was done later (5ab1615), for the sake of the count of messages, whose growth from 500 peers to 2,000 fell only from 10.8% to 10.4%. The patience has [changed since](leaders.md), too.
