@@ -69,6 +69,7 @@ const LATE_GRACE: Duration = ms(600);
 pub(crate) enum Done {
     Sifted(Vec<intake::Arrival>),
     Fold { shard: Shard, from: PeerKey, batch: Option<CheckedBatch> },
+    Batch(stock::Sender, Option<CheckedBatch>),
     Batches(Vec<(stock::Sender, Option<CheckedBatch>)>),
     Decided(Box<proposal::Decided>),
     Applied { id: BlockId, from: Option<PeerKey>, block: Option<Box<Block>> },
@@ -266,9 +267,8 @@ impl Seat {
             (Done::Fold { shard, from, batch }, duty) => {
                 self.gatherer.fold_checked(cx, held, duty.as_ref(), (shard, from), batch)
             }
-            (Done::Batches(all), _) => {
-                all.into_iter().for_each(|(sender, batch)| held.stock.checked(cx.now.tick, sender, batch))
-            }
+            (Done::Batch(sender, batch), _) => held.stock.checked(cx.now.tick, sender, batch),
+            (Done::Batches(all), _) => held.stock.checked_together(cx.now.tick, all),
             (Done::Applied { id, from, block }, _) => {
                 held.blocks.applied(cx, id, from, block.map(|block| *block))
             }

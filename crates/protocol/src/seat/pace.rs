@@ -20,10 +20,13 @@ const PATIENCE_MIN: Duration = ms(330);
 const PATIENCE_MAX: Duration = ms(8_000);
 /// With a third of the leaders silent, this many skips in a row says nothing about the network.
 const SKIPS_BY_CHANCE: u32 = 3;
+/// Smaller blocks than this are too little work to be why a round is slow.
+const LOADED_BYTES: u32 = 64 << 10;
 
 pub struct Pace {
     patience: Duration,
     skips: u32,
+    is_loaded: bool,
     /// The last block's height, and when its child was due.
     last_due: (Height, Tick),
     /// A moving average of how long a busy round takes.
@@ -60,6 +63,7 @@ impl Default for Pace {
         Self {
             patience: PATIENCE_MIN,
             skips: 0,
+            is_loaded: false,
             last_due: Default::default(),
             round: BLOCK_GAP,
             proposing: Lately::default(),
@@ -74,14 +78,18 @@ impl Pace {
     pub fn patience(&self) -> Duration {
         let doublings = (self.skips.saturating_sub(SKIPS_BY_CHANCE).div_ceil(2)).min(5);
         // A leader that gives up on slow batches makes a thin block, which costs the seats as many pairings as a full one.
-        // So once proposals take longer than distance explains, they are allowed for steeply.
-        let needed = (4 * self.proposing.usual).saturating_sub(BLOCK_GAP).max(2 * self.voting.usual);
-        (self.patience.max(needed.min(3 * PATIENCE_MIN)) * (1 << doublings)).min(PATIENCE_MAX)
+        let needed = match self.is_loaded {
+            true => (4 * self.proposing.usual).saturating_sub(BLOCK_GAP),
+            false => 2 * self.proposing.usual,
+        };
+        let needed = needed.max(2 * self.voting.usual).min(3 * PATIENCE_MIN);
+        (self.patience.max(needed) * (1 << doublings)).min(PATIENCE_MAX)
     }
 
-    /// How far busy rounds have lately run over their gap. Liars can be late on purpose, so only so much counts.
-    pub fn lag(&self) -> Duration {
-        (self.round - BLOCK_GAP).min(PATIENCE_MIN)
+    /// How far rounds have lately run over their gap, if load may be why. Liars can be late on purpose, so only so
+    /// much counts.
+    pub fn lag(&self) -> Option<Duration> {
+        self.is_loaded.then(|| (self.round - BLOCK_GAP).min(PATIENCE_MIN))
     }
 
     /// How long before what was said in a round is said again. No wait will bring a lost message, so a seat that
@@ -103,7 +111,7 @@ impl Pace {
         if due > entered_at + 2 * BLOCK_GAP {
             due.0 -= BLOCK_GAP * (due.since(earliest).as_micros() / BLOCK_GAP.as_micros()) as u32;
         }
-        self.last_due = (parent.height, due);
+        (self.last_due, self.is_loaded) = ((parent.height, due), parent.load >= LOADED_BYTES);
         due
     }
 
@@ -144,15 +152,25 @@ mod tests {
 
     #[test]
     fn slow_steps_make_a_member_patient_within_a_bound_and_only_while_they_last() {
-        for (is_voting, expected) in [(false, [330, 990, 800, 400]), (true, [330, 990, 500, 330])] {
+        for is_voting in [false, true] {
             let mut pace = Pace::default();
             let mut after_steps_of = |took| {
                 let step = if is_voting { &mut pace.voting } else { &mut pace.proposing };
                 (0..9).for_each(|_| step.note(ms(took)));
                 pace.patience().as_millis()
             };
-            assert_eq!([100, 5000, 250, 150].map(&mut after_steps_of), expected);
+            assert_eq!([100, 5000, 300, 150].map(&mut after_steps_of), [330, 990, 600, 330]);
         }
+    }
+
+    #[test]
+    fn under_load_slow_proposals_are_allowed_for_steeply() {
+        let mut pace = Pace { is_loaded: true, ..Pace::default() };
+        let mut after_proposals_in = |took| {
+            (0..9).for_each(|_| pace.proposing.note(ms(took)));
+            pace.patience().as_millis()
+        };
+        assert_eq!([5000, 250, 150, 100].map(&mut after_proposals_in), [990, 800, 400, 330]);
     }
 
     #[test]

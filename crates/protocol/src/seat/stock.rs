@@ -50,6 +50,8 @@ pub struct Stock {
     taken: [BTreeMap<BatchId, Arc<Batch>>; 2],
     /// Those that wait to be checked, since when, and how many signatures they have.
     waiting: (Vec<(Sender, Arc<Batch>)>, Tick, usize),
+    /// How many jobs are checking some that waited. Each takes all that wait, so no sender can keep another's waiting.
+    checking: usize,
     /// The seats that we may hold in this epoch.
     seats: Seats,
     /// The bytes and batches that each sender has here, those still being checked included.
@@ -101,9 +103,7 @@ impl Stock {
             self.charge(from, bytes);
             if batch.transactions.is_empty() {
                 let federation = cx.federation().id;
-                cx.out.work(Urgency::Soon, move || {
-                    Done::Batches(vec![((from, bytes), batch.check(federation))])
-                });
+                cx.out.work(Urgency::Soon, move || Done::Batch((from, bytes), batch.check(federation)));
             } else {
                 self.wait(cx.now.tick, (from, bytes), batch);
             }
@@ -128,12 +128,16 @@ impl Stock {
         waiting.push((sender, batch));
     }
 
-    /// Starts checking the batches that wait, once it is time. When rounds `lag`, checking more at once saves more
-    /// than the wait costs.
-    pub fn advance(&mut self, cx: &mut Context, lag: Duration) {
+    /// Starts checking the batches that wait, once it is time. A few wait for the last check to end, so the busier
+    /// the cores are, the more are checked at once, and the less each costs. Under load they wait by the `lag` instead.
+    pub fn advance(&mut self, cx: &mut Context, lag: Option<Duration>) {
         let (_, since, count) = self.waiting;
-        let wait = CHECK_WAIT_A_MEMBER * cx.chain.latest_pool().members().len().min(SEATS) as u32 + lag / 4;
-        if count >= CHECK_COUNT || count > 0 && cx.is_time(since + wait) {
+        let wait = CHECK_WAIT_A_MEMBER * cx.chain.latest_pool().members().len().min(SEATS) as u32
+            + lag.unwrap_or_default() / 4;
+        if count >= CHECK_COUNT
+            || count > 0 && (lag.is_some() || self.checking == 0) && cx.is_time(since + wait)
+        {
+            self.checking += 1;
             let (senders, batches): (Vec<_>, Vec<_>) =
                 std::mem::take(&mut self.waiting).0.into_iter().unzip();
             let (federation, seats) = (cx.federation().id, self.seats);
@@ -141,6 +145,11 @@ impl Stock {
                 Done::Batches(senders.into_iter().zip(Batch::check_all(batches, federation, seats)).collect())
             });
         }
+    }
+
+    pub fn checked_together(&mut self, now: Tick, all: Vec<(Sender, Option<CheckedBatch>)>) {
+        self.checking -= 1;
+        all.into_iter().for_each(|(sender, batch)| self.checked(now, sender, batch));
     }
 
     pub fn checked(&mut self, now: Tick, (from, bytes): Sender, batch: Option<CheckedBatch>) {
