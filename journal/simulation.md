@@ -152,7 +152,7 @@ them amid the faults, and the file must verify and equal the model. No fault des
 | 269, 277 and an ordeal | **A synced page of the archive was lost.** It was seed 8588's bug again, in the archive's own files: a power cut lengthened the last page's line. | 797edf6 |
 | 165 | **Synced votes were lost.** A peer noted a leap, and died before it synced that. The next process synced everything but that note, and a later power cut took it. | 797edf6 |
 | 151 again | The first fix was not enough, though the seed had passed. An heir asked only the three likeliest archivists for a bundle's contents, and those who are present come first. | 22c5e97 |
-| 10090 and three more | The test's mistake. It gave a withheld snapshot 6,000 blocks, where the plan's own settings gave it 11,220. Plans with both rows and churn now have no one who withholds. | 125a303 |
+| 10090 and three more | The test's mistake. It gave a withheld snapshot 6,000 blocks, where the plan's own settings gave it 11,220. Plans with both rows and churn then lost the one who withholds. That hid a slow archive, and has been undone, with the limit as it was. Such seeds can fail again. | 125a303 |
 | the ordeal of lost epochs | The test's mistake. It asked that a liar fill its post too. | 7d43d21 |
 | 1699 | The oracle's mistake. Since leaders have terms, two can each think that they lead a round, and their empty blocks differed only in the lot. | 2e3f416 |
 

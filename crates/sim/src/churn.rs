@@ -10,6 +10,9 @@ use crate::ordeals::await_registry;
 use crate::plan::{WRITERS, text};
 use crate::world::{Sim, World};
 
+/// Keepers may withhold a snapshot, and each that does gets four times as long as the last.
+const SNAPSHOTS_BLOCKS: u64 = 6000;
+
 impl World {
     /// A few peers to ask the way. Some may be down, and some may lie.
     pub fn contacts(&self) -> Vec<Contact> {
@@ -26,8 +29,8 @@ pub async fn replace_founders(sim: &Sim) {
     let spares = (0..sim.plan.peers.len()).filter_map(|peer| Some((peer, sim.plan.peers[peer].replaces?)));
     for (new, old) in spares {
         while !sim.has_archived_its_rows() {
-            assert!(sim.oracle().saved.0 < 2000, "the first rows have not been archived");
             let height = sim.oracle().saved;
+            assert!(height.0 < SNAPSHOTS_BLOCKS, "the first rows have not been archived");
             sim.wait_until("the log to go on", |world| world.outside.oracle.saved > height).await;
         }
         let broker = sim.plan.peers[new].broker;

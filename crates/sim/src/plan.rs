@@ -185,10 +185,6 @@ impl Plan {
         self.settings.keepers_per_shard = self.settings.keepers_per_shard.max(3);
         // A newcomer can fill a shard only from an honest keeper.
         self.peers.iter_mut().filter(|peer| !peer.is_faulty).for_each(|peer| peer.habits = None);
-        // Churn waits until imported rows are archived, and a snapshot that is withheld takes 510 epochs to lapse here.
-        for habits in self.peers.iter_mut().flat_map(|peer| &mut peer.habits).filter(|_| self.imported > 0) {
-            habits.lies.retain(|lie| *lie != Lie::Garbled);
-        }
         self
     }
 
