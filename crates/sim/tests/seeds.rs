@@ -322,13 +322,26 @@ fn equals(seed: u64, count: usize, lies: &[Lie]) -> Plan {
     plan
 }
 
+fn with_shortest_epochs(seed: u64) -> Plan {
+    let mut plan = Plan { blocks: 200, rest_ms: 100, ..equals(seed, 4, &[Lie::Garbled]) };
+    (plan.settings.shards, plan.settings.epoch_blocks) = (proofs::Shards::new(1).unwrap(), 2);
+    plan
+}
+
 /// Seed 6802. Each epoch whose courier lied cost the archive a wait that was longer than three epochs.
 #[test]
 fn the_archive_keeps_pace_with_the_shortest_epochs_though_a_courier_lies() {
-    let mut plan = Plan { blocks: 200, rest_ms: 100, ..equals(1, 4, &[Lie::Garbled]) };
-    (plan.settings.shards, plan.settings.epoch_blocks) = (proofs::Shards::new(1).unwrap(), 2);
-    let report = pass(plan);
+    let report = pass(with_shortest_epochs(1));
     assert!(report.waits["the archive"] < 5000, "{report:?}");
+}
+
+/// A peer that had just reported did not look at the next epoch for four blocks, and an idle log makes one a second.
+#[test]
+fn a_new_epoch_does_not_wait_for_the_last_report_to_be_confirmed() {
+    for seed in 2..=7 {
+        let report = pass(with_shortest_epochs(seed));
+        assert!(report.waits["the archive"] < 3500, "{report:?}");
+    }
 }
 
 /// Seed 7099. At every epoch on its way, a peer waited a second for a silent guide to show it a landmark.

@@ -67,6 +67,8 @@ pub struct Chore {
     faults: Option<(Height, Seats)>,
     /// When it last reported, and how often it has.
     reported: (Height, u32),
+    /// Since then it has got a bundle that is not safe yet.
+    has_news: bool,
 }
 
 #[derive(Default)]
@@ -99,6 +101,7 @@ impl Chore {
             audit,
             faults,
             reported,
+            has_news: false,
         }
     }
 
@@ -124,7 +127,12 @@ impl Chore {
         let confirmable = if self.reported.1 > 0 { self.reported.0.plus(REPORT_BLOCKS) } else { Height(0) };
         let newest = tools.fetcher.view(cx, state, self.number, (confirmable.max(self.called), self.called));
         let is_current = newest.is_some();
-        self.view = newest.or(self.view.take());
+        // A call is not kept waiting until the last report can be confirmed. On an idle log that takes seconds.
+        let newer = self.view.take().map(|old| match old.height < self.called {
+            true => tools.fetcher.newer_view(cx, state, old, self.called),
+            false => old,
+        });
+        self.view = newest.or(newer);
         let Some(view) = self.view.clone() else { return false };
         let is_audited = self.audit(cx, tools, &view, me);
         if self.is_working {
@@ -145,7 +153,8 @@ impl Chore {
         reports.retain(|report| {
             is_done || is_awaited(report) || tip.since(self.reported.0.max(self.called)) >= PROGRESS_BLOCKS
         });
-        if is_current && !reports.is_empty() {
+        if (is_current || self.has_news && tip > self.reported.0) && !reports.is_empty() {
+            self.has_news = false;
             tools.reports.extend(reports.into_iter().map(|report| (self.number, report, self.reported.1)));
             self.reported = (tip, self.reported.1 + 1);
         }
@@ -346,6 +355,7 @@ impl Chore {
                 let Some(filling) = self.filling.take_if(|filling| filling.done(cx, tools, step)) else {
                     return;
                 };
+                self.has_news |= self.view.as_ref().is_some_and(|view| !view.is_safe(filling.bundle()));
                 for post in &filling.own {
                     let held = held.posts.entry(post.since).or_default();
                     match filling.bundle() {

@@ -138,6 +138,19 @@ impl Fetcher {
         None
     }
 
+    /// Seeks the vault as of `least`, and meanwhile gives the newest that there is, or calls could outrun the answers.
+    pub fn newer_view(
+        &mut self,
+        cx: &mut Context,
+        state: Option<&State>,
+        old: Arc<View>,
+        least: Height,
+    ) -> Arc<View> {
+        self.view(cx, state, old.number, (least, least));
+        let newest = self.views.get(&old.number).and_then(|fetch| fetch.state.view.clone());
+        newest.filter(|newest| newest.height > old.height).unwrap_or(old)
+    }
+
     /// This peer is asked first, since it nearly always has a new epoch's headers, and need not check them again.
     pub fn catalog(&mut self, cx: &mut Context, view: &View, bundle: Bundle) -> Option<Arc<Catalog>> {
         let digest = view.digest(bundle)?;
