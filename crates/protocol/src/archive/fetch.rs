@@ -22,6 +22,8 @@ use crate::node::Context;
 use crate::time::{Tick, ms};
 
 const ASK_AGAIN: Duration = ms(1000);
+/// After a refusal or a lie the next peer is asked at once, but only so many times.
+const QUICK_MISSES_MAX: usize = 8;
 const UNWANTED: Duration = ms(4000);
 
 #[derive(Default)]
@@ -241,15 +243,18 @@ impl Fetcher {
                         )
                     });
                 }
-                _ if own.misses < 8 => fetch.ask_at = cx.now.tick,
+                _ if own.misses < QUICK_MISSES_MAX => fetch.ask_at = cx.now.tick,
                 _ => {}
             }
         }
     }
 
-    pub fn catalogued(&mut self, bundle: Bundle, catalog: Option<Arc<Catalog>>) {
-        if let Some(Fetch { state, .. }) = self.catalogs.get_mut(&bundle) {
+    pub fn catalogued(&mut self, now: Tick, bundle: Bundle, catalog: Option<Arc<Catalog>>) {
+        if let Some(Fetch { state, ask_at, .. }) = self.catalogs.get_mut(&bundle) {
             (state.catalog, state.is_checking) = (catalog, false);
+            if state.misses < QUICK_MISSES_MAX {
+                *ask_at = now;
+            }
         }
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A piece can only be made from 50 others. So each stripe has a courier, one of those who lack it, who rebuilds it
 //! once and sends all the others their pieces. When nothing has come for a while, other couriers take a turn, and
-//! in the end each peer fends for itself. One stripe is in memory at a time.
+//! in the end each peer fends for itself, as it does at once for a small, safe bundle. One stripe is in memory at a time.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -33,6 +33,8 @@ const COURIER_BYTES: u64 = 4 << 20;
 const SNAPSHOT_COURIERS_MAX: usize = 4;
 const QUIET_MAX: Duration = ms(1500);
 const QUIET_MS_A_BLOCK: u64 = 20;
+/// A bundle as small as this costs less to rebuild than to wait for.
+const SMALL_BYTES: u64 = 256 << 10;
 const SURVEY_BYTES: usize = 8 << 20;
 /// Stripes as large as this are synced one by one, or a vote's sync would wait behind them all at the end.
 const UNSYNCED_BYTES_MAX: usize = 512 << 10;
@@ -120,6 +122,14 @@ impl Filling {
         self.catalog.bundle()
     }
 
+    pub fn is_small(&self) -> bool {
+        self.catalog.bytes() <= SMALL_BYTES
+    }
+
+    fn is_safe(&self) -> bool {
+        self.view.is_safe(self.bundle())
+    }
+
     fn volume(&self, post: &Post) -> Volume {
         Volume { vault: self.view.number, bundle: self.bundle(), post: post.since }
     }
@@ -128,6 +138,7 @@ impl Filling {
     pub fn advance(&mut self, cx: &mut Context, tools: &mut Tools) -> Option<Work> {
         let (catalog, volumes) =
             (self.catalog.clone(), Vec::from_iter(self.own.iter().map(|post| self.volume(post))));
+        let is_safe = self.is_safe();
         match &mut self.stage {
             &mut Stage::Surveying(from) => {
                 let places: usize = self.own.iter().map(|post| post.places.count().min(PIECES_NEEDED)).sum();
@@ -138,12 +149,12 @@ impl Filling {
                 let survey = move |disk: &dyn Disk| {
                     survey(disk, &catalog, &volumes, from, budget.saturating_sub(needed))
                 };
-                tools.may_go(cx).then(|| Box::new(survey) as Work)
+                tools.may_go(cx, is_safe).then(|| Box::new(survey) as Work)
             }
             Stage::Receiving { .. } => self.unpack(tools).or_else(|| self.rebuild(cx, tools)),
             Stage::Inspecting { stripe, after, is_begun } => {
                 let items = catalog.stripes()[*stripe].clone();
-                *is_begun = *is_begun || tools.take_turn(cx, stripe_bytes(&catalog, &items));
+                *is_begun = *is_begun || tools.take_turn(cx, is_safe, stripe_bytes(&catalog, &items));
                 let gathered =
                     is_begun.then(|| tools.fetcher.stripe(cx, (&self.view, &catalog), &items, true))??;
                 tools.fetcher.forget_stripe(catalog.bundle(), &items);
@@ -162,14 +173,15 @@ impl Filling {
     /// Returns whether the bundle is now safely on disk.
     pub fn done(&mut self, cx: &mut Context, tools: &mut Tools, step: Step) -> bool {
         let (now, stripes) = (cx.now.tick, self.catalog.stripes().len());
+        let (is_safe, is_small) = (self.is_safe(), self.is_small());
         match (step, &mut self.stage) {
             (Step::Surveyed { next, lacking, bytes }, stage) => {
                 // Reading costs far less than sending.
-                tools.take_turn(cx, bytes / 8);
+                tools.take_turn(cx, is_safe, bytes / 8);
                 self.lacking.extend(lacking);
                 // No courier comes to one that is thought to have its pieces.
                 let is_alone = self.own.iter().all(|post| self.view.holds(post, self.catalog.bundle()));
-                let turn = if is_alone { COURIER_TURNS } else { 0 };
+                let turn = if is_alone || is_safe && is_small { COURIER_TURNS } else { 0 };
                 let receiving = Stage::Receiving { turn, quiet_since: now, rebuilding: None };
                 *stage = if next < stripes { Stage::Surveying(next) } else { receiving };
             }
@@ -189,10 +201,10 @@ impl Filling {
         if self.lacking.is_empty() && matches!(self.stage, Stage::Receiving { .. }) {
             let is_on_panel = |since| self.own.iter().any(|post| (post.places & panel(since)).count() > 0);
             self.stage = match self.bundle() {
-                bundle @ Bundle::Snapshot(_, since) if !self.view.is_safe(bundle) && is_on_panel(since) => {
+                Bundle::Snapshot(_, since) if !is_safe && is_on_panel(since) => {
                     Stage::Inspecting { stripe: 0, after: None, is_begun: false }
                 }
-                bundle if self.view.is_safe(bundle) => Stage::Syncing { at: now },
+                _ if is_safe => Stage::Syncing { at: now },
                 // All get a new bundle at once. If all synced it at once, a quorum's votes would wait behind that.
                 _ => {
                     let spread = time_for(self.catalog.bytes() as usize).min(QUIET_MAX);
@@ -273,7 +285,11 @@ impl Filling {
             };
             let sent =
                 if turn < COURIER_TURNS { self.others().map(|post| post.places.count()).sum() } else { 0 };
-            if !tools.take_turn(cx, stripe_bytes(&catalog, &items) * (PIECES_NEEDED + sent) / PIECES_NEEDED) {
+            if !tools.take_turn(
+                cx,
+                self.is_safe(),
+                stripe_bytes(&catalog, &items) * (PIECES_NEEDED + sent) / PIECES_NEEDED,
+            ) {
                 break;
             }
             rebuilding = Some(items);
@@ -281,7 +297,7 @@ impl Filling {
         self.stage = Stage::Receiving { turn, quiet_since, rebuilding: rebuilding.clone() };
 
         let items = rebuilding?;
-        let gathered = tools.fetcher.stripe(cx, (&self.view, &catalog), &items, self.view.is_safe(bundle))?;
+        let gathered = tools.fetcher.stripe(cx, (&self.view, &catalog), &items, self.is_safe())?;
         tools.fetcher.forget_stripe(bundle, &items);
         let others = self.others().filter(|_| turn < COURIER_TURNS);
         let others: Vec<_> = others.filter_map(|post| Some((self.view.present(post.peer)?, post))).collect();

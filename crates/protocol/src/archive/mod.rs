@@ -12,10 +12,10 @@ mod fill;
 mod gather;
 mod read;
 mod snapshot;
+mod tasks;
 mod view;
 
 use std::collections::BTreeMap;
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,7 +26,7 @@ use proofs::pieces::Share;
 use proofs::registry::{Health, Report};
 use proofs::{Height, PeerKey, Shard};
 
-use self::chore::{Chore, Holdings, Outcome};
+use self::chore::{Chore, Outcome};
 pub(crate) use self::disk::answer;
 pub use self::disk::{Disk, Page, Volume};
 use self::fetch::Fetcher;
@@ -34,6 +34,7 @@ pub use self::gather::Gathering;
 use self::read::Reader;
 pub use self::read::{Bookmark, Restored};
 pub use self::snapshot::Commission;
+use self::tasks::{Holdings, Left};
 pub use self::view::View;
 use crate::effect::Effect;
 use crate::keeper;
@@ -44,7 +45,12 @@ use crate::time::{Tick, ms};
 
 /// What a peer fetches and sends to fill the archive. At 40,000 bookings a second a courier needs a twentieth.
 const BYTES_A_SECOND: u64 = 8 << 20;
-const CHORES_MAX: usize = 8;
+/// Not all chores may work on a backlog, so that there is always room for a vault with a new bundle.
+const CHORES_MAX: usize = 12;
+const BACKLOGS_MAX: usize = 8;
+/// How many bundles may be under way besides the first in each queue, and how many blocks' contents that may be.
+const EXTRA_MAX: u64 = 16;
+const EXTRA_BLOCKS_MAX: u64 = 4096;
 /// A chore that has got nowhere for this long gives way to others for as long.
 const STUCK: Duration = ms(20_000);
 /// Pieces that come before their bundle has been opened wait, within these bounds.
@@ -88,7 +94,7 @@ pub struct Status {
 
 pub(crate) enum Done {
     Catalogued(Bundle, Option<Arc<Catalog>>),
-    Chore(Shard, io::Result<Outcome>),
+    Chore(Shard, Outcome),
     Read(Vec<keeper::Input>),
 }
 
@@ -106,7 +112,10 @@ pub(crate) struct Tools {
     parcels: Vec<((Tick, usize), Parcel)>,
     /// For the log, each with how often its vault has been reported on already.
     reports: Vec<(Shard, Report, u32)>,
-    free_at: Tick,
+    /// When the pace allows more work on a new bundle, and on a safe one.
+    free_at: [Tick; 2],
+    /// How many more extra bundles may be begun.
+    room: usize,
 }
 
 fn time_for(bytes: usize) -> Duration {
@@ -114,15 +123,18 @@ fn time_for(bytes: usize) -> Duration {
 }
 
 impl Tools {
-    fn may_go(&self, cx: &mut Context) -> bool {
-        cx.is_time(self.free_at)
+    fn may_go(&self, cx: &mut Context, is_safe: bool) -> bool {
+        cx.is_time(self.free_at[usize::from(is_safe)])
     }
 
     /// Whether the pace allows more work now. If so, the next must wait for as long as `bytes` take.
-    fn take_turn(&mut self, cx: &mut Context, bytes: usize) -> bool {
-        let may_go = self.may_go(cx);
+    /// Safe bundles have only the time that new ones leave.
+    fn take_turn(&mut self, cx: &mut Context, is_safe: bool, bytes: usize) -> bool {
+        let may_go = self.may_go(cx, is_safe);
         if may_go {
-            self.free_at = cx.now.tick + time_for(bytes);
+            for free_at in &mut self.free_at[usize::from(is_safe)..] {
+                *free_at = cx.now.tick.max(*free_at) + time_for(bytes);
+            }
         }
         may_go
     }
@@ -146,6 +158,8 @@ struct Standing {
     /// The call that has not been answered yet.
     called: Option<Height>,
     answered: Option<Height>,
+    /// The last call for which all has been done but the backlog.
+    put_off: Option<Height>,
     is_listed: bool,
     /// Its disk has not been seen, since this peer started, to have all that the log says that it holds.
     is_in_doubt: bool,
@@ -201,31 +215,12 @@ impl Archivist {
     pub fn done(&mut self, cx: &mut Context, done: Done) {
         self.rest = None;
         match done {
-            Done::Catalogued(bundle, catalog) => self.tools.fetcher.catalogued(bundle, catalog),
+            Done::Catalogued(bundle, catalog) => self.tools.fetcher.catalogued(cx.now.tick, bundle, catalog),
             Done::Read(inputs) => inputs.into_iter().for_each(|input| cx.out.push(Effect::Keeper(input))),
             Done::Chore(vault, outcome) => {
-                let Some((chore, standing)) = self.chores.get_mut(&vault).zip(self.vaults.get_mut(&vault))
-                else {
-                    return;
-                };
-                match outcome {
-                    Ok(outcome) => chore.done(cx, &mut self.tools, &mut standing.held, outcome),
-                    Err(error) => {
-                        let what = chore.bundle().map_or("a bundle".into(), |bundle| bundle.to_string());
-                        tracing::warn!(
-                            "{what} cannot be archived here ({error}). No booking is lost: others hold it too"
-                        );
-                        // A wrong snapshot must not keep the vault's epochs waiting.
-                        let until = cx.now.tick + STUCK;
-                        match chore
-                            .bundle()
-                            .filter(|_| standing.held.resting.is_none_or(|(_, old)| old <= cx.now.tick))
-                        {
-                            Some(bundle) => standing.held.resting = Some((bundle, until)),
-                            None => standing.rest_until = until,
-                        }
-                        self.chores.remove(&vault);
-                    }
+                if let Some((chore, standing)) = self.chores.get_mut(&vault).zip(self.vaults.get_mut(&vault))
+                {
+                    chore.done(cx, &mut self.tools, &mut standing.held, outcome);
                 }
             }
         }
@@ -278,34 +273,41 @@ impl Archivist {
 
     /// Returns whether one has ended, which makes room for another.
     fn do_chores(&mut self, cx: &mut Context, own: &Enrolled, state: Option<&State>) -> bool {
+        let mut turns = BACKLOGS_MAX - self.chores.values().filter(|chore| chore.has_turn).count();
         let waiting = self.vaults.iter().filter(|(vault, _)| !self.chores.contains_key(vault));
         let waiting =
             waiting.filter(|(_, standing)| standing.called.is_some() && cx.is_time(standing.rest_until));
         let mut waiting: Vec<_> = waiting
-            .filter_map(|(vault, standing)| Some((standing.rest_until, standing.called?, *vault)))
+            .filter_map(|(vault, standing)| {
+                Some((standing.put_off == standing.called, standing.rest_until, standing.called?, *vault))
+            })
             .collect();
         waiting.sort_unstable();
-        for (_, called, vault) in waiting.into_iter().take(CHORES_MAX - self.chores.len()) {
-            self.chores.insert(vault, Chore::new(vault, called, cx.now.tick));
+        for (is_put_off, _, called, vault) in waiting.into_iter().take(CHORES_MAX - self.chores.len()) {
+            if turns > 0 || !is_put_off {
+                self.chores.insert(vault, Chore::new(vault, called, cx.now.tick, turns > 0));
+                turns = turns.saturating_sub(1);
+            }
         }
+        let extra = EXTRA_MAX.min(EXTRA_BLOCKS_MAX / cx.federation().settings.epoch_blocks) as usize;
+        self.tools.room = extra.saturating_sub(self.chores.values().map(|chore| chore.tasks.extra()).sum());
         let count = self.chores.len();
         self.chores.retain(|vault, chore| {
             let Some(standing) = self.vaults.get_mut(vault) else { return false };
             chore.called = standing.called.unwrap_or(chore.called);
-            let is_settled = chore.advance(cx, &mut self.tools, state, own.id, &mut standing.held);
+            let left = chore.advance(cx, &mut self.tools, state, own.id, &mut standing.held);
             // A report made before the disk was lost may reach the log after it, so each record is judged afresh.
             if let Some(is_kept) = chore.has_kept_its_word(own.id, &standing.held) {
                 standing.is_in_doubt = !is_kept;
             }
-            if is_settled {
-                (standing.called, standing.answered) = (None, Some(chore.called));
-                return false;
+            match left {
+                _ if chore.is_working() => return true,
+                Left::Nothing => (standing.called, standing.answered) = (None, Some(chore.called)),
+                Left::Backlog if !chore.has_turn => standing.put_off = Some(chore.called),
+                _ if cx.is_time(chore.progressed + STUCK) => standing.rest_until = cx.now.tick + STUCK / 4,
+                _ => return true,
             }
-            let is_stuck = !chore.is_working && cx.is_time(chore.progressed + STUCK);
-            if is_stuck {
-                standing.rest_until = cx.now.tick + STUCK / 4;
-            }
-            !is_stuck
+            false
         });
         self.vaults.retain(|_, standing| standing.is_listed || standing.called.is_some());
         self.chores.len() < count

@@ -1,0 +1,274 @@
+//! Which of a vault's bundles this peer is filling. What is not safe yet never waits for what is.
+//!
+//! Each queue has a bundle of its own under way, so a long backlog, a large snapshot or a lost epoch holds up only
+//! its own kind. Small bundles cost waits rather than bytes, so several of those are filled at once.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use proofs::bundle::Bundle;
+use proofs::registry::{Orders, Post, Vault};
+use proofs::{Height, PeerId};
+
+use super::chore::Outcome;
+use super::fill::{Filling, Step};
+use super::view::View;
+use super::{Done, STUCK, Tools};
+use crate::effect::Urgency;
+use crate::node::Context;
+use crate::time::{Tick, ms};
+
+/// A bundle may be lost for good, or withheld. So after this long in vain, it gives way to others in its queue.
+const TURN: Duration = ms(10_000);
+
+/// In the order in which they are served.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Queue {
+    /// Epochs that are not safe, oldest first, since they become safe in that order.
+    New,
+    Renewal,
+    /// Safe epochs that the log says that this peer holds. Until it has looked, that may be untrue.
+    Claimed,
+    Snapshot,
+    /// The other safe epochs, newest first, so that all that a post holds stays in one stretch.
+    Owed,
+}
+
+/// What one post has been seen to have on disk, since this peer started.
+#[derive(Default)]
+pub struct Held {
+    pub epochs: Orders<{ 1 << 16 }>,
+    pub snapshots: Vec<Height>,
+}
+
+/// What is known of one vault from one chore to the next.
+#[derive(Default)]
+pub struct Holdings {
+    /// By the height at which each was given.
+    pub posts: BTreeMap<Height, Held>,
+    /// How long each bundle has been sought since any of it last came.
+    wasted: BTreeMap<Bundle, Duration>,
+    /// The queues in which a bundle could not be stored, and until when each is left alone.
+    resting: BTreeMap<Queue, Tick>,
+}
+
+struct Task {
+    bundle: Bundle,
+    queue: Queue,
+    /// When its wasted time was last noted.
+    noted: Tick,
+    filling: Option<Filling>,
+    /// It has a job out. It is never dropped meanwhile, or that job's result could be taken for another's.
+    is_working: bool,
+}
+
+/// Oldest first.
+#[derive(Default)]
+pub struct Tasks(Vec<Task>);
+
+/// What is left to fill.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Left {
+    Nothing,
+    /// Only bundles that are safe already.
+    Backlog,
+    News,
+}
+
+impl Queue {
+    const ALL: [Self; 5] = [Self::New, Self::Renewal, Self::Claimed, Self::Snapshot, Self::Owed];
+
+    fn is_backlog(self) -> bool {
+        self > Self::Renewal
+    }
+
+    /// The first `count` bundles in this queue that `post` lacks.
+    fn wants(self, view: &View, post: &Post, held: &Held, count: usize) -> Vec<Bundle> {
+        let (vault, epoch) = (&view.vault, |order| Vault::epoch(view.number, order, view.shards));
+        let safe = |are_claimed| {
+            let stretches = post.epochs.stretches(0..vault.safe, are_claimed).into_iter();
+            stretches.flat_map(|among| held.epochs.lacking(among)).map(epoch)
+        };
+        let snapshots = vault.snapshots().filter(|(since, _)| !held.snapshots.contains(since));
+        let snapshots = snapshots.map(|(since, _)| Bundle::Snapshot(view.number, since));
+        match self {
+            Self::New => held.epochs.lacking(vault.safe..vault.epochs()).map(epoch).take(count).collect(),
+            Self::Claimed => safe(true).take(count).collect(),
+            Self::Owed => safe(false).rev().take(count).collect(),
+            Self::Renewal | Self::Snapshot => {
+                snapshots.filter(|bundle| view.is_safe(*bundle) == self.is_backlog()).collect()
+            }
+        }
+    }
+}
+
+impl Holdings {
+    fn turns_wasted(&self, bundle: Bundle) -> u128 {
+        self.wasted.get(&bundle).map_or(0, |wasted| wasted.as_millis() / TURN.as_millis())
+    }
+
+    fn has(&self, view: &View, post: &Post, bundle: Bundle) -> bool {
+        self.posts.get(&post.since).is_some_and(|held| match bundle {
+            Bundle::Epoch(epoch) => Vault::order(epoch, view.shards).is_some_and(|at| held.epochs.has(at)),
+            Bundle::Snapshot(_, since) => held.snapshots.contains(&since),
+        })
+    }
+
+    fn add(&mut self, view: &View, post: &Post, bundle: Bundle) {
+        let held = self.posts.entry(post.since).or_default();
+        match bundle {
+            Bundle::Epoch(epoch) => {
+                let order = Vault::order(epoch, view.shards).unwrap_or(0);
+                held.epochs = held.epochs.with(&Orders::<2>::of(order..order + 1), u32::MAX);
+            }
+            Bundle::Snapshot(_, since) => {
+                held.snapshots.retain(|old| view.vault.snapshots().any(|(at, _)| at == *old));
+                held.snapshots.push(since);
+            }
+        }
+    }
+}
+
+impl Tasks {
+    pub fn is_working(&self) -> bool {
+        self.0.iter().any(|task| task.is_working)
+    }
+
+    /// How many are under way besides the first in each queue.
+    pub fn extra(&self) -> usize {
+        let count = |queue| self.0.iter().filter(|task| task.queue == queue).count();
+        Queue::ALL.into_iter().map(|queue| count(queue).saturating_sub(1)).sum()
+    }
+
+    /// Drops what `view` no longer wants. Returns whether it could, which it cannot while one of those has a job out.
+    pub fn drop_unwanted(&mut self, view: &View, me: PeerId, held: &mut Holdings) -> bool {
+        held.posts.retain(|since, _| view.may_have_post(me, *since));
+        held.wasted.retain(|bundle, _| view.digest(*bundle).is_some());
+        let is_wanted = |task: &Task| {
+            let mut own = task.filling.iter().flat_map(|filling| &filling.own);
+            view.digest(task.bundle).is_some()
+                && view.posts_of(me).next().is_some()
+                && own.all(|own| view.posts_of(me).any(|post| post.since == own.since))
+        };
+        self.0.retain(|task| task.is_working || is_wanted(task));
+        self.0.iter().all(is_wanted)
+    }
+
+    /// Begins whatever there is room for. The backlog is left alone unless it `has_turn`.
+    pub fn choose(
+        &mut self,
+        cx: &mut Context,
+        tools: &mut Tools,
+        (view, me): (&View, PeerId),
+        held: &mut Holdings,
+        has_turn: bool,
+    ) -> Left {
+        let (now, nothing, mut left) = (cx.now.tick, Held::default(), Left::Nothing);
+        for task in &mut self.0 {
+            // A laptop that slept has not been seeking it all that time.
+            let spent = now.since(std::mem::replace(&mut task.noted, now)).min(TURN);
+            *held.wasted.entry(task.bundle).or_default() += spent;
+        }
+        let given_way = held.wasted.values().filter(|wasted| **wasted >= TURN).count();
+        for queue in Queue::ALL {
+            let count = self.0.iter().filter(|task| task.queue == queue).count();
+            let is_stuck = |task: &mut Task| {
+                task.queue == queue && !task.is_working && held.turns_wasted(task.bundle) > 0
+            };
+            let mut stuck = Vec::from_iter(self.0.extract_if(.., is_stuck));
+            let (room, most) = (count.max(1) + tools.room - (count - stuck.len()), count + tools.room + 1);
+            let wants = |post| {
+                let own = held.posts.get(&(post as &Post).since).unwrap_or(&nothing);
+                queue.wants(view, post, own, given_way + most)
+            };
+            let mut wants = Vec::from_iter(view.posts_of(me).flat_map(wants));
+            if count > 0 || !wants.is_empty() {
+                left = left.max(if queue.is_backlog() { Left::Backlog } else { Left::News });
+            }
+            let is_resting = held.resting.get(&queue).is_some_and(|until| !cx.is_time(*until));
+            wants.retain(|bundle| {
+                !is_resting
+                    && (has_turn || !queue.is_backlog())
+                    && self.0.iter().all(|task| task.bundle != *bundle)
+            });
+            wants.sort_unstable_by(|a, b| if queue == Queue::Owed { b.cmp(a) } else { a.cmp(b) });
+            wants.dedup();
+            wants.sort_by_key(|bundle| held.turns_wasted(*bundle));
+            wants.truncate(room);
+            tools.room = tools.room.min(room - wants.len());
+            self.0.extend(wants.into_iter().map(|bundle| {
+                let old = stuck.iter_mut().find(|task| task.bundle == bundle);
+                let filling = old.and_then(|task| task.filling.take());
+                Task { bundle, queue, noted: now, filling, is_working: false }
+            }));
+        }
+        left
+    }
+
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        tools: &mut Tools,
+        (view, me): (&Arc<View>, PeerId),
+        held: &mut Holdings,
+    ) {
+        let mut has_large = [false; Queue::ALL.len()];
+        for Task { bundle, queue, filling, is_working, .. } in &mut self.0 {
+            let bundle = *bundle;
+            if filling.is_none() {
+                let own = view.posts_of(me).filter(|post| !held.has(view, post, bundle)).cloned().collect();
+                let catalog = tools.fetcher.catalog(cx, view, bundle);
+                *filling = catalog.map(|catalog| Filling::new(view.clone(), catalog, own));
+            }
+            let Some(filling) = filling else { continue };
+            // Only one large bundle in a queue has a stripe in memory. To wait for it is no waste.
+            if !filling.is_small() && std::mem::replace(&mut has_large[*queue as usize], true) {
+                held.wasted.remove(&bundle);
+            } else if !*is_working && let Some(work) = filling.advance(cx, tools) {
+                let (number, shelf) = (view.number, cx.chain.stored.shelf.clone());
+                *is_working = true;
+                cx.out.work(Urgency::Archive, move || {
+                    Done::Chore(number, Outcome::Filled(bundle, work(shelf.archive())))
+                });
+            }
+        }
+    }
+
+    /// Takes a job's result. Returns something if it was progress, which is whether the bundle is now on disk.
+    pub fn done(
+        &mut self,
+        cx: &mut Context,
+        tools: &mut Tools,
+        (view, held): (&View, &mut Holdings),
+        bundle: Bundle,
+        step: io::Result<Step>,
+    ) -> Option<bool> {
+        let place = self.0.iter().position(|task| task.bundle == bundle)?;
+        let step = step.inspect_err(|error| {
+            tracing::warn!(
+                "{bundle} cannot be archived here ({error}). No booking is lost: others hold it too"
+            );
+            held.resting.insert(self.0.remove(place).queue, cx.now.tick + STUCK);
+        });
+        let (step, task) = (step.ok()?, &mut self.0[place]);
+        task.is_working = false;
+        // A liar's parcels, of which nothing is written, are no progress.
+        let is_progress = match &step {
+            Step::Stored { written, .. } => !written.is_empty(),
+            Step::Surveyed { lacking, .. } => lacking.is_empty(),
+            Step::Inspected(_) | Step::Synced => true,
+        };
+        if is_progress {
+            task.noted = cx.now.tick;
+            held.wasted.remove(&bundle);
+        }
+        let filled = task.filling.take_if(|filling| filling.done(cx, tools, step));
+        if let Some(filling) = &filled {
+            filling.own.iter().for_each(|post| held.add(view, post, bundle));
+            self.0.remove(place);
+        }
+        is_progress.then_some(filled.is_some())
+    }
+}
