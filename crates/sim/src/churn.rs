@@ -28,7 +28,7 @@ impl World {
 pub async fn replace_founders(sim: &Sim) {
     let spares = (0..sim.plan.peers.len()).filter_map(|peer| Some((peer, sim.plan.peers[peer].replaces?)));
     for (new, old) in spares {
-        while !sim.has_archived_its_rows() {
+        while !sim.has_archived_its_rows() || sim.oracle().saved.0 < sim.plan.churn_from {
             let height = sim.oracle().saved;
             assert!(height.0 < SNAPSHOTS_BLOCKS, "the first rows have not been archived");
             sim.wait_until("the log to go on", |world| world.outside.oracle.saved > height).await;

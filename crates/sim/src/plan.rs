@@ -45,6 +45,8 @@ pub struct Plan {
     pub ordeal: Option<Ordeal>,
     /// Faults go on until the log is this high.
     pub blocks: u64,
+    /// No founder is replaced until it is this high.
+    pub churn_from: u64,
     /// The most that a message usually takes, and a job or a sync.
     pub latency_ms: u64,
     pub slowness_ms: u64,
@@ -130,6 +132,7 @@ impl Plan {
             latency_ms: one_of(&[1, 5, 20, 60], rng),
             slowness_ms: one_of(&[1, 5, 30], rng),
             loss: 0.0,
+            churn_from: 0,
             rest_ms: one_of(&[200, 1000, 4000], rng),
         };
         plan.cast_liars(rng);

@@ -276,6 +276,7 @@ impl World {
             "shelves pruned",
             shelves.iter().filter(|shelf| shelf.header(Height(1)).is_none()).count() as u64,
         );
+        report.add("most epochs that were not safe", oracle.archive_lag_max().into());
         report.add("snapshots", archive.snapshots.into());
         oracle.model.counts.iter().for_each(|(what, count)| report.add(what, *count));
         report.add("blocks", oracle.saved.0);

@@ -494,13 +494,28 @@ fn imported_rows_are_archived_and_exported_and_outlive_every_keeper() {
     );
 }
 
-/// The seeds that have both rows and churn leave this liar out, since they would wait 510 epochs for it.
+/// The log would give this keeper 256 blocks, or 4,080, but the archivists tell it that nothing comes.
 #[test]
 fn imported_rows_outlive_churn_though_the_first_keeper_asked_withholds_their_snapshot() {
-    let mut plan = equals(1, 4, &[Lie::Garbled]);
-    (plan.settings.shards, plan.settings.presence_epochs) = (proofs::Shards::new(4).unwrap(), 8);
-    let (lapse, report) = (plan.settings.archive_patience(), pass(plan.with_churn().with_rows(30)));
-    assert!(report.count("blocks") > lapse, "no snapshot was withheld: {report:?}");
+    for (presence_epochs, seed) in [(8, 1), (u8::MAX, 2)] {
+        let mut plan = equals(seed, 4, &[Lie::Garbled]);
+        (plan.settings.shards, plan.settings.presence_epochs) =
+            (proofs::Shards::new(4).unwrap(), presence_epochs);
+        let report = pass(plan.with_churn().with_rows(30));
+        assert!(report.count("snapshots that were made and given up") > 0, "none was withheld: {report:?}");
+        assert!(report.count("blocks") < 1000, "{report:?}");
+    }
+}
+
+/// Heirs took one epoch at a time, from the oldest, and began again whenever they restarted. No new one was safe meanwhile.
+#[test]
+fn an_archive_of_500_epochs_is_handed_on_amid_faults_while_new_ones_become_safe() {
+    let faults = vec![Fault::Crash, Fault::Pause, Fault::Storm, Fault::Partition];
+    let mut plan =
+        Plan { faults, churn_from: 1000, latency_ms: 60, rest_ms: 1000, ..equals(1, 4, &[Lie::Garbled]) };
+    (plan.settings.shards, plan.settings.epoch_blocks) = (proofs::Shards::new(1).unwrap(), 2);
+    let report = pass(plan.with_churn());
+    assert!(report.count("most epochs that were not safe") < 30, "{report:?}");
 }
 
 #[test]

@@ -13,7 +13,7 @@ use crate::codec::List;
 use crate::committee::{QUORUM, SEATS, Seats};
 use crate::pieces::PIECES_NEEDED;
 use crate::table::Table;
-use crate::{BrokerId, Epoch, Hash, Header, Leaf, PeerId, Shard};
+use crate::{BrokerId, Epoch, Hash, Header, Height, Leaf, PeerId, Shard};
 
 const WEAK_PLACES_MAX: usize = 30;
 /// What this many places say that they hold can be had, even if 66 of them lie.
@@ -41,6 +41,12 @@ impl Post {
     }
 }
 
+impl Renewal {
+    fn new(keeper: PeerId, since: Height) -> Self {
+        Self { keeper, since, digest: None, missed: Seats::default() }
+    }
+}
+
 impl Vault {
     fn is_filled(&self) -> bool {
         self.safe > 0 || self.snapshot.is_some()
@@ -57,6 +63,7 @@ impl Draft<'_> {
     pub(super) fn hear_report(&mut self, id: PeerId, number: Shard, report: &Report) -> Result<(), Refusal> {
         let was = self.registry.vault(number).ok_or(Refusal::NoSuch)?;
         let mut vault = was.clone();
+        let own = places(was.posts.iter().filter(|post| post.peer == id && !post.is_relieved));
         match *report {
             Report::Held { post: since, ref epochs, ref snapshots } => vault.edit_posts(|post| {
                 if (post.peer, post.since) == (id, since) {
@@ -72,14 +79,17 @@ impl Draft<'_> {
                 }
             }),
             Report::Snapshot(since, digest) => {
-                let asked = Renewal { keeper: id, since, digest: None };
+                let asked = Renewal::new(id, since);
                 vault.renewal.as_mut().filter(|next| **next == asked).ok_or(Refusal::Needless)?.digest =
                     Some(digest);
+            }
+            Report::Missed(since) => {
+                let made = vault.renewal.as_mut().filter(|next| next.since == since && next.digest.is_some());
+                made.ok_or(Refusal::Needless)?.missed |= own;
             }
             Report::Faults(since, faulty) => {
                 let (_, heard) =
                     vault.audit.as_mut().filter(|(at, _)| *at == since).ok_or(Refusal::Needless)?;
-                let own = places(was.posts.iter().filter(|post| post.peer == id && !post.is_relieved));
                 let own: Seats =
                     (own & panel(since)).iter().filter(|place| !heard.contains(*place)).collect();
                 *heard |= own;
@@ -211,7 +221,7 @@ impl Draft<'_> {
         while holding(vault, &|post| post.epochs.has(vault.safe)).is_quorum() {
             vault.safe += 1;
         }
-        let Some(Renewal { keeper, since, digest }) = vault.renewal else { return };
+        let Some(Renewal { keeper, since, digest, missed }) = vault.renewal else { return };
         // A place on the panel says that it holds a snapshot only once it has rebuilt and checked all of it.
         let held = holding(vault, &|post| post.has_renewal);
         let is_safe = held.is_quorum() && (held & panel(since)).count() > PANEL / 2;
@@ -219,9 +229,11 @@ impl Draft<'_> {
             vault.snapshot = digest.map(|digest| (since, digest));
             vault.edit_posts(|post| post.has_snapshot = post.has_renewal);
         }
-        // The log cannot tell a large shard from a lying keeper, so each try gets longer than the last.
-        let has_lapsed =
-            self.height.since(since) > self.settings.archive_patience() << (2 * vault.lapses.min(LAPSES_MAX));
+        // The log cannot tell a large shard from a lying keeper, so each try gets longer than the last. But the
+        // archivists can tell when nothing comes, and liars alone are too few to say so.
+        let has_lapsed = missed.iter().filter(|place| !held.contains(*place)).count() > SEATS - QUORUM
+            || self.height.since(since)
+                > self.settings.archive_patience() << (2 * vault.lapses.min(LAPSES_MAX));
         vault.lapses = if is_safe { 0 } else { vault.lapses.wrapping_add(has_lapsed.into()) };
         if is_safe || has_lapsed || digest.is_none() && !self.is_present(keeper) {
             vault.renewal = None;
@@ -250,7 +262,7 @@ impl Draft<'_> {
             let mut ready = Vec::from_iter(self.registry.keeper_ids(shard).iter().filter(is_ready));
             ready.sort_by_cached_key(|id| Hash::of("snapshot's keeper", &(shard, vault.snapshot, id)));
             let keeper = ready.iter().cycle().nth(vault.lapses.into());
-            vault.renewal = keeper.map(|&&keeper| Renewal { keeper, since: self.height, digest: None });
+            vault.renewal = keeper.map(|&&keeper| Renewal::new(keeper, self.height));
         }
     }
 

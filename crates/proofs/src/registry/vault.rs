@@ -59,6 +59,8 @@ pub struct Renewal {
     pub keeper: PeerId,
     pub since: Height,
     pub digest: Option<Hash>,
+    /// The places that have sought it in vain.
+    pub missed: Seats,
 }
 
 /// A line in a peer's entry, which tells it when to look at a vault again.
@@ -80,6 +82,8 @@ pub enum Report {
     Snapshot(Height, Hash),
     /// From the panel of the audit that began at that height: the places that could not show a piece.
     Faults(Height, Seats),
+    /// From an archivist that has long been given nothing of the snapshot that was asked for at that height.
+    Missed(Height),
 }
 
 /// How the whole archive stands. Every excerpt shows it.

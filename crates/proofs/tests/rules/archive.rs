@@ -225,6 +225,24 @@ fn a_snapshot_that_takes_too_long_gets_longer_the_next_time() {
 }
 
 #[test]
+fn another_keeper_is_asked_once_67_places_have_missed_a_snapshot_and_no_sooner() {
+    let mut archive = Archive::new(&[(1, 1); 200]);
+    archive.work(32 * 8);
+    let (first, posts) = (archive.vault().renewal.unwrap(), archive.serving());
+    let missed = |post: &Post| (post.peer, Report::Missed(first.since));
+    // There is nothing to miss until it has been made.
+    archive.block(posts.iter().map(missed));
+    archive.block([(first.keeper, Report::Snapshot(first.since, Hash::ZERO))]);
+    // A second word counts once, and not at all from one that has got it since.
+    archive.block(posts[..66].iter().chain(&posts[..66]).map(missed));
+    archive.block([holds(&posts[0], 0, Some(first.since)), missed(&posts[66])]);
+    assert_eq!(archive.vault().renewal.unwrap().since, first.since);
+    archive.block([missed(&posts[67])]);
+    archive.idle(2);
+    assert_ne!(archive.vault().renewal.unwrap().keeper, first.keeper);
+}
+
+#[test]
 fn no_damaged_contents_say_anything_else_of_an_epoch() {
     let mut log =
         Log::new(found(&[(1, 1); 2], Settings { epoch_blocks: 2, crew: 1, ..fixtures::settings() }));

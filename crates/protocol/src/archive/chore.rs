@@ -227,10 +227,15 @@ impl Chore {
             .made
             .filter(|(since, _)| is_awaited(*since))
             .map(|(since, digest)| Report::Snapshot(since, digest));
+        let missed = view.vault.renewal.filter(|renewal| {
+            held.has_missed(Bundle::Snapshot(self.number, renewal.since))
+                && view.posts_of(me).any(|post| post.places & renewal.missed != post.places)
+        });
         let faults = self.faults.filter(|(since, _)| Self::open_audit(view, me) == Some(*since));
         view.posts_of(me)
             .filter_map(holding)
             .chain(made)
+            .chain(missed.map(|renewal| Report::Missed(renewal.since)))
             .chain(faults.map(|(since, places)| Report::Faults(since, places)))
             .collect()
     }

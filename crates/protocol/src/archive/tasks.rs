@@ -22,6 +22,8 @@ use crate::time::{Tick, ms};
 
 /// A bundle may be lost for good, or withheld. So after this long in vain, it gives way to others in its queue.
 const TURN: Duration = ms(10_000);
+/// After this many, the log is told that a new snapshot cannot be had, so that another keeper may be asked.
+const TURNS_MISSED: u128 = 3;
 
 /// In the order in which they are served.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -107,6 +109,10 @@ impl Queue {
 impl Holdings {
     fn turns_wasted(&self, bundle: Bundle) -> u128 {
         self.wasted.get(&bundle).map_or(0, |wasted| wasted.as_millis() / TURN.as_millis())
+    }
+
+    pub fn has_missed(&self, bundle: Bundle) -> bool {
+        self.turns_wasted(bundle) >= TURNS_MISSED
     }
 
     fn has(&self, view: &View, post: &Post, bundle: Bundle) -> bool {

@@ -155,7 +155,7 @@ mod tests {
             let (shards, contacts) = (Shards::new(1).unwrap(), BTreeMap::new());
             View { height: Height(height), vault, number, shards, contacts }.needs(me, &volume)
         };
-        let renewal = |digest| Some(Renewal { keeper: PeerId(1), since, digest });
+        let renewal = |digest| Some(Renewal { keeper: PeerId(1), since, digest, missed: Default::default() });
         assert!(is_kept(99, None, None));
         assert!(is_kept(100, renewal(None), None));
         assert!(is_kept(110, renewal(Some(Hash::ZERO)), None));

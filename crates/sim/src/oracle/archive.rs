@@ -10,7 +10,7 @@ use proofs::bundle::{Bundle, Contents};
 use proofs::chunk::Chunk;
 use proofs::codec::decode;
 use proofs::pieces::{Coding, Gathered, Share};
-use proofs::registry::{Post, Registry, Vault};
+use proofs::registry::{Post, Registry, Renewal, Vault};
 use proofs::{Epoch, Genesis, Leaf, PeerId};
 use protocol::archive::{Disk, Page, Pieces, Volume};
 
@@ -26,6 +26,8 @@ pub struct Archive {
     newly_safe: Vec<Bundle>,
     /// What an ordeal has destroyed on purpose.
     lost: BTreeSet<Bundle>,
+    /// The most closed epochs that it has ever lacked.
+    lag_max: u32,
 }
 
 /// A machine's archive, if it is to be looked at.
@@ -34,7 +36,13 @@ pub type Disks<'a> = &'a dyn Fn(Place) -> Option<Box<dyn Disk>>;
 impl Archive {
     pub fn new(genesis: &Genesis) -> Self {
         let last = proofs::CertifiedHeader::genesis(genesis).leaf().clone();
-        Self { registry: (**genesis.registry()).clone(), last, newly_safe: Vec::new(), lost: BTreeSet::new() }
+        Self {
+            registry: (**genesis.registry()).clone(),
+            last,
+            newly_safe: Vec::new(),
+            lost: BTreeSet::new(),
+            lag_max: 0,
+        }
     }
 }
 
@@ -53,12 +61,17 @@ impl Oracle {
         &self.archive.registry
     }
 
+    pub fn archive_lag_max(&self) -> u32 {
+        self.archive.lag_max
+    }
+
     pub fn write_off(&mut self, bundle: Bundle) {
         self.archive.lost.insert(bundle);
     }
 
     pub(super) fn follow_archive(&mut self, leaf: &Leaf, body: &Body) {
-        let (Archive { registry, last, newly_safe, .. }, shards) = (&mut self.archive, self.settings.shards);
+        let (Archive { registry, last, newly_safe, lag_max, .. }, shards) =
+            (&mut self.archive, self.settings.shards);
         let next = registry.next(self.settings, last, leaf.header.time, &Vec::from_iter(body.deeds()));
         assert_eq!(next.root(), leaf.header.registry, "{:?} has the wrong registry", leaf.id());
         for (number, old, new) in
@@ -72,9 +85,16 @@ impl Oracle {
                     .map(|post| (post.peer.0, post.places.count(), post.is_relieved, &post.epochs));
                 tracing::debug!(posts = ?Vec::from_iter(posts), new.safe, ?new.snapshot, ?new.renewal, "vault {number}");
             }
+            let is_given_up = |renewal: &Renewal| {
+                renewal.digest.is_some() && new.snapshots().all(|(since, _)| since != renewal.since)
+            };
+            if old.renewal.as_ref().is_some_and(is_given_up) {
+                self.model.count("snapshots that were made and given up");
+            }
             let snapshot = new.snapshot.filter(|_| new.snapshot != old.snapshot);
             newly_safe.extend(snapshot.map(|(since, _)| Bundle::Snapshot(number, since)));
         }
+        *lag_max = (*lag_max).max(leaf.header.epoch.previous().0 - next.archive().archived.0);
         (*registry, *last) = (next, leaf.clone());
     }
 
