@@ -26,6 +26,9 @@ pub enum Ordeal {
     Sleep,
     /// The same, and it comes back with an empty disk.
     Amnesia,
+    /// A peer starts on an old disk with its clock an hour behind, and sees the log stand still for 25 s. It must
+    /// not call itself mended until it has its pieces of the last blocks before that.
+    Stall,
     /// Every piece of the first shard's snapshot is destroyed, and another snapshot must take its place.
     LostSnapshot,
     /// Every piece of the first two epochs is destroyed, and two peers are revoked. Their heirs must take all the
@@ -48,6 +51,7 @@ impl Ordeal {
         let client = &sim.connect(WRITERS, Duration::from_secs(10));
         match self {
             Self::Sleep | Self::Amnesia => sleep(sim, self == Self::Amnesia).await,
+            Self::Stall => stall(sim).await,
             Self::LostSnapshot => lose_snapshot(sim, client).await,
             Self::LostEpochs => lose_epochs(sim, client).await,
             Self::SpoiledSnapshot => spoil_snapshot(sim, client).await,
@@ -90,6 +94,28 @@ async fn sleep(sim: &Sim, loses_disk: bool) {
         }
         hosts[0].release(outside, 0);
     });
+}
+
+async fn stall(sim: &Sim) {
+    let reach = async |height| {
+        sim.wait_until("more blocks", |world| world.outside.oracle.saved >= Height(height)).await
+    };
+    reach(10).await;
+    let backup = sim.with(|world| world.hosts[0].disks.copy());
+    reach(50).await;
+    sim.with(|World { hosts, outside, .. }| {
+        hosts.iter_mut().for_each(|host| host.kill(outside, false));
+        outside.oracle.damage(0, true);
+        (hosts[0].disks, hosts[0].jump_ms) = (backup, -3_600_000);
+        hosts[0].release(outside, 0);
+    });
+    sim.rest_ms(20_000..=20_000).await;
+    // One other is enough to mend from, and too few to make a block.
+    sim.with(|World { hosts, outside, .. }| hosts[1].release(outside, 0));
+    sim.rest_ms(5000..=5000).await;
+    sim.with(|World { hosts, outside, .. }| hosts[2..].iter_mut().for_each(|host| host.release(outside, 0)));
+    sim.wait_until("the old disk to be mended", |world| !world.outside.oracle.is_faulty(0)).await;
+    sim.with(|world| world.hosts[0].jump_ms = 0);
 }
 
 async fn desert(sim: &Sim) {

@@ -544,3 +544,11 @@ fn a_stall_does_not_end_the_mending_of_a_peer_that_started_with_its_clock_behind
     let faults = ["fault: OldDisk", "fault: ClockJump", "fault: OneWayPartition"];
     assert!(faults.iter().all(|fault| report.count(fault) > 0), "{report:?}");
 }
+
+/// The same fault, staged, so that it does not depend on what else a seed's story holds.
+#[test]
+fn a_staged_stall_does_not_end_the_mending_of_a_peer_whose_clock_is_behind() {
+    for seed in 1..=3 {
+        pass(Plan { ordeal: Some(Ordeal::Stall), work: vec![Work::Book], ..calm(seed) });
+    }
+}
