@@ -9,8 +9,12 @@ use proofs::bls::VotingSecret;
 use proofs::bundle::Bundle;
 use proofs::codec::List;
 use proofs::committee::SEATS;
-use proofs::registry::{Action, Card, Decree, Order, Orders, Refusal, Registry, Resolution, Topic, Voter};
+use proofs::registry::{
+    Action, Card, Decree, Order, Orders, Refusal, Registry, Report, Resolution, Topic, Voter,
+};
+use proofs::transaction::Offer;
 use proofs::{BrokerId, Epoch, Hash, Height, PeerId, SecretKey, Shard};
+use protocol::message::{Answer, AskId, Message, Submission};
 use store::Store;
 
 use crate::host::Disks;
@@ -29,6 +33,11 @@ pub enum Ordeal {
     /// A peer starts on an old disk with its clock an hour behind, and sees the log stand still for 25 s. It must
     /// not call itself mended until it has its pieces of the last blocks before that.
     Stall,
+    /// The same, but meanwhile it is shown one old header a second, as if the log were moving. They must be of one epoch.
+    Drip,
+    /// A peer's report reaches the log 50 blocks after its disk was lost, and it cannot get that epoch back. It must
+    /// not call itself mended before or after.
+    LateReport,
     /// Every piece of the first shard's snapshot is destroyed, and another snapshot must take its place.
     LostSnapshot,
     /// Every piece of the first two epochs is destroyed, and two peers are revoked. Their heirs must take all the
@@ -51,7 +60,8 @@ impl Ordeal {
         let client = &sim.connect(WRITERS, Duration::from_secs(10));
         match self {
             Self::Sleep | Self::Amnesia => sleep(sim, self == Self::Amnesia).await,
-            Self::Stall => stall(sim).await,
+            Self::Stall | Self::Drip => stall(sim, self == Self::Drip).await,
+            Self::LateReport => report_late(sim).await,
             Self::LostSnapshot => lose_snapshot(sim, client).await,
             Self::LostEpochs => lose_epochs(sim, client).await,
             Self::SpoiledSnapshot => spoil_snapshot(sim, client).await,
@@ -96,7 +106,7 @@ async fn sleep(sim: &Sim, loses_disk: bool) {
     });
 }
 
-async fn stall(sim: &Sim) {
+async fn stall(sim: &Sim, is_dripped: bool) {
     let reach = async |height| {
         sim.wait_until("more blocks", |world| world.outside.oracle.saved >= Height(height)).await
     };
@@ -109,13 +119,74 @@ async fn stall(sim: &Sim) {
         (hosts[0].disks, hosts[0].jump_ms) = (backup, -3_600_000);
         hosts[0].release(outside, 0);
     });
-    sim.rest_ms(20_000..=20_000).await;
+    for _ in 0..20 {
+        sim.rest_ms(1000..=1000).await;
+        if is_dripped {
+            sim.with(show_next_header);
+        }
+    }
     // One other is enough to mend from, and too few to make a block.
     sim.with(|World { hosts, outside, .. }| hosts[1].release(outside, 0));
     sim.rest_ms(5000..=5000).await;
     sim.with(|World { hosts, outside, .. }| hosts[2..].iter_mut().for_each(|host| host.release(outside, 0)));
     sim.wait_until("the old disk to be mended", |world| !world.outside.oracle.is_faulty(0)).await;
     sim.with(|world| world.hosts[0].jump_ms = 0);
+}
+
+/// Shows the first peer the header after its tip, in the name of each whom it may have asked.
+fn show_next_header(World { hosts, outside, .. }: &mut World) {
+    let next = hosts[0].status().expect("it is up").0.tip.height.next();
+    let opened = Store::open(Arc::new(hosts[1].disks.files.copy()), outside.genesis.id());
+    let header = opened.expect("the disk works").0.shelf().header(next).expect("it is an old one");
+    let answer = Answer::Headers(List::first_of([header]));
+    let message = Message::Answer { id: AskId(0), advance: None, answer };
+    hosts[1..].iter().for_each(|host| outside.send((host.place, host.key), &[hosts[0].key], &message));
+}
+
+async fn report_late(sim: &Sim) {
+    let restart = |disks: Option<Disks>, archive_bytes_max| {
+        sim.with(|World { hosts, outside, .. }| {
+            let host = &mut hosts[0];
+            host.kill(outside, false);
+            if let Some(disks) = disks {
+                host.disks = disks;
+                outside.oracle.damage(0, false);
+            }
+            host.options.archive_bytes_max = archive_bytes_max;
+            host.release(outside, 0);
+        })
+    };
+    let post = |world: &mut World| {
+        let vault = world.outside.oracle.registry().vault(Shard(0)).filter(|vault| vault.safe > 0)?;
+        vault.posts.iter().find(|post| post.peer == PeerId(0)).cloned()
+    };
+    // With no room it makes no report of its own, so the one that is held back is made here.
+    restart(None, Some(0));
+    sim.wait_until("a safe epoch", |world| post(world).is_some()).await;
+    let (lost, since) =
+        sim.with(|world| (world.outside.oracle.saved, post(world).expect("it has one").since));
+    let report = Report::Held { post: since, epochs: Orders::of(0..1), snapshots: List::default() };
+    let offer = Offer::to_act([0; 16], lost, Action::Archive(Shard(0), report));
+    let signed = offer.sign(sim.plan.genesis().id(), &sim.plan.secrets(0).0).expect("it is well formed");
+    restart(Some(Disks::default()), Some(0));
+
+    let is_at = |world: &mut World, blocks| {
+        world.pardon_the_mended();
+        assert!(
+            world.outside.oracle.is_faulty(0),
+            "peer 0 says that it is mended, and lacks what it reported"
+        );
+        world.outside.oracle.saved >= lost.plus(blocks)
+    };
+    sim.wait_until("50 blocks", |world| is_at(world, 50)).await;
+    let transactions =
+        List::first_of([Submission { transaction: signed.transaction().clone(), insist: true }]);
+    sim.with(|World { hosts, outside, .. }| {
+        outside.send((0, hosts[0].key), &[hosts[1].key], &Message::Submit { known: lost, transactions })
+    });
+    sim.wait_until("100 more", |world| is_at(world, 150)).await;
+    assert!(sim.with(post).is_some_and(|post| post.epochs.has(0)), "the report was not saved");
+    restart(None, None);
 }
 
 async fn desert(sim: &Sim) {

@@ -552,3 +552,21 @@ fn a_staged_stall_does_not_end_the_mending_of_a_peer_whose_clock_is_behind() {
         pass(Plan { ordeal: Some(Ordeal::Stall), work: vec![Work::Book], ..calm(seed) });
     }
 }
+
+/// No reckoning from times can tell old blocks that come one a second from new ones.
+#[test]
+fn old_blocks_that_come_slowly_do_not_end_the_mending_of_a_peer_whose_clock_is_behind() {
+    for seed in 1..=3 {
+        let mut plan = Plan { ordeal: Some(Ordeal::Drip), work: vec![Work::Book], ..calm(seed) };
+        plan.settings.epoch_blocks = 60;
+        pass(plan);
+    }
+}
+
+/// Seed 3589's fault, staged.
+#[test]
+fn a_peer_is_mending_for_as_long_as_a_report_from_its_lost_disk_may_come() {
+    for seed in 1..=3 {
+        pass(Plan { ordeal: Some(Ordeal::LateReport), work: vec![Work::Book], ..calm(seed) });
+    }
+}

@@ -8,7 +8,9 @@ use std::time::Duration;
 use proofs::bundle::{Bundle, Contents};
 use proofs::codec::{List, decode};
 use proofs::committee::Seats;
+use proofs::genesis::Settings;
 use proofs::registry::{Post, Report, Vault, panel};
+use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{Hash, Height, PeerId, Shard};
 
 use super::audit::Audit;
@@ -240,16 +242,31 @@ impl Chore {
             .collect()
     }
 
-    /// Whether the disk has been seen to hold all that the log says, once that has been read.
-    pub fn has_kept_its_word(&self, me: PeerId, held: &Holdings) -> Option<bool> {
-        let view = self.view.as_ref()?;
+    /// Whether the disk has been seen to hold all that the log says, once that has been read. A report from a lost
+    /// disk can be saved until a window after `fresh`, so until then it must hold all that one could have been of.
+    pub fn has_kept_its_word(
+        &self,
+        me: PeerId,
+        held: &Holdings,
+        fresh: Height,
+        settings: Settings,
+    ) -> Option<bool> {
+        let view = self.view.as_ref().filter(|view| view.height >= self.called.min(fresh))?;
+        let (is_open, nothing) = (view.height < fresh.plus(WINDOW_BLOCKS), Held::default());
         Some(view.posts_of(me).all(|post| {
-            let nothing = Held::default();
             let held = held.posts.get(&post.since).unwrap_or(&nothing);
-            let lacks = |since| {
-                view.holds(post, Bundle::Snapshot(self.number, since)) && !held.snapshots.contains(&since)
+            let may_be_claimed = |bundle| {
+                let filed = match bundle {
+                    Bundle::Epoch(epoch) => settings.closing(epoch),
+                    Bundle::Snapshot(_, since) => since,
+                };
+                view.holds(post, bundle) || is_open && filed.max(post.since) < fresh
             };
-            held.epochs.has_all(&post.epochs) && !view.vault.snapshots().any(|(since, _)| lacks(since))
+            let oldest = held.epochs.lacking(0..view.vault.epochs()).take(1);
+            let snapshots = view.vault.snapshots().filter(|(since, _)| !held.snapshots.contains(since));
+            let mut lacking = (oldest.map(|order| Vault::epoch(self.number, order, view.shards)))
+                .chain(snapshots.map(|(since, _)| Bundle::Snapshot(self.number, since)));
+            held.epochs.has_all(&post.epochs) && !lacking.any(may_be_claimed)
         }))
     }
 

@@ -24,6 +24,7 @@ use proofs::bundle::{Bundle, Catalog};
 use proofs::codec::{List, encoded_len};
 use proofs::pieces::Share;
 use proofs::registry::{Health, Report};
+use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{Height, PeerKey, Shard};
 
 use self::chore::{Chore, Outcome};
@@ -226,12 +227,14 @@ impl Archivist {
         }
     }
 
-    /// Does whatever has become possible, and returns what is to be told to the log.
+    /// Does whatever has become possible, and returns what is to be told to the log. All that this peer did
+    /// before it started was done below the height `fresh`.
     pub fn advance(
         &mut self,
         cx: &mut Context,
         own: &Enrolled,
         state: Option<&State>,
+        fresh: Height,
     ) -> Vec<(Shard, Report, u32)> {
         let (tip, now) = (cx.chain.tip().height, cx.now.tick);
         if self.called != Some(own.entry.changed) {
@@ -239,9 +242,16 @@ impl Archivist {
         } else if self.rest.is_some_and(|(at, until)| at == tip && !cx.is_time(until)) {
             return Vec::new();
         }
+        for Standing { called, is_in_doubt, .. } in self.vaults.values_mut() {
+            *is_in_doubt |= called.is_some_and(|called| called < fresh);
+            // Nothing calls a peer when its own report is saved, so it looks again once none from before can come.
+            if *is_in_doubt && tip >= fresh.plus(WINDOW_BLOCKS) {
+                *called = (*called).max(Some(fresh.plus(WINDOW_BLOCKS)));
+            }
+        }
         let others_wake_at = std::mem::replace(&mut cx.wake_at, now + STUCK);
         self.reader.advance(cx, &mut self.tools.fetcher, state);
-        while self.do_chores(cx, own, state) {}
+        while self.do_chores(cx, own, state, fresh) {}
         self.tools.fetcher.forget_unwanted(now);
         self.tools.parcels.retain(|((came, _), _)| now.since(*came) < PARCEL_WAIT);
         self.rest = Some((tip, cx.wake_at));
@@ -272,7 +282,7 @@ impl Archivist {
     }
 
     /// Returns whether one has ended, which makes room for another.
-    fn do_chores(&mut self, cx: &mut Context, own: &Enrolled, state: Option<&State>) -> bool {
+    fn do_chores(&mut self, cx: &mut Context, own: &Enrolled, state: Option<&State>, fresh: Height) -> bool {
         let mut turns = BACKLOGS_MAX - self.chores.values().filter(|chore| chore.has_turn).count();
         let waiting = self.vaults.iter().filter(|(vault, _)| !self.chores.contains_key(vault));
         let waiting =
@@ -296,8 +306,9 @@ impl Archivist {
             let Some(standing) = self.vaults.get_mut(vault) else { return false };
             chore.called = standing.called.unwrap_or(chore.called);
             let left = chore.advance(cx, &mut self.tools, state, own.id, &mut standing.held);
-            // A report made before the disk was lost may reach the log after it, so each record is judged afresh.
-            if let Some(is_kept) = chore.has_kept_its_word(own.id, &standing.held) {
+            if let Some(is_kept) =
+                chore.has_kept_its_word(own.id, &standing.held, fresh, cx.federation().settings)
+            {
                 standing.is_in_doubt = !is_kept;
             }
             match left {

@@ -1,13 +1,14 @@
 //! Mending the shelf after a start, since the disk may be old, empty or damaged.
 //!
 //! Until it has its pieces of the blocks that it held seats for, a peer counts as a faulty seat of theirs.
+//! No clock can say where those blocks end, so it goes on to the one that has its heartbeat.
 
 use std::time::Duration;
 
 use proofs::genesis::Settings;
 use proofs::pool::{Pool, Roster};
 use proofs::registry::{Entry, Presence};
-use proofs::{CertifiedHeader, Height, PeerKey, SealedHeader, Time};
+use proofs::{CertifiedHeader, Height, PeerKey, SealedHeader};
 
 use super::rebuild::Rebuilder;
 use super::{Context, Done, Finished};
@@ -15,7 +16,7 @@ use crate::chain::Stored;
 use crate::effect::{Disk, Urgency};
 use crate::message::{Advance, AskId, Message, Question};
 use crate::record::Shelved;
-use crate::time::{Now, Tick, ms};
+use crate::time::{Tick, ms};
 
 const SCAN_BLOCKS: u64 = 256;
 /// The newest blocks may still be on their way to the disk.
@@ -25,8 +26,6 @@ const MENDING_MAX: usize = 16;
 const ASK_AGAIN: Duration = ms(500);
 /// About how long it takes for what was fetched to be read back.
 const SHELVING: Duration = ms(30);
-/// An idle log moves about this often. The rest of a longer wait is a stall, or we were cut off.
-const MOVE_GAP_MAX: Duration = ms(1000);
 pub const MEND_ASK: AskId = AskId(1);
 
 /// Where a scan stopped, and why.
@@ -41,14 +40,9 @@ enum Lack {
     Opening,
     Roster,
     Share,
-    /// This block was made after we started, so nothing from here on can have been lost.
-    Nothing,
 }
 
 pub struct Mender {
-    started: Now,
-    /// For how long we have seen the log moving, and when it last did.
-    watched: (Duration, Tick),
     /// Everything below this is whole. It is `None` once there is no more to check.
     next: Option<Height>,
     is_scanning: bool,
@@ -57,59 +51,46 @@ pub struct Mender {
     source: Option<(PeerKey, bool)>,
 }
 
-impl Mender {
-    pub fn new(started: Now) -> Self {
-        Self {
-            started,
-            watched: (Duration::ZERO, started.tick),
-            next: Some(Height(1)),
-            is_scanning: false,
-            scan_at: Tick::default(),
-            source: None,
-        }
+impl Default for Mender {
+    fn default() -> Self {
+        Self { next: Some(Height(1)), is_scanning: false, scan_at: Tick::default(), source: None }
     }
+}
 
+impl Mender {
     /// The height that it has got to, unless it has finished.
     pub fn progress(&self) -> Option<Height> {
         self.next
     }
 
     /// A peer can have held no seats before it was first present, and owes nothing of the blocks up to `pruned`.
-    pub fn advance(&mut self, cx: &mut Context, rebuilder: &Rebuilder, own: &Entry, pruned: Height) {
-        let ((watched, before), moved_at) = (self.watched, cx.chain.moved_at);
-        self.watched = (watched + moved_at.since(before).min(MOVE_GAP_MAX), moved_at);
+    /// Nothing can have been lost from `fresh` on, which is a block that was made after we started.
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        rebuilder: &Rebuilder,
+        own: &Entry,
+        (pruned, fresh): (Height, Option<Height>),
+    ) {
         self.next = self
             .next
             .filter(|_| own.presence != Presence::Never)
-            .map(|next| next.max(own.arrived).max(pruned.next()));
+            .map(|next| next.max(own.arrived).max(pruned.next()))
+            .filter(|next| self.is_scanning || fresh.is_none_or(|fresh| *next < fresh));
         let last = cx.chain.tip().height.minus(SETTLING_BLOCKS);
         let Some(first) = self.next.filter(|first| *first <= last) else { return };
         if !self.is_scanning && rebuilder.mending().count() < MENDING_MAX && cx.is_time(self.scan_at) {
             self.is_scanning = true;
-            let started = self.start_time(cx);
             let (stored, me) = (cx.chain.stored.clone(), cx.me.key);
             let last = last.min(first.plus(SCAN_BLOCKS));
-            cx.out.work(Urgency::Later, move || {
-                Done(Finished::Scanned(scan(&stored, me, started, first, last)))
-            });
+            cx.out.work(Urgency::Later, move || Done(Finished::Scanned(scan(&stored, me, first, last))));
         }
-    }
-
-    /// When we started. Too late a guess only makes the scan longer, so this is the latest of three.
-    ///
-    /// A machine that is restored from an old image has an old clock too. That may have been put right since, and if
-    /// not the log knows better. But the tip's time stands still while the tip does, so such waits are not taken off it.
-    fn start_time(&self, cx: &Context) -> Time {
-        let before = |time: Time, span: Duration| Time(time.0.saturating_sub(span.as_millis() as u64));
-        let by_clock = before(cx.now.wall, cx.now.tick.since(self.started.tick));
-        self.started.wall.max(by_clock).max(before(cx.chain.tip().time, self.watched.0))
     }
 
     pub fn scanned(&mut self, cx: &mut Context, rebuilder: &mut Rebuilder, Scanned { next, lacks }: Scanned) {
         (self.is_scanning, self.next) = (false, Some(next));
         let question = match lacks {
             None => return,
-            Some(Lack::Nothing) => return self.next = None,
             Some(Lack::Share) => {
                 rebuilder.want(next).to_mend = true;
                 return self.next = Some(next.next());
@@ -174,7 +155,7 @@ fn opening(settings: &Settings, height: Height) -> Height {
     settings.closing(settings.epoch_of(height).previous())
 }
 
-fn scan(stored: &Stored, me: PeerKey, started: Time, first: Height, last: Height) -> Scanned {
+fn scan(stored: &Stored, me: PeerKey, first: Height, last: Height) -> Scanned {
     let mut pool = None;
     for next in first.through(last) {
         let stop = |lack| Scanned { next, lacks: Some(lack) };
@@ -188,9 +169,6 @@ fn scan(stored: &Stored, me: PeerKey, started: Time, first: Height, last: Height
         let Some(header) = stored.header(next).filter(CertifiedHeader::is_sealed) else {
             return stop(Lack::Header);
         };
-        if header.time > started + crate::seat::CLOCK_SKEW_MAX {
-            return stop(Lack::Nothing);
-        }
         let held_seats = pool.find(&me).is_some_and(|me| pool.committee(header.round).has(me));
         if held_seats && stored.shelf.share(header.id()).is_none() {
             return stop(Lack::Share);

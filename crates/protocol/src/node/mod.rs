@@ -170,7 +170,7 @@ impl Node {
             roles: Roles {
                 seat: Seat::start(&genesis, journal, trust_disk),
                 rebuilder: Rebuilder::default(),
-                mender: Mender::new(now),
+                mender: Mender::default(),
                 unopened: Unopened::default(),
                 warmer: Warmer::default(),
                 joiner: Joiner::default(),
@@ -357,9 +357,16 @@ impl Roles {
         self.pruned = prune(cx, self.pruned, archived);
         self.rebuilder.hand_over(cx, archived).into_iter().for_each(|height| self.archivist.rebuild(height));
         if let Some(own) = &self.place.enrolled {
-            self.mender.advance(cx, &self.rebuilder, &own.entry, self.pruned);
-            for (vault, report, tries) in self.archivist.advance(cx, own, state) {
+            let fresh = self.seat.fresh_height();
+            self.mender.advance(cx, &self.rebuilder, &own.entry, (self.pruned, fresh));
+            // A peer that was never present before has nothing to mend, and needs no heartbeat for that.
+            let fresh =
+                fresh.unwrap_or(self.mender.progress().map_or(Height(0), |_| cx.chain.tip().height.next()));
+            for (vault, report, tries) in self.archivist.advance(cx, own, state, fresh) {
                 herald::tell(cx, &self.place, Action::Archive(vault, report), tries);
+            }
+            if self.mender.progress().is_some() {
+                self.seat.send_heartbeat(cx);
             }
         }
         self.rebuilder.advance(cx);

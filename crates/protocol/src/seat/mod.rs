@@ -46,7 +46,7 @@ use self::gatherer::Gatherer;
 use self::journal::Journal;
 use self::outcomes::RecentOutcomes;
 use self::pace::Pace;
-use self::standing::Standing;
+use self::standing::{Heartbeat, Standing};
 use self::stock::Stock;
 use crate::effect::SyncId;
 use crate::ledger::{Block, State};
@@ -90,6 +90,7 @@ pub(crate) struct Seat {
     held: Held,
     gatherer: Gatherer,
     standing: Standing,
+    heartbeat: Heartbeat,
     duty: Option<Duty>,
     /// The epoch that `duty` is about, whether or not we have one in it.
     epoch: Epoch,
@@ -119,6 +120,7 @@ impl Seat {
             held: Held { blocks, stock, journal, outcomes, pace, voting_since: Tick::default() },
             gatherer: Gatherer::default(),
             standing: Standing::Unsure(Box::default()),
+            heartbeat: Heartbeat::default(),
             duty: None,
             epoch: Epoch(0),
             early: BTreeMap::new(),
@@ -211,9 +213,18 @@ impl Seat {
         is_in(cx.chain.epoch()) || (is_closing && is_in(cx.chain.epoch().next()))
     }
 
+    /// A block that was made after this peer started, once [`Self::send_heartbeat`] has found one.
+    pub fn fresh_height(&self) -> Option<Height> {
+        self.heartbeat.saved
+    }
+
+    pub fn send_heartbeat(&mut self, cx: &mut Context) {
+        self.heartbeat.send(cx);
+    }
+
     pub fn hear_receipts(&mut self, cx: &mut Context, header: SealedHeader, outcomes: &OutcomeProof) {
-        if let Standing::Unsure(unsure) = &self.standing
-            && let Some(standing) = unsure.hear_receipts(cx, header, outcomes)
+        if let Some(standing) = self.heartbeat.hear_receipts(cx, header, outcomes)
+            && matches!(self.standing, Standing::Unsure(_))
         {
             self.standing = standing;
         }
@@ -391,7 +402,7 @@ impl Seat {
 
     fn regain_standing(&mut self, cx: &mut Context) {
         if let Standing::Unsure(unsure) = &mut self.standing {
-            unsure.send_heartbeat(cx);
+            self.heartbeat.send(cx);
             // A peer with no journal cannot tell what it may have signed, however long the log waits for it.
             let duty = self.duty.as_ref().filter(|_| self.held.journal.is_complete);
             if let Some(standing) = duty.and_then(|duty| unsure.recall(cx, duty)) {

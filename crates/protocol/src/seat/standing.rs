@@ -11,7 +11,7 @@ use proofs::codec::List;
 use proofs::outcome::OutcomeProof;
 use proofs::pool::MemberId;
 use proofs::transaction::{Offer, SignedTransaction, WINDOW_BLOCKS};
-use proofs::{Epoch, Round, SealedHeader};
+use proofs::{Epoch, Height, Round, SealedHeader};
 
 use super::duty::Duty;
 use super::{Held, route};
@@ -30,10 +30,16 @@ pub enum Standing {
 }
 
 #[derive(Default)]
-pub struct Unsure {
-    heartbeat: Option<SignedTransaction>,
+pub struct Heartbeat {
+    signed: Option<SignedTransaction>,
     send_at: Tick,
     sent: usize,
+    /// The block that it is in. That and all later ones were made since this peer started.
+    pub saved: Option<Height>,
+}
+
+#[derive(Default)]
+pub struct Unsure {
     nonce: Option<u64>,
     /// The members of this epoch's pool that have said what they remember.
     recalled: (Epoch, Vec<MemberId>),
@@ -52,14 +58,14 @@ impl Standing {
     }
 }
 
-impl Unsure {
-    pub fn send_heartbeat(&mut self, cx: &mut Context) {
-        if !cx.is_time(self.send_at) {
+impl Heartbeat {
+    pub fn send(&mut self, cx: &mut Context) {
+        if self.saved.is_some() || !cx.is_time(self.send_at) {
             return;
         }
         self.send_at = cx.wake_by(cx.now.tick + ASK_AGAIN);
         let known = cx.chain.tip().height;
-        if self.heartbeat.as_ref().is_none_or(|old| known.since(old.read_height()) > WINDOW_BLOCKS / 8) {
+        if self.signed.as_ref().is_none_or(|old| known.since(old.read_height()) > WINDOW_BLOCKS / 8) {
             let nonce =
                 [cx.random().to_le_bytes(), cx.random().to_le_bytes()].concat().try_into().expect("16 bytes");
             let offer = Offer {
@@ -70,14 +76,14 @@ impl Unsure {
                 holders: List::default(),
                 action: None,
             };
-            self.heartbeat = offer.sign(cx.federation().id, &cx.me.secret).ok();
+            self.signed = offer.sign(cx.federation().id, &cx.me.secret).ok();
         }
         // The usual gatherers first, and then the rest of the pool in case they are all down.
         let members = &cx.chain.latest_pool().roster().members;
         let gatherer = members[(self.sent + usize::from(cx.me.key.0[0] % 4)) % members.len()].contact.key;
         self.sent += 1;
         let heartbeat = self
-            .heartbeat
+            .signed
             .iter()
             .map(|each| Submission { transaction: each.transaction().clone(), insist: true });
         cx.out.send(gatherer, Message::Submit { known, transactions: List::first_of(heartbeat) });
@@ -85,21 +91,24 @@ impl Unsure {
 
     /// Any outcome will do: even a denial shows that the block was made after the nonce was.
     pub fn hear_receipts(
-        &self,
+        &mut self,
         cx: &Context,
         header: SealedHeader,
         outcomes: &OutcomeProof,
     ) -> Option<Standing> {
-        let id = self.heartbeat.as_ref()?.id();
+        let id = self.signed.as_ref()?.id();
         let pool = cx
             .chain
             .pool(header.leaf.header.epoch)
             .filter(|_| outcomes.found.iter().any(|each| each.id == id))?;
         let header = header.verify(pool).ok()?;
         outcomes.receipts(&header).ok()?;
+        (self.signed, self.saved) = (None, Some(header.height));
         Some(Standing::Sure(header.epoch, header.certified_by().statement.round.next()))
     }
+}
 
+impl Unsure {
     /// Asks the collectors what they remember, if the log is stuck. Once two-thirds have answered, that and
     /// the journal are all that can be known.
     pub fn recall(&mut self, cx: &mut Context, duty: &Duty) -> Option<Standing> {
