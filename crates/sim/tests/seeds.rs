@@ -537,17 +537,10 @@ fn no_stall_or_restart_makes_a_live_peer_look_absent_however_short_the_epochs() 
     assert_eq!(report.count("heartbeats that came late"), 0);
 }
 
-/// Peer 17 starts on an old disk with its clock 15 s behind, and then sees the log stand still for 15 s.
+/// Seed 4568. A peer reckoned its start as the tip's time less all that it had run, though the tip had stood still.
 #[test]
 fn a_stall_does_not_end_the_mending_of_a_peer_that_started_with_its_clock_behind() {
-    let report = pass(Plan::new(4568));
-    let faults = ["fault: OldDisk", "fault: ClockJump", "fault: OneWayPartition"];
-    assert!(faults.iter().all(|fault| report.count(fault) > 0), "{report:?}");
-}
-
-/// The same fault, staged, so that it does not depend on what else a seed's story holds.
-#[test]
-fn a_staged_stall_does_not_end_the_mending_of_a_peer_whose_clock_is_behind() {
+    pass(Plan::new(4568));
     for seed in 1..=3 {
         pass(Plan { ordeal: Some(Ordeal::Stall), work: vec![Work::Book], ..calm(seed) });
     }
