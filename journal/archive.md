@@ -82,6 +82,51 @@ the whole vault. Now no one is blamed for what fewer than 116 places hold.
 
 A shard's keepers are now asked for its snapshot in turn (125a303). By lot, the one who had just withheld it could be asked again, with four times as long.
 
+## Five seconds for one epoch
+
+A test allows the archive under 5 s to catch up once the work stops, and on b90087a it took exactly that. We expected the lying courier, which
+the test is named for, or the new pacing. It was neither. On 7149325, where the test passes, 60 seeds of its plan gave 3.5 s or more in at least 40, and 5 s or more in three.
+
+A peer that has reported waits four blocks before it reads its vault again, to see whether the report was saved. Until then it did not see a new epoch
+either, and an idle log makes one block a second. Now a call is taken up at once, and only saying a thing *again* waits (294b822). Of 100 seeds, 99 then took
+0.5 s at most, and one 1.5 s.
+
+## New epochs do not wait for old ones
+
+On 7149325, eight of seeds 10,001 to 10,400 failed. We had put that down to heirs, who began with the oldest epoch. That explains at most one: in the other seven,
+imported rows still had no snapshot after 6,000 blocks, and no heir had been drawn. So there were two faults, and curing the second would have hidden the first,
+since it was the wait for a snapshot that made the archives long. A plan can now put off its churn, and a test has 500 epochs handed on amid faults.
+
+The handover was slow for three reasons. A vault filled one bundle at a time, and each cost several waits, of up to 4.5 s for couriers who were busy with another epoch. A peer that
+restarted looked at all that it had, from the first, before it took anything more. And eight vaults with a backlog kept a ninth from being looked at.
+
+| | |
+| --- | --- |
+| take the newest first, and change nothing else | a new epoch still waits behind a snapshot, and the backlog is no quicker. Not built |
+| one question and one parcel for many epochs | the fewest messages, but a second way to fill a place. It saves nothing once an epoch is over a stripe. Not built |
+| **a queue for each kind of bundle, and several small ones at once** | no new message (bb6abc4) |
+
+The rules for what is safe and for who is let go are as they were. A post's record now has up to 16 stretches, not four, and past that loses the shortest. It used to lose the oldest,
+which was most of what it held. With the archivist of 294b822, six seeds of the test's plan all gave up on the handover after 900 s. With the new one ten of ten passed, and
+the archive was never more than nine epochs of two blocks behind. So did 37 random plans with churn, given 500 epochs first.
+
+## A withheld snapshot
+
+The log gave a keeper two heartbeats' lives, which in those seeds is 510 epochs, because it cannot tell a liar from a large shard. A shorter first try would waste
+every large shard's first snapshot, as happened below. But the archivists can tell: a large snapshot keeps coming, and a withheld one does not. So each tells the log after 30 s of nothing,
+and at 67 places, which liars alone cannot have, the next keeper is asked (8aec2c8). With that all 400 seeds passed, and 29 snapshots were given up in them.
+
+One test showed that a snapshot had been withheld by running for longer than the log's patience, which it now need not. It counts the snapshots that were given up instead.
+
+## Where mending ends
+
+A restarted peer must check its disk up to the last block of its earlier life, and it guessed which that was from three clocks. A peer whose clock is behind, and that is shown one old
+header a second, got it wrong on 20 seeds of 20. No sum of times can be right, since that looks exactly like a log that is moving. But a seat already proves that a block is new, by
+its heartbeat. Now every peer that has been present sends one when it starts, and mends up to that block. It costs a peer outside the pool one transaction.
+
+The same block bounds a report that was on its way when the disk was lost: it must be saved within the window after it. Until then a peer is mending while it lacks anything that
+it could have reported. The price is that an heir who restarts says so for up to 64 blocks. Both faults are staged as ordeals, and each failed on 20 seeds of 20 before.
+
 ## What was run
 
 All on one 32-core Intel Xeon (Emerald Rapids) VM, with a load average of 300 to 600 from other work.
@@ -124,5 +169,6 @@ failed, and `audit` passed from block 1 to 1,190.
 - An epoch's contents go in one message, so epochs of over about 100,000 blocks cannot be archived.
 - If an epoch is lost before it is ever safe, later ones are still spread over the archivists, but none counts as archived, and so seats drop nothing.
 - A recovered federation starts an archive of its own, and does not serve the old one.
-- A vault fills one bundle at a time, so an epoch waits behind a snapshot of the same vault. Its seats keep it meanwhile.
+- A keeper that never makes its snapshot, or drips it, is passed over only when the log's patience runs out.
+- Several small bundles at once has not been timed on real disks. With epochs of 1,000 blocks it is four more at most.
 - A new peer that lacks the header which a snapshot names cannot inspect it.

@@ -123,7 +123,9 @@ On 7f5474c seed 4568 failed: a peer that started on an old disk with its clock 1
 lacked pieces**. It reckoned its start as the tip's time less the 18 s that it had run, but the log had stalled for most of those, so it
 took a block that it had voted for in its last life for a new one. Now it takes off only the time for which it has seen the log
 move, and also reckons back from its clock as that is now. This is still a guess from times: a peer whose clock stays behind, and
-that is shown only old blocks one after another for over 10 s, could stop too soon.
+that is shown only old blocks one after another for over 10 s, could stop too soon. [It now ends at its heartbeat](archive.md#where-mending-ends).
+
+That seed's test asked that its story have the three faults, which twice stopped being so when something else changed. The stall is now staged, and failed on 20 seeds of 20 with the fix taken out.
 
 ## With churn
 
@@ -152,7 +154,7 @@ them amid the faults, and the file must verify and equal the model. No fault des
 | 269, 277 and an ordeal | **A synced page of the archive was lost.** It was seed 8588's bug again, in the archive's own files: a power cut lengthened the last page's line. | 797edf6 |
 | 165 | **Synced votes were lost.** A peer noted a leap, and died before it synced that. The next process synced everything but that note, and a later power cut took it. | 797edf6 |
 | 151 again | The first fix was not enough, though the seed had passed. An heir asked only the three likeliest archivists for a bundle's contents, and those who are present come first. | 22c5e97 |
-| 10090 and three more | The test's mistake. It gave a withheld snapshot 6,000 blocks, where the plan's own settings gave it 11,220. Plans with both rows and churn then lost the one who withholds. That hid a slow archive, and has been undone, with the limit as it was. Such seeds can fail again. | 125a303 |
+| 10090 and three more | The test's mistake. It gave a withheld snapshot 6,000 blocks, where the plan's own settings gave it 11,220. Plans with both rows and churn then lost the one who withholds. That hid a slow archive, and has been undone, with the limit as it was. Such seeds failed again, [until the archive was mended](archive.md#new-epochs-do-not-wait-for-old-ones). | 125a303 |
 | the ordeal of lost epochs | The test's mistake. It asked that a liar fill its post too. | 7d43d21 |
 | 1699 | The oracle's mistake. Since leaders have terms, two can each think that they lead a round, and their empty blocks differed only in the lot. | 2e3f416 |
 
@@ -168,7 +170,7 @@ export that left out the blocks made meanwhile.
 
 Seed 3589 wiped a peer's disk while its word for a snapshot was on the way to the log, and the peer then called itself mended without
 the snapshot. It doubted only the vaults in the first entry that it read, and only until one record agreed with its disk: here the record
-at height 167 did, and the one at 171 did not. Now it judges each record afresh, though it can still seem mended before it has read the one with its late word.
+at height 167 did, and the one at 171 did not. Now it judges each record afresh, and [allows for a word that is still to come](archive.md#where-mending-ends).
 
 ## Ordeals
 
@@ -176,6 +178,7 @@ Some troubles take several steps, and would never come about by chance in a run 
 with its faults, liars and work going on meanwhile:
 
 - a peer sleeps for 300 blocks, and comes back with its disk or without;
+- a peer starts on an old disk with its clock behind while the log stands still, or its report is saved long after its disk was lost;
 - every piece of a snapshot is destroyed, or every keeper loses a row just before one is due;
 - a fifth of the peers are destroyed, three times over. Each time they must lapse, and their seats, shards and places in the
   archive must pass to others;

@@ -215,7 +215,7 @@ thousands of blocks for a snapshot to lapse, so churn began with an archive of o
 | 10528, 10957 | A minute after the faults, the archive was 20 and 14 epochs behind. In the first, heirs with 93 places were still filling its oldest epochs, so no new one could reach 134 |
 
 We saw nothing lost. But an heir should take the newest epochs first, since seats must keep those until it does. And under faults an heir fills out of order, so that its post has more than
-the four stretches that the log records, and is taken to hold less than it does. Neither was changed, and no test in the suite has so long an archive under churn.
+the four stretches that the log records, and is taken to hold less than it does. Both [were changed later](archive.md#new-epochs-do-not-wait-for-old-ones), and a test now has so long an archive under churn.
 
 ### When Porcupine ran out of time
 
