@@ -49,7 +49,8 @@ fn main() {
             |stage: usize| stages[stage].push(std::mem::replace(&mut last, Instant::now()).elapsed());
         let heard: Vec<Arc<Batch>> = sent.iter().map(|bytes| decode(bytes).unwrap()).collect();
         lap(0);
-        let check = |some: &[_]| Batch::check_all(some.to_vec(), log.genesis.id(), Seats::from_iter([block]));
+        let check =
+            |some: &[_]| Batch::check_all(some.to_vec(), log.genesis.id(), Seats::from_iter([block]), None);
         let together = heard.chunks(CHECKED_TOGETHER.div_ceil(bookings / batches)).flat_map(check);
         let checked: Vec<_> = together.map(|batch| Arc::new(batch.unwrap())).collect();
         lap(1);

@@ -56,19 +56,24 @@ impl BatchId {
 
 impl Batch {
     pub fn check(self: Arc<Self>, federation: FederationId) -> Option<CheckedBatch> {
-        Self::check_all([self], federation, (0..SEATS).collect()).pop()?
+        Self::check_all([self], federation, (0..SEATS).collect(), None).pop()?
     }
 
     /// Checks as much of each as the holder of `seats` must. Signatures cost less the more are checked at once.
+    /// No one needs those of a batch that is spent at `tip`, so it is left unsigned.
     pub fn check_all(
         batches: impl IntoIterator<Item = Arc<Self>>,
         federation: FederationId,
         seats: Seats,
+        tip: Option<&State>,
     ) -> Vec<Option<CheckedBatch>> {
         let all: Vec<_> = batches.into_iter().map(|batch| batch.admit(federation)).collect();
-        let ours = all.iter().flatten().filter(|batch| batch.id.is_checked_by(seats));
+        let is_ours = |batch: &CheckedBatch| {
+            batch.id.is_checked_by(seats) && !tip.is_some_and(|tip| batch.is_spent(tip))
+        };
+        let ours = all.iter().flatten().filter(|batch| is_ours(batch));
         let are_signed = Admissible::are_signed(ours.flat_map(|batch| &batch.transactions));
-        let sign = |batch: CheckedBatch| match batch.id.is_checked_by(seats) {
+        let sign = |batch: CheckedBatch| match is_ours(&batch) {
             true => (are_signed || Admissible::are_signed(batch.transactions.iter()))
                 .then_some(CheckedBatch { is_signed: true, ..batch }),
             false => Some(batch),
@@ -180,6 +185,19 @@ mod tests {
     }
 
     #[test]
+    fn a_batch_that_no_block_can_take_costs_no_signatures_and_gets_no_vote() {
+        let (log, seats) = (fixtures::Log::default(), Seats::from_iter(0..SEATS));
+        let batch = CheckedBatch::of(Height(9), &[log.sign(0, "dock/a=1")]).batch;
+        let mut tip = State::genesis(&log.genesis);
+        for (height, is_checked) in [(9, true), (10, false)] {
+            tip.id.height = Height(height);
+            let checked =
+                Batch::check_all([batch.clone()], log.genesis.id(), seats, Some(&tip)).pop().flatten();
+            assert_eq!(checked.unwrap().suffices_for(seats), is_checked);
+        }
+    }
+
+    #[test]
     fn a_forged_transaction_gets_past_too_few_seats_and_spoils_no_other_batch() {
         let log = fixtures::Log::default();
         let (federation, good) = (log.genesis.id(), log.sign(0, "dock/a=1"));
@@ -189,7 +207,8 @@ mod tests {
         let forged = Arc::new(Batch { transactions: List::first_of(forged), ..Batch::clone(&good) });
         let mut fooled = Vec::new();
         for seats in (0..SEATS).map(|seat| Seats::from_iter([seat])) {
-            let mut checked = Batch::check_all([good.clone(), forged.clone()], federation, seats).into_iter();
+            let mut checked =
+                Batch::check_all([good.clone(), forged.clone()], federation, seats, None).into_iter();
             assert!(checked.next().flatten().unwrap().suffices_for(seats));
             fooled.extend(checked.flatten());
         }

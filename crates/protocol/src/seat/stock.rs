@@ -1,7 +1,7 @@
 //! The batches that a seat holds, from their arrival until a block has taken them. No sender can crowd out another.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use proofs::PeerKey;
@@ -43,8 +43,24 @@ pub struct Stocked {
     is_vouched_for: bool,
 }
 
+/// The last certified state, which a job looks at when it starts. A seat that falls behind the quorum would otherwise
+/// go on checking batches that blocks have taken without it, and so fall further behind.
+#[derive(Clone, Default)]
+struct Tip(Arc<Mutex<Option<Arc<State>>>>);
+
+impl Tip {
+    fn get(&self) -> Option<Arc<State>> {
+        self.0.lock().ok()?.clone()
+    }
+
+    fn set(&self, tip: &Arc<State>) {
+        self.0.lock().into_iter().for_each(|mut held| *held = Some(tip.clone()));
+    }
+}
+
 #[derive(Default)]
 pub struct Stock {
+    tip: Tip,
     batches: BTreeMap<BatchId, Stocked>,
     /// Those that the last blocks took, for seats that were outrun by the quorum and still have to ask for one.
     taken: [BTreeMap<BatchId, Arc<Batch>>; 2],
@@ -140,9 +156,10 @@ impl Stock {
             self.checking += 1;
             let (senders, batches): (Vec<_>, Vec<_>) =
                 std::mem::take(&mut self.waiting).0.into_iter().unzip();
-            let (federation, seats) = (cx.federation().id, self.seats);
+            let (federation, seats, tip) = (cx.federation().id, self.seats, self.tip.clone());
             cx.out.work(Urgency::Soon, move || {
-                Done::Batches(senders.into_iter().zip(Batch::check_all(batches, federation, seats)).collect())
+                let checked = Batch::check_all(batches, federation, seats, tip.get().as_deref());
+                Done::Batches(senders.into_iter().zip(checked).collect())
             });
         }
     }
@@ -155,7 +172,9 @@ impl Stock {
     pub fn checked(&mut self, now: Tick, (from, bytes): Sender, batch: Option<CheckedBatch>) {
         match batch {
             Some(batch) if self.must_sign(&batch) => {
-                return self.wait(now, (from, bytes), batch.batch().clone());
+                if !self.tip.get().is_some_and(|tip| batch.is_spent(&tip)) {
+                    return self.wait(now, (from, bytes), batch.batch().clone());
+                }
             }
             Some(batch) => self.add(from, bytes, Arc::new(batch)),
             None => _ = self.shunned.insert(from),
@@ -223,7 +242,8 @@ impl Stock {
     }
 
     /// Drops the batches that no block after `tip` can use.
-    pub fn settle(&mut self, tip: &State) {
+    pub fn settle(&mut self, tip: &Arc<State>) {
+        self.tip.set(tip);
         let taken = self.all().map(|stocked| &stocked.batch).filter(|batch| batch.is_in(tip));
         let taken = taken.map(|batch| (batch.id(), batch.batch().clone())).collect();
         self.taken = [taken, std::mem::take(&mut self.taken[0])];
