@@ -14,6 +14,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
 use crate::Error;
+use crate::swamp::Swamp;
 
 const WINDOW_MIN: usize = 16;
 /// A client that asks for less than this is not why the federation is slow, so slowness alone cuts no further.
@@ -26,6 +27,8 @@ const PERIOD: Duration = Duration::from_millis(500);
 pub const WRITE_AIM: Duration = Duration::from_millis(1250);
 /// A write begins with a read. If reads could queue for as long as a write may take, they would squeeze writes out.
 pub const READ_AIM: Duration = Duration::from_millis(200);
+/// While writes are swamped, one plain read may run for every so many of them.
+const WRITES_A_READ: usize = 32;
 /// In overload, a broker whose queue is this old has more than it can use.
 const BACKLOG: Duration = Duration::from_millis(500);
 const WAIT_MAX: Duration = Duration::from_secs(3);
@@ -36,6 +39,8 @@ pub struct Admission(Mutex<State>);
 
 struct State {
     window: Window,
+    /// Less than the window, while this gives way to another.
+    running_max: usize,
     running: usize,
     queues: BTreeMap<PeerKey, VecDeque<(Instant, oneshot::Sender<()>)>>,
     queued: usize,
@@ -54,6 +59,7 @@ struct Window {
     late_rate: Option<f64>,
     cut_at: Option<Instant>,
     quickest: Duration,
+    swamp: Swamp,
 }
 
 /// Room for one operation.
@@ -66,11 +72,12 @@ pub struct Permit<'a> {
 impl Admission {
     pub fn new(aim: Duration) -> Self {
         let period = (Instant::now(), Duration::ZERO, 0);
-        let window =
-            Window { size: WINDOW_START, aim, period, late_rate: None, cut_at: None, quickest: 2 * aim };
+        let (late_rate, cut_at, swamp) = Default::default();
+        let window = Window { size: WINDOW_START, aim, period, late_rate, cut_at, quickest: 2 * aim, swamp };
         let (running, queues, queued, served_last, refused_at) = Default::default();
-        let excess = (0.0, Instant::now());
-        Self(Mutex::new(State { window, running, queues, queued, served_last, refused_at, excess }))
+        let (running_max, excess) = (WINDOW_MAX, (0.0, Instant::now()));
+        let state = State { window, running_max, running, queues, queued, served_last, refused_at, excess };
+        Self(Mutex::new(state))
     }
 
     pub async fn enter(&self, broker: PeerKey) -> Result<Permit<'_>, Error> {
@@ -82,10 +89,19 @@ impl Admission {
         Ok(permit)
     }
 
+    /// Holds this to a small part of `writes` while those are swamped. It would take all that they give up.
+    pub fn give_way_to(&self, writes: &Self) {
+        let theirs = match &*writes.0.lock() {
+            State { window, queued: 1.., .. } => window.swamp.room(HARMLESS_A_SECOND),
+            _ => None,
+        };
+        self.0.lock().running_max = theirs.map_or(WINDOW_MAX, |room| (room / WRITES_A_READ).max(WINDOW_MIN));
+    }
+
     /// Something that began at `began` took until now.
     pub fn note(&self, began: Instant) {
         let State { window, running, queued, .. } = &mut *self.0.lock();
-        window.note(began, *running, *queued > 0);
+        window.note(began, *running, *queued > 0 && window.room() == window.size);
     }
 
     /// Something that was sent at `sent` was turned back as one too many.
@@ -106,8 +122,12 @@ impl State {
         self.excess.0
     }
 
+    fn has_room(&self) -> bool {
+        self.running < self.window.room().min(self.running_max)
+    }
+
     fn join(&mut self, broker: PeerKey) -> Result<Option<oneshot::Receiver<()>>, Error> {
-        if self.queued == 0 && self.running < self.window.size {
+        if self.queued == 0 && self.has_room() {
             self.running += 1;
             return Ok(None);
         }
@@ -119,6 +139,7 @@ impl State {
         let backlog = if is_overloaded { BACKLOG } else { WAIT_MAX };
         if self.queued == WINDOW_MAX || oldest.is_some_and(|(joined, _)| joined.elapsed() > backlog) {
             self.refused_at = Some(Instant::now());
+            self.window.swamp.note_refused();
             return Err(OVERLOADED);
         }
         let (sender, receiver) = oneshot::channel();
@@ -132,7 +153,7 @@ impl State {
         if self.queued > 0 {
             self.add_excess(-1.0);
         }
-        while self.running < self.window.size {
+        while self.has_room() {
             let after = self.served_last.map_or(Unbounded, Excluded);
             let Some((&broker, _)) = self.queues.range((after, Unbounded)).chain(&self.queues).next() else {
                 return;
@@ -162,9 +183,14 @@ impl Drop for Permit<'_> {
 }
 
 impl Window {
+    fn room(&self) -> usize {
+        self.swamp.room(HARMLESS_A_SECOND).map_or(self.size, |room| room.min(self.size))
+    }
+
     fn note(&mut self, began: Instant, running: usize, is_full: bool) {
         let now = Instant::now();
         self.quickest = self.quickest.min(now - began);
+        self.swamp.note_ended(now - began);
         let aim = self.aim.max(4 * self.quickest);
         if is_full && now - began < aim / 2 {
             self.size = (self.size + 1).min(WINDOW_MAX);
@@ -180,6 +206,7 @@ impl Window {
         }
         let aim = aim.as_secs_f64();
         let (rate, mean) = (f64::from(*count) / (now - *opened).as_secs_f64(), (*sum / *count).as_secs_f64());
+        self.swamp.note_period(*count, rate);
         // What begins now will wait for all that is running, and that shows long before it has ended.
         let latency = if mean > aim / 2.0 { mean.max(running as f64 / rate) } else { mean };
         // The end of a stall makes one late period. Overload makes one after another.
@@ -209,6 +236,7 @@ impl Window {
 
 #[cfg(test)]
 mod tests {
+    use std::ops::Range;
     use std::sync::Arc;
 
     use tokio::task::JoinSet;
@@ -223,11 +251,23 @@ mod tests {
         broker: u8,
         due: Duration,
         ended: Option<Duration>,
+        /// From when it was let in.
+        took: Duration,
+    }
+
+    async fn offer(capacity: u32, spells: &[(u32, u32)], stall: Range<u64>) -> Vec<Served> {
+        offer_to(|_| UNLOADED, capacity, spells, stall).await
     }
 
     /// Offers load in spells of so many milliseconds at so many a second, to a server that takes `capacity` a
     /// second and does nothing during `stall`. One operation in 20 is broker 1's, and the rest are broker 0's.
-    async fn offer(capacity: u32, spells: &[(u32, u32)], stall: std::ops::Range<u64>) -> Vec<Served> {
+    /// Each takes `unloaded` of when it was due, besides its wait for the server.
+    async fn offer_to(
+        unloaded: fn(Duration) -> Duration,
+        capacity: u32,
+        spells: &[(u32, u32)],
+        stall: Range<u64>,
+    ) -> Vec<Served> {
         let (admission, start) = (Arc::new(Admission::new(WRITE_AIM)), Instant::now());
         let stall = start + Duration::from_secs(stall.start)..start + Duration::from_secs(stall.end);
         let (free_at, mut all, mut due) = (Arc::new(Mutex::new(start)), JoinSet::new(), Duration::ZERO);
@@ -239,15 +279,15 @@ mod tests {
                 let broker = u8::from(number % 20 == 0);
                 all.spawn(async move {
                     let Ok(_permit) = admission.enter(PeerKey([broker; 32])).await else {
-                        return Served { broker, due, ended: None };
+                        return Served { broker, due, ended: None, took: Duration::ZERO };
                     };
                     let began = Instant::now();
                     let turn = began.max(*free_at.lock());
                     let turn = if stall.contains(&turn) { stall.end } else { turn };
                     *free_at.lock() = turn + Duration::from_secs(1) / capacity;
-                    sleep(turn - began + UNLOADED).await;
+                    sleep(turn - began + unloaded(due)).await;
                     admission.note(began);
-                    Served { broker, due, ended: Some(start.elapsed()) }
+                    Served { broker, due, ended: Some(start.elapsed()), took: began.elapsed() }
                 });
             }
         }
@@ -269,6 +309,59 @@ mod tests {
         assert!(slowest(&|each| each.ended.is_some()) < Some(6 * second));
         assert!(slowest(&|each| each.broker == 1 && each.due > 10 * second) < Some(3 * second));
         assert!(slowest(&|each| each.due > minute + 5 * second) < Some(UNLOADED * 11 / 10));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_swamped_client_keeps_half_a_second_of_work_in_the_federation() {
+        let all = offer_to(|_| UNLOADED / 4, 3 * CAPACITY, &[(30_000, 9 * CAPACITY)], 0..0).await;
+        let later = all.iter().filter(|each| each.ended.is_some_and(|at| (10..30).contains(&at.as_secs())));
+        assert!(later.clone().count() as u32 > 3 * CAPACITY * 20 * 95 / 100);
+        assert!(later.map(|each| each.took).max() < Some(Duration::from_millis(600)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_client_does_not_stay_swamped_in_a_federation_that_a_stall_has_left_slower() {
+        let unloaded = |due: Duration| Duration::from_millis(if due.as_secs() < 5 { 100 } else { 1500 });
+        let all = offer_to(unloaded, 5 * CAPACITY, &[(50_000, 2 * CAPACITY)], 5..15).await;
+        let last_refused =
+            all.iter().filter(|each| each.ended.is_none()).map(|each| each.due.as_secs()).max();
+        assert!(last_refused.is_some_and(|second| second < 35), "{last_refused:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn overload_starves_no_slow_federation_and_not_for_long_one_that_has_become_slow() {
+        const SLOW: Duration = Duration::from_millis(1100);
+        let refused_last =
+            |all: Vec<Served>| all.iter().filter(|each| each.ended.is_none()).map(|each| each.due).max();
+        let spells = [(15_000, 5 * CAPACITY), (135_000, CAPACITY)];
+        let always = refused_last(offer_to(|_| SLOW, 2 * CAPACITY, &spells, 0..0).await);
+        assert!(always.is_some_and(|due| due.as_secs() < 20), "{always:?}");
+        let slowed = |due: Duration| if due.as_secs() < 10 { SLOW / 10 } else { SLOW };
+        let lately = refused_last(offer_to(slowed, 2 * CAPACITY, &spells, 0..0).await);
+        assert!(lately.is_some_and(|due| due.as_secs() < 135), "{lately:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn reads_give_way_only_while_writes_are_refused() {
+        let (reads, writes) = (Admission::new(READ_AIM), Admission::new(WRITE_AIM));
+        let room = || {
+            reads.give_way_to(&writes);
+            let mut reads = reads.0.lock();
+            (reads.running, reads.queued) = (0, 0);
+            (0..).take_while(|_| matches!(reads.join(PeerKey([0; 32])), Ok(None))).count()
+        };
+        let join = |count| (0..count).for_each(|_| _ = writes.0.lock().join(PeerKey([0; 32])));
+        join(2 * WINDOW_START);
+        assert_eq!(room(), WINDOW_START);
+        sleep(2 * WAIT_MAX).await;
+        for _ in 0..6 {
+            join(10);
+            writes.note(Instant::now());
+            sleep(PERIOD).await;
+        }
+        assert_eq!(room(), WINDOW_MIN);
+        writes.0.lock().queued = 0;
+        assert_eq!(room(), WINDOW_START);
     }
 
     /// Keepers answer 5,000 questions a second, and are offered as many reads, and as many writes that each ask one.

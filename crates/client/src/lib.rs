@@ -48,6 +48,7 @@ mod shard;
 mod standing;
 mod stored;
 mod submit;
+mod swamp;
 mod transport;
 mod trust;
 mod tx;

@@ -84,6 +84,7 @@ impl Client {
     where
         F: Future<Output = Result<T, Error>>,
     {
+        self.core.reads.give_way_to(&self.core.writes);
         // Reads are no broker's, so they share one queue.
         let _permit = self.core.reads.enter(PeerKey([0; 32])).await?;
         let (began, deadline) = (Instant::now(), self.core.deadline());
