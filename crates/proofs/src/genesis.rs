@@ -71,6 +71,12 @@ pub enum BadGenesis {
     NotGenesis,
     #[error("this genesis file is of version {0}, which is too new for this program: upgrade it")]
     TooNew(u8),
+    #[error(
+        "this genesis file is of version {0}, whose federations follow rules that this program no longer has. Nothing \
+         was changed: use the release that its other peers run. To move to this one, `export` its rows with that \
+         release, and found a new federation that imports them"
+    )]
+    TooOld(u8),
     #[error("the genesis file is damaged ({0}): get a fresh copy from another peer")]
     Damaged(#[from] codec::Malformed),
     #[error("{0}")]
@@ -210,6 +216,7 @@ impl Genesis {
         match magic.strip_prefix(name) {
             Some([found]) if found == version => {}
             Some([found]) if found > version => return Err(BadGenesis::TooNew(*found)),
+            Some([found]) => return Err(BadGenesis::TooOld(*found)),
             _ => return Err(BadGenesis::NotGenesis),
         }
         let front = <(Founding, Roster, FederationId)>::deserialize_reader(reader);
