@@ -18,6 +18,7 @@ use super::peers::{Peer, has_caught_up};
 use super::wires::Wires;
 use super::{archive, now_us};
 use crate::dev::{Claims, Grower, Listed, list};
+use crate::home::Home;
 
 const PAUSE: Duration = Duration::from_millis(500);
 
@@ -51,14 +52,7 @@ impl Churn {
         let place = self.waiting.pop_front().expect("most places are waiting");
         let (grower, old, began_us) = (self.grower.clone(), peers[place].home(), now_us());
         self.under_way.push(Box::pin(async move {
-            let (broker, mut claims) = (old.settings()?.broker, Claims::default());
-            loop {
-                match grower.enrol(&old, Some(broker), &mut claims).await {
-                    Ok(new) => return Ok(Progress { place, began_us, enrolled: Some((new, claims)) }),
-                    Err(error) => warn!("no peer has joined in place {place} yet: {error:#}"),
-                }
-                sleep(PAUSE).await;
-            }
+            Ok(Progress { place, began_us, enrolled: Some(enrol(grower, old, place).await?) })
         }));
     }
 
@@ -82,13 +76,7 @@ impl Churn {
         };
         let (grower, old, settings) =
             (self.grower.clone(), peers[place].listed.name.clone(), new.home().settings()?);
-        if let Some((wires, known)) = wires.zip(settings.address.as_ref()) {
-            wires.add(place, known.parse()?, settings.listen.parse()?).await?;
-        }
-        list::change(&self.dir, |listed| {
-            listed.retain(|peer| peer.name != old);
-            listed.push(new.clone());
-        })?;
+        install(&self.dir, &new, place, &peers[place], wires).await?;
         peers[place].succeed(new.clone())?;
         self.claims.push(claims);
         self.under_way.push(Box::pin(async move {
@@ -107,4 +95,34 @@ impl Churn {
         }));
         Ok(None)
     }
+}
+
+/// Makes the folder of a peer to follow the one in `old`, however many tries that takes.
+pub async fn enrol(grower: Grower, old: Home, place: usize) -> Result<(Listed, Claims)> {
+    let (broker, mut claims) = (old.settings()?.broker, Claims::default());
+    loop {
+        match grower.enrol(&old, Some(broker), &mut claims).await {
+            Ok(new) => return Ok((new, claims)),
+            Err(error) => warn!("no peer has joined in place {place} yet: {error:#}"),
+        }
+        sleep(PAUSE).await;
+    }
+}
+
+/// Gives `new` a forwarder, and the line that `old` had in the list.
+pub async fn install(
+    dir: &Path,
+    new: &Listed,
+    place: usize,
+    old: &Peer,
+    wires: Option<&mut Wires>,
+) -> Result<()> {
+    let settings = new.home().settings()?;
+    if let Some((wires, known)) = wires.zip(settings.address.as_ref()) {
+        wires.add(place, known.parse()?, settings.listen.parse()?).await?;
+    }
+    list::change(dir, |listed| {
+        listed.retain(|peer| peer.name != old.listed.name);
+        listed.push(new.clone());
+    })
 }

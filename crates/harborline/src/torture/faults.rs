@@ -6,7 +6,7 @@ use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use futures::future::join_all;
 use proofs::committee::{QUORUM, SEATS};
 use rand::seq::IndexedRandom;
@@ -16,11 +16,12 @@ use rustix::process::Signal;
 use serde::Serialize;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
+use super::blows::Blows;
 use super::churn::Churn;
 use super::peers::{Peer, has_caught_up};
 use super::plan::{Fault, Plan, Step};
 use super::wires::{CLIENTS, Cut, Wires, address_of};
-use super::{PATIENCE, disk, now_us};
+use super::{Args, PATIENCE, disk, now_us, stakes};
 
 pub struct Faults {
     peers: Vec<Peer>,
@@ -45,21 +46,28 @@ pub struct Struck {
     pub skipped: Option<String>,
 }
 
-/// The most seats that one of `peers` equal brokers can be drawn for: the parts of the line that its stake touches.
-/// A long pause can take a third of the others off the line, though it never leaves fewer than four.
-fn seats_max(peers: usize) -> usize {
-    let parts =
-        |line: usize| (0..line).map(move |nth| ((nth + 1) * SEATS).div_ceil(line) - nth * SEATS / line);
-    ((peers - (peers - 1) / 3).max(4)..=peers).flat_map(parts).max().unwrap_or(SEATS)
+/// The most seats that one of `line` brokers can be drawn for: the parts of the line that its stake touches.
+fn seats_max(line: usize, stakes_change: bool) -> usize {
+    if stakes_change {
+        let [least, most] = stakes::SHARES.map(|share| share as usize);
+        return (most * SEATS).div_ceil(most + least * (line - 1)) + 1;
+    }
+    (0..line).map(|nth| ((nth + 1) * SEATS).div_ceil(line) - nth * SEATS / line).max().unwrap_or(SEATS)
 }
 
 impl Faults {
-    pub fn new(peers: Vec<Peer>, wires: Option<Wires>) -> Result<Self> {
-        let faulty_max = (SEATS - QUORUM) / seats_max(peers.len());
-        let Some(damaged_max) = faulty_max.checked_sub(peers.iter().filter(|peer| peer.listed.liar).count())
-        else {
+    pub fn new(args: &Args, peers: Vec<Peer>, wires: Option<Wires>) -> Result<Self> {
+        let (count, liars) = (peers.len(), peers.iter().filter(|peer| peer.listed.liar).count());
+        let room = |line| (SEATS - QUORUM) / seats_max(line, args.stakes);
+        // A long pause can take a third of the others off the line, though it never leaves fewer than four.
+        let faulty_max = ((count - (count - 1) / 3).max(4)..=count).map(room).min().unwrap_or(0);
+        let Some(damaged_max) = faulty_max.checked_sub(liars) else {
             bail!("more than {faulty_max} liars could hold a third of the seats: lower --liars");
         };
+        ensure!(
+            args.destroy.is_none() || count / 5 + liars <= room(count),
+            "the destroyed and the liars could hold a third of the seats: raise --peers or lower --liars"
+        );
         let (cuts, damaged, deaths) = Default::default();
         Ok(Self { peers, wires, cuts, damaged, damaged_max, deaths })
     }
@@ -69,7 +77,7 @@ impl Faults {
         let mut events: Vec<_> = plan.steps.iter().enumerate().flat_map(both).collect();
         events.sort();
         let mut churn = plan.churn.as_ref().map(|order| Churn::start(dir, order, &self.peers)).transpose()?;
-        let (mut struck, mut replaced) = (BTreeMap::new(), Vec::new());
+        let (mut struck, mut replaced, mut blows) = (BTreeMap::new(), Vec::new(), None);
         for (at, number, is_end) in events {
             while let Some(churn) = &mut churn
                 && let Ok(progress) = timeout_at(start + at, churn.next()).await
@@ -90,7 +98,17 @@ impl Faults {
             self.note_deaths();
             let step = &plan.steps[number];
             if !is_end {
-                let (fault, victims) = (step.fault, step.victims.clone());
+                let (fault, mut victims) = (step.fault, step.victims.clone());
+                if let Fault::DestroyKeepers | Fault::Destroy = fault {
+                    let blows =
+                        if let Some(blows) = &mut blows { blows } else { blows.insert(Blows::new(dir)?) };
+                    blows.await_repair(&self.peers).await?;
+                    if fault == Fault::DestroyKeepers {
+                        victims = blows.keepers(&self.peers).await?;
+                    }
+                    self.kill(&victims);
+                    blows.replace(&victims, &mut self.peers, self.wires.as_mut()).await?;
+                }
                 let skipped = self.begin(number, step).await?;
                 struck.insert(number, Struck { fault, victims, began_us: now_us(), ended_us: 0, skipped });
             } else if let Some(struck) = struck.get_mut(&number).filter(|struck| struck.skipped.is_none()) {
@@ -138,7 +156,7 @@ impl Faults {
                 let disks = step.victims.iter().flat_map(|victim| self.peers[*victim].disks());
                 disks.for_each(|data| _ = std::fs::remove_file(peer::rows_file(data)));
             }
-            Fault::FlipBit | Fault::Wipe | Fault::Churn => {}
+            Fault::FlipBit | Fault::Wipe | Fault::Churn | Fault::DestroyKeepers | Fault::Destroy => {}
         }
         Ok(None)
     }
@@ -173,7 +191,7 @@ impl Faults {
                 }
                 self.start(&struck.victims)?;
             }
-            Fault::Churn => {}
+            Fault::Churn | Fault::DestroyKeepers | Fault::Destroy => {}
         }
         Ok(())
     }

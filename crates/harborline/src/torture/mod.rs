@@ -3,6 +3,7 @@
 //! It uses only what any operator or broker has: `peers.json`, signals, files, sockets and the client library.
 //! A run passes only if nothing that a client was told is wrong, and everything works again once the faults end.
 
+mod blows;
 mod churn;
 mod delays;
 mod disk;
@@ -13,6 +14,7 @@ mod past;
 mod peers;
 mod plan;
 mod requests;
+mod stakes;
 mod traffic;
 mod trespass;
 mod watches;
@@ -57,6 +59,7 @@ Examples:
   harborline torture
   harborline torture --peers 16 --liars 10 --seed 7
   harborline torture --peers 16 --churn --epoch-blocks 30
+  harborline torture --peers 20 --liars 10 --destroy 3 --epoch-blocks 20
   harborline torture --timings --rounds 5
   harborline torture --peers 24 --outside /tmp/harbor --seconds 300")]
 pub struct Args {
@@ -96,6 +99,13 @@ pub struct Args {
     /// only write are enrolled and revoked too
     #[arg(long, conflicts_with_all = ["timings", "outside"])]
     churn: bool,
+    /// Meanwhile, change every broker's stake again and again
+    #[arg(long, conflicts_with_all = ["timings", "outside"])]
+    stakes: bool,
+    /// After the other faults, destroy every keeper of a shard, and then this many fifths of the peers, each once the
+    /// last loss is repaired. Empty peers take their places, and every peer is killed in the midst of each repair
+    #[arg(long, value_name = "FIFTHS", conflicts_with_all = ["timings", "outside", "churn", "stakes"])]
+    destroy: Option<usize>,
     /// Another checker. It is run last, with the live federation's folder and the histories, and must succeed
     #[arg(long, value_name = "PROGRAM")]
     checker: Option<PathBuf>,
@@ -132,6 +142,11 @@ pub async fn run(args: &Args) -> Result<()> {
 }
 
 async fn torture(args: &Args, dir: &Path) -> Result<()> {
+    ensure!(args.destroy.is_none() || args.peers >= 5, "--destroy needs at least 5 peers");
+    ensure!(
+        !args.stakes || args.peers <= 255,
+        "--stakes needs at most 255 peers, which one resolution can name"
+    );
     let plan = Plan::new(args);
     let length = args.seconds.map_or(plan.length, Duration::from_secs);
     let federation = args.outside.clone().unwrap_or_else(|| dir.join("federation"));
@@ -139,7 +154,7 @@ async fn torture(args: &Args, dir: &Path) -> Result<()> {
     let mut faults = None;
     if args.outside.is_none() {
         let (peers, wires) = peers::found(args, federation.clone()).await?;
-        faults.insert(Faults::new(peers, wires)?).restart_all().await?;
+        faults.insert(Faults::new(args, peers, wires)?).restart_all().await?;
     }
 
     let genesis = Arc::new(home::read_genesis(&federation)?);
@@ -151,8 +166,8 @@ async fn torture(args: &Args, dir: &Path) -> Result<()> {
     let first = client.latest().await?.height;
     let folders: Vec<_> = traffic.iter().map(Traffic::busiest_folders).collect::<Result<_>>()?;
     let mut watches: Vec<_> = folders.into_iter().flatten().map(|each| Followed::new(each, first)).collect();
-    let mut caller =
-        Caller::new(genesis, args.churn.then(|| federation.clone()), writer(&federation, 0)?, args.seed);
+    let contacts = (args.churn || args.destroy.is_some()).then(|| federation.clone());
+    let mut caller = Caller::new(genesis, contacts, writer(&federation, 0)?, args.seed);
     let broker = |number| writer(&federation, number).map(|secret| client.broker(secret));
     let mut neighbours = Neighbours::new(broker(0)?, broker(1)?, args.seed);
 
@@ -170,10 +185,13 @@ async fn torture(args: &Args, dir: &Path) -> Result<()> {
         }
         outcasts::revoke_keys(&Grower::new(&federation)?.root(args.brokers() - 1)?, &mut revoked).await
     };
+    let mut restaked = 0;
+    let restake = stakes::change(&client, &federation, args.seed, &mut restaked);
     let (_, struck) = tokio::select! {
         ended = async { tokio::try_join!(benches, strike) } => ended?,
         Err(error) = try_join_all(watches.iter_mut().map(|watch| watch.follow(&client))) => return Err(error),
         Err(error) = revoke => return Err(error),
+        Err(error) = restake, if args.stakes => return Err(error),
         Err(error) = caller.call() => return Err(error),
         Err(error) = neighbours.quarrel() => return Err(error),
     };
@@ -247,7 +265,7 @@ async fn torture(args: &Args, dir: &Path) -> Result<()> {
         "ops": verdict.results.values().sum::<u64>(), "committed": verdict.committed, "reads": verdict.reads,
         "looked_up": looked_up.iter().sum::<usize>(),
         "watched": watches.iter().map(|watch| watch.changes.len()).sum::<usize>(),
-        "receipts": receipts, "revoked": revoked,
+        "receipts": receipts, "revoked": revoked, "restaked": restaked,
         "requests": caller.requests.len(), "caller_crashes": caller.crashes, "displaced": neighbours.heard,
     });
     say!("{summary}");

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
 use anyhow::{Context, Result, bail};
+use proofs::genesis::Settings;
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::Args;
@@ -29,7 +30,11 @@ pub async fn found(args: &Args, dir: PathBuf) -> Result<(Vec<Peer>, Option<Wires
     let (peers, brokers) = (Some(args.peers), Some(args.brokers()));
     let rows = Source { keys: args.keys, import: None };
     let flags = dev::Args { dir, peers, brokers, rows, liars: args.liars, ..Default::default() };
-    let federation = Federation::start(&dev::Args { epoch_blocks: args.epoch_blocks, ..flags }).await?;
+    // The log must outlive all the keepers of a shard.
+    let keepers =
+        args.destroy.map(|_| (args.peers / 5).min(Settings::default().keepers_per_shard.into()) as u8);
+    let federation =
+        Federation::start(&dev::Args { epoch_blocks: args.epoch_blocks, keepers, ..flags }).await?;
     let peers: Vec<_> = federation.peers.iter().cloned().map(Peer::of).collect();
     federation.stop().await;
     if !Wires::are_possible() {
@@ -48,7 +53,7 @@ pub async fn found(args: &Args, dir: PathBuf) -> Result<(Vec<Peer>, Option<Wires
 }
 
 impl Peer {
-    fn of(listed: Listed) -> Self {
+    pub fn of(listed: Listed) -> Self {
         Self { listed, child: None, leaver: None }
     }
 

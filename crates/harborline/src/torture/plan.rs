@@ -14,6 +14,8 @@ use super::Args;
 
 const CALM_MS: u64 = 3000;
 const USUAL_MS_MAX: u64 = 8000;
+/// How long the load goes on for each blow. If a repair takes longer, the next blow waits.
+const REPAIR_MS: u64 = 60_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum, Serialize)]
 #[serde(rename_all = "kebab-case")]
@@ -52,6 +54,12 @@ pub enum Fault {
     /// An empty, newly invited peer takes another's place. It has no steps, since the log sets its pace
     #[value(skip)]
     Churn,
+    /// Every keeper of one shard is gone for good, with its disk. The step does not know who they will be
+    #[value(skip)]
+    DestroyKeepers,
+    /// So is a fifth of the peers
+    #[value(skip)]
+    Destroy,
 }
 
 #[derive(Clone, Debug)]
@@ -123,6 +131,22 @@ impl Plan {
                     _ if fault != Fault::LongPause && random.random_ratio(1, 3) => at_ms + lasts_ms / 2,
                     _ => end_ms + random.random_range(500..=longest_ms.min(5000)),
                 };
+            }
+        }
+        // These leave no room for another damaged disk, and so come after the rounds.
+        if let Some(fifths) = args.destroy {
+            let order = index::sample(&mut random, peers, peers).into_vec();
+            let fifths =
+                order.chunks_exact(peers / 5).cycle().take(fifths).map(|each| (Fault::Destroy, each));
+            at_ms = at_ms.max(end_ms);
+            for (fault, victims) in [(Fault::DestroyKeepers, &[][..])].into_iter().chain(fifths) {
+                let mut add = |fault, victims, at_ms| {
+                    let at = Duration::from_millis(at_ms);
+                    steps.push(Step { fault, victims, begins: at, ends: at, seed: 0 });
+                };
+                add(fault, victims.to_vec(), at_ms);
+                add(Fault::KillAll, (0..peers).collect(), at_ms + random.random_range(0..REPAIR_MS / 2));
+                at_ms += REPAIR_MS;
             }
         }
         // It comes last, when there is the most to rebuild.

@@ -14,3 +14,11 @@ fn every_promise_holds_under_every_kind_of_fault() {
         "{summary}"
     );
 }
+
+#[test]
+fn every_promise_holds_while_stakes_change() {
+    let flags = "--stakes --only kill,split,kill-all --longest 2 --rate 50 --burst 300 --epoch-blocks 10";
+    let summary = run(&mut harborline(&format!("torture {flags}"))).json(0);
+    has(&summary, json!({"ok": true}));
+    assert_ne!(summary["restaked"], 0, "{summary}");
+}
