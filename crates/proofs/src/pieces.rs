@@ -3,6 +3,7 @@
 //! A quorum of 134 seats less 66 liars leaves 68 pieces of a block on honest disks.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -15,7 +16,7 @@ use crate::{BadProof, Hash, memo};
 
 pub const PIECES_NEEDED: usize = 50;
 const RECOVERY: usize = SEATS - PIECES_NEEDED;
-/// Rebuilding from this much of each piece at a time gives the same bytes, in a space that stays in the cache.
+/// Coding or rebuilding this much of each piece at a time gives the same bytes, in a space that stays in the cache.
 const SLICE_BYTES: usize = 32 * SHARD_CHUNK_BYTES;
 
 /// The tree over the pieces is padded to be complete.
@@ -56,9 +57,23 @@ fn piece_len(len: usize) -> usize {
 
 /// The pieces that follow the first 50.
 fn recovery(originals: &[Bytes]) -> Result<Vec<Bytes>, reed_solomon::Error> {
-    let mut encoder = Encoder::new(PIECES_NEEDED, RECOVERY, originals[0].len())?;
-    originals.iter().try_for_each(|piece| encoder.add_original_shard(piece))?;
-    Ok(encoder.encode()?.recovery_iter().map(Bytes::copy_from_slice).collect())
+    let each = originals[0].len();
+    let mut encoder = Encoder::new(PIECES_NEEDED, RECOVERY, each.min(SLICE_BYTES))?;
+    let mut pieces = Vec::from_iter((0..RECOVERY).map(|_| Vec::with_capacity(each)));
+    for slice in slices(each) {
+        encoder.reset(PIECES_NEEDED, RECOVERY, slice.len())?;
+        originals.iter().try_for_each(|piece| encoder.add_original_shard(&piece[slice.clone()]))?;
+        let encoded = encoder.encode()?;
+        pieces
+            .iter_mut()
+            .zip(encoded.recovery_iter())
+            .for_each(|(piece, part)| piece.extend_from_slice(part));
+    }
+    Ok(pieces.into_iter().map(Bytes::from).collect())
+}
+
+fn slices(each: usize) -> impl Iterator<Item = Range<usize>> {
+    (0..each).step_by(SLICE_BYTES).map(move |start| start..each.min(start + SLICE_BYTES))
 }
 
 fn piece_hash(piece: &[u8]) -> Hash {
@@ -164,7 +179,7 @@ impl Gathered {
             bytes[seat * each..][..each].copy_from_slice(piece);
         }
         let mut decoder = Decoder::new(PIECES_NEEDED, RECOVERY, each.min(SLICE_BYTES)).ok()?;
-        for slice in (0..each).step_by(SLICE_BYTES).map(|start| start..each.min(start + SLICE_BYTES)) {
+        for slice in slices(each) {
             decoder.reset(PIECES_NEEDED, RECOVERY, slice.len()).ok()?;
             for (seat, piece) in &self.pieces {
                 match seat.checked_sub(PIECES_NEEDED) {
