@@ -21,6 +21,8 @@ use crate::signals::Signals;
 
 /// A log that is longer than this when the peer starts is set aside, in place of the one before it.
 const LOG_BYTES_MAX: u64 = 16 << 20;
+/// For the links and the gateway. They carry 30,000 bookings a second, and each more would hold memory off duty.
+const RUNTIME_THREADS_MAX: usize = 3;
 
 /// Run one peer, and an HTTP gateway for its broker's programs
 #[derive(Debug, clap::Args)]
@@ -58,7 +60,7 @@ pub fn run(args: &Args) -> Result<()> {
     start_log(&home, args.log_level)?;
     settings.threads = settings.threads.min(std::thread::available_parallelism()?);
     let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(settings.threads.get())
+        .worker_threads(settings.threads.get().min(RUNTIME_THREADS_MAX))
         .on_thread_park(|| _ = peer::tidy::before_waiting())
         .enable_all()
         .build()?;

@@ -33,6 +33,8 @@ const JOBS_MAX_FOR_CLIENTS: usize = 256;
 const JOBS_MAX_FOR_BULK: usize = 4096;
 /// A sync that has been asked for does not wait for more writes than this.
 const GROUP_MAX: usize = 256;
+/// The rest of each kind of worker are spares. With two, one long job holds up no other.
+const REGULAR_WORKERS: usize = 2;
 const STATUS_PERIOD: Duration = Duration::from_millis(50);
 
 /// What the threads share, from one opening of the disk to its closing.
@@ -134,15 +136,19 @@ impl Roles {
             let _stop = OnExit(|| self.stop());
             self.spawn(scope, "journal", || written = self.write(store));
             // One worker is kept for what this round is waiting for, since a batch can occupy any other for long.
-            self.spawn(scope, "urgent worker", || self.work_for_node(Rank::Own));
+            self.spawn(scope, "urgent worker", || {
+                self.work_for_node(|| self.node_jobs.take(Rank::Own, None))
+            });
             // Each thread that has had a stripe keeps the memory, so only one ever does.
             self.spawn(scope, "archivist", || self.work_for_archivist());
-            for _ in 0..workers {
-                self.spawn(scope, "node worker", || self.work_for_node(Rank::Bulk));
+            for nth in 0..workers {
+                self.spawn(scope, "node worker", move || {
+                    self.work_for_node(|| next_job(&self.node_jobs, nth))
+                });
             }
             for (lane, keeper) in keepers.into_iter().enumerate() {
                 self.spawn(scope, "keeper", move || self.keep(lane, keeper));
-                self.spawn(scope, "keeper worker", || self.work_for_keepers());
+                self.spawn(scope, "keeper worker", move || self.work_for_keepers(lane));
             }
             self.agree(node, effects);
         });
@@ -273,8 +279,8 @@ impl Roles {
         Ok(())
     }
 
-    fn work_for_node(&self, last: Rank) {
-        while let Taken::Item(job) = self.node_jobs.take(last, None) {
+    fn work_for_node(&self, next: impl Fn() -> Taken<Job>) {
+        while let Taken::Item(job) = next() {
             let done = self.post.metrics.node_job_time.time(|| job.run());
             self.post.node.put(Rank::Own, node::Input::Done(done));
         }
@@ -323,12 +329,16 @@ impl Roles {
         }
     }
 
-    fn work_for_keepers(&self) {
-        while let Taken::Item((lane, job)) = self.keeper_jobs.take(Rank::Bulk, None) {
+    fn work_for_keepers(&self, nth: usize) {
+        while let Taken::Item((lane, job)) = next_job(&self.keeper_jobs, nth) {
             let done = self.post.metrics.keeper_job_time.time(|| job.run());
             self.post.keepers[lane].put(Rank::Own, keeper::Input::Done(done));
         }
     }
+}
+
+fn next_job<T>(jobs: &Inbox<T>, worker: usize) -> Taken<T> {
+    if worker < REGULAR_WORKERS { jobs.take(Rank::Bulk, None) } else { jobs.take_as_spare() }
 }
 
 struct OnExit<F: Fn()>(F);

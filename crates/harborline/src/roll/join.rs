@@ -23,7 +23,6 @@ use crate::home::{self, Home, Secrets, Settings};
 const FETCH_TIME_MAX: Duration = Duration::from_secs(5);
 /// A seat at the peak keeps two cores busy, and each more that a peer may use costs it three threads' memory.
 const THREADS_MAX: NonZero<usize> = NonZero::new(8).unwrap();
-const KIOSK_THREADS_MAX: NonZero<usize> = NonZero::new(2).unwrap();
 
 /// Join a federation with an invitation, and run the new peer
 #[derive(Debug, clap::Args)]
@@ -151,10 +150,7 @@ pub async fn run(mut args: Args) -> Result<()> {
     if !home.exists() {
         args.new.settle_relays(code.federation, &code.contacts).await?;
     }
-    let mut settings = args.new.settings(code.invitation.terms.broker, &code.contacts)?;
-    if !code.invitation.terms.may_vote {
-        settings.threads = settings.threads.min(KIOSK_THREADS_MAX);
-    }
+    let settings = args.new.settings(code.invitation.terms.broker, &code.contacts)?;
     redeem(&code, &home, &settings).await?;
     say!("enrolled. From now on, start this peer with `harborline peer --dir {}`", home.dir().display());
     let serve = crate::serve::Args::showing_progress(home.dir().into());
