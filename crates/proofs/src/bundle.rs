@@ -17,11 +17,12 @@ use crate::{
     BadProof, Descendant, Epoch, Federation, Hash, Header, Height, Leaf, SealedHeader, Shard, Shards,
 };
 
-/// Items travel and rest in stripes: as many together as these allow, or a larger one alone.
+/// Items travel and rest in stripes: as many blocks together as these allow, or a larger one alone. A chunk is
+/// always alone.
 pub const STRIPE_ITEMS_MAX: usize = 64;
 const STRIPE_BYTES: u64 = 1 << 20;
 
-pub const CHUNKS_MAX: usize = 1 << 14;
+pub const CHUNKS_MAX: usize = 1 << 16;
 const CHUNK_BYTES_MAX: u32 = 2 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -119,15 +120,16 @@ impl Contents {
             _ => return Err(BadProof("the contents are of another kind of bundle")),
         };
         BadProof::unless(self.digest() == digest, "the log names other contents")?;
-        Ok(Catalog { bundle, contents: self, pool, stripes: stripes(&codings), codings })
+        let stripes = stripes(&codings, if pool.is_some() { STRIPE_ITEMS_MAX } else { 1 });
+        Ok(Catalog { bundle, contents: self, pool, stripes, codings })
     }
 }
 
-fn stripes(codings: &[Coding]) -> Vec<Range<u32>> {
+fn stripes(codings: &[Coding], items_max: usize) -> Vec<Range<u32>> {
     let (mut stripes, mut bytes) = (Vec::<Range<u32>>::new(), 0);
     for (item, coding) in (0..).zip(codings) {
         bytes += u64::from(coding.len);
-        match stripes.last_mut().filter(|last| last.len() < STRIPE_ITEMS_MAX && bytes <= STRIPE_BYTES) {
+        match stripes.last_mut().filter(|last| last.len() < items_max && bytes <= STRIPE_BYTES) {
             Some(last) => last.end += 1,
             None => {
                 stripes.push(item..item + 1);

@@ -56,6 +56,8 @@ const EXTRA_BLOCKS_MAX: u64 = 4096;
 const STUCK: Duration = ms(20_000);
 /// Pieces that come before their bundle has been opened wait, within these bounds.
 const PARCELS_BYTES_MAX: usize = 16 << 20;
+/// Outside the pool memory is dearer, and a peer has few places.
+const PARCELS_OFF_DUTY_BYTES_MAX: usize = 2 << 20;
 const PARCELS_MAX: usize = 1024;
 const PARCEL_WAIT: Duration = ms(10_000);
 /// The archivist's questions are numbered from here.
@@ -205,9 +207,9 @@ impl Archivist {
 
     pub fn hear_parcel(&mut self, cx: &Context, parcel: Parcel) {
         let (parcels, bytes) = (&mut self.tools.parcels, encoded_len(&parcel));
-        if parcels.len() < PARCELS_MAX
-            && parcels.iter().map(|((_, bytes), _)| bytes).sum::<usize>() < PARCELS_BYTES_MAX
-        {
+        let room =
+            if cx.chain.is_member(&cx.me.key) { PARCELS_BYTES_MAX } else { PARCELS_OFF_DUTY_BYTES_MAX };
+        if parcels.len() < PARCELS_MAX && parcels.iter().map(|((_, bytes), _)| bytes).sum::<usize>() < room {
             self.rest = None;
             parcels.push(((cx.now.tick, bytes), parcel));
         }

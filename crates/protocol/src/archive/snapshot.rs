@@ -17,9 +17,9 @@ use super::disk::{Page, Volume};
 use super::fill::recode;
 use crate::record::Shelf;
 
-/// No two of these fit in a stripe, so only the last two chunks can share one.
-const CHUNK_BYTES: usize = 600 << 10;
-const UNSYNCED_CHUNKS_MAX: usize = 16;
+/// To make or inspect one takes about ten times this in memory, and a keeper off duty has little to spare.
+const CHUNK_BYTES: usize = 256 << 10;
+const UNSYNCED_CHUNKS_MAX: usize = 32;
 
 /// Asks a keeper for a snapshot. For as long as any clone of it lives, that may be under way.
 pub struct Commission {
@@ -35,30 +35,24 @@ impl Commission {
     pub fn carry_out(&self, entry: EntryProof, tree: &Tree, rows: &dyn Rows) -> io::Result<()> {
         let (disk, volume) = (self.shelf.archive(), Volume::own_snapshot(self.shard, self.since));
         disk.remove(volume)?;
-        let (mut chunks, mut after, mut last_two) = (Vec::new(), None, [None, None]);
+        let (mut chunks, mut after) = (Vec::new(), None);
         while chunks.is_empty() || after.is_some() {
             let chunk = Chunk::prove(tree, rows, after.as_ref(), CHUNK_BYTES).map_err(io::Error::other)?;
             // A row that the disk has lost would spoil the snapshot, and no other is asked for until this one lapses.
             let proven = chunk.clone().check(entry.entry.tree, after.as_ref());
             after = proven.map_err(|_| io::Error::other(Damaged))?.next;
             let coded = Coded::new(encode(&chunk));
-            let share = coded.share((0..PIECES_NEEDED).collect());
-            let pieces: Pieces = List::first_of([(0, share.clone())]);
+            let pieces: Pieces = List::first_of([(0, coded.share((0..PIECES_NEEDED).collect()))]);
             disk.write(volume, Page::Stripe(chunks.len() as u32), encode(&pieces))?;
             chunks.push(coded.coding());
             if chunks.len().is_multiple_of(UNSYNCED_CHUNKS_MAX) {
                 disk.sync(volume)?;
             }
-            last_two = [last_two[1].take(), Some(share)];
         }
         let contents =
             Contents::Snapshot { entry: entry.into(), chunks: List::new(chunks).map_err(io::Error::other)? };
         let digest = contents.digest();
         let catalog = contents.check(self.federation, volume.bundle, digest).map_err(io::Error::other)?;
-        if let Some(last) = catalog.stripes().last().filter(|last| last.len() > 1) {
-            let pieces: Pieces = List::first_of((0..).zip(last_two.into_iter().flatten()));
-            disk.write(volume, Page::Stripe(last.start), encode(&pieces))?;
-        }
         disk.write(volume, Page::Contents, encode(catalog.contents()))?;
         disk.sync(volume)
     }
