@@ -161,6 +161,13 @@ join: none of the four contacts in its invitation gave it the genesis file, with
 script passed: all keepers of a shard, and then a fifth of the peers four times, with repairs of 24 to 52 s. None of 23,530 commits was lost, no operation
 failed, and `audit` passed from block 1 to 1,190.
 
+With the code of 515ebef, on a machine with a load average of 50 to 95:
+
+- Seeds 1 to 4,000 and 10,001 to 11,200 passed, leaving out 14 of those with 300 peers. The longest wait for the archive was 17 s. Seed 2200 waited 36 s for the log to move, and we did not look into that.
+- `scripts/destroy 30 --keys 200000 --liars 17` **failed** at its third blow: the log stood still for eight minutes, until we stopped it. The archive was whole. The six dead and the five liars
+  had 75 seats between them, so every block needed some liars' votes. A fifth dead and a sixth lying is more than is promised, and the earlier passes can have owed something to luck. We did not run it again.
+- Without `--liars` it passed, with repairs of 19 to 24 s. None of 11,684 commits was lost, no operation failed, and `audit` passed from block 1 to 733.
+
 ## What it does not do
 
 - A client or peer that needs a pruned header to follow the log, because no landmark bridges the gap, does not look for it in
