@@ -34,6 +34,16 @@ type step struct {
 	inDoubt    bool
 }
 
+// The places in the group of the keys that it saw or wrote. There is always one.
+func (s step) keys() (keys []int) {
+	for i := range s.saw {
+		if s.saw[i].known || s.wrote[i].known {
+			keys = append(keys, i)
+		}
+	}
+	return keys
+}
+
 func cellOf(value *string) cell {
 	if value == nil {
 		return cell{known: true}
@@ -41,7 +51,34 @@ func cellOf(value *string) cell {
 	return cell{true, true, *value}
 }
 
+// Splits a history into the parts that no step joins. Each part has keys of its own, so the whole is linearizable
+// just when every part is (Herlihy and Wing's locality), and a search of the whole would try each way to interleave them.
+func parts(history []porcupine.Operation) [][]porcupine.Operation {
+	var partOf [groupKeys]int
+	for i := range partOf {
+		partOf[i] = i
+	}
+	for _, each := range history {
+		keys := each.Input.(step).keys()
+		for _, key := range keys {
+			from, to := partOf[key], partOf[keys[0]]
+			for i := range partOf {
+				if partOf[i] == from {
+					partOf[i] = to
+				}
+			}
+		}
+	}
+	parts := make([][]porcupine.Operation, groupKeys)
+	for _, each := range history {
+		part := partOf[each.Input.(step).keys()[0]]
+		parts[part] = append(parts[part], each)
+	}
+	return parts
+}
+
 var model = porcupine.NondeterministicModel{
+	Partition: parts,
 	Init: func() []any {
 		var empty row
 		for i := range empty {

@@ -221,4 +221,9 @@ the four stretches that the log records, and is taken to hold less than it does.
 
 At 2,000 bookings a second, one group of four keys had 388 operations, and no verdict after two minutes. The other seven groups each took under half a second.
 One of its keys shares no operation with the other three, and apart the two parts took 0 and 117 ms. Together they took 7 minutes 37 s, and were linearizable.
-So the checker should split a group into the parts that no operation joins, which would be as strict. We did not change it, since no one else was left to check the change.
+
+So the test was wrong: it had Porcupine try every way to interleave histories that cannot affect each other. A fifth person made it split each group into the parts
+that no operation joins. The operations, the groups and the two minutes for a group are as they were. On that same record, that group now takes 0.11 s.
+A value that was never written, planted in 108 places in the record, was refused each time in under a second. On 20,000 small random histories, legal and not, the parts and
+the whole always agreed, and a test keeps 4,000 of those. With the joining taken out, it fails, as does one of a transaction that is half applied.
+A group that is all one part could still run out of time, and that is still a failure.
