@@ -197,7 +197,7 @@ impl<T> Inbox<T> {
     pub fn take_as_spare(&self) -> Taken<T> {
         loop {
             // Or it would not notice that it has memory to give back.
-            let look_at = (!tidy::is_wanted()).then(|| Instant::now() + tidy::A_WHILE);
+            let look_at = (!tidy::is_wanted()).then(|| Instant::now() + tidy::EVERY);
             match self.take_from(&self.spares, Rank::Clients, look_at) {
                 Taken::TimedOut => {}
                 taken => return taken,

@@ -7,9 +7,7 @@ use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-/// How long a thread waits before it does so once more, and the least time between two while it is busy.
-pub(crate) const A_WHILE: Duration = Duration::from_secs(1);
-const GAP_MIN: Duration = Duration::from_millis(100);
+pub(crate) const EVERY: Duration = Duration::from_secs(1);
 
 static IS_WANTED: AtomicBool = AtomicBool::new(false);
 
@@ -31,9 +29,9 @@ pub fn before_waiting() -> Option<Instant> {
     let at = is_wanted().then(Instant::now)?;
     if DUE.get().is_none_or(|due| due <= at) {
         now();
-        DUE.set(Some(at + GAP_MIN));
+        DUE.set(Some(at + EVERY));
     }
-    Some(at + A_WHILE)
+    Some(at + EVERY)
 }
 
 pub(crate) fn now() {
