@@ -8,6 +8,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use proofs::bls::VotingSecret;
+use proofs::registry::{Action, Report};
+use proofs::transaction::Transaction;
 use proofs::tree::{Damaged, Rows};
 use proofs::{FederationId, Genesis, Height, PeerKey, SecretKey, Shard, Time};
 use protocol::Message;
@@ -66,6 +68,8 @@ pub struct Host {
     pub paused_until: u64,
     /// If set, it loses power just after its next vote leaves, and is back at once.
     pub is_trapped: bool,
+    /// If set, it never tells the log that it has made a snapshot.
+    pub hides_snapshots: bool,
     secrets: (SecretKey, VotingSecret),
     /// Whether it has joined, and has not been replaced.
     pub is_wanted: bool,
@@ -145,6 +149,7 @@ impl Host {
             slowness_ms: plan.slowness_ms,
             paused_until: 0,
             is_trapped: false,
+            hides_snapshots: false,
             is_wanted: plan.peers[peer].replaces.is_none(),
             options: node::Options {
                 witness: Some(plan.witness(plan.peers[peer].broker)),
@@ -355,6 +360,7 @@ impl Host {
             let Some(process) = &mut self.process else { return };
             outside.oracle.watch(outside.now, self.place, &effect);
             match effect {
+                Effect::Send(_, message) if self.hides_snapshots && offers_snapshot(self.key, &message) => {}
                 Effect::Send(to, message) => {
                     outside.send((self.place, self.key), &to, &message);
                     if matches!(message, Message::Seat(SeatMessage::Vote { .. })) && self.is_trapped {
@@ -399,5 +405,17 @@ impl Process {
     fn write(&mut self) -> io::Result<Option<SyncId>> {
         self.writes.drain(..).try_for_each(|write| self.store.apply(write))?;
         self.store.commit()
+    }
+}
+
+fn offers_snapshot(keeper: PeerKey, message: &Message) -> bool {
+    let is_offer = |each: &Transaction| {
+        let action = each.action().filter(|_| each.signer() == keeper);
+        action.is_some_and(|action| matches!(**action, Action::Archive(_, Report::Snapshot(..))))
+    };
+    match message {
+        Message::Relay(transaction) => is_offer(transaction),
+        Message::Submit { transactions, .. } => transactions.iter().any(|each| is_offer(&each.transaction)),
+        _ => false,
     }
 }

@@ -45,6 +45,8 @@ pub enum Ordeal {
     LostEpochs,
     /// Every keeper loses a row just before the first snapshot is due, and there must soon be one all the same.
     SpoiledSnapshot,
+    /// The first keeper that is asked for a snapshot never offers one, so only the log's patience can pass it over.
+    UnmadeSnapshot,
     /// No peer has room for the archive until long after its first blocks could otherwise have been dropped.
     FullArchive,
     /// A fifth of the peers are destroyed, three times over, and the archive must be repaired each time.
@@ -65,6 +67,7 @@ impl Ordeal {
             Self::LostSnapshot => lose_snapshot(sim, client).await,
             Self::LostEpochs => lose_epochs(sim, client).await,
             Self::SpoiledSnapshot => spoil_snapshot(sim, client).await,
+            Self::UnmadeSnapshot => hide_snapshot(sim, client).await,
             Self::FullArchive => fill_archive(sim, client).await,
             Self::Attrition => {
                 for _ in 0..3 {
@@ -220,6 +223,16 @@ async fn spoil_snapshot(sim: &Sim, client: &Client) {
             .for_each(|host| _ = host.disks.rows.rows.damage(Shard(0), 50).expect("it has rows"))
     });
     await_snapshot(sim, client, Height(0)).await;
+}
+
+async fn hide_snapshot(sim: &Sim, client: &Client) {
+    let asked = |world: &mut World| world.outside.oracle.registry().vault(Shard(0))?.renewal;
+    sim.wait_until("a keeper to be asked", |world| asked(world).is_some()).await;
+    let first = sim.with(asked).expect("one was asked");
+    let key = sim.oracle().registry().peer(first.keeper).expect("it is enrolled").key;
+    sim.with(|world| world.hosts.iter_mut().for_each(|host| host.hides_snapshots = host.key == key));
+    let lapse = first.since.plus(sim.plan.settings.archive_patience());
+    await_snapshot(sim, client, lapse).await;
 }
 
 async fn lose_snapshot(sim: &Sim, client: &Client) {

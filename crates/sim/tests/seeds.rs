@@ -507,6 +507,14 @@ fn imported_rows_outlive_churn_though_the_first_keeper_asked_withholds_their_sna
     }
 }
 
+/// The archivists cannot miss what was never offered.
+#[test]
+fn a_keeper_that_never_offers_its_snapshot_is_passed_over() {
+    let mut plan = Plan { ordeal: Some(Ordeal::UnmadeSnapshot), work: vec![Work::Book], ..calm(1) };
+    (plan.settings.shards, plan.settings.presence_epochs) = (proofs::Shards::new(1).unwrap(), 8);
+    pass(plan.with_rows(30));
+}
+
 /// Heirs took one epoch at a time, from the oldest, and began again whenever they restarted. No new one was safe meanwhile.
 #[test]
 fn an_archive_of_500_epochs_is_handed_on_amid_faults_while_new_ones_become_safe() {
