@@ -227,3 +227,18 @@ that no operation joins. The operations, the groups and the two minutes for a gr
 A value that was never written, planted in 108 places in the record, was refused each time in under a second. On 20,000 small random histories, legal and not, the parts and
 the whole always agreed, and a test keeps 4,000 of those. With the joining taken out, it fails, as does one of a transaction that is half applied.
 A group that is all one part could still run out of time, and that is still a failure.
+
+## The tests, looked at a fourth time
+
+This section is by the fifth person, who wrote none of the system. We read every change to a test, an oracle or a limit from 7149325 on.
+
+| change | judgement |
+| --- | --- |
+| A staged stall stands in for the assertion that seed 4568 has three kinds of fault (6994dfa, 17f4061) | Stricter, and the seed is still run. With 5ffafb7 taken out, each of its three seeds fails on the pieces that the peer lacks. So does the test on today's code, if mending ends 12 blocks early |
+| The test of a withheld snapshot counts those given up, and not the blocks that it took (8aec2c8) | It keeps its old plan, adds another, and now bounds the wait. It fails if the liar does not withhold, and if the archivists' word is ignored. **But it no longer needs the log's own patience**: with that taken out, it passed, and so did eight other simulations of snapshots. We added `a_keeper_that_never_offers_its_snapshot_is_passed_over`, which does not |
+| `torture` gained `--stakes` and `--destroy` (9889f3c) | Without them its plans and its allowance of faulty seats are as they were. This is by reading |
+
+**The run of `scripts/destroy` that stopped the log** broke no promise, but not quite for the reason given. By the standing condition the dead are not faulty, so only the
+liars' 33 or so seats were. But nothing promises a block without 134 honest seats that are running, and [threats.md](../docs/threats.md) says that silencing 67 stops the log. Six dead and
+five liars of 30 are due 73, so those flags ask for more than is promised, and when they pass it is because liars voted or were among the dead. The list of promises had no condition for going on, and now has.
+`torture --destroy` refuses such flags.
