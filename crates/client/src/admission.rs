@@ -39,8 +39,8 @@ pub struct Admission(Mutex<State>);
 
 struct State {
     window: Window,
-    /// Less than the window, while this gives way to another.
-    running_max: usize,
+    /// How many may run, while this gives way to another.
+    allowed: Option<usize>,
     running: usize,
     queues: BTreeMap<PeerKey, VecDeque<(Instant, oneshot::Sender<()>)>>,
     queued: usize,
@@ -74,10 +74,9 @@ impl Admission {
         let period = (Instant::now(), Duration::ZERO, 0);
         let (late_rate, cut_at, swamp) = Default::default();
         let window = Window { size: WINDOW_START, aim, period, late_rate, cut_at, quickest: 2 * aim, swamp };
-        let (running, queues, queued, served_last, refused_at) = Default::default();
-        let (running_max, excess) = (WINDOW_MAX, (0.0, Instant::now()));
-        let state = State { window, running_max, running, queues, queued, served_last, refused_at, excess };
-        Self(Mutex::new(state))
+        let (allowed, running, queues, queued, served_last, refused_at) = Default::default();
+        let excess = (0.0, Instant::now());
+        Self(Mutex::new(State { window, allowed, running, queues, queued, served_last, refused_at, excess }))
     }
 
     pub async fn enter(&self, broker: PeerKey) -> Result<Permit<'_>, Error> {
@@ -91,17 +90,20 @@ impl Admission {
 
     /// Holds this to a small part of `writes` while those are swamped. It would take all that they give up.
     pub fn give_way_to(&self, writes: &Self) {
-        let theirs = match &*writes.0.lock() {
-            State { window, queued: 1.., .. } => window.swamp.room(HARMLESS_A_SECOND),
-            _ => None,
-        };
-        self.0.lock().running_max = theirs.map_or(WINDOW_MAX, |room| (room / WRITES_A_READ).max(WINDOW_MIN));
+        let theirs =
+            Some(writes.0.lock()).filter(|writes| writes.queued > 0).and_then(|writes| writes.bound());
+        self.0.lock().allowed = theirs.map(|bound| (bound / WRITES_A_READ).max(WINDOW_MIN));
+    }
+
+    pub fn note_pool(&self, members: usize) {
+        self.0.lock().window.swamp.note_pool(members);
     }
 
     /// Something that began at `began` took until now.
     pub fn note(&self, began: Instant) {
-        let State { window, running, queued, .. } = &mut *self.0.lock();
-        window.note(began, *running, *queued > 0 && window.room() == window.size);
+        let state = &mut *self.0.lock();
+        let is_full = state.queued > 0 && state.bound().is_none_or(|bound| state.window.size < bound);
+        state.window.note(began, state.running, is_full);
     }
 
     /// Something that was sent at `sent` was turned back as one too many.
@@ -122,8 +124,19 @@ impl State {
         self.excess.0
     }
 
+    /// How many may run whatever the window, while the client is swamped.
+    fn bound(&self) -> Option<usize> {
+        self.allowed.or_else(|| self.window.swamp.room(HARMLESS_A_SECOND))
+    }
+
     fn has_room(&self) -> bool {
-        self.running < self.window.room().min(self.running_max)
+        self.running < self.window.size && self.bound().is_none_or(|bound| self.running < bound)
+    }
+
+    /// Whether half that many are waiting, and `broker` has its share of them.
+    fn is_crowding(&self, broker: PeerKey) -> bool {
+        let full = self.bound().map(|bound| bound / 2).filter(|full| self.queued >= *full);
+        full.zip(self.queues.get(&broker)).is_some_and(|(full, own)| own.len() >= full / self.queues.len())
     }
 
     fn join(&mut self, broker: PeerKey) -> Result<Option<oneshot::Receiver<()>>, Error> {
@@ -137,7 +150,8 @@ impl State {
         let is_overloaded =
             is_growing && self.refused_at.max(self.window.cut_at).is_some_and(|at| at.elapsed() < 2 * PERIOD);
         let backlog = if is_overloaded { BACKLOG } else { WAIT_MAX };
-        if self.queued == WINDOW_MAX || oldest.is_some_and(|(joined, _)| joined.elapsed() > backlog) {
+        let is_late = oldest.is_some_and(|(joined, _)| joined.elapsed() > backlog);
+        if self.queued == WINDOW_MAX || is_late || self.is_crowding(broker) {
             self.refused_at = Some(Instant::now());
             self.window.swamp.note_refused();
             return Err(OVERLOADED);
@@ -183,10 +197,6 @@ impl Drop for Permit<'_> {
 }
 
 impl Window {
-    fn room(&self) -> usize {
-        self.swamp.room(HARMLESS_A_SECOND).map_or(self.size, |room| room.min(self.size))
-    }
-
     fn note(&mut self, began: Instant, running: usize, is_full: bool) {
         let now = Instant::now();
         self.quickest = self.quickest.min(now - began);
@@ -269,6 +279,7 @@ mod tests {
         stall: Range<u64>,
     ) -> Vec<Served> {
         let (admission, start) = (Arc::new(Admission::new(WRITE_AIM)), Instant::now());
+        admission.note_pool(16);
         let stall = start + Duration::from_secs(stall.start)..start + Duration::from_secs(stall.end);
         let (free_at, mut all, mut due) = (Arc::new(Mutex::new(start)), JoinSet::new(), Duration::ZERO);
         for &(ms, rate) in spells {
@@ -312,11 +323,15 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_swamped_client_keeps_half_a_second_of_work_in_the_federation() {
+    async fn a_swamped_client_keeps_under_a_second_of_work_in_the_federation() {
         let all = offer_to(|_| UNLOADED / 4, 3 * CAPACITY, &[(30_000, 9 * CAPACITY)], 0..0).await;
         let later = all.iter().filter(|each| each.ended.is_some_and(|at| (10..30).contains(&at.as_secs())));
         assert!(later.clone().count() as u32 > 3 * CAPACITY * 20 * 95 / 100);
-        assert!(later.map(|each| each.took).max() < Some(Duration::from_millis(600)));
+        assert!(later.clone().map(|each| each.took).max() < Some(Duration::from_millis(1000)));
+        assert!(
+            later.filter_map(|each| Some(each.ended? - each.due)).max() < Some(Duration::from_millis(1600))
+        );
+        assert!(all.iter().all(|each| each.ended.is_some() || each.broker == 0 || each.due.as_secs() < 10));
     }
 
     #[tokio::test(start_paused = true)]
@@ -342,7 +357,7 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn reads_give_way_only_while_writes_are_refused() {
+    async fn reads_give_way_only_while_a_small_pools_writes_are_refused() {
         let (reads, writes) = (Admission::new(READ_AIM), Admission::new(WRITE_AIM));
         let room = || {
             reads.give_way_to(&writes);
@@ -354,12 +369,17 @@ mod tests {
         join(2 * WINDOW_START);
         assert_eq!(room(), WINDOW_START);
         sleep(2 * WAIT_MAX).await;
-        for _ in 0..6 {
-            join(10);
-            writes.note(Instant::now());
-            sleep(PERIOD).await;
+        for (members, expected) in
+            [(200, WINDOW_START), (16, (0.9 * HARMLESS_A_SECOND) as usize / WRITES_A_READ)]
+        {
+            writes.note_pool(members);
+            for _ in 0..6 {
+                join(10);
+                writes.note(Instant::now());
+                sleep(PERIOD).await;
+            }
+            assert_eq!(room(), expected);
         }
-        assert_eq!(room(), WINDOW_MIN);
         writes.0.lock().queued = 0;
         assert_eq!(room(), WINDOW_START);
     }

@@ -208,6 +208,7 @@ impl Core {
         {
             return order.clone();
         }
+        self.writes.note_pool(pool.members().len());
         let members = pool.members().take(preferred + SPARES).map(|(_, member)| member.contact.clone());
         let order = Arc::new(self.remotes.order(members, preferred));
         *self.remotes.gatherers.write() = Some((pool.epoch(), order.clone()));
