@@ -11,7 +11,7 @@ use proofs::pool::MemberId;
 use proofs::transaction::{SignedTransaction, TransactionId};
 use proofs::{BrokerId, CertifiedHeader, Epoch, PeerKey, Round, Shard};
 
-use super::batch::{BATCH_LIFE_BLOCKS, Batch, CheckedBatch};
+use super::batch::{BATCH_LIFE_BLOCKS, Batch, BatchId, CheckedBatch};
 use super::duty::Duty;
 use super::intake::{Arrival, Client, Door, Queues, sponsor};
 use super::pace::BLOCK_GAP;
@@ -37,12 +37,16 @@ const DELIVERY: Duration = ms(80);
 struct Outgoing {
     batch: Arc<CheckedBatch>,
     transactions: Vec<SignedTransaction>,
-    /// The round that it was last offered to, and the one in which its holders were last sent word of it.
+    /// The round that it was last offered to.
     offered: (Epoch, Round),
-    reminded: (Epoch, Round),
-    /// Who has been sent it, and whether with its witnesses.
-    sent_to: BTreeMap<PeerKey, bool>,
+    sent_to: BTreeMap<PeerKey, Sent>,
     trickle: Trickle,
+}
+
+struct Sent {
+    has_witnesses: bool,
+    /// The round for which that member was last sent it, or word of it.
+    round: (Epoch, Round),
 }
 
 #[derive(Default)]
@@ -209,8 +213,7 @@ impl Gatherer {
             batch,
             transactions,
             offered: round,
-            reminded: round,
-            sent_to: [(cx.me.key, true)].into(),
+            sent_to: [(cx.me.key, Sent { has_witnesses: true, round })].into(),
             trickle: Trickle::default(),
         };
         outgoing.send(cx, committee, &held.blocks.tip);
@@ -307,21 +310,18 @@ impl Gatherer {
     /// Offers what earlier rounds left to this one's committee.
     fn top_up(&mut self, cx: &mut Context, committee: &Committee, parent: &State) -> bool {
         let now = (committee.pool().epoch(), committee.round());
-        let (mut forgotten, mut has_offered) = (Vec::new(), false);
+        let (mut reminders, mut has_offered) = (BTreeMap::<PeerKey, Vec<BatchId>>::new(), false);
         for outgoing in
             self.outgoing.iter_mut().filter(|each| each.offered < now && !each.batch.is_in(parent))
         {
             outgoing.offered = now;
             has_offered |= outgoing.batch.weight() > 0;
-            outgoing.send(cx, committee, parent);
-            if outgoing.reminded < (now.0, now.1.previous()) {
-                outgoing.reminded = now;
-                forgotten.push(outgoing.batch.id());
+            for member in outgoing.send(cx, committee, parent) {
+                reminders.entry(member).or_default().push(outgoing.batch.id());
             }
         }
-        if !forgotten.is_empty() {
-            let seats = holders(committee, parent).into_keys().map(|id| committee.pool().key(id));
-            cx.out.send_all(seats, SeatMessage::Reminder(List::first_of(forgotten)));
+        for (member, ids) in reminders {
+            cx.out.send(member, SeatMessage::Reminder(List::first_of(ids)));
         }
         has_offered
     }
@@ -389,14 +389,24 @@ fn holders(committee: &Committee, state: &State) -> BTreeMap<MemberId, Seats> {
 }
 
 impl Outgoing {
-    fn send(&mut self, cx: &mut Context, committee: &Committee, state: &State) {
-        let (mut whole, mut hearsay) = (Vec::new(), Vec::new());
+    /// Sends it to the round's holders that have not been sent it, and returns those that may have lost it. A reminder
+    /// passes a batch on the link, so one that was sent with it would only have it sent twice.
+    fn send(&mut self, cx: &mut Context, committee: &Committee, state: &State) -> Vec<PeerKey> {
+        let (mut whole, mut hearsay, mut forgetful) = (Vec::new(), Vec::new(), Vec::new());
+        let round = (committee.pool().epoch(), committee.round());
         for (member, seats) in holders(committee, state) {
             let needs_whole = self.batch.folds().is_empty() || self.batch.id().is_checked_by(seats);
             let key = committee.pool().key(member);
-            if self.sent_to.get(&key).is_none_or(|has_whole| needs_whole && !has_whole) {
-                self.sent_to.insert(key, needs_whole);
-                if needs_whole { &mut whole } else { &mut hearsay }.push(key);
+            match self.sent_to.get_mut(&key).filter(|sent| sent.has_witnesses || !needs_whole) {
+                Some(sent) if sent.round < (round.0, round.1.previous()) => {
+                    sent.round = round;
+                    forgetful.push(key);
+                }
+                Some(_) => {}
+                None => {
+                    self.sent_to.insert(key, Sent { has_witnesses: needs_whole, round });
+                    if needs_whole { &mut whole } else { &mut hearsay }.push(key);
+                }
             }
         }
         if !hearsay.is_empty() {
@@ -407,5 +417,6 @@ impl Outgoing {
         } else {
             self.trickle.add(cx, whole, self.batch.batch());
         }
+        forgetful
     }
 }

@@ -157,7 +157,7 @@ impl Seat {
             SeatMessage::WantSteps { after, to } if cx.grants(from, "steps", 4 * SERVE_GAP) => {
                 held.blocks.serve(cx, from, after, to)
             }
-            SeatMessage::Reminder(ids) => {
+            SeatMessage::Reminder(ids) if !held.stock.has_unchecked_from(&from) => {
                 let lacking = held
                     .stock
                     .lacking(&ids, self.duty.as_ref().map(|duty| duty.turn.holder.seats).unwrap_or_default());

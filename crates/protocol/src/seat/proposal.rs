@@ -139,7 +139,7 @@ impl Proposed {
         let batches = batches.collect::<Option<Vec<_>>>();
         let (pool, leader) = (self.committee.pool().clone(), self.leader);
         let Some(batches) = batches else {
-            if cx.is_time(ask_at) {
+            if cx.is_time(ask_at) && !stock.has_unchecked_before(ask_at) {
                 // The leader first, and then whoever else may have told it that they hold them.
                 let is_first = ask_at == self.heard_at + grace(&self.committee);
                 let holder = cx.pick(self.committee.holders()).filter(|_| !is_first).unwrap_or(&leader);

@@ -1,5 +1,6 @@
 //! The batches that a seat holds, from their arrival until a block has taken them. No sender can crowd out another.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -32,8 +33,13 @@ const SENDER_DEBT_MAX: Duration = Duration::from_millis(500);
 /// Even an empty batch takes a worker's turn.
 const BATCH_WEIGHT_MIN: usize = 2 << 10;
 
-/// Who sent a batch, and how many bytes it is charged for that.
-pub type Sender = (PeerKey, usize);
+/// Who sent a batch and when, and how many bytes it is charged for that.
+#[derive(Clone, Copy)]
+pub struct Sender {
+    heard_at: Tick,
+    from: PeerKey,
+    bytes: usize,
+}
 
 pub struct Stocked {
     pub batch: Arc<CheckedBatch>,
@@ -68,6 +74,8 @@ pub struct Stock {
     waiting: (Vec<(Sender, Arc<Batch>)>, Tick, usize),
     /// How many jobs are checking some that waited. Each takes all that wait, so no sender can keep another's waiting.
     checking: usize,
+    /// How many are waiting or being checked, by when they came and from whom. Until then their ids are not known.
+    unchecked: BTreeMap<(Tick, PeerKey), usize>,
     /// The seats that we may hold in this epoch.
     seats: Seats,
     /// The bytes and batches that each sender has here, those still being checked included.
@@ -100,6 +108,21 @@ impl Stock {
         List::first_of(ids.iter().copied().filter(|id| self.checked_for(id, seats).is_none()))
     }
 
+    /// Whether a batch that seems to be lacking may only be waiting its turn. To ask for it would double the work
+    /// of a seat just when it is behind.
+    pub fn has_unchecked_before(&self, tick: Tick) -> bool {
+        self.unchecked.keys().next().is_some_and(|(heard_at, _)| *heard_at < tick)
+    }
+
+    pub fn has_unchecked_from(&self, sender: &PeerKey) -> bool {
+        self.unchecked.keys().any(|(_, from)| from == sender)
+    }
+
+    fn note_unchecked(&mut self, heard_at: Tick, from: PeerKey, bytes: usize) -> Sender {
+        *self.unchecked.entry((heard_at, from)).or_default() += 1;
+        Sender { heard_at, from, bytes }
+    }
+
     pub fn hear(&mut self, cx: &mut Context, from: PeerKey, batch: Arc<Batch>) {
         let tip = cx.chain.tip().height;
         if batch.expires < tip
@@ -117,11 +140,12 @@ impl Stock {
             && self.pays(cx.now.tick, from, &batch)
         {
             self.charge(from, bytes);
+            let sender = self.note_unchecked(cx.now.tick, from, bytes);
             if batch.transactions.is_empty() {
                 let federation = cx.federation().id;
-                cx.out.work(Urgency::Soon, move || Done::Batch((from, bytes), batch.check(federation)));
+                cx.out.work(Urgency::Soon, move || Done::Batch(sender, batch.check(federation)));
             } else {
-                self.wait(cx.now.tick, (from, bytes), batch);
+                self.wait(cx.now.tick, sender, batch);
             }
         }
     }
@@ -169,17 +193,24 @@ impl Stock {
         all.into_iter().for_each(|(sender, batch)| self.checked(now, sender, batch));
     }
 
-    pub fn checked(&mut self, now: Tick, (from, bytes): Sender, batch: Option<CheckedBatch>) {
+    pub fn checked(&mut self, now: Tick, sender: Sender, batch: Option<CheckedBatch>) {
+        let Sender { heard_at, from, bytes } = sender;
         match batch {
             Some(batch) if self.must_sign(&batch) => {
                 if !self.tip.get().is_some_and(|tip| batch.is_spent(&tip)) {
-                    return self.wait(now, (from, bytes), batch.batch().clone());
+                    return self.wait(now, sender, batch.batch().clone());
                 }
             }
             Some(batch) => self.add(from, bytes, Arc::new(batch)),
             None => _ = self.shunned.insert(from),
         }
         self.refund(from, bytes);
+        if let Entry::Occupied(mut count) = self.unchecked.entry((heard_at, from)) {
+            *count.get_mut() -= 1;
+            if *count.get() == 0 {
+                count.remove();
+            }
+        }
     }
 
     /// Whether its signatures were left to others in an epoch in which we had other seats.
@@ -194,7 +225,8 @@ impl Stock {
             self.all().filter(|each| self.must_sign(&each.batch)).map(|each| each.batch.id()).collect();
         for id in ids {
             if let Some(Stocked { batch, from, bytes, .. }) = self.batches.remove(&id) {
-                self.wait(now, (from, bytes), batch.batch().clone());
+                let sender = self.note_unchecked(now, from, bytes);
+                self.wait(now, sender, batch.batch().clone());
             }
         }
     }
