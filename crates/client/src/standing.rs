@@ -29,6 +29,7 @@ impl Blame {
     pub const STALE: Self = Self(60);
     /// Every second chance for a gatherer that swallows transactions delays about a second's bookings.
     const SWALLOWED: Self = Self(180);
+    pub const LATE: Self = Self(120);
     pub const LIED: Self = Self(600);
     const MOST: Self = Self(1200);
     /// Peers within this much of each other rank the same, so that a client does not flit between them.
