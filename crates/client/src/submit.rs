@@ -70,7 +70,10 @@ impl Resends {
 
     /// The blocks that took something that was sent well after `sent`.
     fn overtakers(&self, sent: Instant) -> impl Iterator<Item = Height> {
-        self.newest.iter().filter(move |(_, newest)| **newest > sent + RESEND_MIN / 2).map(|(height, _)| *height)
+        self.newest
+            .iter()
+            .filter(move |(_, newest)| **newest > sent + RESEND_MIN / 2)
+            .map(|(height, _)| *height)
     }
 
     /// In a stall or an overload every transaction is late, and to resend them all would only add to it. So only

@@ -326,7 +326,7 @@ impl Seat {
             self.enter_epoch(cx);
         }
         self.join_or_leave(cx);
-        self.held.stock.advance(cx, self.held.pace.lag());
+        self.held.stock.advance(cx);
         // One with no journal must not wait until it is drawn: were the log stuck then, it could never vote.
         let must_hurry = !self.held.journal.is_complete && cx.me.voting.is_some() && !cx.chain.is_joining;
         if self.is_following || must_hurry {

@@ -86,12 +86,6 @@ impl Pace {
         (self.patience.max(needed) * (1 << doublings)).min(PATIENCE_MAX)
     }
 
-    /// How far rounds have lately run over their gap, if load may be why. Liars can be late on purpose, so only so
-    /// much counts.
-    pub fn lag(&self) -> Option<Duration> {
-        self.is_loaded.then(|| (self.round - BLOCK_GAP).min(PATIENCE_MIN))
-    }
-
     /// How long before what was said in a round is said again. No wait will bring a lost message, so a seat that
     /// has grown patient must say it again well before it gives up, or it would only grow more patient still.
     pub fn resend_gap(&self) -> Duration {
@@ -165,12 +159,21 @@ mod tests {
 
     #[test]
     fn under_load_slow_proposals_are_allowed_for_steeply() {
-        let mut pace = Pace { is_loaded: true, ..Pace::default() };
-        let mut after_proposals_in = |took| {
+        let (mut pace, light) = (Pace::default(), Log::busy(1).certified(1));
+        let mut after_proposals_in = |took, load| {
+            pace.due(
+                Now { tick: Tick::default(), wall: light.time },
+                Tick::default(),
+                &Header { load, ..*light },
+            );
             (0..9).for_each(|_| pace.proposing.note(ms(took)));
             pace.patience().as_millis()
         };
-        assert_eq!([5000, 250, 150, 100].map(&mut after_proposals_in), [990, 800, 400, 330]);
+        assert_eq!(
+            [5000, 250, 150, 100].map(|took| after_proposals_in(took, LOADED_BYTES)),
+            [990, 800, 400, 330]
+        );
+        assert_eq!(after_proposals_in(250, LOADED_BYTES - 1), 500);
     }
 
     #[test]

@@ -169,14 +169,11 @@ impl Stock {
     }
 
     /// Starts checking the batches that wait, once it is time. A few wait for the last check to end, so the busier
-    /// the cores are, the more are checked at once, and the less each costs. Under load they wait by the `lag` instead.
-    pub fn advance(&mut self, cx: &mut Context, lag: Option<Duration>) {
+    /// the cores are, the more are checked at once, and the less each costs.
+    pub fn advance(&mut self, cx: &mut Context) {
         let (_, since, count) = self.waiting;
-        let wait = CHECK_WAIT_A_MEMBER * cx.chain.latest_pool().members().len().min(SEATS) as u32
-            + lag.unwrap_or_default() / 4;
-        if count >= CHECK_COUNT
-            || count > 0 && (lag.is_some() || self.checking == 0) && cx.is_time(since + wait)
-        {
+        let wait = CHECK_WAIT_A_MEMBER * cx.chain.latest_pool().members().len().min(SEATS) as u32;
+        if count >= CHECK_COUNT || count > 0 && self.checking == 0 && cx.is_time(since + wait) {
             self.checking += 1;
             let (senders, batches): (Vec<_>, Vec<_>) =
                 std::mem::take(&mut self.waiting).0.into_iter().unzip();
