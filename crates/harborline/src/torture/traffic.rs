@@ -68,7 +68,7 @@ impl Traffic {
     /// Gets of every key that `others` wrote or might have written, no lower than `last`.
     pub fn read_back(dir: &Path, others: &[Self], last: Height) -> Result<Self> {
         let histories: Vec<_> = others.iter().map(Self::history).collect();
-        let mut ops = workload::read_back(&histories, READS_BACK_A_SECOND)?;
+        let mut ops = workload::read_back(&histories, READS_BACK_A_SECOND, false)?;
         for op in &mut ops {
             if let Ask::Get { min_height, .. } = &mut op.ask {
                 *min_height = Some(last.0).max(*min_height);

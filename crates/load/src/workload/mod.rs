@@ -54,6 +54,9 @@ pub struct Args {
     /// The histories whose keys `read-back` reads
     #[arg(long, num_args = 1.., required_if_eq("name", "read-back"))]
     pub history: Vec<PathBuf>,
+    /// Have `read-back` read each shard's keys together, which asks far fewer keepers
+    #[arg(long)]
+    pub by_shard: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -96,6 +99,7 @@ impl Args {
             rivals: None,
             counters: 1,
             history: Vec::new(),
+            by_shard: false,
         }
     }
 
@@ -128,7 +132,7 @@ pub fn ops(args: &Args) -> Result<impl Iterator<Item = Op>> {
         Name::Bookings => Box::new(bookings::ops(args, rate)),
         Name::Race | Name::Counter => Box::new(merge(bookings::ops(args, rate), contests::ops(args))),
         Name::Mixed => Box::new(mixed::ops(args, rate)),
-        Name::ReadBack => Box::new(read_back(&args.history, rate)?.into_iter()),
+        Name::ReadBack => Box::new(read_back(&args.history, rate, args.by_shard)?.into_iter()),
     };
     Ok(ops.filter(|op| args.part.holds(op.broker)))
 }

@@ -4,6 +4,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
+use proofs::{Folder, Key};
 use rayon::slice::ParallelSliceMut;
 
 use crate::history::{Outcome, Record};
@@ -23,7 +24,7 @@ struct Written {
 }
 
 /// A trace of `rate` gets a second. Aborted writes are read too, since they must not be there.
-pub fn read_back(histories: &[PathBuf], rate: f64) -> Result<Vec<Op>> {
+pub fn read_back(histories: &[PathBuf], rate: f64, by_shard: bool) -> Result<Vec<Op>> {
     ensure!(rate > 0.0, "reading back needs a --rate above 0");
     let found = lines::scan(&Lines::open_all(histories)?, |written: &mut Written, _, line| {
         let record: Record = lines::parse(line)?;
@@ -39,6 +40,9 @@ pub fn read_back(histories: &[PathBuf], rate: f64) -> Result<Vec<Op>> {
     let mut keys: Vec<_> = found.into_iter().flat_map(|written| written.keys).collect();
     keys.par_sort_unstable();
     keys.dedup_by(|next, kept| next.0 == kept.0);
+    if by_shard {
+        keys.par_sort_by_cached_key(|(key, _)| Folder::hash_of(Key::split_bytes(key.as_bytes()).0));
+    }
     let get = |(keys, number): (&[(String, u32)], u64)| {
         let ask = Ask::Get { keys: keys.iter().map(|key| key.0.clone()).collect(), min_height };
         Op::new(first_id + number, (number as f64 * 1000.0 / rate) as u64, keys[0].1, ask)

@@ -71,7 +71,7 @@ impl Run {
 
     fn read_back(&self) -> Vec<Op> {
         let dir = tempdir().unwrap();
-        workload::read_back(&[save(dir.path().join("history"), &self.history)], 100.0).unwrap()
+        workload::read_back(&[save(dir.path().join("history"), &self.history)], 100.0, false).unwrap()
     }
 }
 
