@@ -13,6 +13,7 @@ use proofs::pool::{MemberId, Pool};
 use proofs::{PeerKey, Round, Time};
 
 use super::Held;
+use super::batch::BatchId;
 use super::collector::{Collector, Counted};
 use super::leader::Desk;
 use super::pace::{BLOCK_GAP, CUT_TO_PROPOSAL_MAX, Pace};
@@ -40,6 +41,8 @@ pub struct Duty {
     pub turn: Turn,
     pub collector: Collector,
     proposals: BTreeMap<Round, Proposed>,
+    /// The newest round's, which a gatherer may be sent though it has no seat.
+    newest_proposal: Option<Arc<Proposal>>,
     desks: BTreeMap<Round, Desk>,
     /// Our votes that are on disk, and so may be sent.
     sent: Vec<Vote>,
@@ -58,6 +61,7 @@ impl Duty {
             turn: Turn::new(cx.now.tick, &pool, Round(1), me, held),
             collector: Collector::default(),
             proposals: BTreeMap::new(),
+            newest_proposal: None,
             desks: BTreeMap::new(),
             sent: Vec::new(),
             gave_up: Round(0),
@@ -135,10 +139,13 @@ impl Duty {
 
     fn hear_proposal(&mut self, cx: &mut Context, held: &mut Held, from: MemberId, proposal: Arc<Proposal>) {
         let (round, committee) = (proposal.round, self.pool.committee(proposal.round));
-        if self.leader(held, &committee) != from
-            || !committee.has(self.me)
-            || self.proposals.contains_key(&round)
-        {
+        if self.leader(held, &committee) != from || self.proposals.contains_key(&round) {
+            return;
+        }
+        if round == self.turn.round() || round == self.turn.round().next() {
+            self.newest_proposal = Some(proposal.clone());
+        }
+        if !committee.has(self.me) {
             return;
         }
         self.hear_certificates(cx, held, from, &proposal.certificates);
@@ -149,6 +156,13 @@ impl Duty {
             let seats = committee.seats_of(self.me);
             self.proposals.insert(round, Proposed::new(cx, proposal, from, committee, seats));
         }
+    }
+
+    /// The batches that this round's block will take, once its leader has said.
+    pub fn named(&self) -> Option<&[BatchId]> {
+        let proposal =
+            self.newest_proposal.as_ref().filter(|proposal| proposal.round == self.turn.round())?;
+        Some(&proposal.content.as_ref()?.batches)
     }
 
     fn hear_vote(&mut self, cx: &mut Context, held: &mut Held, from: MemberId, vote: Vote, is_resent: bool) {
@@ -376,8 +390,14 @@ impl Duty {
         };
         let (epoch, round) = (self.pool.epoch(), self.turn.round());
         let certificates = self.certificates(cx, held, parent.0.max(round.minus(ROUNDS_NEAR)));
-        self.turn.own_proposal = Some(Arc::new(Proposal { epoch, round, parent, certificates, content }));
+        let proposal = Arc::new(Proposal { epoch, round, parent, certificates, content });
+        self.turn.own_proposal = Some(proposal.clone());
         self.turn.send_proposal(cx);
+        if let Some((desk, content)) = self.desks.get(&round).zip(proposal.content.as_ref()) {
+            let unseated = desk.left_out(&content.batches).filter(|id| !self.turn.committee().has(*id));
+            let gatherers = Vec::from_iter(unseated.map(|id| self.pool.key(id)));
+            cx.out.send_all(gatherers, SeatMessage::Proposal(proposal));
+        }
     }
 
     /// The block to propose, once it is time.

@@ -64,7 +64,9 @@ pub struct Gatherer {
     cut_at: Tick,
     /// Signature checks that must end before the cut that is under way.
     cutting: Option<u64>,
+    /// The last rounds that were offered what earlier ones left, and whose own leavings went on to the next.
     topped_up: (Epoch, Round),
+    passed_on: (Epoch, Round),
 }
 
 /// Sends each client the answers that are its own.
@@ -232,7 +234,7 @@ impl Gatherer {
         let now = (duty.pool.epoch(), duty.turn.round());
         if self.topped_up < now {
             self.topped_up = now;
-            let has_offered = self.top_up(cx, duty.turn.committee(), &parent.state);
+            let has_offered = self.top_up(cx, duty.turn.committee(), &parent.state, &[]);
             // Those who have waited longest must not wait for another round, so the leader is promised them too.
             if parent.notarized.0.next() < now.1 {
                 self.cut = self.cut.min((now.0, now.1.previous()));
@@ -240,10 +242,17 @@ impl Gatherer {
             }
         }
 
+        // What has missed this block must reach the next seats before their round begins, or it may miss that too.
+        let has_sequel = parent.state.id.height.next() < cx.federation().settings.closing(now.0);
+        if let Some(named) = duty.named().filter(|_| has_sequel && self.passed_on < now) {
+            self.passed_on = now;
+            self.top_up(cx, &duty.pool.committee(now.1.next()), &parent.state, named);
+        }
+
         // Once this round's batches are cut, the next round's go out while this one is still voting.
         let (round, cut_at) = if self.cut < now {
             (now.1, parent.due)
-        } else if self.cut == now && parent.state.id.height.next() < cx.federation().settings.closing(now.0) {
+        } else if self.cut == now && has_sequel {
             let expected = duty.turn.entered_at + held.pace.round.saturating_sub(DELIVERY);
             (
                 now.1.next(),
@@ -307,13 +316,12 @@ impl Gatherer {
         }
     }
 
-    /// Offers what earlier rounds left to this one's committee.
-    fn top_up(&mut self, cx: &mut Context, committee: &Committee, parent: &State) -> bool {
+    /// Offers `committee` what earlier rounds have neither taken nor `named`.
+    fn top_up(&mut self, cx: &mut Context, committee: &Committee, parent: &State, named: &[BatchId]) -> bool {
         let now = (committee.pool().epoch(), committee.round());
         let (mut reminders, mut has_offered) = (BTreeMap::<PeerKey, Vec<BatchId>>::new(), false);
-        for outgoing in
-            self.outgoing.iter_mut().filter(|each| each.offered < now && !each.batch.is_in(parent))
-        {
+        let is_left = |batch: &CheckedBatch| !named.contains(&batch.id()) && !batch.is_in(parent);
+        for outgoing in self.outgoing.iter_mut().filter(|each| each.offered < now && is_left(&each.batch)) {
             outgoing.offered = now;
             has_offered |= outgoing.batch.weight() > 0;
             for member in outgoing.send(cx, committee, parent) {

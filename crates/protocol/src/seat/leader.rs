@@ -3,7 +3,7 @@
 //! A leader names only batches that a quorum holds, so no one waits for data. It proposes as soon as the
 //! gatherers that promised batches have delivered them, but does not wait long for the slowest.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -102,6 +102,15 @@ impl Desk {
             let half = *self.half_delivered_at.get_or_insert(now);
             latest.min(half + half.since(start).max(STRAGGLER_WAIT))
         }
+    }
+
+    /// The gatherers that promised more than is `named`.
+    pub fn left_out(&self, named: &[BatchId]) -> impl Iterator<Item = MemberId> {
+        let named = BTreeSet::from_iter(named);
+        let promises = self.promises.iter();
+        promises
+            .filter(move |(_, (batches, is_last))| !is_last || batches.iter().any(|id| !named.contains(id)))
+            .map(|(gatherer, _)| *gatherer)
     }
 
     /// Fills a block with ready batches. If they do not all fit, each gatherer gets an equal part.
