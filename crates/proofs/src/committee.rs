@@ -16,10 +16,12 @@ pub const QUORUM: usize = 134;
 
 /// A leader whose blocks are saved leads this many rounds, and one that fails leads no more. So a liar gets to spoil
 /// a round only when a term begins, however it behaves.
-const TERM: u32 = 8;
+const TERM: u32 = 40;
 /// The rounds of a term are this far apart: enough for all to know how the last one ended, and for a leader that
-/// leaves a booking out to delay it by only one block. It is one more than a multiple of [`TERM`].
+/// leaves a booking out to delay it by only one block. It shares no factor with [`TERM`].
 const TERM_GAP: u32 = 9;
+/// From a term's first round to its last is fewer rounds than this.
+pub const TERM_SPAN: usize = (TERM * TERM_GAP) as usize;
 
 /// The `turn`th seat in an order that visits all 200, and leaps far along the line of stake at each step.
 pub(crate) fn spread(turn: usize) -> usize {
@@ -146,8 +148,8 @@ impl Committee {
 
     /// The earlier rounds of this one's term, latest first.
     fn term(&self) -> impl Iterator<Item = Round> {
-        let earlier = (1..=self.round.0 % TERM).map(|turns| self.round.minus(turns * TERM_GAP));
-        earlier.take_while(|round| *round > Round(0))
+        let before = |round: &Round| (!round.0.is_multiple_of(TERM)).then(|| round.minus(TERM_GAP));
+        std::iter::successors(before(&self.round), before).take_while(|round| *round > Round(0))
     }
 
     /// Who leads, given which earlier rounds `have_blocks`. It need hold no seat in this one.

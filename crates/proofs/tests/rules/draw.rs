@@ -132,8 +132,8 @@ fn one_who_fails_leads_only_when_a_term_begins_and_no_one_leads_for_long() {
     }
     // Were each round's leader drawn afresh, 400 would fail.
     let failures = leaders.iter().filter(|leader| fails(leader)).count();
-    assert!((50..160).contains(&failures), "{failures}");
+    assert!((5..32).contains(&failures), "{failures}");
     let most = |rounds: &[MemberId]| rounds.iter().filter(|leader| **leader == rounds[0]).count();
     assert!(leaders.windows(4).all(|rounds| most(rounds) <= 2));
-    assert!(leaders.windows(200).all(|rounds| most(rounds) <= 24));
+    assert!(leaders.windows(1000).all(|rounds| most(rounds) <= 120));
 }

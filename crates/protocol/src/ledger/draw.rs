@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofs::committee::Committee;
+use proofs::codec::List;
+use proofs::committee::{Committee, TERM_SPAN};
 use proofs::pool::{MemberId, Pool};
 use proofs::registry::{Excerpt, Registry};
 use proofs::{BrokerId, Hash, Round};
@@ -24,16 +25,16 @@ pub struct Draw {
     /// A hash of every lot so far. Those since the registry was frozen are what make the seed unforeseeable.
     lots: Hash,
     strikes: BTreeMap<BrokerId, u8>,
-    /// Which of this epoch's last 64 rounds have a block, with the latest in the lowest bit.
-    blocks: u64,
+    /// This epoch's rounds that have no block, as far back as a term reaches.
+    skipped: List<Round, TERM_SPAN>,
     /// The registry as the last epoch left it, until it is drawn from. No one can change it to suit a lot.
     frozen: Option<Arc<Registry>>,
 }
 
 impl Draw {
     pub fn digest(&self) -> Hash {
-        match (self.lots, &self.strikes, self.blocks, self.frozen.as_ref().map(|frozen| frozen.root())) {
-            (Hash::ZERO, strikes, 0, None) if strikes.is_empty() => Hash::ZERO,
+        match (self.lots, &self.strikes, &self.skipped, self.frozen.as_ref().map(|frozen| frozen.root())) {
+            (Hash::ZERO, strikes, skipped, None) if strikes.is_empty() && skipped.is_empty() => Hash::ZERO,
             gathered => Hash::of("draw", &gathered),
         }
     }
@@ -54,10 +55,7 @@ impl Draw {
 
     /// Who leads `committee`, if the epoch's latest block so far was proposed in round `latest`.
     pub fn leader(&self, committee: &Committee, latest: Round) -> MemberId {
-        committee.leader(|round| {
-            let bits = latest.0.checked_sub(round.0).and_then(|age| self.blocks.checked_shr(age));
-            bits.is_some_and(|bits| bits & 1 == 1)
-        })
+        committee.leader(|round| round <= latest && self.skipped.binary_search(&round).is_err())
     }
 
     /// Takes in a block whose parent was proposed in round `after`.
@@ -72,8 +70,10 @@ impl Draw {
         if let Some(strikes) = self.strikes.get_mut(&succeeded) {
             *strikes = strikes.saturating_sub(STRIKES_A_ROUND);
         }
-        let earlier = self.blocks.checked_shl(opening.round.0.saturating_sub(after.0));
-        self.blocks = earlier.filter(|_| after > Round(0)).unwrap_or(0) | 1;
+        let oldest = opening.round.minus(TERM_SPAN as u32);
+        let earlier = self.skipped.iter().copied().filter(|round| after > Round(0) && *round >= oldest);
+        self.skipped =
+            List::first_of(earlier.chain(after.next().max(oldest).through(opening.round.previous())));
         self.lots = Hash::of("lots", &(self.lots, opening.lot));
     }
 
