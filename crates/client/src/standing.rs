@@ -29,7 +29,6 @@ impl Blame {
     pub const STALE: Self = Self(60);
     /// Every second chance for a gatherer that swallows transactions delays about a second's bookings.
     const SWALLOWED: Self = Self(180);
-    pub const LATE: Self = Self(120);
     pub const LIED: Self = Self(600);
     const MOST: Self = Self(1200);
     /// Peers within this much of each other rank the same, so that a client does not flit between them.
@@ -128,33 +127,22 @@ impl Order {
         3 * self.remotes.iter().filter(says_so).count() > self.remotes.len()
     }
 
-    /// The least blamed of those not in `passed`, unless it has its hands full.
+    /// The least blamed of those not in `passed`.
     pub fn pick(&self, load: Load, passed: &[PeerKey]) -> Option<Arc<Remote>> {
         let now = Instant::now();
-        let blame = |remote: &Remote| remote.standing.left_ms(now).div_ceil(Blame::STEP.0 * 1000);
-        let shared = match load {
-            Load::Questions => 0,
-            // In hard times every gatherer earns some blame. Were the best given everything, it would be the next to fail.
-            Load::Transactions => median(self.remotes[..self.preferred].iter().map(|remote| blame(remote))),
-        };
         let rank = |&(place, remote): &(usize, &Arc<Remote>)| {
+            let blame = remote.standing.left_ms(now).div_ceil(Blame::STEP.0 * 1000);
             let handicap = if place < self.preferred { 0 } else { Blame::SWALLOWED.0 / Blame::STEP.0 + 1 };
             let busy = match load {
                 // More connections mean more and smaller messages, so a busy client still keeps to a few.
                 Load::Questions => (place / 4, remote.questions.count() / Load::Questions as usize),
                 Load::Transactions => (0, remote.transactions.count() / Load::Transactions as usize),
             };
-            let blame = blame(remote) + handicap;
-            (blame.max(shared), busy, blame)
+            (blame + handicap, busy)
         };
         let left = self.remotes.iter().enumerate().filter(|(_, remote)| !passed.contains(&remote.key));
         left.min_by_key(rank).map(|(_, remote)| remote.clone())
     }
-}
-
-fn median(all: impl Iterator<Item = u64>) -> u64 {
-    let mut all = Vec::from_iter(all);
-    all.len().checked_sub(1).map_or(0, |last| *all.select_nth_unstable(last / 2).1)
 }
 
 /// Every peer that this client has had a use for.
@@ -276,36 +264,10 @@ impl Usual {
 mod tests {
     use super::*;
 
-    fn gatherers(count: u8, preferred: usize) -> Order {
-        let contact = |number| Contact { key: PeerKey([number; 32]), address: "a:1".parse().unwrap() };
-        Remotes::new(Hash::ZERO).order((0..count).map(contact), preferred)
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn the_better_half_of_the_gatherers_share_a_heavy_load_and_the_best_takes_a_light_one() {
-        let gatherers = gatherers(8, 8);
-        for (blame, remote) in (0..).step_by(60).zip(gatherers.all().iter().rev()) {
-            remote.standing.blame(Blame(blame), Instant::now());
-        }
-        let (mut waits, mut number) = (Vec::new(), 0u32);
-        let mut in_hand_after = |count| {
-            for _ in 0..count {
-                let to = gatherers.pick(Load::Transactions, &[]).unwrap();
-                let id = TransactionId(Hash::of("test", &number));
-                let mut wait = Box::pin(async move { to.transactions.wait(id, || ()).await });
-                assert!(futures::FutureExt::now_or_never(&mut wait).is_none());
-                waits.push(wait);
-                number += 1;
-            }
-            Vec::from_iter(gatherers.all().iter().map(|remote| remote.transactions.count()))
-        };
-        assert_eq!(in_hand_after(64), [0, 0, 0, 0, 0, 0, 0, 64]);
-        assert_eq!(in_hand_after(448), [0, 0, 0, 0, 128, 128, 128, 128]);
-    }
-
     #[tokio::test(start_paused = true)]
     async fn a_third_of_the_gatherers_cannot_make_a_federation_seem_busy() {
-        let gatherers = gatherers(64, 48);
+        let contact = |number| Contact { key: PeerKey([number; 32]), address: "a:1".parse().unwrap() };
+        let gatherers = Remotes::new(Hash::ZERO).order((0..64).map(contact), 48);
         gatherers.all()[..21].iter().for_each(|liar| liar.standing.note_busy());
         assert!(!gatherers.is_busy());
         gatherers.all()[21].standing.note_busy();

@@ -33,7 +33,6 @@ const RESEND_MIN: Duration = Duration::from_millis(350);
 const RESEND_MAX: Duration = Duration::from_secs(3);
 /// How often a late transaction is resent with nothing to show that it was lost.
 const PROBE_GAP: Duration = Duration::from_millis(20);
-const BLOCKS_REMEMBERED: usize = 8;
 /// So many receipts pay for one more such resend. What can be saved up is, for most clients, all that a dead
 /// gatherer had.
 const RECEIPTS_A_RESEND: u32 = 8;
@@ -52,34 +51,23 @@ pub struct Outbox {
 
 #[derive(Default)]
 struct Resends {
-    /// For each of the last few blocks, when the newest of our transactions in it was sent.
-    newest: BTreeMap<Height, Instant>,
+    /// When the newest transaction to have got a receipt was sent.
+    overtaker: Option<Instant>,
     probed: Option<Instant>,
     /// Those that have not paid for a resend yet.
     receipts: u32,
 }
 
 impl Resends {
-    fn note_receipt(&mut self, sent: Instant, height: Height) {
-        self.newest.entry(height).and_modify(|newest| *newest = sent.max(*newest)).or_insert(sent);
-        if self.newest.len() > BLOCKS_REMEMBERED {
-            self.newest.pop_first();
-        }
+    fn note_receipt(&mut self, sent: Instant) {
+        self.overtaker = self.overtaker.max(Some(sent));
         self.receipts = (self.receipts + 1).min(SAVED_RESENDS_MAX * RECEIPTS_A_RESEND);
-    }
-
-    /// The blocks that took something that was sent well after `sent`.
-    fn overtakers(&self, sent: Instant) -> impl Iterator<Item = Height> {
-        self.newest
-            .iter()
-            .filter(move |(_, newest)| **newest > sent + RESEND_MIN / 2)
-            .map(|(height, _)| *height)
     }
 
     /// In a stall or an overload every transaction is late, and to resend them all would only add to it. So only
     /// a few are, and the rest once something that was sent well after them has got through.
     fn allow(&mut self, sent: Instant) -> bool {
-        if self.overtakers(sent).next().is_some() {
+        if self.overtaker > Some(sent + RESEND_MIN / 2) {
             true
         } else if self.probed.is_none_or(|last| last.elapsed() >= PROBE_GAP) {
             self.probed = Some(Instant::now());
@@ -279,7 +267,7 @@ impl Chase<'_> {
         let (blame, pause) = match word {
             Ok(Word::Receipt(receipt, arrived)) if self.doubt.is_settled_by(&receipt) => {
                 self.core.receipt_time.note(now - sent);
-                self.note_delivery(&from, sent, receipt.header().height);
+                self.core.outbox.resends.lock().note_receipt(sent);
                 return Some((Fate::Included(receipt), arrived));
             }
             Ok(Word::Receipt(late, _)) => {
@@ -300,17 +288,6 @@ impl Chase<'_> {
             self.send_at = now + pause;
         }
         None
-    }
-
-    /// An honest gatherer can miss a block. One that misses two, while others do not, sets the p99 whatever its reason.
-    fn note_delivery(&self, from: &Remote, sent: Instant, height: Height) {
-        let mut resends = self.core.outbox.resends.lock();
-        let missed = resends.overtakers(sent).filter(|earlier| *earlier < height).count();
-        resends.note_receipt(sent, height);
-        drop(resends);
-        if missed >= 2 && !self.core.gatherers().is_busy() {
-            from.standing.blame(Blame::LATE, sent);
-        }
     }
 
     /// Returns what the gatherer is to be blamed for, and how long to wait before trying the next.
