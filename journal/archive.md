@@ -118,6 +118,23 @@ and at 67 places, which liars alone cannot have, the next keeper is asked (8aec2
 
 One test showed that a snapshot had been withheld by running for longer than the log's patience, which it now need not. It counts the snapshots that were given up instead.
 
+## A revoked peer that was never replaced
+
+On 4024b4d the test of lost epochs failed, and so did five of 48 seeds of its plan. The archivist had just been reworked, but it was not at fault: every living holder had
+all that could be had. The test revokes two peers of ten, with some 20 places each. In those five a founder that had been revoked earlier still had its 20, so the first
+revocation set off a repair, and the second peer was left with 20 to 23. That is under 30, and they stayed with it for good.
+
+So the rule did what the documents said, and the test had asked for more without our noticing. We kept the test and changed the rule, since it was a poor one for ten peers. A revoked
+peer is not coming back, and it can hand on its pieces only while it is left running. Yet no one would ask it to until a second peer went, perhaps months later.
+
+| | |
+| --- | --- |
+| replace every revoked peer at once | at full scale a whole vault is read for one place. Not built |
+| repair at 10 revoked places | up to three times as many repairs at full scale, and a peer with fewer is still never replaced. Not built |
+| **replace it at once if the vault has 20 archivists or fewer** | they have ten places each on average, and a large federation pays nothing |
+
+All 48 seeds then passed, and with only that rule turned off the same five failed. Absences are waited out as before.
+
 ## Where mending ends
 
 A restarted peer must check its disk up to the last block of its earlier life, and it guessed which that was from three clocks. A peer whose clock is behind, and that is shown one old

@@ -2,7 +2,8 @@
 //!
 //! A bundle is safe once 134 places hold it, which leaves 68 honest ones of the 50 that are needed. A holder is
 //! never let go before its heirs have all that it had, even if it has been revoked. Repair waits until 30 places
-//! are weak: most absences end before that, and each stripe is then rebuilt once for all 30.
+//! are weak: most absences end before that, and each stripe is then rebuilt once for all 30. But a revoked peer
+//! is not coming back, so where each archivist has many places it is replaced at once.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,6 +17,8 @@ use crate::table::Table;
 use crate::{BrokerId, Epoch, Hash, Header, Height, Leaf, PeerId, Shard};
 
 const WEAK_PLACES_MAX: usize = 30;
+/// This many have ten places each on average, which is enough to share the cost of rebuilding a stripe.
+const FEW_ARCHIVISTS_MAX: usize = 20;
 /// What this many places say that they hold can be had, even if 66 of them lie.
 const PLACES_ENOUGH: usize = PIECES_NEEDED + SEATS - QUORUM;
 const LAPSES_MAX: u8 = 3;
@@ -307,9 +310,13 @@ impl Draft<'_> {
         };
         let serving = || vault.posts.iter().filter(|post| !post.is_relieved);
         let must_repair = SEATS - places(serving().filter(|post| !is_weak(post))).count() >= WEAK_PLACES_MAX;
+        let are_few = BTreeSet::from_iter(serving().map(|post| post.peer)).len() <= FEW_ARCHIVISTS_MAX;
         let mut stake = None;
-        let is_spent =
-            |post: &&Post| must_repair && is_weak(post) || self.is_overloaded(post.peer, &mut stake);
+        let is_spent = |post: &&Post| {
+            must_repair && is_weak(post)
+                || are_few && self.registry.entry(post.peer).is_none()
+                || self.is_overloaded(post.peer, &mut stake)
+        };
         let spent = BTreeSet::from_iter(serving().filter(is_spent).map(|post| (post.peer, post.since)));
         let is_spent = |post: &Post| spent.contains(&(post.peer, post.since));
         let taken = places(serving().filter(|post| !is_spent(post)));

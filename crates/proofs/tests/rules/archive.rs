@@ -8,7 +8,7 @@ use harborline_proofs::bundle::{Bundle, Contents};
 use harborline_proofs::codec::List;
 use harborline_proofs::committee::Seats;
 use harborline_proofs::genesis::Settings;
-use harborline_proofs::registry::{Action, Deed, Orders, Post, Registry, Report, Vault, panel};
+use harborline_proofs::registry::{Action, Deed, Order, Orders, Post, Registry, Report, Vault, panel};
 use harborline_proofs::{CertifiedHeader, Epoch, Hash, Height, Leaf, PeerId, Shard, Shards};
 
 const VAULT: Shard = Shard(0);
@@ -68,7 +68,21 @@ impl Archive {
             .chain(heartbeats)
             .map(deed)
             .collect();
-        self.registry = self.registry.next(self.settings, &self.last, self.last.header.time, &deeds);
+        self.enact(&deeds);
+    }
+
+    fn revoke(&mut self, id: PeerId) {
+        let broker = self.registry.peer(id).unwrap().broker;
+        let action = Arc::new(Action::Order { broker, sequence: 0, order: Order::Revoke(id) });
+        let signer = self.registry.broker(broker).unwrap().root;
+        self.dead.insert(id);
+        self.enact(&[Deed { signer, read_height: self.last.header.height, action }]);
+        assert!(self.registry.peer(id).is_none());
+    }
+
+    fn enact(&mut self, deeds: &[Deed]) {
+        let height = self.last.header.height;
+        self.registry = self.registry.next(self.settings, &self.last, self.last.header.time, deeds);
         self.last.before = self.last.after();
         let header = &mut self.last.header;
         (header.height, header.epoch) = (height.next(), self.settings.epoch_of(height.next()));
@@ -142,6 +156,23 @@ fn absence_is_waited_out_until_30_places_are_weak_and_no_one_is_let_go_before_it
     archive.work(2);
     assert_eq!((relieved(&archive), archive.registry.archive().weakest), (0, Some(200)));
     assert!(archive.registry.entry(PeerId(0)).unwrap().duties.is_empty());
+}
+
+#[test]
+fn a_revoked_peer_is_replaced_at_once_among_20_archivists_but_an_absent_one_is_waited_for() {
+    for (count, is_replaced) in [(10, true), (20, true), (21, false)] {
+        let mut archive = Archive::new(&vec![(1, 1); count]);
+        archive.work(2);
+        archive.dead.insert(PeerId(0));
+        archive.work(60);
+        assert!(archive.places_of(|id| id.0 == 0) > 0);
+        archive.dead.clear();
+        archive.work(20);
+        archive.revoke(PeerId(1));
+        archive.work(3);
+        assert_eq!(archive.places_of(|id| id.0 == 1) == 0, is_replaced);
+        assert_eq!(archive.registry.archive().weakest == Some(200), is_replaced);
+    }
 }
 
 #[test]
