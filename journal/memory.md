@@ -55,7 +55,24 @@ committed 40,167 a second for 45 s at a p99 of 348 ms, and the largest took 393 
 
 **Overload.** On the Xeon, what was live apart from the branches stayed between 200 and 270 MB from the 15th second on, while the branches went from 4 MB to 90 as the store filled. The largest peer took
 345, 504, 516, 566, 567 and 607 MB in each 10 s (5da2f89). On the EPYC it [rose to 800](races.md). All that is left is bounded in blocks: 32 and more unfolded, 64 in the window, 96 of outcomes.
-We suppose that blocks there grow long and large, and those with them. If so, the next thing to try is a bound on how much an overloaded federation lets into one block.
+We supposed that blocks there grow long and large, and those with them. They did, and [a swamped client now prevents that](races.md#why-overload-grew-and-what-bounds-it-now). The branches still grow with the store, by about 1 MB a second.
+
+## The allocator's pages (81585bd)
+
+One of 8 overloaded peers with eight shards each was resident in 446 MB, of which 178 were live. The allocator's own map showed where the rest was: each thread keeps a page of 512 KB for each size of
+object between 10 and 80 KB, on memory that has been used before. Their size is fixed when it is compiled. These ran side by side on the Xeon while it was busy, for 40 s, once each, and give the largest peer in MB.
+
+| pages | 8 peers at 8,000/s | 4 peers at 5,000/s | their µs a commit, in all |
+| --- | --- | --- | --- |
+| as they were | 209 | 240 | 347 |
+| **half** | 156 | 191 | 334 |
+| a quarter | 131 | 167 | 345 |
+
+The smaller ones in the last two columns also keep no statistics, which we did not use. Half is what the allocator has on 32-bit machines, so we went no further. Its debugging build asserts that on 64-bit ones
+a thread's record fits in a small page, which it then does not. With that one assertion removed, 4 peers ran for 40 s under all the others. Only x86-64 Linux has the change, and only when built with this repository's `.cargo/config.toml`.
+Collecting more often and keeping no full pages, together with a quarter of the delay, saved 35 MB of 426 in one run, and was not landed.
+
+After 30 s on 81585bd, one of 16 peers at 14,500 a second took 234 MB, and one of 4 at 31,000 took 480. The eight peers were not run again at 40,000 a second, for want of a quiet machine.
 
 ## An idle peer
 

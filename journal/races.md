@@ -130,6 +130,62 @@ so a run of 15 s has the p99 of its worst stall. Single pauses of up to 2.5 s fa
 is late, so it cuts the client's window, and the client took the queue behind it for overload. It now refuses early only while more come than end (5da2f89). In the model in `admission.rs`
 a stall of 6 s cost 269 refusals, and now costs none. That is the only way that we found to fail at half of capacity, but we cannot show that it is what happened then.
 
+## Why overload grew, and what bounds it now
+
+These are on the Xeon, whose other cores and disk were busy with builds. "Narrow" is a throwaway build that checks signatures as a processor without IFMA does. It showed the EPYC's symptoms,
+and held 15,000/s for a minute. The usual build held 21,000/s at a p99 of 1.6 s (81585bd), and in the same minute failed at 18,000/s on cores that others were using. A heap profile and a log of each client's window found three causes.
+
+**The aim followed its own queue.** A window aims at four times the quickest recent write, and in overload the quickest has queued too. Blocks grew from 0.5 s to 0.8 s in a minute, and all that a peer keeps by the block
+grew with them. That is why a shorter aim had done nothing. A client that goes on refusing a fifth of its work is now *swamped*, and keeps 0.9 s of work in the federation, reckoned at its best recent rate.
+
+**A seat that fell behind never caught up.** It went on checking batches that certified blocks had taken without it. One held 119 MB of them, and still had 61 MB when the load had gone. A job now looks
+at the last certified state when it starts, and skips their signatures (1360264). The peer that was largest in the next run held at most 21 MB.
+
+**The client's own queues were bounded only by age.** One that was half a second old took no more, but by then it held seconds of work. A swamped client's queues hold half of what it may run (84b529d).
+
+Each row is one run, at a higher priority unless it says otherwise.
+
+| | offered | goodput, and its worst 10 s | largest peer in each 10 s, MB | p99 under 1 s for good, from this second after |
+| --- | --- | --- | --- | --- |
+| narrow, 7149325 | 45,000 | 15,577, 13,567 | 301 480 672 685 710 734 | 13th |
+| narrow, with spent batches skipped | 45,000 | 15,992, 14,761 | 307 434 509 581 650 687 | 8th |
+| narrow, and an aim of 0.5 s when swamped | 45,000 | 12,765, **10,806** | 264 321 327 324 295 292 | 3rd |
+| narrow, 0.5 s of the best rate, reads giving way, smaller pages | 45,000 | 16,116, 15,288 | 223 314 348 380 390 409 | 7th |
+| 81585bd: only if a write has ever taken under 150 ms | 63,000 | 19,648, 16,263 | 358 505 533 554 550 565 | 7th |
+| queues bounded, and 0.5 s, with no priority | 60,000 | 16,880, 16,263 | 229 276 311 305 323 327 | 2nd |
+| 0.7 s | 63,000 | 18,064, 16,254 | 274 356 353 348 335 350 | 3rd |
+
+Short blocks cost goodput, so we took 0.9 s. What went wrong on the way:
+
+- **Plain reads took all that writes gave up**, we suppose, since the keepers were then quick and three times as many reads got through. So they give way while writes are swamped.
+- **Cutting the window itself** left a client stuck at a third of its load in the model, after a stall that left the federation slower. The bound now lies over the window, and lapses after two minutes.
+- **Loosening the bound when the rate fell** undid it: one client's rate is too noisy. A peer grew to 631 MB.
+- **A quick write was no sign of a small federation.** Eight of twelve clients that started in a flood never saw one. Only a pool of at most 32 is bounded now, since a large one's rounds are long whatever is in them.
+  So nothing has changed for a large federation, and its overload is bounded only by the caps on blocks and queues.
+
+### With 0.9 s
+
+**No run of it had a quiet machine**, so the aims for overload are still to be shown. The first three are a build from just before 84b529d with the same client, and the rest are 84b529d.
+The first two had a higher priority, ran side by side, and had their histories unchecked. At their 41st second both stalled at once with cores idle, while a federation of 300 peers shared the disk.
+The others had no priority, at a load of 110 to 320 on 32 cores, and every history passed `check`.
+
+| offered | goodput in each 10 s | largest peer in each 10 s, MB | p99 under 1 s for good, from this second after |
+| --- | --- | --- | --- |
+| 63,000 | 20,761 18,823 18,999 17,168 **3,120 2,442** | 262 341 358 386 360 357 | **never** |
+| 45,000, narrow | 16,875 17,630 16,013 14,790 **3,766 2,430** | 215 317 354 379 374 361 | **never** |
+| 63,000 | **11,000 11,894 14,738 11,500 3,881 6,680** | 170 241 286 334 304 282 | 2nd |
+| 63,000 | 18,474 20,196 22,000 **11,393 10,544** 17,556 | 274 437 474 465 442 429 | **never** |
+| 63,000 | **7,279 7,067 8,505 6,635 5,902 5,460** | 131 170 190 194 200 208 | **never** |
+| 24,000 | 12,488 10,152 9,562 12,280 14,232 15,204 | **165 213 217 246 284 326** | 2nd |
+| 24,000 | 14,453 13,573 10,584 **6,177** 13,424 8,546 | 215 277 285 276 280 282 | 2nd |
+
+In the fourth and fifth, another federation beside it could not hold the calm rate of 10,500/s either. In the sixth, memory rose with the goodput.
+
+Races beside the two earlier runs at 63,000, with priority, had exactly their winners and answers within 0.47 s. The background's p99 rose by 10%, 20% and 25% (81585bd), and by 17%, 23% and **52%** (0.7 s), for the three shapes.
+With no priority the background was itself overloaded: seven of nine runs **missed**, and in one a race gave out only 10 of its 32 slots. Wins in 200 races were even over a background of 4,000/s
+(chi-squared 517, p = 0.28, though some racers were refused), and **not** over one of 10,500/s that could not be held (839). The counter's sum was right in all five runs, and the slowest took 3.1, 3.2, 4.9, 5.1 and 14.9 s.
+
+Below capacity nothing shows a loss. With priority, 4 peers committed 30,289 and 30,354 a second at a p99 of 0.41 and 0.42 s (81585bd). 16 committed 14,127 at 0.37 s, and 14,217 at 0.37 s with 0.7 s.
 ## The window
 
 1,280,000 bookings in 64 blocks take 30.7 MB, and the worst transactions that the limits allow take 61.9 MB of a cap of 62.5 (`protocol`'s `tests/ledger/window.rs`).
