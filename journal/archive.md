@@ -185,6 +185,8 @@ With the code of 515ebef, on a machine with a load average of 50 to 95:
   had 75 seats between them, so every block needed some liars' votes. A fifth dead and a sixth lying is more than is promised, and the earlier passes can have owed something to luck. We did not run it again.
 - Without `--liars` it passed, with repairs of 19 to 24 s. None of 11,684 commits was lost, no operation failed, and `audit` passed from block 1 to 733.
 
+On 10a503b, `scripts/destroy 30 --keys 200000` passed, with repairs of 20 to 38 s. None of 15,700 commits was lost, no operation failed, and `audit` passed from block 1 to 839.
+
 ## What it does not do
 
 - A client or peer that needs a pruned header to follow the log, because no landmark bridges the gap, does not look for it in

@@ -100,8 +100,35 @@ Both rows are `scripts/join 2000000` for seven minutes at 40 bookings a second, 
 Run again for ten minutes, neither grew. From the fifth minute on, the first swung between 54.8 and 60.9 MB, and the second between 50.9 and 56.8.
 
 Before it has any part in the archive, it takes 47 MB. The shard takes 240 MB of disk. Its pieces of the snapshot are besides that, and among five peers
-were another 110 MB, and three times that while one replaced another. **With two threads the aim is met at every moment. With eight it is
-only about met**, and is missed while a snapshot is coded. `threads` in `settings.toml` chooses.
+were another 110 MB, and three times that while one replaced another. With two threads the aim was met at every moment. With eight it was
+only about met, and was missed while a snapshot was coded.
+
+### With eight threads too
+
+We had blamed the threads for the peak. But kiosks with one, two and eight threads for their links all reached 63 to 64 MB while they inspected a snapshot.
+A count of live bytes gave 14 MB at rest and 20 at that peak. The allocator held another 11 to 14, in a page for each size in each thread, and 27 were the program's file.
+
+Each row is the peak of each of four kiosks, or of those that were set up alike, over two snapshots or more. They had eight threads and one shard of 2 million rows, at 40 bookings
+a second and epochs of 50 blocks. Which of them codes a snapshot or carries it is by lot, so the rows are only roughly comparable. Each adds to the one above.
+
+| | peak, MB | |
+| --- | --- | --- |
+| before | 68.6 | |
+| coding a slice at a time (047ff43) | 67.3 | It saves 2 MB of work space. A body of 2.4 MB is coded in 5.8 ms and not 12.9, and one of 600 KB in 2.0 and not 1.6 |
+| spare workers left asleep, and three threads for the links (5d0edd6) | 60.5, 60.6 | Outside the pool, only two workers of each kind are woken until 16 jobs wait |
+| one unit of code generation for each of our crates (7e75931) | 59.5, 59.5 | 3 MB less of the program, for about a minute more to build |
+| chunks of 256 KB, where they were 600 | 55.5, **60.2** | The second came as a snapshot lapsed. We suppose that pieces of the next piled up, which they could to 16 MB |
+| at most 2 MB of those outside the pool (4660582) | 54.0 to 56.1 | |
+
+The last two rows also gathered up freed memory ten times a second (b33a50d). That was worth about 1 MB, and would cost every idle peer time, so we took it out again.
+The allocator's options for keeping and reclaiming pages changed nothing that we could tell from chance. Folding identical code at link time saved 1.4 MB of the file, but needs one linker, and was not landed.
+
+These ran a copy of the program. Run from where the linker had left it, 3 MB less of the same file was mapped.
+
+**So the aim is met with the default settings, at one shard's share of the peak.** `scripts/join 2000000 --epoch-blocks 50` for seven minutes on 7e75931 peaked at **53.5 MB**, in a kiosk that coded a snapshot, and rested at 50.
+A founder that lost its stake went from 81 MB as a member to 48 within 40 s (4660582, with 7e75931). Without GFNI the table for coding is 6 MB larger, which would use up the margin. We did not run that.
+**At 200 bookings a second on the one shard it is missed**: the kiosk reached 64 MB, and was still growing after two minutes (10a503b). We have no profile of that.
+The shard's disk is still 240 MB. While a keeper offers a snapshot it holds as much again, and its pieces of the archive are besides that.
 
 ## Export
 

@@ -23,23 +23,23 @@ stretch, if anyone still has its headers.
 
 ## What it costs
 
-Measured by `cargo run -p harborline-protocol --example joining` (45d2abe), on a real ledger with no network, and 1,000
+Measured by `cargo run -p harborline-protocol --example joining` (7e75931), on a real ledger with no network, and 1,000
 brokers. The total is the worst case among honest peers: six routes, three rosters with a header each, the newcomer's own
 row, one shard's keepers and one read. [scale.md](../docs/scale.md#joining) has the plot.
 
 | epochs | keys | peers | route | header | rows | read | rosters | total bytes |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| 12 | 10,000 | 1,000 | 666 | 537 | 11,574 | 873 | 304,701 | 322,755 |
-| 108 | 10,000 | 1,000 | 730 | 601 | 14,129 | 873 | 303,402 | 324,587 |
-| 1,008 | 10,000 | 1,000 | 794 | 665 | 40,981 | 873 | 312,759 | 361,372 |
-| 10,008 | 10,000 | 1,000 | 794 | 665 | 41,590 | 873 | 310,470 | 359,692 |
-| 12 | 100,000 | 1,000 | 666 | 537 | 11,574 | 1,011 | 304,701 | 322,893 |
-| 12 | 1,000,000 | 1,000 | 666 | 537 | 11,574 | 1,113 | 304,701 | 322,995 |
-| 12 | 20,000,000 | 1,000 | 666 | 537 | 11,574 | 1,281 | 304,701 | 323,163 |
-| 12 | 10,000 | 2,000 | 666 | 537 | 11,314 | 873 | 370,320 | 388,114 |
-| 12 | 10,000 | 5,000 | 666 | 537 | 11,671 | 873 | 415,449 | 433,600 |
-| 12 | 10,000 | 10,000 | 666 | 537 | 12,623 | 873 | 433,275 | 452,378 |
-| 12 | 10,000 | 20,000 | 666 | 537 | 13,227 | 873 | 446,673 | 466,380 |
+| 12 | 10,000 | 1,000 | 666 | 537 | 11,574 | 873 | 304,773 | 322,827 |
+| 108 | 10,000 | 1,000 | 730 | 601 | 14,129 | 873 | 307,008 | 328,193 |
+| 1,008 | 10,000 | 1,000 | 794 | 665 | 40,981 | 873 | 303,366 | 351,979 |
+| 10,008 | 10,000 | 1,000 | 794 | 665 | 41,590 | 873 | 304,248 | 353,470 |
+| 12 | 100,000 | 1,000 | 666 | 537 | 11,574 | 1,011 | 304,773 | 322,965 |
+| 12 | 1,000,000 | 1,000 | 666 | 537 | 11,574 | 1,113 | 304,773 | 323,067 |
+| 12 | 20,000,000 | 1,000 | 666 | 537 | 11,574 | 1,281 | 304,773 | 323,235 |
+| 12 | 10,000 | 2,000 | 666 | 537 | 11,342 | 873 | 370,386 | 388,208 |
+| 12 | 10,000 | 5,000 | 666 | 537 | 11,601 | 873 | 415,956 | 434,037 |
+| 12 | 10,000 | 10,000 | 666 | 537 | 12,616 | 873 | 434,061 | 453,157 |
+| 12 | 10,000 | 20,000 | 666 | 537 | 13,255 | 873 | 448,206 | 467,941 |
 
 Rosters are nearly all of it, and stop growing at 1,000 members. Names and addresses here take about 15 bytes together:
 another 20 bytes a member would pass 512 KB in the worst case, and so would a liar who sent a wrong roster of that size.
@@ -55,6 +55,8 @@ the start of `harborline join`. Each row is one run, on a machine that others we
 | just after 3ece153 | 200 | 0.1 s | 5.4 s | 5,323 |
 | between those, six runs | 40 | 0.1 to 1.3 s | 5.8 to 22 s | 2,472 to 3,149 |
 | 45d2abe | 2,000 | 0.2 s | 9.3 s | 5,259 |
+| 7e75931, beside 300 other peers | 40 | 2.4 s | 35 s | 5,259 |
+| 10a503b, likewise | 200 | 0.3 s | 15 s | 5,195 |
 
 ## What gave way
 
@@ -108,3 +110,14 @@ before, and 209, 289 and 455 after. Without priority, one of two runs before had
 The fourth, with that change, replaced all 300 in 424 s. None of 49,884 operations failed, every key read back, and `audit` passed from block 1
 to 772. In the last two runs the slowest booking took 13 and 14 s, each while the machine had several times more work than cores, and otherwise at most
 10 s. **The stall of 85 s has not come back in five runs, and we still do not know its cause.** Its logs were not kept.
+
+Two more passed, with every key read back and an audit from block 1. The machine's load was 100 to 280.
+
+| commit | all replaced in | operations | failed | slowest booking | blocks audited |
+| --- | --- | --- | --- | --- | --- |
+| 7e75931 | 437 s | 41,644 | 47, refused as overload in the first minute | 51 s | 667 |
+| 10a503b | 399 s | 49,884 | none | 8.7 s | 760 |
+
+In three of the first's ten loads, reads were up to 11, 30 and 34 s stale. A separate federation of four peers, on the same machine over the same minutes, had reads 26 s stale and a booking that took as long.
+Builds were running at a higher priority, so we take these for the machine's stalls, and that may be what the one of 85 s was. That is not proved, since a run that passes keeps no logs.
+The booking of 51 s came while the log was moving, and we do not know why. For the second run we kept the logs, and timed a little work and a sync each second. Those stalled once, for 3.6 s.

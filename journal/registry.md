@@ -57,7 +57,8 @@ further part fills in rows whose hashes are known already. Members keep the last
 of them can send any part. The frozen registry goes as its difference from the present one, and so does a second snapshot for a
 member that fell behind meanwhile.
 
-The registry of 200,000 peers in the table above went in nine parts, the largest of 2.9 MB. That is in one process, as is the
+The registry of 200,000 peers in the table above went in nine parts, the largest of 2.9 MB. With a voting key for every peer it was 50 MB,
+in 24 parts (7149325). That is in one process, as is the
 simulation's test with 30,000 keys and a liar. The test failed at first because no part was ever sent: every simulated peer
 had the whole genesis file, and filled the gaps from that. Now only the first pool has it, as in a real federation.
 

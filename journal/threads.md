@@ -12,6 +12,8 @@ machines as Tokio tasks would save threads, but a sync or a large fold would the
 We did not build that. One worker takes only the jobs that a round waits for, and the keepers have their own workers,
 so that a small peer's single general worker is never busy hashing a shard when a batch needs checking.
 
+Two workers of each kind take jobs first, and the rest are spares. Tokio has three threads at most. [That is for memory's sake](bulk-data.md#with-eight-threads-too).
+
 Between them is one kind of queue, `Inbox`. Plain channels were the first thought, and fail in three ways:
 
 - Waiting for room holds up the link, and with it that peer's votes. So a full inbox drops a peer's message, which the

@@ -78,6 +78,27 @@ Together they found a bug that neither had alone. **A gateway's first request fo
 Once the founders have gone, no member has the first headers. `torture`'s own client is never behind, but `tlog` asks fresh
 gateways. The client now catches up and tries the archive (`a_newcomer_gets_an_old_header_that_only_the_archive_has`, which fails without that).
 
+## Stakes, and peers that go with their seats
+
+`--stakes` (9889f3c) gives every broker four or five of a unit that is drawn afresh, by one resolution after another. Any stake at all would have been a harder test, but then
+no count of liars and damaged disks could be kept under 66 seats. Each is signed by just enough of the stake, and a rival with one signer fewer must fail.
+
+`--destroy` takes every keeper of a shard, and then a fifth of the peers at a time, with their seats and disks. They are not revoked. We wanted the blows amid the other faults, but a long pause
+takes a third of the brokers off the line, and a dead fifth is then 29% of the rest, which leaves no room for liars. So they come after the others, each once the last is repaired, with a kill of every
+peer during each repair. At the end every keeper loses its rows, as always. A shard has only a fifth of the peers as keepers, so that the log outlives them.
+
+Their author ran these, on builds of that commit from before it was rebased.
+
+| `harborline torture` | operations | commits | |
+| --- | --- | --- | --- |
+| `--peers 16 --liars 7 --stakes --churn --epoch-blocks 30 --seed 22 --longest 8 --burst 2000` | 41,383 | 26,423 | passed, with 22 changes of stake and 9 peers replaced |
+| `--peers 20 --liars 10 --destroy 3 --epoch-blocks 20 --seed 21 --keys 100000 --longest 8 --burst 2000` | 138,292 | 87,819 | passed |
+| `--peers 5 --destroy 1 --only kill --rate 50 --burst 300 --epoch-blocks 20` | 14,645 | 9,731 | passed |
+| `--peers 25 --liars 12 --destroy 5 --epoch-blocks 10 --seed 23 --keys 50000 --longest 4 --burst 2000` | | | **failed**: a request got no answer |
+| the same, once the test was mended | 165,799 | 105,336 | passed |
+
+The test was wrong. Five fifths leave no founder, and its crashing caller started each life with only the genesis file, so it knew no one who was alive. It now gets the list of the newest peers, as it did under `--churn`.
+
 ## Tests that were changed after they failed
 
 The setup of `a_copy_that_outlasts_hundreds_of_runs_still_ends_right` was rewritten by its author, who believed that it
