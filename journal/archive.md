@@ -133,7 +133,8 @@ peer is not coming back, and it can hand on its pieces only while it is left run
 | repair at 10 revoked places | up to three times as many repairs at full scale, and a peer with fewer is still never replaced. Not built |
 | **replace it at once if the vault has 20 archivists or fewer** | they have ten places each on average, and a large federation pays nothing |
 
-All 48 seeds then passed, and with only that rule turned off the same five failed. Absences are waited out as before.
+All 48 seeds then passed, and with only that rule turned off the same five failed. Absences are waited out as before. On 0713448, seeds 1 to 600 and 10,001 to 10,400
+passed too, leaving out two with 300 peers. That was all in the simulation.
 
 ## Where mending ends
 
