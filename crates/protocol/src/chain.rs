@@ -230,7 +230,7 @@ impl Chain {
         u16::from_le_bytes([self.me.0[0], self.me.0[1]]).into()
     }
 
-    fn keeps_to_a_few(&self) -> bool {
+    pub fn keeps_to_a_few(&self) -> bool {
         self.latest_pool().members().len() > SMALL_POOL_MAX && !self.is_member(&self.me)
     }
 

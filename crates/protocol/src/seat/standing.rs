@@ -22,6 +22,9 @@ use crate::time::{Tick, ms};
 /// An idle log with a dead leader moves more often than this.
 const STUCK_AFTER: Duration = ms(2500);
 const ASK_AGAIN: Duration = ms(500);
+/// Outside a large pool, peers that start together spread their heartbeats over this many blocks.
+const SPREAD_BLOCKS: u64 = 64;
+const RESEND_BLOCKS: u64 = 16;
 
 pub enum Standing {
     Unsure(Box<Unsure>),
@@ -33,6 +36,7 @@ pub enum Standing {
 pub struct Heartbeat {
     signed: Option<SignedTransaction>,
     send_at: Tick,
+    send_from: Option<Height>,
     sent: usize,
     /// The block that it is in. That and all later ones were made since this peer started.
     pub saved: Option<Height>,
@@ -60,7 +64,7 @@ impl Standing {
 
 impl Heartbeat {
     pub fn send(&mut self, cx: &mut Context) {
-        if self.saved.is_some() || !cx.is_time(self.send_at) {
+        if self.saved.is_some() || !self.has_turn(cx) || !cx.is_time(self.send_at) {
             return;
         }
         self.send_at = cx.wake_by(cx.now.tick + ASK_AGAIN);
@@ -80,13 +84,33 @@ impl Heartbeat {
         }
         // The usual gatherers first, and then the rest of the pool in case they are all down.
         let members = &cx.chain.latest_pool().roster().members;
-        let gatherer = members[(self.sent + usize::from(cx.me.key.0[0] % 4)) % members.len()].contact.key;
+        let usual = if cx.chain.keeps_to_a_few() {
+            cx.chain.latest_pool().gatherers(cx.chain.tip()).len()
+        } else {
+            4
+        };
+        let gatherer = members[(self.sent + usize::from(cx.me.key.0[0]) % usual) % members.len()].contact.key;
         self.sent += 1;
         let heartbeat = self
             .signed
             .iter()
             .map(|each| Submission { transaction: each.transaction().clone(), insist: true });
         cx.out.send(gatherer, Message::Submit { known, transactions: List::first_of(heartbeat) });
+    }
+
+    /// No round waits for a peer outside a large pool, and each try costs a handshake. So it goes by blocks and not by
+    /// the clock, or thousands would keep a slow log slow.
+    fn has_turn(&mut self, cx: &Context) -> bool {
+        let (tip, turn) = (cx.chain.tip().height, u64::from(cx.me.key.0[1]) % SPREAD_BLOCKS);
+        if !cx.chain.keeps_to_a_few() {
+            return true;
+        }
+        let from = self.send_from.get_or_insert(tip.plus(turn));
+        let has_turn = tip >= *from;
+        if has_turn {
+            (*from, self.send_at) = (tip.plus(RESEND_BLOCKS), cx.now.tick);
+        }
+        has_turn
     }
 
     /// Any outcome will do: even a denial shows that the block was made after the nonce was.
