@@ -125,7 +125,7 @@ The allocator's options for keeping and reclaiming pages changed nothing that we
 
 These ran a copy of the program. Run from where the linker had left it, 3 MB less of the same file was mapped.
 
-**So the aim is met with the default settings, at one shard's share of the peak.** `scripts/join 2000000 --epoch-blocks 50` for seven minutes on 7e75931 peaked at **53.5 MB**, in a kiosk that coded a snapshot, and rested at 50.
+**So the aim is met with the default settings, at one shard's share of the peak.** `scripts/join 2000000 --epoch-blocks 50` for seven minutes on 7e75931 peaked at **53.5 MB**, in a kiosk that coded a snapshot, and rested at 50. With the usual epochs, for four minutes on 10a503b, it peaked at 53.6.
 A founder that lost its stake went from 81 MB as a member to 48 within 40 s (4660582, with 7e75931). Without GFNI the table for coding is 6 MB larger, which would use up the margin. We did not run that.
 **At 200 bookings a second on the one shard it is missed**: the kiosk reached 64 MB, and was still growing after two minutes (10a503b). We have no profile of that.
 The shard's disk is still 240 MB. While a keeper offers a snapshot it holds as much again, and its pieces of the archive are besides that.

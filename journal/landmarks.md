@@ -57,6 +57,7 @@ the start of `harborline join`. Each row is one run, on a machine that others we
 | 45d2abe | 2,000 | 0.2 s | 9.3 s | 5,259 |
 | 7e75931, beside 300 other peers | 40 | 2.4 s | 35 s | 5,259 |
 | 10a503b, likewise | 200 | 0.3 s | 15 s | 5,195 |
+| 10a503b | 40 | 0.2 s | 4.8 s | 5,387 |
 
 ## What gave way
 

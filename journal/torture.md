@@ -99,6 +99,8 @@ Their author ran these, on builds of that commit from before it was rebased.
 
 The test was wrong. Five fifths leave no founder, and its crashing caller started each life with only the genesis file, so it knew no one who was alive. It now gets the list of the newest peers, as it did under `--churn`.
 
+On 10a503b the first passed again, and so did `--peers 20 --liars 10 --destroy 3 --only kill --epoch-blocks 20 --seed 24 --burst 2000`.
+
 ## Tests that were changed after they failed
 
 The setup of `a_copy_that_outlasts_hundreds_of_runs_still_ends_right` was rewritten by its author, who believed that it
