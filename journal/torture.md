@@ -258,7 +258,7 @@ This section is by the fifth person, who wrote none of the system. We read every
 | change | judgement |
 | --- | --- |
 | A staged stall stands in for the assertion that seed 4568 has three kinds of fault (6994dfa, 17f4061) | Stricter, and the seed is still run. With 5ffafb7 taken out, each of its three seeds fails on the pieces that the peer lacks. So does the test on today's code, if mending ends 12 blocks early |
-| The test of a withheld snapshot counts those given up, and not the blocks that it took (8aec2c8) | It keeps its old plan, adds another, and now bounds the wait. It fails if the liar does not withhold, and if the archivists' word is ignored. **But it no longer needs the log's own patience**: with that taken out, it passed, and so did eight other simulations of snapshots. We added `a_keeper_that_never_offers_its_snapshot_is_passed_over`, which does not |
+| The test of a withheld snapshot counts those given up, and not the blocks that it took (8aec2c8) | It keeps its old plan, adds another, and now bounds the wait. It fails if the liar does not withhold, and if the archivists' word is ignored. **But it no longer needs the log's own patience**: with that taken out, it passed, and so did eight other simulations of snapshots. We added `a_keeper_that_never_offers_its_snapshot_is_passed_over`, which then fails |
 | `torture` gained `--stakes` and `--destroy` (9889f3c) | Without them its plans and its allowance of faulty seats are as they were. This is by reading |
 
 **The run of `scripts/destroy` that stopped the log** broke no promise, but not quite for the reason given. By the standing condition the dead are not faulty, so only the
