@@ -24,6 +24,20 @@ counted at once, and had the epoch closed just then, the next pool would have be
 before it counts. We could have had `dev` stop its peers by another signal, but a script or a power manager would not know
 to. A peer waits at most 2 s for its goodbye to be saved.
 
+## A test that called a dead peer live
+
+That simulation failed on 4024b4d. A peer's heartbeat was good until block 235, and a crash kept it dead from block 200 to 234 while the others went on. It lapsed, as it
+should. So the test was wrong, and had passed by luck: its crashes last up to 12 s, which is a heartbeat's whole life.
+
+Someone who wrote none of the system replaced it. A late heartbeat is now excused only if the plan kept that very peer down or cut off while 20 of its last 40 blocks were saved,
+so a stall or a blackout still excuses nothing. The plan and the seed are the same, and seven more seeds were added. Of 165 seeds, two had a heartbeat that was excused, and none had another that was late.
+
+| planted bug | of its eight seeds, fail now |
+| --- | --- |
+| a peer renews with 1 to 10 blocks left | 6 |
+| a peer sends no heartbeat in its first 8 s | 8 |
+| a heartbeat that was lost is sent again after 40 blocks, and not 4 | 3, and in one more it is excused |
+
 ## Known limits
 
 - Leaving does not free the seats that a peer has in this pool and the next. If a third of the pool leaves within two

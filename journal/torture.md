@@ -259,6 +259,9 @@ This section is by the fifth person, who wrote none of the system. We read every
 | --- | --- |
 | A staged stall stands in for the assertion that seed 4568 has three kinds of fault (6994dfa, 17f4061) | Stricter, and the seed is still run. With 5ffafb7 taken out, each of its three seeds fails on the pieces that the peer lacks. So does the test on today's code, if mending ends 12 blocks early |
 | The test of a withheld snapshot counts those given up, and not the blocks that it took (8aec2c8) | It keeps its old plan, adds another, and now bounds the wait. It fails if the liar does not withhold, and if the archivists' word is ignored. **But it no longer needs the log's own patience**: with that taken out, it passed, and so did eight other simulations of snapshots. We added `a_keeper_that_never_offers_its_snapshot_is_passed_over`, which then fails |
+| The test of leaders' terms has bounds five times as wide, since a term went from 8 rounds to 40 (ce75957) | The promise itself is weaker, and the bounds follow it. But neither form's bound on a leader's share would stop a term that never ended, and the least number of failures, which would, went from 50 to 5. It now also asks that the longest term is exactly 40 |
+| A swamped client's write may take 1 s and not 0.6 (84b529d) | Its aim went from 0.5 s to 0.9, in the same round that brought it. The test also bounds the whole wait now. It is no fault test |
+| A late heartbeat is excused if its peer was dead | [We changed this one](presence.md#a-test-that-called-a-dead-peer-live) |
 | `torture` gained `--stakes` and `--destroy` (9889f3c) | Without them its plans and its allowance of faulty seats are as they were. This is by reading |
 
 **The run of `scripts/destroy` that stopped the log** broke no promise, but not quite for the reason given. By the standing condition the dead are not faulty, so only the

@@ -139,6 +139,13 @@ fn rarity(message: &Message) -> Option<&'static str> {
     }
 }
 
+/// Whether it is down, or in touch with under half of the machines.
+fn is_away(host: &Host, hosts: &[Host], network: &Network) -> bool {
+    let hears =
+        |other: &&Host| network.reaches(host.place, other.place) && network.reaches(other.place, host.place);
+    !host.is_up() || 2 * hosts.iter().filter(hears).count() < hosts.len()
+}
+
 impl World {
     fn happen(&mut self, place: Place, event: Event) {
         let outside = &mut self.outside;
@@ -154,8 +161,14 @@ impl World {
         }
         match (self.hosts.get_mut(place), self.clients.get(&place), event) {
             (Some(host), _, event) => {
+                let saved = outside.oracle.saved;
                 host.happen(outside, event);
                 let (hosts, federation) = (&self.hosts, outside.genesis.id());
+                for height in saved.next().through(outside.oracle.saved) {
+                    for host in hosts.iter().filter(|host| is_away(host, hosts, &outside.network)) {
+                        outside.oracle.model.roll.note_missed(host.key, height);
+                    }
+                }
                 outside.oracle.check_newly_safe(&|place| Some(hosts[place].disks.archive(federation)));
             }
             (_, Some((_, inbox)), Event::Arrives { from, message, .. }) => {

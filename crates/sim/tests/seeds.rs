@@ -537,12 +537,14 @@ fn the_first_seeds_with_churn_or_imported_rows_keep_every_promise() {
 
 #[test]
 fn no_stall_or_restart_makes_a_live_peer_look_absent_however_short_the_epochs() {
-    let faults = vec![Fault::Blackout, Fault::Crash, Fault::Partition];
-    let mut plan = Plan { faults, blocks: 200, work: vec![Work::Book], ..calm(1) };
-    (plan.settings.epoch_blocks, plan.settings.presence_epochs) = (2, 2);
-    let report = pass(plan);
-    assert!(report.count("action: heartbeat") >= 4 * 4);
-    assert_eq!(report.count("heartbeats that came late"), 0);
+    for seed in 1..=8 {
+        let faults = vec![Fault::Blackout, Fault::Crash, Fault::Partition];
+        let mut plan = Plan { faults, blocks: 200, work: vec![Work::Book], ..calm(seed) };
+        (plan.settings.epoch_blocks, plan.settings.presence_epochs) = (2, 2);
+        let report = pass(plan);
+        assert!(report.count("action: heartbeat") >= 4 * 4, "seed {seed}: {report:?}");
+        assert_eq!(report.count("heartbeats that came late"), 0, "seed {seed}");
+    }
 }
 
 /// Seed 4568. A peer reckoned its start as the tip's time less all that it had run, though the tip had stood still.

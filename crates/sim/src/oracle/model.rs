@@ -18,7 +18,7 @@ const WINDOW: u64 = 64;
 
 pub struct Model {
     genesis: Arc<Genesis>,
-    roll: Roll,
+    pub roll: Roll,
     /// Each key's writes, oldest first.
     writes: BTreeMap<Key, Vec<Row>>,
     folders: BTreeMap<Folder, Height>,

@@ -16,6 +16,8 @@ pub struct Roll {
     settings: Settings,
     /// The epoch that each peer's last heartbeat named.
     heartbeats: BTreeMap<PeerKey, Epoch>,
+    /// The blocks that were saved while the plan kept a peer down or cut off.
+    missed: BTreeSet<(PeerKey, Height)>,
 }
 
 impl Roll {
@@ -31,6 +33,7 @@ impl Roll {
             invitations: BTreeSet::new(),
             settings,
             heartbeats,
+            missed: BTreeSet::new(),
         };
         genesis.registry().peers().for_each(|(_, peer)| roll.enrol(peer.broker, peer.key, peer.may_write));
         roll
@@ -50,6 +53,16 @@ impl Roll {
     pub fn check_signer(&self, Deed { signer, action, .. }: &Deed) {
         let is_peers_own = !matches!(**action, Action::Join(..) | Action::Order { .. } | Action::Resolve(..));
         assert!(!is_peers_own || self.peers.contains_key(signer), "a stranger's {action:?} committed");
+    }
+
+    pub fn note_missed(&mut self, peer: PeerKey, height: Height) {
+        self.missed.insert((peer, height));
+    }
+
+    /// A heartbeat is renewed after the first third of its life, and is promised a third in which to get through.
+    fn was_kept_away(&self, peer: PeerKey, lapse: Height) -> bool {
+        let third = self.settings.presence_blocks() / 3;
+        self.missed.range((peer, lapse.minus(2 * third))..(peer, lapse)).count() as u64 >= third
     }
 
     /// Returns what kind of action it was.
@@ -94,9 +107,11 @@ impl Roll {
             }
             Action::Present(epoch) => {
                 let lapses = |last| self.settings.closing(last).plus(self.settings.presence_blocks() + 1);
-                let is_late =
-                    self.heartbeats.insert(*signer, *epoch).is_some_and(|last| height > lapses(last));
-                if is_late { "heartbeats that came late" } else { "action: heartbeat" }
+                match self.heartbeats.insert(*signer, *epoch).map(lapses).filter(|lapse| height > *lapse) {
+                    None => "action: heartbeat",
+                    Some(lapse) if self.was_kept_away(*signer, lapse) => "heartbeats of peers that were away",
+                    Some(_) => "heartbeats that came late",
+                }
             }
             Action::Leave => "action: leave",
             Action::Filled(_) => "action: filled",
