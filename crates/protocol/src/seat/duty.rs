@@ -83,8 +83,12 @@ impl Duty {
     pub fn recall(&mut self, cx: &mut Context, held: &mut Held, statement: Statement) {
         let Statement { epoch, round, motion } = statement;
         self.agreement.recall(round, motion);
+        // Our pieces of a block were dropped when another was certified in its place, so we no longer vouch for it.
+        let has_lost =
+            |block: BlockId| cx.chain.header(block.height).is_some_and(|saved| saved.id() != block);
         // If an old disk has made us contradict ourselves, saying both again would only spread the harm.
-        if !held.journal.votes(epoch).any(|other| other.round == round && other.motion.contradicts(&motion)) {
+        let contradicts = |other: Statement| other.round == round && other.motion.contradicts(&motion);
+        if !motion.block().is_some_and(has_lost) && !held.journal.votes(epoch).any(contradicts) {
             held.journal.vote(statement, cx.out);
         }
     }
