@@ -1,6 +1,6 @@
 # Faults on real processes
 
-Written by someone who did not write the peers. The runs and their counts are in [promises.md](../docs/promises.md).
+Written by someone who did not write the peers. The last runs are in [promises.md](../docs/promises.md), and the others [at the end](#earlier-runs).
 Figures were measured on an Intel Xeon (Emerald Rapids) VM with 32 cores that others kept busy, in single runs.
 
 ## The problem
@@ -262,9 +262,113 @@ This section is by the fifth person, who wrote none of the system. We read every
 | The test of leaders' terms has bounds five times as wide, since a term went from 8 rounds to 40 (ce75957) | The promise itself is weaker, and the bounds follow it. But neither form's bound on a leader's share would stop a term that never ended, and the least number of failures, which would, went from 50 to 5. It now also asks that the longest term is exactly 40 |
 | A swamped client's write may take 1 s and not 0.6 (84b529d) | Its aim went from 0.5 s to 0.9, in the same round that brought it. The test also bounds the whole wait now. It is no fault test |
 | A late heartbeat is excused if its peer was dead | [We changed this one](presence.md#a-test-that-called-a-dead-peer-live) |
+| With `--destroy`, the crashing caller is given the newest peers, after a run failed | The test was wrong: it had no living peer to call. What it must be told is unchanged |
 | `torture` gained `--stakes` and `--destroy` (9889f3c) | Without them its plans and its allowance of faulty seats are as they were. This is by reading |
 
 **The run of `scripts/destroy` that stopped the log** broke no promise, but not quite for the reason given. By the standing condition the dead are not faulty, so only the
 liars' 33 or so seats were. But nothing promises a block without 134 honest seats that are running, and [threats.md](../docs/threats.md) says that silencing 67 stops the log. Six dead and
 five liars of 30 are due 73, so those flags ask for more than is promised, and when they pass it is because liars voted or were among the dead. The list of promises had no condition for going on, and now has.
 `torture --destroy` refuses such flags.
+
+## Earlier runs
+
+These were recorded by those who ran them. A seed has the flags that [promises.md](../docs/promises.md#the-last-runs) gives it, but for those before the archive.
+The whole check was made on 7f5474c.
+
+| peers, liars | seed | commit | operations | commits | undecided, looked up | peers replaced | Porcupine and `tlog` | result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 16, 1, with `--stakes` | 12 | e07e968 | 133,170 | 40,617 | 608 | 12 | 1,350 operations, 682 blocks | passed |
+| 20, 2, with `--destroy` | 13 | e07e968 | 206,792 | 101,062 | 197 | 16 | 1,993 operations, 2,245 blocks | passed |
+| 4, 1 | 9 | e26a440 | 130,305 | 27,641 | | | both ran | passed |
+| 16, 1 | 8 | e26a440 | 131,084 | 89,147 | | | both ran | passed |
+| 4, 1 | 9 | b90087a | 130,271 | 27,554 | | | both ran | passed |
+| 16, 1 | 8 | b90087a | 131,094 | 89,165 | | | both ran | passed |
+| 300, 15 | 10 | b90087a | 29,047 | 18,389 | | | not run | passed |
+| 4, 1 | 9 | 7f5474c | 130,234 | 28,053 | 1,301 | 3 | 1,230 operations, 630 blocks | passed |
+| 16, 1 | 8 | 7f5474c | 131,099 | 89,118 | 200 | 14 | 1,304 operations, 684 blocks | passed |
+| 16, 1, with imported rows | 11 | 7f5474c | 517,899 | 275,044 | 2,779 | | out of time, so no `tlog` | **failed**: no wrong answer, but Porcupine gave none |
+| 300, 15 | 10 | 7f5474c | 29,066 | 18,703 | 271 | | not run | passed |
+| 12 on 12 machines, 1 | 5 | 7f5474c | 358,063 | 226,576 | 1,450 | | not run | passed |
+| 300, 15 | 10 | 026e59c | 29,064 | 18,764 | 228 | | not run | passed |
+| 16, 1, with imported rows | 11 | 26fc319, with 026e59c's `audit` | 516,182 | 262,460 | 2,892 | | 3,342 operations, 1,483 blocks | passed |
+| 4, 1 | 9 | 1cab14f | 130,481 | 29,082 | 1,878 | 3 | 1,220 operations, 653 blocks | passed |
+| 16, 1 | 8 | 1cab14f | 131,096 | 89,142 | 177 | 14 | 1,324 operations, 715 blocks | passed |
+| 300, 15 | 10 | 1cab14f | 29,065 | 18,770 | 208 | | not run | passed |
+| 12 on 12 machines, 1 | 5 | 1cab14f | 358,041 | 226,636 | 1,385 | | not run | passed |
+| 4, 1 | 9 | c3a466c | 130,317 | 27,928 | 1,869 | 3 | 1,276 operations, 775 blocks | passed |
+| 16, 1 | 8 | c3a466c | 131,098 | 89,159 | 184 | 14 | 1,308 operations, 713 blocks | passed |
+| 300, 15 | 10 | c3a466c | 29,063 | 18,717 | 239 | | not run | passed |
+| 4, 1 | 9 | 2f56efd | 130,339 | 27,995 | 1,942 | 3 | 1,211 operations, 767 blocks | passed |
+| 16, 1 | 8 | 2f56efd | 128,295 | 69,657 | 162 | 15 | 1,293 operations, 738 blocks | passed |
+| 300, 15 | 10 | 2f56efd | 29,065 | 18,667 | 287 | | not run | passed |
+| 4, 1 | 9 | e3b8046, with 25cd5cd | 130,791 | 32,111 | 1,156 | 3 | 1,235 operations, 635 blocks | passed |
+| 4, 1 | 9 | 2e244a0 | 130,918 | 31,787 | 2,145 | 3 | 1,215 operations, 687 blocks | passed |
+| 16, 1 | 8 | 2e244a0 | 131,102 | 89,177 | 168 | 14 | 1,317 operations, 734 blocks | passed |
+| 300, 15 | 10 | 2e244a0 | 29,067 | 18,527 | 366 | | not run | **failed**: no wrong answer, but a peer stopped |
+| 4, 1 | 9 | 4635581 | 130,333 | 27,908 | 2,010 | 3 | 1,231 operations; stopped at block 2 | **failed**: a proof was not served. [Fixed](#churn-and-two-checkers-from-elsewhere) in 2e244a0 |
+| 16, 1 | 8 | 4635581 | 131,100 | 89,215 | 145 | 14 | 1,283 operations, 724 blocks | passed |
+| 16, 1 | 8 | 4635581 | 131,098 | 89,216 | 139 | | 1,282 operations, 671 blocks | passed |
+| 300, 15 | 10 | 4635581 | 28,805 | 16,617 | 379 | | not run | passed |
+| 4, 1 | 9 | e3a199e | 130,961 | 31,850 | 2,255 | 2 | 1,106 operations, 550 blocks | passed |
+| 16, 1 | 8 | e3a199e | 125,768 | 51,320 | 463 | 9 | 1,137 operations, 637 blocks | passed |
+| 300, 15, run by the system's author | 10 | 34cdd3a | 29,064 | 18,505 | 350 | | not run | passed |
+
+At 4 and 16 peers the long pause was a minute, and at 4 peers about half of the operations failed, which is to say that they wrote nothing.
+That pause and the liar leave 100 seats, and on 7f5474c no booking went through for 52 s. With imported rows each broker booked 125 times a second,
+so its transactions shared signatures, as a block that we fetched showed. On c3a466c the run at 300 fell behind its plan, so its last fault came after the load.
+The runs at 4 and 16 peers also passed on 5168044, with 130,204 and 131,095 operations.
+
+| on 7f5474c | 4 peers | 16 peers | imported rows | 300 peers | 12 machines |
+| --- | --- | --- | --- | --- | --- |
+| faults, counting each kill of a crash loop | 42 | 33 | 41 | 28 | 16 |
+| reads held against the replay | 172,518 | 439,199 | 1,544,485 | 97,572 | 1,245,599 |
+| changes that watches gave | 496 | 612 | 2,156 | 473 | 2,192 |
+| request keys, and crashes of their caller | 571, 131 | 792, 118 | 711, 128 | 287, 146 | 2,130, 319 |
+| displacements that a holder heard of | 54 | 77 | 66 | 30 | 211 |
+| keys that were revoked while they wrote | 39 | 58 | | | |
+| old receipts verified | 38 | 45 | 52 | 41 | 52 |
+| blocks audited | 622 | 659 | 1,394 | 460 | 1,727 |
+
+**The run that Porcupine did not finish** counts as failed, and was not repeated. It has two minutes for each four keys, and one group took longer.
+Afterwards we gave it that same record with more time, and it found all eight groups linearizable, that one in 7 minutes 37 s. Every other check in the run passed,
+but `tlog` comes after it and needs the live peers. [It is quick now](#when-porcupine-ran-out-of-time).
+
+**The peer that stopped** on 2e244a0 left in good order, with status 0, which it does only on SIGINT or SIGTERM. `torture` sends neither while
+faults strike. Three seconds earlier we had sent SIGTERM by hand to the stale process id of another job, which this peer had
+very likely been given since. The peer's id was not kept, so that is not proved. The run counts as failed, and was not repeated.
+Every other part of that run passed.
+
+These came earlier, before the archive, and with 15 kinds of fault:
+
+| peers, liars | seed | commit | operations | commits | undecided, looked up | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4, 0 | 3 | 338394a\* | 176,336 | 96,366 | 144 | passed |
+| 16, 2 | 4 | 338394a\* | 110,867 | 62,401 | 303 | passed |
+| 4, 1 | 9 | b515ea4 | 80,371 | 43,100 | 512 | passed |
+| 16, 1 | 8 | b515ea4 | 72,462 | 42,067 | 213 | passed |
+| 12 on 12 machines, 1 | 5 | 338394a\* | 357,206 | 220,838 | 926 | passed |
+| 300, 15 | 10 | b515ea4 | 28,452 | 3,405 | 12,527, none settled | **did not finish**, since lookups were [too slow](#what-it-found) |
+
+\* Built just before that commit was rebased, on 03d2697.
+
+**On 12 machines**, each peer ran under `dev --hosts`. On 7f5474c there was no thirteenth, so the load ran beside the liar's peer. Three times, once during a partition,
+all eleven honest machines lost power within two seconds and the liar was killed. Single machines lost power five times. One came back with an
+old disk and one with an empty disk. There were five partitions: two were one-way, and two had no side at two-thirds. Nothing that began in
+those two was saved before they healed, though the load could then reach only its own side. One peer was paused for a minute, and one's clock was put an hour fast for 10 s.
+One's disk was filled for 15 s, and its `status` blamed the disk and nothing else. In the earlier runs the load had a machine of its own, and all twelve lost power at once.
+
+### What faults cost on 7f5474c
+
+From `harborline torture --timings --longest 5 --rounds 2` on 7f5474c, with 200 bookings a second. The two runs were side by side, with priority
+on a machine that was running other tests. Each cell has every case, in seconds, but for two one-way cuts and a restart inside a partition. The last column is from the run on 12 machines, which had a liar.
+
+| | aim | 4 peers | 16 peers | 12 machines |
+| --- | --- | --- | --- | --- |
+| slowest booking while one peer, and so at times the leader, is dead | a delay under 1 | 0.35, 0.56 | 0.25, 0.25 | 0.38, 0.40, 0.46, 0.66, 1.01 |
+| the same while one is paused | | 0.69, 0.71 | 0.69, **1.63** | 0.66, in its first 9 s |
+| from a partition's healing to a new booking's receipt | 5 | 0.10, 0.22 | 0.17, 0.38 | 0.16, 0.75, 1.06 |
+| from starting every peer to a new booking's receipt | 15 | 2.60, 2.62 | 2.58, 2.63 | 3.42, 3.53 |
+
+The first two rows are whole waits, of which up to 0.24 s was usual on one machine. On 12, one booking took 1.36 s before any fault.
+At 300 peers, amid the other faults, the last two took 0.77 and 11.3 s.
+[patience.md](patience.md) has the earlier runs, and why they were slower.
