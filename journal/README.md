@@ -30,6 +30,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [speed](speed.md), [speed-of-rows](speed-of-rows.md), [speed-of-clients](speed-of-clients.md), [many-machines](many-machines.md), [thin-blocks](thin-blocks.md) | Each bottleneck, in the order found |
 | [stalls](stalls.md), [patience](patience.md) | What held a block or two up, and how long to wait for a leader or a gatherer |
 | [leaders](leaders.md) | Liars set the p99: terms for leaders, and less patience |
+| [stragglers](stragglers.md) | What sets the p99 among ten thousand peers, and what did not help |
 | [sheaves](sheaves.md) | One signature for several of a busy key's bookings |
 | [founding](founding.md), [nat](nat.md) | Rivals' first day, and laptops that cannot be dialled |
 

@@ -42,6 +42,8 @@ Seats go by the certified log, and one that has not seen the term's last round c
 
 The price is that a leader who is slow, but never slow enough to be skipped, keeps its term. Its share of all rounds is still its share of the stake.
 
+[stragglers](stragglers.md) later made terms forty rounds long, and took row 4 at every load.
+
 ## What did not help
 
 With 150 peers and rows 1 to 4, the p99 was 1,451 ms. It was 1,478 if the leader waited twice as long for stragglers, 1,460 if seats told it twice as often what they held, and 1,484

@@ -165,7 +165,7 @@ Short blocks cost goodput, so we took 0.9 s. What went wrong on the way:
 
 ### With 0.9 s
 
-**No run of it had a quiet machine**, so the aims for overload are still to be shown. The first three are a build from just before 84b529d with the same client, and the rest are 84b529d.
+None of these runs had a quiet machine. The first three are a build from just before 84b529d with the same client, and the rest are 84b529d.
 The first two had a higher priority, ran side by side, and had their histories unchecked. At their 41st second both stalled at once with cores idle, while a federation of 300 peers shared the disk.
 The others had no priority, at a load of 110 to 320 on 32 cores, and every history passed `check`.
 
@@ -186,6 +186,19 @@ With no priority the background was itself overloaded: seven of nine runs **miss
 (chi-squared 517, p = 0.28, though some racers were refused), and **not** over one of 10,500/s that could not be held (839). The counter's sum was right in all five runs, and the slowest took 3.1, 3.2, 4.9, 5.1 and 14.9 s.
 
 Below capacity nothing shows a loss. With priority, 4 peers committed 30,289 and 30,354 a second at a p99 of 0.41 and 0.42 s (81585bd). 16 committed 14,127 at 0.37 s, and 14,217 at 0.37 s with 0.7 s.
+
+### On a quieter machine
+
+These are c764918 at a higher priority on 12 cores, with capacity taken as 21,000/s from 81585bd. Other work had the other 20 cores and the disk, and more of it in the later runs. Every history passed `check`.
+
+| goodput in each 10 s, of 63,000/s | largest peer in each 10 s, MB | p99 under 1 s from this second after | the background's p99 rose, in the three shapes of race | slowest racer |
+| --- | --- | --- | --- | --- |
+| 20,974 21,279 18,897 18,698 19,146 17,172 | 259 361 410 416 394 409 | 3rd | 2%, -3%, -2% | 0.30 s |
+| 22,852 24,591 22,608 17,619 18,356 **16,214** | 290 397 443 451 437 433 | 2nd | 9%, 7%, 5% | 0.36 s |
+| 21,562 20,069 18,341 17,955 **15,956 15,037** | 262 361 421 414 397 379 | 2nd | 7%, 2%, 1% | 0.34 s |
+
+Every race had exactly its winners. Over 200 races the wins were even (chi-squared 501 on 499, p = 0.47), and the counter's sum was right after 3.2 s.
+
 ## The window
 
 1,280,000 bookings in 64 blocks take 30.7 MB, and the worst transactions that the limits allow take 61.9 MB of a cap of 62.5 (`protocol`'s `tests/ledger/window.rs`).
