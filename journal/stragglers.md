@@ -32,7 +32,7 @@ Under load a skipped round takes 1.5 s, and holds up every booking of that time.
 | terms of | rounds skipped | |
 | --- | --- | --- |
 | 8 | 2 of 184, 8 of 308 and 7 of 204, among 3,840 peers | what we had |
-| **40** | 1 of 170 and 5 of 330 among 6,720, and 10 of 1,081 among 10,640 | Four of the five, and four of the ten, came as an epoch began, when nine leaders are new |
+| **40** | 1 of 170 and 5 of 330 among 6,720, and 10 of 1,081 among 10,640 | Four of the five, and four of the ten, came within a minute of an epoch's start, when nine leaders are new |
 | an epoch | not built | Nine liars would know every lot of the epoch, and could hold all the turns for good by making each honest leader miss one |
 
 The sizes differ, so this is no fair race. The price is that a slow or partial leader stays five times as long. Its share of all rounds is unchanged.
@@ -65,7 +65,7 @@ Then one gatherer was found sending 43 MB a second, and we guessed that all the 
 
 The second row looks best, but on 48 busier machines not waiting at all had 4% of bookings refused.
 
-**Keeping freed memory, and huge pages.** Page faults are dear in a VM. With 96 peers at 10,000/s, a block cost the same with both as with neither.
+**Keeping freed memory, and huge pages.** Page faults are dear in a VM. With 96 peers at 10,000/s, the machines were as busy with both as with neither.
 
 **Waiting to check batches by the lag** (removed in 22f76e5). Among 3,840 peers the p50 was 1,237 ms with it and 1,180 without. That leaves one rule for checks.
 
@@ -75,12 +75,13 @@ With 10,640 peers on 133 machines at 3,000/s, the median machine is half busy, a
 
 - **A few machines set the pace.** A gatherer sends its share 200 times. The busiest sent 20 to 40 MB a second and were 80 to 100% busy, where the median sent 4. The leader waits for them, or their bookings wait a block.
   More gatherers lost, as above, since a message costs as much as several kilobytes.
-- **Past its capacity it gets less done.** At 7,000/s a machine sent 16.6 MB of batches a block, about five times what the bookings needed. Late batches go to a second crew and clients resend, and both add to the queue.
+- **Past its capacity it gets less done.** At 7,000/s a machine sent 16.6 MB of batches a block, over three times what the bookings needed. Late batches go to a second crew and clients resend, and both add to the queue.
 - **A seat costs about 28 µs a booking on these VMs**, and its tunnel 8 more (96 peers at 10,000/s). Deciding is a third of the seat's part, and much of that waits for memory.
   Even on 240 machines, a quorum would need those that hold two seats. That caps the rate near 20,000/s by arithmetic, and the goal needs half the cost.
-- **Peers off duty take a sixth of a core on each machine** to check certificates.
+- **Checking certificates takes a sixth of a core on each machine**, mostly for peers off duty.
 - **An epoch's first seconds are its worst.** Gatherers, leaders and links are all new, and the last epoch goes to the archive.
-- **Sixteen snapshots start at once when the log is idle**, and on 48 machines made rounds take 1.5 to 2.7 s for half a minute. A load that began then had a third of its bookings refused.
+- **Sixteen snapshots start at once when the log is idle.** When that first fell due on 48 machines, idle rounds took 1.5 to 2.7 s for half a minute, and handshakes rose fiftyfold.
+  A load that began soon after had a third of its bookings refused. We infer the cause from the timing.
 - **So may peers that restart together.** When five of 48 machines came back, rounds took up to 4 s. The log had just been idle, so we cannot tell that from the snapshots.
 
 The design that we would race next has a gatherer send each seat one coded piece, and the seats exchange them. It spreads the sending evenly, at the price of one more hop and many more messages.
