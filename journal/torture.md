@@ -273,6 +273,37 @@ five liars of 30 are due 73, so those flags ask for more than is promised, and w
 ## Earlier runs
 
 These were recorded by those who ran them. A seed has the flags that [promises.md](../docs/promises.md#the-last-runs) gives it, but for those before the archive.
+
+### On 8b39475
+
+| on 8b39475 | 4 peers | 16 peers | imported rows | stakes | destroy | 300 peers |
+| --- | --- | --- | --- | --- | --- | --- |
+| **result** | passed | passed | passed | passed | passed | passed |
+| liars | 1 | 1 | 1 | 1 | 2 | 15 |
+| faults, counting each kill of a crash loop | 42 | 33 | 41 | 42 | 28 | 28 |
+| peers replaced | 3 | 15 | | 18 | 16 | |
+| operations | 130,347 | 131,093 | 515,435 | 140,785 | 211,384 | 29,063 |
+| of those, failed and wrote nothing | 65,928 | 66 | 76,427 | 80 | 7,503 | 156 |
+| commits | 28,047 | 89,151 | 257,201 | 95,147 | 133,461 | 18,767 |
+| undecided, and all settled | 1,928 | 145 | 2,927 | 252 | 151 | 203 |
+| reads held against the replay | 174,341 | 437,449 | 1,459,360 | 462,595 | 693,228 | 97,814 |
+| changes that watches gave | 510 | 612 | 2,138 | 708 | 1,216 | 483 |
+| request keys, and crashes of their caller | 588, 136 | 781, 116 | 609, 135 | 500, 81 | 2,010, 383 | 316, 133 |
+| displacements that a holder heard of | 51 | 83 | 49 | 78 | 192 | 33 |
+| keys that were revoked while they wrote | 37 | 59 | | 68 | | |
+| changes of stake | | | | 51 | | |
+| old receipts verified | 44 | 45 | 52 | 47 | 52 | 43 |
+| blocks audited | 685 | 701 | 1,511 | 870 | 2,188 | 565 |
+| operations that Porcupine ordered | 1,266 | 1,324 | 3,262 | 1,413 | 2,013 | not run |
+| blocks that `tlog` accepted | 711 | 718 | 1,570 | 893 | 2,240 | not run |
+
+Up to four of the first five ran at once, on 20 cores. At 4 peers, a minute's pause and the liar leave 100 seats, and no booking went through for 57 s.
+The run at 300 fell behind its plan, so its last fault came after the load.
+
+With `--timings`, at 4 and 16 peers, the worst waits were 0.38 and 0.26 s for a dead peer, 0.93 and 0.59 for a paused one, 0.22 and 0.40 after a partition, and 2.65 and 2.68 after a restart of all.
+
+### Before that
+
 The whole check was made on 7f5474c.
 
 | peers, liars | seed | commit | operations | commits | undecided, looked up | peers replaced | Porcupine and `tlog` | result |
