@@ -199,6 +199,16 @@ These are c764918 at a higher priority on 12 cores, with capacity taken as 21,00
 
 Every race had exactly its winners. Over 200 races the wins were even (chi-squared 501 on 499, p = 0.47), and the counter's sum was right after 3.2 s.
 
+With nothing else running but a second such federation on other cores, 29e9fa5 held 23,400/s for a minute, and not 28,080. So the first two runs below offered only 2.7 times its capacity.
+
+| offered | goodput in each 10 s | largest peer in each 10 s, MB | p99 under 1 s for good, from this second after |
+| --- | --- | --- | --- |
+| 63,000 | 27,921 24,479 22,890 20,424 21,204 21,835 | 326 454 486 502 493 505 | 2nd |
+| 63,000 | 29,347 25,330 23,726 20,438 **18,340 18,054** | 341 472 498 516 509 485 | **13th**, after three seconds at up to 1.4 s |
+| 70,200 | 26,967 25,133 22,275 22,190 20,795 **18,308** | 320 454 472 500 518 498 | **14th** |
+
+Four more filled the disk, and one outran the two minutes that we gave it. Goodput falls through every run. We suppose that is the store filling, since a ladder's rate is also higher when it is shorter.
+
 ## The window
 
 1,280,000 bookings in 64 blocks take 30.7 MB, and the worst transactions that the limits allow take 61.9 MB of a cap of 62.5 (`protocol`'s `tests/ledger/window.rs`).

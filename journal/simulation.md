@@ -225,3 +225,9 @@ that leaves politely or moves, and receipt files. The first 10,000 seeds have no
 A client's header file, so a client's
 height is checked only within one life. A quorum whose clocks are far ahead: it would date a block then, and the log
 would wait for that time.
+
+## Seed 3915, on 8b39475
+
+A peer sent a vote for a block of which it had no pieces. It had restarted, and a collector reminded it of its vote in a skipped round. It said that again, as it does any recalled vote,
+though a rival block had been certified since and it had rightly dropped its pieces. That block could no longer be saved, so no promise was at risk. But a vote says that its pieces are held,
+so one for a block that has lost is no longer repeated (29e9fa5). All 10,000 seeds then passed.
