@@ -36,7 +36,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 
 ## The baseline
 
-The tag `baseline` is 5ffd827. Its highest rates with p99 <= 2 s and nothing failed, in 15 s runs of `bookings` on fresh
+The baseline is commit 5ffd827. Its highest rates with p99 <= 2 s and nothing failed, in 15 s runs of `bookings` on fresh
 federations, on a quiet 32-core AMD EPYC without AVX-512:
 
 | peers | cores, with the load | held | p99 there | did not hold |

@@ -29,7 +29,7 @@ to. A peer waits at most 2 s for its goodbye to be saved.
 That simulation failed on 4024b4d. A peer's heartbeat was good until block 235, and a crash kept it dead from block 200 to 234 while the others went on. It lapsed, as it
 should. So the test was wrong, and had passed by luck: its crashes last up to 12 s, which is a heartbeat's whole life.
 
-Someone who wrote none of the system replaced it. A late heartbeat is now excused only if the plan kept that very peer down or cut off while 20 of its last 40 blocks were saved,
+It was replaced in a separate review. A late heartbeat is now excused only if the plan kept that very peer down or cut off while 20 of its last 40 blocks were saved,
 so a stall or a blackout still excuses nothing. The plan and the seed are the same, and seven more seeds were added. Of 165 seeds, two had a heartbeat that was excused, and none had another that was late.
 
 | planted bug | of its eight seeds, fail now |

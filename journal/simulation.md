@@ -158,7 +158,7 @@ them amid the faults, and the file must verify and equal the model. No fault des
 | the ordeal of lost epochs | The test's mistake. It asked that a liar fill its post too. | 7d43d21 |
 | 1699 | The oracle's mistake. Since leaders have terms, two can each think that they lead a round, and their empty blocks differed only in the lot. | 2e3f416 |
 
-The third and the fifth also failed on f8c22ca (the tag `failing-two`), a side commit with leaders' terms and neither fix. We replayed both there, and each
+The third and the fifth also failed on a side commit that is not in this history, which had leaders' terms and neither fix. We replayed both there, and each
 passed with its own fix. Seed 151 had stopped failing before we began, and as a test it passed with the first fix taken out again. So did our first
 aimed plan, probably since newcomers to a young log have all its headers. The test that fails without either fix uses a snapshot, which no seat has.
 

@@ -1,6 +1,6 @@
 # Faults on real processes
 
-Written by someone who did not write the peers. The last runs are in [promises.md](../docs/promises.md), and the others [at the end](#earlier-runs).
+`torture` was written apart from the peers, from what the documents promise. It is the project's own check, and no outside party has audited the system. The last runs are in [promises.md](../docs/promises.md), and the others [at the end](#earlier-runs).
 Figures were measured on an Intel Xeon (Emerald Rapids) VM with 32 cores that others kept busy, in single runs.
 
 ## The problem
@@ -62,7 +62,7 @@ These are costs, and were left:
 
 ## Churn, and two checkers from elsewhere
 
-This section and the last are by a second person, who wrote neither the peers nor the rest of `torture`.
+This section and the last come from a second review, made apart from the writing of the peers and of the rest of `torture`.
 
 A replacement needs the log to move, so it cannot be a step with a time of its own: during a split it would wait for a
 healing that waits for it. It runs beside the plan, and its order is drawn last, so no seed's steps changed. The old
@@ -87,7 +87,7 @@ no count of liars and damaged disks could be kept under 66 seats. Each is signed
 takes a third of the brokers off the line, and a dead fifth is then 29% of the rest, which leaves no room for liars. So they come after the others, each once the last is repaired, with a kill of every
 peer during each repair. At the end every keeper loses its rows, as always. A shard has only a fifth of the peers as keepers, so that the log outlives them.
 
-Their author ran these, on builds of that commit from before it was rebased.
+These were run as they were written, on builds of that commit from before it was rebased.
 
 | `harborline torture` | operations | commits | |
 | --- | --- | --- | --- |
@@ -103,7 +103,7 @@ On 10a503b the first passed again, and so did `--peers 20 --liars 10 --destroy 3
 
 ## Tests that were changed after they failed
 
-The setup of `a_copy_that_outlasts_hundreds_of_runs_still_ends_right` was rewritten by its author, who believed that it
+The setup of `a_copy_that_outlasts_hundreds_of_runs_still_ends_right` was rewritten in the belief that it
 had counted refused requests as copies. The first form was never committed, so we made the likeliest one: the same test
 with the empty keeper asking from the first block. The belief was right. Its first two requests are answered "not held",
 by a fellow that is not serving yet, and they use up half of the budget of four chunks.
@@ -134,7 +134,7 @@ line is shuffled, and so was outside the promise. It has 32.5% now.
 
 ## The tests, looked at again
 
-This section is by a third person, who wrote none of the system. We read every change to a test, an oracle or a limit from 3ece153 on.
+This section comes from a third review, made apart from the writing of the system. We read every change to a test, an oracle or a limit from 3ece153 on.
 **None loosened a limit, or changed a seed or a workload to hide a fault of the system's.**
 
 | change | judgement |
@@ -176,7 +176,7 @@ one that made every booking take ten seconds would pass. We planted nothing for 
 ## Stopping
 
 A restart in one process found its port in use, because the task that accepts calls ends a little after the links close. `stop` now waits for the port (9e52032).
-That first fix could wait for ever, on the links of roles that a mended disk had just brought back. A reviewer showed it by delaying `listen`, and `stop` now closes those too.
+That first fix could wait for ever, on the links of roles that a mended disk had just brought back. A review showed it by delaying `listen`, and `stop` now closes those too.
 Its test (4de6004) watches for the file with which a peer tries its disk, and stops it just then. Without the fix it never stopped.
 A relay's UDP socket outlived `stop` as well, so that a relay which started again at once could be left without UDP (42e9bb6).
 
@@ -199,7 +199,7 @@ what the right column is, and found none. `luck_gives_no_third_of_the_seats_to_d
 
 ## The tests, looked at a third time
 
-This section is by a fourth person, who wrote none of the system. We read every change to a test, an oracle or a limit from 9266307 on.
+This section comes from a fourth such review. We read every change to a test, an oracle or a limit from 9266307 on.
 **Five left something weaker than it was**, and the first hid a slowness of the system's.
 
 | weaker | what we did |
@@ -245,7 +245,7 @@ the four stretches that the log records, and is taken to hold less than it does.
 At 2,000 bookings a second, one group of four keys had 388 operations, and no verdict after two minutes. The other seven groups each took under half a second.
 One of its keys shares no operation with the other three, and apart the two parts took 0 and 117 ms. Together they took 7 minutes 37 s, and were linearizable.
 
-So the test was wrong: it had Porcupine try every way to interleave histories that cannot affect each other. A fifth person made it split each group into the parts
+So the test was wrong: it had Porcupine try every way to interleave histories that cannot affect each other. A fifth review made it split each group into the parts
 that no operation joins. The operations, the groups and the two minutes for a group are as they were. On that same record, that group now takes 0.11 s.
 A value that was never written, planted in 108 places in the record, was refused each time in under a second. On 20,000 small random histories, legal and not, the parts and
 the whole always agreed, and a test keeps 4,000 of those. With the joining taken out, it fails, as does one of a transaction that is half applied.
@@ -253,7 +253,7 @@ A group that is all one part could still run out of time, and that is still a fa
 
 ## The tests, looked at a fourth time
 
-This section is by the fifth person, who wrote none of the system. We read every change to a test, an oracle or a limit from 7149325 on.
+This section comes from the fifth such review. We read every change to a test, an oracle or a limit from 7149325 on.
 
 | change | judgement |
 | --- | --- |
@@ -342,7 +342,7 @@ The whole check was made on 7f5474c.
 | 300, 15 | 10 | 4635581 | 28,805 | 16,617 | 379 | | not run | passed |
 | 4, 1 | 9 | e3a199e | 130,961 | 31,850 | 2,255 | 2 | 1,106 operations, 550 blocks | passed |
 | 16, 1 | 8 | e3a199e | 125,768 | 51,320 | 463 | 9 | 1,137 operations, 637 blocks | passed |
-| 300, 15, run by the system's author | 10 | 34cdd3a | 29,064 | 18,505 | 350 | | not run | passed |
+| 300, 15, run during development | 10 | 34cdd3a | 29,064 | 18,505 | 350 | | not run | passed |
 
 At 4 and 16 peers the long pause was a minute, and at 4 peers about half of the operations failed, which is to say that they wrote nothing.
 That pause and the liar leave 100 seats, and on 7f5474c no booking went through for 52 s. With imported rows each broker booked 125 times a second,

@@ -4,14 +4,13 @@ mod fuzz;
 mod outside;
 
 use std::env;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::Command;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 
-const VECTORS: &str = "HARBORLINE_LOG_VECTORS";
 const NETWORKS: &str = "HARBORLINE_TEST_NETWORKS";
 
 #[derive(Parser)]
@@ -45,14 +44,7 @@ fn main() -> Result<()> {
 }
 
 fn test(skip_nothing: bool) -> Result<()> {
-    // Each crate's tests run in its own folder, where a relative path would mean something else.
-    let vectors = env::var_os(VECTORS).and_then(|dir| PathBuf::from(dir).canonicalize().ok());
     let mut skipped = Vec::new();
-    if vectors.is_none() {
-        skipped.push(format!(
-            "the Merkle log's outside test cases, since {VECTORS} does not name the folder that holds them"
-        ));
-    }
     let has_networks = can_make_networks();
     if !has_networks {
         skipped.push("the federation behind NAT, for lack of root, iproute2 or nftables".into());
@@ -70,7 +62,7 @@ fn test(skip_nothing: bool) -> Result<()> {
     for (name, mut command) in steps {
         eprintln!("==> {name}");
         let start = Instant::now();
-        command.current_dir(&root).env_remove(VECTORS).envs(vectors.iter().map(|dir| (VECTORS, dir)));
+        command.current_dir(&root);
         command.envs(skip_nothing.then_some(("HARBORLINE_TEST_SLOW_EXAMPLES", "1")));
         command.env_remove(NETWORKS).envs(has_networks.then_some((NETWORKS, "1")));
         let status = command.status().with_context(|| format!("cannot run {command:?}"))?;

@@ -1,16 +1,18 @@
-//! The log against a direct reading of RFC 9162, and against cases written elsewhere.
+//! The log against a direct reading of RFC 9162. `checkers/` holds a real log against Go's `sumdb/tlog` as well.
 
-use base64::prelude::*;
 use harborline_proofs::Hash;
 use harborline_proofs::codec::List;
 use harborline_proofs::log::{ConsistencyProof, Frontier, InclusionProof, Subtree, Tree, leaf_hash};
-use serde_json::Value;
 use sha2::{Digest, Sha256};
 
 const LEAVES_MAX: usize = 100;
 
 fn leaves(count: usize) -> Vec<Hash> {
     (0..count).map(|index| leaf_hash(&[index as u8])).collect()
+}
+
+fn node(left: Hash, right: Hash) -> Hash {
+    Hash(Sha256::digest([&[1][..], &left.0, &right.0].concat()).into())
 }
 
 /// Section 2.1.1, word for word.
@@ -20,12 +22,12 @@ fn root(leaves: &[Hash]) -> Hash {
         [leaf] => *leaf,
         _ => {
             let (left, right) = leaves.split_at(leaves.len().next_power_of_two() / 2);
-            Hash(Sha256::digest([&[1][..], &root(left).0, &root(right).0].concat()).into())
+            node(root(left), root(right))
         }
     }
 }
 
-/// The path with each hash changed in turn, with one too few, and with one too many.
+/// The path with each hash changed in turn, with one too few, and with one too many at either end.
 fn spoiled<const MAX: usize>(path: &List<Hash, MAX>) -> Vec<List<Hash, MAX>> {
     let changed = |index: usize| {
         let mut path = path.to_vec();
@@ -33,8 +35,8 @@ fn spoiled<const MAX: usize>(path: &List<Hash, MAX>) -> Vec<List<Hash, MAX>> {
         path
     };
     let shorter = path.split_last().map(|(_, rest)| rest.to_vec());
-    let longer = [path, &[Hash::ZERO][..]].concat();
-    (0..path.len()).map(changed).chain(shorter).chain([longer]).map(List::first_of).collect()
+    let longer = [[path, &[Hash::ZERO][..]].concat(), [&[Hash::ZERO][..], path].concat()];
+    (0..path.len()).map(changed).chain(shorter).chain(longer).map(List::first_of).collect()
 }
 
 #[test]
@@ -99,46 +101,57 @@ fn a_frontier_and_its_next_leaf_give_every_subtree_that_ends_there() {
     }
 }
 
-/// `None` for anything but 32 bytes, which a `Hash` cannot hold and so no proof can pass with.
-fn hash(text: &Value) -> Option<Hash> {
-    Some(Hash(BASE64_STANDARD.decode(text.as_str()?).unwrap().try_into().ok()?))
+/// The loop that sections 2.1.3.2 and 2.1.4.2 share. It climbs from `start`, which is node `at` of a level that
+/// ends with node `last`, and gives the roots of the tree that ends at `start` and of the whole tree.
+fn climb(start: Hash, mut at: u64, mut last: u64, path: &[Hash]) -> Option<(Hash, Hash)> {
+    let (mut old, mut new) = (start, start);
+    for &sibling in path {
+        if last == 0 {
+            return None;
+        }
+        if at & 1 == 1 || at == last {
+            (old, new) = (node(sibling, old), node(sibling, new));
+            while at & 1 == 0 && at != 0 {
+                (at, last) = (at >> 1, last >> 1);
+            }
+        } else {
+            new = node(new, sibling);
+        }
+        (at, last) = (at >> 1, last >> 1);
+    }
+    (last == 0).then_some((old, new))
 }
 
-fn path<const MAX: usize>(case: &Value) -> Option<List<Hash, MAX>> {
-    List::new(case["proof"].as_array().into_iter().flatten().map(hash).collect::<Option<_>>()?).ok()
+/// Each true proof in a tree of up to 12 leaves is shown with every pair of numbers up to 24, zeros included.
+fn claims() -> impl Iterator<Item = ((u64, u64), (u64, u64))> {
+    let truths = (1..=12).flat_map(|size| (0..size).map(move |place| (place, size)));
+    truths.flat_map(|truth| (0..25 * 25).map(move |pair| (truth, (pair / 25, pair % 25))))
 }
 
-fn outside_cases(file: &str, passes: impl Fn(&Value) -> Option<bool>) {
-    let Some(folder) = std::env::var_os("HARBORLINE_LOG_VECTORS") else {
-        return println!("skipped: set HARBORLINE_LOG_VECTORS to the folder that holds {file}");
-    };
-    let file = std::path::Path::new(&folder).join(file);
-    let text = std::fs::read_to_string(&file).unwrap_or_else(|error| panic!("{}: {error}", file.display()));
-    assert_eq!(text.lines().count(), 98);
-    for line in text.lines() {
-        let case: Value = serde_json::from_str(line).unwrap();
-        // This one expects a root of 12 bytes to pass.
-        let cannot_be_written = case["desc"] == "sizes are equal (one) and proof is empty";
-        assert_eq!(passes(&case) == Some(true), case["wantErr"] == false && !cannot_be_written, "{line}");
+#[test]
+fn an_inclusion_proof_passes_with_just_those_places_and_sizes_that_the_rfc_allows() {
+    for ((place, true_size), (index, size)) in claims() {
+        let tree = Tree::new(leaves(true_size as usize));
+        let (leaf, proof) = (tree.leaves()[place as usize], tree.prove(place as usize).unwrap());
+        let is_allowed = index < size
+            && climb(leaf, index, size - 1, &proof.0).is_some_and(|(_, root)| root == tree.root());
+        assert_eq!(proof.check(leaf, index, size, tree.root()).is_ok(), is_allowed, "{index} of {size}");
     }
 }
 
 #[test]
-fn outside_inclusion_cases() {
-    outside_cases("inclusion.jsonl", |case| {
-        let (index, size) = (case["leafIdx"].as_u64().unwrap(), case["treeSize"].as_u64().unwrap());
-        Some(
-            InclusionProof(path(case)?)
-                .check(hash(&case["leafHash"])?, index, size, hash(&case["root"])?)
-                .is_ok(),
-        )
-    });
-}
-
-#[test]
-fn outside_consistency_cases() {
-    outside_cases("consistency.jsonl", |case| {
-        let tree = |size: &str, root: &str| Some((case[size].as_u64().unwrap(), hash(&case[root])?));
-        Some(ConsistencyProof(path(case)?).check(tree("size1", "root1")?, tree("size2", "root2")?).is_ok())
-    });
+fn a_consistency_proof_passes_with_just_those_sizes_that_the_rfc_allows() {
+    let whole = Tree::new(leaves(LEAVES_MAX));
+    for ((place, true_size), (old, new)) in claims() {
+        let proof = ConsistencyProof::prove(place + 1, true_size, |subtree| whole.subtree(subtree)).unwrap();
+        let roots = (root(&leaves(place as usize + 1)), root(&leaves(true_size as usize)));
+        let is_allowed = if old == 0 || old >= new || proof.0.is_empty() {
+            old != 0 && old == new && proof.0.is_empty() && roots.0 == roots.1
+        } else {
+            let path = [old.is_power_of_two().then_some(roots.0).as_slice(), &proof.0].concat();
+            let level = (old - 1).trailing_ones();
+            climb(path[0], (old - 1) >> level, (new - 1) >> level, &path[1..]) == Some(roots)
+        };
+        assert_eq!(proof.check((old, roots.0), (new, roots.1)).is_ok(), is_allowed, "{old} to {new}");
+    }
 }
