@@ -5,17 +5,17 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::transaction::{CHOICES_MAX, Read};
-use proofs::{Height, Key, Value};
+use proofs::{Height, Key, Position, Value};
 use tokio::time::Instant;
 
-use crate::{Done, Error, Request, Tx};
+use crate::{Broker, Done, Error, Request, Tx};
 
 /// How long peers get to show a height that a caller has seen elsewhere.
 const REACH_TIME_MAX: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, BorshSerialize)]
 pub struct Booking {
-    /// 1 to 32 choices, best first. A choice is free if all of its keys are absent.
+    /// 1 to 32 choices, best first. A choice is free if all of its keys are absent, or are being moved from.
     pub any_of: Vec<Vec<Key>>,
     /// What each key of the choice that is booked will hold.
     pub value: Value,
@@ -32,12 +32,21 @@ pub struct Won {
     pub value: Value,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Booked {
     /// A place in [`Booking::any_of`].
     Choice(usize),
-    /// No choice was free, and nothing has changed.
+    /// No choice was free, and nothing has changed. Without a request key, that is as of the height that was read.
     Taken,
+}
+
+/// What a booking came to. A request key's row stores this, so the order is fixed.
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Found {
+    Free(usize),
+    Taken,
+    /// The broker had this very booking already.
+    Own(usize, Position),
 }
 
 impl Booking {
@@ -45,33 +54,62 @@ impl Booking {
         Self { any_of, value, also: Vec::new(), replaces: None }
     }
 
-    /// Offers the best `most` of the choices that are free, and says what each would mean.
-    fn offer(&self, tx: &Tx, most: usize) -> Vec<Booked> {
-        let is_free = |(_, keys): &(usize, &Vec<Key>)| keys.iter().all(|key| tx.stored(key).is_none());
-        let mut results = Vec::new();
-        for (choice, keys) in self.any_of.iter().enumerate().filter(is_free).take(most) {
-            tx.choice(keys, &self.value);
-            results.push(Booked::Choice(choice));
+    /// Offers the best `most` of the choices that are free, and says what each would mean. Given a `holder`, it
+    /// takes account of what that broker has already.
+    async fn offer(&self, tx: &Tx, most: usize, holder: Option<&Broker>) -> Result<Vec<Found>, Error> {
+        let held = self.replaces.as_ref().map_or(Vec::new(), |won| won.held(tx));
+        let is_move = holder.is_some() && self.replaces.as_ref().is_some_and(|won| won.value == self.value);
+        let mut offered = Vec::new();
+        for (choice, keys) in self.any_of.iter().enumerate() {
+            match (tx.choice(keys, &self.value, if is_move { &held } else { &[] }), holder) {
+                (Ok(()), _) => offered.push(choice),
+                (Err(row), Some(holder)) if row.value.as_ref() == Some(&self.value) => {
+                    if held.iter().all(|key| keys.contains(key)) && self.is_made(tx, keys, holder).await? {
+                        // It may have been released since the read.
+                        tx.withdraw_choices();
+                        tx.certify();
+                        return Ok(vec![Found::Own(choice, row.position)]);
+                    }
+                }
+                (Err(_), _) => {}
+            }
+            if offered.len() == most {
+                break;
+            }
         }
-        if results.is_empty() {
-            return vec![Booked::Taken];
+        if offered.is_empty() {
+            return Ok(vec![Found::Taken]);
         }
-        self.replaces.iter().for_each(|won| _ = won.release(tx));
+        for key in held {
+            let leaves = |choice: &usize| !self.any_of[*choice].contains(&key);
+            if offered.iter().all(leaves) {
+                tx.delete(key);
+            } else {
+                let places = offered.iter().enumerate().filter(|(_, choice)| leaves(choice));
+                places.for_each(|(place, _)| tx.write_with(place, key.clone(), None));
+            }
+        }
         write_all(tx, &self.also);
-        results
+        Ok(offered.into_iter().map(Found::Free).collect())
+    }
+
+    /// Whether all is as it would be had `holder` made this booking at `keys`.
+    async fn is_made(&self, tx: &Tx, keys: &[Key], holder: &Broker) -> Result<bool, Error> {
+        let broker = holder.id().await?;
+        let is_own = |key| {
+            tx.row(key)
+                .is_some_and(|row| row.writer.broker == broker && row.value.as_ref() == Some(&self.value))
+        };
+        let (others, values): (Vec<_>, Vec<_>) = self.also.iter().cloned().unzip();
+        Ok(keys.iter().all(is_own) && Box::pin(tx.get_all(&others)).await? == values)
     }
 }
 
 impl Won {
-    /// Deletes the keys that still hold the value, and says whether any did.
-    fn release(&self, tx: &Tx) -> bool {
-        let mut any = false;
-        for key in self.keys.iter().filter(|key| tx.stored(key).as_ref() == Some(&self.value)) {
-            tx.check(Read::Key(key.clone()));
-            tx.delete(key.clone());
-            any = true;
-        }
-        any
+    /// The keys that still hold the value.
+    fn held(&self, tx: &Tx) -> Vec<Key> {
+        let holds = |key: &&Key| tx.row(key).is_some_and(|row| row.value.as_ref() == Some(&self.value));
+        self.keys.iter().filter(holds).cloned().collect()
     }
 }
 
@@ -85,6 +123,9 @@ fn need(holds: bool, otherwise: &'static str) -> Result<(), Error> {
 
 impl Request<'_> {
     /// Takes the best choice that is free. All the free ones go in one offer, so a race ends in one block.
+    ///
+    /// If the broker has one of the choices already, with this value, the result is that booking, as a repeat.
+    /// Only a request key also covers an earlier call that is still on its way.
     pub async fn book(self, booking: &Booking) -> Result<Done<Booked>, Error> {
         let Booking { any_of, replaces, .. } = booking;
         need((1..=CHOICES_MAX).contains(&any_of.len()), "a booking has 1 to 32 choices: add or drop some")?;
@@ -92,7 +133,16 @@ impl Request<'_> {
         let keys: Vec<_> =
             any_of.iter().chain(replaces.iter().map(|won| &won.keys)).flatten().cloned().collect();
         let most = if self.makes_offers { CHOICES_MAX } else { 1 };
-        self.once(&("book", booking), &keys, |tx| async move { Ok(booking.offer(&tx, most)) }).await
+        let holder = (!self.is_literal).then_some(self.broker);
+        let offer = |tx| async move { booking.offer(&tx, most, holder).await };
+        let Done { value, receipt, position, is_repeat } =
+            self.once(&("book", booking), &keys, offer).await?;
+        let (value, position, is_repeat) = match value {
+            Found::Free(choice) => (Booked::Choice(choice), position, is_repeat),
+            Found::Taken => (Booked::Taken, position, is_repeat),
+            Found::Own(choice, earlier) => (Booked::Choice(choice), Some(earlier), true),
+        };
+        Ok(Done { value, receipt, position, is_repeat })
     }
 
     /// Moves a booking to the best of `any_of` that is free. If none is, it stays where it was.
@@ -103,11 +153,22 @@ impl Request<'_> {
 
     /// Deletes those of a booking's keys that still hold its value. The result is whether any did.
     pub async fn release(self, won: &Won) -> Result<Done<bool>, Error> {
-        self.once(&("release", won), &won.keys, |tx| async move { Ok(vec![won.release(&tx)]) }).await
+        let is_literal = self.is_literal;
+        let release = |tx: Tx| async move {
+            let held = won.held(&tx);
+            held.iter().for_each(|key| tx.delete(key.clone()));
+            // The booking may be newer than the read, and its broker would then hold it without knowing.
+            if !is_literal {
+                tx.certify();
+            }
+            Ok(vec![!held.is_empty()])
+        };
+        self.once(&("release", won), &won.keys, release).await
     }
 
     /// Adds to decimal counters, where an absent one is 0. The result is their new values, or nothing if one
-    /// would have gone below 0, in which case none has changed.
+    /// would have gone below 0, in which case none has changed. Without a request key, that refusal is as of the
+    /// height that was read.
     pub async fn add(self, deltas: &[(Key, i64)]) -> Result<Done<Option<Vec<i64>>>, Error> {
         let keys: &Vec<_> = &deltas.iter().map(|(key, _)| key.clone()).collect();
         let distinct = keys.iter().collect::<BTreeSet<_>>().len();
@@ -161,6 +222,7 @@ impl Request<'_> {
         self.retries = false;
         let submit = |tx: Tx| async move {
             tx.name_height(read_height);
+            tx.certify();
             reads.iter().for_each(|read| tx.check(read.clone()));
             write_all(&tx, writes);
             Ok(vec![()])

@@ -1,4 +1,5 @@
 //! A file of every row as of one block, with the proof that nothing is wrong or left out.
+//! A row has only its broker's number, which means nothing elsewhere, so the file also proves who the brokers are.
 //!
 //! Keepers hold a tree for only 64 blocks, so each shard is copied while it changes, and the blocks that were made
 //! meanwhile bring them all to one height. Only those blocks' writes are held in memory.
@@ -9,6 +10,7 @@ use std::io::{self, BufReader, BufWriter, Read, Seek, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::{StreamExt, TryStreamExt, stream};
 use proofs::provenance::Provenance;
+use proofs::registry::{Excerpt, Registry, Topic};
 use proofs::row::{Kept, Past, Row};
 use proofs::run::Run;
 use proofs::table::EntryProof;
@@ -18,7 +20,7 @@ use proofs::{BadProof, Height, Shard};
 use crate::{Client, Error};
 
 /// The last byte is the format's version.
-pub const MAGIC: &[u8; 21] = b"harborline snapshot\0\x01";
+pub const MAGIC: &[u8; 21] = b"harborline snapshot\0\x02";
 
 /// A shard's rows follow each other in order, and end with a `None`.
 type Line = Option<(Row, Past)>;
@@ -55,7 +57,7 @@ impl Client {
             }
             Line::None.serialize(&mut copies)?;
         }
-        let (header, entries) = self.entries().await?;
+        let (header, brokers, entries) = self.entries().await?;
         let provenance = self.provenance(&header).await?;
         let mut blocks =
             stream::iter(began.next().through(header.height)).map(|height| self.block(height)).buffered(8);
@@ -67,7 +69,7 @@ impl Client {
 
         copies.rewind()?;
         let mut copies = BufReader::new(copies.into_inner().map_err(io::Error::from)?);
-        (MAGIC, provenance).serialize(&mut out)?;
+        (MAGIC, provenance, brokers.excerpt(Topic::Brokers)).serialize(&mut out)?;
         for proof in entries {
             let own = runs
                 .range((proof.shard, Height(0))..=(proof.shard, header.height))
@@ -98,15 +100,28 @@ fn merge(copy: &mut impl Read, runs: &[Run], out: &mut impl Write) -> io::Result
     Line::None.serialize(out)
 }
 
+fn unless(holds: bool, otherwise: &str) -> io::Result<()> {
+    if holds { Ok(()) } else { Err(io::Error::other(otherwise)) }
+}
+
+/// The start of a file: the claim about its block, and the brokers that the rows' numbers stand for in that block.
+pub fn read_front<E: From<BadProof> + From<io::Error>>(
+    input: &mut impl Read,
+) -> Result<(Provenance, Registry), E> {
+    let magic = <[u8; MAGIC.len()]>::deserialize_reader(input)?;
+    unless(magic == *MAGIC, "it is not a snapshot of this version: export it again")?;
+    let (provenance, brokers) = <(Provenance, Excerpt)>::deserialize_reader(input)?;
+    let brokers = brokers.check(&provenance.leaf.header, Topic::Brokers)?;
+    Ok((provenance, brokers))
+}
+
 /// Gives `found` each key that has a value. If that ends well, they were exactly the rows of the block that the
 /// returned claim is about, which is yet to be checked against a genesis file.
 pub fn read<E: From<BadProof> + From<io::Error>>(
     mut input: impl Read,
     mut found: impl FnMut(Row) -> Result<(), E>,
 ) -> Result<Provenance, E> {
-    let unless = |holds: bool, otherwise: &str| if holds { Ok(()) } else { Err(io::Error::other(otherwise)) };
-    let (magic, provenance) = <([u8; MAGIC.len()], Provenance)>::deserialize_reader(&mut input)?;
-    unless(magic == *MAGIC, "it is not a snapshot")?;
+    let (provenance, _) = read_front::<E>(&mut input)?;
     for number in 0.. {
         let (proof, runs) = <(EntryProof, Vec<Run>)>::deserialize_reader(&mut input)?;
         let entry = proof.check(provenance.leaf.header.table)?;

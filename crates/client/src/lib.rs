@@ -29,6 +29,7 @@ mod archive;
 mod ask;
 mod attempt;
 mod booking;
+mod catch_up;
 mod client;
 mod error;
 pub mod export;

@@ -4,13 +4,14 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::outcome::{Receipt, Verdict};
 use proofs::row::Row;
-use proofs::transaction::Read;
 use proofs::{Hash, Height, Key, Position, Value, codec};
 
-use crate::{Done, Error, Request, Tx};
+use crate::{Client, Done, Error, Request, Tx};
 
 /// How much of a digest a marker keeps. Only its own broker could aim for a collision.
 const DIGEST_BYTES: usize = 16;
+/// Where markers lie in their broker's namespace.
+const MARKERS: &str = "/.requests/";
 
 struct Marker<'a> {
     name: &'a str,
@@ -53,19 +54,18 @@ impl Request<'_> {
                     return Ok(earlier);
                 }
                 let results = body.await?;
-                tx.check(Read::Key(marker.key.clone()));
                 for (choice, result) in results.iter().enumerate() {
                     let value = Value::new(codec::encode(&(marker.request, result)))?;
-                    tx.write_with(choice, marker.key.clone(), value);
+                    tx.write_with(choice, marker.key.clone(), Some(value));
                 }
                 Ok(Results::New(results))
             }
         };
         let (results, receipt) = match (self.run(attempt).await, marker) {
-            // What it lost to may have been another call under the same name.
-            (Err(conflict @ Error::Conflict { .. }), Some(marker)) => {
+            // Another call under the same name may have been saved since the marker was read.
+            (Err(abort @ (Error::Conflict { .. } | Error::TooOld { .. })), Some(marker)) => {
                 let read = Box::pin(client.get(std::slice::from_ref(&marker.key), Height(0))).await?;
-                (marker.earlier(read.rows[0].row())?.ok_or(conflict)?, None)
+                (marker.earlier(read.rows[0].row())?.ok_or(abort)?, None)
             }
             (done, _) => done.map(|done| (done.value, done.receipt))?,
         };
@@ -86,7 +86,7 @@ impl Request<'_> {
         let digest = Hash::of("request key", name).to_string();
         // Markers are spread over folders, since a folder lies in one shard.
         let (folder, rest) = digest[..2 * DIGEST_BYTES].split_at(2);
-        let key = Key::new(&format!("@{broker}/.requests/{folder}/{rest}"))?;
+        let key = Key::new(&format!("@{broker}{MARKERS}{folder}/{rest}"))?;
         let digest = Hash::of("request", request);
         Ok(Marker { name, key, request: std::array::from_fn(|i| digest.0[i]) })
     }
@@ -100,6 +100,18 @@ impl Request<'_> {
     {
         let single = |tx| futures::TryFutureExt::map_ok(body(tx), |result| vec![result]);
         self.once(&"transact", &[], single).await
+    }
+}
+
+impl Client {
+    /// Whether the transaction that committed at `position` wrote anything but a marker. One that did not has only
+    /// certified that its request was refused, or had been done already. This rebuilds the block.
+    pub async fn changed_anything(&self, position: Position) -> Result<bool, Error> {
+        let is_marker = |key: &Key| {
+            key.namespace().starts_with('@') && key.as_str()[key.namespace().len()..].starts_with(MARKERS)
+        };
+        let (_, body) = self.block(position.height).await?;
+        Ok(body.rows(position.height).any(|row| row.position == position && !is_marker(&row.key)))
     }
 }
 

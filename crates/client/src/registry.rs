@@ -7,7 +7,7 @@ use parking_lot::RwLock;
 use proofs::outcome::Receipt;
 use proofs::registry::{Action, Name, Namespace, Order, Refusal, Registry, Sharing, Topic};
 use proofs::transaction::Offer;
-use proofs::{BrokerId, Genesis, Key, PeerId, PeerKey, Writer};
+use proofs::{BrokerId, CertifiedHeader, Genesis, Key, PeerId, PeerKey, Writer};
 use protocol::message::{Answer, Cannot, Question};
 use tokio::time::Instant;
 
@@ -109,6 +109,15 @@ impl Broker {
 
 impl Core {
     pub async fn registry(&self, topic: Topic, deadline: Instant) -> Result<Registry, Error> {
+        Ok(self.registry_and_header(topic, deadline).await?.0)
+    }
+
+    /// The same, with the header that commits to it.
+    pub async fn registry_and_header(
+        &self,
+        topic: Topic,
+        deadline: Instant,
+    ) -> Result<(Registry, CertifiedHeader), Error> {
         let least = self.height();
         let ask = |from: Arc<Remote>| async move {
             let reply = self.ask(&from, Question::Registry(topic)).await?;
@@ -116,17 +125,17 @@ impl Core {
             if height < least {
                 return Err(Trouble::Cannot(Cannot::Behind(height)));
             }
-            let registry =
-                excerpt.check(self.certify(&from, height, reply.advance).await?.header(), topic)?;
+            let header = self.certify(&from, height, reply.advance).await?;
+            let registry = excerpt.check(header.header(), topic)?;
             match topic {
                 // That cannot be proved, so others must be asked too.
                 Topic::Peer(key) | Topic::Place(key) if registry.find(&key).is_none() => {
                     Err(Trouble::Cannot(Cannot::NotHeld))
                 }
-                _ => Ok(registry),
+                _ => Ok((registry, header)),
             }
         };
-        let registry = match self.ask_members(Pace::Prompt, deadline, ask).await {
+        let (registry, header) = match self.ask_members(Pace::Prompt, deadline, ask).await {
             // Those who were asked may have left the pool since this client last looked.
             Err(Error::NotHeld) => {
                 self.latest(deadline).await?;
@@ -139,7 +148,7 @@ impl Core {
             *namespaces = registry.namespaces().to_vec();
         }
         self.known.names.write().extend(registry.brokers().map(|(id, broker)| (id, broker.name.clone())));
-        Ok(registry)
+        Ok((registry, header))
     }
 
     /// How `key`'s namespace is shared, if it is known to be.

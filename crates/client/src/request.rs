@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use proofs::outcome::{Denial, Receipt, Verdict};
 use proofs::transaction::{Offer, SignedTransaction};
-use proofs::{PeerKey, Position, SecretKey};
+use proofs::{Height, PeerKey, Position, SecretKey};
 use tokio::time::{Instant, sleep};
 
 use crate::admission::OVERLOADED;
@@ -34,6 +34,8 @@ pub struct Request<'a> {
     pub(crate) key: Option<&'a str>,
     pub(crate) makes_offers: bool,
     pub(crate) retries: bool,
+    pub(crate) is_literal: bool,
+    min_height: Height,
     attempts: Option<&'a mut Vec<Attempt>>,
     think: Duration,
 }
@@ -41,11 +43,11 @@ pub struct Request<'a> {
 #[derive(Clone, Debug)]
 pub struct Done<T> {
     pub value: T,
-    /// There is none if this call wrote nothing.
+    /// There is none if this call sent no transaction.
     pub receipt: Option<Receipt>,
-    /// Where the request was saved, by this call or by an earlier one with its request key.
+    /// Where the request was saved, by this call or by the earlier one that it repeats.
     pub position: Option<Position>,
-    /// Whether this is the result of an earlier call with the same request key.
+    /// Whether this is the result of an earlier call: one with the same request key, or one that made the same booking.
     pub is_repeat: bool,
 }
 
@@ -69,6 +71,8 @@ impl Broker {
             key: None,
             makes_offers: true,
             retries: true,
+            is_literal: false,
+            min_height: Height(0),
             attempts: None,
             think: Duration::ZERO,
         }
@@ -105,6 +109,17 @@ impl<'a> Request<'a> {
         Self { makes_offers: false, ..self }
     }
 
+    /// Books and releases exactly as a trace says. A choice is then free only if all of its keys are absent, even
+    /// if this very booking has them, and a release that finds nothing to delete sends nothing.
+    pub fn literal(self) -> Self {
+        Self { is_literal: true, ..self }
+    }
+
+    /// Reads no lower than `min_height`, which the caller has seen elsewhere.
+    pub fn min_height(self, min_height: Height) -> Self {
+        Self { min_height, ..self }
+    }
+
     pub(crate) async fn run<T, F>(mut self, mut body: impl FnMut(Tx) -> F) -> Result<Done<T>, Error>
     where
         F: Future<Output = Result<T, Error>>,
@@ -113,7 +128,7 @@ impl<'a> Request<'a> {
         let _permit = core.writes.enter(self.broker.key).await?;
         let (deadline, mut losses) = (core.deadline() + self.think, 0);
         loop {
-            let tx = Tx::new(core.clone(), deadline);
+            let tx = Tx::new(core.clone(), self.min_height, deadline);
             let began = Instant::now();
             // Reading takes far more memory than the wait that follows, so that is given back at once.
             let prepared = Box::pin(Self::prepare(self.broker, &tx, &mut body)).await;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use proofs::chunk::ProvenChunk;
+use proofs::registry::{Registry, Topic};
 use proofs::run::Run;
 use proofs::table::EntryProof;
 use proofs::{BadProof, CertifiedHeader, Key, Shard};
@@ -17,14 +18,15 @@ use crate::remote::Remote;
 use crate::{Client, Error, Trouble};
 
 impl Client {
-    /// Every shard's entry, at the newest height.
-    pub async fn entries(&self) -> Result<(CertifiedHeader, Vec<EntryProof>), Error> {
+    /// The brokers and every shard's entry, all at one height that is no lower than this client's.
+    pub async fn entries(&self) -> Result<(CertifiedHeader, Registry, Vec<EntryProof>), Error> {
         let (core, deadline, probes) =
             (&self.core, self.core.deadline(), &self.core.settings().shards.probes());
         persist(deadline, || async {
-            let header = core.latest(deadline).await?;
+            let (brokers, header) = core.registry_and_header(Topic::Brokers, deadline).await?;
             let at = At::Exactly(header.height);
-            Ok((header, try_join_all(probes.iter().map(|probe| core.entry(probe, at, deadline))).await?))
+            let entries = try_join_all(probes.iter().map(|probe| core.entry(probe, at, deadline))).await?;
+            Ok((header, brokers, entries))
         })
         .await
     }

@@ -1,4 +1,7 @@
 //! One attempt's view of the store: reads that are all of one height, and writes that wait to be signed.
+//!
+//! Fetched rows are private to this module, and every method that tells anything of one names its key as read.
+//! So nothing that a caller writes or stores can rest on a value that the seats do not check.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -24,7 +27,7 @@ struct Shared {
     core: Arc<Core>,
     started: Instant,
     deadline: Instant,
-    /// The client's height when the attempt began.
+    /// The client's height when the attempt began, or a higher one that the request asked for.
     floor: Height,
     draft: Mutex<Draft>,
 }
@@ -41,6 +44,8 @@ struct Draft {
     checked: BTreeSet<Read>,
     writes: BTreeMap<Key, Option<Value>>,
     choices: Vec<Vec<Write>>,
+    /// Whether to send it even if it writes nothing.
+    needs_certifying: bool,
 }
 
 impl Tx {
@@ -51,9 +56,11 @@ impl Tx {
     /// Reads all of `keys` in one round trip. A key that this transaction has written holds what it wrote.
     pub async fn get_all(&self, keys: &[Key]) -> Result<Vec<Option<Value>>, Error> {
         self.fetch(keys.iter()).await?;
-        keys.iter().for_each(|key| self.check(Read::Key(key.clone())));
-        let written = |key| self.0.draft.lock().writes.get(key).cloned();
-        Ok(keys.iter().map(|key| written(key).unwrap_or_else(|| self.stored(key))).collect())
+        let value = |key| {
+            let stored = self.row(key).and_then(|row| row.value);
+            self.0.draft.lock().writes.get(key).cloned().unwrap_or(stored)
+        };
+        Ok(keys.iter().map(value).collect())
     }
 
     /// Every key directly in `folder`, in order. Any other write there before this commits is a conflict.
@@ -78,9 +85,9 @@ impl Tx {
         self.write(key, None);
     }
 
-    pub(crate) fn new(core: Arc<Core>, deadline: Instant) -> Self {
-        let started = Instant::now();
-        Self(Arc::new(Shared { floor: core.height(), core, started, deadline, draft: Mutex::default() }))
+    pub(crate) fn new(core: Arc<Core>, min_height: Height, deadline: Instant) -> Self {
+        let (started, floor) = (Instant::now(), core.height().max(min_height));
+        Self(Arc::new(Shared { floor, core, started, deadline, draft: Mutex::default() }))
     }
 
     pub(crate) fn write(&self, key: Key, value: Option<Value>) {
@@ -91,7 +98,7 @@ impl Tx {
         self.0.draft.lock().checked.insert(read);
     }
 
-    /// Reads `keys` without making the transaction depend on them.
+    /// Gets `keys` in one round trip, and tells nothing of them yet.
     pub(crate) async fn fetch(&self, keys: impl Iterator<Item = &Key>) -> Result<(), Error> {
         let mut keys: Vec<_> = keys.cloned().collect();
         keys.sort_unstable();
@@ -106,32 +113,48 @@ impl Tx {
         }
     }
 
-    /// The newest write to a key that has been fetched.
+    /// The newest write to a key that has been fetched. The transaction now commits only if the key is unchanged.
     pub(crate) fn row(&self, key: &Key) -> Option<Row> {
-        self.0.draft.lock().rows.get(key)?.row().cloned()
+        let draft = &mut *self.0.draft.lock();
+        draft.checked.insert(Read::Key(key.clone()));
+        draft.rows.get(key).expect("the key has been fetched").row().cloned()
     }
 
-    pub(crate) fn stored(&self, key: &Key) -> Option<Value> {
-        self.0.draft.lock().rows.get(key)?.value().cloned()
-    }
-
-    /// Adds the next best choice, which sets `keys` to `value` unless one of them has changed.
-    pub(crate) fn choice(&self, keys: &[Key], value: &Value) {
+    /// Adds the next best choice, which sets `keys` to `value` unless one of them has changed. Those keys are named
+    /// as read in the choice alone, so that a lost race for one falls through to the next choice.
+    ///
+    /// If a key holds a value, and is not among those `vacated`, no choice is added and that row is the error.
+    pub(crate) fn choice(&self, keys: &[Key], value: &Value, vacated: &[Key]) -> Result<(), Box<Row>> {
+        let is_occupied = |key: &&Key| self.0.draft.lock().rows[*key].value().is_some();
+        let occupied = keys.iter().filter(|key| !vacated.contains(key)).find(is_occupied);
+        if let Some(row) = occupied.and_then(|key| self.row(key)) {
+            return Err(row.into());
+        }
         let write = |key: &Key| Write { key: key.clone(), value: Some(value.clone()), was_read: true };
         self.0.draft.lock().choices.push(keys.iter().map(write).collect());
+        Ok(())
+    }
+
+    pub(crate) fn withdraw_choices(&self) {
+        self.0.draft.lock().choices.clear();
     }
 
     /// Writes `key` if `choice` commits. With no choices, the common part is choice 0.
-    pub(crate) fn write_with(&self, choice: usize, key: Key, value: Value) {
+    pub(crate) fn write_with(&self, choice: usize, key: Key, value: Option<Value>) {
         let draft = &mut *self.0.draft.lock();
         match draft.choices.get_mut(choice) {
-            Some(writes) => writes.push(Write { key, value: Some(value), was_read: false }),
-            None => _ = draft.writes.insert(key, Some(value)),
+            Some(writes) => writes.push(Write { key, value, was_read: false }),
+            None => _ = draft.writes.insert(key, value),
         }
     }
 
     pub(crate) fn name_height(&self, height: Height) {
         self.0.draft.lock().named_height = Some(height);
+    }
+
+    /// Has the seats certify that the reads still hold, even if nothing is written.
+    pub(crate) fn certify(&self) {
+        self.0.draft.lock().needs_certifying = true;
     }
 
     fn at(&self) -> At {
@@ -156,12 +179,12 @@ impl Tx {
         self.0.draft.lock().header.clone()
     }
 
-    /// What is to be signed, unless there is nothing to write.
+    /// What is to be signed, unless there is nothing to write or to certify.
     pub(crate) async fn offer(&self) -> Result<Option<Offer>, Error> {
         let Shared { core, deadline, draft, .. } = &*self.0;
         let (named_height, common, choices) = {
-            let Draft { named_height, checked, writes, choices, .. } = &mut *draft.lock();
-            if writes.is_empty() && choices.is_empty() && named_height.is_none() {
+            let Draft { named_height, checked, writes, choices, needs_certifying, .. } = &mut *draft.lock();
+            if writes.is_empty() && choices.is_empty() && !*needs_certifying {
                 return Ok(None);
             }
             let write = |(key, value): (Key, _)| Write {

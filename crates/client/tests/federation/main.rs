@@ -3,6 +3,7 @@
 mod answers;
 mod harness;
 mod joining;
+mod lagging;
 mod reads;
 mod requests;
 mod watches;

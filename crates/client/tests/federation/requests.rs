@@ -22,7 +22,7 @@ async fn a_booking_is_made_moved_and_released() {
     let mut attempts = Vec::new();
     assert_eq!(broker.request().record(&mut attempts).book(&first).await.unwrap().value, Booked::Choice(1));
     assert_eq!(attempts[0].reads.len(), 3);
-    assert_eq!(attempts[0].checked, [Read::Key(key("dock/a/0830"))]);
+    assert_eq!(attempts[0].checked, ["dock/a/0800", "dock/a/0830"].map(|slot| Read::Key(key(slot))));
     assert_eq!(attempts[0].writes, [first.also[0].clone(), (key("dock/a/0830"), Some(value("L1")))]);
 
     let won = |slot| Won { keys: vec![key(slot)], value: value("L1") };

@@ -102,8 +102,12 @@ impl Desk {
             Some(earlier) => earlier.wait_for(Option::is_some).await.ok().and_then(|won| won.clone()),
             None => None,
         };
-        let mut request =
-            self.broker.request().record(&mut notes.attempts).think(Duration::from_millis(op.think_ms));
+        let mut request = self
+            .broker
+            .request()
+            .literal()
+            .record(&mut notes.attempts)
+            .think(Duration::from_millis(op.think_ms));
         if self.plain_retries {
             request = request.plain_retries();
         }
