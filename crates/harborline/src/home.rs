@@ -364,3 +364,27 @@ pub fn write_private(path: &Path, bytes: &[u8]) -> Result<()> {
     };
     write().with_context(|| format!("cannot write {}", path.display()))
 }
+
+/// A file that a user names for a command's output may be a key that cannot be made again.
+pub fn check_absent(path: &Path) -> Result<()> {
+    ensure!(
+        path.symlink_metadata().is_err(),
+        "nothing changed: {} exists. Name another file, or remove that one",
+        path.display()
+    );
+    Ok(())
+}
+
+/// Makes a file whole, and never in place of another.
+pub fn write_new(path: &Path, bytes: &[u8]) -> Result<()> {
+    check_absent(path)?;
+    let write = || {
+        let folder = std::path::absolute(path)?.with_file_name("");
+        let mut file = tempfile::NamedTempFile::new_in(&folder)?;
+        file.write_all(bytes)?;
+        file.as_file().sync_all()?;
+        file.persist_noclobber(path)?;
+        File::open(folder)?.sync_all()
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}

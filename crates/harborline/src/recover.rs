@@ -66,6 +66,7 @@ pub fn run(command: Command) -> Result<()> {
             say!("This peer has retired at height {height}. Send {} to the other brokers.", file.display());
         }
         Command::Draft { salvages, drops, dir, out } => {
+            home::check_absent(&out)?;
             let home = Home::at(dir);
             home::lock(home.dir())?;
             say!("{}", crate::found::describe(&draft(&home, &salvages, &drops, &out)?));

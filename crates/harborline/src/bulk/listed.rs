@@ -13,14 +13,15 @@ use proofs::{BrokerId, Key, Shard, Shards, Value, Writer};
 use protocol::keeper::in_order;
 use serde::Deserialize;
 
+use super::owners::Owners;
 use super::{ByShard, InOrder, snapshot};
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct Line {
     key: String,
     value: String,
-    #[serde(default)]
-    broker: u32,
+    broker: Option<serde_json::Value>,
 }
 
 /// Only the wanted shards have a scratch file.
@@ -29,9 +30,12 @@ pub struct Listed(Vec<Option<Mutex<Scratch>>>);
 /// A file, and how many rows it has.
 type Scratch = (BufWriter<File>, u32);
 
-fn parse(line: &str) -> Result<Row> {
+fn parse(line: &str, owners: &Owners) -> Result<Row> {
     let line: Line = serde_json::from_str(line)?;
-    Ok(first_row(Key::new(&line.key)?, Some(Value::new(line.value)?), BrokerId(line.broker)))
+    let name = line.broker.as_ref().map(|name| name.as_str().context("give the broker by its name"));
+    let key = Key::new(&line.key)?;
+    let broker = owners.place(&key, name.transpose()?)?;
+    Ok(first_row(key, Some(Value::new(line.value)?), broker))
 }
 
 /// Its broker matters in a held namespace, where no other may write over it.
@@ -40,22 +44,34 @@ fn first_row(key: Key, value: Option<Value>, broker: BrokerId) -> Row {
 }
 
 impl Listed {
-    pub fn new(path: &Path, shards: Shards, wanted: &[bool]) -> Result<Self> {
+    pub fn new(path: &Path, shards: Shards, wanted: &[bool], owners: &Owners) -> Result<Self> {
         let scratch = || tempfile::tempfile().map(|file| Mutex::new((BufWriter::new(file), 0)));
         let files = wanted.iter().map(|wanted| wanted.then(scratch).transpose());
         let mut listed = Self(files.collect::<Result<_, _>>().context("cannot make a scratch file")?);
         if snapshot::is_one(path) {
-            let add = |row: Row| listed.add(&first_row(row.key, row.value, row.writer.broker), shards);
-            snapshot::read(path, add).with_context(|| format!("cannot import {}", path.display()))?;
+            listed
+                .add_snapshot(path, shards, owners)
+                .with_context(|| format!("cannot import {}", path.display()))?;
             return Ok(listed);
         }
         let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
         for (number, line) in (1u64..).zip(BufReader::new(file).lines()) {
-            let row = line.map_err(Into::into).and_then(|line| parse(&line));
-            let row = row.with_context(|| format!("line {number} of {} is not a row", path.display()))?;
+            let row = line.map_err(Into::into).and_then(|line| parse(&line, owners));
+            let row = row.with_context(|| format!("cannot import line {number} of {}", path.display()))?;
             listed.add(&row, shards)?;
         }
         Ok(listed)
+    }
+
+    fn add_snapshot(&mut self, path: &Path, shards: Shards, owners: &Owners) -> Result<()> {
+        let old = snapshot::brokers(path)?;
+        owners.check_same_firms(&old)?;
+        let add = |Row { key, value, writer, .. }| {
+            let was = old.broker(writer.broker).with_context(|| format!("{key} has no broker"))?;
+            let broker = owners.place(&key, Some(&was.name))?;
+            self.add(&first_row(key, value, broker), shards)
+        };
+        snapshot::read(path, add).map(drop)
     }
 
     fn add(&mut self, row: &Row, shards: Shards) -> Result<()> {

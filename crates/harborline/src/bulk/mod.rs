@@ -4,6 +4,7 @@
 
 mod listed;
 mod made;
+mod owners;
 mod roots;
 pub mod snapshot;
 
@@ -12,6 +13,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use proofs::registry::Registry;
 use proofs::row::Kept;
 use proofs::{Hash, Shard, Shards};
 use protocol::keeper::{self, Disk};
@@ -20,6 +22,7 @@ use store::rows::RowFile;
 
 use self::listed::Listed;
 use self::made::Made;
+use self::owners::Owners;
 pub use self::roots::{Args as RootsArgs, run as print_roots};
 
 /// Where the first rows come from.
@@ -30,7 +33,7 @@ pub struct Source {
     #[arg(long, value_parser = clap::value_parser!(u64).range(..=made::KEYS_MAX))]
     pub keys: Option<u64>,
     /// Start with the rows in this file. It is a snapshot from `export`, or has lines of {"key": ..., "value": ...},
-    /// with "broker": NUMBER for the rows that are not the first broker's
+    /// with "broker": NAME for each row in a held namespace
     #[arg(long, value_name = "FILE")]
     pub import: Option<PathBuf>,
 }
@@ -51,8 +54,10 @@ impl Source {
     /// Stores each founder's shards, and returns the root of every shard, or none if there are no rows.
     ///
     /// The shards that no one here keeps are hashed too, unless `roots` names a file that has their roots.
+    /// Imported rows go to the brokers in `registry` or, without one, to those of a test federation.
     pub fn preload(
         &self,
+        registry: Option<&Registry>,
         shards: Shards,
         founders: &[Founder],
         roots: Option<&PathBuf>,
@@ -67,7 +72,7 @@ impl Source {
         alike.keys().copied().flatten().for_each(|shard| wanted[usize::from(shard.0)] = true);
         let source: Box<dyn ByShard> = match (self.keys, &self.import) {
             (Some(keys @ 1..), _) => Box::new(Made::new(keys, shards, &wanted)),
-            (_, Some(path)) => Box::new(Listed::new(path, shards, &wanted)?),
+            (_, Some(path)) => Box::new(Listed::new(path, shards, &wanted, &Owners::new(registry))?),
             _ => return Ok(Vec::new()),
         };
 

@@ -27,7 +27,7 @@ struct Roots {
 
 pub fn run(args: &Args) -> Result<()> {
     let shards = Shards::new(args.shards).context("--shards must be a power of two, up to 4096")?;
-    let roots = args.source.preload(shards, &[], None)?;
+    let roots = args.source.preload(None, shards, &[], None)?;
     ensure!(!roots.is_empty(), "there are no rows: give --keys or --import");
     let roots = Roots { keys: args.source.keys, roots: roots.iter().map(Hash::to_string).collect() };
     say!("{}", serde_json::to_string_pretty(&roots)?);

@@ -1,4 +1,4 @@
-//! An export as a file on this machine. It appears whole, or not at all.
+//! An export as a file on this machine. It appears whole, or not at all, and never in place of another.
 
 use std::fs::File;
 use std::io::{self, BufReader, BufWriter};
@@ -9,16 +9,18 @@ use borsh::BorshDeserialize;
 use client::Client;
 use client::export::{self, MAGIC};
 use proofs::provenance::Provenance;
+use proofs::registry::Registry;
 use proofs::row::Row;
 use tempfile::{NamedTempFile, tempfile_in};
 
 pub async fn export(client: &Client, path: &Path) -> Result<()> {
+    crate::home::check_absent(path)?;
     let folder = std::path::absolute(path)?.with_file_name("");
     let write = async {
         let mut file = NamedTempFile::new_in(&folder)?;
         client.export::<anyhow::Error>(tempfile_in(&folder)?, BufWriter::new(&mut file)).await?;
         file.as_file().sync_all()?;
-        anyhow::Ok(file.persist(path).map(drop).map_err(io::Error::from)?)
+        anyhow::Ok(file.persist_noclobber(path).map(drop).map_err(io::Error::from)?)
     };
     match write.await {
         Err(error) if error.is::<io::Error>() => {
@@ -36,9 +38,14 @@ pub fn read(path: &Path, found: impl FnMut(Row) -> Result<()>) -> Result<Provena
     )
 }
 
-/// Whether the file claims to be a snapshot.
+/// The brokers of the federation that the snapshot was taken from.
+pub fn brokers(path: &Path) -> Result<Registry> {
+    Ok(export::read_front::<anyhow::Error>(&mut BufReader::new(File::open(path)?))?.1)
+}
+
+/// Whether the file claims to be a snapshot, of any version.
 pub fn is_one(path: &Path) -> bool {
     File::open(path)
         .and_then(|mut file| <[u8; MAGIC.len()]>::deserialize_reader(&mut file))
-        .is_ok_and(|start| start == *MAGIC)
+        .is_ok_and(|start| start[..MAGIC.len() - 1] == MAGIC[..MAGIC.len() - 1])
 }

@@ -89,7 +89,12 @@ pub fn found(args: &Args, dir: &Path, claims: &mut Claims) -> Result<()> {
         Ok(Founder { data, shards: registry.shards_kept_by(PeerId(number)) })
     };
     let founders = local.iter().map(founder).collect::<Result<Vec<_>>>()?;
-    let imported = List::first_of(args.rows.preload(settings.shards, &founders, args.roots.as_ref())?);
+    let imported = List::first_of(args.rows.preload(
+        Some(&registry),
+        settings.shards,
+        &founders,
+        args.roots.as_ref(),
+    )?);
 
     let genesis = Genesis::new(Founding {
         name: name("dev"),

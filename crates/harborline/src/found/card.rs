@@ -55,7 +55,8 @@ pub struct Found {
     /// A power of two that can never be changed. Allow one for every two million keys
     #[arg(long, default_value_t = 64)]
     shards: usize,
-    /// Start with the rows in this file, which every founder must have. Each line is {"key": ..., "value": ...}
+    /// Start with the rows in this file, which every founder must have. It is a snapshot from `export`, or has lines of
+    /// {"key": ..., "value": ...}, with "broker": NAME for each row in a held namespace
     #[arg(long, value_name = "FILE")]
     import: Option<PathBuf>,
     /// Blocks in an epoch
@@ -120,6 +121,7 @@ fn check_relays(cards: &[Card]) -> Result<()> {
 }
 
 pub fn found(args: &Found) -> Result<()> {
+    home::check_absent(&args.out)?;
     let read = |path: &PathBuf| {
         code::read::<Card>(&String::from_utf8_lossy(&home::read(path)?))
             .with_context(|| format!("cannot use {}", path.display()))
@@ -152,20 +154,19 @@ pub fn found(args: &Found) -> Result<()> {
     let namespaces = held.chain(args.open.iter().map(shared(Sharing::Open))).collect();
     let shards = Shards::new(args.shards).context("--shards must be a power of two, up to 4096")?;
     let settings = Settings { shards, epoch_blocks: args.epoch_blocks, ..Settings::default() };
+    let registry = Registry::found(brokers, peers, namespaces, shards, settings.keepers_per_shard)?;
+    let rows = Source { keys: None, import: args.import.clone() };
+    let imported = List::first_of(rows.preload(Some(&registry), shards, &[], None)?);
     let genesis = Genesis::new(Founding {
         name: args.name.clone(),
         // The founders do not share a clock, and their new keys make the identity unique.
         time: Time(0),
         settings,
-        registry: Arc::new(Registry::found(brokers, peers, namespaces, shards, settings.keepers_per_shard)?),
-        imported: List::first_of(Source { keys: None, import: args.import.clone() }.preload(
-            shards,
-            &[],
-            None,
-        )?),
+        registry: Arc::new(registry),
+        imported,
         predecessor: None,
     })?;
-    home::write_private(&args.out, &genesis.to_file())?;
+    home::write_new(&args.out, &genesis.to_file())?;
     say!("{}", super::describe(&genesis));
     Ok(())
 }

@@ -130,8 +130,12 @@ fn accept(home: &Home, genesis: &Genesis, import: Option<PathBuf>) -> Result<()>
     _ = std::fs::remove_dir_all(home.data());
     peer::found(&home.data(), genesis.id())?;
     let founder = Founder { data: home.data(), shards: genesis.registry().shards_kept_by(id) };
-    let roots =
-        Source { keys: None, import }.preload(genesis.federation().settings.shards, &[founder], None)?;
+    let roots = Source { keys: None, import }.preload(
+        Some(genesis.registry()),
+        genesis.federation().settings.shards,
+        &[founder],
+        None,
+    )?;
     ensure!(
         roots == genesis.founding().imported[..],
         "not accepted: give --import the same file that `harborline found` was given"

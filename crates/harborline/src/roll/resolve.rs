@@ -80,6 +80,7 @@ fn with_stake(text: &str) -> Result<(String, u32)> {
 pub async fn run(command: Command) -> Result<()> {
     match command {
         Command::Propose { file, admit, stake, remove, declare, declare_held, steward, at } => {
+            home::check_absent(&file)?;
             let ((client, _), mut decrees) = (super::connect(&at.dir)?, Vec::new());
             for (card, stake) in admit {
                 decrees.push(Decree::Admit(Broker { stake, ..code::read(&card)? }));
