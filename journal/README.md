@@ -17,6 +17,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [links](links.md) | TLS over TCP, with lanes |
 | [client](client.md) | Trusting no peer, and choosing among them |
 | [definite-answers](definite-answers.md) | "Did it book?" |
+| [wrong-answers](wrong-answers.md) | Reads that were not named, a gateway that forgot, and a restore that went by number |
 | [workloads](workloads.md), [checker](checker.md) | Making load, and judging what came of it |
 | [threads](threads.md) | A peer's threads and queues |
 | [dev](dev.md), [gateway](gateway.md), [console](console.md) | A federation on one machine, and how people and programs reach a peer |

@@ -116,6 +116,21 @@ def test_a_day_by_keyboard_alone_as_a_rival_sees_it(desk):
     expect(rival.locator("#calendar .free")).to_have_count(48)
 
 
+def test_the_receipt_after_a_move_proves_the_new_times(federation, desk, dock):
+    page = desk("b0")
+    book(page, "08:00", "L1", "1½ hours")
+    page.get_by_role("button", name="Move…").click()
+    page.get_by_label("New time").select_option(label="08:30")
+    page.get_by_role("button", name="Move it").click()
+    expect(page.locator("#slot")).to_contain_text("08:30–10:00 is yours")
+    page.get_by_text("For an auditor").click()
+    with page.expect_download() as receipt:
+        page.get_by_role("button", name="Save the receipt").click()
+    proved = federation.run("verify", receipt.value.path(), "--genesis", federation.folder / "genesis")
+    assert re.findall(r'/(\d{4}) = "L1"', proved) == ["0830", "0900", "0930"]
+    assert re.findall(r"/(\d{4}) was deleted", proved) == ["0800"]
+
+
 def test_a_rival_who_writes_over_a_booking_is_named_and_its_words_stay_words(federation, desk, dock):
     page = desk("b0")
     book(page, "08:00", "L1")

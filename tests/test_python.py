@@ -8,6 +8,7 @@ import subprocess
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 import harborline
@@ -30,6 +31,17 @@ def test_the_readme_is_true(federation, monkeypatch):
     readme = Path(__file__).parents[1] / "clients/python/README.md"
     results = doctest.testfile(str(readme), module_relative=False)
     assert results.attempted and not results.failed
+
+
+def test_the_readmes_trailer_is_never_oversold(brokers, dock):
+    readme = (Path(__file__).parents[1] / "clients/python/README.md").read_text()
+    [source] = [each.source for each in doctest.DocTestParser().get_examples(readme) if "def load_pallets" in each.source]
+    names = {"harborline": harborline}
+    exec(source.replace("T7", dock), names)
+    for _ in range(8):
+        with suppress(ValueError):
+            brokers[0].transact(names["load_pallets"])
+    assert brokers[0].get(f"trailer/{dock}/free").text == "2"
 
 
 def test_the_types_are_complete_and_match_the_rust(tmp_path):
@@ -92,6 +104,13 @@ def test_a_booking_is_made_once_and_stands_if_it_cannot_move(brokers, day):
     with pytest.raises(harborline.Taken, match="b1 has"):
         ann.move(first, day + "0900")
     assert (ann.release(first), ann.release(first), ann.get(day + "0800")) == (True, False, None)
+
+
+def test_asking_again_for_ones_own_booking_returns_it(brokers, day):
+    first, again = (brokers[0].book(day + "0800", "L1", or_else=[day + "0830"]) for _ in range(2))
+    assert (again.keys, again.receipt.height, again.receipt.repeat) == (first.keys, first.receipt.height, True)
+    with pytest.raises(harborline.Taken, match="your own broker"):
+        brokers[0].book(day + "0800", "L2")
 
 
 def test_a_watch_times_out_is_interrupted_and_resumes_without_a_gap(brokers, day):

@@ -43,7 +43,7 @@ class Receipt:
     height: int
     index: int
     repeat: bool
-    """Whether an earlier call with the same request key had saved it already."""
+    """Whether an earlier call had saved it already: one with the same request key, or the same booking."""
 
 
 @dataclass(frozen=True)

@@ -116,7 +116,7 @@ class Broker:
         return _rows(self._core.list(folder, min_height))
 
     def watch(self, path: str, *, after: int | None = None) -> Watch:
-        """Follows a key, or a folder with its final slash, from just after a height or from now."""
+        """Follows a key, or the keys directly in a folder with its final slash, from just after a height or from now."""
         after = self.height() if after is None else after
         return Watch(self._core.watch(path, after), after)
 
@@ -132,7 +132,8 @@ class Broker:
     ) -> Booking:
         """Books `slot` or else the first of `or_else` that is free, and raises `Taken` if none is.
 
-        Only if one is booked is `also` written, and the booking that it `replaces` released.
+        Only if one is booked is `also` written, and the booking that it `replaces` released. If this broker has made
+        the same booking already, that one is returned, and its receipt says that this is a repeat.
         """
         if isinstance(or_else, str):
             raise TypeError("or_else is a list of slots, so put this one in a list")
@@ -178,10 +179,13 @@ class Broker:
 
     def _taken(self, keys: Sequence[str], height: int | None) -> Taken:
         holders: tuple[Row, ...] = ()
+        advice = "Choose another slot."
         with suppress(HarborlineError):
             holders = _rows(self._core.get(keys, height or 0, height is not None)).rows
+            if holders and holders[0].writer == self._core.name():
+                advice = "That is your own broker: if it is this load, do not book it again."
         who = f"{holders[0].writer} has {holders[0].key}" if holders else "every choice was taken"
-        return Taken(f"Not booked: {who}. Nothing changed. Choose another slot.", holders)
+        return Taken(f"Not booked: {who}. Nothing changed. {advice}", holders)
 
 
 def _bytes(value: Value) -> bytes:

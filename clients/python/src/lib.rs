@@ -76,6 +76,11 @@ impl Connection {
         Ok(self.waiter.call(py, self.broker.client().latest())?.height.0)
     }
 
+    fn name(&self, py: Python) -> PyResult<String> {
+        let name = async { self.broker.client().broker_name(self.broker.id().await?).await };
+        Ok(self.waiter.call(py, name)?.to_string())
+    }
+
     /// The rows of those of `keys` that hold a value.
     fn get(&self, py: Python, keys: Vec<String>, height: u64, exactly: bool) -> PyResult<Rows> {
         let (client, keys, height) = (self.broker.client(), parse_keys(&keys)?, Height(height));
@@ -151,7 +156,14 @@ impl Connection {
         let ticket: Ticket = ticket.parse().map_err(|why| PyValueError::new_err(format!("{why}")))?;
         match self.waiter.wait(py, self.broker.client().look_up(ticket))? {
             Ok(Fate::Included(receipt)) if matches!(receipt.verdict(), Verdict::Committed { .. }) => {
-                Ok((receipt.position().height.0, receipt.position().index, false))
+                let position = receipt.position();
+                match self.waiter.wait(py, self.broker.client().changed_anything(position))? {
+                    Ok(true) => Ok((position.height.0, position.index, false)),
+                    Ok(false) => Err(NotSaved::new_err(
+                        "It changed nothing: the request was refused, or had been done already. Ask again to hear which.",
+                    )),
+                    Err(_) => Err(errors::raise(Error::Undecided { ticket })),
+                }
             }
             // A search that failed proves nothing, whatever it failed with.
             Ok(Fate::Undecided) | Err(_) => Err(errors::raise(Error::Undecided { ticket })),

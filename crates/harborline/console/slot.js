@@ -78,12 +78,10 @@ function actions(sheet, slot, choose) {
     const submit = async ({ date, start }) => {
       const to = { start: Number(start.value), length: slot.length };
       const wanted = sheet.on(date.value).keys(to);
-      // Half hours that the old time and the new have in common are this broker's already, and stay so.
-      const [gained, left] = [wanted.filter((key) => !keys.includes(key)), keys.filter((key) => !wanted.includes(key))];
-      if (!gained.length) return show(buttons());
+      if (wanted[0] === keys[0]) return show(buttons());
       const when = hours(to) + (date.value === sheet.date ? "" : ` on ${date.value}`);
       const words = { doing: `Moving to ${when} at ${sheet.dock}`, done: `Moved to ${when}`, undone: "Not moved" };
-      const isMoved = await request("/v1/moves", { from: { keys: left, value }, any_of: [gained] }, words);
+      const isMoved = await request("/v1/moves", { from: { keys, value }, any_of: [wanted] }, words);
       if (isMoved && date.value === sheet.date) choose(to.start);
     };
     const day = h("label", "New day", h("input", { name: "date", type: "date", value: sheet.date, required: "" }));

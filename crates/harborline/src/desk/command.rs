@@ -27,7 +27,7 @@ pub enum Command {
         #[command(flatten)]
         how: How,
     },
-    /// List a folder, with proof that nothing is left out
+    /// List the keys directly in a folder, with proof that none is left out
     #[command(after_help = "Example:\n  harborline list dock/ORD-17/2027-01-04/")]
     List {
         folder: Folder,
@@ -99,7 +99,7 @@ pub enum Command {
         #[command(flatten)]
         how: HowOnce,
     },
-    /// Print every change to a key or a folder, and say when one of your bookings is displaced
+    /// Print every change to a key or directly in a folder, and say when one of your bookings is displaced
     #[command(after_help = "Example:\n  harborline watch dock/ORD-17/2027-01-04/ --from 410")]
     Watch {
         /// A key, or a folder with its final slash

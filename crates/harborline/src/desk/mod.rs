@@ -11,7 +11,7 @@ use std::io::{BufRead, BufReader, Write, stdout};
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use proofs::{Folder, Key, Time, Value};
 use serde::Serialize;
 
@@ -90,7 +90,7 @@ pub fn run(command: Command) -> ExitCode {
             let query = [("height", height.map(|height| height.to_string()))];
             let (receipt, shown) =
                 (gateway.download(&format!("/v1/receipts/{key}"), &query)?, file.display());
-            std::fs::write(file, receipt).with_context(|| format!("cannot write {shown}"))?;
+            crate::home::write_new(file, &receipt)?;
             how.show(
                 &serde_json::json!({ "file": file }),
                 format!("Saved. Anyone can check it with `harborline verify {shown}`."),
@@ -149,7 +149,8 @@ fn list(gateway: &Remote, folder: &Folder, how: &How) -> Result<ExitCode> {
         all.next = page.next;
     }
     let rows: String = all.rows.iter().map(|row| format!("{row}\n")).collect();
-    how.show(&all, format!("{rows}{} in all (proved complete at height {})", all.rows.len(), all.height))
+    let Listing { height, covers, .. } = &all;
+    how.show(&all, format!("{rows}{} in all (proved complete at height {height}). {covers}", all.rows.len()))
 }
 
 fn history(gateway: &Remote, key: &Key, how: &How) -> Result<ExitCode> {
@@ -185,6 +186,7 @@ fn watch(gateway: &Remote, path: &str, from: Option<u64>, how: &How) -> Result<E
             (Some(("event", name)), _) => event = name.into(),
             (Some(("data", data)), "changes") => {
                 let changes: Changes = serde_json::from_str(data)?;
+                changes.covers.iter().for_each(|covers| warn!("{covers}"));
                 resume = format!(" with --from {}", changes.height);
                 if !changes.rows.is_empty() {
                     how.show(

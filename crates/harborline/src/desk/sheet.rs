@@ -143,6 +143,7 @@ impl Clerk<'_> {
         };
         let verdict = match (answer.result, answer.holders.first()) {
             (Ending::Taken, Some(row)) => return Ok(held(row)),
+            (Ending::Booked, _) if answer.repeat => Verdict::Already,
             (Ending::Booked | Ending::Done, _) => Verdict::Booked,
             (Ending::Taken | Ending::Skipped, _) => Verdict::Taken,
             (Ending::Denied, _) => Verdict::Denied,

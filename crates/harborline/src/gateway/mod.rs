@@ -2,13 +2,15 @@
 //!
 //! It believes nothing that it serves: every row, block and outcome has been through the client library's
 //! checks, and that client's certified height is on disk. The client starts with the first request that needs
-//! it, so a gateway that no one uses holds one socket and does no work.
+//! it, so a gateway that no one uses holds one socket and does no work. The disk may have been lost or rolled
+//! back, so after each start that client catches up with the log before anything is read through it.
 
 mod console;
 mod door;
 mod guard;
 mod health;
 pub mod history;
+mod parameters;
 mod reads;
 mod rules;
 pub mod shapes;
@@ -19,6 +21,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use axum::extract::State;
+use axum::http::StatusCode;
 use axum::routing::get;
 use axum::{Json, Router, middleware};
 use client::Client;
@@ -26,6 +29,7 @@ use peer::Peer;
 use proofs::{BrokerId, Hash, Key, SecretKey};
 use tokio::net::TcpListener;
 use tokio::sync::OnceCell;
+use tokio::time::{Instant, timeout};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{ContentBuilder, OpenApi, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
@@ -58,6 +62,8 @@ pub struct Gateway {
     client: OnceCell<Client>,
     /// All writes go through one, so that they can share signatures.
     writer: OnceCell<client::Broker>,
+    started: Instant,
+    caught_up: OnceCell<()>,
 }
 
 type Shared = State<Arc<Gateway>>;
@@ -72,20 +78,38 @@ impl Gateway {
         config: client::Config,
     ) -> Self {
         let (name, broker, token) = (settings.name.clone(), BrokerId(settings.broker), guard::digest(token));
-        Self { peer, name, broker, secret, token, config, client: OnceCell::new(), writer: OnceCell::new() }
+        let (client, writer, caught_up) = Default::default();
+        Self { peer, name, broker, secret, token, config, client, writer, started: Instant::now(), caught_up }
     }
 
     pub async fn serve(self, listener: TcpListener) {
         let gateway = Arc::new(self);
-        let (router, _) = routes();
+        let router = routes().0.route_layer(middleware::from_fn(parameters::check));
         let router = (router.route(DOCUMENT, get(async || Json(document()))).merge(console::routes()))
             .layer(middleware::from_fn_with_state(gateway.clone(), guard::admit))
             .with_state(gateway);
         door::serve(listener, router).await;
     }
 
+    /// The client, once it is past every height that this gateway can have shown before it started.
     async fn client(&self) -> Result<&Client, Refusal> {
-        Ok(self.client.get_or_try_init(async || Client::connect(self.config.clone())).await?)
+        let writer = self.writer().await?;
+        let catch_up = self.caught_up.get_or_try_init(|| Box::pin(writer.catch_up(self.started)));
+        let why = match timeout(self.config.patience, catch_up).await {
+            Ok(Ok(())) => return Ok(writer.client()),
+            Ok(Err(client::Error::Stale { .. })) | Err(_) => {
+                "Nothing changed: this peer has seen no new block since it started, so what it knows may be out of \
+                 date. Try again, and see `harborline status`."
+            }
+            Ok(Err(error)) => return Err(error.into()),
+        };
+        Err(Refusal(StatusCode::SERVICE_UNAVAILABLE, why.into()))
+    }
+
+    /// Its client may not have caught up. That does not matter to an answer that is a transaction's own verdict.
+    async fn writer(&self) -> Result<&client::Broker, Refusal> {
+        let client = self.client.get_or_try_init(async || Client::connect(self.config.clone())).await?;
+        Ok(self.writer.get_or_init(async || client.broker(self.secret.clone())).await)
     }
 
     fn broker_name(&self, broker: BrokerId) -> String {

@@ -7,7 +7,7 @@ use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use client::At;
+use client::{At, Client};
 use proofs::committee::{QUORUM, SEATS};
 use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{Folder, Height};
@@ -29,6 +29,8 @@ const REACH_TIME_MAX: Duration = Duration::from_secs(2);
 pub struct Fresh {
     /// Read no lower than this height.
     min_height: Option<u64>,
+    /// Read at exactly this height, which must be one of the last 64.
+    height: Option<u64>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -45,9 +47,39 @@ pub struct Page {
 }
 
 impl Gateway {
-    /// A read is no lower than this peer's own height, so that it is never behind what `status` has shown.
+    /// A read is no lower than this peer's own height or its client's, so it is never behind what either has shown.
     pub fn floor(&self) -> Height {
-        self.peer.status().node.tip.height
+        let own = self.peer.status().node.tip.height;
+        self.client.get().map_or(own, |client| client.tip().height.max(own))
+    }
+
+    /// Makes a read at the height that was asked for.
+    async fn read<T>(
+        &self,
+        Fresh { min_height, height }: Fresh,
+        read: impl AsyncFnOnce(&Client, At) -> Result<T, client::Error>,
+    ) -> Result<T, Refusal> {
+        let (wanted, client) = (self.soon(height.or(min_height)).await?, self.client().await?);
+        if height.is_none() {
+            return Ok(read(client, At::AtLeast(wanted.max(self.floor()))).await?);
+        }
+        if height < min_height {
+            return Err(Refusal(StatusCode::CONFLICT, "height is below min_height: give only one".into()));
+        }
+        let origin = self.config.genesis.federation().settings.origin;
+        let is_kept = || wanted >= self.floor().minus(WINDOW_BLOCKS).max(origin);
+        let found =
+            if is_kept() { read(client, At::Exactly(wanted)).await } else { Err(client::Error::NotHeld) };
+        found.map_err(|error| match error {
+            client::Error::NotHeld if !is_kept() => {
+                let why = format!(
+                    "height {wanted} is not among the last {WINDOW_BLOCKS}, and will never be served again: read \
+                     without `height`, or ask for a key's history"
+                );
+                Refusal(StatusCode::CONFLICT, why)
+            }
+            error => error.into(),
+        })
     }
 
     /// A read waits for a height that the log will soon reach, and for no other.
@@ -62,8 +94,7 @@ impl Gateway {
     /// Refuses a height that no peer can show yet, which would otherwise be waited for.
     pub async fn reached(&self, height: Height) -> Result<(), Refusal> {
         let client = self.client().await?;
-        if height <= self.floor().max(client.tip().height)
-            || matches!(timeout(REACH_TIME_MAX, client.header(height)).await, Ok(Ok(_)))
+        if height <= self.floor() || matches!(timeout(REACH_TIME_MAX, client.header(height)).await, Ok(Ok(_)))
         {
             return Ok(());
         }
@@ -88,7 +119,8 @@ pub async fn status(State(gateway): Shared) -> Json<Status> {
         age_ms: age.as_millis() as u64,
         epoch: node.tip.epoch.0,
         round: node.tip.round.0,
-        serving,
+        // A disk that was rolled back has every shard, as of some old block.
+        serving: serving && age <= gateway.started.elapsed(),
         mending: node.mending.is_some() || (node.seat.round.is_some() && !node.seat.may_vote),
         revoked: node.seems_revoked,
         shards: node.enrolled.iter().flat_map(|own| &own.entry.shards).map(|shard| shard.0).collect(),
@@ -158,8 +190,12 @@ pub async fn key(
     Query(fresh): Query<Fresh>,
 ) -> Reply<Reading> {
     let key = shapes::key(&key)?;
-    let lowest = gateway.soon(fresh.min_height).await?.max(gateway.floor());
-    let read = gateway.client().await?.get(std::slice::from_ref(&key), lowest).await?;
+    let keys = std::slice::from_ref(&key);
+    let get = async |client: &Client, at| match at {
+        At::AtLeast(height) => client.get(keys, height).await,
+        At::Exactly(height) => client.get_at(keys, height).await,
+    };
+    let read = gateway.read(fresh, get).await?;
     gateway.meet_writers(read.rows[0].row()).await?;
     Ok(Json(Reading { row: gateway.row(&key, read.rows[0].row()), height: read.header.height.0 }))
 }
@@ -177,14 +213,19 @@ pub async fn folder(
     Query(page): Query<Page>,
 ) -> Reply<Listing> {
     let (folder, after) = (Folder::new(&folder)?, page.after.as_deref().map(shapes::key).transpose()?);
-    let height = gateway.soon(page.height.or(page.min_height)).await?;
-    let at =
-        if page.height.is_some() { At::Exactly(height) } else { At::AtLeast(height.max(gateway.floor())) };
+    if after.as_ref().is_some_and(|after| !folder.holds(after)) {
+        return Err(Refusal(
+            StatusCode::CONFLICT,
+            format!("`after` is not in {folder}: give a page's `next`"),
+        ));
+    }
     let limit = page.limit.map_or(usize::MAX, |limit| limit.get() as usize);
-    let listing = gateway.client().await?.page(&folder, after.as_ref(), at, limit).await?;
+    let list = async |client: &Client, at| client.page(&folder, after.as_ref(), at, limit).await;
+    let listing = gateway.read(Fresh { min_height: page.min_height, height: page.height }, list).await?;
     gateway.meet_writers(&listing.rows).await?;
     Ok(Json(Listing {
         height: listing.header.height.0,
+        covers: shapes::covers(&folder),
         rows: listing.rows.iter().map(|row| gateway.row(&row.key, Some(row))).collect(),
         next: listing.next.map(|key| key.to_string()),
     }))

@@ -5,7 +5,7 @@ use std::fmt;
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use proofs::{Key, Value};
+use proofs::{Folder, Key, Value};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -42,7 +42,8 @@ pub struct Status {
     pub age_ms: u64,
     pub epoch: u32,
     pub round: u32,
-    /// Whether this peer has caught up, and answers for all of its shards.
+    /// Whether this peer has caught up, and answers for all of its shards. Until it has, `height` may be lower than
+    /// it was before the peer started.
     pub serving: bool,
     /// Whether it is still making good what its disk may have lost before it started. Until it has, an old or
     /// empty disk counts as a faulty seat.
@@ -119,7 +120,9 @@ pub struct Reading {
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct Listing {
     pub height: u64,
-    /// In order of name, with none left out.
+    /// Which keys a listing is of, in words.
+    pub covers: String,
+    /// The keys directly in the folder, in order of name, with none left out.
     pub rows: Vec<Row>,
     /// Null on the last page. Otherwise ask again with this as `after`, and with the same `height`.
     pub next: Option<String>,
@@ -129,6 +132,9 @@ pub struct Listing {
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct Changes {
     pub height: u64,
+    /// Which keys the watch is of, in words. Only a folder's first event has it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub covers: Option<String>,
     pub rows: Vec<Row>,
 }
 
@@ -155,7 +161,8 @@ pub struct Transaction {
 #[derive(Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Booking {
-    /// 1 to 32 choices, best first. The first whose keys are all free is booked, and no other.
+    /// 1 to 32 choices, best first. The first whose keys are all free is booked, and no other. If this broker has one
+    /// already, with the same value, that booking is the answer.
     pub any_of: Vec<Vec<String>>,
     pub value: Content,
     /// Written in the same transaction, if a choice is booked.
@@ -177,7 +184,7 @@ pub struct Held {
 #[serde(deny_unknown_fields)]
 pub struct Move {
     pub from: Held,
-    /// Where it may go, best first. If none is free, it stays where it is.
+    /// Where it may go, best first, which may overlap where it is. If none is free, it stays where it is.
     pub any_of: Vec<Vec<String>>,
 }
 
@@ -200,7 +207,7 @@ pub struct Answer {
     pub choice: Option<usize>,
     /// For `taken`, who holds the keys that were asked for.
     pub holders: Vec<Row>,
-    /// Whether an earlier request with the same `Idempotency-Key` had done it already.
+    /// Whether an earlier request had done it already: one with the same `Idempotency-Key`, or the same booking.
     pub repeat: bool,
 }
 
@@ -288,6 +295,11 @@ fn whole<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Option<u64>, D::Er
         whole.ok_or_else(|| serde::de::Error::custom("a height is a whole number"))
     };
     Option::deserialize(from)?.map(whole).transpose()
+}
+
+/// Folders lie in different shards, and nothing lists those beneath one.
+pub fn covers(folder: &Folder) -> String {
+    format!("This covers the keys directly in {folder}, and none in the folders beneath it.")
 }
 
 pub fn key(text: &str) -> Result<Key, Refusal> {

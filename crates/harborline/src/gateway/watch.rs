@@ -32,7 +32,7 @@ struct Follower {
     held: BTreeMap<Key, Row>,
 }
 
-/// Follow a key or a folder.
+/// Follow a key, or the keys directly in a folder.
 ///
 /// A `changes` event holds `Changes`, and its id is their height. Before it comes a `displaced` event, which holds
 /// `Displaced`, for each of this broker's rows that another broker has written over. An `error` event holds a
@@ -61,11 +61,13 @@ pub async fn watch(
     let last = headers.get("last-event-id").map(|id| id.to_str().ok().and_then(|id| id.parse().ok()));
     let last =
         last.map(|id| id.ok_or_else(|| Refusal::bad("Last-Event-ID is a height: copy it from an event")));
-    let from = last.transpose()?.or(start.from).map_or_else(|| gateway.floor(), Height);
-    let client = gateway.client().await?;
+    let (from, client) = (last.transpose()?.or(start.from), gateway.client().await?);
+    let from = from.map_or_else(|| gateway.floor(), Height);
     gateway.reached(from).await?;
 
-    let mut first = vec![event("changes", Changes { height: from.0, rows: Vec::new() }).id(from.to_string())];
+    let covers = if let Watched::Folder(folder) = &watched { Some(shapes::covers(folder)) } else { None };
+    let mut first =
+        vec![event("changes", Changes { height: from.0, covers, rows: Vec::new() }).id(from.to_string())];
     let held = held_at(&gateway, client, &watched, from).await.unwrap_or_else(|_| {
         let error = format!(
             "every change will be shown, but no peer can still say who held what at height {from}: to hear that an \
@@ -135,7 +137,9 @@ impl Follower {
             self.held.extend(self.gateway.holds(row).then(|| (row.key.clone(), row.clone())));
         }
         let rows = changes.rows.iter().map(show).collect();
-        events.push(event("changes", Changes { height: changes.to.0, rows }).id(changes.to.to_string()));
+        events.push(
+            event("changes", Changes { height: changes.to.0, covers: None, rows }).id(changes.to.to_string()),
+        );
         events
     }
 }

@@ -27,6 +27,7 @@ pub struct Once {
 struct Call {
     once: Once,
     broker: Broker,
+    floor: Height,
     attempts: Vec<Attempt>,
 }
 
@@ -42,7 +43,7 @@ pub async fn transact(
     };
     let reads = body.reads.iter().map(read).collect::<Result<Vec<_>, Refusal>>()?;
     let writes = shapes::writes(body.writes)?;
-    let mut call = Call::new(&gateway, &headers).await?;
+    let mut call = Call::deciding_nothing(&gateway, &headers).await?;
     let done = match body.read_height {
         Some(height) => call.request().submit(Height(height), &reads, &writes).await,
         None if reads.is_empty() => call.request().put(&writes).await,
@@ -74,9 +75,19 @@ pub async fn book(State(gateway): Shared, headers: HeaderMap, Body(body): Body<B
             Answer { choice: Some(choice), ..answer.says(Ending::Booked, words) }
         }
         (Booked::Taken, first) => {
-            let who = first.and_then(|row| Some(format!("{} has {}", row.writer.as_ref()?, row.key)));
-            let who = who.unwrap_or("every choice was taken".into());
-            let message = format!("Not booked: {who}. Nothing changed. Choose another slot.");
+            let own = gateway.broker_name(gateway.broker);
+            let message = match first
+                .and_then(|row| Some((row.writer.as_ref()?, &row.key, row.value.as_ref()?)))
+            {
+                Some((writer, key, value)) if *writer == own => format!(
+                    "Not booked: your own broker has {key}, for {value}. Nothing changed. If that is this load, do \
+                     not book it again."
+                ),
+                Some((writer, key, _)) => {
+                    format!("Not booked: {writer} has {key}. Nothing changed. Choose another slot.")
+                }
+                None => "Not booked: every choice was taken. Nothing changed. Choose another slot.".into(),
+            };
             Answer { result: Ending::Taken, message, holders: holders.clone(), ..answer }
         }
     };
@@ -115,14 +126,25 @@ pub async fn outcome(State(gateway): Shared, Path(ticket): Path<String>) -> Repl
     let fate = if is_inherited {
         inherited_fate(&gateway, ticket).await
     } else {
-        match gateway.client().await?.look_up(ticket).await {
+        match gateway.writer().await?.client().look_up(ticket).await {
             Err(Error::Undecided { .. }) => Fate::Undecided,
             fate => fate?,
         }
     };
     let answer = Answer::of(ticket, &fate);
     let not_saved = |result, why| (result, format!("Not saved, and it never will be: {why}."));
+    let changed_nothing = match &fate {
+        Fate::Included(receipt) if answer.outcome == Outcome::Committed && !is_inherited => {
+            !gateway.writer().await?.client().changed_anything(receipt.position()).await?
+        }
+        _ => false,
+    };
     let (result, message) = match answer.outcome {
+        Outcome::Committed if changed_nothing => {
+            let words = "It changed nothing: the request was refused, or had been done already. Send the same \
+                request again to hear which.";
+            (Ending::Skipped, words.into())
+        }
         Outcome::Committed => return Ok(Json(answer.says(Ending::Done, "Saved".into()))),
         Outcome::Unknown if is_inherited => {
             let words =
@@ -169,19 +191,22 @@ async fn holders(gateway: &Gateway, call: &Call, any_of: &[Vec<Key>]) -> Vec<sha
 
 impl Call {
     async fn new(gateway: &Gateway, headers: &HeaderMap) -> Result<Self, Refusal> {
+        gateway.client().await?;
+        Self::deciding_nothing(gateway, headers).await
+    }
+
+    /// For a transaction that the caller has made up, so that no read of this gateway's decides it.
+    async fn deciding_nothing(gateway: &Gateway, headers: &HeaderMap) -> Result<Self, Refusal> {
         let key = headers.get("idempotency-key").map(|key| str::from_utf8(key.as_bytes()).map(str::to_owned));
         let key =
             key.transpose().map_err(|_| Refusal::bad("an Idempotency-Key is UTF-8 text: choose another"))?;
-        let client = gateway.client().await?;
-        let broker = gateway.writer.get_or_init(async || client.broker(gateway.secret.clone())).await.clone();
-        Ok(Self { once: Once { key }, broker, attempts: Vec::new() })
+        let broker = gateway.writer().await?.clone();
+        Ok(Self { once: Once { key }, broker, floor: gateway.floor(), attempts: Vec::new() })
     }
 
     fn request(&mut self) -> Request<'_> {
-        self.once
-            .key
-            .iter()
-            .fold(self.broker.request().record(&mut self.attempts), |request, key| request.key(key))
+        let request = self.broker.request().min_height(self.floor).record(&mut self.attempts);
+        self.once.key.iter().fold(request, |request, key| request.key(key))
     }
 
     /// What is known of the last attempt, which `tell` completes if the request ran its course.
@@ -198,6 +223,8 @@ impl Call {
                 if let Some(position) = done.position.filter(|_| done.is_repeat) {
                     let header = self.broker.client().header(position.height).await;
                     answer.root = header.ok().map(|header| header.id().root.to_string());
+                    // What this call sent, if anything, is not the transaction that was saved there.
+                    (answer.id, answer.ticket) = (None, None);
                     (answer.height, answer.index) = (Some(position.height.0), Some(position.index));
                     (answer.outcome, answer.repeat) = (Outcome::Committed, true);
                 }

@@ -1,5 +1,6 @@
 //! The built program from the outside: real peer processes, real sockets and real files.
 
+mod answers;
 mod archive;
 mod attacks;
 mod bad_input;

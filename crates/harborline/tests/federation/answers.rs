@@ -1,0 +1,159 @@
+//! Answers that would mislead: from a gateway that has lost its disk, to a question that was not asked, or about
+//! rows that have changed hands in a restore.
+
+use std::fs;
+
+use rustix::process::Signal;
+use serde_json::json;
+
+use crate::harness::{DAY, Federation, Running, SLOT, eventually, harborline, has, run, signal};
+
+#[test]
+fn a_gateway_whose_disk_is_lost_or_rolled_back_answers_nothing_until_it_has_caught_up() {
+    for is_rolled_back in [false, true] {
+        let federation = Federation::start("");
+        let [ann, bob, cat, dan] = &federation.peers[..] else { panic!() };
+        let copy = federation.path("copy");
+        let settings = federation.path("p0/settings.toml");
+        let hasty = fs::read_to_string(&settings).unwrap().replace("_seconds = 30", "_seconds = 4");
+        fs::write(settings, hasty).unwrap();
+        ann.read(SLOT, &ann.put(json!({"dock/D/day/early": "L0"})));
+        signal(ann.pid, Signal::STOP);
+        run(std::process::Command::new("cp").arg("-a").args([&ann.data, &copy])).says(0, "");
+        signal(ann.pid, Signal::CONT);
+        // The only peer that ann will reach is one that never saw her booking.
+        bob.kill();
+        let booked = ann.book(SLOT, "L1");
+        has(&booked, json!({"result": "booked"}));
+        [ann, cat, dan].iter().for_each(|peer| peer.kill());
+        fs::remove_dir_all(&ann.data).unwrap();
+        if is_rolled_back {
+            fs::rename(&copy, &ann.data).unwrap();
+        }
+        let _behind = [ann, bob].map(|peer| peer.restart());
+        eventually("both are up", || (ann.is_up() && bob.is_up()).then_some(()));
+
+        for path in [format!("keys/{SLOT}"), format!("folders/{DAY}"), format!("history/{SLOT}")] {
+            let (status, answer) = ann.ask(&format!("GET /v1/{path}"), &[], "");
+            assert_eq!(status, 503, "{answer} after {booked}");
+        }
+        has(&ann.get("/v1/status"), json!({"serving": false}));
+
+        let _back = [cat, dan].map(|peer| peer.restart());
+        let read = eventually("ann has caught up", || {
+            Some(ann.ask(&format!("GET /v1/keys/{SLOT}"), &[], "")).filter(|(status, _)| *status == 200)
+        });
+        has(&read.1, json!({"value": "L1"}));
+    }
+}
+
+#[test]
+fn asking_again_for_ones_own_booking_says_that_it_is_booked() {
+    let federation = Federation::start("");
+    let book = format!("book {SLOT} L1 --or {DAY}0900 --json");
+    let first = federation.run(&book).json(0);
+    let same = json!({"result": "booked", "choice": 0, "repeat": true, "height": first["height"]});
+    has(&federation.run(&book).json(0), same);
+    federation.run(&format!("book {SLOT} L2")).says(3, "your own broker has");
+}
+
+#[test]
+fn the_ticket_of_a_booking_that_was_refused_does_not_say_saved() {
+    let federation = Federation::start("");
+    federation.peers[0].read(SLOT, &federation.peers[1].book(SLOT, "L1"));
+    // The refusal is stored under the request key, by a transaction that commits.
+    let taken = federation.run(&format!("book {SLOT} L2 --request-key L2 --json")).json(3);
+    federation.run(&format!("outcome {}", taken["ticket"].as_str().unwrap())).says(3, "changed nothing");
+}
+
+#[test]
+fn a_listing_and_a_watch_say_that_they_leave_out_the_folders_beneath() {
+    let federation = Federation::start("");
+    federation.peers[0].book(SLOT, "L1");
+    federation.run("list dock/").says(0, "directly in dock/, and none in the folders beneath it");
+    let covers = &federation.peers[0].get("/v1/folders/dock/")["covers"];
+    let mut watch = std::process::Command::new("sh");
+    watch.args(["-c", "exec \"$0\" watch dock/ --dir \"$1\" 2>&1", env!("CARGO_BIN_EXE_harborline")]);
+    Running::start(watch.arg(federation.path(""))).line_with(covers.as_str().unwrap());
+}
+
+#[test]
+fn a_parameter_is_obeyed_or_refused() {
+    let federation = Federation::start("");
+    let ann = &federation.peers[0];
+    let old = ann.put(json!({SLOT: "old"}))["height"].as_u64().unwrap();
+    ann.put(json!({SLOT: "new"}));
+    has(&ann.get(&format!("/v1/keys/{SLOT}?height={old}")), json!({"value": "old", "height": old}));
+    let refuses = |request: String, status, advice| {
+        let (found, answer) = ann.ask(&request, &[], &json!({"writes": {SLOT: "wrong"}}).to_string());
+        assert!(found == status && answer["error"].as_str().unwrap().contains(advice), "{request}: {answer}");
+    };
+    refuses(format!("GET /v1/keys/{SLOT}?minheight=1"), 400, "min_height");
+    refuses("GET /v1/status?height=1".into(), 400, "height");
+    refuses("POST /v1/transactions?dry_run=1".into(), 400, "dry_run");
+    refuses(format!("GET /v1/folders/{DAY}?height={old}&min_height={}", old + 1), 409, "min_height");
+    refuses(format!("GET /v1/folders/{DAY}?after=dock/other/0800"), 409, "after");
+    while ann.put(json!({"@b0/clock/tick": "tock"}))["height"].as_u64().unwrap() <= old + 65 {}
+    refuses(format!("GET /v1/folders/{DAY}?height={old}"), 409, "last 64");
+    refuses(format!("GET /v1/keys/{SLOT}?height={old}"), 409, "last 64");
+}
+
+#[test]
+fn no_command_writes_over_a_file_that_is_there() {
+    let federation = Federation::start("");
+    federation.peers[0].book(SLOT, "L1");
+    let card = federation.run("card acme --root acme.root --dir acme --name office");
+    fs::write(federation.path("acme.card"), card.out).unwrap();
+    let key = fs::read(federation.path("acme.root")).unwrap();
+    for words in [
+        &format!("receipt {SLOT} acme.root"),
+        "export acme.root",
+        "found west acme.card --out acme.root",
+        "resolution propose acme.root --declare yard",
+    ] {
+        federation.run(words).says(1, "acme.root exists");
+        assert_eq!(fs::read(federation.path("acme.root")).unwrap(), key, "{words}");
+    }
+}
+
+#[test]
+fn a_restore_gives_each_row_to_the_firm_that_had_it_or_says_which_it_cannot_place() {
+    let (old, slot) = (Federation::start("--peers 2 --shards 2"), "held/ORD-17/2027-01-04/0800");
+    old.peers[0].read(slot, &old.peers[1].book(slot, "L1"));
+    old.run("export snapshot").says(0, "all 1 keys");
+    let command = |words: &str| {
+        let mut command = harborline(words);
+        command.current_dir(old.path("")).stdin(std::process::Stdio::null());
+        command
+    };
+    let ran = |words: &str| run(&mut command(words));
+    // The newcomer's name comes first, so every other firm's number changes.
+    let firms = ["abel", "b0", "b1"];
+    for firm in firms {
+        let card = ran(&format!("card {firm} --root {firm}.root --dir {firm} --name {firm}-office"));
+        fs::write(old.path(&format!("{firm}.card")), card.out).unwrap();
+    }
+    let found = |cards: &str, rest: &str| ran(&format!("found west {cards} --shards 2 --out all {rest}"));
+    let all = "abel.card b0.card b1.card";
+    found(all, "--import snapshot --held held").says(0, "");
+    firms.iter().for_each(|firm| ran(&format!("sign all --root {firm}.root")).says(0, "has signed"));
+    let _peers = firms.map(|firm| {
+        ran(&format!("accept all --import snapshot --dir {firm}")).says(0, "Accepted");
+        Running::start(&mut command(&format!("peer --dir {firm}")))
+    });
+    ran("status --wait 100 --dir b0").says(0, "is serving");
+    ran(&format!("get {slot} --dir b0")).says(0, "written by b1");
+    ran(&format!("release {slot} L1 --dir b0")).says(5, "another broker holds");
+
+    fs::remove_file(old.path("all")).unwrap();
+    found("abel.card b0.card", "--import snapshot --held held").says(1, &format!("{slot} is b1's"));
+    found(all, "--import snapshot").says(1, &format!("{slot} is in a namespace"));
+    for (row, why) in [
+        (json!({"key": slot, "value": "L1"}), "name its broker"),
+        (json!({"key": slot, "value": "L1", "broker": 1}), "by its name"),
+        (json!({"key": "@gone/loads/L1", "value": "L1"}), "@gone/loads/L1 is gone's"),
+    ] {
+        fs::write(old.path("rows"), row.to_string()).unwrap();
+        found(all, "--import rows --held held").says(1, why);
+    }
+}
