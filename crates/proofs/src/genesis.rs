@@ -16,7 +16,7 @@ use crate::table::Table;
 use crate::{BrokerId, Epoch, FederationId, Hash, Header, Height, Leaf, Round, Shards, Time};
 
 /// A genesis file starts with this. The last byte is the format's version.
-const MAGIC: &[u8; 12] = b"harborline\0\x03";
+const MAGIC: &[u8; 12] = b"harborline\0\x04";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Settings {
@@ -291,6 +291,7 @@ impl Genesis {
             table: self.table().root(),
             outcomes: Hash::ZERO,
             window: Hash::ZERO,
+            delta: Hash::ZERO,
             registry: self.registry().root(),
             brokers: self.registry().brokers_root(),
             draw: Hash::ZERO,

@@ -26,6 +26,8 @@ pub struct Header {
     /// The root of this block's outcomes, by transaction id.
     pub outcomes: Hash,
     pub window: Hash,
+    /// The digest of the block's delta, so that a peer can refuse a false one before applying any of it.
+    pub delta: Hash,
     pub registry: Hash,
     /// The root of the registry's broker table, so that whoever has this header can check a later landmark.
     pub brokers: Hash,

@@ -27,6 +27,7 @@ fn leaf(height: u64) -> Leaf {
         table: Hash::ZERO,
         outcomes: Hash::ZERO,
         window: Hash::ZERO,
+        delta: Hash::ZERO,
         registry: Hash::ZERO,
         brokers: Hash::ZERO,
         draw: Hash::ZERO,

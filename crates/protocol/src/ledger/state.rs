@@ -14,7 +14,7 @@ use proofs::pool::{MemberId, Pool, Roster};
 use proofs::registry::{Deed, Excerpt, Registry};
 use proofs::run::RunSummary;
 use proofs::table::Table;
-use proofs::{BadProof, CertifiedHeader, Federation, Genesis, Header, Leaf, Round, Shards};
+use proofs::{BadProof, CertifiedHeader, Federation, Genesis, Hash, Header, Leaf, Round, Shards};
 
 use super::Opening;
 use super::draw::Draw;
@@ -39,6 +39,13 @@ pub struct Changes {
     pub(super) runs: List<RunSummary, { Shards::COUNT_MAX }>,
     pub(super) folds: List<FoldResult, { Shards::COUNT_MAX }>,
     pub(super) deeds: List<Deed, BLOCK_TRANSACTIONS_MAX>,
+}
+
+impl Changes {
+    fn digest(&self) -> Hash {
+        let Self { marks, outcomes, runs, folds, deeds } = self;
+        Hash::of("delta", &(marks.digest(), outcomes, runs, folds, deeds))
+    }
 }
 
 /// A claim that these changes, applied to the leaf's parent, give this leaf.
@@ -129,6 +136,7 @@ impl State {
             table: table.root(),
             outcomes: outcomes.root(),
             window: window.digest(),
+            delta: changes.digest(),
             registry: registry.root(),
             brokers: registry.brokers_root(),
             draw: draw.digest(),
@@ -144,8 +152,12 @@ impl State {
     }
 
     /// Follows a step that someone else decided. The result is right if its id is one that was notarized.
+    ///
+    /// The actions in a delta carry no signatures, so none is carried out unless the header commits to the delta.
     pub fn apply(&self, pool: &Arc<Pool>, step: &Step) -> Result<Block, BadProof> {
-        let Header { round, time, lot, body, .. } = step.leaf.header;
+        let Header { round, time, lot, body, delta, .. } = step.leaf.header;
+        BadProof::unless(step.leaf.parent() == self.id, "that block has another parent")?;
+        BadProof::unless(step.changes.digest() == delta, "the header names other changes")?;
         let block = self.then(pool, &Opening { round, time, lot }, body, step.changes.clone());
         BadProof::unless(block.state.leaf == step.leaf, "those changes give another header").map(|()| block)
     }

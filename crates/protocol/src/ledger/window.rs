@@ -48,6 +48,10 @@ impl Marks {
         Self { digest: Hash::of("marks", &encode(&marks)), sorted: marks.into() }
     }
 
+    pub fn digest(&self) -> Hash {
+        self.digest
+    }
+
     fn contains(&self, mark: u64) -> bool {
         // Marks are spread evenly, so two guesses tell where one should be to within a cache line or two.
         let len = self.sorted.len();
