@@ -165,10 +165,12 @@ impl Committee {
         firsts.into_iter().rev().any(|first| lot.is_by([voting(first)], &self.lot_digest()))
     }
 
-    /// Up to `count` different members who turn this round's votes into certificates.
+    /// Up to `count` different members who turn this round's votes into certificates. Those not known to be present
+    /// come after all others, so votes reach them only once every present seat has failed to collect.
     pub fn collectors(&self, count: usize) -> Vec<MemberId> {
         let mut collectors = Vec::with_capacity(count);
-        for member in self.precedence(self.round.0 as usize + SEATS / 2).chain(self.holders) {
+        let ranked = self.precedence(self.round.0 as usize + SEATS / 2).chain(self.holders);
+        for member in ranked.filter(|id| self.pool.member(*id).is_present).chain(self.holders) {
             if collectors.len() == count {
                 break;
             }

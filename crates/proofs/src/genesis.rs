@@ -88,6 +88,11 @@ pub enum BadGenesis {
          pass it on for `harborline sign`"
     )]
     TooLittleStake { signed: u64, total: u64 },
+    #[error(
+        "the salvages are from voters with only {salvaged} of the {kept} stake that this recovery keeps, and it needs \
+         two-thirds: get more salvages, or drop the brokers or peers that are gone for good"
+    )]
+    TooFewSalvages { salvaged: u64, kept: u64 },
 }
 
 impl Default for Settings {
@@ -183,6 +188,14 @@ impl Genesis {
                 && last.header.table == table
         }) {
             return Err(BadGenesis::Setting("a recovered log goes on from its predecessor's last block"));
+        }
+        if founding.predecessor.is_some() {
+            // The draw's floor starts afresh from those who gave a salvage, so they must not be a small minority.
+            let registry = &founding.registry;
+            let (salvaged, kept) = (registry.line_and_attendance().1.present, registry.enrolled_stake());
+            if 3 * salvaged < 2 * kept {
+                return Err(BadGenesis::TooFewSalvages { salvaged, kept });
+            }
         }
         let seed = founding.digest();
         let nameless = Federation { id: FederationId(seed), settings };

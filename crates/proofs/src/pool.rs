@@ -13,7 +13,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::bls::VotingKey;
 use crate::codec::List;
 use crate::committee::{Committee, SEATS, Seats, spread};
-use crate::registry::{Name, Registry, Stake};
+use crate::registry::{Attendance, Name, Registry, Stake};
 use crate::{BadProof, BrokerId, CertifiedHeader, Contact, Epoch, Federation, Hash, Header, PeerKey, Round};
 
 /// A peer's place in a roster.
@@ -27,6 +27,9 @@ pub struct Member {
     pub broker: BrokerId,
     pub voting: VotingKey,
     pub may_lead: bool,
+    /// Whether it was known to be present when the pool was drawn. If not, it is kept only so that the draw spans
+    /// enough of the stake: it votes and may lead, but no round should count on it to batch, relay or collect.
+    pub is_present: bool,
 }
 
 /// A pool as it is sent and stored.
@@ -35,9 +38,12 @@ pub struct Roster {
     pub epoch: Epoch,
     pub seed: Hash,
     /// Neighbours here are far apart on the line of stake, so the first few belong to different brokers.
+    /// Those that are present come before all that are not.
     pub members: List<Member, { SEATS * Self::CREW_MAX }>,
     /// Every seat's first candidate, then every seat's second, and so on.
     pub crews: List<MemberId, { SEATS * Self::CREW_MAX }>,
+    /// As it was in the registry that this pool was drawn from.
+    pub attendance: Attendance,
 }
 
 /// A roster that was drawn here, or that a certified header names.
@@ -54,8 +60,8 @@ impl Roster {
 }
 
 impl Pool {
-    /// Draws `epoch`'s pool, unless no one can vote. The absent may not lead, and then nor may the brokers in
-    /// `benched`, in that order and up to a third of the stake.
+    /// Draws `epoch`'s pool, unless no one can vote. The brokers in `benched` may not lead, in that order and up to
+    /// a third of the stake. The absent may, or a censor of heartbeats would lead every round and no one could return.
     pub fn draw(
         federation: Federation,
         epoch: Epoch,
@@ -63,13 +69,12 @@ impl Pool {
         registry: &Registry,
         benched: &[BrokerId],
     ) -> Option<Arc<Self>> {
-        let mut line = registry.line();
+        let (mut line, attendance) = registry.line_and_attendance();
         line.sort_by_cached_key(|each| Hash::of("line", &(seed, each.broker)));
         let total =
             Some(line.iter().map(|each| u64::from(each.stake)).sum::<u64>()).filter(|total| *total > 0)?;
-        let present = line.iter().filter(|each| each.is_present);
-        let stakes: HashMap<_, _> = present.map(|each| (each.broker, u64::from(each.stake))).collect();
-        let mut room = stakes.values().sum::<u64>() / 3;
+        let stakes: HashMap<_, _> = line.iter().map(|each| (each.broker, u64::from(each.stake))).collect();
+        let mut room = total / 3;
         let mut fits = |broker: &BrokerId| {
             stakes.get(broker).and_then(|stake| room.checked_sub(*stake)).map(|left| room = left).is_some()
         };
@@ -83,31 +88,36 @@ impl Pool {
                 end
             })
             .collect();
-        let mut members = Vec::new();
-        let mut ids = HashMap::new();
-        let mut crews = vec![MemberId(0); SEATS * usize::from(federation.settings.crew)];
-        for place in 0..crews.len() {
+        let draw = |place: usize| {
             let (layer, seat) = (place / SEATS, spread(place));
             let lot = |what| Hash::of(what, &(seed, layer as u8, seat as u8)).number();
             let point = seat as u64 * total + lot("stake") % total;
             let nth = ends.partition_point(|end| *end <= point);
-            let Stake { broker, stake, voters, is_present } = &line[nth];
+            let Stake { stake, voters, .. } = &line[nth];
             let (stretch, count) = (u64::from(*stake) * SEATS as u64, voters.len() as u64);
             let (along, own) = (point + stretch - ends[nth], stretch / count / total * total);
             let peer = voters[if along < own * count { along / own } else { lot("peer") % count } as usize];
-            crews[layer * SEATS + seat] = *ids.entry(peer.key).or_insert_with(|| {
+            (layer * SEATS + seat, peer, &line[nth])
+        };
+        let mut drawn = Vec::from_iter((0..SEATS * usize::from(federation.settings.crew)).map(draw));
+        drawn.sort_by_key(|(.., stake)| !stake.is_present);
+
+        let (mut members, mut ids, mut crews) = (Vec::new(), HashMap::new(), vec![MemberId(0); drawn.len()]);
+        for (place, peer, Stake { broker, is_present, .. }) in drawn {
+            crews[place] = *ids.entry(peer.key).or_insert_with(|| {
                 members.push(Member {
                     name: peer.name.clone(),
                     contact: peer.contact().expect("voters can be reached"),
                     broker: *broker,
                     voting: peer.voter.as_ref().expect("voters have keys").key.clone(),
-                    may_lead: (*is_present || stakes.is_empty()) && !benched.contains(broker),
+                    may_lead: !benched.contains(broker),
+                    is_present: *is_present,
                 });
                 MemberId(members.len() as u16 - 1)
             });
         }
-        let roster = Roster { epoch, seed, members: List::first_of(members), crews: List::first_of(crews) };
-        Some(Self::new(federation, roster))
+        let (members, crews) = (List::first_of(members), List::first_of(crews));
+        Some(Self::new(federation, Roster { epoch, seed, members, crews, attendance }))
     }
 
     /// The same crews for another epoch, when there is no one else to draw.
@@ -151,6 +161,15 @@ impl Pool {
         self.roster.members.iter().enumerate().map(|(id, member)| (MemberId(id as u16), member))
     }
 
+    /// The members that were known to be present at the draw or, if none was, all of them. Their ids count from 0.
+    pub fn present(&self) -> &[Member] {
+        let members = &self.roster.members;
+        match members.partition_point(|member| member.is_present) {
+            0 => members,
+            count => &members[..count],
+        }
+    }
+
     pub fn find(&self, key: &PeerKey) -> Option<MemberId> {
         self.ids.get(key).copied()
     }
@@ -186,6 +205,7 @@ impl Pool {
         let wanted = (latest.load as usize / (24 << 10))
             .next_power_of_two()
             .clamp(4.max(self.roster.members.len() / 24), 256);
-        &self.roster.members[..wanted.min(self.roster.members.len())]
+        let present = self.present();
+        &present[..wanted.min(present.len())]
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use fixtures::{Log, found, secret, settings};
 use harborline_protocol::Stored;
 use harborline_protocol::record::{Record, Shelf};
-use harborline_protocol::recovery::{Remains, Salvage};
+use harborline_protocol::recovery::{CannotRecover, Remains, Salvage};
 use proofs::certificate::{Aggregate, BlockId, Motion};
 use proofs::genesis::{BadGenesis, Founding};
 use proofs::pieces::{Coded, Share};
@@ -96,8 +96,12 @@ impl Stopped {
         Remains::of(&self.log.genesis, &salvages[0], salvages).unwrap()
     }
 
+    /// It drops the peers that gave no salvage.
     fn successor(&self, salvages: &[Salvage]) -> Genesis {
-        self.remains(salvages).successor(&self.log.genesis, &Dropped::default()).unwrap()
+        let silent =
+            self.log.tip.registry.peers().filter(|(_, it)| salvages.iter().all(|of| of.peer != it.key));
+        let dropped = Dropped { brokers: Vec::new(), peers: silent.map(|(id, _)| id).collect() };
+        self.remains(salvages).successor(&self.log.genesis, &dropped).unwrap()
     }
 }
 
@@ -176,4 +180,17 @@ fn a_recovery_needs_over_two_thirds_of_the_stake_that_its_acceptor_knows_and_dro
     forged.sign(&secret("b0"));
     assert_eq!(forged.check_signed(), Ok(()));
     assert_eq!(forged.check_succeeds(id, leaf(9)), Err(BadSuccession::OtherBrokers(Height(9))));
+}
+
+#[test]
+fn a_recovery_needs_salvages_from_two_thirds_of_the_stake_that_it_keeps() {
+    let old = Stopped::new();
+    let salvages = [0, 1, 2].map(|broker| old.salvage(broker, 9, 9, 0..50, &[]));
+    let recover = |count: usize, brokers: &[u32]| {
+        let dropped = Dropped { brokers: brokers.iter().copied().map(BrokerId).collect(), peers: Vec::new() };
+        old.remains(&salvages[..count]).successor(&old.log.genesis, &dropped).map(drop)
+    };
+    let too_few = |salvaged, kept| Err(CannotRecover::Genesis(BadGenesis::TooFewSalvages { salvaged, kept }));
+    assert_eq!([recover(2, &[]), recover(1, &[2, 3])], [too_few(2, 4), too_few(1, 2)]);
+    assert_eq!([recover(3, &[]), recover(2, &[3])], [Ok(()), Ok(())]);
 }

@@ -198,8 +198,13 @@ fn a_real_directory_keeps_it_all() {
     Store::found(files.clone(), FEDERATION).unwrap();
     assert!(matches!(Store::found(files.clone(), FEDERATION), Err(CannotOpen::NotEmpty)));
     let (mut store, _) = reopen(files.clone(), 0);
-    let roster =
-        Roster { epoch: Epoch(2), seed: Hash::ZERO, members: Default::default(), crews: Default::default() };
+    let roster = Roster {
+        epoch: Epoch(2),
+        seed: Hash::ZERO,
+        members: Default::default(),
+        crews: Default::default(),
+        attendance: Default::default(),
+    };
     store.apply(Disk::Shelve(Shelved::Roster(Box::new(roster.clone())))).unwrap();
     (1..=8).for_each(|height| take_part(&mut store, height).unwrap());
     let shelf = reopen(files, 8).0.shelf();

@@ -44,6 +44,9 @@ pub fn show(status: &Status, how: &How) -> Result<ExitCode> {
             bytes as f64 / 1e6
         );
     }
+    if let Some(warning) = &status.presence_warning {
+        words += &format!("\nWarning: {warning}.");
+    }
     if let Some(trouble) = trouble {
         words += &format!("\n{trouble} Until then, ask another peer how far the log has got.");
     }

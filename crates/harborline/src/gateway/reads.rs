@@ -110,6 +110,7 @@ impl Gateway {
 pub async fn status(State(gateway): Shared) -> Json<Status> {
     let peer::Status { node, serving, trouble, has_met_another, .. } = gateway.peer.status();
     let age = crate::now().since(node.tip.time);
+    let attendance = node.pool.roster().attendance;
     Json(Status {
         name: gateway.name.clone(),
         broker: gateway.broker_name(gateway.broker),
@@ -123,6 +124,14 @@ pub async fn status(State(gateway): Shared) -> Json<Status> {
         serving: serving && age <= gateway.started.elapsed(),
         mending: node.mending.is_some() || (node.seat.round.is_some() && !node.seat.may_vote),
         revoked: node.seems_revoked,
+        present_percent: attendance.percent(),
+        presence_warning: attendance.is_low().then(|| {
+            format!(
+                "only {}% of the stake is present, and under about 65% the log may stall. Ask the absent brokers \
+                 to start a voting peer, or remove them with `harborline resolve` while the log still moves",
+                attendance.percent()
+            )
+        }),
         shards: node.enrolled.iter().flat_map(|own| &own.entry.shards).map(|shard| shard.0).collect(),
         archive: shapes::Archive {
             archived_epoch: node.archive.health.archived.0,

@@ -30,7 +30,7 @@ pub use self::excerpt::{Excerpt, Topic};
 use self::index::Index;
 pub use self::orders::Orders;
 pub use self::parts::Gap;
-pub use self::presence::{Presence, Stake};
+pub use self::presence::{Attendance, Presence, Stake};
 pub use self::recover::Dropped;
 use self::rows::Keepers;
 pub use self::rows::{Account, BROKERS_MAX, Broker, Entry, Name, Namespace, Peer, Right, Sharing, Voter};

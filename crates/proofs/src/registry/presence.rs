@@ -35,6 +35,28 @@ pub struct Stake<'a> {
     pub is_present: bool,
 }
 
+/// How much of the stake is present, of the brokers that have an enrolled voter that has ever been.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Attendance {
+    pub present: u64,
+    pub total: u64,
+}
+
+impl Attendance {
+    /// With a tenth of the stake lying, the log may stall under about 65%. At this share it can still remove the absent.
+    pub const WARNING_PERCENT: u8 = 80;
+
+    /// The share that is present, rounded up.
+    pub fn percent(self) -> u8 {
+        (100 * self.present).div_ceil(self.total.max(1)) as u8
+    }
+
+    /// Whether operators should be warned.
+    pub fn is_low(self) -> bool {
+        self.percent() <= Self::WARNING_PERCENT
+    }
+}
+
 impl Presence {
     pub fn is_present(self) -> bool {
         matches!(self, Self::Present(_) | Self::Leaving(_))
@@ -92,9 +114,15 @@ impl Draft<'_> {
 }
 
 impl Registry {
-    /// The brokers in the draw. One with no one present is left out, unless that would give another over a
-    /// quarter of the seats: then those who went last stay, as many as it takes.
+    /// The brokers in the draw.
     pub fn line(&self) -> Vec<Stake<'_>> {
+        self.line_and_attendance().0
+    }
+
+    /// A broker with no one present is left out of the draw. But those who went last stay, as many as it takes for
+    /// no broker to have over a quarter of the seats, and for the draw to span two-thirds of the stake. Without
+    /// that floor, a few brokers who kept all other heartbeats out of the log would become a quorum.
+    pub(crate) fn line_and_attendance(&self) -> (Vec<Stake<'_>>, Attendance) {
         let (mut line, mut absent) = (Vec::new(), Vec::new());
         for (broker, card) in self.brokers().filter(|(_, card)| card.stake > 0) {
             let voters =
@@ -109,12 +137,20 @@ impl Registry {
         absent.sort_by_key(|(last, _)| *last);
         let stakes = line.iter().map(|each| u64::from(each.stake));
         let (mut total, mut largest) = (stakes.clone().sum::<u64>(), stakes.max().unwrap_or(1));
-        while total < 4 * largest
+        let absent_stake: u64 = absent.iter().map(|(_, each)| u64::from(each.stake)).sum();
+        let attendance = Attendance { present: total, total: total + absent_stake };
+        while (total < 4 * largest || 3 * total < 2 * attendance.total)
             && let Some((_, kept)) = absent.pop()
         {
             (total, largest) = (total + u64::from(kept.stake), largest.max(kept.stake.into()));
             line.push(kept);
         }
-        line
+        (line, attendance)
+    }
+
+    /// The stake of the brokers that have an enrolled voter, whether or not that voter has ever been present.
+    pub(crate) fn enrolled_stake(&self) -> u64 {
+        let has_voter = |id| self.peers_of(id).any(|(_, entry)| entry.peer.voter.is_some());
+        self.brokers().filter(|(id, _)| has_voter(*id)).map(|(_, broker)| u64::from(broker.stake)).sum()
     }
 }

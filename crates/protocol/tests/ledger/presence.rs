@@ -6,7 +6,7 @@ use fixtures::{Log, card, found, settings};
 use proofs::codec::List;
 use proofs::genesis::Settings;
 use proofs::registry::{Action, Order, Presence, Refusal, Registry};
-use proofs::{BrokerId, Epoch, PeerId, Shard, Shards};
+use proofs::{BrokerId, Epoch, PeerId, Round, Shard, Shards};
 
 use crate::{COMMITTED, refused};
 
@@ -31,12 +31,12 @@ fn live(log: &mut Log, blocks: u64, is_live: impl Fn(&str) -> bool) {
     }
 }
 
-/// The next block's pool: who is in it, and who of them may lead.
+/// The next block's pool: who is in it, and who of them is known to be present.
 fn drawn(log: &Log) -> (BTreeSet<String>, BTreeSet<String>) {
     let pool = log.opening().0;
-    let names = |must_lead: bool| {
+    let names = |must_be_present: bool| {
         pool.members()
-            .filter(|(_, each)| each.may_lead || !must_lead)
+            .filter(|(_, each)| each.is_present || !must_be_present)
             .map(|(_, each)| each.name.to_string())
             .collect()
     };
@@ -66,6 +66,28 @@ fn an_absent_peers_stake_goes_to_its_fellows_and_no_broker_is_pushed_over_a_quar
     assert_eq!(drawn(&log), (names("b0.0 b1.0 b2.0 b3.0"), names("b0.0 b1.0 b2.0")));
     live(&mut log, 24, |_| true);
     assert_eq!(drawn(&log).1.len(), 6);
+}
+
+#[test]
+fn the_draw_spans_two_thirds_of_the_stake_and_the_absent_may_lead_but_neither_batch_nor_collect() {
+    let mut log = Log::new(found(&[(1, 1); 15], settings()));
+    let first = |count: usize| move |name: &str| (0..count).any(|broker| name == format!("b{broker}.0"));
+    for (present, in_draw, percent, is_low) in [(13, 13, 87, false), (12, 12, 80, true), (5, 10, 34, true)] {
+        live(&mut log, 96, first(present));
+        let ((members, known), attendance) = (drawn(&log), log.opening().0.roster().attendance);
+        assert_eq!((members.len(), known.len()), (in_draw, present));
+        assert_eq!((attendance.percent(), attendance.is_low()), (percent, is_low));
+        // Those who went first are not the ones who are kept.
+        assert!(members.iter().all(|name| first(13)(name)) && known.iter().all(|name| first(present)(name)));
+    }
+    let pool = log.opening().0;
+    assert_eq!(pool.present().len(), 5);
+    assert!(pool.gatherers(log.tip.header()).iter().chain(pool.present()).all(|member| member.is_present));
+    let committees = Vec::from_iter(Round(1).through(Round(200)).map(|round| pool.committee(round)));
+    assert!(committees.iter().flat_map(|each| each.collectors(5)).all(|id| pool.member(id).is_present));
+    assert_eq!(committees.iter().filter(|each| !pool.member(each.drawn_leader()).is_present).count(), 100);
+    live(&mut log, 24, |_| true);
+    assert_eq!(drawn(&log).1.len(), 15);
 }
 
 #[test]
