@@ -18,6 +18,8 @@ use crate::{BadProof, Hash, Height, Shard, Shards, trie};
 /// The weight between two cuts. What is left of a fold's bytes is for its framing.
 pub const CUT_WEIGHT_MAX: u32 = Fold::BYTES_MAX as u32 - (1 << 16);
 pub const CUTS_MAX: usize = 8;
+/// While a shard's folds keep up, it has no more cuts than this.
+const CUTS_USUAL: usize = 2;
 pub const UNFOLDED_RUNS_MAX: usize = 192;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -137,6 +139,12 @@ impl Table {
     /// The weight that `shard` can take in the next block.
     pub fn room(&self, shard: Shard) -> u32 {
         self.entry(shard).map_or(0, Entry::room)
+    }
+
+    /// The most of that room that one broker may take. It halves with each cut by which the shard's folds are behind,
+    /// so that a broker who outruns them slows down long before the others have no room left.
+    pub fn room_for_one(&self, shard: Shard) -> u32 {
+        self.entry(shard).map_or(0, |entry| entry.room() >> entry.cuts.len().saturating_sub(CUTS_USUAL))
     }
 
     pub fn accepts(&self, fold: &FoldResult) -> bool {

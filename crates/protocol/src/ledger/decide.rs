@@ -14,9 +14,12 @@ use proofs::outcome::{BLOCK_TRANSACTIONS_MAX, Denial, Outcome, Outcomes, Verdict
 use proofs::pieces::Coded;
 use proofs::pool::Pool;
 use proofs::registry::{Action, Deed, Refusal, Right, Sharing};
+use proofs::table::Table;
 use proofs::transaction::{Admissible, LentPart, LentWrite, Transaction};
-use proofs::{BrokerId, Federation, Folder, Height, Key, Round, Shards, Time, Writer};
+use proofs::{BrokerId, Federation, Height, Key, Round, Time, Writer};
+use smallvec::SmallVec;
 
+use super::room::{Cost, Room};
 use super::state::{Block, Changes, State};
 use super::window::{BLOCK_MARKS_MAX, Marks, Salt};
 use crate::seat::CheckedBatch;
@@ -57,17 +60,17 @@ pub struct Ran {
 }
 
 /// What the block being decided has done so far.
-struct Draft {
-    salt: Salt,
-    marks: HashSet<u64>,
-    /// The weight that each shard can still take.
-    room: Vec<u32>,
+struct Draft<'a> {
+    verdicts: Vec<Verdict>,
+    /// The keys that it has written, and their folders.
+    written: HashSet<&'a [u8]>,
+    room: Room,
 }
 
 /// Judges transactions as the block after `parent` would.
 struct Judge<'a> {
     parent: &'a State,
-    draft: Option<&'a Draft>,
+    draft: Option<&'a Draft<'a>>,
     transaction: &'a Transaction,
     broker: BrokerId,
 }
@@ -77,25 +80,16 @@ impl State {
     pub fn decide(&self, pool: &Arc<Pool>, opening: &Opening, batches: &[Arc<CheckedBatch>]) -> Ran {
         let height = self.id.height.next();
         let included: Vec<_> = lottery(&opening.lot, batches).filter(|each| self.may_include(each)).collect();
-        let mut draft = Draft {
-            salt: Salt::new("window", &opening.lot),
-            marks: HashSet::with_capacity(4 * included.len()),
-            room: self.table.shards().all().map(|shard| self.table.room(shard)).collect(),
-        };
+        let writers = Vec::from_iter(included.iter().map(|each| self.registry.writer(&each.signer())));
+        let enacted = self.enact(pool.federation(), opening, &included);
+        let mut draft = self.judge_all(&included, &writers, &enacted, Room::unshared(&self.table));
+        if draft.verdicts.contains(&Verdict::Full) {
+            draft = self.judge_all(&included, &writers, &enacted, self.share_room(&included, &writers));
+        }
+
         let (mut transactions, mut outcomes) =
             (Vec::with_capacity(included.len()), Vec::with_capacity(included.len()));
-        let mut enacted = self.enact(pool.federation(), opening, &included).into_iter();
-        for transaction in included {
-            let writer = self.registry.writer(&transaction.signer());
-            let verdict = match self.judge(transaction, writer, Some(&draft)) {
-                _ if transaction.action().is_some() => enacted.next().expect("one for each action"),
-                Verdict::Committed { choice }
-                    if !draft.write(self.table.shards(), transaction.writes(choice)) =>
-                {
-                    Verdict::Full
-                }
-                verdict => verdict,
-            };
+        for ((transaction, writer), verdict) in included.iter().zip(writers).zip(draft.verdicts) {
             outcomes.push(Outcome { id: transaction.id(), index: outcomes.len() as u32, verdict });
             let transaction = transaction.transaction().clone();
             transactions.push(Decided { transaction, writer: writer.unwrap_or_default(), verdict });
@@ -110,9 +104,10 @@ impl State {
         };
         let runs = body.runs(height, self.table.shards());
         let ids = outcomes.iter().map(|outcome| &outcome.id.0).chain(&body.batches);
+        let salt = Salt::new("window", &opening.lot);
         let changes = Changes {
             marks: Marks::new(
-                ids.map(|id| draft.salt.mark(&id.0)).chain(draft.marks.iter().copied()).collect(),
+                ids.map(|id| &id.0[..]).chain(draft.written).map(|name| salt.mark(name)).collect(),
             ),
             outcomes: Outcomes::new(outcomes),
             runs: List::first_of(runs.values().map(|run| run.summary())),
@@ -122,6 +117,43 @@ impl State {
         let coded = body.code();
         let block = Block { runs: Some(Arc::new(runs)), ..self.then(pool, opening, coded.coding(), changes) };
         Ran { block, coded }
+    }
+
+    /// Judges `transactions` in order. `enacted` has the verdicts of the actions among them.
+    fn judge_all<'a>(
+        &self,
+        transactions: &[&'a Admissible],
+        writers: &[Option<Writer>],
+        enacted: &[Verdict],
+        room: Room,
+    ) -> Draft<'a> {
+        let (count, mut enacted) = (transactions.len(), enacted.iter());
+        let mut draft =
+            Draft { verdicts: Vec::with_capacity(count), written: HashSet::with_capacity(4 * count), room };
+        for (transaction, writer) in transactions.iter().zip(writers) {
+            let verdict = match (self.judge(transaction, *writer, Some(&draft)), writer) {
+                _ if transaction.action().is_some() => *enacted.next().expect("one for each action"),
+                (Verdict::Committed { choice }, Some(Writer { broker, .. }))
+                    if !draft.write(&self.table, *broker, transaction.writes(choice)) =>
+                {
+                    Verdict::Full
+                }
+                (verdict, _) => verdict,
+            };
+            draft.verdicts.push(verdict);
+        }
+        draft
+    }
+
+    /// Which choices will commit depends on who gets room, so each broker is taken to ask for all of its choices.
+    fn share_room(&self, transactions: &[&Admissible], writers: &[Option<Writer>]) -> Room {
+        let by_broker =
+            transactions.iter().zip(writers).filter_map(|(each, by)| Some((by.as_ref()?.broker, each)));
+        let asked = by_broker.flat_map(|(broker, transaction)| {
+            let writes = transaction.parts().flat_map(LentPart::writes);
+            writes.map(move |write| (broker, Cost::of(&self.table, write.key)))
+        });
+        Room::shared(&self.table, asked)
     }
 
     /// The verdict of each action among `transactions`. No action bears on any other kind of transaction in its block.
@@ -186,24 +218,27 @@ fn lottery<'a>(lot: &BlsSignature, batches: &'a [Arc<CheckedBatch>]) -> impl Ite
     tickets.into_iter().map(|(_, each)| each)
 }
 
-impl Draft {
-    /// Marks all of `writes`, or none if some shard has no room for its part.
-    fn write<'a>(&mut self, shards: Shards, writes: impl Iterator<Item = LentWrite<'a>> + Clone) -> bool {
-        let cost = |write: LentWrite| {
-            let shard = shards.of(&Folder::hash_of(Key::split_bytes(write.key).0));
-            (usize::from(shard.0), proofs::run::weight(write.key))
-        };
-        let mut take = |(shard, weight): (usize, u32)| {
-            self.room[shard].checked_sub(weight).map(|left| self.room[shard] = left)
-        };
-        if let Some(taken) = writes.clone().position(|write| take(cost(write)).is_none()) {
-            writes.take(taken).map(cost).for_each(|(shard, weight)| self.room[shard] += weight);
-            return false;
+impl<'a> Draft<'a> {
+    /// Makes all of `writes`, or none if some shard has no room for its part. A run keeps only a key's last write,
+    /// so a key that this block has written already takes no more room.
+    fn write(
+        &mut self,
+        table: &Table,
+        broker: BrokerId,
+        writes: impl Iterator<Item = LentWrite<'a>>,
+    ) -> bool {
+        let new: SmallVec<[_; 4]> =
+            writes.map(|write| write.key).filter(|key| self.written.insert(key)).collect();
+        let costs: SmallVec<[_; 4]> = new.iter().map(|key| Cost::of(table, key)).collect();
+        let fits = self.room.take(broker, &costs);
+        for key in new {
+            if fits {
+                self.written.insert(Key::split_bytes(key).0)
+            } else {
+                self.written.remove(key)
+            };
         }
-        for LentWrite { key, .. } in writes {
-            self.marks.extend([key, Key::split_bytes(key).0].map(|name| self.salt.mark(name)));
-        }
-        true
+        fits
     }
 }
 
@@ -279,7 +314,7 @@ impl Judge<'_> {
     }
 
     fn changed_at(&self, name: &[u8]) -> Option<Height> {
-        let in_this_block = self.draft.is_some_and(|draft| draft.marks.contains(&draft.salt.mark(name)));
+        let in_this_block = self.draft.is_some_and(|draft| draft.written.contains(name));
         if in_this_block {
             return Some(self.parent.id.height.next());
         }

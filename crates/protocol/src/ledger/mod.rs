@@ -6,6 +6,7 @@
 mod decide;
 mod draw;
 mod replay;
+mod room;
 mod state;
 mod window;
 

@@ -7,6 +7,7 @@ mod offers;
 mod presence;
 mod registry;
 mod rights;
+mod room;
 mod window;
 
 use proofs::Height;
