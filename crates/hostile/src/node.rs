@@ -14,6 +14,7 @@ use proofs::registry::{Action, Decree, Order, Terms, Topic};
 use proofs::transaction::Offer;
 use proofs::{BrokerId, Epoch, Height, PeerId, PeerKey, Round, Shard, Time, landmark};
 use protocol::archive::{self, Parcel, Volume};
+use protocol::ledger::{Gap, Part};
 use protocol::message::{Answer, AskId, Message, Question, SeatMessage, Submission, TurnedBack};
 use protocol::node::{Config, Input};
 use protocol::seat::Proposal;
@@ -285,8 +286,9 @@ pub fn samples() -> Vec<Message> {
         SeatMessage::WantBatches(batches),
         SeatMessage::Snapshot(Box::new(log.block(3).state.snapshot())),
         SeatMessage::WantSteps { after: Height(0), to: first },
-        SeatMessage::WantRows(Height(1), Default::default()),
-        SeatMessage::Rows(Box::new(log.tip.registry.all_rows())),
+        SeatMessage::WantRows(Height(1), Gap::Registry(Default::default())),
+        SeatMessage::WantRows(Height(2), Gap::Window(Height(1))),
+        SeatMessage::Rows(Part::Rows(Box::new(log.tip.registry.all_rows()))),
         SeatMessage::WantCertificates { epoch, from: round },
         SeatMessage::Recall { epoch, nonce: 1 },
     ];

@@ -23,7 +23,7 @@ type Table = Column<Broker>;
 type Drift = List<(BrokerId, Broker), BROKERS_MAX>;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-struct Landmark {
+pub(crate) struct Landmark {
     block: BlockId,
     /// The root of the broker table at that block.
     brokers: Hash,
@@ -34,7 +34,7 @@ struct Landmark {
 
 /// What a broker's card was before a block changed it. One that the block admitted had none.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-struct Amendment {
+pub(crate) struct Amendment {
     height: Height,
     broker: BrokerId,
     was: Option<Broker>,
@@ -44,8 +44,8 @@ struct Amendment {
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Landmarks {
     /// The last is still being signed.
-    kept: Column<Landmark>,
-    amendments: Column<Amendment>,
+    pub kept: Column<Landmark>,
+    pub amendments: Column<Amendment>,
 }
 
 /// A claim that landmarks lead from a block that the verifier trusts to a later one.

@@ -57,6 +57,11 @@ pub struct Pool {
 
 impl Roster {
     pub const CREW_MAX: usize = 5;
+
+    /// What a header names it by.
+    pub fn digest(&self) -> Hash {
+        Hash::of("pool", self)
+    }
 }
 
 impl Pool {
@@ -138,7 +143,7 @@ impl Pool {
 
     pub(crate) fn new(federation: Federation, roster: Roster) -> Arc<Self> {
         let ids = roster.members.iter().map(|member| member.contact.key).zip((0..).map(MemberId)).collect();
-        Arc::new(Self { federation, digest: Hash::of("pool", &roster), roster, ids })
+        Arc::new(Self { federation, digest: roster.digest(), roster, ids })
     }
 
     pub fn federation(&self) -> Federation {

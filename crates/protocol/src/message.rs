@@ -13,11 +13,11 @@ use proofs::log::ConsistencyProof;
 use proofs::outcome::{OutcomeProof, Search};
 use proofs::pieces::Share;
 use proofs::pool::Roster;
-use proofs::registry::{Excerpt, Gap, Topic};
+use proofs::registry::{Excerpt, Topic};
 use proofs::transaction::{BadTransaction, TRANSACTION_BYTES_MAX, Transaction, TransactionId};
 use proofs::{Contact, Epoch, Height, Leaf, Round, SealedHeader, Shard, Shards};
 
-use crate::ledger::{Snapshot, Step};
+use crate::ledger::{Gap, Part, Snapshot, Step};
 use crate::seat::{Batch, BatchId, Proposal};
 use crate::{archive, keeper};
 
@@ -234,9 +234,9 @@ pub enum SeatMessage {
         certificates: List<Aggregate, 255>,
         yours: List<Vote, 255>,
     },
-    /// The next part of the registry of a snapshot at this height.
+    /// The next part of the snapshot at this height.
     WantRows(Height, Gap),
-    Rows(Box<Excerpt>),
+    Rows(Part),
 }
 
 impl Message {

@@ -145,6 +145,8 @@ pub enum Refusal {
     Needless,
     #[error("its cosignature is wrong")]
     BadCosignature,
+    #[error("the broker has changed its keys too often: wait for some hours, and try again")]
+    TooOften,
 }
 
 impl Card {

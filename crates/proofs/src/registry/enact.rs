@@ -8,11 +8,15 @@ use std::collections::BTreeSet;
 use super::rows::{BROKER_PEERS_MAX, PEERS_MAX, is_plain};
 use super::{
     Account, Action, Approval, BROKERS_MAX, Broker, Card, Decree, Deed, Entry, Invitation, Order, Peer,
-    Presence, Refusal, Registry, Resolution,
+    Presence, Refusal, Registry, Resolution, Voter,
 };
 use crate::codec::List;
 use crate::genesis::Settings;
 use crate::{BrokerId, Header, Height, Leaf, PeerId, PeerKey, Shard, Time};
+
+/// A broker may change its keys this many times running, and earns one change back in this many landmarks' time.
+const REKEYS_MAX: u64 = 8;
+const REKEY_LANDMARKS: u64 = 64;
 
 /// The registry as the block after `parent` has changed it so far.
 pub struct Draft<'a> {
@@ -180,10 +184,21 @@ impl Draft<'_> {
                 let (name, voter, address) = (name.clone(), voter.clone(), address.clone().or(old.address));
                 self.readdress(*id, |peer| *peer = Peer { name, key: *key, address, voter, ..old })
             }
-            Order::Rekey { root, witness } => {
-                self.amend(broker, |broker| (broker.root, broker.witness) = (*root, witness.clone()))
-            }
+            Order::Rekey { root, witness } => self.rekey(broker, *root, witness),
         }
+    }
+
+    /// The keys that are replaced stay on record, since a client that trusts an old header checks landmarks by that
+    /// header's keys. So changes are rationed, and an order that changes nothing leaves no record.
+    fn rekey(&mut self, id: BrokerId, root: PeerKey, witness: &Option<Voter>) -> Result<(), Refusal> {
+        if self.registry.broker(id).is_some_and(|broker| broker.root == root && broker.witness == *witness) {
+            return Ok(());
+        }
+        let (account, blocks_each) = (self.account(id)?, REKEY_LANDMARKS * self.settings.landmark_blocks());
+        let rekeys_earned = account.rekeys_earned.max(self.height).plus(blocks_each);
+        unless(rekeys_earned.since(self.height) <= REKEYS_MAX * blocks_each, Refusal::TooOften)?;
+        self.put_account(id, Account { rekeys_earned, ..account });
+        self.amend(id, |broker| (broker.root, broker.witness) = (root, witness.clone()))
     }
 
     fn admit(&mut self, signer: &PeerKey, invitation: &Invitation, card: &Card) -> Result<(), Refusal> {

@@ -1,19 +1,47 @@
 //! A registry of any size, sent in messages of a few megabytes.
 //!
-//! Only its peers and its vaults can be large. Rows are taken only where their hash is the one that hid them, so
-//! parts can come from anyone, and from any version of the registry.
+//! Rows are taken only where their hash is the one that hid them, so parts can come from anyone, and from any
+//! version of the registry.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{Excerpt, Registry, Rows};
 use crate::Hash;
+use crate::landmark::Landmarks;
 
-/// Of peers, and as much again of vaults.
+/// Of each column's rows.
 const PART_BYTES: usize = 2 << 20;
+const COLUMNS: usize = 7;
 
-/// The first peer and the first vault that are still hidden.
+/// The first row of each column that is still hidden.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Gap(u32, u32);
+pub struct Gap([u32; COLUMNS]);
+
+/// `$rows` with each column replaced by `$make`, in which `$ours` is that column and `$theirs` is the same one of
+/// `$other`. The columns have different types, so a closure cannot do this.
+macro_rules! by_column {
+    ($rows:expr, $other:expr, |$ours:ident, $theirs:pat_param| $make:expr) => {{
+        macro_rules! column {
+            ($path:tt) => {{
+                let ($ours, $theirs) = (&$rows.$path, &$other.$path);
+                $make
+            }};
+            (landmarks $path:tt) => {{
+                let ($ours, $theirs) = (&$rows.landmarks.$path, &$other.landmarks.$path);
+                $make
+            }};
+        }
+        Rows {
+            head: $rows.head.clone(),
+            brokers: column!(brokers),
+            accounts: column!(accounts),
+            peers: column!(peers),
+            keepers: column!(keepers),
+            landmarks: Landmarks { kept: column!(landmarks kept), amendments: column!(landmarks amendments) },
+            vaults: column!(vaults),
+        }
+    }};
+}
 
 impl Registry {
     pub fn all_rows(&self) -> Excerpt {
@@ -31,30 +59,37 @@ impl Excerpt {
         Registry::of(self.0)
     }
 
-    /// All but the peers and the vaults, and as many of those as fit.
+    /// As many of each column's first rows as fit.
     pub fn first_part(&self) -> Self {
-        let Rows { peers, vaults, .. } = self.part(Gap::default()).0;
-        Self(Rows { peers, vaults, ..self.0.clone() })
+        self.part(Gap::default())
     }
 
-    pub fn part(&self, Gap(peer, vault): Gap) -> Self {
-        let (peers, vaults) = (self.0.peers.part(peer, PART_BYTES), self.0.vaults.part(vault, PART_BYTES));
-        Self(Rows { peers, vaults, ..Rows::default() })
+    /// As many of each column's rows as fit, from `gap` on.
+    pub fn part(&self, Gap(firsts): Gap) -> Self {
+        let mut firsts = firsts.into_iter();
+        Self(by_column!(self.0, self.0, |ours, _| ours.part(firsts.next().expect("one each"), PART_BYTES)))
     }
 
     pub fn gap(&self) -> Option<Gap> {
-        let (peer, vault) = (self.0.peers.first_hidden(), self.0.vaults.first_hidden());
-        peer.or(vault).map(|_| Gap(peer.unwrap_or(u32::MAX), vault.unwrap_or(u32::MAX)))
+        let Rows { head: _, brokers, accounts, peers, keepers, landmarks, vaults } = &self.0;
+        let firsts = [
+            brokers.first_hidden(),
+            accounts.first_hidden(),
+            peers.first_hidden(),
+            keepers.first_hidden(),
+            landmarks.kept.first_hidden(),
+            landmarks.amendments.first_hidden(),
+            vaults.first_hidden(),
+        ];
+        firsts.iter().any(Option::is_some).then(|| Gap(firsts.map(|first| first.unwrap_or(u32::MAX))))
     }
 
     /// For one who has `known`.
     pub fn without(&self, Self(known): &Self) -> Self {
-        let (peers, vaults) = (self.0.peers.without(&known.peers), self.0.vaults.without(&known.vaults));
-        Self(Rows { peers, vaults, ..self.0.clone() })
+        Self(by_column!(self.0, known, |ours, theirs| ours.without(theirs)))
     }
 
     pub fn fill(&mut self, Self(other): &Self) {
-        let Rows { peers, vaults, .. } = &mut self.0;
-        (*peers, *vaults) = (peers.filled_from(&other.peers), vaults.filled_from(&other.vaults));
+        self.0 = by_column!(self.0, other, |ours, theirs| ours.filled_from(theirs));
     }
 }

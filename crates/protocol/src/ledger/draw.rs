@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::codec::List;
 use proofs::committee::{Committee, TERM_SPAN};
 use proofs::pool::{MemberId, Pool};
-use proofs::registry::{Excerpt, Registry};
+use proofs::registry::Registry;
 use proofs::{BrokerId, Hash, Round};
 
 use super::Opening;
@@ -27,30 +27,15 @@ pub struct Draw {
     strikes: BTreeMap<BrokerId, u8>,
     /// This epoch's rounds that have no block, as far back as a term reaches.
     skipped: List<Round, TERM_SPAN>,
-    /// The registry as the last epoch left it, until it is drawn from. No one can change it to suit a lot.
-    frozen: Option<Arc<Registry>>,
 }
 
 impl Draw {
-    pub fn digest(&self) -> Hash {
-        match (self.lots, &self.strikes, &self.skipped, self.frozen.as_ref().map(|frozen| frozen.root())) {
+    /// `frozen` is the root of the registry that the next pool will be drawn from, if it is not drawn yet.
+    pub fn digest(&self, frozen: Option<Hash>) -> Hash {
+        match (self.lots, &self.strikes, &self.skipped, frozen) {
             (Hash::ZERO, strikes, skipped, None) if strikes.is_empty() && skipped.is_empty() => Hash::ZERO,
             gathered => Hash::of("draw", &gathered),
         }
-    }
-
-    pub fn is_whole(&self) -> bool {
-        self.frozen.as_ref().is_none_or(|frozen| frozen.is_whole())
-    }
-
-    /// With the frozen registry's rows changed, which hides or shows some but must keep its root.
-    pub fn with_frozen(&self, change: impl FnOnce(Excerpt) -> Excerpt) -> Self {
-        let frozen = self.frozen.as_ref().map(|frozen| Arc::new(change(frozen.all_rows()).into_registry()));
-        Self { frozen, ..self.clone() }
-    }
-
-    pub fn freeze(&mut self, registry: Arc<Registry>) {
-        self.frozen = Some(registry);
     }
 
     /// Who leads `committee`, if the epoch's latest block so far was proposed in round `latest`.
@@ -77,7 +62,7 @@ impl Draw {
         self.lots = Hash::of("lots", &(self.lots, opening.lot));
     }
 
-    pub fn next_pool(&mut self, pool: &Pool) -> Arc<Pool> {
+    pub fn next_pool(&mut self, pool: &Pool, frozen: Option<Arc<Registry>>) -> Arc<Pool> {
         self.strikes.retain(|_, strikes| *strikes > 0);
         let mut benched: Vec<_> = self.strikes.keys().copied().collect();
         benched.sort_by_key(|broker| std::cmp::Reverse(self.strikes[broker]));
@@ -86,6 +71,6 @@ impl Draw {
         let draw = |frozen: Arc<Registry>| {
             Pool::draw(pool.federation(), pool.epoch().next(), seed, &frozen, &benched)
         };
-        self.frozen.take().and_then(draw).unwrap_or_else(|| pool.again(seed))
+        frozen.and_then(draw).unwrap_or_else(|| pool.again(seed))
     }
 }

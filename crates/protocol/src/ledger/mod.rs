@@ -7,9 +7,11 @@ mod decide;
 mod draw;
 mod replay;
 mod room;
+mod snapshot;
 mod state;
 mod window;
 
 pub use decide::{BLOCK_WEIGHT_MAX, Opening, Ran, checking_weight, weight};
-pub use state::{Block, Changes, Snapshot, State, Step};
+pub use snapshot::{Gap, Part, Snapshot, Sources};
+pub use state::{Block, Changes, State, Step};
 pub use window::{WINDOW_BYTES_MAX, Window};

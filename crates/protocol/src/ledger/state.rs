@@ -10,11 +10,11 @@ use proofs::committee::Committee;
 use proofs::fold::FoldResult;
 use proofs::outcome::{BLOCK_TRANSACTIONS_MAX, OutcomeTree, Outcomes};
 use proofs::pieces::Coding;
-use proofs::pool::{MemberId, Pool, Roster};
-use proofs::registry::{Deed, Excerpt, Registry};
+use proofs::pool::{MemberId, Pool};
+use proofs::registry::{Deed, Registry};
 use proofs::run::RunSummary;
 use proofs::table::Table;
-use proofs::{BadProof, CertifiedHeader, Federation, Genesis, Hash, Header, Leaf, Round, Shards};
+use proofs::{BadProof, CertifiedHeader, Genesis, Hash, Header, Leaf, Round, Shards};
 
 use super::Opening;
 use super::draw::Draw;
@@ -28,7 +28,9 @@ pub struct State {
     pub window: Window,
     pub registry: Arc<Registry>,
     pub next_pool: Option<Arc<Pool>>,
-    draw: Draw,
+    pub(super) draw: Draw,
+    /// The registry as the last epoch left it, until it is drawn from. No one can change it to suit a lot.
+    pub(super) frozen: Option<Arc<Registry>>,
 }
 
 /// What a block did to the state. It is about a third the size of the block, and needs no signature checked.
@@ -55,18 +57,6 @@ pub struct Step {
     pub changes: Changes,
 }
 
-/// A claim about the whole state at one height.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Snapshot {
-    table: Table,
-    window: Window,
-    /// A large one is sent in parts, and must be filled before this is verified.
-    pub registry: Excerpt,
-    next_pool: Option<Roster>,
-    /// Its frozen registry hides the rows that have not changed since.
-    draw: Draw,
-}
-
 /// A block that this peer decided or applied.
 pub struct Block {
     pub state: Arc<State>,
@@ -87,6 +77,7 @@ impl State {
             registry: genesis.registry().clone(),
             next_pool: Some(genesis.pool().clone()),
             draw: Draw::default(),
+            frozen: None,
         }
     }
 
@@ -107,12 +98,10 @@ impl State {
         let starts_epoch = parent.epoch != pool.epoch();
 
         let mut draw = self.draw.clone();
-        if starts_epoch {
-            draw.freeze(self.registry.clone());
-        }
+        let mut frozen = if starts_epoch { Some(self.registry.clone()) } else { self.frozen.clone() };
         draw.record(pool, if starts_epoch { Round(0) } else { parent.round }, opening);
         let next_pool = if height == settings.drawing(pool.epoch()) {
-            Some(draw.next_pool(pool))
+            Some(draw.next_pool(pool, frozen.take()))
         } else {
             self.next_pool.clone().filter(|_| !starts_epoch)
         };
@@ -139,7 +128,7 @@ impl State {
             delta: changes.digest(),
             registry: registry.root(),
             brokers: registry.brokers_root(),
-            draw: draw.digest(),
+            draw: draw.digest(frozen.as_ref().map(|frozen| frozen.root())),
             next_pool: next_pool.as_ref().map(|pool| pool.digest()),
             body,
             transactions: changes.outcomes.all().len() as u32,
@@ -147,7 +136,7 @@ impl State {
         };
         let leaf = Leaf { header, before: self.leaf.after() };
         let step = Arc::new(Step { leaf: leaf.clone(), changes });
-        let state = Self { id: leaf.id(), leaf, table, window, registry, next_pool, draw };
+        let state = Self { id: leaf.id(), leaf, table, window, registry, next_pool, draw, frozen };
         Block { state: Arc::new(state), step, outcomes, runs: None }
     }
 
@@ -165,38 +154,5 @@ impl State {
     /// Whether the table has been folded beyond where `fold` starts, so that it can never be used.
     pub fn has_passed(&self, fold: &FoldResult) -> bool {
         self.table.entry(fold.shard).is_none_or(|entry| entry.folded.height > fold.from.height)
-    }
-
-    pub fn snapshot(&self) -> Snapshot {
-        let registry = self.registry.all_rows();
-        Snapshot {
-            table: self.table.clone(),
-            window: self.window.clone(),
-            next_pool: self.next_pool.as_ref().map(|pool| pool.roster().clone()),
-            draw: self.draw.with_frozen(|frozen| frozen.without(&registry)),
-            registry,
-        }
-    }
-}
-
-impl Snapshot {
-    pub fn height(&self) -> proofs::Height {
-        self.table.height()
-    }
-
-    pub fn verify(self, federation: Federation, header: &CertifiedHeader) -> Result<State, BadProof> {
-        let Self { table, window, registry, next_pool, draw } = self;
-        let next_pool = next_pool.map(|roster| Pool::verify(federation, roster, header)).transpose()?;
-        let is_that_state =
-            (table.root(), window.digest(), registry.root(), draw.digest(), next_pool.is_some())
-                == (header.table, header.window, header.registry, header.draw, header.next_pool.is_some());
-        BadProof::unless(is_that_state, "the header names another state")?;
-        let draw = draw.with_frozen(|mut frozen| {
-            frozen.fill(&registry);
-            frozen
-        });
-        let registry = Arc::new(registry.into_registry());
-        BadProof::unless(registry.is_whole() && draw.is_whole(), "some of the registry is left out")?;
-        Ok(State { leaf: header.leaf().clone(), id: header.id(), table, window, registry, next_pool, draw })
     }
 }

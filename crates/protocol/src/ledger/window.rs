@@ -52,6 +52,10 @@ impl Marks {
         self.digest
     }
 
+    pub fn bytes(&self) -> usize {
+        size_of_val(&*self.sorted)
+    }
+
     fn contains(&self, mark: u64) -> bool {
         // Marks are spread evenly, so two guesses tell where one should be to within a cache line or two.
         let len = self.sorted.len();
@@ -76,13 +80,35 @@ impl BorshDeserialize for Marks {
     }
 }
 
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+/// One block of the window.
+#[derive(Clone, Debug)]
 pub struct Marked {
     pub height: Height,
     pub salt: Salt,
     /// The root of the shard table before this block, which is what a read at the height before is proved by.
     pub table_before: Hash,
     pub marks: Marks,
+}
+
+/// What the header commits to of one block of the window.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Summary {
+    pub height: Height,
+    salt: Salt,
+    table_before: Hash,
+    pub marks: Hash,
+}
+
+impl Summary {
+    pub fn digest_all(blocks: &[Self]) -> Hash {
+        if blocks.is_empty() { Hash::ZERO } else { Hash::of("window", blocks) }
+    }
+
+    /// The block itself, if these are its marks.
+    pub fn with(self, marks: Marks) -> Option<Marked> {
+        let Self { height, salt, table_before, .. } = self;
+        (marks.digest == self.marks).then_some(Marked { height, salt, table_before, marks })
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -105,10 +131,23 @@ impl Window {
         self.0.iter().rev().find(|block| block.height == height.next()).map(|block| block.table_before)
     }
 
+    /// Oldest first.
+    pub(super) fn iter(&self) -> impl Iterator<Item = &Marked> {
+        self.0.iter()
+    }
+
+    pub(super) fn summaries(&self) -> Vec<Summary> {
+        let summary = |&Marked { height, salt, table_before, ref marks }| Summary {
+            height,
+            salt,
+            table_before,
+            marks: marks.digest,
+        };
+        self.iter().map(summary).collect()
+    }
+
     pub fn digest(&self) -> Hash {
-        let blocks =
-            self.0.iter().map(|block| (block.height, block.salt, block.table_before, block.marks.digest));
-        if self.0.is_empty() { Hash::ZERO } else { Hash::of("window", &encode(&blocks.collect::<Vec<_>>())) }
+        Summary::digest_all(&self.summaries())
     }
 
     pub fn blocks(&self) -> u64 {
@@ -116,20 +155,12 @@ impl Window {
     }
 
     pub fn bytes(&self) -> usize {
-        self.0.iter().map(|block| size_of::<Marked>() + size_of_val(&*block.marks.sorted)).sum()
+        self.0.iter().map(|block| size_of::<Marked>() + block.marks.bytes()).sum()
     }
 }
 
-type Blocks = List<Marked, { WINDOW_BLOCKS as usize }>;
-
-impl BorshSerialize for Window {
-    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        Blocks::first_of(self.0.iter().cloned()).serialize(writer)
-    }
-}
-
-impl BorshDeserialize for Window {
-    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        Blocks::deserialize_reader(reader).map(|blocks| Self(blocks.into_vec().into()))
+impl FromIterator<Marked> for Window {
+    fn from_iter<I: IntoIterator<Item = Marked>>(blocks: I) -> Self {
+        Self(blocks.into_iter().collect())
     }
 }

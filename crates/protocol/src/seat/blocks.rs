@@ -8,12 +8,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofs::certificate::BlockId;
-use proofs::registry::{Excerpt, Gap};
 use proofs::{Height, PeerKey};
 
 use super::Done;
+use super::transfer::Transfer;
 use crate::effect::{Disk, Urgency};
-use crate::ledger::{Block, Snapshot, State, Step};
+use crate::ledger::{Block, Gap, Part, Snapshot, Sources, State, Step};
 use crate::message::SeatMessage;
 use crate::node::Context;
 use crate::record::Record;
@@ -23,9 +23,7 @@ use crate::time::{Tick, ms};
 const WHOLE_BLOCKS: usize = 12;
 /// A member that is further behind than this is sent a snapshot.
 const STEPS_KEPT: usize = 48;
-/// Versions of the registry share nearly all their rows, so one that is being sent can be kept for a minute.
-const REGISTRIES_KEPT: usize = 256;
-/// A snapshot is given up once this many members running have sent no more of its registry.
+/// A snapshot is given up once this many members running have sent no more of it.
 const PART_TRIES_MAX: u32 = 6;
 const OFFERED_MAX: usize = 128;
 const ASK_AGAIN: Duration = ms(300);
@@ -42,10 +40,8 @@ pub struct Blocks {
     applying: BTreeSet<BlockId>,
     /// Members whose steps did not apply, since the tip last moved. Theirs are tried last.
     failed: BTreeSet<PeerKey>,
-    snapshot: Option<Box<Snapshot>>,
-    /// One whose registry is still coming, in parts.
-    unfinished: Option<(Box<Snapshot>, Gap)>,
-    registries: BTreeMap<Height, Excerpt>,
+    transfer: Transfer,
+    sources: Sources,
     gap_since: Option<Tick>,
     /// The last few members that were asked for steps, and when.
     asked: VecDeque<(PeerKey, Tick)>,
@@ -76,9 +72,8 @@ impl Blocks {
             recovered: BTreeMap::new(),
             applying: BTreeSet::new(),
             failed: BTreeSet::new(),
-            snapshot: None,
-            unfinished: None,
-            registries: BTreeMap::new(),
+            transfer: Transfer::default(),
+            sources: Sources::default(),
             gap_since: None,
             asked: VecDeque::new(),
             tries: 0,
@@ -87,7 +82,7 @@ impl Blocks {
 
     pub fn recover(&mut self, record: &Record) {
         match record {
-            Record::Snapshot(snapshot) => self.snapshot = Some(snapshot.clone()),
+            Record::Snapshot(snapshot) => self.transfer.begin(snapshot.clone()),
             Record::Step(step) => _ = self.recovered.insert(step.leaf.id(), step.clone()),
             _ => {}
         }
@@ -157,11 +152,8 @@ impl Blocks {
         self.offered.retain(|(id, _), _| id.height > height);
         self.recovered.retain(|id, _| id.height > height);
         self.failed.clear();
-        self.unfinished.take_if(|(snapshot, _)| snapshot.height() <= height);
-        self.registries.insert(height, tip.registry.all_rows());
-        if self.registries.len() > REGISTRIES_KEPT {
-            self.registries.pop_first();
-        }
+        self.transfer.forget_through(height);
+        self.sources.push(&tip);
         self.tip = tip;
     }
 
@@ -169,17 +161,9 @@ impl Blocks {
         self.asked.iter().any(|(asked, _)| *asked == member)
     }
 
-    pub fn hear_rows(&mut self, from: PeerKey, rows: &Excerpt) {
-        let is_asked = self.has_asked(from);
-        let Some((mut snapshot, old_gap)) = self.unfinished.take_if(|_| is_asked) else { return };
-        snapshot.registry.fill(rows);
-        let gap = snapshot.registry.gap();
-        if gap != Some(old_gap) {
-            self.tries = u32::from(gap.is_none());
-        }
-        match gap {
-            Some(gap) => self.unfinished = Some((snapshot, gap)),
-            None => self.snapshot = Some(snapshot),
+    pub fn hear_rows(&mut self, from: PeerKey, part: &Part) {
+        if self.has_asked(from) && self.transfer.hear(part) {
+            self.tries = u32::from(self.transfer.request().is_none());
         }
     }
 
@@ -188,27 +172,16 @@ impl Blocks {
             if snapshot.height() > cx.chain.tip().height {
                 cx.catch_up(from);
             }
-            self.snapshot = Some(snapshot);
+            self.transfer.begin(snapshot);
         }
     }
 
     /// Jumps to the waiting snapshot, once the chain has a header to check it by. Returns whether it did.
     pub fn jump(&mut self, cx: &Context) -> bool {
-        let Some(mut snapshot) = self.snapshot.take_if(|each| each.height() <= cx.chain.tip().height) else {
-            return false;
-        };
-        let header = cx.chain.header(snapshot.height()).filter(|header| header.height > self.tip.id.height);
-        let Some(header) = header.filter(|header| header.registry == snapshot.registry.root()) else {
-            return false;
-        };
-        snapshot.registry.fill(&self.tip.registry.all_rows());
-        if let Some(gap) = snapshot.registry.gap() {
-            if self.unfinished.is_none() {
-                (self.unfinished, self.tries) = (Some((snapshot, gap)), 0);
-            }
-            return false;
+        if self.transfer.check(cx, &self.tip) {
+            self.tries = 0;
         }
-        let Ok(state) = snapshot.verify(cx.federation(), &header) else { return false };
+        let Some(state) = self.transfer.finish(cx) else { return false };
         self.steps.clear();
         self.move_tip(Arc::new(state));
         true
@@ -276,22 +249,23 @@ impl Blocks {
             (self.gap_since, self.tries) = (None, 0);
             return;
         };
-        // A snapshot can be tens of megabytes, so whoever may be sending one is given longer.
-        let is_far = self.unfinished.is_some() || to.height.since(self.tip.id.height) > STEPS_KEPT as u64;
+        // A part of a snapshot can be megabytes, so whoever may be sending one is given longer.
+        let is_far =
+            self.transfer.request().is_some() || to.height.since(self.tip.id.height) > STEPS_KEPT as u64;
         let wait = ASK_AGAIN * (self.tries.min(4) + if is_far { 3 } else { 0 });
         let again = self.asked.back().filter(|_| self.tries > 0).map(|(_, at)| *at + wait);
         if cx.is_time(again.unwrap_or(*self.gap_since.get_or_insert(cx.now.tick) + grace)) {
             let mut holders = holders(cx, to);
             holders.retain(|holder| *holder != cx.me.key);
             let Some(holder) = cx.pick(&holders).copied() else { return };
-            self.unfinished.take_if(|_| self.tries >= PART_TRIES_MAX);
+            if self.tries >= PART_TRIES_MAX {
+                self.transfer.give_up();
+            }
             self.tries += 1;
             self.asked.push_back((holder, cx.now.tick));
             self.asked.drain(..self.asked.len().saturating_sub(3));
-            let wanted = match &self.unfinished {
-                Some((snapshot, gap)) => SeatMessage::WantRows(snapshot.height(), *gap),
-                None => SeatMessage::WantSteps { after: self.tip.id.height, to },
-            };
+            let wanted =
+                self.transfer.request().unwrap_or(SeatMessage::WantSteps { after: self.tip.id.height, to });
             cx.out.send(holder, wanted);
             cx.wake_by(cx.now.tick + ASK_AGAIN);
         }
@@ -304,21 +278,15 @@ impl Blocks {
         // Only the first pool reads the whole of genesis, so no one else can take steps from there.
         if (after == cx.federation().settings.origin || !reaches && is_too_old) && self.tip.id.height > after
         {
-            let mut snapshot = Box::new(self.tip.snapshot());
-            // One that fell behind while it fetched a large registry is sent only what has changed since.
-            snapshot.registry = match self.registries.get(&after) {
-                Some(known) => snapshot.registry.without(known),
-                None => snapshot.registry.first_part(),
-            };
-            cx.out.send(asker, SeatMessage::Snapshot(snapshot));
+            cx.out.send(asker, SeatMessage::Snapshot(Box::new(self.sources.first_part(&self.tip, after))));
             path.retain(|step| step.leaf.header.height > self.tip.id.height);
         }
         path.into_iter().for_each(|step| cx.out.send(asker, SeatMessage::Step(step)));
     }
 
     pub fn serve_rows(&self, cx: &mut Context, asker: PeerKey, height: Height, gap: Gap) {
-        if let Some(registry) = self.registries.get(&height).cloned() {
-            cx.serve(&asker, move || vec![(asker, SeatMessage::Rows(Box::new(registry.part(gap))).into())]);
+        if let Some(part) = self.sources.part(height, gap) {
+            cx.serve(&asker, move || vec![(asker, SeatMessage::Rows(part()).into())]);
         }
     }
 }

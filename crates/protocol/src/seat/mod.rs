@@ -22,6 +22,7 @@ mod shares;
 mod standing;
 mod status;
 mod stock;
+mod transfer;
 mod trickle;
 mod turn;
 

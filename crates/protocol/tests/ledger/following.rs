@@ -1,10 +1,11 @@
 //! Folds, steps and snapshots give the state that deciding gave, or nothing.
 
-use fixtures::{Log, broker, damaged, peer};
-use harborline_protocol::ledger::{Snapshot, State, Step};
+use fixtures::{Log, broker, damaged, found, peer};
+use harborline_protocol::ledger::{Gap, Snapshot, Sources, State, Step};
 use proofs::codec::{List, decode, encode};
-use proofs::registry::{Peer, Registry};
-use proofs::{Hash, PeerKey, Shards};
+use proofs::genesis::{Founding, Settings};
+use proofs::registry::{Decree, Peer, Registry};
+use proofs::{BrokerId, Genesis, Hash, Height, PeerKey, Shards};
 
 use crate::conflict;
 
@@ -102,6 +103,59 @@ fn a_registry_is_filled_only_with_its_own_rows() {
         parts += 1;
     }
     assert_eq!((parts, encode(&fetched)), (3, encode(&new)));
+}
+
+#[test]
+fn a_large_window_and_both_registries_travel_in_small_parts_while_the_log_moves_on() {
+    let settings = Settings { keepers_per_shard: 1, ..Settings::default() };
+    let small = found(&[(1, 1); 4], settings);
+    let like = Peer { address: None, voter: None, ..peer(0, 0) };
+    let clerk = |number: u32| Peer {
+        name: format!("{number:064}").parse().unwrap(),
+        key: PeerKey(Hash::of("key", &number).0),
+        broker: BrokerId(3 + number % 2),
+        ..like.clone()
+    };
+    let peers = (0..4).map(|broker| peer(broker, 0)).chain((0..40_000).map(clerk)).collect();
+    let brokers = (0..5).map(|number| broker(number, 1)).collect();
+    let registry = Registry::found(brokers, peers, Vec::new(), settings.shards, 1).unwrap().into();
+    let mut log = Log::new(Genesis::new(Founding { registry, ..small.founding().clone() }).unwrap().into());
+    // The registry that is frozen for the draw keeps the 20,000 peers that this revokes.
+    assert_eq!(log.submit(log.resolve(&[0, 1, 2, 3], &[Decree::Remove(BrokerId(4))])), crate::COMMITTED);
+    let mut sources = Sources::default();
+    for _ in 0..8 {
+        let wide = |nth| String::from_iter((0..1024).map(|key| format!("@b0/{nth}.{key}/a= ")));
+        log.add(&Vec::from_iter((0..40).map(|nth| log.sign(0, &wide(nth)))));
+    }
+    log.idle(56);
+    sources.push(&log.tip);
+
+    let (truth, header) = (log.tip.clone(), log.certified(65));
+    let mut snapshot: Snapshot = decode(&encode(&sources.first_part(&truth, Height(0)))).unwrap();
+    assert!(snapshot.is_of(&header) && encode(&snapshot).len() < 8 << 20);
+    let mut gaps = Vec::new();
+    while let Some(gap) = snapshot.gap() {
+        assert!(snapshot.clone().verify(log.genesis.federation(), &header).is_err());
+        for _ in 0..8 {
+            log.idle(1);
+            sources.push(&log.tip);
+        }
+        let honest = encode(&sources.part(header.height, gap).unwrap()());
+        assert!(honest.len() < 4 << 20);
+        let mut false_part = honest.clone();
+        false_part[honest.len() / 2] ^= 1;
+        decode(&false_part).iter().chain(&decode(&honest)).for_each(|part| snapshot.fill(part));
+        assert!(!gaps.contains(&gap));
+        gaps.push(gap);
+    }
+    assert!(matches!(gaps[..], [Gap::Window(_), .., Gap::Registry(_), Gap::Frozen(_)]), "{gaps:?}");
+    let state = snapshot.verify(log.genesis.federation(), &header).unwrap();
+    assert!(encode(&state.snapshot()) == encode(&truth.snapshot()));
+
+    // What has changed since then fits in one message.
+    let mut later = sources.first_part(&log.tip, header.height);
+    later.fill_from(&state);
+    assert_eq!(later.gap(), None);
 }
 
 #[test]

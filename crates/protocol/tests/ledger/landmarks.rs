@@ -89,6 +89,31 @@ fn where_every_witness_key_has_changed_the_jump_is_made_in_hops() {
 }
 
 #[test]
+fn a_broker_that_keeps_changing_its_keys_adds_few_records_and_strands_no_client() {
+    let mut log = Log::default();
+    let change = |log: &Log, key: &str| {
+        log.order(3, Order::Rekey { root: secret("b3").peer_key(), witness: Some(Voter::of(&voting(key))) })
+    };
+    (0..8).for_each(|turn| rekey(&mut log, 3, &format!("k{turn}")));
+    assert_eq!(log.submit(change(&log, "k8")), refused(Refusal::TooOften));
+    let bytes = |log: &Log| proofs::codec::encoded_len(&log.tip.registry);
+    log.idle(2);
+    let before = bytes(&log);
+    assert_eq!((log.submit(change(&log, "k7")), bytes(&log)), (COMMITTED, before));
+
+    log.idle(63 * PERIOD);
+    assert_eq!(log.submit(change(&log, "k8")), refused(Refusal::TooOften));
+    landmark(&mut log, &["b0", "b1", "b2"]);
+    assert_eq!(
+        [log.submit(change(&log, "k8")), log.submit(change(&log, "k9"))],
+        [COMMITTED, refused(Refusal::TooOften)]
+    );
+    // This header names a key of broker 3's that lasted for one block.
+    let pinned = log.block(4).state.header();
+    assert_eq!(follow(&log, &log.tip.registry.route(pinned.height).unwrap(), pinned), Ok(64 * PERIOD));
+}
+
+#[test]
 fn a_history_that_a_minority_or_retired_keys_have_forged_is_refused() {
     let genesis = found(&[(1, 1); 5], settings());
     let (mut real, mut forged) = (Log::new(genesis.clone()), Log::new(genesis.clone()));
