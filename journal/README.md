@@ -23,6 +23,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [dev](dev.md), [gateway](gateway.md), [console](console.md) | A federation on one machine, and how people and programs reach a peer |
 | [simulation](simulation.md), [model-check](model-check.md), [fuzzing](fuzzing.md), [torture](torture.md) | Four kinds of evidence, and the bugs that each found |
 | [attacks](attacks.md) | What a stranger and a rogue broker could do, and the porch |
+| [rogue-brokers](rogue-brokers.md) | Four ways in which one small broker could harm the ledger, and why no test had tried them |
 | [recovery](recovery.md) | Going on after a committee has died |
 | [memory](memory.md) | Who holds a busy peer's bytes, and what an idle one costs |
 | [races](races.md), [held](held.md) | Offers, fairness and overload; namespaces whose rows have holders |

@@ -38,6 +38,8 @@ so a stall or a blackout still excuses nothing. The plan and the seed are the sa
 | a peer sends no heartbeat in its first 8 s | 8 |
 | a heartbeat that was lost is sent again after 40 blocks, and not 4 | 3, and in one more it is excused |
 
+The rule of a quarter was not enough to keep a few brokers from becoming a quorum: see [the floor](rogue-brokers.md#three-brokers-become-a-quorum).
+
 ## Known limits
 
 - Leaving does not free the seats that a peer has in this pool and the next. If a third of the pool leaves within two
