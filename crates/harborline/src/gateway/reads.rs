@@ -128,7 +128,7 @@ pub async fn status(State(gateway): Shared) -> Json<Status> {
         presence_warning: attendance.is_low().then(|| {
             format!(
                 "only {}% of the stake is present, and under about 65% the log may stall. Ask the absent brokers \
-                 to start a voting peer, or remove them with `harborline resolve` while the log still moves",
+                 to start a voting peer, or remove them with `harborline resolution` while the log still moves",
                 attendance.percent()
             )
         }),

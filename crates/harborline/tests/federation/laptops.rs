@@ -26,7 +26,12 @@ fn a_peer_that_slept_until_it_was_absent_and_then_moved_is_needed_for_a_quorum_a
     };
     signal(dan.pid, Signal::STOP);
     let booked = ann.book(SLOT, "load L1");
+    has(&ann.get("/v1/status"), json!({"present_percent": 100, "presence_warning": null}));
     busy_until("p3\tabsent");
+    eventually("status warns", || {
+        ann.put(json!({"@b0/clock/tick": "tock"}));
+        federation.run("status").out.contains("Warning: only 75% of the stake is present").then_some(())
+    });
     signal(dan.pid, Signal::CONT);
     has(&dan.read(SLOT, &booked), json!({"value": "load L1"}));
     busy_until("p3\tpresent");

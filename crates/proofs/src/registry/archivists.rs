@@ -65,6 +65,10 @@ impl Vault {
 impl Draft<'_> {
     pub(super) fn hear_report(&mut self, id: PeerId, number: Shard, report: &Report) -> Result<(), Refusal> {
         let was = self.registry.vault(number).ok_or(Refusal::NoSuch)?;
+        // Copying a vault costs far more than sending a report does.
+        if was.peers().all(|peer| peer != id) {
+            return Err(Refusal::Needless);
+        }
         let mut vault = was.clone();
         let own = places(was.posts.iter().filter(|post| post.peer == id && !post.is_relieved));
         match *report {

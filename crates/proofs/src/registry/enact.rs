@@ -12,7 +12,7 @@ use super::{
 };
 use crate::codec::List;
 use crate::genesis::Settings;
-use crate::{BrokerId, Header, Height, Leaf, PeerId, PeerKey, Shard, Time};
+use crate::{Address, BrokerId, Header, Height, Leaf, PeerId, PeerKey, Shard, Time};
 
 /// A broker may change its keys this many times running, and earns one change back in this many landmarks' time.
 const REKEYS_MAX: u64 = 8;
@@ -128,7 +128,7 @@ impl Draft<'_> {
             Action::Resolve(resolution, approvals) => self.resolve(resolution, approvals),
             Action::Present(epoch) => self.hear_from(own?.0, *read_height, Presence::Present(*epoch)),
             Action::Leave => self.hear_from(own?.0, *read_height, Presence::Leaving(self.height)),
-            Action::Move(address) => self.readdress(own?.0, |peer| peer.address = Some(address.clone())),
+            Action::Move(address) => self.move_to(own?.0, address),
             Action::Filled(shards) => self.filled(own?.0, shards),
             Action::Archive(vault, report) => self.hear_report(own?.0, *vault, report),
             Action::Cosign(height, signature) => {
@@ -166,6 +166,15 @@ impl Draft<'_> {
     fn readdress(&mut self, id: PeerId, edit: impl FnOnce(&mut Peer)) -> Result<(), Refusal> {
         self.stir(id);
         self.edit(id, |entry| edit(&mut entry.peer))
+    }
+
+    /// A move costs its sender little and rewrites the row of every shard that it keeps, so a peer gets one a block.
+    fn move_to(&mut self, id: PeerId, address: &Address) -> Result<(), Refusal> {
+        let [before, now] =
+            [self.parent, &self.registry].map(|it| it.peer(id).and_then(|peer| peer.address.as_ref()));
+        unless(now != Some(address), Refusal::Needless)?;
+        unless(now == before, Refusal::OutOfTurn)?;
+        self.readdress(id, |peer| peer.address = Some(address.clone()))
     }
 
     fn obey(&mut self, broker: BrokerId, order: &Order) -> Result<(), Refusal> {

@@ -81,16 +81,15 @@ impl Draft<'_> {
     }
 
     pub(super) fn filled(&mut self, id: PeerId, shards: &[Shard]) -> Result<(), Refusal> {
-        let (filled, mut is_news) = (BTreeSet::from_iter(shards), false);
-        self.edit(id, |entry| {
-            let left =
-                List::first_of(entry.filling.iter().copied().filter(|(shard, _)| !filled.contains(shard)));
-            is_news = left != entry.filling;
-            (entry.filling, entry.lapses) = (left, 0);
-        })?;
-        self.touched
-            .extend(shards.iter().filter(|shard| usize::from(shard.0) < self.settings.shards.count()));
-        if is_news { Ok(()) } else { Err(Refusal::Needless) }
+        let (named, entry) = (BTreeSet::from_iter(shards), self.registry.entry(id).ok_or(Refusal::NoSuch)?);
+        let (filled, left): (Vec<_>, Vec<_>) =
+            entry.filling.iter().partition(|(shard, _)| named.contains(shard));
+        if filled.is_empty() {
+            return Err(Refusal::Needless);
+        }
+        // Touched shards are looked at first, so a peer must not be able to name any that it likes.
+        self.touched.extend(filled.iter().map(|(shard, _): &(Shard, _)| *shard));
+        self.edit(id, |entry| (entry.filling, entry.lapses) = (List::first_of(left), 0))
     }
 
     pub(super) fn reassign(&mut self) {

@@ -219,9 +219,9 @@ impl Filling {
     fn unpack(&self, tools: &mut Tools) -> Option<Work> {
         let places =
             |parcel: &Parcel| Some(self.own.iter().find(|post| self.volume(post) == parcel.volume)?.places);
-        let parcels = tools.parcels.extract_if(.., |(_, parcel)| parcel.volume.bundle == self.bundle());
-        let parcels = parcels.filter(|(_, parcel)| self.lacking.contains(&(parcel.first, parcel.volume)));
-        let parcels: Vec<_> = parcels.filter_map(|(_, parcel)| Some((places(&parcel)?, parcel))).collect();
+        let parcels = tools.parcels.take(self.bundle());
+        let parcels = parcels.filter(|parcel| self.lacking.contains(&(parcel.first, parcel.volume)));
+        let parcels: Vec<_> = parcels.filter_map(|parcel| Some((places(&parcel)?, parcel))).collect();
         let catalog = parcels.first().map(|_| self.catalog.clone())?;
         Some(Box::new(move |disk| {
             let mut written = Vec::new();

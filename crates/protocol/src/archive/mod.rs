@@ -10,6 +10,7 @@ mod disk;
 mod fetch;
 mod fill;
 mod gather;
+mod parcels;
 mod read;
 mod snapshot;
 mod tasks;
@@ -21,7 +22,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::bundle::{Bundle, Catalog};
-use proofs::codec::{List, encoded_len};
+use proofs::codec::List;
 use proofs::pieces::Share;
 use proofs::registry::{Health, Report};
 use proofs::transaction::WINDOW_BLOCKS;
@@ -32,6 +33,7 @@ pub(crate) use self::disk::answer;
 pub use self::disk::{Disk, Page, Volume};
 use self::fetch::Fetcher;
 pub use self::gather::Gathering;
+use self::parcels::Parcels;
 use self::read::Reader;
 pub use self::read::{Bookmark, Restored};
 pub use self::snapshot::Commission;
@@ -58,8 +60,6 @@ const STUCK: Duration = ms(20_000);
 const PARCELS_BYTES_MAX: usize = 16 << 20;
 /// Outside the pool memory is dearer, and a peer has few places.
 const PARCELS_OFF_DUTY_BYTES_MAX: usize = 2 << 20;
-const PARCELS_MAX: usize = 1024;
-const PARCEL_WAIT: Duration = ms(10_000);
 /// The archivist's questions are numbered from here.
 const FIRST_ASK: u64 = 1 << 61;
 
@@ -111,8 +111,7 @@ impl From<Done> for node::Done {
 #[derive(Default)]
 pub(crate) struct Tools {
     fetcher: Fetcher,
-    /// Oldest first, each with when it came and its size.
-    parcels: Vec<((Tick, usize), Parcel)>,
+    parcels: Parcels,
     /// For the log, each with how often its vault has been reported on already.
     reports: Vec<(Shard, Report, u32)>,
     /// When the pace allows more work on a new bundle, and on a safe one.
@@ -205,14 +204,11 @@ impl Archivist {
         }
     }
 
-    pub fn hear_parcel(&mut self, cx: &Context, parcel: Parcel) {
-        let (parcels, bytes) = (&mut self.tools.parcels, encoded_len(&parcel));
+    pub fn hear_parcel(&mut self, cx: &Context, from: PeerKey, parcel: Parcel) {
         let room =
             if cx.chain.is_member(&cx.me.key) { PARCELS_BYTES_MAX } else { PARCELS_OFF_DUTY_BYTES_MAX };
-        if parcels.len() < PARCELS_MAX && parcels.iter().map(|((_, bytes), _)| bytes).sum::<usize>() < room {
-            self.rest = None;
-            parcels.push(((cx.now.tick, bytes), parcel));
-        }
+        self.rest = None;
+        self.tools.parcels.add(cx.now.tick, from, parcel, room);
     }
 
     pub fn done(&mut self, cx: &mut Context, done: Done) {
@@ -255,7 +251,7 @@ impl Archivist {
         self.reader.advance(cx, &mut self.tools.fetcher, state);
         while self.do_chores(cx, own, state, fresh) {}
         self.tools.fetcher.forget_unwanted(now);
-        self.tools.parcels.retain(|((came, _), _)| now.since(*came) < PARCEL_WAIT);
+        self.tools.parcels.expire(now);
         self.rest = Some((tip, cx.wake_at));
         cx.wake_by(others_wake_at);
         std::mem::take(&mut self.tools.reports)

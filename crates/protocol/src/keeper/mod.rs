@@ -236,6 +236,9 @@ impl Keeper {
                         .for_each(|proof| holding.fed(proof, runs.get(shard).cloned()));
                 }
             }
+            // Only a feed whose header is here is ever asked for, so strangers' answers cannot crowd out an early one.
+            Input::Heard(_, Message::Answer { answer: wire::Answer::Feed { height, .. }, .. })
+                if height > context.tip() => {}
             Input::Fed { from, height, feed }
             | Input::Heard(from, Message::Answer { answer: wire::Answer::Feed { height, feed }, .. }) => {
                 let is_awaited = holdings.any(|(_, holding)| !holding.waiting.is_empty());

@@ -96,7 +96,10 @@ impl State {
         }
 
         let folds = batches.iter().flat_map(|batch| batch.folds()).filter(|fold| self.table.accepts(fold));
-        let folds: BTreeMap<_, _> = folds.map(|fold| (fold.shard, *fold)).collect();
+        let mut folds = Vec::from_iter(folds);
+        // Of a shard's folds, the one that reaches furthest is kept, wherever its sender has put it.
+        folds.sort_by_key(|fold| fold.to.height);
+        let folds: BTreeMap<_, _> = folds.into_iter().map(|fold| (fold.shard, *fold)).collect();
         let body = Body {
             transactions: List::first_of(transactions),
             folds: List::first_of(folds.into_values()),

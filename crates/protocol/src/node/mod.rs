@@ -288,7 +288,7 @@ impl Roles {
             Message::Restore(shard, bookmark) if from == cx.me.key => {
                 self.archivist.restore(cx, shard, bookmark)
             }
-            Message::Parcel(parcel) => self.archivist.hear_parcel(cx, parcel),
+            Message::Parcel(parcel) => self.archivist.hear_parcel(cx, from, parcel),
             Message::Receipts { advance, outcomes } if cx.chain.is_member(&from) => {
                 self.seat.hear_receipts(cx, advance.header, &outcomes)
             }

@@ -1,12 +1,12 @@
 //! A keeper answers only what it can prove, and sends its folds, whatever it is fed.
 
 use harborline_protocol::keeper::{Answer, At, Disk, Feed, Input, Question};
-use harborline_protocol::message::Cannot;
+use harborline_protocol::message::{self, AskId, Cannot, Message};
 use proofs::body::Runs;
 use proofs::codec::List;
 use proofs::read::Watched;
 use proofs::run::Run;
-use proofs::{Height, Shard};
+use proofs::{Height, PeerKey, Shard};
 
 use crate::world::{Counts, FOLD_PERIOD, SEAT, World, key, row};
 
@@ -199,4 +199,23 @@ fn a_shard_is_freed_and_gained_again() {
     }
     world.assign(0, &[Shard(0), Shard(1)]);
     world.traffic_until_serving(0);
+}
+
+#[test]
+fn strangers_cannot_crowd_out_a_feed_that_comes_before_its_header() {
+    let mut world = World::new(1, Vec::new());
+    world.traffic(5);
+    let (header, table, runs) = world.blocks[5].clone();
+    let mut late = World::new(1, Vec::new());
+    late.traffic(4);
+    let (height, feed) = (header.height, |shards| Feed::new(&table, &runs, shards));
+    late.give(0, Input::Fed { from: SEAT, height, feed: feed(&[Shard(0), Shard(1)]) });
+    for stranger in 0..32 {
+        let answer = message::Answer::Feed { height, feed: feed(&[]) };
+        let unasked = Message::Answer { id: AskId(0), advance: None, answer };
+        late.give(0, Input::Heard(PeerKey([stranger; 32]), unasked));
+    }
+    late.give(0, Input::Certified(header));
+    late.model = world.model;
+    assert_eq!(late.read(0, &key("dock/0/0"), At::AtLeast(Height(0))), Ok(height));
 }

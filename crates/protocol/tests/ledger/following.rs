@@ -32,6 +32,20 @@ fn an_unacceptable_fold_changes_nothing() {
 }
 
 #[test]
+fn a_short_fold_cannot_displace_a_longer_one() {
+    let mut log = Log::default();
+    for _ in 0..2 {
+        log.submit(log.sign(0, "dock/a=1"));
+        log.idle(2);
+    }
+    let [short, long] = [1, 4].map(|last| log.folding(log.fold("dock/a", last)));
+    for batches in [[short.clone(), long.clone()], [long, short]] {
+        let table = &log.decide(&batches).block.state.table;
+        assert_eq!(table.entry(log.shard("dock/a")).unwrap().folded.height, Height(4));
+    }
+}
+
+#[test]
 fn applying_steps_reproduces_every_block_through_two_epochs() {
     let log = Log::busy(17);
     let mut state = std::sync::Arc::new(State::genesis(&log.genesis));

@@ -170,3 +170,29 @@ fn a_keeper_that_goes_is_replaced_though_the_first_choice_never_fills() {
     let registry = &log.tip.registry;
     assert_eq!((holders(registry, Shard(0)).len(), registry.keepers(Shard(0)).count()), (3, 3));
 }
+
+#[test]
+fn a_peer_moves_at_most_once_a_block_and_never_to_where_it_is() {
+    let mut log = Log::default();
+    let to = |log: &Log, port: u32| log.act("b0.0", Action::Move(format!("b0.0:{port}").parse().unwrap()));
+    assert_eq!(log.submit(to(&log, 1)), refused(Refusal::Needless));
+    let verdicts = log.add(&Vec::from_iter((2..50).map(|port| to(&log, port))));
+    assert_eq!(crate::winners(&verdicts).len(), 1);
+    assert_eq!(log.submit(to(&log, 1)), COMMITTED);
+}
+
+#[test]
+fn a_keeper_cannot_hurry_shards_that_it_was_not_filling() {
+    let settings = Settings { shards: Shards::new(128).unwrap(), keepers_per_shard: 2, ..settings() };
+    let mut log = Log::new(found(&[(1, 1); 8], settings));
+    log.submit(log.order(0, Order::Revoke(PeerId(0))));
+    log.idle(4);
+    let filling = &log.tip.registry.entry(PeerId(1)).unwrap().filling;
+    let is_own = |shard: &Shard| filling.iter().any(|(own, _)| own == shard);
+    let [plain, padded] = [false, true].map(|pads| {
+        let named = settings.shards.all().filter(|shard| pads || is_own(shard));
+        let filled = log.act("b1.0", Action::Filled(List::first_of(named)));
+        log.decide(&[log.batch(&[filled])]).block.state.header().registry
+    });
+    assert!(!filling.is_empty() && plain == padded);
+}
