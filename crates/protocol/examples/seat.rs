@@ -1,11 +1,14 @@
 //! What one seat spends on one booking, from a batch's bytes to its piece of the block. Folds are not counted.
 //!
-//!     cargo run --release -p harborline-protocol --example seat -- [BOOKINGS_A_BLOCK [BATCHES [SHARDS]]]
+//!     cargo run --release -p harborline-protocol --example seat -- [BOOKINGS_A_BLOCK [BATCHES [SHARDS [AGE]]]]
+//!
+//! AGE is how many blocks before the tip each booking read.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use fixtures::{Log, found, secret};
+use harborline_protocol::ledger::Block;
 use harborline_protocol::seat::Batch;
 use proofs::codec::{decode, encode};
 use proofs::committee::Seats;
@@ -16,17 +19,18 @@ use proofs::{Hash, Shards};
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const BROKERS: u32 = 1000;
-const BLOCKS: usize = 24;
+/// The first 64 only fill the window.
+const BLOCKS: usize = 64 + 24;
 const CHECKED_TOGETHER: usize = 512;
 
 fn main() {
     let argument = |place, usual| std::env::args().nth(place).map_or(usual, |text| text.parse().unwrap());
     let (bookings, batches, shards): (usize, usize, _) =
         (argument(1, 8000), argument(2, 128), argument(3, 1024));
+    let age = argument(4, 3) as u64;
     let settings = Settings { shards: Shards::new(shards).unwrap(), ..Settings::default() };
     let mut log = Log::new(found(&[(1, 1); BROKERS as usize], settings));
     let signers: Vec<_> = (0..BROKERS).map(|broker| secret(&format!("b{broker}.0"))).collect();
-    log.idle(4);
 
     let mut stages = [const { Vec::new() }; 4];
     for block in 0..BLOCKS {
@@ -38,7 +42,7 @@ fn main() {
             draft.signer = signers[broker].clone();
             let door = format!("dock/ORD-{}-door3/2027-01-{block:02}", lot % 1_000_000);
             let slots = (0..=lot >> 62).map(|slot| format!("{door}/{slot}800:=load-L{block}-{number}"));
-            draft.read_at(log.tip.id.height.0 - 3).choosing(slots).sign()
+            draft.read_at(log.tip.id.height.0.saturating_sub(age)).choosing(slots).sign()
         };
         let signed: Vec<_> = (0..bookings).map(booking).collect();
         let sent: Vec<_> =
@@ -59,12 +63,13 @@ fn main() {
         drop((heard, checked, ran.coded));
         lap(3);
         assert_eq!(ran.block.state.header().transactions as usize, bookings);
-        log.push(ran.block);
+        log.push(Block { runs: None, ..ran.block });
     }
 
     let each = |times: &mut Vec<Duration>| {
+        let times = &mut times[64..];
         times.sort();
-        times[BLOCKS / 2].as_secs_f64() * 1e6 / bookings as f64
+        times[times.len() / 2].as_secs_f64() * 1e6 / bookings as f64
     };
     let [decoding, checking, deciding, freeing] = stages.each_mut().map(each);
     println!(
