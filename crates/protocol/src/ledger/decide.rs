@@ -16,12 +16,13 @@ use proofs::pool::Pool;
 use proofs::registry::{Action, Deed, Refusal, Right, Sharing};
 use proofs::table::Table;
 use proofs::transaction::{Admissible, LentPart, LentWrite, Transaction};
-use proofs::{BrokerId, Federation, Height, Key, Round, Time, Writer};
+use proofs::{BrokerId, Federation, Hash, Height, Key, Round, Time, Writer};
+use siphasher::sip::SipHasher13;
 use smallvec::SmallVec;
 
+use super::marks::{BLOCK_MARKS_MAX, Mark, Marks};
 use super::room::{Cost, Room};
 use super::state::{Block, Changes, State};
-use super::window::{BLOCK_MARKS_MAX, Marks, Salt};
 use crate::seat::CheckedBatch;
 
 /// One cap on a block that bounds its bytes, its transactions, its marks and the work of checking it.
@@ -73,13 +74,15 @@ struct Judge<'a> {
     draft: Option<&'a Draft<'a>>,
     transaction: &'a Transaction,
     broker: BrokerId,
+    /// The window's answers for the transaction's first names, if they were looked up ahead.
+    looked_up: &'a [Option<Height>],
 }
 
 impl State {
     /// `batches` must weigh no more than a block may.
     pub fn decide(&self, pool: &Arc<Pool>, opening: &Opening, batches: &[Arc<CheckedBatch>]) -> Ran {
         let height = self.id.height.next();
-        let included: Vec<_> = lottery(&opening.lot, batches).filter(|each| self.may_include(each)).collect();
+        let included = self.includable(lottery(&opening.lot, batches).collect());
         let writers = Vec::from_iter(included.iter().map(|each| self.registry.writer(&each.signer())));
         let enacted = self.enact(pool.federation(), opening, &included);
         let mut draft = self.judge_all(&included, &writers, &enacted, Room::unshared(&self.table));
@@ -107,10 +110,9 @@ impl State {
         };
         let runs = body.runs(height, self.table.shards());
         let ids = outcomes.iter().map(|outcome| &outcome.id.0).chain(&body.batches);
-        let salt = Salt::new("window", &opening.lot);
         let changes = Changes {
             marks: Marks::new(
-                ids.map(|id| &id.0[..]).chain(draft.written).map(|name| salt.mark(name)).collect(),
+                ids.map(|id| Mark::of_id(&id.0)).chain(draft.written.into_iter().map(Mark::of)).collect(),
             ),
             outcomes: Outcomes::new(outcomes),
             runs: List::first_of(runs.values().map(|run| run.summary())),
@@ -133,8 +135,16 @@ impl State {
         let (count, mut enacted) = (transactions.len(), enacted.iter());
         let mut draft =
             Draft { verdicts: Vec::with_capacity(count), written: HashSet::with_capacity(4 * count), room };
+        let looked_up = self.window.touched_all(transactions.iter().flat_map(|transaction| {
+            let names =
+                likely_parts(transaction).flat_map(|part| part.reads().chain(part.writes().map(|it| it.key)));
+            names.map(|name| (Mark::of(name), transaction.read_height()))
+        }));
+        let mut looked_up = &looked_up[..];
         for (transaction, writer) in transactions.iter().zip(writers) {
-            let verdict = match (self.judge(transaction, *writer, Some(&draft)), writer) {
+            let names: usize = likely_parts(transaction).map(|part| usize::from(part.name_count())).sum();
+            let own = looked_up.split_off(..names).expect("an answer for each name");
+            let verdict = match (self.judge(transaction, *writer, Some(&draft), own), writer) {
                 _ if transaction.action().is_some() => *enacted.next().expect("one for each action"),
                 (Verdict::Committed { choice }, Some(Writer { broker, .. }))
                     if !draft.write(&self.table, *broker, transaction.writes(choice)) =>
@@ -188,34 +198,47 @@ impl State {
     }
 
     /// One that read at a height not yet reached gets no outcome, and nor does one that has had its outcome.
-    fn may_include(&self, transaction: &Admissible) -> bool {
-        let read_height = transaction.read_height();
-        read_height <= self.id.height && self.window.marked(&transaction.id().0.0, read_height).is_none()
+    fn includable<'a>(&self, transactions: Vec<&'a Admissible>) -> Vec<&'a Admissible> {
+        let ids = transactions.iter().map(|each| (Mark::of_id(&each.id().0.0), each.read_height()));
+        let repeats = self.window.touched_all(ids);
+        let new = transactions.into_iter().zip(repeats).filter(|(_, repeat)| repeat.is_none());
+        new.map(|(each, _)| each).filter(|each| each.read_height() <= self.id.height).collect()
     }
 
     /// Whether each of the transaction's choices has read something that has changed already, or it is a spare
     /// cosignature.
     pub fn dooms(&self, transaction: &Admissible) -> bool {
-        let verdict = self.judge(transaction, self.registry.writer(&transaction.signer()), None);
+        let verdict = self.judge(transaction, self.registry.writer(&transaction.signer()), None, &[]);
         let is_spare = |action: &Arc<Action>| self.registry.has_heard(&transaction.signer(), action);
         matches!(verdict, Verdict::Conflict { .. }) || transaction.action().is_some_and(is_spare)
     }
 
-    fn judge(&self, transaction: &Transaction, writer: Option<Writer>, draft: Option<&Draft>) -> Verdict {
+    fn judge(
+        &self,
+        transaction: &Transaction,
+        writer: Option<Writer>,
+        draft: Option<&Draft>,
+        looked_up: &[Option<Height>],
+    ) -> Verdict {
         let Some(Writer { broker, .. }) = writer else { return Verdict::Denied(Denial::Signer) };
         if !self.is_in_window(transaction.read_height()) {
             return Verdict::TooOld;
         }
-        let judge = Judge { parent: self, draft, transaction, broker };
+        let judge = Judge { parent: self, draft, transaction, broker, looked_up };
         judge.denial().map_or_else(|| judge.choose(), Verdict::Denied)
     }
 }
 
+/// The common part and the first choice. Only a transaction that loses a race needs its other choices looked at.
+fn likely_parts(transaction: &Transaction) -> impl Iterator<Item = LentPart<'_>> {
+    transaction.parts().take(2)
+}
+
 /// Orders transactions by a lot that none of their signers could know, so that a faster link wins no race.
 fn lottery<'a>(lot: &BlsSignature, batches: &'a [Arc<CheckedBatch>]) -> impl Iterator<Item = &'a Admissible> {
-    let salt = Salt::new("order", lot);
+    let ticket = SipHasher13::new_with_key(Hash::of("order", lot).0.first_chunk().expect("a hash is longer"));
     let transactions = batches.iter().flat_map(|batch| batch.transactions());
-    let mut tickets: Vec<_> = transactions.map(|each| (salt.mark(&each.id().0.0), each)).collect();
+    let mut tickets: Vec<_> = transactions.map(|each| (ticket.hash(&each.id().0.0), each)).collect();
     tickets.sort_by(|a, b| a.0.cmp(&b.0).then_with(|| a.1.id().cmp(&b.1.id())));
     tickets.dedup_by_key(|(_, each)| each.id());
     tickets.into_iter().map(|(_, each)| each)
@@ -312,15 +335,16 @@ impl Judge<'_> {
         let reads = part.reads().map(Some);
         let writes = part.writes().map(|write| counts_as_read(write).then_some(write.key));
         (first..).zip(reads.chain(writes)).find_map(|(name, read)| {
-            self.changed_at(read?).map(|changed_at| Verdict::Conflict { name, changed_at })
+            self.changed_at(name, read?).map(|changed_at| Verdict::Conflict { name, changed_at })
         })
     }
 
-    fn changed_at(&self, name: &[u8]) -> Option<Height> {
+    fn changed_at(&self, place: u16, name: &[u8]) -> Option<Height> {
         let in_this_block = self.draft.is_some_and(|draft| draft.written.contains(name));
         if in_this_block {
             return Some(self.parent.id.height.next());
         }
-        self.parent.window.marked(name, self.transaction.read_height())
+        let look_up = || self.parent.window.touched(Mark::of(name), self.transaction.read_height());
+        self.looked_up.get(usize::from(place)).copied().unwrap_or_else(look_up)
     }
 }

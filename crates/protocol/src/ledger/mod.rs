@@ -5,6 +5,8 @@
 
 mod decide;
 mod draw;
+mod index;
+mod marks;
 mod replay;
 mod room;
 mod snapshot;

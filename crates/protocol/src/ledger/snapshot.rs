@@ -16,7 +16,8 @@ use proofs::{BadProof, CertifiedHeader, Federation, Hash, Header, Height};
 
 use super::State;
 use super::draw::Draw;
-use super::window::{Marks, Summary};
+use super::marks::Marks;
+use super::window::Summary;
 
 /// A part holds whole blocks of the window, until it has this many bytes of them.
 const MARKS_BYTES: usize = 2 << 20;

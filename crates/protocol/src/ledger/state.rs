@@ -18,7 +18,8 @@ use proofs::{BadProof, CertifiedHeader, Genesis, Hash, Header, Leaf, Round, Shar
 
 use super::Opening;
 use super::draw::Draw;
-use super::window::{Marked, Marks, Salt, Window};
+use super::marks::Marks;
+use super::window::{Marked, Window};
 
 #[derive(Debug)]
 pub struct State {
@@ -107,13 +108,8 @@ impl State {
         };
         let registry = Arc::new(self.registry.next(settings, &self.leaf, opening.time, &changes.deeds));
         let table = self.table.advance(height, settings.fold_period, &changes.runs, &changes.folds);
-        let salt = Salt::new("window", &opening.lot);
-        let window = self.window.with(Marked {
-            height,
-            salt,
-            table_before: parent.table,
-            marks: changes.marks.clone(),
-        });
+        let window =
+            self.window.with(Marked { height, table_before: parent.table, marks: changes.marks.clone() });
         let outcomes = Arc::new(changes.outcomes.tree());
 
         let header = Header {

@@ -1,90 +1,29 @@
 //! The window: a fingerprint of every key, folder and id that the last 64 blocks touched.
 //!
-//! Each block's marks are one sorted array that never changes, so rival blocks share all but their own, and a
-//! transaction is checked only against the blocks since it read. Marks are salted by their block's lot, so no
-//! one can prepare a false conflict. A true one is never missed.
+//! Each block's marks are one sorted array, which the header commits to and which alone decides an answer. An index
+//! says which array to look in, if any, so a read that is 64 blocks old costs no more to check than a fresh one.
 
 use std::collections::VecDeque;
-use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofs::bls::BlsSignature;
-use proofs::codec::{List, encode};
 use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{Hash, Height};
-use siphasher::sip::SipHasher13;
 
-pub const BLOCK_MARKS_MAX: usize = 122_000;
-/// How far a mark usually lies from the second guess at its place.
-const NEAR: usize = 20;
-pub const WINDOW_BYTES_MAX: usize = WINDOW_BLOCKS as usize * (8 * BLOCK_MARKS_MAX + size_of::<Marked>());
+use super::index::Index;
+use super::marks::{BLOCK_MARKS_MAX, Mark, Marks};
 
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Salt([u8; 16]);
-
-impl Salt {
-    pub fn new(purpose: &'static str, lot: &BlsSignature) -> Self {
-        let hash = Hash::of(purpose, lot);
-        Self(std::array::from_fn(|i| hash.0[i]))
-    }
-
-    pub fn mark(&self, name: &[u8]) -> u64 {
-        SipHasher13::new_with_key(&self.0).hash(name)
-    }
-}
-
-/// One block's marks, in order.
-#[derive(Clone, Debug)]
-pub struct Marks {
-    sorted: Arc<[u64]>,
-    digest: Hash,
-}
-
-impl Marks {
-    pub fn new(mut marks: Vec<u64>) -> Self {
-        marks.sort_unstable();
-        marks.dedup();
-        Self { digest: Hash::of("marks", &encode(&marks)), sorted: marks.into() }
-    }
-
-    pub fn digest(&self) -> Hash {
-        self.digest
-    }
-
-    pub fn bytes(&self) -> usize {
-        size_of_val(&*self.sorted)
-    }
-
-    fn contains(&self, mark: u64) -> bool {
-        // Marks are spread evenly, so two guesses tell where one should be to within a cache line or two.
-        let len = self.sorted.len();
-        let place = |mark: u64| ((u128::from(mark) * len as u128) >> 64) as usize;
-        let Some(found) = self.sorted.get(place(mark)) else { return false };
-        let guess = (2 * place(mark)).saturating_sub(place(*found)).min(len);
-        let near = &self.sorted[guess.saturating_sub(NEAR)..len.min(guess + NEAR)];
-        let is_within = near.first().is_some_and(|first| *first <= mark) && near.last() >= Some(&mark);
-        if is_within { near } else { &self.sorted[..] }.binary_search(&mark).is_ok()
-    }
-}
-
-impl BorshSerialize for Marks {
-    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        List::<u64, BLOCK_MARKS_MAX>::first_of(self.sorted.iter().copied()).serialize(writer)
-    }
-}
-
-impl BorshDeserialize for Marks {
-    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        List::<u64, BLOCK_MARKS_MAX>::deserialize_reader(reader).map(|marks| Self::new(marks.into_vec()))
-    }
-}
+/// The most that [`Window::bytes`] can be.
+pub const WINDOW_BYTES_MAX: usize = {
+    let blocks = WINDOW_BLOCKS as usize;
+    blocks * (BLOCK_MARKS_MAX * size_of::<Mark>() + size_of::<Marked>())
+        + Index::bytes_for(blocks * BLOCK_MARKS_MAX)
+};
 
 /// One block of the window.
 #[derive(Clone, Debug)]
 pub struct Marked {
     pub height: Height,
-    pub salt: Salt,
     /// The root of the shard table before this block, which is what a read at the height before is proved by.
     pub table_before: Hash,
     pub marks: Marks,
@@ -94,7 +33,6 @@ pub struct Marked {
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Summary {
     pub height: Height,
-    salt: Salt,
     table_before: Hash,
     pub marks: Hash,
 }
@@ -106,42 +44,82 @@ impl Summary {
 
     /// The block itself, if these are its marks.
     pub fn with(self, marks: Marks) -> Option<Marked> {
-        let Self { height, salt, table_before, .. } = self;
-        (marks.digest == self.marks).then_some(Marked { height, salt, table_before, marks })
+        let Self { height, table_before, .. } = self;
+        (marks.digest() == self.marks).then_some(Marked { height, table_before, marks })
     }
 }
 
 #[derive(Clone, Debug, Default)]
-pub struct Window(VecDeque<Marked>);
+pub struct Window {
+    /// Oldest first.
+    blocks: VecDeque<Marked>,
+    /// Has been told of every one of those blocks, and perhaps of their ancestors, descendants and rivals too.
+    index: Option<Arc<Index>>,
+}
+
+fn count_marks(blocks: &VecDeque<Marked>) -> usize {
+    blocks.iter().map(|block| block.marks.all().len()).sum()
+}
 
 impl Window {
-    pub fn with(&self, block: Marked) -> Self {
-        let dropped = (self.0.len() + 1).saturating_sub(WINDOW_BLOCKS as usize);
-        Self(self.0.iter().skip(dropped).cloned().chain([block]).collect())
+    pub(super) fn with(&self, block: Marked) -> Self {
+        let dropped = (self.blocks.len() + 1).saturating_sub(WINDOW_BLOCKS as usize);
+        let blocks = VecDeque::from_iter(self.blocks.iter().skip(dropped).chain([&block]).cloned());
+        match &self.index {
+            Some(index) if index.suits(block.height, count_marks(&blocks)) => {
+                index.insert(block.height, block.marks.all());
+                Self { blocks, index: Some(index.clone()) }
+            }
+            _ => Self::from_iter(blocks),
+        }
     }
 
-    /// The last block after `since` that marked `name`.
-    pub fn marked(&self, name: &[u8], since: Height) -> Option<Height> {
-        let mut later = self.0.iter().rev().take_while(|block| block.height > since);
-        later.find(|block| block.marks.contains(block.salt.mark(name))).map(|block| block.height)
+    /// The last block after `since` that had the transaction or the batch with this id.
+    pub fn marked(&self, id: &[u8; 32], since: Height) -> Option<Height> {
+        self.touched(Mark::of_id(id), since)
+    }
+
+    /// The last block after `since` that has `mark`.
+    pub(super) fn touched(&self, mark: Mark, since: Height) -> Option<Height> {
+        let mut last = None;
+        self.index.as_ref()?.bounds(&[mark], |_, bound| last = self.search(mark, since, bound));
+        last
+    }
+
+    /// The same for many marks, each with its own height, and several times faster than one at a time.
+    pub(super) fn touched_all(&self, asked: impl Iterator<Item = (Mark, Height)>) -> Vec<Option<Height>> {
+        let (marks, sinces): (Vec<_>, Vec<_>) = asked.unzip();
+        let Some(index) = &self.index else { return vec![None; marks.len()] };
+        let mut lasts = Vec::with_capacity(marks.len());
+        index.bounds(&marks, |mark, bound| lasts.push(self.search(mark, sinces[lasts.len()], bound)));
+        lasts
+    }
+
+    /// Nearly always there is no block to look in, or the first has the mark.
+    fn search(&self, mark: Mark, since: Height, bound: Height) -> Option<Height> {
+        if bound <= since {
+            return None;
+        }
+        let candidates = self.blocks.range(..self.blocks.partition_point(|block| block.height <= bound));
+        let mut later = candidates.rev().take_while(|block| block.height > since);
+        later.find(|block| block.marks.contains(mark)).map(|block| block.height)
     }
 
     /// The shard table's root at `height`, which must be before the newest block.
     pub fn table_at(&self, height: Height) -> Option<Hash> {
-        self.0.iter().rev().find(|block| block.height == height.next()).map(|block| block.table_before)
+        self.blocks.iter().rev().find(|block| block.height == height.next()).map(|block| block.table_before)
     }
 
     /// Oldest first.
     pub(super) fn iter(&self) -> impl Iterator<Item = &Marked> {
-        self.0.iter()
+        self.blocks.iter()
     }
 
     pub(super) fn summaries(&self) -> Vec<Summary> {
-        let summary = |&Marked { height, salt, table_before, ref marks }| Summary {
+        let summary = |&Marked { height, table_before, ref marks }| Summary {
             height,
-            salt,
             table_before,
-            marks: marks.digest,
+            marks: marks.digest(),
         };
         self.iter().map(summary).collect()
     }
@@ -151,16 +129,105 @@ impl Window {
     }
 
     pub fn blocks(&self) -> u64 {
-        self.0.len() as u64
+        self.blocks.len() as u64
     }
 
+    /// The memory that its marks and its index take.
     pub fn bytes(&self) -> usize {
-        self.0.iter().map(|block| size_of::<Marked>() + block.marks.bytes()).sum()
+        let marks: usize = self.iter().map(|block| size_of::<Marked>() + block.marks.bytes()).sum();
+        marks + self.index.as_ref().map_or(0, |index| index.bytes())
     }
 }
 
 impl FromIterator<Marked> for Window {
     fn from_iter<I: IntoIterator<Item = Marked>>(blocks: I) -> Self {
-        Self(blocks.into_iter().collect())
+        let blocks = VecDeque::from_iter(blocks);
+        let Some(oldest) = blocks.front() else { return Self::default() };
+        let index = Index::new(count_marks(&blocks), oldest.height.previous());
+        blocks.iter().for_each(|block| index.insert(block.height, block.marks.all()));
+        Self { blocks, index: Some(Arc::new(index)) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The last 64 blocks, as plain arrays.
+    type Plain = Vec<(Height, Vec<Mark>)>;
+
+    fn random(purpose: &'static str, turn: u64, below: u64) -> u64 {
+        Hash::of(purpose, &turn).number() % below
+    }
+
+    fn name(number: u64) -> Mark {
+        Mark::of(&number.to_le_bytes())
+    }
+
+    fn extend((window, plain): &(Window, Plain), marks: Vec<Mark>) -> (Window, Plain) {
+        let height = plain.last().map_or(Height(1), |(height, _)| height.next());
+        let block = Marked { height, table_before: Hash::ZERO, marks: Marks::new(marks.clone()) };
+        let kept = plain.iter().skip(plain.len().saturating_sub(63)).cloned();
+        (window.with(block), kept.chain([(height, marks)]).collect())
+    }
+
+    /// Returns how many of the names had been touched.
+    fn compare((window, plain): &(Window, Plain), asked: &[(Mark, Height)]) -> usize {
+        let last = |(mark, since): &(Mark, Height)| {
+            plain.iter().rfind(|(height, marks)| height > since && marks.contains(mark)).map(|block| block.0)
+        };
+        let expected = Vec::from_iter(asked.iter().map(last));
+        assert_eq!(window.touched_all(asked.iter().copied()), expected);
+        assert!(asked.iter().map(|(mark, since)| window.touched(*mark, *since)).eq(expected.iter().copied()));
+        expected.iter().flatten().count()
+    }
+
+    #[test]
+    fn every_fork_gets_the_answers_of_its_own_last_64_blocks() {
+        const NAMES: u64 = 6000;
+        let (mut states, mut touched) = (vec![(Window::default(), Plain::new())], 0);
+        for turn in 0..3000 {
+            // Mostly the log grows, but a rival may branch off anywhere, even more than a window behind.
+            let back = if random("forks", turn, 4) == 0 { random("depth", turn, 3).pow(7) } else { 0 };
+            let parent = states.len().saturating_sub(1 + back as usize);
+            // The load comes and goes, so that indexes grow, shrink and overflow.
+            let count = random("count", turn, [3, 120, 20][turn as usize / 250 % 3]);
+            let marks = (0..count).map(|nth| name(random("name", turn << 16 | nth, NAMES))).collect();
+            let child = extend(&states[parent], marks);
+            // Most of the deep forks are abandoned at once.
+            states.insert(if back > 1 && turn % 8 != 0 { parent } else { states.len() }, child);
+
+            for state in
+                [&states[states.len() - 1], &states[random("old", turn, states.len() as u64) as usize]]
+            {
+                let tip = state.1.last().map_or(Height(0), |(height, _)| *height);
+                let ask = |nth: u64| (name(random("ask", turn << 16 | nth, NAMES)), tip.minus(nth * 2));
+                touched += compare(state, &Vec::from_iter((0..40).map(ask)));
+            }
+        }
+        assert!(touched > 10_000, "{touched}");
+    }
+
+    #[test]
+    fn answers_stay_right_when_heights_outgrow_an_index() {
+        let mut state = (Window::default(), Plain::new());
+        for height in 1..66_000 {
+            state = extend(&state, vec![name(height % 100)]);
+            if height > 65_400 {
+                let asked = Vec::from_iter((0..100).map(|number| (name(number), Height(height - 64))));
+                assert_eq!(compare(&state, &asked), 64);
+            }
+        }
+    }
+
+    #[test]
+    fn the_index_leaves_few_blocks_to_search_however_old_the_read() {
+        let names = |height: u64| (0..1000).map(move |nth| name(height << 16 | nth));
+        let grow = |state, height| extend(&state, names(height).collect());
+        let (window, _) = (1..=200).fold((Window::default(), Plain::new()), grow);
+        let (fresh, mut searched) = (Vec::from_iter((201..=210).flat_map(names)), 0);
+        window.index.unwrap().bounds(&fresh, |_, bound| searched += bound.since(Height(200 - 64)));
+        // With no index it would be 64 for each.
+        assert!(searched < fresh.len() as u64 / 4, "{searched}");
     }
 }

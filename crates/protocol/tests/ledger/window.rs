@@ -38,7 +38,7 @@ fn signed(count: usize, draft: impl Fn(usize) -> Draft + Sync) -> Vec<SignedTran
 }
 
 #[test]
-fn a_peaks_worth_of_bookings_takes_under_64_mb() {
+fn a_peaks_worth_of_bookings_takes_under_80_mb() {
     let mut log = full_size();
     for height in 0..64 {
         let blank = log.draft(0, "");
@@ -51,7 +51,7 @@ fn a_peaks_worth_of_bookings_takes_under_64_mb() {
         commit(&mut log, &[&bookings]);
     }
     // An id, a key and a folder for each of the 1,280,000.
-    assert!((3 * 8 * 1_280_000..64_000_000).contains(&log.tip.window.bytes()));
+    assert!((3 * 12 * 1_280_000..80_000_000).contains(&log.tip.window.bytes()));
 }
 
 #[test]
@@ -74,5 +74,6 @@ fn the_worst_transactions_stay_under_the_cap() {
             assert!(parent.apply(log.pool(1), &decode(&encode(&log.block(1).step)).unwrap()).is_ok());
         }
     }
+    assert!(log.tip.window.bytes() < 256_000_000);
     assert!(log.tip.window.bytes() > WINDOW_BYTES_MAX / 100 * 97, "something else must be worse");
 }

@@ -1,0 +1,94 @@
+//! Fingerprints of the keys, folders and ids that a block touched.
+//!
+//! A name's mark is the same in every block, so anyone can search at leisure for a name of their own with another's
+//! mark. With 96 bits, even one who would be content to hit any of a billion keys needs 2^66 tries.
+
+use std::io::{self, Read, Write};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofs::Hash;
+use proofs::codec::List;
+
+pub const BLOCK_MARKS_MAX: usize = 122_000;
+/// How far a mark usually lies from the second guess at its place.
+const NEAR: usize = 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[repr(C, packed(4))]
+pub struct Mark(u64, u32);
+
+impl Mark {
+    /// Of a key or a folder.
+    pub fn of(name: &[u8]) -> Self {
+        Self::of_id(&Hash::of_bytes("mark", &[name]).0)
+    }
+
+    /// An id is a hash already.
+    pub fn of_id(id: &[u8; 32]) -> Self {
+        Self::from_bytes(*id.first_chunk().expect("a hash is longer than a mark"))
+    }
+
+    fn from_bytes([high @ .., a, b, c, d]: [u8; 12]) -> Self {
+        Self(u64::from_be_bytes(high), u32::from_be_bytes([a, b, c, d]))
+    }
+
+    fn to_bytes(self) -> [u8; 12] {
+        let [bytes @ .., _, _, _, _] = (u128::from(self.0) << 64 | u128::from(self.1) << 32).to_be_bytes();
+        bytes
+    }
+}
+
+/// One block's marks, in order. They never change, so every state that has the block shares them.
+#[derive(Clone, Debug)]
+pub struct Marks {
+    sorted: Arc<[Mark]>,
+    digest: Hash,
+}
+
+impl Marks {
+    pub fn new(mut marks: Vec<Mark>) -> Self {
+        marks.sort_unstable();
+        marks.dedup();
+        let bytes = Vec::from_iter(marks.iter().map(|mark| mark.to_bytes()));
+        Self { digest: Hash::of_bytes("marks", &[bytes.as_flattened()]), sorted: marks.into() }
+    }
+
+    pub fn all(&self) -> &[Mark] {
+        &self.sorted
+    }
+
+    pub fn digest(&self) -> Hash {
+        self.digest
+    }
+
+    pub fn bytes(&self) -> usize {
+        size_of_val(self.all())
+    }
+
+    pub fn contains(&self, mark: Mark) -> bool {
+        // Marks are spread evenly, so two guesses tell where one should be to within a few cache lines.
+        let len = self.sorted.len();
+        let place = |mark: Mark| ((u128::from(mark.0) * len as u128) >> 64) as usize;
+        let Some(found) = self.sorted.get(place(mark)) else { return false };
+        let guess = (2 * place(mark)).saturating_sub(place(*found)).min(len);
+        let near = &self.sorted[guess.saturating_sub(NEAR)..len.min(guess + NEAR)];
+        let is_within = near.first().is_some_and(|first| *first <= mark) && near.last() >= Some(&mark);
+        if is_within { near } else { &self.sorted[..] }.binary_search(&mark).is_ok()
+    }
+}
+
+type Encoded = List<[u8; 12], BLOCK_MARKS_MAX>;
+
+impl BorshSerialize for Marks {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let marks = Encoded::new(self.sorted.iter().map(|mark| mark.to_bytes()).collect());
+        marks.expect("a block's weight bounds its marks").serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Marks {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        Ok(Self::new(Encoded::deserialize_reader(reader)?.into_iter().map(Mark::from_bytes).collect()))
+    }
+}
