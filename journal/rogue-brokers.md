@@ -66,6 +66,8 @@ Which choice of an offer commits is not known beforehand, so shares are worked o
 without shares, and it is then judged a second time. Across blocks, what one broker may take halves with each cut that waits beyond two. A flood then leaves
 another's 20 writes a block untouched through 64 blocks with no fold at all.
 
+The first version counted a broker as served even when nothing was set aside for it, so the largest asker was left alone with the whole room, and always won.
+
 ## Their relatives
 
 | where | fault | now |

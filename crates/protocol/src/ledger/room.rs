@@ -55,10 +55,13 @@ impl Room {
         let mut common = Vec::from_iter(table.shards().all().map(|shard| table.room(shard)));
         let mut shares = HashMap::default();
         for brokers in sums.chunk_by(|a, b| a.0 == b.0) {
-            for (served, &(shard, sum, broker)) in brokers.iter().enumerate() {
+            let mut unserved = brokers.len() as u32;
+            for &(shard, sum, broker) in brokers {
                 let (room, most) = (&mut common[usize::from(shard.0)], table.room_for_one(shard));
-                let is_set_aside = sum <= most.min(*room / (brokers.len() - served) as u32);
-                *room -= if is_set_aside { sum } else { 0 };
+                let is_set_aside = sum <= most.min(*room / unserved);
+                if is_set_aside {
+                    (*room, unserved) = (*room - sum, unserved - 1);
+                }
                 shares.insert((shard, broker), Share { left: sum.min(most), is_set_aside });
             }
         }

@@ -38,9 +38,16 @@ fn a_flood_of_distinct_keys_leaves_room_for_others_though_no_fold_comes_for_64_b
 }
 
 #[test]
-fn of_two_transactions_that_each_need_most_of_a_shard_one_commits() {
-    let mut log = one_shard();
-    let large = [1, 2].map(|broker| log.sign(broker, &deleting(broker, 0, 1000, 180)));
-    let verdicts = log.add(&[&large[..], &[log.sign(0, "dock/a:=1")]].concat());
-    assert_eq!((winners(&verdicts[..2]).len(), verdicts[2]), (1, COMMITTED));
+fn of_two_transactions_that_each_need_most_of_a_shard_the_lot_picks_one() {
+    let (log, mut wins) = (one_shard(), [0, 0]);
+    for _ in 0..16 {
+        let [large, larger] =
+            [(1, 800), (2, 1000)].map(|(by, count)| log.sign(by, &deleting(by, 0, count, 180)));
+        let all = [large, larger, log.sign(0, "dock/a:=1")];
+        let outcomes = &log.decide(&[log.batch(&all)]).block.step.changes.outcomes;
+        let verdicts = all.map(|each| Some(outcomes.get(&each.id())?.verdict));
+        let [winner, 2] = winners(&verdicts)[..] else { panic!("{verdicts:?}") };
+        wins[winner] += 1;
+    }
+    assert!(!wins.contains(&0), "{wins:?}");
 }
