@@ -9,7 +9,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [agreement](agreement.md) | Simplex, with leaders that propose only inputs |
 | [sortition](sortition.md) | A pool for the epoch and a committee for the round |
 | [batches](batches.md) | Getting transactions to 200 seats |
-| [window](window.md) | Conflicts in 8 bytes a name |
+| [window](window.md) | Conflicts in 20 bytes a name, at any age of read |
 | [restart](restart.md) | Coming back after every peer loses power |
 | [state-proofs](state-proofs.md) | One trie, runs and folds |
 | [storage](storage.md) | A keeper's rows on disk |

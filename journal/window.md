@@ -1,5 +1,7 @@
 # The window
 
+The first two sections tell of the first design, with salted 64-bit marks and no index. [One index](#one-index) is what replaced it.
+
 ## The problem
 
 A seat must know every key, folder and id that the last 64 blocks touched, in under 64 MB for 1,280,000 bookings. That
@@ -30,3 +32,36 @@ A block needs caps on its bytes, its transactions, its marks and its lookups. If
 decided, a broker that wrote 1,024 keys at a time could make others' bookings fail. So each transaction has one weight: the
 largest of its bytes, 256, and 70 for each name that it could mark or look up. A block weighs at most 8 MiB, which bounds all
 four, and gatherers and leaders share that weight out fairly *before* the block is decided.
+
+## One index
+
+"Usually two or three blocks" is true only while nothing is wrong. In overload reads grow old, each name is hashed and searched for once in every
+block since, and so lateness makes more work. `cargo run --release -p harborline-protocol --example seat -- 8000 128 1024 AGE` gives the time to decide a
+booking with a full window. These are single runs, each on one core of a shared Xeon.
+
+| blocks since the read | an array for each block | with the index |
+| --- | --- | --- |
+| 3 | 5.2 µs | 5.5 µs |
+| 60 | 24.9 µs | 5.4 µs |
+
+So a fresh read gained nothing, and an old one now costs the same. The figures include the runs, the outcomes and the coding, which we did not time apart.
+
+An index needs a name to have the same mark in every block, so the salt had to go, and marks grew to 96 bits. They are BLAKE3, since SipHash under a key that all know
+promises nothing. An id is its own mark.
+
+The hard part is rivals: a state must get the answers of its own last 64 blocks, whatever other blocks have been decided meanwhile, on any thread.
+
+| option | |
+| --- | --- |
+| an exact index of certified blocks, and arrays for the rest | Slow again just when certificates lag, and a job that holds an older parent finds it has moved on |
+| an exact index with an undo log | Only one fork can be read at a time |
+| a persistent map for each state | A block touches most of its nodes |
+| **an upper bound, shared by all forks, with each hit confirmed in the arrays** | chosen |
+
+Only the last was built. It never forgets upward: an evicted mark raises its bucket's floor, and a rival's mark only sends a search to an array that
+does not have it. So nothing expires, tags need only 16 bits, and a bucket of 15 marks is one cache line. A test compares it with plain arrays over 3,000
+blocks with forks up to 128 deep. It is behind a lock, the only one in the ledger, and no answer depends on its contents.
+
+It is rebuilt when the window has outgrown it or has shrunk to an eighth, and every 65,535 blocks. We have not measured that pause.
+
+A peak's 1,280,000 bookings take under 80 MB, where they took 31, and the cap is 161 MB. The marks in a delta and in a snapshot are half as large again.
