@@ -32,6 +32,10 @@ Keeping it in the registry's head would be fresher, at the cost of a count that 
 A recovery made only those who gave salvages present, which was a way round the floor. `Genesis::new` now refuses one with under two-thirds, so those who accept
 it check that too. A broker whose voters are all dropped is not counted, as in the floor: dropping them needs the same signatures as removing it.
 
+The floor failed one simulation, rightly. It destroyed 10 of 20 brokers in three blows, and waited after each for all the dead to leave the pool, which is just what a censor
+wants. Now the survivors take away the dead's stake by a resolution between blows, as the runbook advises. That comes only after the archive has been repaired
+and the dead have lapsed out of the pool by themselves, so every wait and every check is as it was.
+
 ## A state too large to send
 
 Only peers and vaults travelled in parts. Now all seven columns do, and so do the window and the registry that is frozen for the draw, whose difference from today's had no

@@ -49,7 +49,8 @@ pub enum Ordeal {
     UnmadeSnapshot,
     /// No peer has room for the archive until long after its first blocks could otherwise have been dropped.
     FullArchive,
-    /// A fifth of the peers are destroyed, three times over, and the archive must be repaired each time.
+    /// A fifth of the peers are destroyed, three times over, and the archive must be repaired each time. The draw
+    /// never shrinks below two-thirds of the stake, so between those times the survivors take away the dead's stake.
     Attrition,
     /// Three tenths of the peers die soon after the first block, and the log must reach the plan's height without them.
     Desertion,
@@ -70,7 +71,9 @@ impl Ordeal {
             Self::UnmadeSnapshot => hide_snapshot(sim, client).await,
             Self::FullArchive => fill_archive(sim, client).await,
             Self::Attrition => {
-                for _ in 0..3 {
+                destroy_a_fifth(sim, client).await;
+                for sequence in 0..2 {
+                    write_off_the_dead(sim, client, sequence).await;
                     destroy_a_fifth(sim, client).await;
                 }
             }
@@ -312,6 +315,22 @@ async fn destroy_a_fifth(sim: &Sim, client: &Client) {
         }
     });
     await_whole_archive(sim, client).await;
+}
+
+/// Each peer has a broker of its own. The dead stay enrolled, and only the survivors sign.
+async fn write_off_the_dead(sim: &Sim, client: &Client, sequence: u64) {
+    let (plan, federation) = (&sim.plan, client.genesis().id());
+    let (alive, dead): (Vec<_>, Vec<_>) =
+        (0..plan.peers.len()).partition(|peer| sim.with(|world| world.hosts[*peer].is_wanted));
+    let decrees = List::first_of(dead.iter().map(|broker| Decree::Stake(BrokerId(*broker as u32), 0)));
+    let (resolution, root) = (Resolution { sequence, decrees }, client.broker(plan.root(alive[0])));
+    let approve =
+        |broker: &usize| resolution.approve(federation, BrokerId(*broker as u32), &plan.root(*broker));
+    let resolve = Action::Resolve(resolution.clone(), List::first_of(alive.iter().map(approve)));
+    // This may be refused because an earlier try was saved, so it is the registry that is checked.
+    _ = insist(async || root.act(resolve.clone()).await).await;
+    let is_passed = |registry: &Registry| (registry.resolutions() > sequence).then_some(());
+    await_registry((sim, client), ("the resolution", 200), Topic::Brokers, is_passed).await;
 }
 
 /// Waits until no vault has 30 places that are not with a living peer who holds all that is safe, and until the
