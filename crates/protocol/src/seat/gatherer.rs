@@ -389,10 +389,10 @@ impl Gatherer {
     }
 }
 
-/// Who must hold a round's batches: its seats, and its leader.
+/// Who must hold a round's batches: its seats, and its leader, who needs the witnesses of every seat.
 fn holders(committee: &Committee, state: &State) -> BTreeMap<MemberId, Seats> {
     let mut holders = committee.seats_by_member();
-    holders.entry(state.leader(committee)).or_default();
+    holders.insert(state.leader(committee), (0..SEATS).collect());
     holders
 }
 

@@ -1,6 +1,6 @@
 //! Telling a round's leader which batches we hold. It hears this from 200 seats, so each may say it only a few times.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use proofs::PeerKey;
@@ -9,7 +9,8 @@ use proofs::committee::{Committee, SEATS, Seats};
 use proofs::pool::MemberId;
 
 use super::batch::{BatchId, CheckedBatch};
-use super::stock::Stock;
+use super::leader::CLAIMS_MAX;
+use super::stock::{Stock, Stocked};
 use crate::ledger::State;
 use crate::message::SeatMessage;
 use crate::node::Context;
@@ -27,6 +28,8 @@ pub struct Holder {
     pub told_at: Option<(Tick, Tick)>,
     /// The batches that the leader has been told of.
     told: BTreeSet<BatchId>,
+    /// How many of those came from each sender.
+    told_from: BTreeMap<PeerKey, usize>,
     /// How many had come to the stock when it was last looked through.
     arrivals: Option<u64>,
 }
@@ -39,6 +42,7 @@ impl Holder {
             committee,
             told_at: None,
             told: BTreeSet::new(),
+            told_from: BTreeMap::new(),
             arrivals: None,
         }
     }
@@ -63,9 +67,16 @@ impl Holder {
             return;
         }
         self.arrivals = Some(stock.arrivals);
-        let untold = stock.all().map(|each| &each.batch).filter(|batch| !self.told.contains(&batch.id()));
-        let fresh = untold.filter(|batch| batch.suffices_for(self.seats) && wanted(batch));
-        let batches = List::first_of(fresh.map(|batch| batch.id()));
+        // The leader hears only so many claims from us, so a sender gets no more than a part of those that are left.
+        let mut left = CLAIMS_MAX - self.told.len();
+        let fresh = stock.all().filter(|Stocked { batch, from, .. }| {
+            let told = self.told_from.entry(*from).or_default();
+            let is_untold = 32 * *told < left && !self.told.contains(&batch.id());
+            let is_fresh = is_untold && batch.suffices_for(self.seats) && wanted(batch);
+            (*told, left) = (*told + usize::from(is_fresh), left - usize::from(is_fresh));
+            is_fresh
+        });
+        let batches = List::first_of(fresh.map(|each| each.batch.id()));
         if !batches.is_empty() {
             self.told.extend(&batches);
             self.told_at = Some((self.told_at.map_or(cx.now.tick, |(first, _)| first), cx.now.tick));

@@ -22,6 +22,8 @@ use crate::time::{Tick, ms};
 
 /// The least that stragglers are waited for, once half of the gatherers have delivered.
 const STRAGGLER_WAIT: Duration = ms(40);
+/// How many batches one seat may say that it holds, in one round.
+pub const CLAIMS_MAX: usize = 2 * BLOCK_BATCHES_MAX;
 
 pub struct Desk {
     committee: Committee,
@@ -54,7 +56,7 @@ impl Desk {
     pub fn hear_holding(&mut self, now: Tick, holder: MemberId, batches: &[BatchId]) {
         let (seats, claims) = (self.committee.seats_of(holder), self.claims.entry(holder).or_default());
         *claims += batches.len();
-        if seats.count() > 0 && *claims <= 2 * BLOCK_BATCHES_MAX {
+        if seats.count() > 0 && *claims <= CLAIMS_MAX {
             self.busy_since.get_or_insert(now);
             batches.iter().for_each(|id| *self.holders.entry(*id).or_default() |= seats);
         }
@@ -69,8 +71,10 @@ impl Desk {
         self.busy_since.is_some()
     }
 
+    /// Seats that lack a named batch ask the leader, so the leader must have its witnesses.
     fn is_ready(&self, stock: &Stock, id: &BatchId) -> bool {
-        self.holders.get(id).is_some_and(Seats::is_quorum) && stock.get(id).is_some()
+        self.holders.get(id).is_some_and(Seats::is_quorum)
+            && stock.get(id).is_some_and(|each| each.batch.batch().hearsay.is_empty())
     }
 
     /// When to propose, as things stand, in a round that was `due` then.
