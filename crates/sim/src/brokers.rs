@@ -9,7 +9,7 @@ use client::{Attempt, Booked, Booking, Broker, Client, Done, Error, Fate, Outcom
 use futures::future::{join, join_all, select};
 use proofs::read::Watched;
 use proofs::row::Row;
-use proofs::{BrokerId, CertifiedHeader, Folder, Height, Key, Value};
+use proofs::{BrokerId, CertifiedHeader, Folder, Height, Key, SecretKey, Value};
 
 use crate::plan::text;
 use crate::world::Sim;
@@ -71,6 +71,12 @@ impl Office {
         let client = sim.connect(number, patience);
         let broker = client.broker(sim.plan.writer(number));
         Self { sim: sim.clone(), number, client, broker, books, height: Cell::default() }
+    }
+
+    /// Another broker, which writes with `key` through the same client.
+    pub fn share(&self, key: SecretKey) -> Self {
+        let (sim, client, books) = (self.sim.clone(), self.client.clone(), self.books.clone());
+        Self { sim, number: self.number, broker: client.broker(key), client, books, height: Cell::default() }
     }
 
     /// A value that no other request writes.

@@ -22,10 +22,10 @@ use protocol::time::{Now, Tick};
 use rand::RngExt;
 use store::{Simulated, Store, Volumes};
 
-use crate::Plan;
 use crate::network::Place;
 use crate::plan::FOUNDED;
 use crate::world::{Event, Outside};
+use crate::{Plan, Scheme};
 
 /// How long a peer whose disk has failed waits before it tries again.
 const DISK_RETRY_MS: u64 = 1000;
@@ -35,6 +35,8 @@ pub enum Chore {
     Wake,
     Write,
     Job(Job),
+    /// The result of a job that a limited machine has run.
+    Done(node::Done),
     KeeperJob(keeper::Job),
     Rebuild(Height),
     Open,
@@ -60,6 +62,7 @@ pub struct Host {
     pub key: PeerKey,
     pub is_faulty: bool,
     pub habits: Option<Habits>,
+    schemes: Vec<Scheme>,
     pub disks: Disks,
     /// How far its clock is always out, and how much further for now.
     pub skew_ms: i64,
@@ -144,6 +147,7 @@ impl Host {
             key: secrets.0.peer_key(),
             is_faulty: plan.peers[peer].is_faulty,
             habits: plan.peers[peer].habits.clone(),
+            schemes: plan.peers[peer].schemes.clone(),
             skew_ms: 0,
             jump_ms: 0,
             slowness_ms: plan.slowness_ms,
@@ -182,6 +186,9 @@ impl Host {
     pub fn kill(&mut self, outside: &mut Outside, loses_power: bool) {
         self.holds += 1;
         self.life += 1;
+        if let Some(machines) = &mut outside.machines {
+            machines.kill(self.place);
+        }
         if let Some(mut process) = self.process.take() {
             self.disks.files.fail_after(Some(outside.rng.random_range(0..8)));
             let _ = process.write();
@@ -201,7 +208,7 @@ impl Host {
 
     /// From now on it is honest.
     pub fn reform(&mut self, outside: &mut Outside) {
-        self.habits = None;
+        (self.habits, self.schemes) = (None, Vec::new());
         self.kill(outside, false);
         self.release(outside, 0);
     }
@@ -224,6 +231,13 @@ impl Host {
         self.chore(outside, takes, chore);
     }
 
+    fn job(&self, outside: &mut Outside, job: Chore) {
+        match &mut outside.machines {
+            Some(machines) => machines.work(self.place, self.life, job),
+            None => self.slow_chore(outside, job),
+        }
+    }
+
     fn now(&self, outside: &Outside) -> Now {
         let started = self.process.as_ref().map_or(outside.now, |process| process.started);
         let wall = Time((FOUNDED.0 + outside.now).saturating_add_signed(self.skew_ms + self.jump_ms));
@@ -237,6 +251,9 @@ impl Host {
         let _span = tracing::debug_span!("", ms = outside.now, place = self.place).entered();
         match event {
             Event::Arrives { from: (_, from), message, .. } => {
+                if let Some(scheme) = outside.cabal.hear(&self.schemes, from, &message) {
+                    return outside.report.add(format!("scheme: {scheme:?}"), 1);
+                }
                 let message = Rc::unwrap_or_clone(message);
                 match Lane::of(&message, outside.genesis.federation().settings.shards, 1) {
                     Some(_) => self.tell_keeper(outside, keeper::Input::Heard(from, message)),
@@ -253,6 +270,7 @@ impl Host {
                 Chore::Wake => self.wake(outside),
                 Chore::Write => self.write(outside),
                 Chore::Job(job) => self.tell_node(outside, Input::Done(job.run())),
+                Chore::Done(done) => self.tell_node(outside, Input::Done(done)),
                 Chore::KeeperJob(job) => self.tell_keeper(outside, keeper::Input::Done(job.run())),
                 Chore::Open => self.tell_node(outside, Input::Open),
                 Chore::Rebuild(height) => self.tell_node(outside, Input::Rebuild(height)),
@@ -361,6 +379,9 @@ impl Host {
             outside.oracle.watch(outside.now, self.place, &effect);
             match effect {
                 Effect::Send(_, message) if self.hides_snapshots && offers_snapshot(self.key, &message) => {}
+                Effect::Send(to, message) if outside.cabal.withholds(&self.schemes, &to, &message) => {
+                    outside.report.add("feeds withheld", 1);
+                }
                 Effect::Send(to, message) => {
                     outside.send((self.place, self.key), &to, &message);
                     if matches!(message, Message::Seat(SeatMessage::Vote { .. })) && self.is_trapped {
@@ -376,7 +397,7 @@ impl Host {
                         self.slow_chore(outside, Chore::Write);
                     }
                 }
-                Effect::Work(job) => self.slow_chore(outside, Chore::Job(job)),
+                Effect::Work(job) => self.job(outside, Chore::Job(job)),
                 Effect::Keeper(input) => self.tell_keeper(outside, input),
             }
         }
@@ -393,7 +414,7 @@ impl Host {
             match effect {
                 keeper::Effect::Send(to, message) => outside.send((self.place, self.key), &[to], &message),
                 keeper::Effect::Learn(_) => {}
-                keeper::Effect::Work(job) => self.slow_chore(outside, Chore::KeeperJob(job)),
+                keeper::Effect::Work(job) => self.job(outside, Chore::KeeperJob(job)),
                 keeper::Effect::Open => self.chore(outside, 0, Chore::Open),
                 keeper::Effect::Rebuild(height) => self.chore(outside, 0, Chore::Rebuild(height)),
             }

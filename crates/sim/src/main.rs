@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
-use harborline_sim::Plan;
+use harborline_sim::{Load, Plan};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -32,10 +32,15 @@ struct Args {
     /// What to show of each run: "debug" for its faults and blocks, "trace" for its messages too.
     #[arg(long)]
     log: Option<tracing::Level>,
+    /// Offer bookings at stated rates to peers whose cores and links are limited, and say what came of each rate.
+    #[arg(long, conflicts_with_all = ["churn", "timed"])]
+    load: bool,
+    #[command(flatten, next_help_heading = "With --load")]
+    offered: Load,
 }
 
 fn main() -> ExitCode {
-    let Args { first, count, cores, churn, peers_max, timed, log } = Args::parse();
+    let Args { first, count, cores, churn, peers_max, timed, log, load, offered } = Args::parse();
     if let Some(level) = log {
         tracing_subscriber::fmt()
             .with_max_level(level)
@@ -43,6 +48,9 @@ fn main() -> ExitCode {
             .with_target(false)
             .with_ansi(false)
             .init();
+    }
+    if load {
+        return run_load(&offered, first..first + count);
     }
     let cores = cores.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
     let plans = (first..first + count).map(if timed { Plan::timed } else { Plan::new });
@@ -66,6 +74,21 @@ fn main() -> ExitCode {
     }
     println!("{} of {count} seeds failed, in {:.1?} on {cores} cores", failures.len(), began.elapsed());
     if failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn run_load(load: &Load, seeds: std::ops::Range<u64>) -> ExitCode {
+    for seed in seeds {
+        let began = Instant::now();
+        match proofs::memo::during(|| load.run(seed)) {
+            Ok(all) => all.iter().for_each(|measurement| println!("{measurement:#}")),
+            Err(why) => {
+                println!("FAILED seed {seed}: {why}");
+                return ExitCode::FAILURE;
+            }
+        }
+        println!("passed seed {seed} in {:.1?}", began.elapsed());
+    }
+    ExitCode::SUCCESS
 }
 
 fn waits(report: &harborline_sim::Report) -> String {

@@ -20,7 +20,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::{Fault, Ordeal, Work};
+use crate::{Fault, Limits, Ordeal, Scheme, Work};
 
 pub const FAULTY_SEATS_MAX: usize = 66;
 pub const FOUNDED: Time = Time(1_800_000_000_000);
@@ -28,6 +28,8 @@ pub const FOUNDED: Time = Time(1_800_000_000_000);
 pub const WRITERS: usize = 3;
 /// Every seed after these has churn, or imported rows, or both.
 const PLAIN_SEEDS: u64 = 10_000;
+/// Liars that can be in no more seats than this have just under a tenth of the stake.
+const SEATS_OF_A_TENTH: usize = 21;
 
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -54,6 +56,10 @@ pub struct Plan {
     pub loss: f64,
     /// The most that a broker rests between requests.
     pub rest_ms: u64,
+    /// Transactions a second in a flood, if the liars have such a scheme.
+    pub flood_per_s: u64,
+    /// Without these, no core and no link is ever busy.
+    pub limits: Option<Limits>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -62,6 +68,8 @@ pub struct Character {
     /// Whether it counts as a faulty seat. A peer that lies only as a keeper does not.
     pub is_faulty: bool,
     pub habits: Option<Habits>,
+    /// Only a faulty peer that has habits may have any.
+    pub schemes: Vec<Scheme>,
     /// Whether a second machine runs its key.
     pub has_twin: bool,
     /// A spare peer is no founder. It joins during the run, in this one's place. Spares come last.
@@ -134,6 +142,8 @@ impl Plan {
             loss: 0.0,
             churn_from: 0,
             rest_ms: one_of(&[200, 1000, 4000], rng),
+            flood_per_s: 10,
+            limits: None,
         };
         plan.cast_liars(rng);
         // Churn takes three epochs for each peer, which is too long for a large federation.
@@ -195,16 +205,28 @@ impl Plan {
         self.peers.iter().any(|peer| peer.replaces.is_some())
     }
 
+    pub fn has_schemes(&self) -> bool {
+        self.peers.iter().any(|peer| !peer.schemes.is_empty())
+    }
+
+    /// In every fifth seed but the hundredths, the liars scheme too. In over half of those, they have a tenth of the
+    /// stake and no one else lies, so that progress is demanded.
     fn cast_liars(&mut self, rng: &mut ChaCha8Rng) {
-        let of_keepers = one_of(&[0.0, 0.0, 0.5, 0.9, 1.0], rng);
+        let mut of_keepers = one_of(&[0.0, 0.0, 0.5, 0.9, 1.0], rng);
         let percent = one_of(&[30, 80, 100], rng);
         let (member_lies, keeper_lies) = (some_of(&Lie::OF_MEMBERS, rng), some_of(&Lie::OF_KEEPERS, rng));
-        let seats = one_of(&[0, 0, 14, 40, FAULTY_SEATS_MAX, FAULTY_SEATS_MAX], rng);
+        let mut seats = one_of(&[0, 0, 14, 40, FAULTY_SEATS_MAX, FAULTY_SEATS_MAX], rng);
+        let is_scheming = self.seed.is_multiple_of(5) && !self.seed.is_multiple_of(100);
+        let schemes = if is_scheming { some_of(Scheme::ALL, rng) } else { Vec::new() };
+        if is_scheming && (seats == 0 || rng.random_bool(0.5)) {
+            (seats, of_keepers) = (SEATS_OF_A_TENTH, 0.0);
+        }
         let liars = if seats == 0 { Vec::new() } else { self.stake_liars(seats, rng) };
         let has_twins = self.peers.len() <= 40 && rng.random_bool(0.3);
         for peer in &mut self.peers {
             peer.is_faulty = liars.contains(&peer.broker);
             peer.has_twin = peer.is_faulty && has_twins;
+            peer.schemes = if peer.is_faulty { schemes.clone() } else { Vec::new() };
             let lies = match peer.is_faulty {
                 true => [&member_lies[..], &keeper_lies].concat(),
                 false if rng.random_bool(of_keepers) => keeper_lies.clone(),

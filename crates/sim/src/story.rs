@@ -13,36 +13,41 @@ use proofs::read::Watched;
 use proofs::registry::Health;
 use proofs::{Contact, Height};
 use rand::RngExt;
-use tokio::task::{JoinSet, LocalSet};
+use tokio::task::{JoinSet, LocalSet, spawn_local};
 use tokio::time::{Instant, sleep};
 
 use crate::brokers::{self, Books, Office};
 use crate::network::Weather;
+use crate::oracle::progress;
 use crate::plan::{FAULTY_SEATS_MAX, WRITERS, text};
 use crate::world::{Sim, World};
-use crate::{Plan, Report, churn, timing};
+use crate::{Plan, Report, churn, schemes, timing};
 
 /// Once the faults are over, the log must move within this, and each request must succeed within it.
 const PATIENCE: Duration = Duration::from_secs(60);
 const FAULTS_MIN: u64 = 4;
 const FAULTS_AT_ONCE_MAX: usize = 3;
 
-pub fn tell(plan: Plan) -> Report {
+/// Starts the plan's peers and schemes, and follows `script`. Returns nothing if a task has panicked.
+pub fn stage<T>(plan: Plan, script: impl AsyncFnOnce(&Sim) -> T) -> Option<(T, Report)> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
     LocalSet::new().block_on(&runtime.expect("it needs nothing of the system"), async {
         tracing::debug!("{plan:?}");
         let sim = Sim::new(plan);
-        match select(Box::pin(story(&sim)), Box::pin(sim.turn())).await {
-            Either::Left(_) => sim.with(World::report),
-            Either::Right(_) => Report::default(),
+        start(&sim);
+        match select(Box::pin(script(&sim)), Box::pin(sim.turn())).await {
+            Either::Left((result, _)) => Some((result, sim.with(World::report))),
+            Either::Right(_) => None,
         }
     })
 }
 
-async fn story(sim: &Sim) {
+fn start(sim: &Sim) {
     // Honest clocks are within 8 s of each other, and so within the 10 s that a block's time may be out.
     let (skew_ms, trouble) = (sim.one_of(&[4, 200, 4000]), sim.one_of(&[0.0, 0.002, 0.02]));
     let trouble = if sim.plan.faults.is_empty() { 0.0 } else { trouble };
+    // Skew delays rounds, which would be taken for the doing of a load.
+    let skew_ms = if sim.plan.limits.is_some() { 4 } else { skew_ms };
     sim.with(|World { hosts, outside, .. }| {
         let weather = &mut outside.network.weather;
         *weather = Weather {
@@ -58,6 +63,12 @@ async fn story(sim: &Sim) {
             }
         }
     });
+    if sim.plan.has_schemes() {
+        spawn_local(schemes::pursue(sim.clone()));
+    }
+}
+
+pub async fn tell(sim: &Sim) {
     if sim.plan.is_timed() {
         return timing::book_steadily(sim).await;
     }
@@ -91,6 +102,7 @@ async fn story(sim: &Sim) {
         unarchived(world).map(|epoch| format!("it has {epoch} epochs of {closed}"))
     })
     .await;
+    progress::demand(sim, &books).await;
 }
 
 /// Strikes until the log has passed the plan's height. If it stalls, the faults are let end, and it must move.

@@ -18,9 +18,11 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::host::{Chore, Host};
+use crate::limits::Machines;
 use crate::network::{Network, Place, Weather};
 use crate::oracle::Oracle;
 use crate::plan::{FOUNDED, WRITERS};
+use crate::schemes::Cabal;
 use crate::{Plan, Report};
 
 /// The brokers' machines: one for each writer, and one for the checks at the end.
@@ -44,6 +46,9 @@ pub struct Outside {
     pub genesis: Arc<Genesis>,
     pub rng: ChaCha8Rng,
     pub network: Network,
+    /// If the plan has limits, every message and job goes through these.
+    pub machines: Option<Machines>,
+    pub cabal: Cabal,
     pub oracle: Oracle,
     pub report: Report,
     began: Instant,
@@ -104,6 +109,7 @@ impl Outside {
         let message = Rc::new(codec::decode::<Message>(&bytes).expect("what was encoded decodes"));
         rarity(&message).into_iter().for_each(|what| self.report.add(what, 1));
         let arrival = |key: &PeerKey| Event::Arrives { from, key: *key, message: message.clone() };
+        let mut limited = Vec::new();
         for key in to {
             if *key == from.1 {
                 self.after(0, from.0, arrival(key));
@@ -112,10 +118,17 @@ impl Outside {
             for place in
                 self.places.get(key).into_iter().flatten().filter(|to| self.network.reaches(from.0, **to))
             {
+                if self.machines.is_some() {
+                    limited.push((*place, *key));
+                    continue;
+                }
                 for delay in self.network.delays_ms(&mut self.rng).into_iter().flatten() {
                     self.events.entry(self.now + delay).or_default().push((*place, arrival(key)));
                 }
             }
+        }
+        if let Some(machines) = &mut self.machines {
+            machines.send(from, limited, &message, bytes.len());
         }
     }
 
@@ -183,6 +196,12 @@ impl World {
 
     /// Does all that is due, and returns when more will be.
     fn catch_up(&mut self) -> u64 {
+        let Outside { machines, now, network, rng, events, .. } = &mut self.outside;
+        if let Some(machines) = machines {
+            events.entry(*now).or_default().extend(machines.advance(*now, network, rng));
+            // Machines move every millisecond.
+            events.entry(*now + 1).or_default();
+        }
         while let Some(due) = self.outside.events.first_entry().filter(|due| *due.key() <= self.outside.now) {
             due.remove().into_iter().for_each(|(place, event)| self.happen(place, event));
         }
@@ -207,6 +226,8 @@ impl Sim {
             ),
             rng: ChaCha8Rng::seed_from_u64(!plan.seed),
             network: Network { weather, ..Network::default() },
+            machines: plan.limits.map(|limits| Machines::new(limits, hosts.len(), genesis.federation())),
+            cabal: Cabal::new(&plan),
             report: Report::default(),
             began: Instant::now(),
             now: 0,

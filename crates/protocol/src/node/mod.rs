@@ -85,6 +85,13 @@ pub enum Input {
 /// The result of a job.
 pub struct Done(pub(crate) Finished);
 
+impl Done {
+    /// The result, if the job was a seat's. A simulation prices the job by it.
+    pub fn of_seat(&self) -> Option<&seat::Done> {
+        if let Finished::Seat(done) = &self.0 { Some(done) } else { None }
+    }
+}
+
 pub(crate) enum Finished {
     Seat(seat::Done),
     Archive(archive::Done),

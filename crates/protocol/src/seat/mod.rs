@@ -67,7 +67,7 @@ const SERVE_GAP: Duration = ms(50);
 const LATE_GRACE: Duration = ms(600);
 
 /// The result of one of the seat's jobs.
-pub(crate) enum Done {
+pub enum Done {
     Sifted(Vec<intake::Arrival>),
     Fold { shard: Shard, from: PeerKey, batch: Option<CheckedBatch> },
     Batch(stock::Sender, Option<CheckedBatch>),

@@ -66,6 +66,11 @@ impl Votes {
         })
     }
 
+    pub fn skipped_rounds(&self) -> u64 {
+        let passed = self.tallies.iter().filter(|(_, (_, seats))| *seats >= super::QUORUM);
+        passed.filter(|(statement, _)| statement.motion == Motion::Skip).count() as u64
+    }
+
     pub fn cast_by(&self, place: Place) -> Vec<Statement> {
         self.honest
             .iter()

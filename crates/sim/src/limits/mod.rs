@@ -1,0 +1,270 @@
+//! Limited cores and links. Without them a message takes as long whatever its size, and no machine is ever busy.
+//!
+//! A message takes its sender's core, that machine's uplink, the distance between two sites, the receiver's downlink
+//! and core, and then its turn in an inbox. Each step keeps the order of one sender's lane. A machine moves a
+//! millisecond at a time, and shares its cores equally among the threads of its peers that have work.
+
+mod costs;
+mod fair;
+mod threads;
+
+use std::collections::{BTreeMap, HashMap};
+use std::rc::Rc;
+
+use proofs::{Federation, PeerKey, Shards};
+use protocol::Message;
+use protocol::keeper::Lane;
+use rand_chacha::ChaCha8Rng;
+
+use self::costs::{Costs, KEEPER_JOB_US, Price};
+use self::fair::Line;
+use self::threads::{Queue, THREADS, Task, Threads, rank};
+use crate::host::Chore;
+use crate::network::{Network, Place};
+use crate::world::Event;
+
+const TICK_US: u64 = 1000;
+const SLICE_US: u64 = 250;
+/// What a booking adds to a batch.
+const BOOKING_BYTES: usize = 340;
+/// A link drops what is sent while a lane holds this much.
+const LANE_BYTES_MAX: u64 = 16 << 20;
+
+/// The machines that the peers run on. Clients' machines have a site, and no limits.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Limits {
+    /// How many machines the peers are dealt to.
+    #[arg(long, default_value_t = 32)]
+    pub machines: usize,
+    /// Each machine's cores.
+    #[arg(long, default_value_t = 2)]
+    pub machine_cores: u64,
+    /// Each machine's uplink, and its downlink.
+    #[arg(long, default_value_t = 1000)]
+    pub mbit_s: u64,
+    /// How many sites the machines are dealt to. A round trip between two takes 20 to 70 ms.
+    #[arg(long, default_value_t = 4)]
+    pub sites: usize,
+    /// How many real bookings each simulated one stands for, in bytes and in time.
+    #[arg(long, default_value_t = 50, value_parser = clap::value_parser!(u64).range(1..=100))]
+    pub scale: u64,
+}
+
+impl Limits {
+    /// Pads one of a transaction's three values, so that the protocol's own limits see `scale` bookings' bytes.
+    pub(crate) fn pad(&self, value: &str) -> String {
+        format!("{value}{}", ".".repeat((self.scale as usize - 1) * BOOKING_BYTES / 3))
+    }
+}
+
+/// What one peer has used.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Usage {
+    /// Bytes, by purpose.
+    pub sent: BTreeMap<&'static str, u64>,
+    pub received: BTreeMap<&'static str, u64>,
+    pub core_us: u64,
+}
+
+/// One copy of a message.
+pub struct Packet {
+    from: (Place, PeerKey),
+    to: (Place, PeerKey),
+    message: Rc<Message>,
+    price: Price,
+}
+
+/// One lane of one connection.
+#[derive(Default)]
+struct Flow {
+    /// What has been sent and not yet read.
+    bytes: u64,
+    last_arrival_ms: u64,
+}
+
+#[derive(Default)]
+struct Machine {
+    uplink: Line<(Place, Place), Packet>,
+    downlink: Line<(Place, Place), Packet>,
+    /// How many threads have been offered a core, which says whose turn is next.
+    turns: usize,
+}
+
+pub struct Machines {
+    /// For each peer, since this was last cleared.
+    pub usage: Vec<Usage>,
+    limits: Limits,
+    shards: Shards,
+    costs: Costs,
+    machines: Vec<Machine>,
+    peers: Vec<Threads>,
+    flows: HashMap<(Place, Place, bool), Flow>,
+    /// What has left an uplink or a client, and has yet to be given its delay.
+    leaving: Vec<Packet>,
+    travelling: BTreeMap<u64, Vec<Packet>>,
+    now_ms: u64,
+}
+
+impl Machines {
+    pub fn new(limits: Limits, peers: usize, federation: Federation) -> Self {
+        Self {
+            usage: vec![Usage::default(); peers],
+            shards: federation.settings.shards,
+            costs: Costs::new(limits.scale, federation.id),
+            machines: (0..limits.machines).map(|_| Machine::default()).collect(),
+            peers: (0..peers).map(|_| Threads::default()).collect(),
+            flows: HashMap::new(),
+            leaving: Vec::new(),
+            travelling: BTreeMap::new(),
+            now_ms: 0,
+            limits,
+        }
+    }
+
+    /// Sends `message`, which is `bytes` long, to each of these places.
+    pub fn send(
+        &mut self,
+        from: (Place, PeerKey),
+        to: Vec<(Place, PeerKey)>,
+        message: &Rc<Message>,
+        bytes: usize,
+    ) {
+        let price = self.costs.of_message(message, bytes);
+        for to in to {
+            let packet = Packet { from, to, message: message.clone(), price };
+            let flow = self.flow(&packet);
+            if flow.bytes >= LANE_BYTES_MAX {
+                continue;
+            }
+            flow.bytes += price.bytes;
+            let Some(sender) = self.peers.get_mut(from.0) else {
+                self.leaving.push(packet);
+                continue;
+            };
+            *self.usage[from.0].sent.entry(price.purpose).or_default() += price.bytes;
+            sender.push_packet(Queue::Send, packet);
+        }
+    }
+
+    /// Queues a job of the process that is in its `life` at `place`.
+    pub fn work(&mut self, place: Place, life: u64, chore: Chore) {
+        match chore {
+            Chore::Job(job) => self.peers[place].push_job(life, job),
+            chore => {
+                let task = Task::Deliver(Event::Chore(life, chore));
+                self.peers[place].push((Queue::Background, 0), 0, KEEPER_JOB_US, task);
+            }
+        }
+    }
+
+    pub fn kill(&mut self, place: Place) {
+        self.peers[place].drop_jobs();
+    }
+
+    /// Runs every machine until `now_ms`, and returns what the peers and clients are to be told.
+    pub fn advance(&mut self, now_ms: u64, network: &Network, rng: &mut ChaCha8Rng) -> Vec<(Place, Event)> {
+        let (mut events, bytes_a_tick) = (Vec::new(), self.limits.mbit_s * TICK_US / 8);
+        while self.now_ms < now_ms {
+            self.now_ms += 1;
+            for packet in self.travelling.remove(&self.now_ms).unwrap_or_default() {
+                self.arrive(packet, &mut events);
+            }
+            for machine in 0..self.machines.len() {
+                for packet in self.machines[machine].downlink.carry(bytes_a_tick) {
+                    self.peers[packet.to.0].push_packet(Queue::Receive, packet);
+                }
+                self.compute(machine, &mut events);
+                self.leaving.extend(self.machines[machine].uplink.carry(bytes_a_tick));
+            }
+            for packet in std::mem::take(&mut self.leaving) {
+                self.travel(packet, network.delays_ms(rng)[0]);
+            }
+        }
+        events
+    }
+
+    /// Shares a tick of the machine's cores among its threads, none of which can use more than one core.
+    fn compute(&mut self, machine: usize, events: &mut Vec<(Place, Event)>) {
+        let places = (machine..self.peers.len()).step_by(self.machines.len());
+        let busy = places.filter(|place| !self.peers[*place].is_idle());
+        let mut threads =
+            Vec::from_iter(busy.flat_map(|place| (0..THREADS.len()).map(move |nth| (place, nth, TICK_US))));
+        let (count, mut left_us, mut idle) = (threads.len(), self.limits.machine_cores * TICK_US, 0);
+        let mut finished = Vec::new();
+        while left_us > 0 && idle < count {
+            self.machines[machine].turns += 1;
+            let (place, thread, own_us) = &mut threads[self.machines[machine].turns % count];
+            let slice_us = SLICE_US.min(left_us).min(*own_us);
+            let used_us = self.peers[*place].run(*thread, slice_us, &self.costs, &mut finished);
+            idle = if used_us == 0 { idle + 1 } else { 0 };
+            (left_us, *own_us) = (left_us - used_us, *own_us - used_us);
+            self.usage[*place].core_us += used_us;
+            for task in finished.drain(..) {
+                match task {
+                    Task::Send(packet) => self.enqueue(packet, |machine| &mut machine.uplink, machine),
+                    Task::Receive(packet) => self.put_in_inbox(packet),
+                    Task::Deliver(event) => events.push((*place, event)),
+                    Task::Job(..) | Task::Report(_) => unreachable!("a peer's threads see to these"),
+                }
+            }
+        }
+    }
+
+    /// Between two peers of one machine, a message takes no bandwidth.
+    fn enqueue(
+        &mut self,
+        packet: Packet,
+        line: fn(&mut Machine) -> &mut Line<(Place, Place), Packet>,
+        at: usize,
+    ) {
+        let (from, to) = (packet.from.0, packet.to.0);
+        let bytes = if self.machine(from) == self.machine(to) { 0 } else { packet.price.bytes };
+        line(&mut self.machines[at]).push((from, to), packet.message.is_bulk(), bytes, packet);
+    }
+
+    /// The weather may delay a packet further, or lose it. It never passes the one before it.
+    fn travel(&mut self, packet: Packet, weather_ms: Option<u64>) {
+        let [from, to] =
+            [packet.from.0, packet.to.0].map(|at| self.machine(at).unwrap_or(at) % self.limits.sites);
+        let distance_ms = match from.abs_diff(to) {
+            0 => 1,
+            apart => 10 + 25 * (apart - 1) / self.limits.sites.saturating_sub(2).max(1),
+        };
+        let (due_ms, flow) = (self.now_ms + distance_ms as u64, self.flow(&packet));
+        let Some(weather_ms) = weather_ms else { return flow.bytes -= packet.price.bytes };
+        flow.last_arrival_ms = flow.last_arrival_ms.max(due_ms + weather_ms);
+        let arrival_ms = flow.last_arrival_ms;
+        self.travelling.entry(arrival_ms).or_default().push(packet);
+    }
+
+    fn arrive(&mut self, packet: Packet, events: &mut Vec<(Place, Event)>) {
+        match self.machine(packet.to.0) {
+            Some(machine) => self.enqueue(packet, |machine| &mut machine.downlink, machine),
+            None => events.push((packet.to.0, self.read(packet))),
+        }
+    }
+
+    fn put_in_inbox(&mut self, packet: Packet) {
+        let (from, to, price) = (packet.from.0, packet.to.0, packet.price);
+        *self.usage[to].received.entry(price.purpose).or_default() += price.bytes;
+        let queue =
+            if Lane::of(&packet.message, self.shards, 1).is_some() { Queue::Keeper } else { Queue::Node };
+        let (rank, event) = (rank(&packet.message), self.read(packet));
+        self.peers[to].push((queue, rank), from, price.handle_us, Task::Deliver(event));
+    }
+
+    /// Takes a packet off its link.
+    fn read(&mut self, packet: Packet) -> Event {
+        self.flow(&packet).bytes -= packet.price.bytes;
+        Event::Arrives { from: packet.from, key: packet.to.1, message: packet.message }
+    }
+
+    fn flow(&mut self, packet: &Packet) -> &mut Flow {
+        self.flows.entry((packet.from.0, packet.to.0, packet.message.is_bulk())).or_default()
+    }
+
+    /// A client has none.
+    fn machine(&self, place: Place) -> Option<usize> {
+        (place < self.peers.len()).then(|| place % self.machines.len())
+    }
+}

@@ -1,0 +1,149 @@
+//! A peer's threads, and the queues that they take from, as the peer crate has them.
+
+use protocol::effect::{Job, Urgency};
+use protocol::message::Message;
+
+use super::Packet;
+use super::costs::Costs;
+use super::fair::Fair;
+use crate::host::Chore;
+use crate::network::Place;
+use crate::world::Event;
+
+/// A rank that has been passed over this often is served next.
+const PASSES_MAX: usize = 64;
+const RANKS: usize = 4;
+/// A job's result goes before any message.
+const OWN: usize = 0;
+/// Each thread's queue, and how many of its ranks it takes. One worker is kept for what this round is waiting for.
+pub const THREADS: [(Queue, usize); 8] = [
+    (Queue::Receive, RANKS),
+    (Queue::Node, RANKS),
+    (Queue::Keeper, RANKS),
+    (Queue::Jobs, 1),
+    (Queue::Jobs, RANKS),
+    (Queue::Jobs, RANKS),
+    (Queue::Background, RANKS),
+    (Queue::Send, RANKS),
+];
+
+#[derive(Clone, Copy)]
+pub enum Queue {
+    Receive,
+    Node,
+    Keeper,
+    Jobs,
+    /// The jobs of the keeper and of the archive.
+    Background,
+    Send,
+}
+
+/// Something that takes a thread's time, and has its effect once that is spent.
+pub enum Task {
+    Send(Packet),
+    Receive(Packet),
+    /// For the process with this number. It runs when a worker takes it, and its result is held back for its cost.
+    Job(u64, Job),
+    /// A job's result, on its way to the node's inbox.
+    Report(Event),
+    Deliver(Event),
+}
+
+/// One rank of a queue: tasks with their microseconds, by sender, and how often the rank has been passed over.
+type Rank = (Fair<Place, (u64, Task)>, usize);
+
+#[derive(Default)]
+pub struct Threads {
+    queues: [[Rank; RANKS]; 6],
+    /// What each thread is doing, and the microseconds that are left of it.
+    running: [Option<(u64, Task)>; THREADS.len()],
+    /// The tasks that are queued or running.
+    tasks: usize,
+}
+
+/// Votes go before bulk, and bulk before clients.
+pub fn rank(message: &Message) -> usize {
+    match message {
+        Message::Ask { .. } | Message::Submit { .. } | Message::Relay(_) => 3,
+        Message::Seat(_) if !message.is_bulk() => 1,
+        _ => 2,
+    }
+}
+
+impl Threads {
+    pub fn is_idle(&self) -> bool {
+        self.tasks == 0
+    }
+
+    pub fn push(&mut self, (queue, rank): (Queue, usize), sender: Place, us: u64, task: Task) {
+        self.tasks += 1;
+        self.queues[queue as usize][rank].0.push(sender, (us, task));
+    }
+
+    /// Queues the sending or the receiving of a packet.
+    pub fn push_packet(&mut self, queue: Queue, packet: Packet) {
+        let (lane, price) = (usize::from(packet.message.is_bulk()), packet.price);
+        let (other, us, task) = match queue {
+            Queue::Send => (packet.to.0, price.send_us, Task::Send(packet)),
+            _ => (packet.from.0, price.receive_us, Task::Receive(packet)),
+        };
+        let call_us = if self.queues[queue as usize][lane].0.has(other) { 0 } else { price.call_us };
+        self.push((queue, lane), other, call_us + us, task);
+    }
+
+    pub fn push_job(&mut self, life: u64, job: Job) {
+        let to = match job.urgency() {
+            Urgency::Now => (Queue::Jobs, 0),
+            Urgency::Soon => (Queue::Jobs, 1),
+            Urgency::Later => (Queue::Jobs, 2),
+            Urgency::Archive => (Queue::Background, 1),
+        };
+        self.push(to, 0, 0, Task::Job(life, job));
+    }
+
+    /// The process has died, and its jobs must not touch its disk.
+    pub fn drop_jobs(&mut self) {
+        for queue in [Queue::Jobs, Queue::Background] {
+            while self.take(queue, RANKS).is_some() {
+                self.tasks -= 1;
+            }
+        }
+    }
+
+    fn take(&mut self, queue: Queue, ranks: usize) -> Option<(u64, Task)> {
+        let ranks = &mut self.queues[queue as usize][..ranks];
+        for (tasks, passes) in ranks.iter_mut() {
+            *passes += usize::from(!tasks.is_empty());
+        }
+        let waiting = ranks.iter_mut().filter(|(tasks, _)| !tasks.is_empty());
+        let (tasks, passes) = waiting.min_by_key(|(_, passes)| *passes <= PASSES_MAX)?;
+        *passes = 0;
+        tasks.serve(|_| true)
+    }
+
+    /// Runs one thread for up to `slice_us`, and returns how long it had work for.
+    pub fn run(&mut self, thread: usize, slice_us: u64, costs: &Costs, finished: &mut Vec<Task>) -> u64 {
+        let ((queue, ranks), mut left_us) = (THREADS[thread], slice_us);
+        while left_us > 0
+            && let Some((us, task)) = self.running[thread].take().or_else(|| self.take(queue, ranks))
+        {
+            let (us, task) = match task {
+                Task::Job(life, job) => {
+                    let (urgency, done) = (job.urgency(), job.run());
+                    (costs.of_job_us(urgency, &done), Task::Report(Event::Chore(life, Chore::Done(done))))
+                }
+                task => (us, task),
+            };
+            if us > left_us {
+                self.running[thread] = Some((us - left_us, task));
+                return slice_us;
+            }
+            (left_us, self.tasks) = (left_us - us, self.tasks - 1);
+            match task {
+                Task::Report(event) => self.push((Queue::Node, OWN), 0, 0, Task::Deliver(event)),
+                task => finished.push(task),
+            }
+        }
+        slice_us - left_us
+    }
+}

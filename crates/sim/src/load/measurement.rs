@@ -1,0 +1,95 @@
+//! What came of one rate.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use crate::limits::Usage;
+
+/// What came of offering one rate for a while.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Measurement {
+    pub rate: u64,
+    pub seconds: u64,
+    /// The real bookings that were confirmed in this time, whenever they were due.
+    pub confirmed: u64,
+    /// Of the simulated bookings that were due in this time: how long each that succeeded took, how many were refused
+    /// as overload, and how many failed otherwise or were left undecided.
+    pub waits_ms: Vec<u64>,
+    pub refused: usize,
+    pub failed: usize,
+    pub blocks: u64,
+    pub skipped_rounds: u64,
+    /// The share of all the machines' core time that was used.
+    pub busy: f64,
+    pub members: Vec<Usage>,
+    pub outsiders: Vec<Usage>,
+}
+
+impl Measurement {
+    /// Confirmed bookings a second.
+    pub fn goodput(&self) -> u64 {
+        self.confirmed / self.seconds
+    }
+
+    /// A booking that did not succeed counts as infinitely slow, which is `None`.
+    pub fn percentile_ms(&self, percent: usize) -> Option<u64> {
+        let mut waits = self.waits_ms.clone();
+        waits.sort_unstable();
+        waits.get(self.due() * percent / 100).copied()
+    }
+
+    /// What all the peers sent, for each confirmed booking.
+    pub fn bytes_per_commit(&self) -> u64 {
+        let peers = self.members.iter().chain(&self.outsiders);
+        peers.flat_map(|peer| peer.sent.values()).sum::<u64>() / self.confirmed.max(1)
+    }
+
+    /// The median and the most, among the members, of the bytes a second in one `direction`, for one purpose or all.
+    pub fn spread(&self, direction: fn(&Usage) -> &BTreeMap<&str, u64>, purpose: Option<&str>) -> [u64; 2] {
+        let rate = |member| {
+            let counted = direction(member).iter().filter(|(each, _)| purpose.is_none_or(|it| it == **each));
+            counted.map(|(_, bytes)| bytes).sum::<u64>() / self.seconds
+        };
+        let mut rates = Vec::from_iter(self.members.iter().map(rate));
+        rates.sort_unstable();
+        [rates[rates.len() / 2], rates[rates.len() - 1]]
+    }
+
+    fn due(&self) -> usize {
+        self.waits_ms.len() + self.refused + self.failed
+    }
+}
+
+impl fmt::Display for Measurement {
+    /// One line and, with `{:#}`, a table of bytes by purpose.
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [p50, p99] =
+            [50, 99].map(|it| self.percentile_ms(it).map_or("never".into(), |ms| format!("{ms} ms")));
+        let [refused, failed] =
+            [self.refused, self.failed].map(|count| 100.0 * count as f64 / self.due().max(1) as f64);
+        write!(
+            f,
+            "offered {}/s: goodput {}/s, p50 {p50}, p99 {p99}, {refused:.1}% refused, {failed:.1}% failed, \
+             {} blocks, {} rounds skipped, cores {:.0}% busy, {} bytes a commit",
+            self.rate,
+            self.goodput(),
+            self.blocks,
+            self.skipped_rounds,
+            100.0 * self.busy,
+            self.bytes_per_commit()
+        )?;
+        if !f.alternate() {
+            return Ok(());
+        }
+        write!(f, "\n  a member's kB/s   sent: median     max   received: median     max")?;
+        let purposes =
+            self.members.iter().flat_map(|member| member.sent.keys().chain(member.received.keys()));
+        for purpose in BTreeSet::from_iter(purposes.copied()).into_iter().map(Some).chain([None]) {
+            let [sent, sent_max] = self.spread(|it| &it.sent, purpose).map(|bytes| bytes / 1000);
+            let [received, received_max] = self.spread(|it| &it.received, purpose).map(|bytes| bytes / 1000);
+            let purpose = purpose.unwrap_or("in all");
+            write!(f, "\n  {purpose:<16}{sent:>14}{sent_max:>8}{received:>19}{received_max:>8}")?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,177 @@
+//! Open-loop bookings on limited machines, so that a collapse under load shows on one machine, and replays from a seed.
+//!
+//! The oracle checks every promise meanwhile. Rates and counts are of real bookings: `scale` for each simulated one.
+
+mod measurement;
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use client::{Booked, Booking, Error};
+use proofs::Shards;
+use proofs::committee::SEATS;
+use proofs::genesis::Settings;
+use protocol::liar::Habits;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+pub use self::measurement::Measurement;
+use crate::brokers::Office;
+use crate::limits::{Limits, Usage};
+use crate::plan::text;
+use crate::world::Sim;
+use crate::{Character, Plan, Scheme, story};
+
+/// Peers start, and clients find them.
+const START: Duration = Duration::from_secs(5);
+/// How long a client goes on trying.
+const PATIENCE: Duration = Duration::from_secs(10);
+const DOORS: u32 = 3000;
+
+/// A federation in which each peer has a broker of its own, and the load that the honest ones offer.
+#[derive(Clone, Debug, clap::Parser)]
+pub struct Load {
+    /// Bookings a second. One rate follows another with no pause, on the same federation.
+    #[arg(long, value_delimiter = ',', default_value = "3000")]
+    pub rates: Vec<u64>,
+    /// How long each rate is offered.
+    #[arg(long, default_value_t = 8)]
+    pub seconds: u64,
+    /// How many peers have stake, of which each has the same.
+    #[arg(long, default_value_t = 64)]
+    pub pool: usize,
+    /// How many more peers have none. They keep rows, and their brokers book.
+    #[arg(long, default_value_t = 0)]
+    pub outsiders: usize,
+    /// How many clients the brokers share.
+    #[arg(long, default_value_t = 8)]
+    pub clients: usize,
+    #[arg(long, default_value_t = 1000)]
+    pub epoch_blocks: u64,
+    /// The percentage of the pool that tells every lie.
+    #[arg(long, default_value_t = 0)]
+    pub liars: usize,
+    /// What the liars also do.
+    #[arg(long, value_delimiter = ',')]
+    pub schemes: Vec<Scheme>,
+    /// Transactions a second in the liars' floods.
+    #[arg(long, default_value_t = 1000)]
+    pub flood: u64,
+    #[command(flatten)]
+    pub limits: Limits,
+}
+
+impl Default for Load {
+    /// What the command line has.
+    fn default() -> Self {
+        clap::Parser::parse_from(["load"])
+    }
+}
+
+impl Load {
+    pub fn plan(&self, seed: u64) -> Plan {
+        let character = |broker| {
+            let is_faulty = broker < self.pool * self.liars / 100;
+            let schemes = if is_faulty { self.schemes.clone() } else { Vec::new() };
+            Character {
+                broker,
+                is_faulty,
+                habits: is_faulty.then(Habits::default),
+                schemes,
+                ..Character::default()
+            }
+        };
+        let settings = Settings {
+            shards: Shards::new(16).expect("a power of two"),
+            epoch_blocks: self.epoch_blocks,
+            crew: self.pool.div_ceil(SEATS) as u8,
+            keepers_per_shard: 6,
+            for_tests: true,
+            ..Settings::default()
+        };
+        Plan {
+            settings,
+            stakes: [vec![1000; self.pool], vec![0; self.outsiders]].concat(),
+            peers: (0..self.pool + self.outsiders).map(character).collect(),
+            latency_ms: 1,
+            slowness_ms: 4,
+            flood_per_s: self.flood / self.limits.scale,
+            limits: Some(self.limits),
+            ..Plan::timed(seed)
+        }
+    }
+
+    /// Returns what was measured at each rate, or the promise that was broken.
+    pub fn run(&self, seed: u64) -> Result<Vec<Measurement>, String> {
+        crate::catch(|| story::stage(self.plan(seed), async |sim| self.offer(sim).await)).map(|(all, _)| all)
+    }
+
+    async fn offer(&self, sim: &Sim) -> Vec<Measurement> {
+        let clients =
+            Vec::from_iter((0..self.clients).map(|nth| Office::open(sim, nth, Rc::default(), PATIENCE)));
+        let honest = (0..sim.plan.peers.len()).filter(|peer| !sim.plan.peers[*peer].is_faulty);
+        let offices = Vec::from_iter(
+            honest.map(|peer| Rc::new(clients[peer % clients.len()].share(sim.plan.secrets(peer).0))),
+        );
+        sleep(START).await;
+        let (all, mut bookings) = (Rc::new(RefCell::new(Vec::new())), JoinSet::new());
+        for (nth, rate) in self.rates.iter().enumerate() {
+            all.borrow_mut().push(Measurement {
+                rate: *rate,
+                seconds: self.seconds,
+                ..Measurement::default()
+            });
+            let (began, count) = (sim.now_ms(), rate * self.seconds / self.limits.scale);
+            let (height, skipped, _) = take_readings(sim);
+            let mut due = Vec::from_iter((0..count).map(|_| began + sim.within(0..1000 * self.seconds)));
+            due.sort_unstable();
+            for at in due {
+                sleep(Duration::from_millis(at.saturating_sub(sim.now_ms()))).await;
+                bookings.spawn_local(book(sim.one_of(&offices), all.clone(), nth, self.limits));
+            }
+            sleep(Duration::from_millis((began + 1000 * self.seconds).saturating_sub(sim.now_ms()))).await;
+            let (last_height, last_skipped, mut usage) = take_readings(sim);
+            let measured = &mut all.borrow_mut()[nth];
+            (measured.blocks, measured.skipped_rounds) = (last_height - height, last_skipped - skipped);
+            let core_us = usage.iter().map(|peer| peer.core_us).sum::<u64>() as f64;
+            let cores = self.limits.machines as u64 * self.limits.machine_cores;
+            measured.busy = core_us / (cores * self.seconds * 1_000_000) as f64;
+            measured.outsiders = usage.split_off(self.pool);
+            measured.members = usage;
+        }
+        bookings.join_all().await;
+        all.take()
+    }
+}
+
+/// The height, the rounds skipped so far, and what each peer has used since the last reading.
+fn take_readings(sim: &Sim) -> (u64, u64, Vec<Usage>) {
+    sim.with(|world| {
+        let (oracle, machines) = (&world.outside.oracle, world.outside.machines.as_mut());
+        let usage = machines.expect("a load has limits").usage.iter_mut().map(std::mem::take);
+        (oracle.saved.0, oracle.skipped_rounds(), usage.collect())
+    })
+}
+
+/// Books one of three free slots at some door. Its wait counts for the `nth` rate, and its commit for the present one.
+async fn book(office: Rc<Office>, all: Rc<RefCell<Vec<Measurement>>>, nth: usize, limits: Limits) {
+    let (sim, value) = (&office.sim, office.fresh_value());
+    let (door, began) = (sim.within(0..DOORS), sim.now_ms());
+    let choices = (0..3).map(|choice| vec![text(format!("dock/door-{door}/{value}-{choice}"))]).collect();
+    let booking = Booking::new(choices, text(limits.pad(&value.to_string())));
+    let booked = office.request("booking", None, async |request| request.book(&booking).await).await;
+    let all = &mut *all.borrow_mut();
+    match booked.map(|done| done.value) {
+        Ok(Booked::Choice(_)) => {
+            all[nth].waits_ms.push(sim.now_ms() - began);
+            // A rate is over once its readings have been taken.
+            if let Some(present) = all.last_mut().filter(|last| last.members.is_empty()) {
+                present.confirmed += limits.scale;
+            }
+        }
+        Ok(Booked::Taken) => panic!("a booking was told that free slots are taken"),
+        Err(Error::Overloaded { .. }) => all[nth].refused += 1,
+        Err(_) => all[nth].failed += 1,
+    }
+}
