@@ -146,7 +146,7 @@ all that they claimed (4af7789).
 That audit would fail wherever a run destroys most of a vault at once, which nothing promises to survive. So a revoked founder now
 stays until 50 honest places are left without it, and the run fails if that never comes. Where that holds already, nothing waits.
 
-Seeds 1 to 10,000 have the plans that they had. Every later one has churn, or imported rows, or both. With rows, a broker exports
+Seeds 1 to 10,000 kept the plans that they had, until every fifth [was given schemes](schemes.md). Every later one has churn, or imported rows, or both. With rows, a broker exports
 them amid the faults, and the file must verify and equal the model. No fault destroys rows before their first snapshot is safe.
 
 | seed | what went wrong | the fix |
