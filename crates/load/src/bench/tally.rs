@@ -41,6 +41,7 @@ struct Second {
     /// Of the operations that were due in this second.
     results: BTreeMap<Ending, u64>,
     bookings: Waits,
+    stages: [Waits; STAGES.len()],
     /// How many receipts were verified in this second.
     committed: u64,
 }
@@ -64,7 +65,6 @@ pub struct Tally {
     tags: BTreeMap<Option<String>, Tagged>,
     reads: Waits,
     staleness: Waits,
-    stages: [Waits; STAGES.len()],
     troubles: BTreeMap<Ending, String>,
 }
 
@@ -115,10 +115,9 @@ impl Tally {
             self.second(record.end_us).committed += 1;
             self.committed_while_offered += u64::from(record.end_us <= self.offered_until_us);
         }
-        self.stages
-            .iter_mut()
-            .zip(stages.into_iter().flatten())
-            .for_each(|(stage, took)| stage.add(Some(took)));
+        for (stage, took) in self.second(record.due_us).stages.iter_mut().zip(stages.into_iter().flatten()) {
+            stage.add(Some(took));
+        }
         self.retries += record.attempts.len().saturating_sub(1) as u64;
         self.end_us = self.end_us.max(record.end_us);
         if let (None, Some(why)) = (wait, record.why) {
@@ -132,10 +131,11 @@ impl Tally {
         self.committed_while_offered += other.committed_while_offered;
         self.retries += other.retries;
         self.seconds.resize_with(self.seconds.len().max(other.seconds.len()), Second::default);
-        for (second, Second { results, bookings, committed }) in self.seconds.iter_mut().zip(other.seconds) {
-            add_up(&mut second.results, &results);
-            second.bookings.absorb(&bookings);
-            second.committed += committed;
+        for (second, more) in self.seconds.iter_mut().zip(other.seconds) {
+            add_up(&mut second.results, &more.results);
+            second.bookings.absorb(&more.bookings);
+            second.stages.iter_mut().zip(&more.stages).for_each(|(stage, more)| stage.absorb(more));
+            second.committed += more.committed;
         }
         for (tag, Tagged { results, bookings, answers }) in other.tags {
             let tagged = self.tags.entry(tag).or_default();
@@ -145,7 +145,6 @@ impl Tally {
         }
         self.reads.absorb(&other.reads);
         self.staleness.absorb(&other.staleness);
-        self.stages.iter_mut().zip(&other.stages).for_each(|(stage, more)| stage.absorb(more));
         self.troubles.extend(other.troubles);
     }
 
@@ -160,10 +159,10 @@ impl Tally {
         let windows = self.seconds[..offered].windows(offered.clamp(1, WINDOW_SECONDS));
         let windows =
             windows.map(|window| sum(window.iter().map(|second| &second.bookings)).percentile_ms(99));
-        let stage = |(name, waits): (_, &Waits)| Stage {
-            name,
-            p50_ms: waits.percentile_ms(50),
-            p99_ms: waits.percentile_ms(99),
+        let stage = |(place, name): (usize, _)| {
+            let waits = sum(self.seconds.iter().map(|second| &second.stages[place]));
+            let (p50_ms, p99_ms) = (waits.percentile_ms(50), waits.percentile_ms(99));
+            (waits.count() > 0).then_some(Stage { name, p50_ms, p99_ms })
         };
         let group = |(tag, tagged): (&Option<String>, &Tagged)| {
             let group = Group {
@@ -192,23 +191,19 @@ impl Tally {
             retries: self.retries,
             results,
             tags: self.tags.iter().filter(|_| any_tags).map(group).collect(),
-            stages: STAGES
-                .into_iter()
-                .zip(&self.stages)
-                .filter(|stage| stage.1.count() > 0)
-                .map(stage)
-                .collect(),
+            stages: STAGES.into_iter().enumerate().filter_map(stage).collect(),
             troubles: self.troubles.clone(),
         }
     }
 
     /// One line of JSON for each second.
     pub fn write_timeline(&self, mut out: impl Write) -> io::Result<()> {
-        for (number, Second { results, bookings, committed }) in self.seconds.iter().enumerate() {
+        for (number, Second { results, bookings, stages, committed }) in self.seconds.iter().enumerate() {
+            let stages: Vec<_> = STAGES.into_iter().zip(stages.iter().map(Waits::counts)).collect();
             let line = json!({
                 "second": number, "committed": committed, "results": results,
                 "p50_ms": bookings.percentile_ms(50), "p99_ms": bookings.percentile_ms(99),
-                "bookings_ms": bookings.counts(),
+                "bookings_ms": bookings.counts(), "stages_ms": stages,
             });
             lines::write(&mut out, &line)?;
         }

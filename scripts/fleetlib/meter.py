@@ -1,0 +1,153 @@
+"""What this machine's peers and load spend, and what the log does meanwhile, read from the outside."""
+
+import collections
+import concurrent.futures
+import dataclasses
+import http.client
+import itertools
+import json
+import os
+import time
+
+# The pool changes with each epoch, so a peer's role is looked at this often.
+SAMPLE_SECONDS = 10
+ASK_SECONDS = 3
+TICKS_A_SECOND = os.sysconf("SC_CLK_TCK")
+
+
+def ask(peer, path):
+    """None if the peer gives no answer in time."""
+    link = http.client.HTTPConnection(peer["http"].removeprefix("http://"), timeout=ASK_SECONDS)
+    try:
+        link.request("GET", path, headers={"Authorization": "Bearer " + peer["token"]})
+        answer = link.getresponse()
+        return answer.read().decode() if answer.status == 200 else None
+    except (OSError, http.client.HTTPException):
+        return None
+    finally:
+        link.close()
+
+
+def usage(pid):
+    """A process's CPU seconds and resident megabytes, or None if it is gone."""
+    try:
+        with open(f"/proc/{pid}/stat") as stat:
+            fields = stat.read().rpartition(")")[2].split()
+    except OSError:
+        return None
+    return (int(fields[11]) + int(fields[12])) / TICKS_A_SECOND, int(fields[21]) * os.sysconf("SC_PAGE_SIZE") / 1e6
+
+
+def listed(folder):
+    return json.loads((folder / "peers.json").read_text())
+
+
+@dataclasses.dataclass
+class Reading:
+    """One peer at one moment. `metrics` has its CPU time too."""
+
+    at: float
+    metrics: dict
+    resident_mb: float
+    in_pool: bool
+    lies: bool
+
+
+def read(peer):
+    text, health, used = ask(peer, "/metrics"), ask(peer, "/v1/health"), usage(peer["pid"])
+    if not (text and health and used):
+        return None
+    pairs = (line.rsplit(None, 1) for line in text.splitlines() if line and not line.startswith("#"))
+    metrics = {name.removeprefix("harborline_"): float(value) for name, value in pairs}
+    in_pool = json.loads(health)["in_pool"]
+    return Reading(time.time(), metrics | {"cpu_seconds_total": used[0]}, used[1], in_pool, peer["liar"])
+
+
+def counters(folder):
+    readings, sums = [reading for reading in map(read, listed(folder)) if reading], collections.Counter()
+    for reading in readings:
+        sums.update(reading.metrics)
+    resident = [reading.resident_mb for reading in readings]
+    return {
+        **sums, "resident_mb": sum(resident), "resident_mb_max": max(resident, default=0),
+        "peers": len(readings), "blocks_total": sums["height"] / max(len(readings), 1),
+    }
+
+
+class Sample:
+    """The whole machine at one moment."""
+
+    def __init__(self, folder, load_pid, before=None):
+        self.at = time.time()
+        with open("/proc/stat") as stat:
+            user, nice, system, idle, iowait, irq, softirq, stolen = map(int, stat.readline().split()[1:9])
+        self.busy_ticks = user + nice + system + irq + softirq + stolen
+        self.ticks = self.busy_ticks + idle + iowait
+        with open("/proc/meminfo") as memory:
+            self.free_mb = next(int(line.split()[1]) for line in memory if line.startswith("MemAvailable")) / 1000
+        self.load_cpu_seconds, self.load_mb = usage(load_pid) or (0, 0)
+        peers = listed(folder)
+        with concurrent.futures.ThreadPoolExecutor(8) as threads:
+            readings = dict(zip((peer["name"] for peer in peers), threads.map(read, peers)))
+        self.silent = [name for name, reading in readings.items() if not reading]
+        # What a silent peer spends is counted when it next answers.
+        self.peers = (before.peers if before else {}) | {name: each for name, each in readings.items() if each}
+
+
+def watch(folder, load_pid, start, spans):
+    """Returns, when the last phase ends, what was spent in each."""
+
+    def sample(second, before):
+        time.sleep(max(start + second - time.time(), 0))
+        return Sample(folder, load_pid, before)
+
+    samples, spent = [sample(0, None)], []
+    for span in spans:
+        del samples[:-1]
+        for second in [*span[SAMPLE_SECONDS::SAMPLE_SECONDS], span.stop]:
+            samples.append(sample(second, samples[-1]))
+        spent.append(spending(samples))
+    return spent
+
+
+def spending(samples):
+    first, last = samples[0], samples[-1]
+    totals = {"members": collections.Counter(), "others": collections.Counter()}
+    members = collections.defaultdict(collections.Counter)
+    for before, after in itertools.pairwise(samples):
+        for name in before.peers:
+            old, new = before.peers[name], after.peers[name]
+            spent = {key: count - old.metrics.get(key, 0) for key, count in new.metrics.items() if "_total" in key}
+            totals["members" if old.in_pool or new.in_pool else "others"].update(spent)
+            if old.in_pool and new.in_pool and not new.lies:
+                members[name].update({key: count for key, count in spent.items() if "bytes" in key}, seconds=new.at - old.at)
+    alive = [reading for name, reading in last.peers.items() if name not in last.silent]
+    return {
+        "totals": totals,
+        "members": members,
+        "load_cpu_seconds": last.load_cpu_seconds - first.load_cpu_seconds,
+        "busy": (last.busy_ticks - first.busy_ticks) / max(last.ticks - first.ticks, 1),
+        "resident_mb": {
+            "members": [reading.resident_mb for reading in alive if reading.in_pool],
+            "others": [reading.resident_mb for reading in alive if not reading.in_pool],
+            "load": [max(sample.load_mb for sample in samples)] if last.load_cpu_seconds else [],
+        },
+        "peers_mb": [sum(reading.resident_mb for reading in sample.peers.values()) for sample in (first, last)],
+        "free_mb": min(sample.free_mb for sample in samples),
+        "silent": last.silent,
+    }
+
+
+def follow_log(folder, blocks, has_ended):
+    """Adds each new block to `blocks`, as the honest peers here have it. Each is asked in turn."""
+    height = None
+    for peer in itertools.cycle(peer for peer in listed(folder) if not peer["liar"]):
+        is_last = has_ended.wait(2)
+        tip = json.loads(ask(peer, "/v1/status") or "{}").get("height")
+        height = height or tip
+        while tip and height <= tip and (block := ask(peer, f"/v1/blocks/{height}")):
+            block = json.loads(block)
+            blocks.append({field: block[field] for field in ("height", "epoch", "round", "time", "transactions")})
+            height += 1
+        if is_last:
+            return

@@ -1,0 +1,160 @@
+"""One machine's part in a run. The first host also sets the start, and gathers and prints the results.
+
+A machine that fails or goes away is left out and named. The figures of the rest still come, but the run does not pass.
+"""
+
+import concurrent.futures
+import json
+import re
+import shlex
+import shutil
+import subprocess
+import sys
+import threading
+import time
+
+from . import Trouble, check, federation, harborline, last_words, latency, meter, phases, summary
+from .exchange import Exchange
+
+FIRST = 0
+# How long `bench` may go on after the last operation is due.
+DRAIN_SECONDS = 120
+SEEDS_A_RUN = 100
+
+
+def run(args):
+    """Says whether this machine did its part and, on the first host, whether the whole run passed."""
+    args.brokers, args.out = args.brokers or args.peers, args.out or args.dir
+    for folder in args.dir, args.out:
+        folder.mkdir(parents=True, exist_ok=True)
+    exchange = Exchange(args.dir / "exchange", args.hosts, args.place, args.port, args.wait)
+    try:
+        return Run(args, exchange).take_part()
+    except (Trouble, OSError) as trouble:
+        print(f"fleet: {trouble}", file=sys.stderr)
+        exchange.fail(str(trouble))
+        # Those who are waiting for this machine hear why.
+        time.sleep(2)
+        return False
+
+
+class Run:
+    def __init__(self, args, exchange):
+        self.args, self.exchange, self.is_first = args, exchange, args.place == FIRST
+        self.spans = list(phases.spans(args.phases))
+        self.began, self.troubles, self.blocks = time.time(), [], []
+        # The lowest parts have the busiest brokers, and the first hosts the most peers.
+        self.loaders = list(reversed(range(len(args.hosts))))[: args.load_only or None]
+        self.part = f"{self.loaders.index(args.place)}/{len(self.loaders)}" if args.place in self.loaders else None
+
+    def take_part(self):
+        self.prepare()
+        measured = self.offer_load()
+        self.exchange.publish("measured", measured)
+        if self.is_first:
+            tallies = self.exchange.gather(self.present, "measured", self.troubles, DRAIN_SECONDS)
+            self.exchange.publish("finished", list(tallies))
+        finished = self.exchange.fetch(FIRST, "finished", DRAIN_SECONDS + self.args.wait)
+        with concurrent.futures.ThreadPoolExecutor() as threads:
+            checking = threads.submit(self.check, finished)
+            if self.is_first:
+                result = summary.of_run(self.args, self.start, tallies, self.blocks)
+                self.report(result, summary.text(result))
+            checking.result()
+        if not self.is_first:
+            self.exchange.linger("farewell", 2 * self.args.wait)
+            return True
+        return self.conclude(result, finished)
+
+    def prepare(self):
+        """Starts the peers, writes the trace meanwhile, and learns when the load starts."""
+        args, exchange = self.args, self.exchange
+        federation.start(args)
+        if self.is_first:
+            exchange.publish("number", len(list(args.dir.glob("run-*/"))) + 1)
+        number = exchange.fetch(FIRST, "number")
+        self.name, self.folder = f"run-{number}", args.dir / f"run-{number}"
+        self.folder.mkdir()
+        if self.part:
+            first_seed = args.seed + SEEDS_A_RUN * number
+            phases.write_trace(self.folder / "trace", args.phases, args.brokers, self.part, first_seed)
+        federation.await_ready(args.dir, args.wait)
+        exchange.publish("ready", True)
+        if self.is_first:
+            present = list(exchange.gather(range(len(args.hosts)), "ready", self.troubles))
+            exchange.publish("start", [time.time() + args.lead, present])
+            self.say(f"{len(present)} of {len(args.hosts)} machines were ready after {time.time() - self.began:.0f} s")
+        self.start, self.present = exchange.fetch(FIRST, "start", args.wait)
+
+    def offer_load(self):
+        args, folder, peers = self.args, self.folder, self.args.dir / "federation"
+        log, bench = args.out / f"{self.name}.bench.log", None
+        if self.part:
+            files = [word for name in ("trace", "history", "timeline") for word in (f"--{name}", folder / name)]
+            words = harborline("bench", "--dir", peers, *files, "--part", self.part, "--start-at", self.start)
+            with open(log, "w") as output:
+                bench = subprocess.Popen(words + shlex.split(args.bench_flags), stdout=output, stderr=output)
+        has_ended = threading.Event()
+        follower = threading.Thread(target=meter.follow_log, args=(peers, self.blocks, has_ended), daemon=True)
+        if self.is_first:
+            follower.start()
+        spent = meter.watch(peers, bench and bench.pid, self.start, self.spans)
+        if bench and bench.wait():
+            raise Trouble(f"bench failed: {last_words(log)}")
+        has_ended.set()
+        if self.is_first:
+            follower.join(10)
+        shutil.copy(args.dir / "dev.log", args.out / f"{self.name}.dev.log")
+
+        timeline = latency.read_timeline(folder / "timeline") if bench else []
+        staged = [second.pop("stages_ms", []) for second in timeline]
+        has_race = bench and any(phase.workload == "race" for phase in args.phases)
+        return {
+            "spent": spent,
+            "timeline": timeline,
+            "stages": [latency.stages(staged[span.start : span.stop]) for span in self.spans],
+            "racers": racers(folder, self.start) if has_race else [],
+            "told": [line.strip() for line in open(log) if line.startswith("The first")] if bench else [],
+        }
+
+    def check(self, finished):
+        place, sources = self.args.place, [place for place in finished if place in self.loaders]
+        if place not in finished or not sources:
+            raise Trouble("the first host went on without this one, or without any load")
+        splits = [check.split(self.folder, self.exchange, self.part, len(finished))] if self.part else []
+        replay = check.replay(self.folder, self.exchange, sources, finished.index(place), len(finished))
+        self.exchange.publish("checked", {"splits": splits, "replay": replay})
+        self.exchange.publish("farewell", True)
+        if replay["ok"]:
+            for path in self.folder.glob("slice.*"):
+                path.unlink()
+
+    def conclude(self, result, finished):
+        checked = self.exchange.gather(finished, "checked", self.troubles).values()
+        # Only now does no machine need another.
+        self.exchange.gather(finished, "farewell", [])
+        splits = [split for each in checked for split in each["splits"]]
+        verdict = check.conclude(self.folder, splits, [each["replay"] for each in checked])
+        verdict |= {"troubles": self.troubles, "ok": verdict["ok"] and verdict["committed"] > 0 and not self.troubles}
+        words = f"{summary.verdict_text(verdict)}\n{self.name} took {time.time() - self.began:.0f} s"
+        self.report(result | {"check": verdict}, words)
+        return verdict["ok"]
+
+    def report(self, result, words):
+        (self.args.out / f"{self.name}.json").write_text(json.dumps(result))
+        self.say(words)
+
+    def say(self, words):
+        print(words, flush=True)
+        with open(self.args.out / f"{self.name}.txt", "a") as file:
+            print(words, file=file)
+
+
+def racers(folder, start):
+    """Each entry in a race: when it was due in the run, its wait in milliseconds, and its result."""
+    with open(folder / "trace", "rb") as trace:
+        ids = {json.loads(line)["id"] for line in trace if b'"tag":"race"' in line}
+    with open(folder / "history", "rb") as history:
+        records = [json.loads(line) for line in history if int(re.match(rb'{"id":(\d+)', line)[1]) in ids]
+    entry = lambda each: [round(each["due_us"] / 1e6 - start, 2), (each["end_us"] - each["due_us"]) / 1000, each["result"]]
+    return list(map(entry, records))
