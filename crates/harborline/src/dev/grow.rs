@@ -104,14 +104,20 @@ impl Grower {
     }
 
     /// Invites a peer and makes its folder. It is set up like the one in `like`, on ports of its own.
-    pub async fn enrol(&self, like: &Home, broker: Option<u32>, claims: &mut Claims) -> Result<Listed> {
+    pub async fn enrol(
+        &self,
+        like: &Home,
+        broker: Option<u32>,
+        rights: Rights,
+        claims: &mut Claims,
+    ) -> Result<Listed> {
         let (like, number) = (like.settings()?, self.claim_number()?);
         let (home, ports) = (peer_home(&self.dir, number), claims.choose(2, 0..0)?);
         let broker = broker.unwrap_or(number % self.client.genesis().registry().brokers().count() as u32);
         let moved =
             |address: &str| format!("{}:{}", address.rsplit_once(':').unwrap_or_default().0, ports[0]);
         let enrol = async {
-            let code = self.root(broker)?.invite(INVITATION_LASTS, Rights::All).await?;
+            let code = self.root(broker)?.invite(INVITATION_LASTS, rights).await?;
             let settings = Settings {
                 name: format!("p{number}"),
                 broker,
@@ -139,7 +145,7 @@ impl Grower {
 
     async fn add(&self, like: &Home, broker: Option<u32>) -> Result<Listed> {
         let mut claims = Claims::default();
-        let mut peer = self.enrol(like, broker, &mut claims).await?;
+        let mut peer = self.enrol(like, broker, Rights::All, &mut claims).await?;
         let home = peer.home();
         let mut child = process::command(&peer.command, &home.log())?.spawn()?;
         peer.pid = child.id().expect("it has not been waited for");

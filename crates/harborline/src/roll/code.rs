@@ -33,6 +33,8 @@ pub struct Code {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Rights {
     All,
+    /// It may write, and never holds a seat.
+    Writer,
     Kiosk,
 }
 
@@ -40,15 +42,15 @@ impl Root {
     pub async fn invite(&self, lasts: Duration, rights: Rights) -> Result<Code> {
         let (federation, tip) = (self.client.genesis().federation(), self.client.latest().await?);
         let pin = self.client.opening(tip.epoch).await?;
-        let (seed, is_full) = (rand::random(), rights == Rights::All);
+        let seed = rand::random();
         let key = SecretKey::from_seed(seed).peer_key();
         let terms = Terms {
             broker: self.broker,
             key,
             // It expires by the log's clock, which may be behind this machine's.
             expires: tip.time + lasts,
-            may_write: is_full,
-            may_vote: is_full,
+            may_write: rights != Rights::Kiosk,
+            may_vote: rights == Rights::All,
         };
         let mut contacts: Vec<_> = self.contacts.iter().take(1).cloned().collect();
         if tip.epoch.0 > 0 {
@@ -64,7 +66,7 @@ impl Root {
             seed,
             pin,
             contacts: List::first_of(contacts),
-            witness: is_full.then(|| self.keys.witness_seed()),
+            witness: (rights == Rights::All).then(|| self.keys.witness_seed()),
         })
     }
 }

@@ -19,6 +19,7 @@ use super::wires::Wires;
 use super::{archive, now_us};
 use crate::dev::{Claims, Grower, Listed, list};
 use crate::home::Home;
+use crate::roll::code::Rights;
 
 const PAUSE: Duration = Duration::from_millis(500);
 
@@ -101,7 +102,7 @@ impl Churn {
 pub async fn enrol(grower: Grower, old: Home, place: usize) -> Result<(Listed, Claims)> {
     let (broker, mut claims) = (old.settings()?.broker, Claims::default());
     loop {
-        match grower.enrol(&old, Some(broker), &mut claims).await {
+        match grower.enrol(&old, Some(broker), Rights::All, &mut claims).await {
             Ok(new) => return Ok((new, claims)),
             Err(error) => warn!("no peer has joined in place {place} yet: {error:#}"),
         }

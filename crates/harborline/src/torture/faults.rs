@@ -18,13 +18,18 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::blows::Blows;
 use super::churn::Churn;
+use super::gateways::CALLING_BROKERS;
 use super::peers::{Peer, has_caught_up};
 use super::plan::{Fault, Plan, Step};
 use super::wires::{CLIENTS, Cut, Wires, address_of};
 use super::{Args, PATIENCE, disk, now_us, stakes};
+use crate::dev::{Claims, Grower, Listed};
+use crate::roll::code::Rights;
 
 pub struct Faults {
+    /// The first `voters` may hold seats. The rest are spares, which are there for their gateways.
     peers: Vec<Peer>,
+    voters: usize,
     wires: Option<Wires>,
     /// By the step that made them.
     cuts: BTreeMap<usize, Vec<Cut>>,
@@ -44,6 +49,13 @@ pub struct Struck {
     pub began_us: u64,
     pub ended_us: u64,
     pub skipped: Option<String>,
+}
+
+impl Struck {
+    /// Whether it was aimed at the peers past the first `voters`, which then lead its victims.
+    pub fn is_of_spares(&self, voters: usize) -> bool {
+        self.victims.first().is_some_and(|first| *first >= voters)
+    }
 }
 
 /// The most seats that one of `line` brokers can be drawn for: the parts of the line that its stake touches.
@@ -69,7 +81,25 @@ impl Faults {
             "the destroyed and the liars could hold a third of the seats: raise --peers or lower --liars"
         );
         let (cuts, damaged, deaths) = Default::default();
-        Ok(Self { peers, wires, cuts, damaged, damaged_max, deaths })
+        Ok(Self { peers, voters: count, wires, cuts, damaged, damaged_max, deaths })
+    }
+
+    /// Enrols and starts `count` peers that write and keep rows but never vote, for the calling brokers in turn.
+    /// Returns them, and those brokers' founders.
+    pub async fn add_spares(&mut self, dir: &Path, count: usize, claims: &mut Claims) -> Result<Vec<Listed>> {
+        let (grower, mut gateways) = (Grower::new(dir)?, Vec::from_iter(0..CALLING_BROKERS));
+        for broker in (0..CALLING_BROKERS).cycle().take(count) {
+            let (like, place) = (self.peers[broker].home(), self.peers.len());
+            let mut spare = Peer::of(grower.enrol(&like, Some(broker as u32), Rights::Writer, claims).await?);
+            if let Some(wires) = &mut self.wires {
+                let (known, hidden) = spare.hide(place)?;
+                wires.add(place, known, hidden).await?;
+            }
+            spare.start()?;
+            self.peers.push(spare);
+            gateways.push(place);
+        }
+        Ok(gateways.into_iter().map(|place| self.peers[place].listed.clone()).collect())
     }
 
     pub async fn follow(&mut self, plan: &Plan, dir: &Path, start: Instant) -> Result<Vec<Struck>> {
@@ -116,7 +146,9 @@ impl Faults {
                 self.end(number, step, struck).await?;
                 let (seconds, count) = (step.begins.as_secs_f32(), struck.victims.len());
                 let lasted = (step.ends - step.begins).as_secs_f32();
-                say!("{seconds:>6.1} s  {:<10} {count} peers for {lasted:.1} s", step.fault);
+                if !struck.is_of_spares(self.voters) {
+                    say!("{seconds:>6.1} s  {:<10} {count} peers for {lasted:.1} s", step.fault);
+                }
             }
         }
         Ok(struck.into_values().chain(replaced).collect())
@@ -176,7 +208,9 @@ impl Faults {
                 step.victims.iter().try_for_each(|each| self.peers[*each].limit_files(None))?
             }
             Fault::FlipBit | Fault::RollBack | Fault::Wipe => {
-                struck.victims = self.may_damage(&step.victims).await;
+                if !struck.is_of_spares(self.voters) {
+                    struck.victims = self.may_damage(&step.victims).await;
+                }
                 if struck.victims.is_empty() {
                     struck.skipped = Some("liars and damaged disks already held their 66 seats".into());
                 }

@@ -1,6 +1,6 @@
 //! Holds a federation of real processes to its promises, under load and faults, from the outside.
 //!
-//! It uses only what any operator or broker has: `peers.json`, signals, files, sockets and the client library.
+//! It uses only what any operator or broker has: `peers.json`, signals, files, sockets, HTTP and the client library.
 //! A run passes only if nothing that a client was told is wrong, and everything works again once the faults end.
 
 mod blows;
@@ -8,6 +8,7 @@ mod churn;
 mod delays;
 mod disk;
 mod faults;
+mod gateways;
 mod lookups;
 mod outcasts;
 mod past;
@@ -37,12 +38,13 @@ use serde_json::json;
 use tokio::time::Instant;
 
 use self::faults::{Faults, Struck};
+use self::gateways::{CALLING_BROKERS, Callers};
 use self::plan::{Fault, Plan};
 use self::requests::Caller;
 use self::traffic::{Traffic, write_lines};
 use self::trespass::Neighbours;
 use self::watches::Followed;
-use crate::dev::Grower;
+use crate::dev::{Claims, Grower};
 use crate::home;
 use crate::past::audit;
 use crate::signals::Signals;
@@ -58,6 +60,7 @@ const LEAD: Duration = Duration::from_secs(3);
 Examples:
   harborline torture
   harborline torture --peers 16 --liars 10 --seed 7
+  harborline torture --peers 16 --liars 7 --gateways 3 --epoch-blocks 30
   harborline torture --peers 16 --churn --epoch-blocks 30
   harborline torture --peers 20 --liars 10 --destroy 3 --epoch-blocks 20
   harborline torture --timings --rounds 5
@@ -106,6 +109,10 @@ pub struct Args {
     /// last loss is repaired. Empty peers take their places, and every peer is killed in the midst of each repair
     #[arg(long, value_name = "FIFTHS", conflicts_with_all = ["timings", "outside", "churn", "stakes"])]
     destroy: Option<usize>,
+    /// Also call two brokers' HTTP gateways, this many for each. All but one are further peers, which hold no seats,
+    /// and which lag, pause, are rolled back and are wiped all through the run
+    #[arg(long, value_parser = value_parser!(u32).range(2..=16), conflicts_with_all = ["timings", "outside", "churn", "destroy"])]
+    gateways: Option<u32>,
     /// Another checker. It is run last, with the live federation's folder and the histories, and must succeed
     #[arg(long, value_name = "PROGRAM")]
     checker: Option<PathBuf>,
@@ -124,6 +131,11 @@ pub struct Args {
 impl Args {
     fn brokers(&self) -> u32 {
         self.peers.max(16)
+    }
+
+    /// How many peers are added for their gateways.
+    fn spares(&self) -> usize {
+        self.gateways.map_or(0, |each| CALLING_BROKERS * (each as usize - 1))
     }
 }
 
@@ -151,10 +163,14 @@ async fn torture(args: &Args, dir: &Path) -> Result<()> {
     let length = args.seconds.map_or(plan.length, Duration::from_secs);
     let federation = args.outside.clone().unwrap_or_else(|| dir.join("federation"));
     let mut traffic = traffic::all(args, dir, length.as_secs_f64())?;
-    let mut faults = None;
+    let (mut claims, mut gateways, mut faults) = (Claims::default(), Vec::new(), None);
     if args.outside.is_none() {
         let (peers, wires) = peers::found(args, federation.clone()).await?;
-        faults.insert(Faults::new(args, peers, wires)?).restart_all().await?;
+        let faults = faults.insert(Faults::new(args, peers, wires)?);
+        faults.restart_all().await?;
+        if args.gateways.is_some() {
+            gateways = faults.add_spares(&federation, args.spares(), &mut claims).await?;
+        }
     }
 
     let genesis = Arc::new(home::read_genesis(&federation)?);
@@ -170,6 +186,7 @@ async fn torture(args: &Args, dir: &Path) -> Result<()> {
     let mut caller = Caller::new(genesis, contacts, writer(&federation, 0)?, args.seed);
     let broker = |number| writer(&federation, number).map(|secret| client.broker(secret));
     let mut neighbours = Neighbours::new(broker(0)?, broker(1)?, args.seed);
+    let mut callers = (!gateways.is_empty()).then(|| Callers::start(&gateways, args.seed, first));
 
     say!("Load and faults for {} s, from height {first}.", length.as_secs());
     let (start, start_us) = (Instant::now() + LEAD, now_us() + LEAD.as_micros() as u64);
@@ -187,15 +204,22 @@ async fn torture(args: &Args, dir: &Path) -> Result<()> {
     };
     let mut restaked = 0;
     let restake = stakes::change(&client, &federation, args.seed, &mut restaked);
+    let follow_callers = async {
+        let Some(callers) = &mut callers else { return std::future::pending().await };
+        callers.watch.follow(&client).await
+    };
     let (_, struck) = tokio::select! {
         ended = async { tokio::try_join!(benches, strike) } => ended?,
         Err(error) = try_join_all(watches.iter_mut().map(|watch| watch.follow(&client))) => return Err(error),
+        Err(error) = follow_callers => return Err(error),
         Err(error) = revoke => return Err(error),
         Err(error) = restake, if args.stakes => return Err(error),
         Err(error) = caller.call() => return Err(error),
         Err(error) = neighbours.quarrel() => return Err(error),
     };
     write_lines(&dir.join("faults"), &struck)?;
+    let (spares_struck, struck): (Vec<_>, Vec<_>) =
+        struck.into_iter().partition(|each| each.is_of_spares(args.peers as usize));
     if let Some(faults) = &mut faults {
         say!("Restarting every peer.");
         faults.restart_all().await?;
@@ -204,6 +228,10 @@ async fn torture(args: &Args, dir: &Path) -> Result<()> {
     say!("Asking again, looking up what was undecided, and reading everything back.");
     let mut violations = caller.violations().await?;
     write_lines(&dir.join("requests"), &caller.requests)?;
+    let mut answers = BTreeMap::new();
+    if let Some(callers) = callers {
+        violations.extend(callers.violations(&client, dir, &mut answers).await?);
+    }
     let looked_up = try_join_all(traffic.iter().map(|each| lookups::settle(&client, each))).await?;
     let last = client.latest().await?;
     violations.extend(neighbours.violations().await?);
@@ -267,6 +295,7 @@ async fn torture(args: &Args, dir: &Path) -> Result<()> {
         "watched": watches.iter().map(|watch| watch.changes.len()).sum::<usize>(),
         "receipts": receipts, "revoked": revoked, "restaked": restaked,
         "requests": caller.requests.len(), "caller_crashes": caller.crashes, "displaced": neighbours.heard,
+        "gateway_answers": answers, "gateway_faults": spares_struck.len(),
     });
     say!("{summary}");
     ensure!(verdict.committed > 0, "nothing was ever saved");

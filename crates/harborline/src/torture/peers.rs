@@ -40,19 +40,22 @@ pub async fn found(args: &Args, dir: PathBuf) -> Result<(Vec<Peer>, Option<Wires
     if !Wires::are_possible() {
         return Ok((peers, None));
     }
-    let mut routes = Vec::new();
-    for (number, peer) in peers.iter().enumerate() {
-        let mut settings = peer.home().settings()?;
-        let known: SocketAddr = settings.listen.parse()?;
-        let hidden = SocketAddr::new(wires::address_of(number), known.port());
-        settings.listen = hidden.to_string();
-        write_private(&peer.home().dir().join("settings.toml"), toml::to_string(&settings)?.as_bytes())?;
-        routes.push((known, hidden));
-    }
+    let routes: Vec<_> =
+        peers.iter().enumerate().map(|(place, peer)| peer.hide(place)).collect::<Result<_>>()?;
     Ok((peers, Some(Wires::start(&routes).await?)))
 }
 
 impl Peer {
+    /// Has it listen at the address of `place`. Returns the address that others know it by, and the new one.
+    pub fn hide(&self, place: usize) -> Result<(SocketAddr, SocketAddr)> {
+        let mut settings = self.home().settings()?;
+        let known: SocketAddr = settings.address.as_ref().unwrap_or(&settings.listen).parse()?;
+        let hidden = SocketAddr::new(wires::address_of(place), known.port());
+        settings.listen = hidden.to_string();
+        write_private(&self.home().dir().join("settings.toml"), toml::to_string(&settings)?.as_bytes())?;
+        Ok((known, hidden))
+    }
+
     pub fn of(listed: Listed) -> Self {
         Self { listed, child: None, leaver: None }
     }

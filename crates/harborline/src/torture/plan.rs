@@ -161,9 +161,15 @@ impl Plan {
                 seed: 0,
             });
         }
-        // Drawn last, so that the steps are the same with it and without.
+        // These are drawn last, so that the other steps are the same with them and without.
         let churn = args.churn.then(|| index::sample(&mut random, peers, peers).into_vec());
-        Self { steps, length: Duration::from_millis(at_ms.max(end_ms) + CALM_MS), churn }
+        let last_ms = at_ms.max(end_ms);
+        let spares = peers..peers + args.spares();
+        for step in steps.iter_mut().filter(|step| matches!(step.fault, Fault::KillAll | Fault::LoseRows)) {
+            step.victims.extend(spares.clone());
+        }
+        steps.extend(super::gateways::plan::steps(spares, CALM_MS..last_ms, &mut random));
+        Self { steps, length: Duration::from_millis(last_ms + CALM_MS), churn }
     }
 }
 

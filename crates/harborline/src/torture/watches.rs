@@ -24,7 +24,7 @@ pub struct Followed {
 #[derive(Debug, PartialEq, Serialize)]
 pub struct Change {
     pub height: u32,
-    index: u32,
+    pub index: u32,
     pub key: String,
     pub value: Option<String>,
 }

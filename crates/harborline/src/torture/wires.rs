@@ -61,7 +61,8 @@ impl Wires {
 
     /// One more route to the address of `peer`.
     pub async fn add(&mut self, peer: usize, known: SocketAddr, hidden: SocketAddr) -> Result<()> {
-        tell(&mut self.0[peer / PEERS_A_PROCESS], &Order::Forward(vec![(known, hidden)])).await
+        let process = (peer / PEERS_A_PROCESS).min(self.0.len() - 1);
+        tell(&mut self.0[process], &Order::Forward(vec![(known, hidden)])).await
     }
 
     /// Returns once these cuts, and no others, are in force.

@@ -22,3 +22,15 @@ fn every_promise_holds_while_stakes_change() {
     has(&summary, json!({"ok": true}));
     assert_ne!(summary["restaked"], 0, "{summary}");
 }
+
+#[test]
+fn gateways_that_lag_or_lose_their_disks_give_no_wrong_answer() {
+    let flags = "--gateways 3 --only deafen,roll-back,wipe --rounds 3 --longest 3 --rate 50 --burst 300";
+    let summary = run(&mut harborline(&format!("torture {flags}"))).json(0);
+    has(&summary, json!({"ok": true}));
+    let answers = &summary["gateway_answers"];
+    assert!(
+        ["booked", "done", "taken", "read", "lost"].iter().all(|kind| answers[kind].is_u64()),
+        "{summary}"
+    );
+}
