@@ -74,3 +74,15 @@ After those runs the cluster was given back, and no other could be started. Thes
 
 The design that we would race next is a crew of one, which is a setting. It has no second crew to send a late batch to, and no changes to pass on. Its price
 is that a committee then stays for a whole epoch, so an attacker has minutes to flood it and not a moment.
+
+## One command for each machine
+
+Those runs were driven by hand, a step at a time, and idle machines cost as much as busy ones. `scripts/fleet run` now does it all.
+
+- **Machines pass each other only data.** Each serves a folder, and a fetch waits until the file is there, which is all the coordination that a run needs.
+- **The phases share one trace.** A `bench` for each phase would begin each with cold clients, and leave a gap in which a backlog drains unseen.
+  The price is one verdict for the whole run, and no figures until its end.
+- **Each machine writes its trace while it founds.** One machine's share of founding 3,000 peers on 88 took 9.8 s on two cores.
+- **A role is sampled every 10 s**, since a long phase sees several pools. Taking it once would count most members as other peers.
+
+It was rehearsed on one machine, with 4 and with 88 loopback addresses for hosts, and with one host killed under load.
