@@ -262,6 +262,9 @@ mod tests {
 
     use super::*;
 
+    /// A gateway, with what it was asked and its reply.
+    type Exchange = (&'static str, (Value, Value));
+
     /// A write's answer, certified at `height` unless that is 0.
     fn answer(result: &str, height: u64) -> Value {
         let (outcome, height) = if height == 0 { ("read", None) } else { ("committed", Some(height)) };
@@ -279,11 +282,11 @@ mod tests {
 
     /// Gateway `one` has booked `a` at height 5. Then come the `later` calls, one after another, and the `writes`.
     /// Calls in a row that ask the same are one request, under a key.
-    fn judge(later: &[(&str, (Value, Value))], writes: &[(u32, &str, Option<&str>)]) -> Vec<String> {
+    fn judge(later: &[Exchange], writes: &[(u32, &str, Option<&str>)]) -> Vec<String> {
         let first = [("one", (json!({"book": {"any_of": [["a"]], "value": "load"}}), answer("booked", 5)))];
         let calls: Vec<_> = first.iter().chain(later).zip((0..).step_by(10)).collect();
-        let request = |calls: &[(&(&str, (Value, Value)), u64)]| {
-            let call = |((gateway, (_, reply)), at): &(&(&str, (Value, Value)), u64)| json!({"gateway": gateway, "start_us": at, "end_us": at + 5, "reply": reply});
+        let request = |calls: &[(&Exchange, u64)]| {
+            let call = |((gateway, (_, reply)), at): &(&Exchange, u64)| json!({"gateway": gateway, "start_us": at, "end_us": at + 5, "reply": reply});
             let (ask, key) = (&calls[0].0.1.0, (calls.len() > 1).then_some("key"));
             let calls: Vec<_> = calls.iter().map(call).collect();
             serde_json::from_value(json!({"broker": 0, "ask": ask, "key": key, "calls": calls})).unwrap()
