@@ -84,5 +84,7 @@ Those runs were driven by hand, a step at a time, and idle machines cost as much
   The price is one verdict for the whole run, and no figures until its end.
 - **Each machine writes its trace while it founds.** One machine's share of founding 3,000 peers on 88 took 9.8 s on two cores.
 - **A role is sampled every 10 s**, since a long phase sees several pools. Taking it once would count most members as other peers.
+- **A block counts when it is first seen.** We first went by its date, and one rehearsal with liars then showed no block in 6 s of bookings.
+  Seats accept a date that is 10 s ahead, and every later block is dated after it.
 
 It was rehearsed on one machine, with 4 and with 88 loopback addresses for hosts, and with one host killed under load.

@@ -139,15 +139,18 @@ def spending(samples):
 
 
 def follow_log(folder, blocks, has_ended):
-    """Adds each new block to `blocks`, as the honest peers here have it. Each is asked in turn."""
+    """Adds each new block to `blocks`, as the honest peers here have it. Each is asked in turn.
+
+    A leader may date its block ahead, so this also notes when each was first seen.
+    """
     height = None
     for peer in itertools.cycle(peer for peer in listed(folder) if not peer["liar"]):
-        is_last = has_ended.wait(2)
+        is_last = has_ended.wait(0.5)
         tip = json.loads(ask(peer, "/v1/status") or "{}").get("height")
-        height = height or tip
+        height, seen = height or tip, {"seen": time.time() * 1000}
         while tip and height <= tip and (block := ask(peer, f"/v1/blocks/{height}")):
             block = json.loads(block)
-            blocks.append({field: block[field] for field in ("height", "epoch", "round", "time", "transactions")})
+            blocks.append({field: block[field] for field in ("height", "epoch", "round", "time", "transactions")} | seen)
             height += 1
         if is_last:
             return

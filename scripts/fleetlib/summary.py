@@ -42,15 +42,16 @@ def of_run(args, start, tallies, blocks):
 
 
 def progress(blocks, from_ms, until_ms):
-    pairs = [(last, block) for last, block in itertools.pairwise(blocks) if from_ms <= block["time"] < until_ms]
+    pairs = [(last, block) for last, block in itertools.pairwise(blocks) if from_ms <= block["seen"] < until_ms]
     # Rounds count from 1 in each epoch.
     skipped = lambda last, block: block["round"] - 1 - (last["round"] if last["epoch"] == block["epoch"] else 0)
     gaps = [block["time"] - last["time"] for last, block in pairs] or [0]
     return {
         "blocks": len(pairs),
         "skipped_rounds": sum(itertools.starmap(skipped, pairs)),
-        "epoch_changes_at_s": [round((b["time"] - from_ms) / 1000) for a, b in pairs if a["epoch"] != b["epoch"]],
+        "epoch_changes_at_s": [round((b["seen"] - from_ms) / 1000) for a, b in pairs if a["epoch"] != b["epoch"]],
         "gap_ms": spread(gaps),
+        "dated_ahead_ms": max([0, *(block["time"] - block["seen"] for _, block in pairs)]),
         "transactions_max": max((block["transactions"] for _, block in pairs), default=0),
     }
 
@@ -152,7 +153,7 @@ def phase_lines(phase):
         )
     yield (
         f"log       {log['blocks']} blocks, {log['skipped_rounds']} rounds skipped, median/longest gap {ms(*log['gap_ms'])} ms, "
-        f"largest block {log['transactions_max']}, new epochs at {log['epoch_changes_at_s']} s"
+        f"dated up to {ms(log['dated_ahead_ms'])} ms ahead, largest block {log['transactions_max']}, new epochs at {log['epoch_changes_at_s']} s"
     )
     yield (
         f"sent      {phase['sent_bytes_per_s'] / 1e6:,.1f} MB/s, {kb([phase['sent_bytes_per_s'] / max(committed_per_s, 1)])} KB "

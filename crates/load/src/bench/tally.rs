@@ -42,6 +42,8 @@ struct Second {
     results: BTreeMap<Ending, u64>,
     bookings: Waits,
     stages: [Waits; STAGES.len()],
+    /// The two stages from submission to receipt, as one. The block's time divides them, and a leader may lie about that.
+    submitted: Waits,
     /// How many receipts were verified in this second.
     committed: u64,
 }
@@ -118,6 +120,9 @@ impl Tally {
         for (stage, took) in self.second(record.due_us).stages.iter_mut().zip(stages.into_iter().flatten()) {
             stage.add(Some(took));
         }
+        if let Some([.., for_block, agreement, _]) = stages {
+            self.second(record.due_us).submitted.add(Some(for_block + agreement));
+        }
         self.retries += record.attempts.len().saturating_sub(1) as u64;
         self.end_us = self.end_us.max(record.end_us);
         if let (None, Some(why)) = (wait, record.why) {
@@ -135,6 +140,7 @@ impl Tally {
             add_up(&mut second.results, &more.results);
             second.bookings.absorb(&more.bookings);
             second.stages.iter_mut().zip(&more.stages).for_each(|(stage, more)| stage.absorb(more));
+            second.submitted.absorb(&more.submitted);
             second.committed += more.committed;
         }
         for (tag, Tagged { results, bookings, answers }) in other.tags {
@@ -198,8 +204,11 @@ impl Tally {
 
     /// One line of JSON for each second.
     pub fn write_timeline(&self, mut out: impl Write) -> io::Result<()> {
-        for (number, Second { results, bookings, stages, committed }) in self.seconds.iter().enumerate() {
-            let stages: Vec<_> = STAGES.into_iter().zip(stages.iter().map(Waits::counts)).collect();
+        for (number, Second { results, bookings, stages, submitted, committed }) in
+            self.seconds.iter().enumerate()
+        {
+            let mut stages: Vec<_> = STAGES.into_iter().zip(stages.iter().map(Waits::counts)).collect();
+            stages.push(("submit to receipt", submitted.counts()));
             let line = json!({
                 "second": number, "committed": committed, "results": results,
                 "p50_ms": bookings.percentile_ms(50), "p99_ms": bookings.percentile_ms(99),
