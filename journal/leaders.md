@@ -86,4 +86,4 @@ Then we ran each of these once:
 "Steep" is four times a proposal's usual time, less 200 ms. It grows quickly where cores are short. b90087a takes it, and undoes row 4.
 That gave some of the gain back: the timed plan had a p50 of 890 ms, a p90 of 1,171 and a p99 of 1,751. So e26a440 does both only once blocks average 64 KB.
 **On e26a440 the plan has a p50 of 835 ms, a p90 of 1,085 and a p99 of 1,614.** Heavy loads over a distance may be nearer b90087a's figures. e26a440 itself was not run among 1,000 peers.
-Single runs cannot say which of the two was to blame. Row 4 had also let [a member's folds keep bookings waiting](../crates/hostile/tests/crowding.rs), which a review found (1c67ebe).
+Single runs cannot say which of the two was to blame. Row 4 had also let a member's folds keep bookings waiting, which a review found (1c67ebe).

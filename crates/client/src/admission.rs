@@ -1,5 +1,5 @@
-//! How many operations may run at once. Those that would only lengthen a queue are refused before they begin,
-//! which is the one time that "no" is certain without a proof.
+//! The client's one limiter: how many operations, reads and writes alike, may run at once. Those that would only
+//! lengthen a queue are refused before they begin, which is the one time that "no" is certain without a proof.
 //!
 //! The window follows what the federation has lately got done. A burst or a short stall waits in front of it,
 //! where it costs the seats nothing, and brokers that wait take turns. Only a lasting excess is refused.
@@ -14,7 +14,6 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
 use crate::Error;
-use crate::swamp::Swamp;
 
 const WINDOW_MIN: usize = 16;
 /// A client that asks for less than this is not why the federation is slow, so slowness alone cuts no further.
@@ -23,43 +22,51 @@ const HARMLESS_A_SECOND: f64 = 820.0;
 const WINDOW_START: usize = 4096;
 const WINDOW_MAX: usize = 1 << 16;
 const PERIOD: Duration = Duration::from_millis(500);
-/// A window aims for this latency, or four times the quickest that it sees, so that the federation never idles.
-pub const WRITE_AIM: Duration = Duration::from_millis(1250);
-/// A write begins with a read. If reads could queue for as long as a write may take, they would squeeze writes out.
-pub const READ_AIM: Duration = Duration::from_millis(200);
-/// While writes are swamped, one plain read may run for every so many of them.
-const WRITES_A_READ: usize = 32;
+/// The window aims for this latency, or four times the quickest that it sees, so that the federation never idles.
+const AIM: Duration = Duration::from_millis(1250);
 /// In overload, a broker whose queue is this old has more than it can use.
 const BACKLOG: Duration = Duration::from_millis(500);
 const WAIT_MAX: Duration = Duration::from_secs(3);
 
 pub const OVERLOADED: Error = Error::Overloaded { retry_after: Duration::from_secs(1) };
 
+/// A write ends a booking and a read only begins one, so this many waiting writes go before each waiting read.
+const WRITES_A_READ: usize = 3;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Lane {
+    Write,
+    Read,
+}
+
 pub struct Admission(Mutex<State>);
 
 struct State {
     window: Window,
-    /// How many may run, while this gives way to another.
-    allowed: Option<usize>,
     running: usize,
-    queues: BTreeMap<PeerKey, VecDeque<(Instant, oneshot::Sender<()>)>>,
+    lanes: [Queues; 2],
     queued: usize,
-    served_last: Option<PeerKey>,
+    called: usize,
     refused_at: Option<Instant>,
     /// How many more have come than have ended lately, while there was a queue, and as of when.
     excess: (f64, Instant),
 }
 
+/// One lane's queues, one for each broker.
+#[derive(Default)]
+struct Queues {
+    by_broker: BTreeMap<PeerKey, VecDeque<(Instant, oneshot::Sender<()>)>>,
+    served_last: Option<PeerKey>,
+}
+
 struct Window {
     size: usize,
-    aim: Duration,
     /// When the period began, the sum of its latencies, and how many there are.
     period: (Instant, Duration, u32),
     /// How many a second ended in the last period, if that one was late.
     late_rate: Option<f64>,
     cut_at: Option<Instant>,
     quickest: Duration,
-    swamp: Swamp,
 }
 
 /// Room for one operation.
@@ -70,17 +77,17 @@ pub struct Permit<'a> {
 }
 
 impl Admission {
-    pub fn new(aim: Duration) -> Self {
+    pub fn new() -> Self {
         let period = (Instant::now(), Duration::ZERO, 0);
-        let (late_rate, cut_at, swamp) = Default::default();
-        let window = Window { size: WINDOW_START, aim, period, late_rate, cut_at, quickest: 2 * aim, swamp };
-        let (allowed, running, queues, queued, served_last, refused_at) = Default::default();
+        let (late_rate, cut_at) = Default::default();
+        let window = Window { size: WINDOW_START, period, late_rate, cut_at, quickest: 2 * AIM };
+        let (running, lanes, queued, called, refused_at) = Default::default();
         let excess = (0.0, Instant::now());
-        Self(Mutex::new(State { window, allowed, running, queues, queued, served_last, refused_at, excess }))
+        Self(Mutex::new(State { window, running, lanes, queued, called, refused_at, excess }))
     }
 
-    pub async fn enter(&self, broker: PeerKey) -> Result<Permit<'_>, Error> {
-        let mut permit = Permit { admission: self, call: self.0.lock().join(broker)? };
+    pub async fn enter(&self, lane: Lane, broker: PeerKey) -> Result<Permit<'_>, Error> {
+        let mut permit = Permit { admission: self, call: self.0.lock().join(lane, broker)? };
         if let Some(call) = &mut permit.call {
             timeout(WAIT_MAX, call).await.ok().and_then(Result::ok).ok_or(OVERLOADED)?;
             permit.call = None;
@@ -88,22 +95,10 @@ impl Admission {
         Ok(permit)
     }
 
-    /// Holds this to a small part of `writes` while those are swamped. It would take all that they give up.
-    pub fn give_way_to(&self, writes: &Self) {
-        let theirs =
-            Some(writes.0.lock()).filter(|writes| writes.queued > 0).and_then(|writes| writes.bound());
-        self.0.lock().allowed = theirs.map(|bound| (bound / WRITES_A_READ).max(WINDOW_MIN));
-    }
-
-    pub fn note_pool(&self, members: usize) {
-        self.0.lock().window.swamp.note_pool(members);
-    }
-
-    /// Something that began at `began` took until now.
+    /// A write that began at `began` took until now.
     pub fn note(&self, began: Instant) {
         let state = &mut *self.0.lock();
-        let is_full = state.queued > 0 && state.bound().is_none_or(|bound| state.window.size < bound);
-        state.window.note(began, state.running, is_full);
+        state.window.note(began, state.running, state.queued > 0);
     }
 
     /// Something that was sent at `sent` was turned back as one too many.
@@ -124,40 +119,28 @@ impl State {
         self.excess.0
     }
 
-    /// How many may run whatever the window, while the client is swamped.
-    fn bound(&self) -> Option<usize> {
-        self.allowed.or_else(|| self.window.swamp.room(HARMLESS_A_SECOND))
-    }
-
     fn has_room(&self) -> bool {
-        self.running < self.window.size && self.bound().is_none_or(|bound| self.running < bound)
+        self.running < self.window.size
     }
 
-    /// Whether half that many are waiting, and `broker` has its share of them.
-    fn is_crowding(&self, broker: PeerKey) -> bool {
-        let full = self.bound().map(|bound| bound / 2).filter(|full| self.queued >= *full);
-        full.zip(self.queues.get(&broker)).is_some_and(|(full, own)| own.len() >= full / self.queues.len())
-    }
-
-    fn join(&mut self, broker: PeerKey) -> Result<Option<oneshot::Receiver<()>>, Error> {
+    fn join(&mut self, lane: Lane, broker: PeerKey) -> Result<Option<oneshot::Receiver<()>>, Error> {
         if self.queued == 0 && self.has_room() {
             self.running += 1;
             return Ok(None);
         }
         // A stall's backlog cuts the window too, but more end than come while it drains.
         let is_growing = self.add_excess(1.0) > 0.0;
-        let oldest = self.queues.get(&broker).and_then(VecDeque::front);
+        let oldest = self.lanes[lane as usize].by_broker.get(&broker).and_then(VecDeque::front);
         let is_overloaded =
             is_growing && self.refused_at.max(self.window.cut_at).is_some_and(|at| at.elapsed() < 2 * PERIOD);
         let backlog = if is_overloaded { BACKLOG } else { WAIT_MAX };
         let is_late = oldest.is_some_and(|(joined, _)| joined.elapsed() > backlog);
-        if self.queued == WINDOW_MAX || is_late || self.is_crowding(broker) {
+        if self.queued == WINDOW_MAX || is_late {
             self.refused_at = Some(Instant::now());
-            self.window.swamp.note_refused();
             return Err(OVERLOADED);
         }
         let (sender, receiver) = oneshot::channel();
-        self.queues.entry(broker).or_default().push_back((Instant::now(), sender));
+        self.lanes[lane as usize].by_broker.entry(broker).or_default().push_back((Instant::now(), sender));
         self.queued += 1;
         Ok(Some(receiver))
     }
@@ -168,18 +151,28 @@ impl State {
             self.add_excess(-1.0);
         }
         while self.has_room() {
-            let after = self.served_last.map_or(Unbounded, Excluded);
-            let Some((&broker, _)) = self.queues.range((after, Unbounded)).chain(&self.queues).next() else {
-                return;
-            };
-            let mut queue = self.queues.remove(&broker).unwrap_or_default();
-            self.running += usize::from(queue.pop_front().is_some_and(|(_, call)| call.send(()).is_ok()));
-            self.queued -= 1;
-            self.served_last = Some(broker);
-            if !queue.is_empty() {
-                self.queues.insert(broker, queue);
-            }
+            let [writes, reads] = &mut self.lanes;
+            let is_reads_turn = self.called % (WRITES_A_READ + 1) == WRITES_A_READ;
+            let (first, second) = if is_reads_turn { (reads, writes) } else { (writes, reads) };
+            let Some(call) = first.pop().or_else(|| second.pop()) else { return };
+            self.running += usize::from(call.send(()).is_ok());
+            (self.queued, self.called) = (self.queued - 1, self.called.wrapping_add(1));
         }
+    }
+}
+
+impl Queues {
+    /// The oldest of the broker whose turn it is.
+    fn pop(&mut self) -> Option<oneshot::Sender<()>> {
+        let after = self.served_last.map_or(Unbounded, Excluded);
+        let (&broker, _) = self.by_broker.range((after, Unbounded)).chain(&self.by_broker).next()?;
+        let mut queue = self.by_broker.remove(&broker)?;
+        let (_, call) = queue.pop_front()?;
+        self.served_last = Some(broker);
+        if !queue.is_empty() {
+            self.by_broker.insert(broker, queue);
+        }
+        Some(call)
     }
 }
 
@@ -200,8 +193,7 @@ impl Window {
     fn note(&mut self, began: Instant, running: usize, is_full: bool) {
         let now = Instant::now();
         self.quickest = self.quickest.min(now - began);
-        self.swamp.note_ended(now - began);
-        let aim = self.aim.max(4 * self.quickest);
+        let aim = AIM.max(4 * self.quickest);
         if is_full && now - began < aim / 2 {
             self.size = (self.size + 1).min(WINDOW_MAX);
         }
@@ -216,7 +208,6 @@ impl Window {
         }
         let aim = aim.as_secs_f64();
         let (rate, mean) = (f64::from(*count) / (now - *opened).as_secs_f64(), (*sum / *count).as_secs_f64());
-        self.swamp.note_period(*count, rate);
         // What begins now will wait for all that is running, and that shows long before it has ended.
         let latency = if mean > aim / 2.0 { mean.max(running as f64 / rate) } else { mean };
         // The end of a stall makes one late period. Overload makes one after another.
@@ -224,9 +215,9 @@ impl Window {
         if let Some((before, rate)) = self.late_rate.zip(late_rate) {
             // Late even inside the window: the federation may have become slower, whatever its load.
             if running <= self.size && self.cut_at.is_some() {
-                self.quickest = (self.quickest * 5 / 4).min(2 * self.aim);
+                self.quickest = (self.quickest * 5 / 4).min(2 * AIM);
             }
-            self.cut((aim * rate.max(before)).max(self.aim.as_secs_f64() * HARMLESS_A_SECOND));
+            self.cut((aim * rate.max(before)).max(AIM.as_secs_f64() * HARMLESS_A_SECOND));
         } else if latency < aim {
             let size = match self.size as f64 {
                 size if is_full => size * (aim / latency).sqrt(),
@@ -261,8 +252,6 @@ mod tests {
         broker: u8,
         due: Duration,
         ended: Option<Duration>,
-        /// From when it was let in.
-        took: Duration,
     }
 
     async fn offer(capacity: u32, spells: &[(u32, u32)], stall: Range<u64>) -> Vec<Served> {
@@ -278,8 +267,7 @@ mod tests {
         spells: &[(u32, u32)],
         stall: Range<u64>,
     ) -> Vec<Served> {
-        let (admission, start) = (Arc::new(Admission::new(WRITE_AIM)), Instant::now());
-        admission.note_pool(16);
+        let (admission, start) = (Arc::new(Admission::new()), Instant::now());
         let stall = start + Duration::from_secs(stall.start)..start + Duration::from_secs(stall.end);
         let (free_at, mut all, mut due) = (Arc::new(Mutex::new(start)), JoinSet::new(), Duration::ZERO);
         for &(ms, rate) in spells {
@@ -289,8 +277,8 @@ mod tests {
                 let (admission, free_at, stall) = (admission.clone(), free_at.clone(), stall.clone());
                 let broker = u8::from(number % 20 == 0);
                 all.spawn(async move {
-                    let Ok(_permit) = admission.enter(PeerKey([broker; 32])).await else {
-                        return Served { broker, due, ended: None, took: Duration::ZERO };
+                    let Ok(_permit) = admission.enter(Lane::Write, PeerKey([broker; 32])).await else {
+                        return Served { broker, due, ended: None };
                     };
                     let began = Instant::now();
                     let turn = began.max(*free_at.lock());
@@ -298,7 +286,7 @@ mod tests {
                     *free_at.lock() = turn + Duration::from_secs(1) / capacity;
                     sleep(turn - began + unloaded(due)).await;
                     admission.note(began);
-                    Served { broker, due, ended: Some(start.elapsed()), took: began.elapsed() }
+                    Served { broker, due, ended: Some(start.elapsed()) }
                 });
             }
         }
@@ -323,19 +311,7 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_swamped_client_keeps_under_a_second_of_work_in_the_federation() {
-        let all = offer_to(|_| UNLOADED / 4, 3 * CAPACITY, &[(30_000, 9 * CAPACITY)], 0..0).await;
-        let later = all.iter().filter(|each| each.ended.is_some_and(|at| (10..30).contains(&at.as_secs())));
-        assert!(later.clone().count() as u32 > 3 * CAPACITY * 20 * 95 / 100);
-        assert!(later.clone().map(|each| each.took).max() < Some(Duration::from_millis(1000)));
-        assert!(
-            later.filter_map(|each| Some(each.ended? - each.due)).max() < Some(Duration::from_millis(1600))
-        );
-        assert!(all.iter().all(|each| each.ended.is_some() || each.broker == 0 || each.due.as_secs() < 10));
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_client_does_not_stay_swamped_in_a_federation_that_a_stall_has_left_slower() {
+    async fn a_client_does_not_go_on_refusing_in_a_federation_that_a_stall_has_left_slower() {
         let unloaded = |due: Duration| Duration::from_millis(if due.as_secs() < 5 { 100 } else { 1500 });
         let all = offer_to(unloaded, 5 * CAPACITY, &[(50_000, 2 * CAPACITY)], 5..15).await;
         let last_refused =
@@ -356,52 +332,27 @@ mod tests {
         assert!(lately.is_some_and(|due| due.as_secs() < 135), "{lately:?}");
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn reads_give_way_only_while_a_small_pools_writes_are_refused() {
-        let (reads, writes) = (Admission::new(READ_AIM), Admission::new(WRITE_AIM));
-        let room = || {
-            reads.give_way_to(&writes);
-            let mut reads = reads.0.lock();
-            (reads.running, reads.queued) = (0, 0);
-            (0..).take_while(|_| matches!(reads.join(PeerKey([0; 32])), Ok(None))).count()
-        };
-        let join = |count| (0..count).for_each(|_| _ = writes.0.lock().join(PeerKey([0; 32])));
-        join(2 * WINDOW_START);
-        assert_eq!(room(), WINDOW_START);
-        sleep(2 * WAIT_MAX).await;
-        for (members, expected) in
-            [(200, WINDOW_START), (16, (0.9 * HARMLESS_A_SECOND) as usize / WRITES_A_READ)]
-        {
-            writes.note_pool(members);
-            for _ in 0..6 {
-                join(10);
-                writes.note(Instant::now());
-                sleep(PERIOD).await;
-            }
-            assert_eq!(room(), expected);
-        }
-        writes.0.lock().queued = 0;
-        assert_eq!(room(), WINDOW_START);
-    }
-
     /// Keepers answer 5,000 questions a second, and are offered as many reads, and as many writes that each ask one.
     #[tokio::test(start_paused = true)]
     async fn reads_do_not_squeeze_out_writes() {
         let (start, gap) = (Instant::now(), Duration::from_micros(200));
-        let kinds = [(READ_AIM, Duration::ZERO), (WRITE_AIM, UNLOADED)];
-        let kinds = kinds.map(|(aim, agreeing)| (Arc::new(Admission::new(aim)), agreeing));
+        let admission = Arc::new(Admission::new());
+        let kinds = [(admission.clone(), Duration::ZERO), (admission, UNLOADED)];
         let (free_at, mut all) = (Arc::new(Mutex::new(start)), JoinSet::new());
         for number in 0..100_000 {
             sleep_until(start + gap * number).await;
             for (admission, agreeing) in kinds.clone() {
                 let free_at = free_at.clone();
                 all.spawn(async move {
-                    let _permit = admission.enter(PeerKey([0; 32])).await.ok()?;
+                    let lane = if agreeing.is_zero() { Lane::Read } else { Lane::Write };
+                    let _permit = admission.enter(lane, PeerKey([0; 32])).await.ok()?;
                     let began = Instant::now();
                     let answered = began.max(*free_at.lock()) + gap;
                     *free_at.lock() = answered;
                     sleep_until(answered + agreeing).await;
-                    admission.note(began);
+                    if !agreeing.is_zero() {
+                        admission.note(began);
+                    }
                     (10..20).contains(&start.elapsed().as_secs()).then_some(agreeing.is_zero())
                 });
             }

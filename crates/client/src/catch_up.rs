@@ -1,6 +1,6 @@
 //! Getting past every height that was reported before a restart, without relying on the disk to remember them.
 
-use protocol::seat::CLOCK_SKEW_MAX;
+use protocol::consensus::CLOCK_SKEW_MAX;
 use tokio::time::Instant;
 
 use crate::{Broker, Error, Tx};

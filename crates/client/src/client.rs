@@ -13,7 +13,7 @@ use tokio::sync::{Notify, Semaphore};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
-use crate::admission::{Admission, READ_AIM, WRITE_AIM};
+use crate::admission::Admission;
 use crate::archive::Archive;
 use crate::keepers::Keepers;
 use crate::rebuild::Rebuilt;
@@ -75,8 +75,7 @@ pub struct Core {
     pub hedges: Semaphore,
     pub answer_time: Usual,
     pub receipt_time: Usual,
-    pub reads: Admission,
-    pub writes: Admission,
+    pub admission: Admission,
     random: Mutex<ChaCha12Rng>,
 }
 
@@ -137,8 +136,7 @@ impl Client {
             hedges: Semaphore::new(128),
             answer_time: Usual::new(Duration::from_millis(50)),
             receipt_time: Usual::new(Duration::from_millis(500)),
-            reads: Admission::new(READ_AIM),
-            writes: Admission::new(WRITE_AIM),
+            admission: Admission::new(),
             random: Mutex::new(random),
             config,
         });

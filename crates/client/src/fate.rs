@@ -139,7 +139,7 @@ impl Core {
                 }
                 searched
             };
-            let members = self.gatherers();
+            let members = self.batchers();
             let is_forgotten = 2 * forgetful.lock().len() > members.all().len();
             let from_pool = if is_forgotten {
                 Err(Error::NotHeld)
@@ -158,7 +158,7 @@ impl Core {
         Ok(if doubt.is_out() { Fate::NeverIncluded } else { Fate::Undecided })
     }
 
-    /// Tests a gatherer's word that `offer` was doomed by height `by`.
+    /// Tests a batcher's word that `offer` was doomed by height `by`.
     pub async fn prove_doomed(
         &self,
         offer: &Offer,

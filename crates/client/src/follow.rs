@@ -78,7 +78,7 @@ impl Core {
     pub async fn latest(&self, deadline: Instant) -> Result<CertifiedHeader, Error> {
         let ask = |from: Arc<Remote>| async move { self.tip_of(&from).await };
         persist(deadline, || self.ask_members(Pace::Prompt, deadline, ask)).await?;
-        self.canvass(&self.gatherers()).await;
+        self.canvass(&self.batchers()).await;
         Ok(self.tip())
     }
 
@@ -94,10 +94,10 @@ impl Core {
     {
         self.ask_the_way(0, deadline.min(Instant::now() + STEP_TIME_MAX)).await;
         loop {
-            let members = self.gatherers();
+            let members = self.batchers();
             // Every member that it knows of may have gone, and its contacts may only have been slow.
             let replaced = async {
-                for turn in (1..).take_while(|_| Arc::ptr_eq(&members, &self.gatherers())) {
+                for turn in (1..).take_while(|_| Arc::ptr_eq(&members, &self.batchers())) {
                     sleep(CANVASS_GAP).await;
                     self.ask_the_way(turn, deadline).await;
                 }
@@ -149,7 +149,7 @@ impl Core {
             self.walk_to(&from, epoch).await
         };
         let from_pool =
-            |deadline| async move { self.ask_any(&self.gatherers(), Pace::Slow, deadline, ask).await };
+            |deadline| async move { self.ask_any(&self.batchers(), Pace::Slow, deadline, ask).await };
         let from_archive = |deadline| async move {
             self.open(epoch, None, deadline).await?.1.pool().cloned().ok_or(Error::NotHeld)
         };

@@ -78,15 +78,15 @@ impl Keepers {
 }
 
 impl Core {
-    /// The founders are the first guess, if the genesis file was read whole and they still are most of the gatherers.
+    /// The founders are the first guess, if the genesis file was read whole and they still are most of the batchers.
     /// A guess that is all wrong would have every waiting read dial them all.
     fn keepers_of(&self, shard: Shard) -> Arc<Order> {
         let order = &self.keepers.listed(shard).order;
         let known = order.read().clone();
         known.unwrap_or_else(|| {
-            let (first, gatherers) = (self.config.genesis.registry(), self.gatherers());
-            let founders = gatherers.all().iter().filter(|member| first.find(&member.key).is_some()).count();
-            let guess = first.keepers(shard).filter(|_| 2 * founders > gatherers.all().len());
+            let (first, batchers) = (self.config.genesis.registry(), self.batchers());
+            let founders = batchers.all().iter().filter(|member| first.find(&member.key).is_some()).count();
+            let guess = first.keepers(shard).filter(|_| 2 * founders > batchers.all().len());
             order.write().get_or_insert_with(|| Arc::new(self.remotes.order(guess, usize::MAX))).clone()
         })
     }

@@ -49,7 +49,6 @@ mod shard;
 mod standing;
 mod stored;
 mod submit;
-mod swamp;
 mod transport;
 mod trust;
 mod tx;

@@ -13,6 +13,7 @@ use protocol::keeper::{Answer, Question};
 use protocol::message::{self, Cannot};
 use tokio::time::Instant;
 
+use crate::admission::Lane;
 use crate::ask::Pace;
 use crate::client::{Core, persist};
 use crate::remote::Remote;
@@ -84,11 +85,10 @@ impl Client {
     where
         F: Future<Output = Result<T, Error>>,
     {
-        self.core.reads.give_way_to(&self.core.writes);
         // Reads are no broker's, so they share one queue.
-        let _permit = self.core.reads.enter(PeerKey([0; 32])).await?;
-        let (began, deadline) = (Instant::now(), self.core.deadline());
-        Box::pin(persist(deadline, || read(deadline))).await.inspect(|_| self.core.reads.note(began))
+        let _permit = self.core.admission.enter(Lane::Read, PeerKey([0; 32])).await?;
+        let deadline = self.core.deadline();
+        Box::pin(persist(deadline, || read(deadline))).await
     }
 }
 

@@ -34,7 +34,7 @@ pub struct Reply {
     pub answer: Answer,
 }
 
-/// What a gatherer said of a transaction.
+/// What a batcher said of a transaction.
 pub enum Word {
     /// With the time that it arrived.
     Receipt(Receipt, Instant),

@@ -9,6 +9,7 @@ use proofs::transaction::{Offer, SignedTransaction};
 use proofs::{Height, PeerKey, Position, SecretKey};
 use tokio::time::{Instant, sleep};
 
+use crate::admission::Lane;
 use crate::admission::OVERLOADED;
 use crate::client::RESPITE;
 use crate::fate::Doubt;
@@ -125,7 +126,7 @@ impl<'a> Request<'a> {
         F: Future<Output = Result<T, Error>>,
     {
         let core = &self.broker.client.core;
-        let _permit = core.writes.enter(self.broker.key).await?;
+        let _permit = core.admission.enter(Lane::Write, self.broker.key).await?;
         let (deadline, mut losses) = (core.deadline() + self.think, 0);
         loop {
             let tx = Tx::new(core.clone(), self.min_height, deadline);
@@ -181,13 +182,13 @@ impl<'a> Request<'a> {
         let (sent, read_height) = (Instant::now(), offer.read_height);
         // Its nonce is new, so it cannot be in any block that is certified already.
         let doubt = Doubt { ticket: Ticket { id: signed.id(), read_height }, absent_through: core.height() };
-        // A caller whose abort is final gets it certified, even if a gatherer could see it coming.
+        // A caller whose abort is final gets it certified, even if a batcher could see it coming.
         let (fate, answered) = core
             .see_through(&signed, doubt, !self.retries, deadline.max(sent + core.config.patience / 4))
             .await;
         // One that is doomed ends before it has cost a block, and says nothing of how long that takes.
         if !matches!(fate, Fate::Doomed { .. }) {
-            core.writes.note(began + think);
+            core.admission.note(began + think);
         }
         if let Fate::Included(receipt) = &fate
             && let Err(error) = core.report(receipt.header().clone()).await

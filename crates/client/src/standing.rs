@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use links::Fault;
 use parking_lot::{Mutex, RwLock};
+use proofs::pool::PRESENT_BATCHERS_MAX;
 use proofs::transaction::TransactionId;
 use proofs::{Contact, Epoch, Hash, PeerKey};
 use tokio::time::Instant;
@@ -15,7 +16,7 @@ use crate::Trouble;
 use crate::client::Core;
 use crate::remote::Remote;
 
-/// How long a gatherer that has said that it is busy counts as that.
+/// How long a batcher that has said that it is busy counts as that.
 const BUSY_MS: u64 = 1000;
 
 /// How many seconds a failing is remembered for.
@@ -27,7 +28,7 @@ impl Blame {
     pub const SLIGHT: Self = Self(1);
     pub const SLOW: Self = Self(10);
     pub const STALE: Self = Self(60);
-    /// Every second chance for a gatherer that swallows transactions delays about a second's bookings.
+    /// Every second chance for a batcher that swallows transactions delays about a second's bookings.
     const SWALLOWED: Self = Self(180);
     pub const LIED: Self = Self(600);
     const MOST: Self = Self(1200);
@@ -119,7 +120,7 @@ impl Order {
         &self.remotes
     }
 
-    /// Whether more say that they are busy than could be lying. Among hundreds of gatherers, a few always do.
+    /// Whether more say that they are busy than could be lying. Among hundreds of batchers, a few always do.
     pub fn is_busy(&self) -> bool {
         let now = Instant::now();
         let says_so =
@@ -150,12 +151,12 @@ pub struct Remotes {
     /// Gives each client its own order, so that clients spread over peers.
     salt: Hash,
     by_key: RwLock<BTreeMap<PeerKey, Arc<Remote>>>,
-    gatherers: RwLock<Option<(Epoch, Arc<Order>)>>,
+    batchers: RwLock<Option<(Epoch, Arc<Order>)>>,
 }
 
 impl Remotes {
     pub fn new(salt: Hash) -> Self {
-        Self { salt, by_key: RwLock::default(), gatherers: RwLock::default() }
+        Self { salt, by_key: RwLock::default(), batchers: RwLock::default() }
     }
 
     pub fn get(&self, key: &PeerKey) -> Option<Arc<Remote>> {
@@ -197,21 +198,17 @@ impl Remotes {
 
 impl Core {
     /// The members of the newest known pool to hand transactions to, and to ask about the log.
-    pub fn gatherers(&self) -> Arc<Order> {
-        const SPARES: usize = 16;
-        let tip = self.tip();
-        let open = self.settings().epoch_of(tip.height.next());
+    pub fn batchers(&self) -> Arc<Order> {
+        let open = self.settings().epoch_of(self.height().next());
         let pool = self.trust.read().pool_by(open).unwrap_or(self.config.genesis.pool()).clone();
-        let preferred = pool.gatherers(&tip).len();
-        if let Some((epoch, order)) = &*self.remotes.gatherers.read()
-            && (*epoch, order.preferred) == (pool.epoch(), preferred)
+        if let Some((epoch, order)) = &*self.remotes.batchers.read()
+            && *epoch == pool.epoch()
         {
             return order.clone();
         }
-        self.writes.note_pool(pool.members().len());
-        let members = pool.members().take(preferred + SPARES).map(|(_, member)| member.contact.clone());
-        let order = Arc::new(self.remotes.order(members, preferred));
-        *self.remotes.gatherers.write() = Some((pool.epoch(), order.clone()));
+        let batchers = pool.batchers().iter().map(|batcher| pool.member(*batcher).contact.clone());
+        let order = Arc::new(self.remotes.order(batchers, pool.present().len().min(PRESENT_BATCHERS_MAX)));
+        *self.remotes.batchers.write() = Some((pool.epoch(), order.clone()));
         order
     }
 }
@@ -265,14 +262,14 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn a_third_of_the_gatherers_cannot_make_a_federation_seem_busy() {
+    async fn a_third_of_the_batchers_cannot_make_a_federation_seem_busy() {
         let contact = |number| Contact { key: PeerKey([number; 32]), address: "a:1".parse().unwrap() };
-        let gatherers = Remotes::new(Hash::ZERO).order((0..64).map(contact), 48);
-        gatherers.all()[..21].iter().for_each(|liar| liar.standing.note_busy());
-        assert!(!gatherers.is_busy());
-        gatherers.all()[21].standing.note_busy();
-        assert!(gatherers.is_busy());
+        let batchers = Remotes::new(Hash::ZERO).order((0..64).map(contact), 48);
+        batchers.all()[..21].iter().for_each(|liar| liar.standing.note_busy());
+        assert!(!batchers.is_busy());
+        batchers.all()[21].standing.note_busy();
+        assert!(batchers.is_busy());
         tokio::time::advance(Duration::from_millis(BUSY_MS)).await;
-        assert!(!gatherers.is_busy());
+        assert!(!batchers.is_busy());
     }
 }

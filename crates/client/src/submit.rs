@@ -1,5 +1,5 @@
-//! Sees a signed transaction through to its fate. The same bytes go to one gatherer after another, which is
-//! always safe, and nothing that a gatherer says without proof ends the wait.
+//! Sees a signed transaction through to its fate. The same bytes go to one batcher after another, which is
+//! always safe, and nothing that a batcher says without proof ends the wait.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -34,11 +34,11 @@ const RESEND_MAX: Duration = Duration::from_secs(3);
 /// How often a late transaction is resent with nothing to show that it was lost.
 const PROBE_GAP: Duration = Duration::from_millis(20);
 /// So many receipts pay for one more such resend. What can be saved up is, for most clients, all that a dead
-/// gatherer had.
+/// batcher had.
 const RECEIPTS_A_RESEND: u32 = 8;
 const SAVED_RESENDS_MAX: u32 = 128;
 const BUSY_PAUSE_MAX: Duration = Duration::from_millis(500);
-/// A gatherer's claim gets this long to be proved.
+/// A batcher's claim gets this long to be proved.
 const PROOF_TIME_MAX: Duration = Duration::from_secs(1);
 
 /// Transactions that wait to share a message. Each has a caller that was admitted, which bounds them.
@@ -85,7 +85,7 @@ struct Parcel {
 }
 
 enum News {
-    /// From the gatherer that it was handed to at that time.
+    /// From the batcher that it was handed to at that time.
     Word(Arc<Remote>, Instant, Result<Word, Trouble>),
     Searched(Option<Fate>),
     Proved(Option<Fate>),
@@ -98,7 +98,7 @@ struct Chase<'a> {
     doubt: Doubt,
     news: FuturesUnordered<BoxFuture<'a, News>>,
     tried: Vec<PeerKey>,
-    /// The gatherer that had it last and when, until that says something.
+    /// The batcher that had it last and when, until that says something.
     awaited: Option<(Arc<Remote>, Instant)>,
     send_at: Instant,
     patience: Duration,
@@ -176,7 +176,7 @@ impl Core {
         }
     }
 
-    /// Checks one block's receipts from one gatherer, once for all the callers that wait for them.
+    /// Checks one block's receipts from one batcher, once for all the callers that wait for them.
     pub fn take_receipts(self: Arc<Self>, from: Arc<Remote>, advance: Box<Advance>, outcomes: OutcomeProof) {
         let Ok(permit) = from.unchecked.clone().try_acquire_owned() else { return };
         let arrived = Instant::now();
@@ -220,8 +220,8 @@ impl Chase<'_> {
                 self.search(deadline);
             }
         }
-        let gatherers = core.gatherers();
-        let Some(to) = gatherers.pick(Load::Transactions, &self.tried) else {
+        let batchers = core.batchers();
+        let Some(to) = batchers.pick(Load::Transactions, &self.tried) else {
             self.tried.clear();
             self.send_at = now + RESPITE;
             return;
@@ -279,7 +279,7 @@ impl Chase<'_> {
                 from.standing.delivered(|id| *id == self.signed.id());
                 self.turned_back(&from, sent, why)
             }
-            // It was handed to the same gatherer again.
+            // It was handed to the same batcher again.
             Err(Trouble::Silent) => (None, Duration::ZERO),
             Err(trouble) => (Some(Blame::of(&trouble)), Duration::ZERO),
         };
@@ -290,12 +290,12 @@ impl Chase<'_> {
         None
     }
 
-    /// Returns what the gatherer is to be blamed for, and how long to wait before trying the next.
+    /// Returns what the batcher is to be blamed for, and how long to wait before trying the next.
     fn turned_back(&mut self, from: &Remote, sent: Instant, why: TurnedBack) -> (Option<Blame>, Duration) {
         match why {
             // It was checked when it was signed.
             TurnedBack::Invalid(_) => (Some(Blame::LIED), Duration::ZERO),
-            // Honest gatherers say this of all that they hold when an epoch closes.
+            // Honest batchers say this of all that they hold when an epoch closes.
             TurnedBack::NotGathering => {
                 self.core.tip_doubted.notify_one();
                 (Some(Blame::SLIGHT), Duration::ZERO)
@@ -307,8 +307,8 @@ impl Chase<'_> {
             }
             TurnedBack::Busy { retry_after_ms } => {
                 from.standing.note_busy();
-                if self.core.gatherers().is_busy() {
-                    self.core.writes.note_busy(sent);
+                if self.core.batchers().is_busy() {
+                    self.core.admission.note_busy(sent);
                 }
                 (Some(Blame::SLIGHT), self.pause(from, Duration::from_millis(retry_after_ms.into())))
             }
@@ -317,10 +317,10 @@ impl Chase<'_> {
         }
     }
 
-    /// How long to wait now that `from` has no room. One gatherer's word must not be enough to slow a client down.
+    /// How long to wait now that `from` has no room. One batcher's word must not be enough to slow a client down.
     fn pause(&mut self, from: &Remote, asked: Duration) -> Duration {
         match self.said_busy.replace(from.key) {
-            Some(first) if first != from.key || self.core.gatherers().all().len() == 1 => {
+            Some(first) if first != from.key || self.core.batchers().all().len() == 1 => {
                 let pause = asked.clamp(RESPITE / 2, BUSY_PAUSE_MAX);
                 pause + self.core.up_to(pause / 2)
             }

@@ -1,13 +1,12 @@
 //! Claims about the history. A verifier may accept one only if it is true.
 
-use std::sync::Arc;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use fixtures::{secret, voting};
 use proofs::body::Body;
 use proofs::certificate::{Evidence, Motion, Statement};
 use proofs::chunk::Chunk;
 use proofs::codec::{List, decode, encode};
+use proofs::committee::SEATS;
 use proofs::fold::Fold;
 use proofs::log::ConsistencyProof;
 use proofs::outcome::{OutcomeProof, Receipt, Search, Searched};
@@ -16,8 +15,7 @@ use proofs::pool::{Pool, Roster};
 use proofs::read::{ChangesProof, HistoryProof, ListProof, ReadProof, View, Watched};
 use proofs::transaction::{Offer, SignedTransaction, TransactionId};
 use proofs::{Epoch, Folder, Height, Key, Round, SealedHeader};
-use protocol::ledger::{Snapshot, Step};
-use protocol::seat::Batch;
+use protocol::ledger::{Payload, Snapshot, Step};
 
 use crate::history::{HISTORY, KEY, TIP, key};
 
@@ -29,7 +27,7 @@ enum Claim {
     Evidence(Box<Evidence>),
     Outcomes(OutcomeProof),
     Search(TransactionId, Height, Search),
-    Batch(Arc<Batch>),
+    Payload(Vec<u8>),
     /// An enrolled peer signs these, since no fuzzer could.
     Offers(List<Offer, 4>),
     Read(List<Key, 8>, Box<ReadProof>),
@@ -94,11 +92,17 @@ fn accept(claim: Claim) -> Option<()> {
                 assert!(!after.next().through(last).any(has));
             }
         },
-        Claim::Batch(batch) => {
-            let sifted = SignedTransaction::sift(federation.id, batch.transactions.to_vec());
-            let batch = batch.check(federation.id)?;
-            assert!(sifted.iter().all(Result::is_ok));
-            log.decide(&[Arc::new(batch)]);
+        Claim::Payload(bytes) => {
+            let (pool, opening) = log.opening();
+            let payload = Payload::check(bytes.into(), &pool.committee(opening.round), (0..SEATS).collect())?;
+            let ran = log.tip.decide(&pool, &opening, &payload);
+            let mut pieces = Gathered::new(ran.coded.coding());
+            pieces.add(ran.coded.share((0..50).collect())).unwrap();
+            // Whatever the seats accept, the stored body must give back as transactions that are well signed.
+            let body: Body = decode(&pieces.rebuild().unwrap()).unwrap();
+            assert_eq!(body.outcomes(federation.id).tree().root(), ran.block.state.header().outcomes);
+            let transactions = body.transactions.into_iter().map(|each| each.transaction).collect();
+            assert!(SignedTransaction::sift(federation.id, transactions).iter().all(Result::is_ok));
         }
         Claim::Offers(offers) => {
             let signed =
@@ -207,7 +211,7 @@ pub fn transaction_seeds() -> Vec<Vec<u8>> {
     ];
     let alone = drafts.clone().map(|draft| Claim::Offers(List::first_of([draft.offer])));
     let together = Claim::Offers(List::first_of(drafts.map(|draft| draft.offer)));
-    let batches = log.traffic().into_iter().map(|batch| Claim::Batch(batch.batch().clone()));
+    let batches = [Claim::Payload(log.payload(&log.traffic()))];
     seeds(alone.into_iter().chain([together]).chain(batches))
 }
 

@@ -9,6 +9,7 @@ use proofs::codec::{List, decode};
 use proofs::genesis::Settings;
 use proofs::pieces::{Coded, Gathered};
 use proofs::{CertifiedHeader, Key, PeerKey, Round, Shard};
+use protocol::dissemination::Sealed;
 use protocol::keeper::Feed;
 use protocol::message::{Message, SeatMessage};
 use protocol::seat::{Content, Proposal};
@@ -57,11 +58,10 @@ impl History {
             if log.skipped > 0 {
                 say(peers[2], certificate(round.previous(), Motion::Skip));
             }
-            batches.iter().for_each(|batch| say(peers[2], SeatMessage::Batch(batch.batch().clone())));
-            let ids = List::first_of(batches.iter().map(|batch| batch.id()));
-            for peer in &peers[1..4] {
-                say(*peer, SeatMessage::Holding { epoch, round, batches: ids.clone() });
-            }
+            let committee = pool.committee(round);
+            let leader = pool.member(parent.leader(&committee));
+            let sealed = Sealed::new(&committee, &secret(&leader.name), log.payload(&batches));
+            say(leader.contact.key, SeatMessage::Shred { shred: sealed.shred(0), relay: false });
             let proposal = Proposal {
                 epoch,
                 round,
@@ -70,9 +70,9 @@ impl History {
                     parent.id,
                 ),
                 certificates: List::default(),
-                content: Some(Content { time: opening.time, lot: opening.lot, batches: ids }),
+                content: Some(Content { time: opening.time, lot: opening.lot, payload: sealed.id() }),
             };
-            say(pool.key(parent.leader(&pool.committee(round))), SeatMessage::Proposal(Arc::new(proposal)));
+            say(leader.contact.key, SeatMessage::Proposal(Arc::new(proposal)));
 
             let ran = log.decide(&batches);
             let id = ran.block.state.id;

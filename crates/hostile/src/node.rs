@@ -14,7 +14,8 @@ use proofs::registry::{Action, Decree, Order, Terms, Topic};
 use proofs::transaction::Offer;
 use proofs::{BrokerId, Epoch, Height, PeerId, PeerKey, Round, Shard, Time, landmark};
 use protocol::archive::{self, Parcel, Volume};
-use protocol::ledger::{Gap, Part};
+use protocol::ledger::{Gap, Patch};
+use protocol::mempool::{Part, Taken};
 use protocol::message::{Answer, AskId, Message, Question, SeatMessage, Submission, TurnedBack};
 use protocol::node::{Config, Input};
 use protocol::seat::Proposal;
@@ -255,8 +256,9 @@ fn about_the_registry() -> Vec<Message> {
 pub fn samples() -> Vec<Message> {
     let (log, epoch, round) = (&HISTORY.log, Epoch(1), Round(2));
     let (id, first) = (log.block(1).step.changes.outcomes.all()[0].id, log.block(1).state.id);
-    let (batch, advance) = (log.traffic().remove(0), protocol::recent::Recent::new(log.certified(1)));
-    let (batches, advance) = (List::first_of([batch.id()]), advance.advance(Height(0), advance.tip()));
+    let transaction = log.traffic()[0].transactions[0].transaction().clone();
+    let advance = protocol::recent::Recent::new(log.certified(1));
+    let advance = advance.advance(Height(0), advance.tip());
     let (bundle, share) =
         (Bundle::Epoch(epoch), proofs::body::Body::default().code().share([3].into_iter().collect()));
     let (volume, pieces) =
@@ -279,20 +281,34 @@ pub fn samples() -> Vec<Message> {
         Question::Outcome { id, after: Height(0) },
         Question::Feed { height: Height(1), shards: List::first_of([log.shard(KEY)]) },
     ];
+    let certificate = Box::new(log.certify_fold(log.fold(KEY, TIP).check().unwrap()));
     let seat = [
         SeatMessage::Fold(Arc::new(log.fold(KEY, TIP))),
-        SeatMessage::Promise { epoch, round, batches: batches.clone(), is_last: true },
-        SeatMessage::Reminder(batches.clone()),
-        SeatMessage::WantBatches(batches),
+        SeatMessage::Witness { epoch, round, fold: Arc::new(log.fold(KEY, TIP)) },
+        SeatMessage::Attestation {
+            epoch,
+            round,
+            shard: log.shard(KEY),
+            signature: certificate.signatures[0].1,
+        },
+        SeatMessage::FoldCertificate { epoch, certificate },
+        SeatMessage::Part(Part {
+            epoch,
+            round,
+            number: 0,
+            transactions: List::first_of([transaction.clone()]),
+        }),
+        SeatMessage::Taken(Taken { epoch, round, counts: List::first_of([1]), share: 1 << 20 }),
+        SeatMessage::WantShreds { epoch, round, held: Default::default() },
         SeatMessage::Snapshot(Box::new(log.block(3).state.snapshot())),
         SeatMessage::WantSteps { after: Height(0), to: first },
         SeatMessage::WantRows(Height(1), Gap::Registry(Default::default())),
         SeatMessage::WantRows(Height(2), Gap::Window(Height(1))),
-        SeatMessage::Rows(Part::Rows(Box::new(log.tip.registry.all_rows()))),
+        SeatMessage::Rows(Patch::Rows(Box::new(log.tip.registry.all_rows()))),
         SeatMessage::WantCertificates { epoch, from: round },
         SeatMessage::Recall { epoch, nonce: 1 },
     ];
-    let submission = Submission { transaction: batch.batch().transactions[0].clone(), insist: true };
+    let submission = Submission { transaction, insist: true };
     let others = [
         Message::Submit { known: Height(0), transactions: List::first_of([submission]) },
         Message::Receipts { advance: advance.clone(), outcomes: log.block(1).outcomes.prove(&[id]) },

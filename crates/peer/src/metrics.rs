@@ -38,7 +38,8 @@ impl Counter {
 pub enum Kind {
     Votes,
     Leading,
-    Batches,
+    Parts,
+    Shreds,
     Folds,
     Steps,
     Feeds,
@@ -49,19 +50,21 @@ pub enum Kind {
 }
 
 impl Kind {
-    const ALL: [Self; 10] = {
+    const ALL: [Self; 11] = {
         use Kind::*;
-        [Votes, Leading, Batches, Folds, Steps, Feeds, Rows, Archive, Transactions, Log]
+        [Votes, Leading, Parts, Shreds, Folds, Steps, Feeds, Rows, Archive, Transactions, Log]
     };
 
     pub fn of(message: &Message) -> Self {
         use SeatMessage::*;
         match message {
             Message::Seat(Vote { .. } | Certificates(_)) => Self::Votes,
-            Message::Seat(Promise { .. } | Holding { .. } | Proposal(_)) => Self::Leading,
-            Message::Seat(Batch(batch)) if batch.transactions.is_empty() => Self::Folds,
-            Message::Seat(Fold(_)) => Self::Folds,
-            Message::Seat(Batch(_) | Reminder(_) | WantBatches(_)) => Self::Batches,
+            Message::Seat(Proposal(_)) => Self::Leading,
+            Message::Seat(Fold(_) | Witness { .. } | Attestation { .. } | FoldCertificate { .. }) => {
+                Self::Folds
+            }
+            Message::Seat(Part(_) | Taken(_)) => Self::Parts,
+            Message::Seat(Shred { .. } | WantShreds { .. }) => Self::Shreds,
             Message::Seat(_) => Self::Steps,
             Message::Feed { .. } => Self::Feeds,
             Message::Ask { question: Question::Keeper(_), .. }

@@ -1,10 +1,12 @@
 //! A block's body: what is cut into pieces, and all that it takes to replay the block.
 
 use std::collections::BTreeMap;
+use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 
-use crate::codec::{self, List};
+use crate::codec::{self, List, invalid};
 use crate::fold::FoldResult;
 use crate::lent::LentRow;
 use crate::outcome::{BLOCK_TRANSACTIONS_MAX, Outcome, Outcomes, Verdict};
@@ -12,26 +14,52 @@ use crate::pieces::Coded;
 use crate::registry::Deed;
 use crate::row::Row;
 use crate::run::Run;
-use crate::transaction::{LentWrite, Transaction};
-use crate::{FederationId, Hash, Height, Position, Shard, Shards, Writer};
+use crate::transaction::{Batch, LentWrite, Transaction};
+use crate::{FederationId, Height, Position, Shard, Shards, Writer};
 
-pub const BLOCK_BATCHES_MAX: usize = 2048;
-
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+/// A transaction in a block, with what the seats made of it.
+#[derive(Clone, Debug)]
 pub struct Decided {
     pub transaction: Transaction,
     /// Who the registry said that the signer was. It means nothing if the signer was denied.
     pub writer: Writer,
     pub verdict: Verdict,
+    /// The transaction's place in the batch.
+    pub place: u16,
 }
 
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+/// The encoding is the batch as the seats received it, and then each transaction's place and verdict.
+#[derive(Clone, Debug, Default)]
 pub struct Body {
+    /// The payload's [`Batch`]. It may hold transactions that the block left out.
+    pub batch: Bytes,
     /// In the block's order.
-    pub transactions: List<Decided, BLOCK_TRANSACTIONS_MAX>,
+    pub transactions: Vec<Decided>,
     pub folds: List<FoldResult, { Shards::COUNT_MAX }>,
-    /// The batches that it all came in.
-    pub batches: List<Hash, BLOCK_BATCHES_MAX>,
+}
+
+type Verdicts = List<(u16, Writer, Verdict), BLOCK_TRANSACTIONS_MAX>;
+
+impl BorshSerialize for Body {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let verdicts = self.transactions.iter().map(|each| (each.place, each.writer, each.verdict));
+        (&self.batch, Verdicts::new(verdicts.collect()).map_err(invalid)?, &self.folds).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Body {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (bytes, verdicts, folds) = <(Vec<u8>, Verdicts, _)>::deserialize_reader(reader)?;
+        let batch = Batch::decode(bytes.into()).ok_or_else(|| invalid("not a batch"))?;
+        let mut unplaced = Vec::from_iter(batch.transactions().map(Some));
+        let decided = |(place, writer, verdict)| {
+            let transaction = unplaced.get_mut(usize::from(place))?.take()?.clone();
+            Some(Decided { transaction, writer, verdict, place })
+        };
+        let transactions = verdicts.into_iter().map(decided).collect::<Option<_>>();
+        let transactions = transactions.ok_or_else(|| invalid("a verdict has no transaction of its own"))?;
+        Ok(Self { batch: batch.bytes().clone(), transactions, folds })
+    }
 }
 
 /// One block's writes, by shard.
@@ -40,7 +68,7 @@ pub type Runs = BTreeMap<Shard, Run>;
 impl Body {
     pub fn code(&self) -> Coded {
         let mut bytes = Vec::with_capacity(Coded::padded_len(codec::encoded_len(self)));
-        self.serialize(&mut bytes).expect("a vector takes any bytes");
+        self.serialize(&mut bytes).expect("a body is within a block's limits");
         Coded::new(bytes)
     }
 

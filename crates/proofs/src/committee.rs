@@ -14,6 +14,9 @@ pub const SEATS: usize = 200;
 /// Any two quorums share 68 seats, which is more than may be faulty.
 pub const QUORUM: usize = 134;
 
+/// Any set of this many seats has an honest one.
+pub const ONE_HONEST: usize = SEATS - QUORUM + 1;
+
 /// A leader whose blocks are saved leads this many rounds, and one that fails leads no more. So a liar gets to spoil
 /// a round only when a term begins, however it behaves.
 const TERM: u32 = 40;
@@ -35,6 +38,13 @@ pub struct Seats([u8; SEATS / 8]);
 impl Seats {
     pub fn contains(&self, seat: usize) -> bool {
         self.0[seat / 8] >> (seat % 8) & 1 == 1
+    }
+
+    /// Adds `seat`, and says whether it is new.
+    pub fn insert(&mut self, seat: usize) -> bool {
+        let is_new = !self.contains(seat);
+        self.0[seat / 8] |= 1 << (seat % 8);
+        is_new
     }
 
     pub fn count(&self) -> usize {
@@ -179,6 +189,14 @@ impl Committee {
             }
         }
         collectors
+    }
+
+    /// Who passes each shred of this round's payload on to the seats, in order and without end. A member comes up as
+    /// often as it has seats, so faulty members relay no more than their share.
+    pub fn relays(&self) -> impl Iterator<Item = MemberId> + use<> {
+        // The collectors are half way along the same order, and have enough to do.
+        let able = Vec::from_iter(self.precedence(self.round.0 as usize + SEATS * 5 / 8));
+        if able.is_empty() { self.holders.to_vec() } else { able }.into_iter().cycle()
     }
 
     /// What the leader signs to make its lot. Only one signature is valid, so it cannot choose its luck.

@@ -54,6 +54,11 @@ impl Fold {
         Ok(Self { shard, from, runs, witness })
     }
 
+    /// The link that it starts from, and the height of its last run. Neither is checked.
+    pub fn span(&self) -> (Link, Height) {
+        (self.from, self.runs.last().map_or(self.from.height, |run| run.height))
+    }
+
     pub fn check(&self) -> Result<FoldResult, BadProof> {
         let (mut paths, mut writes, mut roots) = (Vec::new(), Vec::new(), Vec::new());
         let hasher = &mut Hasher::default();
@@ -83,7 +88,14 @@ impl Fold {
             let hash = hasher.leaf(key[0].0, &leaf.expect("a chunk is never empty"));
             new.add(hasher, Prefix::whole(key[0].0), hash);
         };
-        let old_tree = self.witness.walk(hasher, |hasher, prefix, hash, leaf| {
+        // A carrier sends a witness on many times, so a keeper must not be able to pad one.
+        let mut ahead = writes.iter().map(|(path, _)| *path).peekable();
+        let is_needed = |way: Prefix| {
+            while ahead.next_if(|path| way.compare(path).is_gt()).is_some() {}
+            let is_on_a_path = ahead.peek().is_some_and(|path| way.compare(path).is_eq());
+            BadProof::unless(is_on_a_path, "the witness shows more than the runs write")
+        };
+        let old_tree = self.witness.walk_opening(hasher, is_needed, |hasher, prefix, hash, leaf| {
             while let Some(key) = keys.next_if(|key| prefix.compare(key[0].0).is_gt()) {
                 write(&mut new, hasher, None, key);
             }

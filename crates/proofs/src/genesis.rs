@@ -31,6 +31,8 @@ pub struct Settings {
     pub presence_epochs: u8,
     /// Brokers cosign the closing root of one epoch in this many.
     pub landmark_epochs: u8,
+    /// A leader sends its payload whole to every seat, which saves a hop, if that takes no more than this.
+    pub whole_payloads_kib: u16,
     /// Only in such a federation can a peer be told to lie.
     pub for_tests: bool,
     /// The height of genesis: 0, unless the federation was recovered from another.
@@ -106,6 +108,7 @@ impl Default for Settings {
             keepers_per_shard: 20,
             presence_epochs: 6,
             landmark_epochs: 2,
+            whole_payloads_kib: 4096,
             for_tests: false,
             origin: Height(0),
         }
@@ -312,6 +315,8 @@ impl Genesis {
             body: Default::default(),
             transactions: 0,
             load: 0,
+            weight: 0,
+            quiet: u8::MAX,
         }
     }
 }

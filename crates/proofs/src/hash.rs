@@ -28,6 +28,11 @@ impl Hash {
         Self(blake3::hash(&bytes).into())
     }
 
+    /// Hashes many bytes where they lie. With no purpose in it, the digest must only be compared with one of its kind.
+    pub fn of_bulk(bytes: &[u8]) -> Self {
+        Self(blake3::hash(bytes).into())
+    }
+
     /// The first eight bytes, for drawing lots.
     pub fn number(&self) -> u64 {
         u64::from_be_bytes(std::array::from_fn(|i| self.0[i]))

@@ -39,6 +39,10 @@ pub struct Header {
     pub transactions: u32,
     /// A moving average of the bytes in a block, which rises faster than it falls.
     pub load: u32,
+    /// The weight of the payload's transactions, by which leaders judge how much a round can take.
+    pub weight: u32,
+    /// How many blocks in a row, up to this one, have had nothing but the registry's actions. It stops at 255.
+    pub quiet: u8,
 }
 
 /// A header with the log before it, which together give the log's root.

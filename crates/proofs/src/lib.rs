@@ -11,6 +11,7 @@ pub mod chunk;
 pub mod codec;
 pub mod committee;
 mod consent;
+pub mod erasure;
 mod filter;
 pub mod fold;
 pub mod genesis;

@@ -3,21 +3,18 @@
 //! A quorum of 134 seats less 66 liars leaves 68 pieces of a block on honest disks.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use commonware_cryptography::reed_solomon::{self, Decoder, Encoder, SHARD_CHUNK_BYTES};
 
 use crate::codec::List;
 use crate::committee::{SEATS, Seats};
+use crate::erasure::Code;
 use crate::log::{Subtree, Tree, node_hash};
 use crate::{BadProof, Hash, memo};
 
 pub const PIECES_NEEDED: usize = 50;
-const RECOVERY: usize = SEATS - PIECES_NEEDED;
-/// Coding or rebuilding this much of each piece at a time gives the same bytes, in a space that stays in the cache.
-const SLICE_BYTES: usize = 32 * SHARD_CHUNK_BYTES;
+const CODE: Code = Code { needed: PIECES_NEEDED, count: SEATS };
 
 /// The tree over the pieces is padded to be complete.
 const LEVELS: u32 = SEATS.next_power_of_two().ilog2();
@@ -51,35 +48,6 @@ pub struct Gathered {
     pieces: BTreeMap<usize, Bytes>,
 }
 
-fn piece_len(len: usize) -> usize {
-    len.div_ceil(PIECES_NEEDED).max(1).next_multiple_of(2)
-}
-
-/// The pieces that follow the first 50.
-fn recovery(originals: &[Bytes]) -> Result<Vec<Bytes>, reed_solomon::Error> {
-    let each = originals[0].len();
-    let mut encoder = Encoder::new(PIECES_NEEDED, RECOVERY, each.min(SLICE_BYTES))?;
-    let mut pieces = Vec::from_iter((0..RECOVERY).map(|_| Vec::with_capacity(each)));
-    for slice in slices(each) {
-        encoder.reset(PIECES_NEEDED, RECOVERY, slice.len())?;
-        originals.iter().try_for_each(|piece| encoder.add_original_shard(&piece[slice.clone()]))?;
-        let encoded = encoder.encode()?;
-        pieces
-            .iter_mut()
-            .zip(encoded.recovery_iter())
-            .for_each(|(piece, part)| piece.extend_from_slice(part));
-    }
-    Ok(pieces.into_iter().map(Bytes::from).collect())
-}
-
-fn slices(each: usize) -> impl Iterator<Item = Range<usize>> {
-    (0..each).step_by(SLICE_BYTES).map(move |start| start..each.min(start + SLICE_BYTES))
-}
-
-fn piece_hash(piece: &[u8]) -> Hash {
-    Hash(blake3::hash(piece).into())
-}
-
 /// Folds the subtree that ends at `end`, asking `known` for each piece in `seats` and each subtree without one.
 fn walk(seats: &Seats, at: Subtree, known: &mut impl FnMut(Subtree, bool) -> Option<Hash>) -> Option<Hash> {
     let leaves = (at.end - (1 << at.level)) as usize..SEATS.min(at.end as usize);
@@ -94,7 +62,7 @@ const WHOLE: Subtree = Subtree { level: LEVELS, end: 1 << LEVELS };
 impl Coded {
     /// The room that saves [`Self::new`] from moving this many bytes.
     pub fn padded_len(len: usize) -> usize {
-        piece_len(len) * PIECES_NEEDED
+        CODE.fragment_len(len) * PIECES_NEEDED
     }
 
     pub fn new(bytes: Vec<u8>) -> Self {
@@ -102,14 +70,9 @@ impl Coded {
         memo::of("coded", &name, || Self::code(bytes))
     }
 
-    fn code(mut bytes: Vec<u8>) -> Self {
-        let len = bytes.len();
-        let each = piece_len(len);
-        bytes.resize(each * PIECES_NEEDED, 0);
-        let bytes = Bytes::from(bytes);
-        let mut pieces: Vec<_> = bytes.chunks(each).map(|piece| bytes.slice_ref(piece)).collect();
-        pieces.extend(recovery(&pieces).expect("the pieces are even and equal"));
-        let mut leaves: Vec<_> = pieces.iter().map(|piece| piece_hash(piece)).collect();
+    fn code(bytes: Vec<u8>) -> Self {
+        let (len, pieces) = (bytes.len(), CODE.encode(bytes));
+        let mut leaves: Vec<_> = pieces.iter().map(|piece| Hash::of_bulk(piece)).collect();
         leaves.resize(1 << LEVELS, Hash::ZERO);
         Self { pieces, tree: Tree::new(leaves), len: len as u32 }
     }
@@ -136,7 +99,7 @@ impl Share {
     }
 
     pub fn check(&self, coding: Coding) -> Result<(), BadProof> {
-        let each = piece_len(coding.len as usize);
+        let each = CODE.fragment_len(coding.len as usize);
         BadProof::unless(
             self.pieces.iter().all(|piece| piece.len() == each),
             "a piece has the wrong length",
@@ -144,7 +107,7 @@ impl Share {
         let (mut pieces, mut siblings) = (self.pieces.iter(), self.siblings.iter());
         let root = memo::of("share's root", self, || {
             let root = walk(&self.seats, WHOLE, &mut |_, held| {
-                if held { pieces.next().map(|piece| piece_hash(piece)) } else { siblings.next().copied() }
+                if held { pieces.next().map(|piece| Hash::of_bulk(piece)) } else { siblings.next().copied() }
             });
             root.filter(|_| pieces.next().is_none() && siblings.next().is_none())
         });
@@ -169,29 +132,8 @@ impl Gathered {
 
     /// The original bytes, once no piece is missing.
     pub fn rebuild(&self) -> Option<Vec<u8>> {
-        memo::of("rebuilt", &(self.coding, &self.pieces), || self.decode())
-    }
-
-    fn decode(&self) -> Option<Vec<u8>> {
-        let each = (self.missing() == 0).then(|| piece_len(self.coding.len as usize))?;
-        let mut bytes = vec![0; each * PIECES_NEEDED];
-        for (seat, piece) in self.pieces.range(..PIECES_NEEDED) {
-            bytes[seat * each..][..each].copy_from_slice(piece);
-        }
-        let mut decoder = Decoder::new(PIECES_NEEDED, RECOVERY, each.min(SLICE_BYTES)).ok()?;
-        for slice in slices(each) {
-            decoder.reset(PIECES_NEEDED, RECOVERY, slice.len()).ok()?;
-            for (seat, piece) in &self.pieces {
-                match seat.checked_sub(PIECES_NEEDED) {
-                    None => decoder.add_original_shard(*seat, &piece[slice.clone()]).ok()?,
-                    Some(index) => decoder.add_recovery_shard(index, &piece[slice.clone()]).ok()?,
-                }
-            }
-            for (seat, part) in decoder.decode().ok()?.iter().flat_map(|decoded| decoded.original_iter()) {
-                bytes[seat * each..][slice.clone()].copy_from_slice(part);
-            }
-        }
-        bytes.truncate(self.coding.len as usize);
-        Some(bytes)
+        memo::of("rebuilt", &(self.coding, &self.pieces), || {
+            CODE.decode(self.coding.len as usize, &self.pieces)
+        })
     }
 }

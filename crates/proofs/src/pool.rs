@@ -14,7 +14,12 @@ use crate::bls::VotingKey;
 use crate::codec::List;
 use crate::committee::{Committee, SEATS, Seats, spread};
 use crate::registry::{Attendance, Name, Registry, Stake};
-use crate::{BadProof, BrokerId, CertifiedHeader, Contact, Epoch, Federation, Hash, Header, PeerKey, Round};
+use crate::{BadProof, BrokerId, CertifiedHeader, Contact, Epoch, Federation, Hash, PeerKey, Round};
+
+/// Enough to share 40,000 transactions a second, and few enough for a leader to hear from all in each round.
+pub const PRESENT_BATCHERS_MAX: usize = 64;
+/// If only the present took transactions, censors who had made everyone else absent could keep them so.
+const ABSENT_BATCHERS_MAX: usize = 16;
 
 /// A peer's place in a roster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -53,6 +58,7 @@ pub struct Pool {
     roster: Roster,
     digest: Hash,
     ids: HashMap<PeerKey, MemberId>,
+    batchers: Vec<MemberId>,
 }
 
 impl Roster {
@@ -143,7 +149,12 @@ impl Pool {
 
     pub(crate) fn new(federation: Federation, roster: Roster) -> Arc<Self> {
         let ids = roster.members.iter().map(|member| member.contact.key).zip((0..).map(MemberId)).collect();
-        Arc::new(Self { federation, digest: roster.digest(), roster, ids })
+        let first = |is_present, most| {
+            let members = (0..).map(MemberId).zip(roster.members.iter());
+            members.filter(move |(_, member)| member.is_present == is_present).map(|(id, _)| id).take(most)
+        };
+        let batchers = first(true, PRESENT_BATCHERS_MAX).chain(first(false, ABSENT_BATCHERS_MAX)).collect();
+        Arc::new(Self { federation, digest: roster.digest(), roster, ids, batchers })
     }
 
     pub fn federation(&self) -> Federation {
@@ -201,16 +212,13 @@ impl Pool {
         Committee::draw(self.clone(), round)
     }
 
-    /// The members that clients should hand transactions to, at the load that `latest` shows.
-    ///
-    /// Each gatherer sends every seat a message a block, and one costs as much as many kilobytes do. So there
-    /// are few while the load is light, and more as it grows, since each carries its share to 200 seats.
-    /// A large pool starts with more, or a sudden load would swamp their links before any block could show it.
-    pub fn gatherers(&self, latest: &Header) -> &[Member] {
-        let wanted = (latest.load as usize / (24 << 10))
-            .next_power_of_two()
-            .clamp(4.max(self.roster.members.len() / 24), 256);
-        let present = self.present();
-        &present[..wanted.min(present.len())]
+    /// The members that take clients' transactions and pass them to the leaders. Those known to be present come first.
+    pub fn batchers(&self) -> &[MemberId] {
+        &self.batchers
+    }
+
+    /// Whether `member` is one of the [`Self::batchers`].
+    pub fn is_batcher(&self, member: MemberId) -> bool {
+        self.batchers.binary_search(&member).is_ok()
     }
 }

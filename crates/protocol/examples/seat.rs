@@ -1,16 +1,13 @@
-//! What one seat spends on one booking, from a batch's bytes to its piece of the block. Folds are not counted.
+//! What one seat spends on one booking, from a payload's bytes to its piece of the block. Folds are not counted.
 //!
-//!     cargo run --release -p harborline-protocol --example seat -- [BOOKINGS_A_BLOCK [BATCHES [SHARDS [AGE]]]]
+//!     cargo run --release -p harborline-protocol --example seat -- [BOOKINGS_A_BLOCK [SHARDS [AGE]]]
 //!
 //! AGE is how many blocks before the tip each booking read.
 
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use fixtures::{Log, found, secret};
-use harborline_protocol::ledger::Block;
-use harborline_protocol::seat::Batch;
-use proofs::codec::{decode, encode};
+use harborline_protocol::ledger::{Block, Payload};
 use proofs::committee::Seats;
 use proofs::genesis::Settings;
 use proofs::{Hash, Shards};
@@ -21,18 +18,16 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const BROKERS: u32 = 1000;
 /// The first 64 only fill the window.
 const BLOCKS: usize = 64 + 24;
-const CHECKED_TOGETHER: usize = 512;
 
 fn main() {
     let argument = |place, usual| std::env::args().nth(place).map_or(usual, |text| text.parse().unwrap());
-    let (bookings, batches, shards): (usize, usize, _) =
-        (argument(1, 8000), argument(2, 128), argument(3, 1024));
-    let age = argument(4, 3) as u64;
+    let (bookings, shards, age): (usize, _, _) =
+        (argument(1, 8000), argument(2, 1024), argument(3, 3) as u64);
     let settings = Settings { shards: Shards::new(shards).unwrap(), ..Settings::default() };
     let mut log = Log::new(found(&[(1, 1); BROKERS as usize], settings));
     let signers: Vec<_> = (0..BROKERS).map(|broker| secret(&format!("b{broker}.0"))).collect();
 
-    let mut stages = [const { Vec::new() }; 4];
+    let (mut stages, mut payload_bytes) = ([const { Vec::new() }; 4], 0);
     for block in 0..BLOCKS {
         let booking = |number: usize| {
             let lot = Hash::of("booking", &(block as u64, number as u64)).number();
@@ -45,22 +40,20 @@ fn main() {
             draft.read_at(log.tip.id.height.0.saturating_sub(age)).choosing(slots).sign()
         };
         let signed: Vec<_> = (0..bookings).map(booking).collect();
-        let sent: Vec<_> =
-            signed.chunks(bookings.div_ceil(batches)).map(|some| encode(log.batch(some).batch())).collect();
+        let (bytes, (pool, opening)) = (log.payload(&[log.batch(&signed)]), log.opening());
+        let committee = pool.committee(opening.round);
+        payload_bytes = bytes.len();
 
         let mut last = Instant::now();
         let mut lap =
             |stage: usize| stages[stage].push(std::mem::replace(&mut last, Instant::now()).elapsed());
-        let heard: Vec<Arc<Batch>> = sent.iter().map(|bytes| decode(bytes).unwrap()).collect();
+        Payload::check(bytes.clone().into(), &committee, Seats::default()).unwrap();
         lap(0);
-        let check =
-            |some: &[_]| Batch::check_all(some.to_vec(), log.genesis.id(), Seats::from_iter([block]), None);
-        let together = heard.chunks(CHECKED_TOGETHER.div_ceil(bookings / batches)).flat_map(check);
-        let checked: Vec<_> = together.map(|batch| Arc::new(batch.unwrap())).collect();
+        let payload = Payload::check(bytes.into(), &committee, Seats::from_iter([block])).unwrap();
         lap(1);
-        let ran = log.decide(&checked);
+        let ran = log.tip.decide(&pool, &opening, &payload);
         lap(2);
-        drop((heard, checked, ran.coded));
+        drop((payload, ran.coded));
         lap(3);
         assert_eq!(ran.block.state.header().transactions as usize, bookings);
         log.push(Block { runs: None, ..ran.block });
@@ -72,6 +65,8 @@ fn main() {
         times[times.len() / 2].as_secs_f64() * 1e6 / bookings as f64
     };
     let [decoding, checking, deciding, freeing] = stages.each_mut().map(each);
+    let checking = checking - decoding;
+    println!("{} bytes a booking", payload_bytes / bookings);
     println!(
         "{:.1} µs a booking: decoding {decoding:.1}, checking {checking:.1}, deciding {deciding:.1}, freeing {freeing:.1}",
         decoding + checking + deciding + freeing

@@ -7,10 +7,13 @@
 pub mod agreement;
 pub mod archive;
 mod chain;
+pub mod consensus;
+pub mod dissemination;
 pub mod effect;
 pub mod keeper;
 pub mod ledger;
 pub mod liar;
+pub mod mempool;
 pub mod message;
 pub mod node;
 pub mod recent;

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofs::body::BLOCK_BATCHES_MAX;
 use proofs::bundle::Contents;
 use proofs::certificate::{Aggregate, BlockId, Vote};
 use proofs::codec::{List, within};
+use proofs::committee::Seats;
 use proofs::fold::Fold;
+use proofs::identity::Signature;
 use proofs::landmark::Route;
 use proofs::log::ConsistencyProof;
 use proofs::outcome::{OutcomeProof, Search};
@@ -17,8 +18,10 @@ use proofs::registry::{Excerpt, Topic};
 use proofs::transaction::{BadTransaction, TRANSACTION_BYTES_MAX, Transaction, TransactionId};
 use proofs::{Contact, Epoch, Height, Leaf, Round, SealedHeader, Shard, Shards};
 
-use crate::ledger::{Gap, Part, Snapshot, Step};
-use crate::seat::{Batch, BatchId, Proposal};
+use crate::dissemination::Shred;
+use crate::ledger::{FoldCertificate, Gap, Patch, Snapshot, Step};
+use crate::mempool::{Part, Taken};
+use crate::seat::Proposal;
 use crate::{archive, keeper};
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -35,18 +38,18 @@ pub enum Message {
         advance: Option<Box<Advance>>,
         answer: Answer,
     },
-    /// From a client to a gatherer. Sending the same bytes again, to anyone, is always safe.
+    /// From a client to a batcher. Sending the same bytes again, to anyone, is always safe.
     Submit {
         known: Height,
         #[borsh(deserialize_with = "within::<_, _, { 2 * TRANSACTION_BYTES_MAX }>")]
         transactions: List<Submission, 1024>,
     },
-    /// From a gatherer: the outcomes that one block gave to this client's transactions.
+    /// From a batcher: the outcomes that one block gave to this client's transactions.
     Receipts {
         advance: Box<Advance>,
         outcomes: OutcomeProof,
     },
-    /// From a gatherer. It proves nothing: a liar can say this and pass the transaction on all the same.
+    /// From a batcher. It proves nothing: a liar can say this and pass the transaction on all the same.
     TurnedBack(List<(TransactionId, TurnedBack), 1024>),
     /// From a seat on duty to the peers that it feeds, once a block is certified.
     Feed {
@@ -56,7 +59,7 @@ pub enum Message {
         changed: Height,
     },
     Seat(SeatMessage),
-    /// From a peer to the seat that feeds it: an action of its own, to be passed on to a gatherer.
+    /// From a peer to the seat that feeds it: an action of its own, to be passed on to a batcher.
     Relay(Transaction),
     /// From a keeper to its own node: shards that it was filling, and now serves.
     Filled(List<Shard, { Shards::COUNT_MAX }>),
@@ -173,36 +176,50 @@ pub enum TurnedBack {
     Busy {
         retry_after_ms: u32,
     },
-    /// This peer is not in the pool, or no longer.
+    /// This peer is not a batcher, or no longer, or is too far behind the client.
     NotGathering,
     /// There is no more room for links that have not yet brought anything of a broker's. Strangers can cause that,
     /// so it says nothing of the federation's load.
     Crowded,
 }
 
-pub type BatchIds = List<BatchId, BLOCK_BATCHES_MAX>;
-
 /// What members of the pool say to each other.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum SeatMessage {
-    /// From a keeper, for the gatherer to put in a batch.
+    /// From a keeper, to the member that is to carry the fold.
     Fold(Arc<Fold>),
-    Batch(Arc<Batch>),
-    /// From a gatherer to a round's leader: the batches that are on their way, and whether that is all.
-    Promise {
+    /// From a carrier to a seat of `round`: a fold to check and sign.
+    Witness {
         epoch: Epoch,
         round: Round,
-        batches: BatchIds,
-        is_last: bool,
+        fold: Arc<Fold>,
     },
-    /// From a seat to its round's leader: batches that it has checked.
-    Holding {
+    /// The seat's answer: its signature for a fold certificate.
+    Attestation {
         epoch: Epoch,
         round: Round,
-        batches: BatchIds,
+        shard: Shard,
+        signature: Signature,
     },
-    /// From a gatherer: batches that it sent a while ago, and that no block has taken.
-    Reminder(BatchIds),
+    /// From a carrier to a leader.
+    FoldCertificate {
+        epoch: Epoch,
+        certificate: Box<FoldCertificate>,
+    },
+    /// From a batcher to a leader.
+    Part(Part),
+    Taken(Taken),
+    /// `relay` is the leader's request to pass the shred on to every seat.
+    Shred {
+        shred: Shred,
+        relay: bool,
+    },
+    /// From a seat to its round's leader. `held` has the indexes of the shreds that the seat has.
+    WantShreds {
+        epoch: Epoch,
+        round: Round,
+        held: Seats,
+    },
     Proposal(Arc<Proposal>),
     /// `is_resent` asks whoever has left that round for the certificates that let it.
     Vote {
@@ -213,7 +230,6 @@ pub enum SeatMessage {
     /// From a seat on duty to its crewmates, or in answer to `WantSteps`.
     Step(Arc<Step>),
     Snapshot(Box<Snapshot>),
-    WantBatches(BatchIds),
     /// The blocks after height `after` that lead to `to`, or a snapshot in place of the older ones.
     WantSteps {
         after: Height,
@@ -236,15 +252,18 @@ pub enum SeatMessage {
     },
     /// The next part of the snapshot at this height.
     WantRows(Height, Gap),
-    Rows(Part),
+    Rows(Patch),
 }
 
 impl Message {
     /// Whether this may be large, and so must let votes and answers pass it.
     pub fn is_bulk(&self) -> bool {
-        use SeatMessage::{Batch, Fold, Rows, Snapshot, Step};
+        use SeatMessage::{Fold, Part, Rows, Shred, Snapshot, Step, Witness};
         match self {
-            Self::Seat(message) => matches!(message, Fold(_) | Batch(_) | Step(_) | Snapshot(_) | Rows(_)),
+            Self::Seat(message) => matches!(
+                message,
+                Fold(_) | Witness { .. } | Part(_) | Shred { .. } | Step(_) | Snapshot(_) | Rows(_)
+            ),
             Self::Parcel(_) => true,
             Self::Answer { answer: Answer::Keeper(answer), .. } => answer.is_bulk(),
             Self::Answer { answer, .. } => {
@@ -272,11 +291,16 @@ impl SeatMessage {
     /// The epoch whose rounds this is about, if it is about any.
     pub fn epoch(&self) -> Option<Epoch> {
         match self {
-            Self::Promise { epoch, .. }
-            | Self::Holding { epoch, .. }
+            Self::Witness { epoch, .. }
+            | Self::Attestation { epoch, .. }
+            | Self::FoldCertificate { epoch, .. }
+            | Self::Part(Part { epoch, .. })
+            | Self::Taken(Taken { epoch, .. })
+            | Self::WantShreds { epoch, .. }
             | Self::WantCertificates { epoch, .. }
             | Self::Recall { epoch, .. }
             | Self::Recalled { epoch, .. } => Some(*epoch),
+            Self::Shred { shred, .. } => Some(shred.epoch()),
             Self::Proposal(proposal) => Some(proposal.epoch),
             Self::Vote { vote, .. } => Some(vote.statement.epoch),
             Self::Certificates(all) => all.first().map(|first| first.statement.epoch),

@@ -17,6 +17,10 @@ pub struct Now {
 }
 
 impl Tick {
+    pub fn minus(self, time: Duration) -> Self {
+        Self(self.0.saturating_sub(time))
+    }
+
     pub fn since(self, earlier: Self) -> Duration {
         self.0.saturating_sub(earlier.0)
     }

@@ -102,6 +102,8 @@ impl Plan {
             shards: Shards::new(one_of(&[1, 2, 4, if size > 16 { 32 } else { 8 }], rng))
                 .expect("a power of two"),
             epoch_blocks,
+            // Payloads here are small, and would otherwise never be coded.
+            whole_payloads_kib: if seed.is_multiple_of(3) { 0 } else { 4096 },
             crew: rng.random_range(1..=5),
             fold_period: one_of(&[1, 4, 8, 16, 32], rng),
             keepers_per_shard: one_of(&[1, 2, 3, 5, 20], rng),

@@ -364,7 +364,7 @@ fn an_empty_disk_is_mended_soon_though_there_are_many_epochs_and_a_liar() {
 /// ever more patient, though no wait would have brought it.
 #[test]
 fn lost_proposals_and_66_lying_seats_do_not_wear_out_the_seats_patience() {
-    let mut plan = equals(1, 30, &[Lie::NoVote, Lie::NoBlock, Lie::BadBatches]);
+    let mut plan = equals(1, 30, &[Lie::NoVote, Lie::NoBlock, Lie::BadPayload]);
     (plan.stakes[29], plan.settings.crew, plan.settings.epoch_blocks) = (13_950, 1, 20);
     let report = pass(Plan { loss: 0.05, blocks: 60, rest_ms: 1000, ..plan });
     assert!(report.count("seconds") < 150, "{report:?}");

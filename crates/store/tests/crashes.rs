@@ -35,6 +35,8 @@ fn leaf(height: u64) -> Leaf {
         body: Default::default(),
         transactions: 0,
         load: 0,
+        weight: 0,
+        quiet: 0,
     };
     Leaf { header, before: Frontier::default() }
 }

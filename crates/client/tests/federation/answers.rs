@@ -1,4 +1,4 @@
-//! Whatever gatherers say or hide, a request takes effect at most once, and its answer is true.
+//! Whatever batchers say or hide, a request takes effect at most once, and its answer is true.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -34,7 +34,7 @@ fn patient(federation: &Federation) -> Config {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_no_from_gatherers_that_pass_it_on_all_the_same_is_not_believed() {
+async fn a_no_from_batchers_that_pass_it_on_all_the_same_is_not_believed() {
     let federation = Federation::start().await;
     let id = federation.genesis.id();
     let height = federation.client().0.latest().await.unwrap().height;
@@ -87,7 +87,7 @@ async fn a_doomed_booking_is_proved_so_without_entering_the_log() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn gatherers_that_swallow_transactions_are_soon_avoided() {
+async fn batchers_that_swallow_transactions_are_soon_avoided() {
     let federation = Federation::start().await;
     for honest in 0..PEERS {
         let ((broker, wire), swallowed) = (federation.broker(0), Arc::new(Mutex::new(0)));
@@ -137,7 +137,7 @@ async fn a_late_replays_too_old_does_not_hide_the_first_copy() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn what_no_gatherer_takes_is_undecided_until_its_window_closes() {
+async fn what_no_batcher_takes_is_undecided_until_its_window_closes() {
     let federation = Federation::start().await;
     let config = Config { patience: Duration::from_secs(10), ..patient(&federation) };
     let (id, (client, wire)) = (federation.genesis.id(), federation.client_with(config));
@@ -154,7 +154,7 @@ async fn what_no_gatherer_takes_is_undecided_until_its_window_closes() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_client_holds_writes_back_when_gatherers_are_busy_but_not_when_strangers_crowd_them() {
+async fn a_client_holds_writes_back_when_batchers_are_busy_but_not_when_strangers_crowd_them() {
     let federation = Federation::start().await;
     let id = federation.genesis.id();
     for (why, is_any_refused) in
@@ -258,7 +258,7 @@ async fn late_transactions_are_resent_all_together_only_once_one_has_got_through
 }
 
 #[tokio::test(start_paused = true)]
-async fn receipts_pay_for_resending_at_once_all_that_a_dead_gatherer_had() {
+async fn receipts_pay_for_resending_at_once_all_that_a_dead_batcher_had() {
     let federation = Federation::start().await;
     let ((broker, wire), swallowed) = (federation.broker(0), Arc::new(Mutex::new(0)));
     let names: Vec<_> = (0..440).map(|number| format!("@b0/{number}")).collect();

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use links::{Event, Fault, Links};
 use proofs::{Contact, FederationId, SecretKey, Time};
-use protocol::seat::CLOCK_SKEW_MAX;
+use protocol::consensus::CLOCK_SKEW_MAX;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};

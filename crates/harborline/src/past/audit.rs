@@ -40,7 +40,6 @@ struct Checked {
     header: CertifiedHeader,
     pool: Arc<Pool>,
     body: Body,
-    signed: Vec<SignedTransaction>,
 }
 
 pub async fn run(args: &Args) -> Result<()> {
@@ -61,7 +60,7 @@ pub async fn run(args: &Args) -> Result<()> {
     let (mut last, mut transactions) = (None, 0);
     let mut blocks =
         stream::iter(from.through(to)).map(|height| check(&client, height)).buffered(BLOCKS_AT_ONCE);
-    while let Some(Checked { header, pool, body, signed }) = blocks.try_next().await? {
+    while let Some(Checked { header, pool, body }) = blocks.try_next().await? {
         let failed = || format!("the audit FAILED at block {}", header.height);
         let follows = last.replace(header.id()).is_none_or(|last| last == header.leaf().parent());
         ensure!(follows, "{}: it does not follow the block before", failed());
@@ -71,9 +70,9 @@ pub async fn run(args: &Args) -> Result<()> {
             let is_by = |id| header.lot.is_by([&pool.member(id).voting], &committee.lot_digest());
             let is_leaders = is_by(state.leader(&committee)) || is_by(committee.drawn_leader());
             ensure!(is_leaders, "{}: its lot is not its leader's", failed());
-            *state = state.replay(&pool, &header, &signed, &body).with_context(failed)?;
+            *state = state.replay(&pool, &header, &body).with_context(failed)?;
         }
-        transactions += signed.len();
+        transactions += body.transactions.len();
     }
     let how = match state {
         Some(_) => {
@@ -115,7 +114,8 @@ async fn check(client: &Client, height: Height) -> Result<Checked> {
             "its outcomes are not its header's"
         );
         ensure!(body.code().coding() == header.body, "its pieces are not its header's");
-        Ok(Checked { header, pool, body, signed: signed.context("a transaction is badly signed")? })
+        ensure!(signed.is_some(), "a transaction is badly signed");
+        Ok(Checked { header, pool, body })
     };
     spawn_blocking(check).await?.with_context(|| format!("the audit FAILED at block {height}"))
 }

@@ -17,7 +17,8 @@ use crate::{FederationId, Folder, Hash, Height, Key, PeerKey, Value};
 
 // Where the fields of fixed size lie: the federation's tag, the signer, and the offer's nonce and read height.
 const SIGNER_AT: usize = 4;
-const READ_HEIGHT_AT: usize = SIGNER_AT + 32 + 16;
+pub(super) const OFFER_AT: usize = SIGNER_AT + 32;
+const READ_HEIGHT_AT: usize = OFFER_AT + 16;
 const PARTS_AT: usize = READ_HEIGHT_AT + 8;
 const SIGNATURE_BYTES: usize = 64;
 
@@ -126,9 +127,8 @@ pub(super) fn tag(federation: FederationId) -> [u8; 4] {
     std::array::from_fn(|i| federation.0.0[i])
 }
 
-/// `claim` is a signer and then its offer.
-pub(super) fn id_of(federation: FederationId, claim: &[u8]) -> TransactionId {
-    TransactionId(Hash::of_bytes("transaction", &[&federation.0.0, claim]))
+pub(super) fn id_of(federation: FederationId, signer: &PeerKey, offer: &[u8]) -> TransactionId {
+    TransactionId(Hash::of_bytes("transaction", &[&federation.0.0, &signer.0, offer]))
 }
 
 impl Transaction {
@@ -201,17 +201,17 @@ impl Transaction {
         path.as_chunks().0.iter().copied().map(Hash)
     }
 
-    fn claim(&self) -> &[u8] {
-        &self.bytes[SIGNER_AT..self.path_at as usize]
+    pub(super) fn offer_bytes(&self) -> &[u8] {
+        &self.bytes[OFFER_AT..self.path_at as usize]
     }
 
     pub fn id(&self, federation: FederationId) -> TransactionId {
-        id_of(federation, self.claim())
+        id_of(federation, &self.signer(), self.offer_bytes())
     }
 
     /// A copy that can be changed.
     pub fn offer(&self) -> Offer {
-        decode(&self.claim()[size_of::<PeerKey>()..]).expect("it was decoded")
+        decode(self.offer_bytes()).expect("it was decoded")
     }
 
     /// The common part, and then each choice.

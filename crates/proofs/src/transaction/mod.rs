@@ -3,6 +3,7 @@
 //! Every transaction is an offer. Its `common` part is joined to the first of its `choices` whose reads are
 //! unchanged, and no other choice takes effect. With no choices, the common part stands alone.
 
+mod batch;
 mod encoded;
 mod sheaf;
 mod signed;
@@ -11,6 +12,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+pub use self::batch::{BATCH_OFFER_BYTES_MAX, Batch, Signed};
 pub use self::encoded::{LentPart, LentWrite, Transaction};
 pub use self::sheaf::{Path, SHEAF_MAX, Unsigned};
 pub use self::signed::{Admissible, BadTransaction, Rejected, SignedTransaction};

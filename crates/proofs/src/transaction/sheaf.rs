@@ -3,7 +3,7 @@
 //! What is signed is the root of a small tree of their ids, and each carries its own path to that. So each still
 //! stands alone, and is sent, judged and proved as any other is.
 
-use super::encoded::{id_of, tag};
+use super::encoded::{OFFER_AT, id_of, tag};
 use super::{Admissible, BadTransaction, Offer, SignedTransaction, Transaction, TransactionId};
 use crate::codec::{List, encode};
 use crate::{FederationId, Hash, PeerKey, SecretKey};
@@ -22,8 +22,8 @@ pub struct Unsigned {
 }
 
 /// Order says nothing here, so a path need not tell left from right.
-fn join(one: Hash, other: Hash) -> Hash {
-    Hash::of("sheaf", &(one.min(other), one.max(other)))
+pub(super) fn join(one: Hash, other: Hash) -> Hash {
+    Hash::of_bytes("sheaf", &[&one.min(other).0, &one.max(other).0])
 }
 
 impl Transaction {
@@ -36,7 +36,7 @@ impl Transaction {
 impl Offer {
     pub fn unsigned(&self, federation: FederationId, signer: PeerKey) -> Unsigned {
         let bytes = encode(&(tag(federation), signer, self));
-        Unsigned { id: id_of(federation, &bytes[tag(federation).len()..]), bytes }
+        Unsigned { id: id_of(federation, &signer, &bytes[OFFER_AT..]), bytes }
     }
 
     /// Signs it alone.

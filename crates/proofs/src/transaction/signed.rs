@@ -48,7 +48,14 @@ impl Admissible {
 
     /// Checks everything but the signature.
     pub fn check(federation: FederationId, transaction: Transaction) -> Result<Self, Rejected> {
-        let id = transaction.id(federation);
+        Self::with_id(federation, transaction.id(federation), transaction)
+    }
+
+    pub(super) fn with_id(
+        federation: FederationId,
+        id: TransactionId,
+        transaction: Transaction,
+    ) -> Result<Self, Rejected> {
         if !transaction.is_for(federation) {
             return Err((id, BadTransaction::OtherFederation));
         }

@@ -96,6 +96,16 @@ impl<Leaf: BorshSerialize + BorshDeserialize> PartialTree<Leaf> {
     pub(crate) fn walk(
         &self,
         hasher: &mut Hasher,
+        visit: impl FnMut(&mut Hasher, Prefix, Later, Option<Leaf>) -> Result<(), BadProof>,
+    ) -> Result<Later, BadProof> {
+        self.walk_opening(hasher, |_| Ok(()), visit)
+    }
+
+    /// The same, and `opens` is shown the way into each node that is not hidden, parents first and left to right.
+    pub(crate) fn walk_opening(
+        &self,
+        hasher: &mut Hasher,
+        mut opens: impl FnMut(Prefix) -> Result<(), BadProof>,
         mut visit: impl FnMut(&mut Hasher, Prefix, Later, Option<Leaf>) -> Result<(), BadProof>,
     ) -> Result<Later, BadProof> {
         if self.nodes.is_empty() {
@@ -105,7 +115,11 @@ impl<Leaf: BorshSerialize + BorshDeserialize> PartialTree<Leaf> {
         // The branches above, each with its left side once that is done. Each is deeper than the last.
         let mut above: Vec<(usize, Option<Later>)> = Vec::with_capacity(32);
         loop {
-            let (mut hash, leaf) = match reader.take()? {
+            let tag = reader.take()?;
+            if tag != HIDDEN {
+                opens(trail.prefix())?;
+            }
+            let (mut hash, leaf) = match tag {
                 HIDDEN => (hasher.known(reader.take()?), None),
                 LEAF => {
                     let bits = usize::from(reader.take::<u8>()?) * 8;

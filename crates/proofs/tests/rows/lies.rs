@@ -5,6 +5,7 @@ use harborline_proofs::chunk::Chunk;
 use harborline_proofs::codec::{decode, encode};
 use harborline_proofs::read::{ChangesProof, HistoryProof, KnownRuns, ListProof, ReadProof, Watched};
 use harborline_proofs::tree::Damaged;
+use harborline_proofs::trie::Span;
 use harborline_proofs::{BadProof, Folder};
 
 use super::*;
@@ -251,4 +252,19 @@ fn a_row_lost_from_disk_is_noticed_and_never_served_as_absent() {
     assert_eq!(ReadProof::prove(world.view(), &[lost]), Err(Damaged));
     let chunk = Chunk::prove(&world.tree, &world.rows, None, usize::MAX);
     assert!(!chunk.is_ok_and(|chunk| chunk.check(world.tree.root(), None).is_ok()));
+}
+
+#[test]
+fn a_fold_whose_witness_is_padded_is_refused() {
+    let world = world();
+    let (fold, prove) =
+        (encode(&world.fold()), |spans| world.tree.prove(spans, &world.rows, |_| ()).unwrap());
+    let mut paths =
+        Vec::from_iter(world.cut_runs().iter().flat_map(|run| run.rows()).map(|row| Path::of(&row.key)));
+    paths.sort();
+    let spans = Vec::from_iter(paths.iter().map(|path| Span::only(path)));
+    let (least, whole) = (encode(&prove(&spans)), encode(&prove(&[Span::ALL])));
+    assert!(whole.len() > least.len());
+    let padded: Fold = decode(&[fold.strip_suffix(&least[..]).unwrap(), &whole].concat()).unwrap();
+    assert_eq!(padded.check(), Err(BadProof("the witness shows more than the runs write")));
 }

@@ -1,6 +1,7 @@
 //! What a verifier accepts and refuses, with real keys.
 
 mod archive;
+mod batches;
 mod certificates;
 mod draw;
 mod outcomes;

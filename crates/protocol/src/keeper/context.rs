@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use proofs::committee::SEATS;
-use proofs::pool::Pool;
+use proofs::pool::{MemberId, Pool};
 use proofs::succession::LAST_BLOCKS_MAX;
 use proofs::{Contact, Height, PeerId, PeerKey, Shard, Shards};
 
@@ -18,6 +18,14 @@ use crate::recent::Recent;
 use crate::time::Tick;
 
 const REBUILDS_MAX: usize = 16;
+
+/// A keeper's folds are carried by itself, or by a member of its first so many crews.
+pub const CARRIER_CREWS: usize = 4;
+
+/// The crew that `keeper` turns to at its `nth` try. The first is the one that feeds it.
+pub fn crew_of(pool: &Pool, keeper: PeerId, nth: usize) -> impl ExactSizeIterator<Item = MemberId> {
+    pool.crew((keeper.0 as usize + nth * 67) % SEATS)
+}
 
 pub struct Context {
     pub shards: Shards,
@@ -70,7 +78,7 @@ impl Context {
     /// The first try goes to this peer if it is a member, or else to one that feeds it. Later ones go further afield.
     pub fn send_to_pool(&mut self, tries: usize, message: Message) {
         let member = self.pool.find(&self.key).filter(|_| tries == 0).or_else(|| {
-            let mut crew = self.pool.crew((self.id.0 as usize + tries * 67) % SEATS);
+            let mut crew = crew_of(&self.pool, self.id, tries);
             crew.nth(self.tip().0 as usize % crew.len())
         });
         if let Some(member) = member {

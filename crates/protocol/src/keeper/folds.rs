@@ -11,11 +11,11 @@ use proofs::run::Link;
 
 use super::holding::{Holding, Stage};
 use super::job::Job;
-use super::{Context, Effect};
+use super::{CARRIER_CREWS, Context, Effect};
 use crate::message::SeatMessage;
 
 /// Counted in blocks, so that no one steps in while the log stands still. A fold lands in about half of this. One
-/// sent twice costs 133 seats twice, so keepers wait half a period if that is longer.
+/// sent twice costs 80 seats its bytes twice, so keepers wait half a period if that is longer.
 const STEP_IN_BLOCKS_MIN: u64 = 8;
 const RESEND_BLOCKS: u64 = 32;
 
@@ -72,7 +72,7 @@ impl Holding {
 
     pub fn send_fold(&mut self, fold: Arc<Fold>, context: &mut Context) {
         if let Some(turn) = &mut self.turn {
-            context.send_to_pool(turn.sent, SeatMessage::Fold(fold).into());
+            context.send_to_pool(turn.sent % CARRIER_CREWS, SeatMessage::Fold(fold).into());
             turn.sent += 1;
         }
     }

@@ -16,6 +16,9 @@ use super::disk::{Change, Disk, Mark, Save};
 use super::versions::{Layer, Layered, Version};
 use crate::archive::Commission;
 
+/// A fold takes in more than one cut only while it stays this small, since its carrier sends it 80 times.
+const LONG_FOLD_BYTES_MAX: usize = 2 << 20;
+
 /// Jobs may run on any threads, in any order, and at the same time.
 pub struct Job(Box<dyn FnOnce() -> Outcome + Send>);
 
@@ -210,7 +213,7 @@ impl Job {
             loop {
                 let runs = &runs[..runs.partition_point(|run| Some(&run.height()) <= cuts.last())];
                 let fold = Fold::prove(spell.shard, from, runs, tree, rows)?;
-                if cuts.len() <= 1 || encoded_len(&fold) <= Fold::BYTES_MAX / 4 {
+                if cuts.len() <= 1 || encoded_len(&fold) <= LONG_FOLD_BYTES_MAX {
                     return Ok(Finding::Proved(Arc::new(fold)));
                 }
                 cuts.truncate(cuts.len() / 2);

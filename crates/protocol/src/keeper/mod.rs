@@ -30,6 +30,7 @@ use proofs::tree::Damaged;
 use proofs::{CertifiedHeader, Contact, Genesis, Height, PeerId, PeerKey, Shard, trie};
 
 use self::context::Context;
+pub(crate) use self::context::{CARRIER_CREWS, crew_of};
 pub use self::disk::{Change, Disk, Mark, MemoryDisk, Save};
 use self::holding::{Holding, Stage};
 pub use self::import::{import, in_order};

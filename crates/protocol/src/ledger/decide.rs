@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use foldhash::{HashSet, HashSetExt};
 use proofs::bls::BlsSignature;
-use proofs::body::{BLOCK_BATCHES_MAX, Body, Decided};
+use proofs::body::{Body, Decided};
 use proofs::codec::List;
 use proofs::outcome::{BLOCK_TRANSACTIONS_MAX, Denial, Outcome, Outcomes, Verdict};
 use proofs::pieces::Coded;
@@ -20,14 +20,14 @@ use proofs::{BrokerId, Federation, Hash, Height, Key, Round, Time, Writer};
 use siphasher::sip::SipHasher13;
 use smallvec::SmallVec;
 
+use super::Payload;
 use super::marks::{BLOCK_MARKS_MAX, Mark, Marks};
 use super::room::{Cost, Room};
 use super::state::{Block, Changes, State};
-use crate::seat::CheckedBatch;
 
 /// One cap on a block that bounds its bytes, its transactions, its marks and the work of checking it.
 pub const BLOCK_WEIGHT_MAX: usize = 8 << 20;
-const MARK_WEIGHT: usize = BLOCK_WEIGHT_MAX.div_ceil(BLOCK_MARKS_MAX - BLOCK_BATCHES_MAX);
+const MARK_WEIGHT: usize = BLOCK_WEIGHT_MAX.div_ceil(BLOCK_MARKS_MAX);
 /// A holder's key is looked for in each of its shard's unfolded runs.
 const HOLDER_WEIGHT: usize = 1024;
 
@@ -46,7 +46,7 @@ pub fn checking_weight(transaction: &Transaction) -> usize {
     transaction.action().map_or(1, |action| action.checks()) * (BLOCK_WEIGHT_MAX / BLOCK_TRANSACTIONS_MAX)
 }
 
-/// What the leader adds to a block, besides choosing its batches.
+/// What the leader adds to a block, besides its payload.
 #[derive(Clone, Copy, Debug)]
 pub struct Opening {
     pub round: Round,
@@ -78,11 +78,14 @@ struct Judge<'a> {
     looked_up: &'a [Option<Height>],
 }
 
+/// A transaction with its place in the payload.
+type Placed<'a> = (u16, &'a Admissible);
+
 impl State {
-    /// `batches` must weigh no more than a block may.
-    pub fn decide(&self, pool: &Arc<Pool>, opening: &Opening, batches: &[Arc<CheckedBatch>]) -> Ran {
+    /// Decides the block after this one. `pool` is that block's.
+    pub fn decide(&self, pool: &Arc<Pool>, opening: &Opening, payload: &Payload) -> Ran {
         let height = self.id.height.next();
-        let included = self.includable(lottery(&opening.lot, batches).collect());
+        let (places, included): (Vec<_>, Vec<_>) = self.includable(lottery(&opening.lot, payload)).unzip();
         let writers = Vec::from_iter(included.iter().map(|each| self.registry.writer(&each.signer())));
         let enacted = self.enact(pool.federation(), opening, &included);
         let mut draft = self.judge_all(&included, &writers, &enacted, Room::unshared(&self.table));
@@ -92,24 +95,22 @@ impl State {
 
         let (mut transactions, mut outcomes) =
             (Vec::with_capacity(included.len()), Vec::with_capacity(included.len()));
-        for ((transaction, writer), verdict) in included.iter().zip(writers).zip(draft.verdicts) {
+        for (((transaction, writer), verdict), place) in
+            included.iter().zip(writers).zip(draft.verdicts).zip(places)
+        {
             outcomes.push(Outcome { id: transaction.id(), index: outcomes.len() as u32, verdict });
             let transaction = transaction.transaction().clone();
-            transactions.push(Decided { transaction, writer: writer.unwrap_or_default(), verdict });
+            transactions.push(Decided { transaction, writer: writer.unwrap_or_default(), verdict, place });
         }
 
-        let folds = batches.iter().flat_map(|batch| batch.folds()).filter(|fold| self.table.accepts(fold));
-        let mut folds = Vec::from_iter(folds);
-        // Of a shard's folds, the one that reaches furthest is kept, wherever its sender has put it.
+        let mut folds = Vec::from_iter(payload.folds.iter().filter(|fold| self.table.accepts(fold)));
+        // Of a shard's folds, the one that reaches furthest is kept, wherever the leader has put it.
         folds.sort_by_key(|fold| fold.to.height);
         let folds: BTreeMap<_, _> = folds.into_iter().map(|fold| (fold.shard, *fold)).collect();
-        let body = Body {
-            transactions: List::first_of(transactions),
-            folds: List::first_of(folds.into_values()),
-            batches: List::first_of(batches.iter().map(|batch| batch.id().0)),
-        };
+        let body =
+            Body { batch: payload.batch.clone(), transactions, folds: List::first_of(folds.into_values()) };
         let runs = body.runs(height, self.table.shards());
-        let ids = outcomes.iter().map(|outcome| &outcome.id.0).chain(&body.batches);
+        let ids = outcomes.iter().map(|outcome| &outcome.id.0);
         let changes = Changes {
             marks: Marks::new(
                 ids.map(|id| Mark::of_id(&id.0)).chain(draft.written.into_iter().map(Mark::of)).collect(),
@@ -120,7 +121,11 @@ impl State {
             deeds: List::first_of(body.deeds()),
         };
         let coded = body.code();
-        let block = Block { runs: Some(Arc::new(runs)), ..self.then(pool, opening, coded.coding(), changes) };
+        let weighed = payload.transactions.iter().map(|each| weight(each)).sum::<usize>() as u32;
+        let block = Block {
+            runs: Some(Arc::new(runs)),
+            ..self.then(pool, opening, (coded.coding(), weighed), changes)
+        };
         Ran { block, coded }
     }
 
@@ -198,11 +203,16 @@ impl State {
     }
 
     /// One that read at a height not yet reached gets no outcome, and nor does one that has had its outcome.
-    fn includable<'a>(&self, transactions: Vec<&'a Admissible>) -> Vec<&'a Admissible> {
-        let ids = transactions.iter().map(|each| (Mark::of_id(&each.id().0.0), each.read_height()));
+    fn includable<'a>(&self, placed: Vec<Placed<'a>>) -> impl Iterator<Item = Placed<'a>> {
+        let ids = placed.iter().map(|(_, each)| (Mark::of_id(&each.id().0.0), each.read_height()));
         let repeats = self.window.touched_all(ids);
-        let new = transactions.into_iter().zip(repeats).filter(|(_, repeat)| repeat.is_none());
-        new.map(|(each, _)| each).filter(|each| each.read_height() <= self.id.height).collect()
+        let new = placed.into_iter().zip(repeats).filter(|(_, repeat)| repeat.is_none());
+        new.map(|(each, _)| each).filter(|(_, each)| each.read_height() <= self.id.height)
+    }
+
+    /// Whether a block in the window gave `transaction` an outcome.
+    pub fn has_decided(&self, transaction: &Admissible) -> bool {
+        self.window.marked(&transaction.id().0.0, transaction.read_height()).is_some()
     }
 
     /// Whether each of the transaction's choices has read something that has changed already, or it is a spare
@@ -235,13 +245,14 @@ fn likely_parts(transaction: &Transaction) -> impl Iterator<Item = LentPart<'_>>
 }
 
 /// Orders transactions by a lot that none of their signers could know, so that a faster link wins no race.
-fn lottery<'a>(lot: &BlsSignature, batches: &'a [Arc<CheckedBatch>]) -> impl Iterator<Item = &'a Admissible> {
+fn lottery<'a>(lot: &BlsSignature, payload: &'a Payload) -> Vec<Placed<'a>> {
     let ticket = SipHasher13::new_with_key(Hash::of("order", lot).0.first_chunk().expect("a hash is longer"));
-    let transactions = batches.iter().flat_map(|batch| batch.transactions());
-    let mut tickets: Vec<_> = transactions.map(|each| (ticket.hash(&each.id().0.0), each)).collect();
-    tickets.sort_by(|a, b| a.0.cmp(&b.0).then_with(|| a.1.id().cmp(&b.1.id())));
-    tickets.dedup_by_key(|(_, each)| each.id());
-    tickets.into_iter().map(|(_, each)| each)
+    let transactions = (0..).zip(&payload.transactions);
+    let mut tickets: Vec<_> =
+        transactions.map(|(place, each)| (ticket.hash(&each.id().0.0), place, each)).collect();
+    tickets.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| (a.2.id(), a.1).cmp(&(b.2.id(), b.1))));
+    tickets.dedup_by_key(|(_, _, each)| each.id());
+    tickets.into_iter().map(|(_, place, each)| (place, each)).collect()
 }
 
 impl<'a> Draft<'a> {

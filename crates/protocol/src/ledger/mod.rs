@@ -1,12 +1,14 @@
 //! What a seat knows after each block, and how the next block follows from it.
 //!
-//! A seat on duty *decides* a block from its batches. Other members of the pool only *apply* the changes that
+//! A seat on duty *decides* a block from its payload. Other members of the pool only *apply* the changes that
 //! came of it. Both derive the header in the same way, so a certified root vouches for the whole state.
 
 mod decide;
 mod draw;
+mod fold_certificate;
 mod index;
 mod marks;
+mod payload;
 mod replay;
 mod room;
 mod snapshot;
@@ -14,6 +16,8 @@ mod state;
 mod window;
 
 pub use decide::{BLOCK_WEIGHT_MAX, Opening, Ran, checking_weight, weight};
-pub use snapshot::{Gap, Part, Snapshot, Sources};
+pub use fold_certificate::{FOLD_CERTIFICATE_ROUNDS, FoldCertificate};
+pub use payload::{PAYLOAD_BYTES_MAX, PAYLOAD_FOLDS_MAX, Payload};
+pub use snapshot::{Gap, Patch, Snapshot, Sources};
 pub use state::{Block, Changes, State, Step};
 pub use window::{WINDOW_BYTES_MAX, Window};

@@ -51,7 +51,7 @@ pub enum Gap {
 
 /// A claim to fill a [`Gap`]. Only what has the right hash is taken from it.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub enum Part {
+pub enum Patch {
     Marks(ForWindow<Marks>),
     Rows(Box<Excerpt>),
 }
@@ -114,22 +114,22 @@ impl Sources {
     }
 
     /// A job that makes the next part of the snapshot at `height`, if that is still held.
-    pub fn part(&self, height: Height, gap: Gap) -> Option<Box<dyn FnOnce() -> Part + Send>> {
+    pub fn part(&self, height: Height, gap: Gap) -> Option<Box<dyn FnOnce() -> Patch + Send>> {
         match gap {
             Gap::Window(first) => {
                 let wanted = self.marks.range(first..).take_while(|(at, _)| **at <= height);
                 let (wanted, mut taken) = (wanted.map(|(_, marks)| marks.clone()), 0);
                 let marks = List::first_of(wanted.take_while(|marks| fits(&mut taken, marks)));
-                self.marks.contains_key(&first).then(|| Box::new(|| Part::Marks(marks)) as _)
+                self.marks.contains_key(&first).then(|| Box::new(|| Patch::Marks(marks)) as _)
             }
             Gap::Registry(gap) => {
                 let (registry, _) = self.registries.get(&height)?.clone();
-                Some(Box::new(move || Part::Rows(Box::new(registry.part(gap)))))
+                Some(Box::new(move || Patch::Rows(Box::new(registry.part(gap)))))
             }
             Gap::Frozen(gap) => {
                 let (registry, frozen) = self.registries.get(&height)?.clone();
                 let frozen = frozen?;
-                Some(Box::new(move || Part::Rows(Box::new(frozen.without(&registry).part(gap)))))
+                Some(Box::new(move || Patch::Rows(Box::new(frozen.without(&registry).part(gap)))))
             }
         }
     }
@@ -163,10 +163,10 @@ impl Snapshot {
     }
 
     /// Takes whatever it lacks and `part` has.
-    pub fn fill(&mut self, part: &Part) {
+    pub fn fill(&mut self, part: &Patch) {
         match part {
-            Part::Marks(marks) => self.fill_marks(marks.iter()),
-            Part::Rows(rows) => self.fill_rows(rows),
+            Patch::Marks(marks) => self.fill_marks(marks.iter()),
+            Patch::Rows(rows) => self.fill_rows(rows),
         }
     }
 

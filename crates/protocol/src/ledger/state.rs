@@ -93,7 +93,13 @@ impl State {
     }
 
     /// The block after this one. `pool` is that block's.
-    pub(super) fn then(&self, pool: &Arc<Pool>, opening: &Opening, body: Coding, changes: Changes) -> Block {
+    pub(super) fn then(
+        &self,
+        pool: &Arc<Pool>,
+        opening: &Opening,
+        (body, weight): (Coding, u32),
+        changes: Changes,
+    ) -> Block {
         let (parent, settings) = (self.header(), pool.federation().settings);
         let height = parent.height.next();
         let starts_epoch = parent.epoch != pool.epoch();
@@ -129,6 +135,12 @@ impl State {
             body,
             transactions: changes.outcomes.all().len() as u32,
             load: (parent.load - parent.load / 8 + body.len / 8).max(body.len / 2),
+            weight,
+            quiet: if changes.outcomes.all().len() > changes.deeds.len() {
+                0
+            } else {
+                parent.quiet.saturating_add(1)
+            },
         };
         let leaf = Leaf { header, before: self.leaf.after() };
         let step = Arc::new(Step { leaf: leaf.clone(), changes });
@@ -140,15 +152,10 @@ impl State {
     ///
     /// The actions in a delta carry no signatures, so none is carried out unless the header commits to the delta.
     pub fn apply(&self, pool: &Arc<Pool>, step: &Step) -> Result<Block, BadProof> {
-        let Header { round, time, lot, body, delta, .. } = step.leaf.header;
+        let Header { round, time, lot, body, weight, delta, .. } = step.leaf.header;
         BadProof::unless(step.leaf.parent() == self.id, "that block has another parent")?;
         BadProof::unless(step.changes.digest() == delta, "the header names other changes")?;
-        let block = self.then(pool, &Opening { round, time, lot }, body, step.changes.clone());
+        let block = self.then(pool, &Opening { round, time, lot }, (body, weight), step.changes.clone());
         BadProof::unless(block.state.leaf == step.leaf, "those changes give another header").map(|()| block)
-    }
-
-    /// Whether the table has been folded beyond where `fold` starts, so that it can never be used.
-    pub fn has_passed(&self, fold: &FoldResult) -> bool {
-        self.table.entry(fold.shard).is_none_or(|entry| entry.folded.height > fold.from.height)
     }
 }

@@ -74,7 +74,7 @@ impl Window {
         }
     }
 
-    /// The last block after `since` that had the transaction or the batch with this id.
+    /// The last block after `since` that had the transaction with this id.
     pub fn marked(&self, id: &[u8; 32], since: Height) -> Option<Height> {
         self.touched(Mark::of_id(id), since)
     }

@@ -3,8 +3,9 @@
 //! A liar is a layer around an honest node and its keepers. It tampers with what they hear and what they say, so
 //! their own code has no branch for it, and its lies are made of real proofs and real signatures.
 
-mod gatherer;
+mod batcher;
 mod keeper;
+mod leader;
 mod seat;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -15,8 +16,9 @@ use proofs::bls::VotingSecret;
 use proofs::certificate::{Aggregate, Motion};
 use proofs::codec::{decode, encode};
 use proofs::pool::Pool;
+use proofs::table::Table;
 use proofs::transaction::Transaction;
-use proofs::{Descendant, FederationId, Genesis, Hash, Height, PeerKey, SealedHeader};
+use proofs::{Descendant, FederationId, Genesis, Hash, Height, PeerKey, SealedHeader, SecretKey};
 
 use crate::effect::{Effect, Effects};
 use crate::keeper::{Input as KeeperInput, Keeper};
@@ -34,18 +36,29 @@ pub enum Lie {
     BadLot,
     BadTime,
     BadParent,
-    BadBatches,
+    /// A proposal that names a payload that was never sealed.
+    BadPayload,
     NoBlock,
     TwoVotes,
     /// A vote for a block with other outcomes, or other pieces.
     WrongRoot,
     SpoiledVote,
     NoVote,
-    /// A step, a snapshot, a feed, pieces, a landmark, a roster or rows of the registry, with one bit changed.
+    /// A step, a snapshot, a feed, pieces, a shred, a landmark, a roster or rows of the registry, with one bit changed.
     Garbled,
-    BatchToSome,
-    ForgedBatch,
+    /// A leader says that it took the batchers' parts, and seals an empty payload.
+    Censor,
+    TwoPayloads,
+    /// Shreds that do not all rebuild the same payload.
+    BadCoding,
+    ForgedPayload,
     FalseFold,
+    /// A leader or a relay holds its shreds back until the seats are about to give up.
+    LateShreds,
+    NoShreds,
+    ShredsToSome,
+    /// A batcher sends the leader transactions with a bit changed.
+    JunkPart,
     NoCertificate,
     CertificateToSome,
     ForgedCertificate,
@@ -68,23 +81,29 @@ pub enum Lie {
 
 impl Lie {
     /// A peer that tells one of these counts towards the 66 faulty seats.
-    pub const OF_MEMBERS: [Self; 21] = {
+    pub const OF_MEMBERS: [Self; 27] = {
         use Lie::*;
         [
             TwoBlocks,
             BadLot,
             BadTime,
             BadParent,
-            BadBatches,
+            BadPayload,
             NoBlock,
             TwoVotes,
             WrongRoot,
             SpoiledVote,
             NoVote,
             Garbled,
-            BatchToSome,
-            ForgedBatch,
+            Censor,
+            TwoPayloads,
+            BadCoding,
+            ForgedPayload,
             FalseFold,
+            LateShreds,
+            NoShreds,
+            ShredsToSome,
+            JunkPart,
             NoCertificate,
             CertificateToSome,
             ForgedCertificate,
@@ -130,10 +149,13 @@ pub struct Liar {
     told: BTreeMap<Lie, u64>,
     federation: FederationId,
     key: PeerKey,
+    secret: SecretKey,
     voting: Option<VotingSecret>,
     entropy: Hash,
     pool: Arc<Pool>,
     tip: Option<SealedHeader>,
+    /// The shard table after the last block that this peer decided.
+    table: Option<Table>,
     forks: VecDeque<Fork>,
     submitted: VecDeque<(PeerKey, Transaction)>,
     delayed: VecDeque<(Tick, PeerKey, Message)>,
@@ -150,10 +172,12 @@ impl Liar {
             told: BTreeMap::new(),
             federation: genesis.id(),
             key: config.secret.peer_key(),
+            secret: config.secret.clone(),
             voting: config.voting.clone(),
             entropy: Hash::of("liar", &config.entropy),
             pool: genesis.pool().clone(),
             tip: None,
+            table: None,
             forks: VecDeque::new(),
             submitted: VecDeque::new(),
             delayed: VecDeque::new(),
@@ -167,7 +191,7 @@ impl Liar {
 
     /// Stands in for [`Node::handle`].
     pub fn handle(&mut self, node: &mut Node, now: Now, mut input: Input, out: &mut Effects) {
-        match &input {
+        match &mut input {
             Input::Heard(client, Message::Submit { transactions, .. })
                 if self.swallows(*client, transactions, out) =>
             {
@@ -176,9 +200,18 @@ impl Liar {
             Input::Heard(_, Message::Seat(SeatMessage::Certificates(all))) => {
                 self.note_certificates(all, out)
             }
+            Input::Heard(from, Message::Seat(SeatMessage::Part(part))) => {
+                if let Some(last) = part.transactions.last() {
+                    remember(&mut self.submitted, (*from, last.clone()));
+                }
+            }
+            Input::Done(Done(Finished::Seat(crate::seat::Done::Sealed(sealed)))) => {
+                _ = self.reseal(sealed, out)
+            }
             Input::Done(Done(Finished::Seat(crate::seat::Done::Decided(decided)))) => {
                 if let Some((block, _)) = &decided.block {
                     let fork = Fork { state: block.state.clone(), step: block.step.clone(), notarized: None };
+                    self.table = Some(block.state.table.clone());
                     remember(&mut self.forks, fork);
                 }
             }
@@ -197,7 +230,7 @@ impl Liar {
                 _ => {}
             }
             match effect {
-                Effect::Send(to, message) => self.say(to, message, out),
+                Effect::Send(to, message) => self.say(now.tick, to, message, out),
                 effect => out.push(effect),
             }
         }

@@ -1,4 +1,4 @@
-//! Lies of leaders, voters and collectors.
+//! Lies of leaders, voters, collectors and relays.
 //!
 //! Liars act together without a word: a leader's two blocks differ only in the last bit of their time, so a
 //! liar that has seen either can work out the other, and vote for both.
@@ -7,47 +7,68 @@ use std::sync::Arc;
 
 use proofs::certificate::{BlockId, Motion, Statement, Vote};
 use proofs::codec::List;
-use proofs::fold::FoldResult;
 use proofs::{Hash, Leaf, PeerKey, Time};
 
-use super::{Liar, Lie};
+use super::{Liar, Lie, MEMORY_MAX};
+use crate::consensus::{BLOCK_GAP, CLOCK_SKEW_MAX};
+use crate::dissemination::PayloadId;
 use crate::effect::Effects;
+use crate::mempool::Part;
 use crate::message::{Answer, Message, SeatMessage};
-use crate::seat::{Batch, BatchId, CLOCK_SKEW_MAX, Content, Proposal};
+use crate::seat::{Content, Proposal};
+use crate::time::Tick;
 
 impl Liar {
     /// Sends the truth, a lie or nothing in place of `message`.
-    pub(super) fn say(&mut self, to: Vec<PeerKey>, message: Message, out: &mut Effects) {
+    pub(super) fn say(&mut self, now: Tick, to: Vec<PeerKey>, message: Message, out: &mut Effects) {
         use Lie::*;
         let among: &[Lie] = match &message {
             Message::Seat(SeatMessage::Proposal(_)) => {
-                &[TwoBlocks, TwoBlocks, BadLot, BadTime, BadParent, BadBatches, NoBlock]
+                &[TwoBlocks, TwoBlocks, BadLot, BadTime, BadParent, BadPayload, NoBlock]
             }
             Message::Seat(SeatMessage::Vote { .. }) => &[TwoVotes, TwoVotes, WrongRoot, SpoiledVote, NoVote],
             Message::Seat(SeatMessage::Certificates(all)) => {
                 self.note_certificates(all, out);
                 &[NoCertificate, CertificateToSome, ForgedCertificate]
             }
-            Message::Seat(SeatMessage::Batch(_)) => &[BatchToSome, BatchToSome, ForgedBatch, FalseFold],
+            Message::Seat(SeatMessage::Shred { .. }) => &[NoShreds, ShredsToSome, LateShreds, Garbled],
+            Message::Seat(SeatMessage::Part(_)) => &[JunkPart],
             Message::Seat(SeatMessage::Step(_) | SeatMessage::Snapshot(_) | SeatMessage::Rows(_))
-            | Message::Seat(SeatMessage::Recalled { .. })
+            | Message::Seat(
+                SeatMessage::Recalled { .. } | SeatMessage::Taken(_) | SeatMessage::WantShreds { .. },
+            )
+            | Message::Seat(SeatMessage::Witness { .. } | SeatMessage::Attestation { .. })
+            | Message::Seat(SeatMessage::FoldCertificate { .. })
             | Message::Feed { .. }
             | Message::Receipts { .. }
             | Message::Parcel(_)
             | Message::Answer { .. } => &[Garbled],
             _ => &[],
         };
-        match self.choose(among).filter(|lie| self.tell(*lie, &to, &message, out).is_some()) {
+        match self.choose(among).filter(|lie| self.tell(now, *lie, &to, &message, out).is_some()) {
             Some(lie) => self.tally(lie),
             None => out.send_all(to, message),
         }
     }
 
     /// Returns nothing, having sent nothing, if that lie cannot be made of this message.
-    fn tell(&mut self, lie: Lie, to: &[PeerKey], message: &Message, out: &mut Effects) -> Option<()> {
+    fn tell(
+        &mut self,
+        now: Tick,
+        lie: Lie,
+        to: &[PeerKey],
+        message: &Message,
+        out: &mut Effects,
+    ) -> Option<()> {
         let untruth: Message = match (lie, message) {
-            (Lie::NoBlock | Lie::NoVote | Lie::NoCertificate, _) => return Some(()),
-            (Lie::BatchToSome | Lie::CertificateToSome, _) => {
+            (Lie::NoBlock | Lie::NoVote | Lie::NoCertificate | Lie::NoShreds, _) => return Some(()),
+            (Lie::LateShreds, _) => {
+                let room = MEMORY_MAX.saturating_sub(self.delayed.len());
+                self.delayed
+                    .extend(to.iter().take(room).map(|to| (now + 2 * BLOCK_GAP, *to, message.clone())));
+                return Some(());
+            }
+            (Lie::ShredsToSome | Lie::CertificateToSome, _) => {
                 out.send_all(self.halves(to.to_vec()).0, message.clone());
                 return Some(());
             }
@@ -82,22 +103,10 @@ impl Liar {
                 forged.statement.round = forged.statement.round.plus(self.below(2) as u32);
                 SeatMessage::Certificates(List::first_of([forged])).into()
             }
-            (Lie::FalseFold, Message::Seat(SeatMessage::Batch(batch))) => {
-                // Only seats that see its witness could tell.
-                let fold = batch.hearsay.first().copied().or_else(|| batch.folds.first()?.check().ok())?;
-                let hearsay = List::first_of([FoldResult { tree: fold.old_tree, ..fold }]);
-                SeatMessage::Batch(Arc::new(Batch { folds: List::default(), hearsay, ..Batch::clone(batch) }))
-                    .into()
-            }
-            (_, Message::Seat(SeatMessage::Batch(batch))) => {
-                let forged = Batch {
-                    transactions: List::first_of(
-                        batch.transactions.iter().filter_map(|each| self.garble(each)),
-                    ),
-                    folds: List::first_of(batch.folds.iter().filter_map(|each| self.garble(each))),
-                    ..Batch::clone(batch)
-                };
-                SeatMessage::Batch(Arc::new(forged)).into()
+            (_, Message::Seat(SeatMessage::Part(part))) => {
+                let transactions =
+                    List::first_of(part.transactions.iter().filter_map(|each| self.garble(each)));
+                SeatMessage::Part(Part { transactions, ..*part }).into()
             }
             (_, Message::Answer { id, advance, answer: Answer::Share(share) }) => Message::Answer {
                 id: *id,
@@ -124,10 +133,14 @@ impl Liar {
                 proposal.parent = (tip.header.round, tip.id())
             }
             (Lie::BadParent, _) => proposal.parent = (tip.header.round.previous(), tip.parent()),
+            (_, 0) => content.payload.len = u32::MAX,
+            (_, 1) => {
+                content.payload =
+                    PayloadId { hash: self.entropy, len: content.payload.len.max(1), ..content.payload }
+            }
             _ => {
-                let repeated = content.batches.first().copied().filter(|_| variant == 0);
-                let extra = repeated.unwrap_or(BatchId(self.entropy));
-                content.batches = List::first_of(content.batches.iter().copied().chain([extra]));
+                content.payload =
+                    PayloadId { root: self.entropy, len: content.payload.len.max(1), ..content.payload }
             }
         }
         Some(proposal)

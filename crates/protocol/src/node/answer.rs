@@ -12,9 +12,10 @@ use super::Context;
 use super::place::STALE_BLOCKS;
 use crate::chain::Stored;
 use crate::keeper::Feed;
+use crate::mempool::Client;
 use crate::message::{Advance, Answer, AskId, Cannot, Message, Question};
 use crate::recent::{Recent, advance};
-use crate::seat::{Client, Seat};
+use crate::seat::Seat;
 
 /// Further behind than this, it is cheaper to skip ahead than to check every header.
 const FAR_BLOCKS: u64 = 128;

@@ -18,7 +18,7 @@ use crate::keeper;
 use crate::message::{Message, Submission};
 
 const REPEAT_BLOCKS: u64 = 4;
-/// Nothing shows a peer that its cosignature counted, so it is sent this often. Gatherers drop the spare one.
+/// Nothing shows a peer that its cosignature counted, so it is sent this often. Batchers drop the spare one.
 const COSIGNINGS: u32 = 2;
 
 #[derive(Default)]
@@ -139,23 +139,22 @@ pub fn tell(cx: &mut Context, place: &Place, action: Action, tries: u32) {
     let Ok(signed) = Offer::to_act(nonce, tip, action).sign(cx.federation().id, &cx.me.secret) else {
         return;
     };
-    // The seat that feeds us has a link to us and to the gatherers. It may be lying, so every other try avoids it.
+    // The seat that feeds us has a link to us and to the batchers. It may be lying, so every other try avoids it.
     match place.feeder(cx).filter(|_| tries.is_multiple_of(2) && !cx.chain.is_member(&cx.me.key)) {
         Some(feeder) => cx.out.send(feeder, Message::Relay(signed.transaction().clone())),
-        None => submit(cx, signed.transaction().clone(), tries),
+        None => submit(cx, signed.transaction().clone()),
     }
 }
 
-/// Hands it to one of the usual gatherers, or after many `tries` to any member.
-fn submit(cx: &mut Context, transaction: Transaction, tries: u32) {
+/// Hands it to any batcher.
+fn submit(cx: &mut Context, transaction: Transaction) {
     let (pool, known) = (cx.chain.latest_pool().clone(), cx.chain.tip().height);
-    let members = &pool.roster().members;
-    let gatherer = cx.pick(&members[..members.len().min(4 << tries.min(8))]).map(|member| member.contact.key);
+    let batcher = cx.pick(pool.batchers()).map(|batcher| pool.key(*batcher));
     let transactions = List::first_of([Submission { transaction, insist: false }]);
-    cx.out.send_all(gatherer, Message::Submit { known, transactions });
+    cx.out.send_all(batcher, Message::Submit { known, transactions });
 }
 
-/// Passes on an enrolled peer's word about itself. Were each seat to gather these, each would send a batch a block.
+/// Passes on an enrolled peer's word about itself. The peer then needs no link to a batcher.
 pub fn relay(
     cx: &mut Context,
     registry: &proofs::registry::Registry,
@@ -163,6 +162,6 @@ pub fn relay(
     transaction: Transaction,
 ) {
     if transaction.signer() == from && transaction.action().is_some() && registry.find(&from).is_some() {
-        submit(cx, transaction, 0);
+        submit(cx, transaction);
     }
 }

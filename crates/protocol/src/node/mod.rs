@@ -34,9 +34,10 @@ use crate::archive::{self, Archivist};
 use crate::chain::{Chain, NEXT_ASK, Stored};
 use crate::effect::{Disk, Effect, Effects, SyncId};
 use crate::keeper;
+use crate::mempool::Client;
 use crate::message::{Advance, Answer, AskId, Cannot, Message};
 use crate::record::{Record, Shelf};
-use crate::seat::{self, Client, Seat, SeatStatus};
+use crate::seat::{self, Seat, SeatStatus};
 use crate::time::{Now, Tick, ms};
 
 const SHELVED_BLOCKS_MIN: u64 = 1024;
@@ -86,9 +87,9 @@ pub enum Input {
 pub struct Done(pub(crate) Finished);
 
 impl Done {
-    /// The result, if the job was a seat's. A simulation prices the job by it.
-    pub fn of_seat(&self) -> Option<&seat::Done> {
-        if let Finished::Seat(done) = &self.0 { Some(done) } else { None }
+    /// What the job worked through, if it was a seat's.
+    pub fn seat_work(&self) -> Option<seat::Work> {
+        if let Finished::Seat(done) = &self.0 { Some(done.work()) } else { None }
     }
 }
 
@@ -103,9 +104,9 @@ pub(crate) enum Finished {
     Landmark(PeerKey, Option<CertifiedHeader>),
 }
 
-impl From<seat::Done> for Done {
-    fn from(done: seat::Done) -> Self {
-        Self(Finished::Seat(done))
+impl<D: Into<seat::Done>> From<D> for Done {
+    fn from(done: D) -> Self {
+        Self(Finished::Seat(done.into()))
     }
 }
 

@@ -13,7 +13,7 @@ use proofs::{Height, PeerKey};
 use super::Done;
 use super::transfer::Transfer;
 use crate::effect::{Disk, Urgency};
-use crate::ledger::{Block, Gap, Part, Snapshot, Sources, State, Step};
+use crate::ledger::{Block, Gap, Patch, Snapshot, Sources, State, Step};
 use crate::message::SeatMessage;
 use crate::node::Context;
 use crate::record::Record;
@@ -161,7 +161,7 @@ impl Blocks {
         self.asked.iter().any(|(asked, _)| *asked == member)
     }
 
-    pub fn hear_rows(&mut self, from: PeerKey, part: &Part) {
+    pub fn hear_rows(&mut self, from: PeerKey, part: &Patch) {
         if self.has_asked(from) && self.transfer.hear(part) {
             self.tries = u32::from(self.transfer.request().is_none());
         }

@@ -4,46 +4,42 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use proofs::certificate::{Aggregate, BlockId, Certificate, Motion, Statement, Vote};
 use proofs::codec::List;
 use proofs::committee::Committee;
 use proofs::pool::{MemberId, Pool};
-use proofs::{PeerKey, Round, Time};
+use proofs::{PeerKey, Round};
 
 use super::Held;
-use super::batch::BatchId;
 use super::collector::{Collector, Counted};
-use super::leader::Desk;
-use super::pace::{BLOCK_GAP, CUT_TO_PROPOSAL_MAX, Pace};
-use super::proposal::{Content, Date, Decided, Proposal, Proposed, Stage};
+use super::proposal::{Content, Decided, Proposal, Proposed, Stage};
 use super::route::{self, COLLECTORS};
-use super::turn::Turn;
-use crate::agreement::Agreement;
+use crate::agreement::{Agreement, Notarized};
+use crate::consensus::{BLOCK_GAP, Pacemaker, Progress, Schedule};
+use crate::dissemination::Payloads;
 use crate::effect::Disk;
+use crate::mempool::Builder;
 use crate::message::SeatMessage;
 use crate::node::Context;
 use crate::record::Shelved;
-use crate::time::ms;
+use crate::time::Tick;
 
 /// Votes and proposals for rounds further than this from ours are of no use, and are dropped.
 const ROUNDS_NEAR: u32 = 4;
-/// A notarized closing block is usually certified within this time, and so need not be proposed again.
-const CLOSING_WAIT: Duration = ms(300);
-/// Soon enough after a partition heals, and seldom enough not to keep a starved network starved.
-const RESEND_MAX: Duration = ms(2000);
+/// This many skips in a row may be for payloads that are too heavy.
+const SKIPS_TO_HALVE: u32 = 3;
 
 pub struct Duty {
     pub pool: Arc<Pool>,
     pub me: MemberId,
     pub agreement: Agreement,
-    pub turn: Turn,
+    pub schedule: Schedule,
     pub collector: Collector,
+    pub builder: Builder,
+    pub payloads: Payloads,
+    turn: Turn,
     proposals: BTreeMap<Round, Proposed>,
-    /// The newest round's, which a gatherer may be sent though it has no seat.
-    newest_proposal: Option<Arc<Proposal>>,
-    desks: BTreeMap<Round, Desk>,
     /// Our votes that are on disk, and so may be sent.
     sent: Vec<Vote>,
     /// The last round that we voted to skip.
@@ -52,17 +48,40 @@ pub struct Duty {
     forgers: BTreeSet<MemberId>,
 }
 
+/// What we have done in the present round.
+#[derive(Default)]
+struct Turn {
+    /// The block whose state the schedule has as the parent, and since when.
+    parent: Option<(Notarized, Tick)>,
+    own_proposal: Option<Arc<Proposal>>,
+    /// The earlier round that we have last thought of certifying.
+    certified: Option<Round>,
+    /// When to say again what we have said in this round, and how often we have.
+    resend_at: Tick,
+    resends: u32,
+    /// When to ask for certificates that are missing.
+    ask_at: Tick,
+}
+
+fn begin(now: Tick, committee: Committee, me: MemberId, held: &Held) -> (Schedule, Turn) {
+    let schedule = Schedule::new(committee, me, &held.blocks.tip, held.pacemaker.enter(now));
+    let (resend_at, ask_at) = (held.pacemaker.first_resend_at(now), now + BLOCK_GAP * 2 / 5);
+    (schedule, Turn { resend_at, ask_at, ..Turn::default() })
+}
+
 impl Duty {
     pub fn start(cx: &mut Context, held: &mut Held, pool: Arc<Pool>, me: MemberId) -> Option<Self> {
         let (settings, epoch) = (cx.federation().settings, pool.epoch());
         let opening = cx.chain.header(settings.closing(epoch.previous()))?;
+        let (schedule, turn) = begin(cx.now.tick, pool.committee(Round(1)), me, held);
         let mut duty = Self {
             agreement: Agreement::new(opening.id(), settings.closing(epoch)),
-            turn: Turn::new(cx.now.tick, &pool, Round(1), me, held),
+            schedule,
+            turn,
             collector: Collector::default(),
             proposals: BTreeMap::new(),
-            newest_proposal: None,
-            desks: BTreeMap::new(),
+            builder: Builder::default(),
+            payloads: Payloads::default(),
             sent: Vec::new(),
             gave_up: Round(0),
             forgers: BTreeSet::new(),
@@ -105,16 +124,15 @@ impl Duty {
     }
 
     pub fn hear(&mut self, cx: &mut Context, held: &mut Held, from: MemberId, message: SeatMessage) {
-        let now = cx.now.tick;
         match message {
-            SeatMessage::Promise { round, batches, is_last, .. } => {
-                self.desk(held, round)
-                    .into_iter()
-                    .for_each(|desk| desk.hear_promise(now, from, batches.clone(), is_last));
+            SeatMessage::Part(part) => self.builder.hear_part(&self.schedule, held.cap.weight(), from, part),
+            SeatMessage::FoldCertificate { certificate, .. } => {
+                self.builder.hear_certificate(&self.schedule, &held.blocks.tip, from, *certificate)
             }
-            SeatMessage::Holding { round, batches, .. } => {
-                self.desk(held, round).into_iter().for_each(|desk| desk.hear_holding(now, from, &batches));
+            SeatMessage::Shred { shred, relay } => {
+                self.payloads.hear_shred(cx, &self.schedule, from, shred, relay)
             }
+            SeatMessage::WantShreds { round, held, .. } => self.payloads.hear_want(cx, from, round, held),
             SeatMessage::Proposal(proposal) => self.hear_proposal(cx, held, from, proposal),
             SeatMessage::Vote { vote, is_resent } => self.hear_vote(cx, held, from, vote, is_resent),
             SeatMessage::Certificates(all) => self.hear_certificates(cx, held, from, &all),
@@ -125,48 +143,24 @@ impl Duty {
         }
     }
 
-    /// A round keeps the leader that it began with, though more may be certified meanwhile.
-    pub fn leader(&self, held: &Held, committee: &Committee) -> MemberId {
-        let begun =
-            (committee.round() == self.turn.round()).then(|| self.pool.find(&self.turn.holder.leader));
-        begun.flatten().unwrap_or_else(|| held.blocks.tip.leader(committee))
-    }
-
-    fn desk(&mut self, held: &Held, round: Round) -> Option<&mut Desk> {
-        if !self.desks.contains_key(&round) && round >= self.agreement.round() && self.is_near(round) {
-            let committee = Some(self.pool.committee(round));
-            let committee = committee.filter(|committee| self.leader(held, committee) == self.me)?;
-            self.desks.insert(round, Desk::new(committee));
-        }
-        self.desks.get_mut(&round)
-    }
-
     fn hear_proposal(&mut self, cx: &mut Context, held: &mut Held, from: MemberId, proposal: Arc<Proposal>) {
         let (round, committee) = (proposal.round, self.pool.committee(proposal.round));
-        if self.leader(held, &committee) != from || self.proposals.contains_key(&round) {
-            return;
-        }
-        if round == self.turn.round() || round == self.turn.round().next() {
-            self.newest_proposal = Some(proposal.clone());
-        }
-        if !committee.has(self.me) {
+        let leader = self.schedule.leader_of(round).unwrap_or_else(|| held.blocks.tip.leader(&committee));
+        if leader != from || self.proposals.contains_key(&round) || !committee.has(self.me) {
             return;
         }
         self.hear_certificates(cx, held, from, &proposal.certificates);
+        self.follow_rounds(cx, held);
         if self.is_near(round) {
             if round == self.gave_up {
-                held.pace.was_hasty();
+                held.pacemaker.was_hasty();
+            }
+            if let Some(content) = &proposal.content {
+                self.payloads.expect(cx, self.me, &committee, from, content.payload);
             }
             let seats = committee.seats_of(self.me);
             self.proposals.insert(round, Proposed::new(cx, proposal, from, committee, seats));
         }
-    }
-
-    /// The batches that this round's block will take, once its leader has said.
-    pub fn named(&self) -> Option<&[BatchId]> {
-        let proposal =
-            self.newest_proposal.as_ref().filter(|proposal| proposal.round == self.turn.round())?;
-        Some(&proposal.content.as_ref()?.batches)
     }
 
     fn hear_vote(&mut self, cx: &mut Context, held: &mut Held, from: MemberId, vote: Vote, is_resent: bool) {
@@ -271,8 +265,8 @@ impl Duty {
             collectors.into_iter().map(|id| self.pool.key(id)),
             SeatMessage::Vote { vote, is_resent: false },
         );
-        if statement.round == self.turn.round() {
-            self.turn.resend_at = cx.now.tick + held.pace.resend_gap();
+        if statement.round == self.schedule.round() {
+            self.turn.resend_at = cx.now.tick + held.pacemaker.resend_gap(1);
         }
     }
 
@@ -283,28 +277,41 @@ impl Duty {
         }
     }
 
-    /// Does whatever has become possible.
-    pub fn advance(&mut self, cx: &mut Context, held: &mut Held) {
-        if self.agreement.round() != self.turn.round() {
+    /// Brings the schedule up to the round that agreement has reached, and gives it the parent once that is here.
+    pub fn follow_rounds(&mut self, cx: &mut Context, held: &mut Held) {
+        if self.agreement.round() != self.schedule.round() {
             self.enter_round(cx, held);
         }
         let parent = self.agreement.parent();
-        if self.turn.parent.as_ref().map(|parent| parent.notarized) != parent
-            && let Some((parent, state)) =
-                parent.and_then(|parent| Some((parent, held.blocks.state(parent.1)?)))
-        {
-            self.turn.set_parent(cx, &mut held.pace, parent, state.clone());
+        if self.turn.parent.map(|(parent, _)| parent) != parent {
+            self.schedule.parent = parent.and_then(|(_, block)| held.blocks.state(block)).cloned();
+            self.turn.parent = parent.zip(self.schedule.parent.as_ref().map(|_| cx.now.tick));
+            if let Some(((round, _), state)) = parent.zip(self.schedule.parent.as_ref()) {
+                let (entered_at, follows_skip) =
+                    (self.schedule.timing.entered_at, round.next() < self.schedule.round());
+                self.schedule.timing = held.pacemaker.time(cx.now, entered_at, state.header(), follows_skip);
+            }
         }
+    }
+
+    /// Does whatever has become possible.
+    pub fn advance(&mut self, cx: &mut Context, held: &mut Held) {
         for proposed in self.proposals.values_mut() {
-            proposed.advance(cx, self.turn.round(), &held.blocks, &held.stock);
+            proposed.advance(cx, &held.blocks, &self.payloads);
         }
         self.certify(cx, held);
-        let is_proposed = self.proposals.contains_key(&self.turn.round());
-        if !is_proposed && !parent.is_some_and(|parent| self.agreement.is_closing(parent.1)) {
-            self.turn.tell_leader(cx, &held.stock);
-        }
+        // Transactions that are notarized but not certified are saved only by another block.
+        let is_awaited = self.agreement.parent() != Some(self.agreement.certified())
+            && self.schedule.parent.as_ref().is_some_and(|parent| parent.header().transactions > 0);
+        self.builder.advance(
+            cx,
+            (&self.schedule, &held.pacemaker),
+            (&held.blocks.tip, is_awaited),
+            held.cap.weight(),
+        );
         self.lead(cx, held);
-        if self.turn.holder.is_on_duty() {
+        if self.schedule.is_on_duty() {
+            self.payloads.advance(cx, &self.schedule, &held.pacemaker);
             self.vote(cx, held);
         }
         self.fetch_certificates(cx);
@@ -314,57 +321,79 @@ impl Duty {
     }
 
     fn enter_round(&mut self, cx: &mut Context, held: &mut Held) {
-        let (left, round) = (self.turn.round(), self.agreement.round());
+        let (left, round) = (self.schedule.round(), self.agreement.round());
         let was_skipped = self.agreement.parent().is_some_and(|(notarized, _)| notarized < left);
-        self.adjust_pace(cx, &mut held.pace, was_skipped);
-        self.turn.log_end(cx, self.proposals.get(&left), was_skipped);
-        self.turn = Turn::new(cx.now.tick, &self.pool, round, self.me, held);
         if was_skipped {
-            self.desks.values_mut().for_each(Desk::expect_more);
+            self.note_skip(held)
+        } else {
+            self.note_block(cx, &mut held.pacemaker)
         }
+        self.log_end(cx, was_skipped);
+        (self.schedule, self.turn) = begin(cx.now.tick, self.pool.committee(round), self.me, held);
+        self.payloads.enter_round(round);
         let oldest = round.minus(ROUNDS_NEAR);
         self.collector.forget_before(oldest);
         self.sent.retain(|vote| vote.statement.round >= oldest);
-        self.desks = self.desks.split_off(&round);
         let tip = held.blocks.tip.id.height;
         self.proposals.retain(|round, proposed| *round >= oldest && proposed.proposal.parent.1.height >= tip);
     }
 
-    /// Learns from the round that has just ended how long to wait in the next.
-    fn adjust_pace(&self, cx: &Context, pace: &mut Pace, was_skipped: bool) {
-        let left = self.turn.round();
-        if was_skipped {
-            // A leader that was known to be gone, or whose block was wrong, says nothing about the network.
-            let is_explained = self
-                .proposals
-                .get(&left)
-                .map_or(pace.silent.contains(&self.turn.holder.leader), |proposed| {
-                    proposed.stage == Stage::Invalid || proposed.date == Date::Wrong
-                });
-            if !is_explained {
-                pace.skipped();
-            }
-            if self.turn.holder.is_on_duty() && !self.proposals.contains_key(&left) {
-                pace.silent.insert(self.turn.holder.leader);
-            }
-        } else {
-            if self.gave_up == left && self.proposals.contains_key(&left) {
-                pace.was_hasty();
-            }
-            if let Some(proposed) = self.proposals.get(&left) {
-                self.turn
-                    .busy_since()
-                    .into_iter()
-                    .for_each(|since| pace.proposing.note(proposed.heard_at.since(since)));
-                if matches!(proposed.stage, Stage::Valid(_)) {
-                    pace.voting.note(cx.now.tick.since(proposed.decided_at));
-                }
-            }
-            // An idle leader waits on purpose, so then only the time since it proposed says anything.
-            let proposed_at = self.proposals.get(&left).map(|proposed| proposed.heard_at);
-            let since = if self.turn.is_busy() { Some(self.turn.entered_at) } else { proposed_at };
-            pace.notarized(since.map(|since| cx.now.tick.since(since)));
+    /// Learns from the round that has just been skipped.
+    fn note_skip(&self, held: &mut Held) {
+        let (proposed, leader) =
+            (self.proposals.get(&self.schedule.round()), self.pool.key(self.schedule.leader()));
+        // A leader that was known to be gone, or whose block was wrong, says nothing about the network.
+        let is_explained = proposed.map_or(held.pacemaker.silent.contains(&leader), |proposed| {
+            proposed.progress(self.schedule.timing).is_none()
+        });
+        let are_many = !is_explained && held.pacemaker.skipped().is_multiple_of(SKIPS_TO_HALVE);
+        // Our own link may be too slow for what others can send.
+        if are_many || self.turn.own_proposal.is_some() {
+            held.cap.halve();
         }
+        if self.schedule.is_on_duty() && proposed.is_none() {
+            held.pacemaker.silent.insert(leader);
+        }
+    }
+
+    /// Learns from the round that has just been notarized how long its steps took.
+    fn note_block(&self, cx: &Context, pacemaker: &mut Pacemaker) {
+        let (timing, proposed) = (self.schedule.timing, self.proposals.get(&self.schedule.round()));
+        if let Some(proposed) = proposed {
+            if self.gave_up == self.schedule.round() {
+                pacemaker.was_hasty();
+            }
+            if timing.is_busy {
+                pacemaker.proposing.note(proposed.heard_at.since(timing.due));
+            }
+            if matches!(proposed.stage, Stage::Valid(_)) {
+                pacemaker.voting.note(cx.now.tick.since(proposed.decided_at));
+            }
+        }
+        // An idle leader waits on purpose, so then only the time since it proposed says anything.
+        let since =
+            if timing.is_busy { Some(timing.due) } else { proposed.map(|proposed| proposed.heard_at) };
+        pacemaker.notarized(since.map(|since| cx.now.tick.since(since)));
+    }
+
+    fn log_end(&self, cx: &Context, was_skipped: bool) {
+        let (schedule, proposed) = (&self.schedule, self.proposals.get(&self.schedule.round()));
+        let after = |tick: Tick| tick.since(schedule.timing.entered_at).as_millis();
+        tracing::debug!(
+            round = schedule.round().0,
+            was_skipped,
+            is_leader = schedule.leader() == self.me,
+            is_on_duty = schedule.is_on_duty(),
+            due_ms = after(schedule.timing.due),
+            parent_ms = self.turn.parent.map(|(_, held_at)| after(held_at)),
+            proposed_ms = proposed.map(|proposed| after(proposed.heard_at)),
+            supplied_ms = proposed.and_then(|proposed| proposed.supplied_at).map(after),
+            decided_ms = proposed
+                .filter(|proposed| matches!(proposed.stage, Stage::Valid(_)))
+                .map(|proposed| after(proposed.decided_at)),
+            ended_ms = after(cx.now.tick),
+            "a round ended"
+        );
     }
 
     fn certify(&mut self, cx: &mut Context, held: &mut Held) {
@@ -378,71 +407,50 @@ impl Duty {
         }
     }
 
-    fn lead(&mut self, cx: &mut Context, held: &mut Held) {
-        if self.turn.holder.leader != cx.me.key || self.turn.own_proposal.is_some() {
-            return;
-        }
-        let Some(parent) = self.agreement.parent() else { return };
+    /// Proposes, once the parent is notarized, the payload is sealed and the time has come. No seat is waited for.
+    fn lead(&mut self, cx: &mut Context, held: &Held) -> Option<()> {
+        let is_ours = self.schedule.leader() == self.me && self.turn.own_proposal.is_none();
+        let (parent, timing) = (is_ours.then(|| self.agreement.parent())??, self.schedule.timing);
+        let (epoch, round) = (self.pool.epoch(), self.schedule.round());
         let content = if self.agreement.is_closing(parent.1) {
-            if !cx.is_time(self.turn.entered_at + CLOSING_WAIT) {
-                return;
-            }
-            None
+            cx.is_time(Pacemaker::propose_again_at(timing)).then_some(None)?
         } else {
-            let Some(content) = self.content(cx, held) else { return };
-            Some(content)
+            let (state, payload) = (self.schedule.parent.as_ref()?, self.payloads.own(round)?);
+            cx.is_time(timing.due).then_some(())?;
+            let lot = cx.me.voting.as_ref()?.sign(&self.schedule.committee.lot_digest());
+            Some(Content { time: Pacemaker::date(cx.now, state.header()), lot, payload })
         };
-        let (epoch, round) = (self.pool.epoch(), self.turn.round());
         let certificates = self.certificates(cx, held, parent.0.max(round.minus(ROUNDS_NEAR)));
-        let proposal = Arc::new(Proposal { epoch, round, parent, certificates, content });
-        self.turn.own_proposal = Some(proposal.clone());
-        self.turn.send_proposal(cx);
-        if let Some((desk, content)) = self.desks.get(&round).zip(proposal.content.as_ref()) {
-            let unseated = desk.left_out(&content.batches).filter(|id| !self.turn.committee().has(*id));
-            let gatherers = Vec::from_iter(unseated.map(|id| self.pool.key(id)));
-            cx.out.send_all(gatherers, SeatMessage::Proposal(proposal));
-        }
+        self.turn.own_proposal = Some(Arc::new(Proposal { epoch, round, parent, certificates, content }));
+        self.turn.resend_at = cx.now.tick + held.pacemaker.resend_gap(1);
+        self.payloads.proposed(round);
+        self.send_proposal(cx);
+        Some(())
     }
 
-    /// The block to propose, once it is time.
-    fn content(&mut self, cx: &mut Context, held: &mut Held) -> Option<Content> {
-        let parent =
-            self.turn.parent.as_ref().filter(|parent| Some(parent.notarized) == self.agreement.parent())?;
-        let (state, due) = (parent.state.clone(), self.turn.due());
-        // Transactions that are notarized but not certified are saved only by another block.
-        let is_awaited = parent.notarized.0.next() < self.turn.round()
-            || (parent.notarized != self.agreement.certified() && state.header().transactions > 0);
-        let desk = self.desk(held, self.turn.round())?;
-        let at = desk.propose_at(cx.now.tick, due, held.pace.patience(), &held.stock, &state);
-        if !cx.is_time(if is_awaited && !desk.is_busy() { due + BLOCK_GAP } else { at }) {
-            return None;
+    fn send_proposal(&self, cx: &mut Context) {
+        if let Some(proposal) = self.turn.own_proposal.clone() {
+            let seats = self.schedule.committee.members().into_iter().map(|id| self.pool.key(id));
+            cx.out.send_all(seats, SeatMessage::Proposal(proposal));
         }
-        let batches = desk.choose(&held.stock, &state);
-        tracing::debug!(
-            round = self.turn.round().0,
-            named = batches.len(),
-            held = held.stock.all().count(),
-            "proposing"
-        );
-        held.stock.vouch_for(&batches);
-        let cut = Time(cx.now.wall.0.saturating_sub(CUT_TO_PROPOSAL_MAX.as_millis() as u64));
-        let lot = cx.me.voting.as_ref()?.sign(&self.turn.committee().lot_digest());
-        Some(Content { time: cut.max(state.header().time + BLOCK_GAP), lot, batches })
     }
 
     fn vote(&mut self, cx: &mut Context, held: &mut Held) {
-        let round = self.turn.round();
+        let (round, timing) = (self.schedule.round(), self.schedule.timing);
         let proposed = self.proposals.get(&round);
-        let skip_at = self.turn.skip_at(proposed, &held.pace);
-        if let Some(Proposed { proposal, stage: Stage::Valid(block), date, .. }) = proposed
-            && (*date == Date::Timely || *date == Date::Ahead && cx.is_time(self.turn.late_vote_at()))
+        let unproposed = Progress::Unproposed(self.pool.key(self.schedule.leader()));
+        let progress = proposed.map_or(Some(unproposed), |proposed| proposed.progress(timing));
+        if let Some(Progress::Decided(at)) = progress
+            && let Some(Proposed { proposal, stage: Stage::Valid(block), .. }) = proposed
+            && cx.is_time(at)
         {
             let motion = self.agreement.notarize(round, proposal.parent, *block);
             self.cast(cx, held, round, motion);
         }
+        let skip_at = progress.map_or(cx.now.tick, |progress| held.pacemaker.skip_at(timing, progress));
         if self.gave_up < round
             && self.agreement.is_voting()
-            && cx.is_time(skip_at.max(held.voting_since + held.pace.patience()))
+            && cx.is_time(skip_at.max(held.voting_since + held.pacemaker.timeout()))
         {
             self.gave_up = round;
             let motion = self.agreement.skip();
@@ -452,16 +460,16 @@ impl Duty {
 
     /// A missing certificate is fetched. It never makes a block invalid.
     fn fetch_certificates(&mut self, cx: &mut Context) {
-        let round = self.turn.round();
+        let round = self.schedule.round();
         let proposal = self.proposals.get(&round).map(|proposed| &proposed.proposal);
         let is_unjustified =
             proposal.is_some_and(|proposal| !self.agreement.may_extend(round, proposal.parent));
         if (is_unjustified || self.agreement.parent().is_none()) && cx.is_time(self.turn.ask_at) {
             self.turn.ask_at = cx.wake_by(cx.now.tick + BLOCK_GAP);
-            let anyone = cx.pick(self.turn.committee().holders()).map(|id| self.pool.key(*id));
+            let anyone = cx.pick(self.schedule.committee.holders()).map(|id| self.pool.key(*id));
             self.want_certificates(
                 cx,
-                anyone.into_iter().chain(is_unjustified.then_some(self.turn.holder.leader)),
+                anyone.into_iter().chain(is_unjustified.then_some(self.pool.key(self.schedule.leader()))),
             );
         }
     }
@@ -474,17 +482,17 @@ impl Duty {
     /// Says everything again, each time to more members, until the round ends.
     fn resend(&mut self, cx: &mut Context, held: &Held) {
         self.turn.resends += 1;
-        self.turn.resend_at =
-            cx.wake_by(cx.now.tick + (held.pace.resend_gap() * self.turn.resends).min(RESEND_MAX));
+        self.turn.resend_at = cx.wake_by(cx.now.tick + held.pacemaker.resend_gap(self.turn.resends));
         // With a third of the seats gone, the round fails if even one of the rest has missed this.
-        self.turn.send_proposal(cx);
-        let round = self.turn.round();
+        self.send_proposal(cx);
+        let round = self.schedule.round();
+        self.payloads.resend(cx, round);
         let votes: Vec<_> = self.sent.iter().filter(|vote| vote.statement.round == round).collect();
         if votes.is_empty() {
-            let anyone = cx.pick(self.turn.committee().holders()).map(|id| self.pool.key(*id));
+            let anyone = cx.pick(self.schedule.committee.holders()).map(|id| self.pool.key(*id));
             return self.want_certificates(cx, anyone);
         }
-        let to = route::resent_vote(self.turn.committee(), self.turn.resends);
+        let to = route::resent_vote(&self.schedule.committee, self.turn.resends);
         self.share_certificates(cx, held, to.iter().copied(), round.previous());
         for vote in votes {
             cx.out.send_all(to.iter().copied(), SeatMessage::Vote { vote: *vote, is_resent: true });
@@ -493,7 +501,7 @@ impl Duty {
 
     /// The notarized blocks whose state this member needs.
     pub fn targets(&self) -> impl Iterator<Item = BlockId> {
-        let round = self.turn.round();
+        let round = self.schedule.round();
         let proposed = self.proposals.get(&round).map(|proposed| proposed.proposal.parent);
         let proposed = proposed.filter(|parent| self.agreement.may_extend(round, *parent));
         let latest = self.agreement.notarized().next_back();
@@ -502,7 +510,7 @@ impl Duty {
 
     /// Whether we are still working on a block whose round has ended without waiting for us.
     pub fn is_deciding_late(&self) -> bool {
-        let mut ended = self.proposals.range(..self.turn.round());
-        ended.any(|(_, proposed)| matches!(proposed.stage, Stage::Waiting { .. } | Stage::Deciding))
+        let mut ended = self.proposals.range(..self.schedule.round());
+        ended.any(|(_, proposed)| matches!(proposed.stage, Stage::Checking | Stage::Deciding))
     }
 }

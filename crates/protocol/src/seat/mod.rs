@@ -1,56 +1,46 @@
 //! The seat: a peer's part in making blocks, for as long as it is in the pool.
 //!
-//! A transaction comes in at a [`gatherer`], goes to the seats in a [`batch`], is named by a [`leader`], is
-//! decided with its [`proposal`], and is voted on as [`duty`] directs. A [`collector`] makes the certificate,
-//! and once the block is [`certified`] the gatherer sends the receipt.
+//! A transaction comes in through the [`crate::mempool`], reaches the seats by [`crate::dissemination`], is decided
+//! with its [`proposal`], and is voted on as [`duty`] directs. A [`collector`] makes the certificate, and once the
+//! block is [`certified`] the batcher sends the receipt.
 
-mod batch;
 mod blocks;
 mod certified;
 mod collector;
 mod duty;
-mod gatherer;
-mod holding;
-mod intake;
+mod folds;
 mod journal;
-mod leader;
-mod outcomes;
-mod pace;
 mod proposal;
 mod route;
-mod shares;
 mod standing;
 mod status;
-mod stock;
 mod transfer;
-mod trickle;
-mod turn;
+mod work;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use batch::{Batch, BatchId, CheckedBatch};
-pub(crate) use intake::Client;
-pub use pace::CLOCK_SKEW_MAX;
 use proofs::certificate::BlockId;
-use proofs::codec::List;
+use proofs::codec::{List, encoded_len};
 use proofs::outcome::OutcomeProof;
+use proofs::pool::Pool;
 use proofs::transaction::TransactionId;
-use proofs::{Epoch, Genesis, Height, PeerKey, Round, SealedHeader, Shard};
+use proofs::{Epoch, Genesis, Height, PeerKey, Round, SealedHeader};
 pub use proposal::{Content, Proposal};
 pub use status::SeatStatus;
+pub use work::Work;
 
 use self::blocks::Blocks;
 use self::duty::Duty;
-use self::gatherer::Gatherer;
+use self::folds::Folds;
 use self::journal::Journal;
-use self::outcomes::RecentOutcomes;
-use self::pace::Pace;
 use self::standing::{Heartbeat, Standing};
-use self::stock::Stock;
+use crate::consensus::Pacemaker;
+use crate::dissemination::{CheckedFold, Rebuilt, Sealed};
 use crate::effect::SyncId;
 use crate::ledger::{Block, State};
+use crate::mempool::{self, Arrival, Batcher, Cap, CheckedParts, Client, RecentOutcomes};
 use crate::message::{AskId, Cannot, SeatMessage, Submission, TurnedBack};
 use crate::node::Context;
 use crate::record::Record;
@@ -60,36 +50,52 @@ use crate::time::{Tick, ms};
 const CHECKPOINT_BLOCKS: u64 = 128;
 /// What each member may say about the next epoch before we have seen this one close.
 const EARLY_MESSAGES_MAX: usize = 8;
+/// A longer message is not kept for the next epoch. Parts are sent again, and shreds are asked for.
+const EARLY_BYTES_MAX: usize = 32 << 10;
 /// How long a step from a crewmate, or a block that we are still deciding, is waited for before asking.
 const STEP_GRACE: Duration = ms(40);
-/// No honest member asks for batches more often than this.
-const SERVE_GAP: Duration = ms(50);
+/// No honest member asks for steps more often than this.
+const SERVE_GAP: Duration = ms(200);
 const LATE_GRACE: Duration = ms(600);
 
 /// The result of one of the seat's jobs.
-pub enum Done {
-    Sifted(Vec<intake::Arrival>),
-    Fold { shard: Shard, from: PeerKey, batch: Option<CheckedBatch> },
-    Batch(stock::Sender, Option<CheckedBatch>),
-    Batches(Vec<(stock::Sender, Option<CheckedBatch>)>),
+pub(crate) enum Done {
+    Verified(Vec<Arrival>),
+    Parts(CheckedParts),
+    Sealed(Box<Sealed>),
+    Rebuilt(Rebuilt),
+    Fold(Box<CheckedFold>),
     Decided(Box<proposal::Decided>),
     Applied { id: BlockId, from: Option<PeerKey>, block: Option<Box<Block>> },
     Counted(Box<collector::Counted>),
 }
 
+macro_rules! done {
+    ($($variant:ident($result:ty)),*) => {$(
+        impl From<$result> for Done {
+            fn from(result: $result) -> Self {
+                Self::$variant(result.into())
+            }
+        }
+    )*};
+}
+
+done!(Verified(Vec<Arrival>), Parts(CheckedParts), Sealed(Sealed), Rebuilt(Rebuilt), Fold(CheckedFold));
+
 /// What a seat keeps from one epoch to the next.
 struct Held {
     blocks: Blocks,
-    stock: Stock,
+    cap: Cap,
     journal: Journal,
     outcomes: RecentOutcomes,
-    pace: Pace,
+    pacemaker: Pacemaker,
     voting_since: Tick,
 }
 
 pub(crate) struct Seat {
     held: Held,
-    gatherer: Gatherer,
+    batcher: Batcher,
+    folds: Folds,
     standing: Standing,
     heartbeat: Heartbeat,
     duty: Option<Duty>,
@@ -116,10 +122,11 @@ impl Seat {
             blocks.recover(&record);
             journal.recover(record);
         }
-        let (stock, outcomes, pace) = Default::default();
+        let (cap, outcomes, pacemaker) = Default::default();
         Self {
-            held: Held { blocks, stock, journal, outcomes, pace, voting_since: Tick::default() },
-            gatherer: Gatherer::default(),
+            held: Held { blocks, cap, journal, outcomes, pacemaker, voting_since: Tick::default() },
+            batcher: Batcher::default(),
+            folds: Folds::default(),
             standing: Standing::Unsure(Box::default()),
             heartbeat: Heartbeat::default(),
             duty: None,
@@ -136,10 +143,12 @@ impl Seat {
 
     pub fn hear(&mut self, cx: &mut Context, from: PeerKey, message: SeatMessage) {
         let held = &mut self.held;
-        held.pace.silent.remove(&from);
+        held.pacemaker.silent.remove(&from);
         match message {
-            SeatMessage::Fold(fold) if self.duty.is_some() => {
-                self.gatherer.hear_fold(cx, &held.blocks.tip, from, fold)
+            SeatMessage::Fold(fold) => {
+                if let Some(duty) = &self.duty {
+                    self.folds.hear_keeper(&duty.schedule, &held.blocks.tip, from, fold);
+                }
             }
             // Whoever has a round to talk about and is in no pool that we know of is ahead of us, or lying.
             _ if !cx.chain.is_member(&from) => message
@@ -147,28 +156,20 @@ impl Seat {
                 .filter(|epoch| *epoch > self.epoch)
                 .into_iter()
                 .for_each(|_| cx.catch_up(from)),
-            SeatMessage::Batch(batch) if self.is_following => held.stock.hear(cx, from, batch),
             SeatMessage::Step(step) if self.is_following => held.blocks.hear_step(from, step),
             SeatMessage::Snapshot(snapshot) => held.blocks.hear_snapshot(cx, from, snapshot),
             SeatMessage::Rows(rows) => held.blocks.hear_rows(from, &rows),
             SeatMessage::WantRows(height, gap) => held.blocks.serve_rows(cx, from, height, gap),
-            SeatMessage::WantBatches(ids) if cx.grants(from, "batches", SERVE_GAP) => {
-                held.stock.serve(cx, from, &ids)
-            }
-            SeatMessage::WantSteps { after, to } if cx.grants(from, "steps", 4 * SERVE_GAP) => {
+            SeatMessage::WantSteps { after, to } if cx.grants(from, "steps", SERVE_GAP) => {
                 held.blocks.serve(cx, from, after, to)
-            }
-            SeatMessage::Reminder(ids) if !held.stock.has_unchecked_from(&from) => {
-                let lacking = held
-                    .stock
-                    .lacking(&ids, self.duty.as_ref().map(|duty| duty.turn.holder.seats).unwrap_or_default());
-                cx.out.send_all((!lacking.is_empty()).then_some(from), SeatMessage::WantBatches(lacking));
             }
             _ if message.epoch() == Some(self.epoch) => self.hear_on_duty(cx, from, message),
             _ if message.epoch() > Some(self.epoch) => {
                 cx.catch_up(from);
                 let early = self.early.entry(from).or_default();
-                early.extend((early.len() < EARLY_MESSAGES_MAX).then_some(message));
+                if early.len() < EARLY_MESSAGES_MAX && encoded_len(&message) <= EARLY_BYTES_MAX {
+                    early.push(message);
+                }
             }
             _ => {}
         }
@@ -194,23 +195,31 @@ impl Seat {
                     unsure.hear_recalled(cx, &mut self.held, duty, from, nonce, &yours);
                 }
             }
+            SeatMessage::Taken(taken) => self.batcher.hear_taken(cx, &duty.schedule, from, &taken),
+            SeatMessage::Witness { round, fold, .. } => {
+                self.folds.hear_witness(&duty.schedule, &self.held.blocks.tip, key, round, fold)
+            }
+            SeatMessage::Attestation { round, shard, signature, .. } => {
+                self.folds.carrier.hear_attestation(from, round, shard, signature)
+            }
             message => duty.hear(cx, &mut self.held, from, message),
         }
     }
 
     pub fn hear_submit(&mut self, cx: &mut Context, client: Client, submissions: Vec<Submission>) {
-        if self.is_gathering(cx) {
-            return self.gatherer.hear_submit(cx, client, submissions);
+        if self.is_batching(cx) {
+            return self.batcher.hear_submit(cx, client, submissions);
         }
         let federation = cx.federation().id;
         let ids = submissions.iter().map(|each| each.transaction.id(federation));
-        gatherer::turn_back(cx, ids.map(|id| (client.key, id, TurnedBack::NotGathering)));
+        mempool::turn_back(cx, ids.map(|id| (client.key, id, TurnedBack::NotGathering)));
     }
 
-    /// A client may see an epoch close a moment before we do, so the next pool takes transactions just before.
-    fn is_gathering(&self, cx: &Context) -> bool {
+    /// A client may see an epoch close a moment before we do, so the next pool's batchers take transactions just before.
+    fn is_batching(&self, cx: &Context) -> bool {
         let is_closing = cx.federation().settings.closing(self.epoch).since(cx.chain.tip().height) <= 2;
-        let is_in = |epoch| cx.chain.pool(epoch).is_some_and(|pool| pool.find(&cx.me.key).is_some());
+        let has_us = |pool: &Arc<Pool>| pool.find(&cx.me.key).is_some_and(|me| pool.is_batcher(me));
+        let is_in = |epoch| cx.chain.pool(epoch).is_some_and(has_us);
         is_in(cx.chain.epoch()) || (is_closing && is_in(cx.chain.epoch().next()))
     }
 
@@ -260,7 +269,7 @@ impl Seat {
 
     pub fn link_down(&mut self, cx: &Context, peer: PeerKey) {
         if cx.chain.is_member(&peer) {
-            self.held.pace.silent.insert(peer);
+            self.held.pacemaker.silent.insert(peer);
         }
     }
 
@@ -275,12 +284,21 @@ impl Seat {
     pub fn done(&mut self, cx: &mut Context, done: Done) {
         let (held, epoch) = (&mut self.held, self.epoch);
         match (done, &mut self.duty) {
-            (Done::Sifted(arrivals), _) => self.gatherer.sifted(cx, held, arrivals),
-            (Done::Fold { shard, from, batch }, duty) => {
-                self.gatherer.fold_checked(cx, held, duty.as_ref(), (shard, from), batch)
+            (Done::Verified(arrivals), _) => {
+                self.batcher.verified(cx, &held.blocks.tip, &held.outcomes, arrivals)
             }
-            (Done::Batch(sender, batch), _) => held.stock.checked(cx.now.tick, sender, batch),
-            (Done::Batches(all), _) => held.stock.checked_together(cx.now.tick, all),
+            (Done::Fold(checked), duty) => {
+                self.folds.checked(cx, duty.as_ref().map(|duty| &duty.schedule), *checked)
+            }
+            (Done::Parts(checked), Some(duty)) if checked.epoch == epoch => {
+                duty.builder.checked(cx.now.tick, checked)
+            }
+            (Done::Sealed(sealed), Some(duty)) if sealed.epoch() == epoch => {
+                duty.payloads.sealed(cx, &duty.schedule, *sealed)
+            }
+            (Done::Rebuilt(rebuilt), Some(duty)) if rebuilt.epoch == epoch => {
+                duty.payloads.rebuilt(cx, &mut held.pacemaker, rebuilt)
+            }
             (Done::Applied { id, from, block }, _) => {
                 held.blocks.applied(cx, id, from, block.map(|block| *block))
             }
@@ -293,7 +311,7 @@ impl Seat {
             (Done::Counted(counted), Some(duty)) if counted.statement.epoch == epoch => {
                 duty.counted(cx, held, &counted)
             }
-            (Done::Counted(_), _) => {}
+            (Done::Counted(_) | Done::Parts(_) | Done::Sealed(_) | Done::Rebuilt(_), _) => {}
         }
     }
 
@@ -309,7 +327,7 @@ impl Seat {
         } else if cx.is_time(*self.unsealed_since.get_or_insert(cx.now.tick) + 4 * STEP_GRACE) {
             self.unsealed_since = Some(cx.now.tick);
             cx.wake_by(cx.now.tick + 4 * STEP_GRACE);
-            let anyone = cx.pick(duty.turn.committee().holders()).map(|id| duty.pool.key(*id));
+            let anyone = cx.pick(duty.schedule.committee.holders()).map(|id| duty.pool.key(*id));
             anyone.into_iter().for_each(|peer| cx.catch_up(peer));
         }
     }
@@ -320,29 +338,38 @@ impl Seat {
         if chain_has_moved {
             self.recalling.clear();
             self.held.journal.prune(cx.chain.tip());
-            let tip = cx.chain.tip().height;
-            self.held.stock.clear(|batch| batch.batch().expires < tip);
+            self.held.cap.note(cx.now.tick, cx.chain.tip());
         }
         if self.epoch != cx.chain.epoch() && cx.chain.pool(cx.chain.epoch()).is_some() {
             self.enter_epoch(cx);
         }
         self.join_or_leave(cx);
-        self.held.stock.advance(cx);
         // One with no journal must not wait until it is drawn: were the log stuck then, it could never vote.
         let must_hurry = !self.held.journal.is_complete && cx.me.voting.is_some() && !cx.chain.is_joining;
         if self.is_following || must_hurry {
             self.regain_standing(cx);
         }
-        if !self.is_following {
-            return self.gatherer.close(cx);
+        // Receipts for the closing block go out first, since the clients of the rest are sent elsewhere.
+        let has_followed = !self.is_following || self.held.blocks.tip.id == cx.chain.tip().id();
+        if has_followed && !self.is_batching(cx) {
+            self.batcher.close(cx);
         }
-        if let Some(duty) = self.duty.as_mut().filter(|_| self.epoch == cx.chain.epoch()) {
-            duty.advance(cx, &mut self.held);
-            self.gatherer.advance(cx, &mut self.held, duty);
-        } else if self.held.blocks.tip.id == cx.chain.tip().id() && !self.is_gathering(cx) {
-            self.gatherer.close(cx);
+        if let Some(duty) = self.duty.as_mut().filter(|_| self.is_following && self.epoch == cx.chain.epoch())
+        {
+            let held = &mut self.held;
+            duty.follow_rounds(cx, held);
+            let schedule = Some(&duty.schedule).filter(|_| duty.pool.is_batcher(duty.me));
+            for (id, part) in self.batcher.advance(cx, schedule) {
+                duty.builder.take_own(cx.now.tick, &duty.schedule, held.cap.weight(), id, part);
+            }
+            duty.advance(cx, held);
+            self.folds.advance(cx, &duty.schedule, &held.pacemaker, &held.blocks.tip);
+        } else {
+            self.batcher.advance(cx, None);
         }
-        self.seek_state(cx);
+        if self.is_following {
+            self.seek_state(cx);
+        }
     }
 
     fn follow_state(&mut self, cx: &mut Context) {
@@ -351,14 +378,15 @@ impl Seat {
         while let Some(block) = held.blocks.promote(cx) {
             held.outcomes.push(&block);
             if let Some(header) = cx.chain.recent.get(block.state.id.height).cloned() {
-                self.gatherer.certified(cx, &header, &block);
+                self.batcher.certified(cx, &header, &block);
                 certified::feed(cx, &header, &block);
             }
         }
         let tip = held.blocks.tip.clone();
         if tip.id != before {
-            held.stock.settle(&tip);
-            self.gatherer.settle(&tip);
+            if tip.header().epoch == self.epoch {
+                self.batcher.settle(&tip, tip.header().round);
+            }
             tip.next_pool.iter().for_each(|pool| cx.chain.adopt(pool, cx.out));
             // Each member has its own turn, so that a quorum never waits for the disk at once.
             let lap = |height: Height| (height.0 + u64::from(cx.me.key.0[0])) / CHECKPOINT_BLOCKS;
@@ -373,9 +401,10 @@ impl Seat {
         let pool = cx.chain.latest_pool().clone();
         let me = pool.find(&cx.me.key).filter(|_| cx.me.voting.is_some());
         self.epoch = pool.epoch();
-        self.held.stock.enter_epoch(cx.now.tick, me.map(|me| pool.seats_open_to(me)).unwrap_or_default());
+        self.batcher.enter_epoch(&self.held.blocks.tip);
+        self.folds.enter_epoch(me.is_some());
         self.duty = me.and_then(|me| Duty::start(cx, &mut self.held, pool, me));
-        self.held.pace.silent.retain(|peer| cx.chain.is_member(peer));
+        self.held.pacemaker.silent.retain(|peer| cx.chain.is_member(peer));
         let epoch = Some(self.epoch);
         for (from, messages) in std::mem::take(&mut self.early) {
             for message in messages.into_iter().filter(|message| message.epoch() == epoch) {
@@ -395,7 +424,6 @@ impl Seat {
         if !should_follow && self.is_following {
             (self.held.blocks, self.held.outcomes) =
                 (Blocks::new(self.genesis.clone()), RecentOutcomes::default());
-            self.held.stock.clear(|_| true);
             self.held.journal.replace(Vec::new(), cx.out);
         }
         self.is_following = should_follow;

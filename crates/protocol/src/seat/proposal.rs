@@ -3,35 +3,26 @@
 //! A proposal holds only a block's inputs. Every seat works out the outcomes, the pieces and the header for
 //! itself, at the same time as the leader does, so a leader has no result to lie about.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::bls::BlsSignature;
 use proofs::certificate::{Aggregate, BlockId};
 use proofs::codec::List;
-use proofs::committee::{Committee, SEATS, Seats};
+use proofs::committee::{Committee, Seats};
 use proofs::pieces::Share;
 use proofs::pool::MemberId;
 use proofs::{Epoch, Round, Time};
 
 use super::Done;
 use super::blocks::Blocks;
-use super::pace::{BLOCK_GAP, CLOCK_SKEW_MAX};
-use super::stock::Stock;
 use crate::agreement::Notarized;
+use crate::consensus::{BLOCK_GAP, CLOCK_SKEW_MAX, Pacemaker, Progress, Timing};
+use crate::dissemination::{PayloadId, Payloads, Supply};
 use crate::effect::Urgency;
-use crate::ledger::{BLOCK_WEIGHT_MAX, Block, Opening};
-use crate::message::{BatchIds, SeatMessage};
+use crate::ledger::{Block, Opening};
 use crate::node::Context;
-use crate::time::{Tick, ms};
-
-/// A batch that a proposal names is probably just behind it, so it is not asked for at once.
-const BATCH_GRACE: Duration = ms(60);
-/// The more seats there are, the longer it takes to reach the last, and the more would all ask the leader.
-const GRACE_A_MEMBER: Duration = Duration::from_micros(500);
-const ASK_AGAIN: Duration = ms(300);
+use crate::time::Tick;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Proposal {
@@ -48,12 +39,15 @@ pub struct Proposal {
 pub struct Content {
     pub time: Time,
     pub lot: BlsSignature,
-    pub batches: BatchIds,
+    pub payload: PayloadId,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
-    Waiting { ask_at: Tick },
+    /// The payload or the parent is missing.
+    Waiting,
+    /// Both are here, and the payload is being checked.
+    Checking,
     Deciding,
     Valid(BlockId),
     Invalid,
@@ -73,9 +67,9 @@ pub enum Date {
 pub struct Proposed {
     pub proposal: Arc<Proposal>,
     pub heard_at: Tick,
-    /// When all of its batches were here.
+    /// When its payload had been checked.
     pub supplied_at: Option<Tick>,
-    /// The same, until its block has been decided.
+    /// When its block was decided or, until then, when it was heard.
     pub decided_at: Tick,
     pub stage: Stage,
     /// A block with a wrong time is still decided, since others may notarize it, but gets no vote of ours.
@@ -92,10 +86,6 @@ pub struct Decided {
     pub block: Option<(Block, Share)>,
 }
 
-fn grace(committee: &Committee) -> Duration {
-    BATCH_GRACE + GRACE_A_MEMBER * committee.pool().members().len().min(SEATS) as u32
-}
-
 impl Proposed {
     pub fn new(
         cx: &Context,
@@ -107,9 +97,7 @@ impl Proposed {
         let closing = cx.federation().settings.closing(proposal.epoch);
         let stage = match (&proposal.content, proposal.parent.1) {
             (None, parent) if parent.height == closing => Stage::Valid(parent),
-            (Some(_), parent) if parent.height < closing => {
-                Stage::Waiting { ask_at: cx.now.tick + grace(&committee) }
-            }
+            (Some(_), parent) if parent.height < closing => Stage::Waiting,
             _ => Stage::Invalid,
         };
         let date = match proposal.content.as_ref().map(|content| content.time) {
@@ -130,44 +118,47 @@ impl Proposed {
         }
     }
 
-    /// Starts deciding the block once its parent's state and all of its batches are here, as of `round`.
-    pub fn advance(&mut self, cx: &mut Context, round: Round, blocks: &Blocks, stock: &Stock) {
-        let (Stage::Waiting { ask_at }, Some(content)) = (self.stage, &self.proposal.content) else { return };
-        // Witnesses are checked for the sake of a vote, and a round that is over gets none.
-        let checkers = if round > self.proposal.round { Seats::default() } else { self.seats };
-        let batches = content.batches.iter().map(|id| stock.checked_for(id, checkers).cloned());
-        let batches = batches.collect::<Option<Vec<_>>>();
-        let (pool, leader) = (self.committee.pool().clone(), self.leader);
-        let Some(batches) = batches else {
-            if cx.is_time(ask_at) && !stock.has_unchecked_before(ask_at) {
-                // The leader first, and then whoever else may have told it that they hold them.
-                let is_first = ask_at == self.heard_at + grace(&self.committee);
-                let holder = cx.pick(self.committee.holders()).filter(|_| !is_first).unwrap_or(&leader);
-                cx.out.send(
-                    pool.key(*holder),
-                    SeatMessage::WantBatches(stock.lacking(&content.batches, checkers)),
-                );
-                self.stage = Stage::Waiting { ask_at: cx.wake_by(cx.now.tick + ASK_AGAIN) };
+    /// How far this has got, unless it will never have our vote.
+    pub fn progress(&self, round: Timing) -> Option<Progress> {
+        match (self.stage, self.date) {
+            (Stage::Invalid, _) | (_, Date::Wrong) => None,
+            (Stage::Waiting, _) => Some(Progress::Waiting(self.heard_at)),
+            (Stage::Checking | Stage::Deciding, _) => Some(Progress::Working(self.heard_at)),
+            (Stage::Valid(_), Date::Timely) => Some(Progress::Decided(self.decided_at)),
+            (Stage::Valid(_), Date::Ahead) => {
+                Some(Progress::Decided(self.decided_at.max(Pacemaker::late_vote_at(round))))
             }
+        }
+    }
+
+    /// Starts deciding the block once its parent's state and its payload are here.
+    pub fn advance(&mut self, cx: &mut Context, blocks: &Blocks, payloads: &Payloads) {
+        let (Stage::Waiting | Stage::Checking, Some(content)) = (self.stage, &self.proposal.content) else {
             return;
         };
-        self.supplied_at.get_or_insert(cx.now.tick);
-        let Some(parent) = blocks.state(self.proposal.parent.1).cloned() else { return };
-
+        let (supply, parent) = (payloads.supply(self.proposal.round), blocks.state(self.proposal.parent.1));
+        if matches!(supply, Supply::Ready(_)) {
+            self.supplied_at.get_or_insert(cx.now.tick);
+        }
+        let (payload, parent) = match (supply, parent) {
+            (Supply::Ready(payload), Some(parent)) => (payload, parent.clone()),
+            (Supply::Invalid, _) => return self.stage = Stage::Invalid,
+            (Supply::Checking, Some(_)) => return self.stage = Stage::Checking,
+            (Supply::Short, _) | (_, None) => return self.stage = Stage::Waiting,
+        };
+        let (pool, leader) = (self.committee.pool().clone(), self.leader);
         if self.date == Date::Ahead && content.time != parent.header().time + BLOCK_GAP {
             self.date = Date::Wrong;
         }
         let is_valid = content.time >= parent.header().time + BLOCK_GAP
-            && cx.federation().settings.epoch_of(parent.id.height.next()) == pool.epoch()
-            && content.batches.iter().collect::<BTreeSet<_>>().len() == batches.len()
-            && batches.iter().map(|batch| batch.weight()).sum::<usize>() <= BLOCK_WEIGHT_MAX;
+            && cx.federation().settings.epoch_of(parent.id.height.next()) == pool.epoch();
         self.stage = if is_valid { Stage::Deciding } else { Stage::Invalid };
         if is_valid {
             let opening = Opening { round: self.proposal.round, time: content.time, lot: content.lot };
             let (digest, seats) = (self.committee.lot_digest(), self.seats);
             cx.out.work(Urgency::Now, move || {
                 let is_leaders_lot = opening.lot.is_by([&pool.member(leader).voting], &digest);
-                let ran = is_leaders_lot.then(|| parent.decide(&pool, &opening, &batches));
+                let ran = is_leaders_lot.then(|| parent.decide(&pool, &opening, &payload));
                 let block = ran.map(|ran| (ran.block, ran.coded.share(seats)));
                 Done::Decided(Box::new(Decided { epoch: pool.epoch(), round: opening.round, block }))
             });

@@ -38,17 +38,17 @@ pub fn certificate(pool: &Arc<Pool>, me: MemberId, statement: &Statement, tip: &
     let place = collectors.iter().position(|id| *id == me);
     let is_awaited_by_all = matches!(statement.motion, Motion::Certify(block) if block.height == closing);
     if !matches!(statement.motion, Motion::Certify(_)) {
-        let next = pool.committee(statement.round.next());
-        waiting.extend(next.members().into_iter().chain([tip.leader(&next)]));
+        // The next few leaders time their payloads by the round that this begins.
+        let leaders = (1..=3).map(|ahead| tip.leader(&pool.committee(statement.round.plus(ahead))));
+        waiting.extend(pool.committee(statement.round.next()).members().into_iter().chain(leaders));
         waiting.sort_unstable();
     }
     let is_for_all = !matches!(statement.motion, Motion::Notarize(_));
-    let gatherers = pool.gatherers(tip.header()).len();
     let is_ours = |id: MemberId| {
         let number = usize::from(id.0);
         is_awaited_by_all
             || is_for_all && place == Some(number % collectors.len())
-            || number < gatherers
+            || pool.is_batcher(id)
             || waiting.binary_search(&id).is_ok()
     };
     let mut to: Vec<_> = pool.members().map(|(id, _)| id).filter(|id| *id != me && is_ours(*id)).collect();

@@ -82,20 +82,14 @@ impl Heartbeat {
             };
             self.signed = offer.sign(cx.federation().id, &cx.me.secret).ok();
         }
-        // The usual gatherers first, and then the rest of the pool in case they are all down.
-        let members = &cx.chain.latest_pool().roster().members;
-        let usual = if cx.chain.keeps_to_a_few() {
-            cx.chain.latest_pool().gatherers(cx.chain.tip()).len()
-        } else {
-            4
-        };
-        let gatherer = members[(self.sent + usize::from(cx.me.key.0[0]) % usual) % members.len()].contact.key;
+        let (pool, turn) = (cx.chain.latest_pool(), self.sent + usize::from(cx.me.key.0[0]));
+        let batcher = pool.key(pool.batchers()[turn % pool.batchers().len()]);
         self.sent += 1;
         let heartbeat = self
             .signed
             .iter()
             .map(|each| Submission { transaction: each.transaction().clone(), insist: true });
-        cx.out.send(gatherer, Message::Submit { known, transactions: List::first_of(heartbeat) });
+        cx.out.send(batcher, Message::Submit { known, transactions: List::first_of(heartbeat) });
     }
 
     /// No round waits for a peer outside a large pool, and each try costs a handshake. So it goes by blocks and not by
@@ -136,8 +130,8 @@ impl Unsure {
     /// Asks the collectors what they remember, if the log is stuck. Once two-thirds have answered, that and
     /// the journal are all that can be known.
     pub fn recall(&mut self, cx: &mut Context, duty: &Duty) -> Option<Standing> {
-        let (committee, epoch) = (duty.turn.committee(), duty.pool.epoch());
-        if !duty.turn.holder.is_on_duty() || !cx.is_time(cx.chain.moved_at + STUCK_AFTER) {
+        let (committee, epoch) = (&duty.schedule.committee, duty.pool.epoch());
+        if !duty.schedule.is_on_duty() || !cx.is_time(cx.chain.moved_at + STUCK_AFTER) {
             return None;
         }
         if self.recalled.0 != epoch {

@@ -36,15 +36,16 @@ impl Seat {
             ..SeatStatus::default()
         };
         if let Some(duty) = &self.duty {
-            let (committee, mut heard) = (duty.turn.committee(), Seats::default());
-            (status.round, status.is_on_duty) = (Some(committee.round()), duty.turn.holder.is_on_duty());
+            let (committee, mut heard) = (&duty.schedule.committee, Seats::default());
+            (status.round, status.is_on_duty) = (Some(committee.round()), duty.schedule.is_on_duty());
             for (member, seats) in committee.seats_by_member() {
                 let key = duty.pool.key(member);
                 let has_voted =
                     duty.collector.votes_of(member).any(|vote| vote.statement.round == committee.round());
                 // One that voted and then died is waited for too, since a round takes more than one vote.
                 if member == duty.me
-                    || (has_voted || self.recalling.contains(&key)) && !self.held.pace.silent.contains(&key)
+                    || (has_voted || self.recalling.contains(&key))
+                        && !self.held.pacemaker.silent.contains(&key)
                 {
                     heard |= seats;
                 } else {

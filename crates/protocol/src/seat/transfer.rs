@@ -2,7 +2,7 @@
 
 use proofs::Height;
 
-use crate::ledger::{Gap, Part, Snapshot, State};
+use crate::ledger::{Gap, Patch, Snapshot, State};
 use crate::message::SeatMessage;
 use crate::node::Context;
 
@@ -21,7 +21,7 @@ impl Transfer {
     }
 
     /// Returns whether `part` filled some of the gap.
-    pub fn hear(&mut self, part: &Part) -> bool {
+    pub fn hear(&mut self, part: &Patch) -> bool {
         let Some((snapshot, gap @ Some(_))) = &mut self.checked else { return false };
         snapshot.fill(part);
         std::mem::replace(gap, snapshot.gap()) != *gap

@@ -2,7 +2,7 @@
 
 use fixtures::{Log, broker, damaged, found, peer};
 use harborline_protocol::ledger::{Gap, Snapshot, Sources, State, Step};
-use proofs::codec::{List, decode, encode};
+use proofs::codec::{decode, encode};
 use proofs::genesis::{Founding, Settings};
 use proofs::registry::{Decree, Peer, Registry};
 use proofs::{BrokerId, Genesis, Hash, Height, PeerKey, Shards};
@@ -81,7 +81,7 @@ fn a_snapshot_lets_a_newcomer_decide_the_same_block() {
 
         let late = log.draft(0, "dock/1/0:=late").read_at(0).sign();
         let (pool, opening) = log.opening();
-        let decided = state.decide(&pool, &opening, &[log.batch(std::slice::from_ref(&late))]);
+        let decided = state.decide(&pool, &opening, &log.checked(&[log.batch(std::slice::from_ref(&late))]));
         assert_eq!(log.submit(late), conflict(0, 1));
         assert_eq!(decided.block.state.id, log.tip.id);
     }
@@ -186,12 +186,13 @@ fn a_replay_passes_only_the_verdicts_that_the_rules_give() {
     other.submit(other.sign(0, "dock/b:=first"));
     let late = log.draft(1, "dock/a:=second").read_at(0).sign();
     let batches = [log.batch(std::slice::from_ref(&late))];
-    let body = proofs::body::Body { batches: List::first_of([batches[0].id().0]), ..Default::default() };
+    let batch = proofs::transaction::Batch::encode(log.genesis.id(), [&*late]);
+    let body = proofs::body::Body { batch, ..Default::default() };
     // The other log has no conflict to find, so its block is what seats that ignored the window would certify.
     let replay = |decider: &Log| {
         let leaf = decider.decide(&batches).block.state.leaf.clone();
         let header = proofs::CertifiedHeader::vouched(leaf.clone(), leaf.id()).unwrap();
-        log.tip.replay(&log.opening().0, &header, std::slice::from_ref(&late), &body).map(drop)
+        log.tip.replay(&log.opening().0, &header, &body).map(drop)
     };
     assert_eq!(replay(&log), Ok(()));
     assert_eq!(replay(&other), Err(proofs::BadProof("its transactions should have had other outcomes")));

@@ -69,7 +69,7 @@ fn an_absent_peers_stake_goes_to_its_fellows_and_no_broker_is_pushed_over_a_quar
 }
 
 #[test]
-fn the_draw_spans_two_thirds_of_the_stake_and_the_absent_may_lead_but_neither_batch_nor_collect() {
+fn the_draw_spans_two_thirds_of_the_stake_and_the_absent_may_lead_but_batch_last_and_never_collect() {
     let mut log = Log::new(found(&[(1, 1); 15], settings()));
     let first = |count: usize| move |name: &str| (0..count).any(|broker| name == format!("b{broker}.0"));
     for (present, in_draw, percent, is_low) in [(13, 13, 87, false), (12, 12, 80, true), (5, 10, 34, true)] {
@@ -82,7 +82,10 @@ fn the_draw_spans_two_thirds_of_the_stake_and_the_absent_may_lead_but_neither_ba
     }
     let pool = log.opening().0;
     assert_eq!(pool.present().len(), 5);
-    assert!(pool.gatherers(log.tip.header()).iter().chain(pool.present()).all(|member| member.is_present));
+    assert!(pool.present().iter().all(|member| member.is_present));
+    // The absent take transactions too, after the present, so that those who are left cannot keep the others out.
+    let batchers = Vec::from_iter(pool.batchers().iter().map(|id| pool.member(*id).is_present));
+    assert_eq!(batchers, [[true; 5], [false; 5]].concat());
     let committees = Vec::from_iter(Round(1).through(Round(200)).map(|round| pool.committee(round)));
     assert!(committees.iter().flat_map(|each| each.collectors(5)).all(|id| pool.member(id).is_present));
     assert_eq!(committees.iter().filter(|each| !pool.member(each.drawn_leader()).is_present).count(), 100);

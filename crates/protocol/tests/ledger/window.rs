@@ -4,9 +4,6 @@ use std::sync::Arc;
 
 use fixtures::{Draft, Log, found, part};
 use harborline_protocol::ledger::{BLOCK_WEIGHT_MAX, Block, WINDOW_BYTES_MAX, weight};
-use harborline_protocol::seat::CheckedBatch;
-use proofs::Height;
-use proofs::body::BLOCK_BATCHES_MAX;
 use proofs::codec::{decode, encode};
 use proofs::genesis::Settings;
 use proofs::outcome::Verdict;
@@ -18,9 +15,7 @@ fn full_size() -> Log {
 
 /// Decides a block in which everything commits, and keeps nothing of it but the state.
 fn commit(log: &mut Log, batches: &[&[SignedTransaction]]) {
-    // Even empty batches differ, so that each leaves a mark.
-    let checked = (0..).zip(batches).map(|(expires, each)| CheckedBatch::of(Height(expires), each));
-    let block = log.decide(&Vec::from_iter(checked.map(Arc::new))).block;
+    let block = log.decide(&Vec::from_iter(batches.iter().map(|each| log.batch(each)))).block;
     let outcomes = block.step.changes.outcomes.all();
     assert_eq!(outcomes.len(), batches.iter().map(|batch| batch.len()).sum::<usize>());
     assert!(outcomes.iter().all(|outcome| outcome.verdict == Verdict::Committed { choice: 0 }));
@@ -65,9 +60,8 @@ fn the_worst_transactions_stay_under_the_cap() {
     let drafts = Vec::from_iter((0..fit).map(|number| worst(&log, number)));
     for height in 0..66 {
         let transactions = signed(fit, |number| drafts[number].clone().read_at(height));
-        let (parent, mut batches) = (Arc::clone(&log.tip), vec![&transactions[..]]);
-        batches.resize(BLOCK_BATCHES_MAX, &[]);
-        commit(&mut log, &batches);
+        let parent = Arc::clone(&log.tip);
+        commit(&mut log, &[&transactions]);
         assert!(log.tip.window.bytes() <= WINDOW_BYTES_MAX);
         if height == 0 {
             // A block's marks must fit in its step, or those who apply it would miss conflicts.

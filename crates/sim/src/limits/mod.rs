@@ -11,9 +11,11 @@ mod threads;
 use std::collections::{BTreeMap, HashMap};
 use std::rc::Rc;
 
-use proofs::{Federation, PeerKey, Shards};
+use proofs::{Federation, Hash, PeerKey, Shards};
 use protocol::Message;
 use protocol::keeper::Lane;
+use rand::SeedableRng;
+use rand::distr::{Alphanumeric, SampleString};
 use rand_chacha::ChaCha8Rng;
 
 use self::costs::{Costs, KEEPER_JOB_US, Price};
@@ -25,7 +27,7 @@ use crate::world::Event;
 
 const TICK_US: u64 = 1000;
 const SLICE_US: u64 = 250;
-/// What a booking adds to a batch.
+/// What a booking adds to a batcher's part.
 const BOOKING_BYTES: usize = 340;
 /// A link drops what is sent while a lane holds this much.
 const LANE_BYTES_MAX: u64 = 16 << 20;
@@ -52,8 +54,11 @@ pub struct Limits {
 
 impl Limits {
     /// Pads one of a transaction's three values, so that the protocol's own limits see `scale` bookings' bytes.
+    /// The padding does not compress, but a payload holds the three copies of it as one.
     pub(crate) fn pad(&self, value: &str) -> String {
-        format!("{value}{}", ".".repeat((self.scale as usize - 1) * BOOKING_BYTES / 3))
+        let mut rng = ChaCha8Rng::from_seed(Hash::of("padding", &value).0);
+        let length = (self.scale as usize - 1) * BOOKING_BYTES / 3;
+        value.to_owned() + &Alphanumeric.sample_string(&mut rng, length)
     }
 }
 
@@ -110,7 +115,7 @@ impl Machines {
         Self {
             usage: vec![Usage::default(); peers],
             shards: federation.settings.shards,
-            costs: Costs::new(limits.scale, federation.id),
+            costs: Costs::new(limits.scale),
             machines: (0..limits.machines).map(|_| Machine::default()).collect(),
             peers: (0..peers).map(|_| Threads::default()).collect(),
             flows: HashMap::new(),

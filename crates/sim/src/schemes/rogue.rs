@@ -81,12 +81,12 @@ impl<'a> Rogue<'a> {
         let all = Vec::from_iter(
             transactions.into_iter().map(|transaction| Submission { transaction, insist: true }),
         );
-        let batchers = self.pool.gatherers(&self.tip);
+        let batchers = self.pool.batchers();
         let chosen = batchers.iter().cycle().skip(self.sim.within(0..batchers.len()));
         for batcher in chosen.take(copies.min(batchers.len())) {
             for some in all.chunks(16) {
                 let transactions = List::first_of(some.iter().cloned());
-                self.send(batcher.contact.key, Message::Submit { known: self.tip.height, transactions });
+                self.send(self.pool.key(*batcher), Message::Submit { known: self.tip.height, transactions });
             }
         }
     }

@@ -18,7 +18,7 @@ use proofs::{Epoch, Height, Time};
 use protocol::keeper::{self, At};
 use protocol::message::{AskId, Message, Question, SeatMessage};
 
-use super::forgeries::batch;
+use super::forgeries::parts;
 use super::{Caller, Finish, HONEST, ROGUE, Siege, allow_many_files, anyone, false_child, feed, submit};
 use crate::harness::eventually;
 
@@ -268,5 +268,8 @@ fn a_member_that_sends_one_batch_again_and_again_holds_up_no_round() {
     let rogue = siege.writer(ROGUE);
     let never =
         Vec::from_iter((0..4096).map(|_| siege.sign(&rogue, Siege::offer(Height(1 << 40), "@b4/a/b", None))));
-    siege.flood(&[siege.rogue()], || vec![batch(siege.height(), never.clone()); 8]);
+    siege.flood(&[siege.rogue()], || {
+        let last = siege.stranger().tip(0).leaf.header.round;
+        (0..3).flat_map(|_| parts(last, never.clone())).collect()
+    });
 }

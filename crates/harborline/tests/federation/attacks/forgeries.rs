@@ -10,7 +10,8 @@ use proofs::codec::{self, List};
 use proofs::outcome::{Denial, Verdict};
 use proofs::registry::{Action, Approval, Card, Decree, Order, Refusal, Resolution, Terms, Voter};
 use proofs::transaction::{BadTransaction, Offer, TRANSACTION_BYTES_MAX, Transaction, WINDOW_BLOCKS};
-use proofs::{BrokerId, Epoch, FederationId, Hash, Height, PeerId, Round, SecretKey};
+use proofs::{BrokerId, Epoch, FederationId, Hash, PeerId, Round, SecretKey};
+use protocol::mempool::Part;
 use protocol::message::{Message, SeatMessage, TurnedBack};
 use serde_json::json;
 
@@ -78,7 +79,7 @@ fn a_forged_or_replayed_transaction_changes_nothing() {
         let (rogue, last) = (siege.rogue(), opened.0.plus(WINDOW_BLOCKS + 4));
         while siege.height() < last {
             (0..HONEST).for_each(|peer| assert_eq!(siege.outcome(peer, &open), Ok(opened)));
-            rogue.gather(siege.height(), [open.clone()]);
+            rogue.gather([open.clone()]);
             siege.gate_is("shut");
             thread::sleep(Duration::from_millis(200));
         }
@@ -86,7 +87,7 @@ fn a_forged_or_replayed_transaction_changes_nothing() {
     siege.gate_is("shut");
 }
 
-/// A member need not go through an honest gatherer, and not every seat checks every signature.
+/// A member need not go through an honest batcher, and not every seat checks every signature.
 #[test]
 fn a_member_gets_its_own_batches_into_blocks_but_no_forgery_in_them() {
     let siege = Siege::start("");
@@ -94,10 +95,10 @@ fn a_member_gets_its_own_batches_into_blocks_but_no_forgery_in_them() {
         let (rogue, owner, rival) = (siege.rogue(), siege.writer(0), siege.writer(ROGUE));
         let shut = siege.write(&owner, GATE, Some("shut"));
         assert_eq!(siege.verdict(0, &shut), COMMITTED);
-        // This comes first, since seats stop listening to whoever has sent them a forgery.
+        // This comes first, since leaders stop listening to whoever has sent them a forgery.
         eventually("a sound batch has been saved", || {
             let tip = siege.height();
-            rogue.gather(tip, [siege.write(&rival, "@b4/a/mark", Some("made"))]);
+            rogue.gather([siege.write(&rival, "@b4/a/mark", Some("made"))]);
             let mark = siege.federation.peers[1].read("@b4/a/mark", &json!({"height": tip.0}));
             (mark["value"] == "made").then_some(())
         });
@@ -105,7 +106,7 @@ fn a_member_gets_its_own_batches_into_blocks_but_no_forgery_in_them() {
         eventually("the first forged batches have expired", || {
             let tip = siege.height();
             let forged = siege.forge(&owner, &Siege::offer(tip, GATE, Some("open")), &shut);
-            rogue.gather(tip, [siege.write(&rival, "@b4/a/b", None), forged]);
+            rogue.gather([siege.write(&rival, "@b4/a/b", None), forged]);
             (tip > last).then_some(())
         });
     });
@@ -243,11 +244,11 @@ fn a_resolution_takes_no_approval_that_was_not_given_for_it() {
 }
 
 impl Caller {
-    /// Sends a batch straight to the seats, as a gatherer may.
-    fn gather(&self, tip: Height, transactions: impl IntoIterator<Item = Transaction>) {
-        (0..HONEST)
-            .zip(std::iter::repeat(batch(tip, transactions)))
-            .for_each(|(peer, batch)| self.send(peer, &batch));
+    /// Sends a part to whoever leads the next few rounds, as a batcher may.
+    fn gather(&self, transactions: impl IntoIterator<Item = Transaction>) {
+        for part in parts(self.last_round(0), transactions) {
+            (0..HONEST).for_each(|peer| self.send(peer, &part));
+        }
     }
 
     /// The last round that `peer` holds a certificate of. It has read all that was sent to it before.
@@ -263,10 +264,12 @@ impl Caller {
     }
 }
 
-pub fn batch(tip: Height, transactions: impl IntoIterator<Item = Transaction>) -> Message {
-    let (transactions, (folds, hearsay)) = (List::first_of(transactions), Default::default());
-    SeatMessage::Batch(protocol::seat::Batch { expires: tip.plus(12), transactions, folds, hearsay }.into())
-        .into()
+/// One part for each of the three rounds after `last`.
+pub fn parts(last: Round, transactions: impl IntoIterator<Item = Transaction>) -> [Message; 3] {
+    let (transactions, number) = (List::first_of(transactions), rand::random_range(0..255));
+    let part =
+        |ahead| Part { epoch: Epoch(1), round: last.plus(ahead), number, transactions: transactions.clone() };
+    [1, 2, 3].map(|ahead| SeatMessage::Part(part(ahead)).into())
 }
 
 /// The test holds every voting key, so these are real certificates of all 200 seats. A peer stops listening to
@@ -341,7 +344,7 @@ fn whatever_is_too_large_is_refused() {
         };
         assert!(with(largest.offer()) == sound);
         is_malformed(&stranger, with(times(TRANSACTION_BYTES_MAX / value.len(), Some(&value))));
-        is_malformed(&rogue, codec::encode(&batch(siege.height(), vec![largest.clone(); 12])));
+        is_malformed(&rogue, codec::encode(&parts(Round(1), vec![largest.clone(); 12])[0]));
         is_malformed(&rogue, vec![0xff; links::MESSAGE_BYTES_MAX]);
 
         // Each length in a sound message is made as great as it can be, in turn.

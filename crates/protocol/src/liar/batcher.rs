@@ -1,4 +1,4 @@
-//! Lies of gatherers, each of which invites a client to guess at a transaction's fate.
+//! Lies of batchers, each of which invites a client to guess at a transaction's fate.
 
 use proofs::PeerKey;
 use proofs::codec::List;
@@ -40,14 +40,13 @@ impl Liar {
         Some(())
     }
 
-    /// Now and then, hands an old transaction to some gatherer again.
+    /// Now and then, hands an old transaction to some batcher again.
     pub(super) fn replay(&mut self, out: &mut Effects) -> Option<()> {
         let lie = self.choose(&[Lie::Replay]).filter(|_| self.below(4) == 0)?;
-        let (old, member) =
-            (self.below(self.submitted.len()), self.below(self.pool.roster().members.len().min(4)));
+        let (old, member) = (self.below(self.submitted.len()), self.below(self.pool.batchers().len()));
         let again = Submission { transaction: self.submitted.get(old)?.1.clone(), insist: true };
         let submit = Message::Submit { known: self.height(), transactions: List::first_of([again]) };
-        out.send(self.pool.roster().members[member].contact.key, submit);
+        out.send(self.pool.key(self.pool.batchers()[member]), submit);
         self.tally(lie);
         Some(())
     }

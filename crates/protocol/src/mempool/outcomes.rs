@@ -8,7 +8,7 @@ use proofs::outcome::{Outcome, OutcomeTree, Outcomes, Search};
 use proofs::transaction::{TransactionId, WINDOW_BLOCKS};
 use proofs::{Height, PeerKey};
 
-use super::intake::Client;
+use super::ingress::Client;
 use crate::ledger::Block;
 use crate::message::{Answer, AskId, Cannot, Message};
 use crate::node::Context;

@@ -6,7 +6,7 @@ use std::ops::Bound;
 /// What each sender may take in one turn. A heavier item waits for several turns.
 const TURN_WEIGHT: usize = 1 << 10;
 
-pub struct Shares<K, T> {
+pub struct FairQueue<K, T> {
     queues: BTreeMap<K, Queue<T>>,
     weight: usize,
     /// The sender that was served last.
@@ -20,13 +20,13 @@ struct Queue<T> {
     credit: usize,
 }
 
-impl<K, T> Default for Shares<K, T> {
+impl<K, T> Default for FairQueue<K, T> {
     fn default() -> Self {
         Self { queues: BTreeMap::new(), weight: 0, turn: None }
     }
 }
 
-impl<K: Ord + Copy, T> Shares<K, T> {
+impl<K: Ord + Copy, T> FairQueue<K, T> {
     pub fn weight(&self) -> usize {
         self.weight
     }
@@ -39,12 +39,26 @@ impl<K: Ord + Copy, T> Shares<K, T> {
         self.queues.len()
     }
 
-    pub fn push(&mut self, sender: K, item: T, weight: usize) {
+    /// The item that `sender` would be served next.
+    pub fn front(&self, sender: &K) -> Option<&T> {
+        self.queues.get(sender)?.items.front().map(|(item, _)| item)
+    }
+
+    fn charge(&mut self, sender: K, weight: usize) -> &mut VecDeque<(T, usize)> {
         let empty = || Queue { items: VecDeque::new(), weight: 0, credit: 0 };
         let queue = self.queues.entry(sender).or_insert_with(empty);
         queue.weight += weight;
         self.weight += weight;
-        queue.items.push_back((item, weight));
+        &mut queue.items
+    }
+
+    pub fn push(&mut self, sender: K, item: T, weight: usize) {
+        self.charge(sender, weight).push_back((item, weight));
+    }
+
+    /// Adds an item that goes before its sender's others.
+    pub fn push_front(&mut self, sender: K, item: T, weight: usize) {
+        self.charge(sender, weight).push_front((item, weight));
     }
 
     pub fn remove(&mut self, sender: &K) -> impl Iterator<Item = T> + use<K, T> {

@@ -1,0 +1,253 @@
+//! Many transactions in one encoding that says each thing once. A payload carries a batch, and a block's body keeps it.
+//!
+//! Each signer's key is listed once. Each signature is listed once, with the tree of ids that it signs, in which a leaf
+//! is either an offer or the hash of something that is not in this batch. The offers themselves are compressed with
+//! LZ4, which removes the prefixes that keys share. Decoding gives back every transaction exactly as it was signed.
+
+use std::collections::HashMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use smallvec::SmallVec;
+
+use super::encoded::{id_of, tag};
+use super::sheaf::{LEVELS_MAX, join};
+use super::{Admissible, Transaction, TransactionId};
+use crate::codec::{List, encode};
+use crate::identity::Signature;
+use crate::outcome::BLOCK_TRANSACTIONS_MAX;
+use crate::{FederationId, Hash, PeerKey};
+
+/// A bound on a batch's offers once they are decompressed.
+pub const BATCH_OFFER_BYTES_MAX: usize = 8 << 20;
+
+const OFFER: u8 = 0;
+const ABSENT: u8 = 1;
+const PAIR: u8 = 2;
+const OFFER_LEN_BYTES: usize = 3;
+
+/// A claim that a key signed a digest.
+pub type Signed = (PeerKey, Hash, Signature);
+
+/// A batch whose bytes have been decoded. Its signatures may be forged.
+#[derive(Clone, Debug, Default)]
+pub struct Batch {
+    bytes: Bytes,
+    /// An empty batch has no bytes, and so names no federation.
+    federation: Option<FederationId>,
+    transactions: Vec<(TransactionId, Transaction)>,
+    signatures: Vec<Signed>,
+}
+
+/// What precedes the compressed offers and the signatures.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Front {
+    federation: FederationId,
+    signers: List<PeerKey, BLOCK_TRANSACTIONS_MAX>,
+    offers_len: u32,
+    compressed_len: u32,
+}
+
+/// A node of the tree that one signature signs, as far as the batch's transactions show that tree.
+enum Node<'a> {
+    Offer(Hash, &'a Transaction),
+    Absent(Hash),
+    Pair(Hash, Box<[Node<'a>; 2]>),
+}
+
+impl<'a> Node<'a> {
+    fn hash(&self) -> Hash {
+        let (Self::Offer(hash, _) | Self::Absent(hash) | Self::Pair(hash, _)) = self;
+        *hash
+    }
+
+    /// Opens the tree down to `transaction`. Each of `steps` is a node on the way and its sibling, the lowest first.
+    fn insert(&mut self, steps: &[(Hash, Hash)], transaction: &'a Transaction) {
+        let Some(((own, sibling), lower)) = steps.split_last() else {
+            return *self = Self::Offer(self.hash(), transaction);
+        };
+        if let Self::Absent(hash) = *self {
+            *self = Self::Pair(hash, Box::new([Self::Absent(*own), Self::Absent(*sibling)]));
+        }
+        let Self::Pair(_, children) = self else { unreachable!("an id is not the hash of a pair") };
+        children[usize::from(children[0].hash() != *own)].insert(lower, transaction);
+    }
+
+    fn write(&self, shape: &mut Vec<u8>, offers: &mut Vec<u8>) {
+        match self {
+            Self::Offer(_, transaction) => {
+                let offer = transaction.offer_bytes();
+                shape.push(OFFER);
+                offers.extend_from_slice(&(offer.len() as u32).to_le_bytes()[..OFFER_LEN_BYTES]);
+                offers.extend_from_slice(offer);
+            }
+            Self::Absent(hash) => {
+                shape.push(ABSENT);
+                shape.extend_from_slice(&hash.0);
+            }
+            Self::Pair(_, children) => {
+                shape.push(PAIR);
+                for child in children.iter() {
+                    child.write(shape, offers);
+                }
+            }
+        }
+    }
+}
+
+/// An offer under the signature that is being read, with as much of its path as has been read.
+struct Found<'a> {
+    id: TransactionId,
+    offer: &'a [u8],
+    path: SmallVec<[Hash; LEVELS_MAX]>,
+}
+
+struct Reader<'a> {
+    federation: FederationId,
+    shape: &'a [u8],
+    offers: &'a [u8],
+    found: Vec<Found<'a>>,
+}
+
+impl Reader<'_> {
+    /// Reads a subtree of at most `levels`, and returns its hash.
+    fn node(&mut self, signer: &PeerKey, levels: usize) -> Option<Hash> {
+        match *self.shape.split_off_first()? {
+            OFFER => {
+                let mut len = [0; 4];
+                len[..OFFER_LEN_BYTES].copy_from_slice(self.offers.split_off(..OFFER_LEN_BYTES)?);
+                let offer = self.offers.split_off(..u32::from_le_bytes(len) as usize)?;
+                let id = id_of(self.federation, signer, offer);
+                self.found.push(Found { id, offer, path: SmallVec::new() });
+                Some(id.0)
+            }
+            ABSENT => Hash::deserialize(&mut self.shape).ok(),
+            PAIR => {
+                let (levels, first) = (levels.checked_sub(1)?, self.found.len());
+                let (left, middle) = (self.node(signer, levels)?, self.found.len());
+                let right = self.node(signer, levels)?;
+                for (place, found) in self.found.iter_mut().enumerate().skip(first) {
+                    found.path.push(if place < middle { right } else { left });
+                }
+                Some(join(left, right))
+            }
+            _ => None,
+        }
+    }
+}
+
+impl Batch {
+    /// Encodes `transactions`, which must be within a block's limits. Those that share a signature come out together.
+    pub fn encode<'a>(
+        federation: FederationId,
+        transactions: impl IntoIterator<Item = &'a Admissible>,
+    ) -> Bytes {
+        let (mut trees, mut places) = (Vec::new(), HashMap::new());
+        for transaction in transactions {
+            let (mut root, mut steps) = (transaction.id().0, SmallVec::<[_; LEVELS_MAX]>::new());
+            for sibling in transaction.path() {
+                steps.push((root, sibling));
+                root = join(root, sibling);
+            }
+            let (signer, signature) = (transaction.signer(), transaction.signature());
+            let place = *places.entry((signer, root, signature.0)).or_insert_with(|| {
+                trees.push((signer, signature, Node::Absent(root)));
+                trees.len() - 1
+            });
+            trees[place].2.insert(&steps, transaction);
+        }
+        if trees.is_empty() {
+            return Bytes::new();
+        }
+
+        let (mut signers, mut numbers) = (Vec::new(), HashMap::new());
+        let (mut shape, mut offers) = (Vec::new(), Vec::new());
+        for (signer, signature, tree) in &trees {
+            let number = *numbers.entry(signer).or_insert_with(|| {
+                signers.push(*signer);
+                signers.len() as u16 - 1
+            });
+            shape.extend_from_slice(&number.to_le_bytes());
+            shape.extend_from_slice(&signature.0);
+            tree.write(&mut shape, &mut offers);
+        }
+        assert!(offers.len() <= BATCH_OFFER_BYTES_MAX, "a batch is within a block's limits");
+        let compressed = lz4_flex::block::compress(&offers);
+        let front = Front {
+            federation,
+            signers: List::new(signers).expect("a batch is within a block's limits"),
+            offers_len: offers.len() as u32,
+            compressed_len: compressed.len() as u32,
+        };
+        [encode(&front), compressed, shape].concat().into()
+    }
+
+    /// Returns nothing unless all of `bytes` are one batch.
+    pub fn decode(bytes: Bytes) -> Option<Self> {
+        if bytes.is_empty() {
+            return Some(Self::default());
+        }
+        let mut shape = &bytes[..];
+        let Front { federation, signers, offers_len, compressed_len } =
+            Front::deserialize(&mut shape).ok()?;
+        let compressed = shape.split_off(..compressed_len as usize)?;
+        // LZ4 shrinks nothing more than 255 times, so a short claim cannot have much memory set aside.
+        let offers_len = Some(offers_len as usize)
+            .filter(|len| *len <= BATCH_OFFER_BYTES_MAX.min(255 * compressed.len()))?;
+        let mut offers = vec![0; offers_len];
+        lz4_flex::block::decompress_into(compressed, &mut offers).ok().filter(|len| *len == offers_len)?;
+
+        let mut reader = Reader { federation, shape, offers: &offers, found: Vec::new() };
+        let (mut transactions, mut signatures, mut whole) = (Vec::new(), Vec::new(), Vec::new());
+        while !reader.shape.is_empty() {
+            let (number, signature) = <(u16, Signature)>::deserialize(&mut reader.shape).ok()?;
+            let signer = signers.get(usize::from(number))?;
+            signatures.push((*signer, reader.node(signer, LEVELS_MAX)?, signature));
+            // A signature with no transaction would have to be checked, and would weigh nothing.
+            if reader.found.is_empty() || transactions.len() + reader.found.len() > BLOCK_TRANSACTIONS_MAX {
+                return None;
+            }
+            for Found { id, offer, path } in reader.found.drain(..) {
+                whole.clear();
+                for piece in [&tag(federation)[..], &signer.0, offer, &[path.len() as u8]] {
+                    whole.extend_from_slice(piece);
+                }
+                whole.extend(path.iter().flat_map(|hash| hash.0));
+                whole.extend_from_slice(&signature.0);
+                // The id was taken of `offer`, so the transaction's own offer must end just there.
+                let transaction = Transaction::of(whole[..].into());
+                transactions.push((id, transaction.filter(|each| each.offer_bytes().len() == offer.len())?));
+            }
+        }
+        (reader.offers.is_empty() && signers.len() <= signatures.len()).then(|| Self {
+            bytes: bytes.clone(),
+            federation: Some(federation),
+            transactions,
+            signatures,
+        })
+    }
+
+    /// The encoding that this was decoded from.
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    /// In the order of the encoding.
+    pub fn transactions(&self) -> impl ExactSizeIterator<Item = &Transaction> {
+        self.transactions.iter().map(|(_, transaction)| transaction)
+    }
+
+    /// Every transaction is well signed if all of these hold.
+    pub fn signatures(&self) -> &[Signed] {
+        &self.signatures
+    }
+
+    /// Checks everything of each transaction but its signature, as [`Admissible::check`] does.
+    pub fn admit(self, federation: FederationId) -> Option<Vec<Admissible>> {
+        if self.federation.is_some_and(|named| named != federation) {
+            return None;
+        }
+        let admit = |(id, transaction)| Admissible::with_id(federation, id, transaction).ok();
+        self.transactions.into_iter().map(admit).collect()
+    }
+}

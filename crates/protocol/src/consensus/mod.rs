@@ -1,0 +1,9 @@
+//! When things happen in a round, and what the roles that serve consensus may know of it.
+//!
+//! [`crate::agreement`] says which votes are allowed. Nothing here bears on safety.
+
+mod pacemaker;
+mod schedule;
+
+pub use pacemaker::{BLOCK_GAP, CLOCK_SKEW_MAX, Pacemaker, Progress, Timing};
+pub use schedule::{ROUNDS_AHEAD, Schedule};

@@ -1,0 +1,302 @@
+//! The pacemaker holds every timeout of a round: when to seal, propose, ask again and give up.
+//!
+//! It learns them from how long each step has lately taken, by this member's own clock. None of this bears on safety.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use proofs::{Header, Height, PeerKey, Time};
+
+use crate::time::{Now, Tick, ms};
+
+/// Blocks are at least this far apart, so that a window of 64 is a usable time.
+pub const BLOCK_GAP: Duration = ms(200);
+/// A block's time is this close to every voter's clock.
+pub const CLOCK_SKEW_MAX: Duration = ms(10_000);
+
+/// After this many blocks with no transactions, the log is idle.
+const QUIET_BLOCKS: u8 = 3;
+/// The leader of an idle log waits this long for work, and then proposes anyway so that staleness shows.
+const IDLE_WAIT: Duration = ms(800);
+/// A block may be dated this long before it is proposed, so that a late round can be made up for.
+const BACKDATING_MAX: Duration = ms(150);
+/// A payload is sealed at most this many rounds before its own.
+const SEALING_ROUNDS_MAX: u32 = 2;
+const TIMEOUT_MIN: Duration = ms(330);
+const TIMEOUT_MAX: Duration = ms(8_000);
+/// All the time that a leader gets, if it has been silent since it last failed.
+const SILENT_TIMEOUT: Duration = ms(60);
+/// With a third of the leaders silent, this many skips in a row says nothing about the network.
+const SKIPS_BY_CHANCE: u32 = 3;
+/// Soon enough after a partition heals, and seldom enough not to keep a starved network starved.
+const RESEND_MAX: Duration = ms(2000);
+
+/// What the timeouts of one round count from.
+#[derive(Clone, Copy, Debug)]
+pub struct Timing {
+    pub entered_at: Tick,
+    /// When the proposal is due. It is a guess until the parent is known.
+    pub due: Tick,
+    /// Whether the leader must propose when due, with work or without. Every member tells this from the parent.
+    pub is_busy: bool,
+}
+
+/// How far a seat has got with its round.
+#[derive(Clone, Copy, Debug)]
+pub enum Progress {
+    /// No proposal has come from this leader.
+    Unproposed(PeerKey),
+    /// The proposal came then, and the payload or the parent is still missing.
+    Waiting(Tick),
+    /// The proposal came then, and our own cores are at work on it.
+    Working(Tick),
+    /// We could vote for the block from then on.
+    Decided(Tick),
+}
+
+pub struct Pacemaker {
+    timeout: Duration,
+    skips: u32,
+    /// The last parent's height, when its child was due, and whether the log was busy.
+    last: (Height, Tick, bool),
+    /// A moving average of the time from one proposal to the next, while the log is busy.
+    period: Duration,
+    /// From when a proposal was due until it came.
+    pub proposing: Lately,
+    /// From a payload's first shred until it was checked.
+    pub spreading: Lately,
+    /// From our vote until the block was notarized.
+    pub voting: Lately,
+    /// Peers whose link broke, or who did not propose, and that have not been heard from since.
+    pub silent: BTreeSet<PeerKey>,
+}
+
+/// How long one step has taken in the last few rounds.
+#[derive(Default)]
+pub struct Lately {
+    times: VecDeque<Duration>,
+    /// What two in three took no longer than, so that liars who are late on purpose do not move it.
+    usual: Duration,
+}
+
+impl Lately {
+    const ROUNDS: usize = 9;
+
+    pub fn note(&mut self, took: Duration) {
+        self.times.push_front(took);
+        self.times.truncate(Self::ROUNDS);
+        let mut sorted = Vec::from(self.times.clone());
+        sorted.sort_unstable();
+        self.usual = sorted[(sorted.len() - 1) * 2 / 3];
+    }
+}
+
+impl Default for Pacemaker {
+    fn default() -> Self {
+        // Until it has measured anything, a member seals a round ahead.
+        let guess = || Lately { times: VecDeque::new(), usual: BLOCK_GAP / 2 };
+        Self {
+            timeout: TIMEOUT_MIN,
+            skips: 0,
+            last: Default::default(),
+            period: BLOCK_GAP,
+            proposing: Lately::default(),
+            spreading: guess(),
+            voting: guess(),
+            silent: BTreeSet::new(),
+        }
+    }
+}
+
+impl Pacemaker {
+    /// How long one step of a round may take.
+    pub fn timeout(&self) -> Duration {
+        let doublings = (self.skips.saturating_sub(SKIPS_BY_CHANCE).div_ceil(2)).min(5);
+        let needed = (2 * self.proposing.usual.max(self.voting.usual)).min(3 * TIMEOUT_MIN);
+        (self.timeout.max(needed) * (1 << doublings)).min(TIMEOUT_MAX)
+    }
+
+    /// About how long a message takes. Voting takes two.
+    fn hop(&self) -> Duration {
+        self.voting.usual / 2
+    }
+
+    /// About how long it takes from sealing a payload until the seats have checked it.
+    fn lead(&self) -> Duration {
+        self.hop() + self.spreading.usual * 3 / 2
+    }
+
+    /// The timing of a round that begins now, until its parent is known.
+    pub fn enter(&self, now: Tick) -> Timing {
+        let (_, last_due, is_busy) = self.last;
+        Timing { entered_at: now, due: now.max(last_due + BLOCK_GAP), is_busy }
+    }
+
+    /// The timing of a round whose parent is known. After a skip there is work waiting, whatever the parent shows.
+    ///
+    /// A proposal is due one gap after the parent's time. But a liar can date a block seconds ahead, and later ones
+    /// must follow it. Members then keep to the beat that its time sets, which they still all share. That is done
+    /// only then, since a member that has missed a block can land on the beat before everyone else's.
+    pub fn time(&mut self, now: Now, entered_at: Tick, parent: &Header, follows_skip: bool) -> Timing {
+        let mut due = now.tick_of(parent.time + BLOCK_GAP, 2 * CLOCK_SKEW_MAX);
+        let after_last = if self.last.0 == parent.height { Duration::ZERO } else { BLOCK_GAP / 2 };
+        let earliest = entered_at.minus(BACKDATING_MAX).max(self.last.1 + after_last);
+        if due > entered_at + 2 * BLOCK_GAP {
+            due.0 -= BLOCK_GAP * (due.since(earliest).as_micros() / BLOCK_GAP.as_micros()) as u32;
+        }
+        self.last = (parent.height, due, parent.quiet < QUIET_BLOCKS);
+        Timing { entered_at, due: due.max(entered_at), is_busy: self.last.2 || follows_skip }
+    }
+
+    /// The time that a leader gives the child of `parent`.
+    pub fn date(now: Now, parent: &Header) -> Time {
+        Time(now.wall.0.saturating_sub(BACKDATING_MAX.as_millis() as u64)).max(parent.time + BLOCK_GAP)
+    }
+
+    /// When the payload for `ahead` rounds after the present one is best sealed: so that the seats have it just as its
+    /// proposal comes. There is no such time while it is too early to tell.
+    pub fn best_seal(&self, round: Timing, ahead: u32) -> Option<Tick> {
+        let rounds_max = if round.is_busy { SEALING_ROUNDS_MAX } else { 0 };
+        (ahead <= rounds_max).then(|| (round.due + self.period * ahead).minus(self.lead()))
+    }
+
+    /// When a leader seals that payload, whose first part came at `first_part`. The other batchers get a moment to
+    /// follow the first. A leader with no part waits until its own round, and a little into that.
+    pub fn seal_at(&self, round: Timing, ahead: u32, first_part: Option<Tick>) -> Option<Tick> {
+        let filled =
+            first_part.zip(self.best_seal(round, ahead)).map(|(first, best)| best.max(first + self.hop()));
+        let last = (ahead == 0).then(|| round.due + if round.is_busy { BLOCK_GAP / 2 } else { IDLE_WAIT });
+        filled.into_iter().chain(last).min()
+    }
+
+    /// Whether a message that is sent now should reach a leader `ahead` rounds on before it seals.
+    pub fn is_open(&self, now: Tick, round: Timing, ahead: u32) -> bool {
+        self.best_seal(round, ahead).is_none_or(|best| now + self.hop() < best)
+    }
+
+    /// When a closing block is proposed again. Once notarized, it is usually certified before that.
+    pub fn propose_again_at(round: Timing) -> Tick {
+        round.entered_at + BLOCK_GAP * 3 / 2
+    }
+
+    /// When a block that is dated ahead gets our vote. It adds one gap to the log's time, and takes longer than that.
+    pub fn late_vote_at(round: Timing) -> Tick {
+        round.entered_at + BLOCK_GAP * 3 / 2
+    }
+
+    /// When a seat that heard the proposal at `heard_at` asks for the shreds that it lacks.
+    pub fn fetch_at(&self, heard_at: Tick) -> Tick {
+        heard_at + (2 * self.lead()).clamp(BLOCK_GAP / 4, self.timeout())
+    }
+
+    /// When a seat votes to skip, as things stand.
+    pub fn skip_at(&self, round: Timing, progress: Progress) -> Tick {
+        let timeout = self.timeout();
+        match progress {
+            Progress::Unproposed(leader) if self.silent.contains(&leader) => round.due + SILENT_TIMEOUT,
+            Progress::Unproposed(_) if round.is_busy => round.due + timeout,
+            Progress::Unproposed(_) => round.due + IDLE_WAIT + timeout,
+            // This allows for one fetch, and for the leader's sending the shreds through other relays.
+            // A leader that proposes late gains no time by that.
+            Progress::Waiting(heard_at) => {
+                let due = if round.is_busy { heard_at.min(round.due + timeout / 2) } else { heard_at };
+                self.fetch_at(due) + timeout * 3 / 2
+            }
+            Progress::Working(heard_at) => heard_at + 6 * timeout,
+            Progress::Decided(at) => at + timeout,
+        }
+    }
+
+    /// When a member that has said nothing in a round first asks whether the round is over.
+    pub fn first_resend_at(&self, entered_at: Tick) -> Tick {
+        entered_at + BLOCK_GAP + IDLE_WAIT + 2 * self.resend_gap(1)
+    }
+
+    /// How long before what was said in a round is said for the `nth` time again. No wait will bring a lost message,
+    /// so a seat with a long timeout must say it again well before it gives up, or the timeout would only grow.
+    pub fn resend_gap(&self, nth: u32) -> Duration {
+        ((self.timeout() / 3).clamp(TIMEOUT_MIN, 3 * TIMEOUT_MIN) * nth).min(RESEND_MAX)
+    }
+
+    /// We gave up on a leader that turned out to be there. Liars can be late on purpose, so this never makes us
+    /// wait much longer than rounds really take.
+    pub fn was_hasty(&mut self) {
+        self.timeout = (self.timeout * 3 / 2).min(self.period * 3).clamp(TIMEOUT_MIN, TIMEOUT_MAX / 2);
+    }
+
+    /// A round was skipped for no reason that we know of. Returns how many have been in a row.
+    pub fn skipped(&mut self) -> u32 {
+        self.skips = self.skips.saturating_add(1);
+        self.skips
+    }
+
+    /// A round was notarized, and `took` that long from when its proposal was due.
+    pub fn notarized(&mut self, took: Option<Duration>) {
+        self.skips = 0;
+        self.timeout = (self.timeout * 15 / 16).max(TIMEOUT_MIN);
+        if let Some(took) = took {
+            self.period = ((self.period * 3 + took.min(self.period * 3)) / 4).max(BLOCK_GAP);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use fixtures::Log;
+
+    use super::*;
+
+    /// How long after its round began the child of the block at `height` is due, if that block is dated `ahead`.
+    fn wait(pacemaker: &mut Pacemaker, height: u64, ahead: Duration) -> Duration {
+        let made = BLOCK_GAP * height as u32;
+        let parent =
+            Header { height: Height(height), time: Time(0) + made + ahead, ..*Log::busy(1).certified(1) };
+        let now = Now { tick: Tick(made + ms(15)), wall: Time(0) + made + ms(15) };
+        pacemaker.time(now, now.tick, &parent, false).due.since(now.tick)
+    }
+
+    #[test]
+    fn slow_steps_lengthen_the_timeout_within_a_bound_and_only_while_they_last() {
+        for is_voting in [false, true] {
+            let mut pacemaker = Pacemaker::default();
+            let mut after_steps_of = |took| {
+                let step = if is_voting { &mut pacemaker.voting } else { &mut pacemaker.proposing };
+                (0..9).for_each(|_| step.note(ms(took)));
+                pacemaker.timeout().as_millis()
+            };
+            assert_eq!([100, 5000, 300, 150].map(&mut after_steps_of), [330, 990, 600, 330]);
+        }
+    }
+
+    #[test]
+    fn neither_distance_nor_a_third_of_the_leaders_dawdling_makes_a_silent_one_cost_more() {
+        let mut pacemaker = Pacemaker::default();
+        for round in 0..30 {
+            pacemaker.proposing.note(ms(if round % 3 == 2 { 320 } else { 120 }));
+            pacemaker.voting.note(ms(150));
+            pacemaker.notarized(Some(ms(500)));
+            assert_eq!(pacemaker.timeout(), TIMEOUT_MIN);
+        }
+    }
+
+    #[test]
+    fn neither_a_missed_block_nor_one_dated_ahead_puts_a_member_off_the_beat() {
+        let mut pacemaker = Pacemaker::default();
+        for (height, ahead) in [(1, 0), (2, 0), (5, 0), (6, 0), (7, 4000), (8, 4000)] {
+            assert_eq!(wait(&mut pacemaker, height, ms(ahead)), ms(185), "after block {height}");
+        }
+    }
+
+    #[test]
+    fn a_payload_is_sealed_as_early_as_its_spreading_needs_and_no_earlier() {
+        let round = Timing { entered_at: Tick(ms(1000)), due: Tick(ms(1100)), is_busy: true };
+        let next_is_sealed_at = |voting, spreading| {
+            let mut pacemaker = Pacemaker::default();
+            pacemaker.voting.note(ms(voting));
+            pacemaker.spreading.note(ms(spreading));
+            pacemaker.seal_at(round, 1, Some(Tick(ms(900)))).unwrap().0.as_millis()
+        };
+        assert_eq!([next_is_sealed_at(4, 2), next_is_sealed_at(120, 100)], [1295, 1090]);
+        assert_eq!(Pacemaker::default().seal_at(round, 1, None), None);
+    }
+}

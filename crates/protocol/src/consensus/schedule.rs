@@ -1,0 +1,65 @@
+//! The present round and the next few, as one member of the pool sees them.
+
+use std::sync::Arc;
+
+use proofs::Round;
+use proofs::committee::{Committee, Seats};
+use proofs::pool::{MemberId, Pool};
+
+use super::Timing;
+use crate::ledger::State;
+
+/// Messages for rounds further ahead than this are dropped. A term's rounds are further apart, so whoever leads each
+/// of these rounds is settled already.
+pub const ROUNDS_AHEAD: u32 = 6;
+
+/// Made afresh as each round begins.
+pub struct Schedule {
+    pub me: MemberId,
+    pub committee: Committee,
+    /// Our seats in the present round.
+    pub seats: Seats,
+    pub timing: Timing,
+    /// The state after the block that the present round should extend, once we have that state.
+    pub parent: Option<Arc<State>>,
+    /// From the present round on. A round keeps the leader that it began with, though more may be certified meanwhile.
+    leaders: [MemberId; ROUNDS_AHEAD as usize + 1],
+}
+
+impl Schedule {
+    /// `tip` is the last certified state.
+    pub fn new(committee: Committee, me: MemberId, tip: &State, timing: Timing) -> Self {
+        let (pool, round) = (committee.pool(), committee.round());
+        let leaders = std::array::from_fn(|ahead| tip.leader(&pool.committee(round.plus(ahead as u32))));
+        Self { me, seats: committee.seats_of(me), committee, timing, parent: None, leaders }
+    }
+
+    pub fn pool(&self) -> &Arc<Pool> {
+        self.committee.pool()
+    }
+
+    pub fn round(&self) -> Round {
+        self.committee.round()
+    }
+
+    pub fn is_on_duty(&self) -> bool {
+        self.seats != Seats::default()
+    }
+
+    /// Who leads the present round.
+    pub fn leader(&self) -> MemberId {
+        self.leaders[0]
+    }
+
+    /// Who leads `round`, unless that round is over or too far ahead.
+    pub fn leader_of(&self, round: Round) -> Option<MemberId> {
+        self.leaders.get(round.0.checked_sub(self.round().0)? as usize).copied()
+    }
+
+    /// Whether the epoch will close before `round`, unless a round is skipped meanwhile.
+    pub fn is_past_closing(&self, round: Round) -> bool {
+        let closing = self.pool().federation().settings.closing(self.pool().epoch());
+        let blocks = u64::from(round.since(self.round())) + 1;
+        self.parent.as_ref().is_some_and(|parent| parent.id.height.plus(blocks) > closing)
+    }
+}

@@ -1,0 +1,203 @@
+//! One round's payload at one of its seats: collecting the shreds, relaying our own, and rebuilding the whole.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use proofs::committee::{Committee, Seats};
+use proofs::erasure::Code;
+use proofs::pool::MemberId;
+use proofs::{Hash, Round};
+
+use super::Rebuilt;
+use super::shred::{self, PayloadId, Shred};
+use crate::consensus::Pacemaker;
+use crate::effect::Urgency;
+use crate::ledger::{PAYLOAD_BYTES_MAX, Payload};
+use crate::message::SeatMessage;
+use crate::node::Context;
+use crate::time::Tick;
+
+/// How far a seat has got with a payload.
+#[derive(Clone, Debug)]
+pub enum Supply {
+    /// It has too few shreds.
+    Short,
+    Checking,
+    /// Checked as far as our seats must check it, unless the round was over by then and so gets no vote.
+    Ready(Arc<Payload>),
+    /// The leader coded badly, or put in what no seat may accept.
+    Invalid,
+}
+
+pub struct Assembly {
+    pub seats: Seats,
+    pub supply: Supply,
+    committee: Committee,
+    me: MemberId,
+    leader: MemberId,
+    /// The payload that the proposal names or, until then, the first that the leader was shown to have sealed.
+    payload: Option<(PayloadId, Code)>,
+    shreds: BTreeMap<usize, Bytes>,
+    first_shred_at: Option<Tick>,
+    relayed: Seats,
+    /// Members that have sent a false shred. Each can cost us one check a round.
+    forgers: BTreeSet<MemberId>,
+    proposed_at: Option<Tick>,
+    asked_at: Option<Tick>,
+}
+
+impl Assembly {
+    pub fn new(committee: Committee, me: MemberId, leader: MemberId) -> Self {
+        Self {
+            seats: committee.seats_of(me),
+            supply: Supply::Short,
+            committee,
+            me,
+            leader,
+            payload: None,
+            shreds: BTreeMap::new(),
+            first_shred_at: None,
+            relayed: Seats::default(),
+            forgers: BTreeSet::new(),
+            proposed_at: None,
+            asked_at: None,
+        }
+    }
+
+    fn is_of(&self, id: PayloadId) -> bool {
+        self.payload.is_some_and(|(own, _)| own == id)
+    }
+
+    fn start_on(&mut self, id: PayloadId) {
+        let len = id.len as usize;
+        (self.payload, self.shreds) = (Some((id, shred::code(&self.committee, len))), BTreeMap::new());
+        self.supply = match len {
+            0 => Supply::Ready(Arc::default()),
+            1..=PAYLOAD_BYTES_MAX => Supply::Short,
+            _ => Supply::Invalid,
+        };
+    }
+
+    /// Who leads a far round may change as more is certified. What was sent under another's signature is then no forgery.
+    pub fn follow(&mut self, leader: MemberId) {
+        if self.proposed_at.is_none() && std::mem::replace(&mut self.leader, leader) != leader {
+            self.forgers.clear();
+        }
+    }
+
+    pub fn expect(&mut self, now: Tick, leader: MemberId, id: PayloadId) {
+        self.follow(leader);
+        self.proposed_at = Some(now);
+        if !self.is_of(id) {
+            self.start_on(id);
+        }
+    }
+
+    /// Takes the payload that we sealed ourselves, whose signatures we checked before it was sealed.
+    pub fn take_own(&mut self, cx: &mut Context, id: PayloadId, bytes: Bytes) {
+        self.start_on(id);
+        if id.len > 0 {
+            self.check(cx, id, Seats::default(), move || Some(bytes));
+        }
+    }
+
+    /// `relay` asks us to pass the shred on. `present` is the round that we are in.
+    pub fn hear(&mut self, cx: &mut Context, present: Round, from: MemberId, shred: Shred, relay: bool) {
+        let (index, round) = (usize::from(shred.index), self.committee.round());
+        if self.forgers.contains(&from) {
+            return;
+        }
+        if self.payload.is_none() {
+            if !shred.is_sealed_by(self.committee.pool(), self.leader) {
+                self.forgers.insert(from);
+                return;
+            }
+            self.start_on(shred.id());
+        }
+        let Some((id, code)) = self.payload.filter(|(id, code)| *id == shred.id() && index < code.count)
+        else {
+            return;
+        };
+        let is_needed = matches!(self.supply, Supply::Short) && !self.shreds.contains_key(&index);
+        let must_relay = relay
+            && round >= present
+            && from == self.leader
+            && id.len as usize <= PAYLOAD_BYTES_MAX
+            && code.count > 1
+            && !self.relayed.contains(index)
+            && shred::relays(&self.committee, index, code.count).any(|relay| relay == self.me);
+        if !is_needed && !must_relay {
+            return;
+        }
+        if !shred.is_proved(code) {
+            self.forgers.insert(from);
+            return;
+        }
+        if must_relay {
+            self.relayed.insert(index);
+            self.relay(cx, shred.clone());
+        }
+        if is_needed {
+            self.first_shred_at.get_or_insert(cx.now.tick);
+            self.shreds.insert(index, shred.bytes);
+        }
+        if is_needed && self.shreds.len() == code.needed {
+            // Signatures are checked for the sake of a vote, and a round that is over gets none.
+            let seats = if round < present { Seats::default() } else { self.seats };
+            let shreds = std::mem::take(&mut self.shreds);
+            let decode = move || code.decode(id.len as usize, &shreds).map(Bytes::from);
+            self.check(cx, id, seats, move || decode().filter(|bytes| Hash::of_bulk(bytes) == id.hash));
+        }
+    }
+
+    fn relay(&self, cx: &mut Context, shred: Shred) {
+        let mut seats = self.committee.members();
+        // Each relay starts after itself, so that no seat is the last to hear from all of them.
+        let own = seats.partition_point(|member| *member < self.me);
+        seats.rotate_left(own);
+        seats.retain(|member| ![self.me, self.leader].contains(member));
+        let keys = seats.into_iter().map(|member| self.committee.pool().key(member));
+        cx.out.send_all(keys, SeatMessage::Shred { shred, relay: false });
+    }
+
+    fn check(
+        &mut self,
+        cx: &mut Context,
+        id: PayloadId,
+        seats: Seats,
+        bytes: impl FnOnce() -> Option<Bytes> + Send + 'static,
+    ) {
+        let committee = self.committee.clone();
+        self.supply = Supply::Checking;
+        // Work on the present round comes before the next payload.
+        let urgency = if self.proposed_at.is_some() { Urgency::Now } else { Urgency::Soon };
+        cx.out.work(urgency, move || {
+            let payload = bytes().and_then(|bytes| Payload::check(bytes, &committee, seats)).map(Arc::new);
+            Rebuilt { epoch: committee.pool().epoch(), round: committee.round(), id, payload }
+        });
+    }
+
+    pub fn rebuilt(&mut self, now: Tick, pacemaker: &mut Pacemaker, rebuilt: Rebuilt) {
+        if self.is_of(rebuilt.id) {
+            self.supply = rebuilt.payload.map_or(Supply::Invalid, Supply::Ready);
+            if let Some(first) = self.first_shred_at {
+                pacemaker.spreading.note(now.since(first));
+            }
+        }
+    }
+
+    /// Asks the leader for the shreds that we lack, once they are overdue.
+    pub fn fetch(&mut self, cx: &mut Context, pacemaker: &Pacemaker) {
+        let (Supply::Short, Some(proposed_at)) = (&self.supply, self.proposed_at) else { return };
+        if cx
+            .is_time(self.asked_at.map_or(pacemaker.fetch_at(proposed_at), |at| at + pacemaker.resend_gap(1)))
+        {
+            self.asked_at = Some(cx.now.tick);
+            cx.wake_by(cx.now.tick + pacemaker.resend_gap(1));
+            let (pool, held) = (self.committee.pool(), self.shreds.keys().copied().collect());
+            let want = SeatMessage::WantShreds { epoch: pool.epoch(), round: self.committee.round(), held };
+            cx.out.send(pool.key(self.leader), want);
+        }
+    }
+}

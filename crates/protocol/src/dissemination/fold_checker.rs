@@ -1,0 +1,138 @@
+//! Checking folds' witnesses for others, at a cost that no sender can drive up.
+//!
+//! A witness is checked only if the certified table has that very cut pending. The result is then remembered, so each
+//! cut costs one true check however often it is sent. A sender whose witness fails is ignored for the rest of the
+//! epoch. One witness is checked at a time, after all that a round is waiting for, and senders take turns.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
+use std::sync::Arc;
+
+use proofs::codec::encoded_len;
+use proofs::fold::{Fold, FoldResult};
+use proofs::{Height, PeerKey, Round, Shard};
+
+use crate::effect::Urgency;
+use crate::ledger::State;
+use crate::node::Context;
+
+/// A sender may add a witness while it has less than this waiting.
+const SENDER_BYTES_MAX: usize = 16 << 20;
+/// Once this much is waiting in all, a sender is held to [`SENDER_BYTES_ASSURED`].
+const BYTES_MAX: usize = 128 << 20;
+const SENDER_BYTES_ASSURED: usize = 256 << 10;
+/// How long a witness waits for our tip to catch up with its sender's.
+const WAITING_BLOCKS: u64 = 8;
+
+/// Why a witness is checked.
+#[derive(Clone, Copy, Debug)]
+pub enum Purpose {
+    /// A keeper wants us to get a certificate for it.
+    Carry,
+    /// A carrier wants our signature, as a seat of this round.
+    Attest(Round),
+}
+
+/// A fold that has been checked. It is good if it has a result.
+pub struct CheckedFold {
+    pub from: PeerKey,
+    pub purpose: Purpose,
+    pub fold: Arc<Fold>,
+    pub result: Option<FoldResult>,
+}
+
+struct Waiting {
+    purpose: Purpose,
+    fold: Arc<Fold>,
+    bytes: usize,
+    heard_at: Height,
+}
+
+#[derive(Default)]
+pub struct FoldChecker {
+    waiting: BTreeMap<(PeerKey, Shard), Waiting>,
+    /// The sender whose witness was checked last.
+    turn: Option<PeerKey>,
+    is_checking: bool,
+    /// The results that the table would still accept, by shard and by the height of the cut.
+    results: BTreeMap<(Shard, Height), FoldResult>,
+    shunned: BTreeSet<PeerKey>,
+    /// The tip at which `waiting` was last looked through, unless something has happened since.
+    looked_at: Option<Height>,
+}
+
+fn is_pending(tip: &State, fold: &Fold) -> bool {
+    let (from, last) = fold.span();
+    let entry = tip.table.entry(fold.shard);
+    entry.is_some_and(|entry| entry.folded == from && entry.cuts.iter().any(|cut| cut.link.height == last))
+}
+
+impl FoldChecker {
+    pub fn hear(&mut self, tip: &State, from: PeerKey, purpose: Purpose, fold: Arc<Fold>) {
+        let bytes_of = |own: bool| {
+            self.waiting
+                .iter()
+                .filter(|((sender, _), _)| !own || *sender == from)
+                .map(|(_, each)| each.bytes)
+                .sum()
+        };
+        let (own, all, bytes): (usize, usize, _) = (bytes_of(true), bytes_of(false), encoded_len(&fold));
+        let has_room = own < SENDER_BYTES_MAX && (all < BYTES_MAX || own + bytes <= SENDER_BYTES_ASSURED);
+        if has_room && !self.shunned.contains(&from) && tip.table.entry(fold.shard).is_some() {
+            self.waiting
+                .insert((from, fold.shard), Waiting { purpose, fold, bytes, heard_at: tip.id.height });
+            self.looked_at = None;
+        }
+    }
+
+    /// Starts the next check, and returns the folds that need none because their result is known.
+    ///
+    /// The witness of such a fold may be false all the same, so it must not be sent on. A carrier's is always checked.
+    pub fn advance(&mut self, cx: &mut Context, tip: &Arc<State>) -> Vec<CheckedFold> {
+        if self.looked_at.replace(tip.id.height) == Some(tip.id.height) {
+            return Vec::new();
+        }
+        let mut known = Vec::new();
+        self.results.retain(|_, result| tip.table.accepts(result));
+        self.waiting.retain(|(from, shard), Waiting { purpose, fold, heard_at, .. }| {
+            let result = self.results.get(&(*shard, fold.span().1)).copied();
+            if result.is_some() && matches!(purpose, Purpose::Attest(_)) {
+                known.push(CheckedFold { from: *from, purpose: *purpose, fold: fold.clone(), result });
+                return false;
+            }
+            is_pending(tip, fold) || tip.id.height.since(*heard_at) < WAITING_BLOCKS
+        });
+
+        let after = self.turn.map_or(Unbounded, |sender| Excluded((sender, Shard(u16::MAX))));
+        let mut in_turn = self.waiting.range((after, Unbounded)).chain(&self.waiting);
+        if !self.is_checking
+            && let Some((&(from, shard), _)) = in_turn.find(|(_, each)| is_pending(tip, &each.fold))
+            && let Some(Waiting { purpose, fold, .. }) = self.waiting.remove(&(from, shard))
+        {
+            (self.is_checking, self.turn) = (true, Some(from));
+            let tip = tip.clone();
+            cx.out.work(Urgency::Later, move || {
+                let result = fold.check().ok().filter(|result| tip.table.accepts(result));
+                CheckedFold { from, purpose, fold, result }
+            });
+        }
+        known
+    }
+
+    /// Takes in the result of a job that [`Self::advance`] started.
+    pub fn checked(&mut self, checked: &CheckedFold) {
+        (self.is_checking, self.looked_at) = (false, None);
+        if let Some(result) = checked.result {
+            self.results.insert((result.shard, result.to.height), result);
+        } else {
+            self.shunned.insert(checked.from);
+            self.waiting.retain(|(sender, _), _| *sender != checked.from);
+        }
+    }
+
+    /// Forgets the old epoch's rounds, and its liars.
+    pub fn enter_epoch(&mut self, is_member: bool) {
+        self.waiting.retain(|_, each| is_member && matches!(each.purpose, Purpose::Carry));
+        self.shunned.clear();
+    }
+}

@@ -1,0 +1,152 @@
+//! Dissemination: how a sealed payload reaches a round's seats, and how a fold gets its certificate.
+//!
+//! The leader erasure-codes its payload into [`shred`]s and sends each to one relay, who sends it to every seat. So the
+//! leader sends the payload one and a half times, and each seat receives as much. No one acknowledges anything. A seat
+//! keeps one [`assembly`] a round, which only that round's leader can fill, so no member can park data at a seat.
+//!
+//! Folds' witnesses are several times the size of the transactions that they fold, and stay out of payloads. A
+//! [`carrier`] has a few seats check each one, by their [`fold_checker`], and gives a leader only the certificate.
+
+mod assembly;
+mod carrier;
+mod fold_checker;
+mod shred;
+mod spread;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use proofs::Round;
+use proofs::committee::{Committee, Seats};
+use proofs::pool::MemberId;
+
+use self::assembly::Assembly;
+pub use self::assembly::Supply;
+pub(crate) use self::carrier::Carrier;
+pub(crate) use self::fold_checker::{CheckedFold, FoldChecker, Purpose};
+pub use self::shred::{PayloadId, Sealed, Shred};
+use self::spread::Spread;
+use crate::consensus::{Pacemaker, Schedule};
+use crate::ledger::Payload;
+use crate::node::Context;
+
+/// A seat that the quorum has outrun goes on rebuilding a payload for this many rounds, to feed its keepers.
+const ROUNDS_BEHIND: u32 = 2;
+
+/// The result of rebuilding and checking a payload.
+pub(crate) struct Rebuilt {
+    pub epoch: proofs::Epoch,
+    round: Round,
+    id: PayloadId,
+    payload: Option<Arc<Payload>>,
+}
+
+impl Rebuilt {
+    pub fn transaction_count(&self) -> usize {
+        self.payload.as_ref().map_or(0, |payload| payload.transaction_count())
+    }
+}
+
+/// One epoch's payloads, for the rounds near the present one.
+#[derive(Default)]
+pub(crate) struct Payloads {
+    assemblies: BTreeMap<Round, Assembly>,
+    /// Those that we sealed.
+    spreads: BTreeMap<Round, Spread>,
+}
+
+impl Payloads {
+    pub fn enter_round(&mut self, round: Round) {
+        self.assemblies = self.assemblies.split_off(&round.minus(ROUNDS_BEHIND));
+        self.spreads = self.spreads.split_off(&round);
+    }
+
+    /// Our assembly for `round`, unless we have no seat in it or it is not near.
+    fn assembly(&mut self, schedule: &Schedule, round: Round) -> Option<&mut Assembly> {
+        if let Some(leader) = schedule.leader_of(round) {
+            let new = || Assembly::new(schedule.pool().committee(round), schedule.me, leader);
+            self.assemblies.entry(round).or_insert_with(new).follow(leader);
+        }
+        self.assemblies.get_mut(&round).filter(|assembly| assembly.seats != Seats::default())
+    }
+
+    /// Sends out a payload that we have sealed.
+    pub fn sealed(&mut self, cx: &mut Context, schedule: &Schedule, sealed: Sealed) {
+        let (round, id) = (sealed.round(), sealed.id());
+        if round >= schedule.round() {
+            if let Some(assembly) = self.assembly(schedule, round) {
+                assembly.take_own(cx, id, sealed.bytes());
+            }
+            self.spreads.insert(round, Spread::start(cx, schedule.pool().committee(round), sealed));
+        }
+    }
+
+    /// The payload that we have sealed for `round`.
+    pub fn own(&self, round: Round) -> Option<PayloadId> {
+        self.spreads.get(&round).map(Spread::id)
+    }
+
+    pub fn hear_shred(
+        &mut self,
+        cx: &mut Context,
+        schedule: &Schedule,
+        from: MemberId,
+        shred: Shred,
+        relay: bool,
+    ) {
+        if let Some(assembly) = self.assembly(schedule, shred.round()) {
+            assembly.hear(cx, schedule.round(), from, shred, relay);
+        }
+    }
+
+    pub fn hear_want(&mut self, cx: &mut Context, from: MemberId, round: Round, held: Seats) {
+        if let Some(spread) = self.spreads.get_mut(&round) {
+            spread.hear_want(cx, from, held);
+        }
+    }
+
+    /// We have proposed our payload for `round`, so its seats may now ask for shreds.
+    pub fn proposed(&mut self, round: Round) {
+        if let Some(spread) = self.spreads.get_mut(&round) {
+            spread.proposals = 1;
+        }
+    }
+
+    /// Our proposal for `round` has not been notarized in the usual time.
+    pub fn resend(&mut self, cx: &mut Context, round: Round) {
+        if let Some(spread) = self.spreads.get_mut(&round) {
+            spread.repair(cx);
+        }
+    }
+
+    /// A proposal has named the payload of `committee`'s round. Any other payload for that round is dropped.
+    pub fn expect(
+        &mut self,
+        cx: &Context,
+        me: MemberId,
+        committee: &Committee,
+        leader: MemberId,
+        id: PayloadId,
+    ) {
+        let new = || Assembly::new(committee.clone(), me, leader);
+        self.assemblies.entry(committee.round()).or_insert_with(new).expect(cx.now.tick, leader, id);
+    }
+
+    pub fn rebuilt(&mut self, cx: &Context, pacemaker: &mut Pacemaker, rebuilt: Rebuilt) {
+        if let Some(assembly) = self.assemblies.get_mut(&rebuilt.round) {
+            assembly.rebuilt(cx.now.tick, pacemaker, rebuilt);
+        }
+    }
+
+    /// How far we have got with the payload that was proposed for `round`.
+    pub fn supply(&self, round: Round) -> Supply {
+        self.assemblies.get(&round).map_or(Supply::Short, |assembly| assembly.supply.clone())
+    }
+
+    /// Asks for the shreds that the present round still lacks, once they are overdue.
+    pub fn advance(&mut self, cx: &mut Context, schedule: &Schedule, pacemaker: &Pacemaker) {
+        if let Some(assembly) = self.assemblies.get_mut(&schedule.round()) {
+            assembly.fetch(cx, pacemaker);
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! Shreds: a payload, erasure-coded so that any two-thirds of the shreds rebuild it, under the leader's signature.
+//!
+//! Shreds are only transport. They are not the pieces that make a block durable, and every relay may be faulty.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use proofs::codec::within;
+use proofs::committee::{Committee, SEATS};
+use proofs::erasure::Code;
+use proofs::identity::Signature;
+use proofs::log::{InclusionProof, Tree};
+use proofs::pool::{MemberId, Pool};
+use proofs::{Epoch, Hash, Round, SecretKey};
+
+use crate::ledger::PAYLOAD_BYTES_MAX;
+
+/// With a tenth of the relays faulty, too few of this many are left once in 5,000 rounds.
+const SHREDS_MIN: usize = 32;
+/// A message costs about as much as this many bytes do, so smaller shreds would be mostly overhead.
+const SHRED_BYTES: usize = 16 << 10;
+/// Each shred has this many relays, who are used in turn if the earlier ones fail.
+pub const WAVES: usize = 4;
+
+/// Names a payload, and the shreds that it was coded into.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PayloadId {
+    /// A leader can code badly, so that different shreds rebuild different bytes. At most one result has this hash.
+    pub hash: Hash,
+    /// The Merkle root of the shreds.
+    pub root: Hash,
+    pub len: u32,
+}
+
+/// A claim that a round's leader sealed a payload.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+struct Seal {
+    epoch: Epoch,
+    round: Round,
+    id: PayloadId,
+    signature: Signature,
+}
+
+/// A claim that these bytes are one shred of a sealed payload.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Shred {
+    seal: Seal,
+    pub(super) index: u8,
+    #[borsh(deserialize_with = "within::<_, _, { 8 + PAYLOAD_BYTES_MAX }>")]
+    pub(super) bytes: Bytes,
+    path: InclusionProof,
+}
+
+/// A payload as its leader holds it, with all of its shreds.
+pub struct Sealed {
+    seal: Seal,
+    bytes: Bytes,
+    shreds: Vec<Bytes>,
+    tree: Tree,
+}
+
+fn digest(pool: &Pool, round: Round, id: PayloadId) -> Hash {
+    Hash::of("payload", &(pool.federation().id, pool.epoch(), round, id))
+}
+
+/// How a payload of `len` bytes is coded for `committee`. A payload that goes whole is its own only shred.
+pub fn code(committee: &Committee, len: usize) -> Code {
+    let whole_bytes_max = usize::from(committee.pool().federation().settings.whole_payloads_kib) << 10;
+    if len * (committee.members().len() - 1) <= whole_bytes_max {
+        return Code { needed: 1, count: 1 };
+    }
+    let count = (len * 3 / 2).div_ceil(SHRED_BYTES).clamp(SHREDS_MIN, SEATS);
+    Code { needed: (2 * count).div_ceil(3), count }
+}
+
+/// The relay of shred `index` of `count`, in each wave.
+pub fn relays(committee: &Committee, index: usize, count: usize) -> impl Iterator<Item = MemberId> + use<> {
+    // The stride is odd, so that even 200 shreds get other relays in the next wave.
+    committee.relays().skip(index).step_by(count | 1).take(WAVES)
+}
+
+impl Sealed {
+    /// Codes and signs the payload of `committee`'s round.
+    pub fn new(committee: &Committee, secret: &SecretKey, bytes: Vec<u8>) -> Self {
+        Self::coded(committee, secret, bytes, |_| {})
+    }
+
+    /// The same, with the shreds passed through `alter` before they are signed. Only a liar alters any.
+    pub(crate) fn coded(
+        committee: &Committee,
+        secret: &SecretKey,
+        bytes: Vec<u8>,
+        alter: impl FnOnce(&mut [Bytes]),
+    ) -> Self {
+        assert!(bytes.len() <= PAYLOAD_BYTES_MAX, "a leader keeps within a payload's limits");
+        let mut shreds = code(committee, bytes.len()).encode(bytes.clone());
+        alter(&mut shreds);
+        let tree = Tree::new(shreds.iter().map(|shred| Hash::of_bulk(shred)).collect());
+        let id = PayloadId { hash: Hash::of_bulk(&bytes), root: tree.root(), len: bytes.len() as u32 };
+        let (pool, round) = (committee.pool(), committee.round());
+        let seal = Seal { epoch: pool.epoch(), round, id, signature: secret.sign(&digest(pool, round, id)) };
+        Self { seal, bytes: bytes.into(), shreds, tree }
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.seal.epoch
+    }
+
+    pub fn round(&self) -> Round {
+        self.seal.round
+    }
+
+    pub fn id(&self) -> PayloadId {
+        self.seal.id
+    }
+
+    /// The payload's encoding.
+    pub fn bytes(&self) -> Bytes {
+        self.bytes.clone()
+    }
+
+    /// How many shreds there are.
+    pub fn count(&self) -> usize {
+        self.shreds.len()
+    }
+
+    /// `index` must be below [`Self::count`].
+    pub fn shred(&self, index: usize) -> Shred {
+        let path = self.tree.prove(index).expect("that shred exists");
+        Shred { seal: self.seal, index: index as u8, bytes: self.shreds[index].clone(), path }
+    }
+}
+
+impl Shred {
+    pub fn epoch(&self) -> Epoch {
+        self.seal.epoch
+    }
+
+    pub fn round(&self) -> Round {
+        self.seal.round
+    }
+
+    /// The payload that it claims to be of.
+    pub fn id(&self) -> PayloadId {
+        self.seal.id
+    }
+
+    pub(super) fn is_sealed_by(&self, pool: &Pool, leader: MemberId) -> bool {
+        pool.key(leader).signed(&digest(pool, self.round(), self.id()), &self.seal.signature)
+    }
+
+    /// Whether it is under its own id's root, given how that payload is coded.
+    pub(super) fn is_proved(&self, code: Code) -> bool {
+        let (id, leaf) = (self.id(), || Hash::of_bulk(&self.bytes));
+        self.bytes.len() == code.fragment_len(id.len as usize)
+            && self.path.check(leaf(), self.index.into(), code.count as u64, id.root).is_ok()
+    }
+}

@@ -1,0 +1,126 @@
+//! A leader's part in dissemination: sending each shred to its relay, and repairing what the relays lost.
+//!
+//! A few seats that are short are answered directly. If many are, relays have failed and all lack much the same
+//! shreds, so the leader sends those shreds through other relays, in a new *wave*. Liars alone hold too few seats to
+//! call for a wave in a round that is on time, and can have the leader send only its budget.
+
+use std::collections::BTreeMap;
+
+use proofs::committee::{Committee, ONE_HONEST, Seats};
+use proofs::pool::MemberId;
+
+use super::shred::{self, PayloadId, Sealed, WAVES};
+use crate::message::SeatMessage;
+use crate::node::Context;
+
+/// What a leader sends in direct answers between two resends of its proposal, in whole payloads.
+const DIRECT_PAYLOADS: usize = 2;
+
+pub struct Spread {
+    committee: Committee,
+    sealed: Sealed,
+    /// How many shreds rebuild the payload.
+    needed: usize,
+    /// How often the payload has been proposed, resends included.
+    pub proposals: usize,
+    waves: usize,
+    /// How many shreds have been sent in direct answers since the last resend.
+    direct: usize,
+    /// The members that have asked since then, each with the shreds that it holds, unless it has been answered.
+    askers: BTreeMap<MemberId, Option<Seats>>,
+}
+
+impl Spread {
+    pub fn start(cx: &mut Context, committee: Committee, sealed: Sealed) -> Self {
+        let needed = shred::code(&committee, sealed.id().len as usize).needed;
+        let mut spread =
+            Self { committee, sealed, needed, proposals: 0, waves: 0, direct: 0, askers: BTreeMap::new() };
+        if spread.id().len > 0 {
+            let all = spread.committee.members().into_iter().map(|member| (member, Seats::default()));
+            spread.wave(cx, all.collect());
+        }
+        spread
+    }
+
+    pub fn id(&self) -> PayloadId {
+        self.sealed.id()
+    }
+
+    fn send(&self, cx: &mut Context, to: impl Iterator<Item = MemberId>, index: usize, relay: bool) {
+        let others = to.map(|member| self.committee.pool().key(member)).filter(|key| *key != cx.me.key);
+        cx.out
+            .send_all(Vec::from_iter(others), SeatMessage::Shred { shred: self.sealed.shred(index), relay });
+    }
+
+    /// Sends out every shred that one of `short` lacks. Each comes with the shreds that it holds.
+    fn wave(&mut self, cx: &mut Context, short: Vec<(MemberId, Seats)>) {
+        let count = self.sealed.count();
+        if count == 1 {
+            return self.send(cx, short.iter().map(|(member, _)| *member), 0, false);
+        }
+        for index in (0..count).filter(|index| short.iter().any(|(_, held)| !held.contains(*index))) {
+            match shred::relays(&self.committee, index, count).nth(self.waves % WAVES) {
+                Some(relay) if self.committee.pool().key(relay) == cx.me.key => {
+                    self.send(cx, self.committee.members().into_iter(), index, false)
+                }
+                relay => self.send(cx, relay.into_iter(), index, true),
+            }
+        }
+        self.waves += 1;
+    }
+
+    pub fn hear_want(&mut self, cx: &mut Context, from: MemberId, held: Seats) {
+        if self.proposals == 0 || !self.committee.has(from) || self.askers.contains_key(&from) {
+            return;
+        }
+        self.answer(cx, from, held);
+        let seats = self.short().map(|(member, _)| self.committee.seats_of(member).count());
+        if seats.sum::<usize>() >= ONE_HONEST {
+            self.answer_all(cx);
+        }
+    }
+
+    /// Sends `asker` enough shreds directly, if the budget allows.
+    fn answer(&mut self, cx: &mut Context, asker: MemberId, held: Seats) {
+        let lacking = (0..self.sealed.count()).filter(|index| !held.contains(*index));
+        let lacking = Vec::from_iter(lacking.take(self.needed.saturating_sub(held.count())));
+        let is_affordable = self.direct + lacking.len() <= DIRECT_PAYLOADS * self.needed;
+        self.askers.insert(asker, (!is_affordable).then_some(held));
+        if is_affordable {
+            self.direct += lacking.len();
+            for index in lacking {
+                self.send(cx, [asker].into_iter(), index, false);
+            }
+        }
+    }
+
+    fn short(&self) -> impl Iterator<Item = (MemberId, Seats)> {
+        self.askers.iter().filter_map(|(member, held)| Some((*member, (*held)?)))
+    }
+
+    fn answer_all(&mut self, cx: &mut Context) {
+        let short = Vec::from_iter(self.short());
+        if !short.is_empty() {
+            self.wave(cx, short);
+        }
+        self.askers.values_mut().for_each(|held| *held = None);
+    }
+
+    /// The round is overdue, so even a few seats that are short may be what it lacks. Those that lack least are
+    /// answered from a new budget. If the round is overdue again, the rest get a wave.
+    pub fn repair(&mut self, cx: &mut Context) {
+        if self.proposals == 0 {
+            return;
+        }
+        let mut short = Vec::from_iter(self.short());
+        short.sort_by_key(|(_, held)| std::cmp::Reverse(held.count()));
+        (self.direct, self.askers) = Default::default();
+        for (asker, held) in short {
+            self.answer(cx, asker, held);
+        }
+        self.proposals += 1;
+        if self.proposals > 2 {
+            self.answer_all(cx);
+        }
+    }
+}

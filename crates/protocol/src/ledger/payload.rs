@@ -1,0 +1,122 @@
+//! A payload: all that a leader puts into one round's block. It is a batch of transactions, and some fold certificates.
+//!
+//! Whether a payload is valid depends on nothing but its bytes, its pool and its round. A revoked signer, a repeat or a
+//! stale fold is dealt with when the block is decided, so no one but the leader can spoil a payload.
+//!
+//! Signatures are most of a seat's work. They fall into three slices, and each seat leaves one slice to the others. At
+//! most 67 seats leave any one slice, so a quorum has 67 seats that checked it, and one of those is honest.
+
+use borsh::BorshDeserialize;
+use bytes::Bytes;
+use proofs::FederationId;
+use proofs::codec::{List, encode};
+use proofs::committee::{Committee, SEATS, Seats};
+use proofs::fold::FoldResult;
+use proofs::identity::all_signed;
+use proofs::transaction::{Admissible, Batch};
+
+use super::{BLOCK_WEIGHT_MAX, FoldCertificate, weight};
+
+/// Room for a block's weight of transactions and for [`PAYLOAD_FOLDS_MAX`] certificates.
+pub const PAYLOAD_BYTES_MAX: usize = BLOCK_WEIGHT_MAX + (2 << 20);
+/// How many fold certificates a payload may carry.
+pub const PAYLOAD_FOLDS_MAX: usize = 255;
+
+const SLICES: usize = 3;
+
+type Certificates = List<FoldCertificate, PAYLOAD_FOLDS_MAX>;
+
+/// A payload that is within the limits, and whose signatures are good as far as some seats must check them.
+#[derive(Debug, Default)]
+pub struct Payload {
+    pub(super) batch: Bytes,
+    pub(super) transactions: Vec<Admissible>,
+    pub(super) folds: Vec<FoldResult>,
+}
+
+/// Whether the holder of `seats` must check the `nth` signature, or the `nth` fold certificate.
+fn checks(seats: Seats) -> impl Fn(usize) -> bool {
+    let slices: [bool; SLICES] =
+        std::array::from_fn(|slice| seats.iter().any(|seat| seat * SLICES / SEATS != slice));
+    move |nth| slices[nth % SLICES]
+}
+
+impl Payload {
+    pub fn transaction_count(&self) -> usize {
+        self.transactions.len()
+    }
+
+    /// The bytes of a payload. An empty one has none.
+    pub fn encode<'a>(
+        federation: FederationId,
+        transactions: impl IntoIterator<Item = &'a Admissible>,
+        folds: Vec<FoldCertificate>,
+    ) -> Vec<u8> {
+        let batch = Batch::encode(federation, transactions);
+        if batch.is_empty() && folds.is_empty() {
+            return Vec::new();
+        }
+        let folds = Certificates::new(folds).expect("a leader keeps within a payload's limits");
+        [&encode(&folds)[..], &batch].concat()
+    }
+
+    /// Checks as much of the payload of `committee`'s round as the holder of `seats` must, before it votes.
+    pub fn check(bytes: Bytes, committee: &Committee, seats: Seats) -> Option<Self> {
+        if bytes.is_empty() {
+            return Some(Self::default());
+        }
+        let (pool, mut rest, is_ours) = (committee.pool(), &bytes[..], checks(seats));
+        let certificates = Certificates::deserialize(&mut rest).ok()?;
+        let batch = Batch::decode(bytes.slice_ref(rest))?;
+        // An action can be far dearer to check than to send, so the weight comes first.
+        if batch.transactions().map(weight).sum::<usize>() > BLOCK_WEIGHT_MAX {
+            return None;
+        }
+        let ours = batch.signatures().iter().enumerate().filter(|(nth, _)| is_ours(*nth));
+        let mut claims = Vec::from_iter(ours.map(|(_, claim)| *claim));
+        for (_, certificate) in certificates.iter().enumerate().filter(|(nth, _)| is_ours(*nth)) {
+            claims.extend(certificate.claims(pool).filter(|_| certificate.is_current(committee.round()))?);
+        }
+        let folds = certificates.iter().map(|certificate| certificate.result).collect();
+        all_signed(&claims).then(|| Self::unchecked(pool.federation().id, batch, folds))?
+    }
+
+    /// Takes the signatures and the folds on trust, as for a block that is certified already.
+    pub fn unchecked(federation: FederationId, batch: Batch, folds: Vec<FoldResult>) -> Option<Self> {
+        Some(Self { batch: batch.bytes().clone(), transactions: batch.admit(federation)?, folds })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proofs::committee::QUORUM;
+    use proofs::transaction::Transaction;
+
+    use super::*;
+
+    #[test]
+    fn a_forged_transaction_gets_past_too_few_seats_wherever_it_is() {
+        let log = fixtures::Log::default();
+        let (federation, committee) = (log.genesis.id(), log.opening().0.committee(proofs::Round(1)));
+        let good =
+            Vec::from_iter((0..SLICES).map(|nth| Admissible::clone(&log.sign(0, &format!("dock/{nth}=1")))));
+        let offer = log.draft(0, "dock/a=2").offer;
+        let forged = Transaction::new(federation, good[0].signer(), &offer, good[0].signature()).unwrap();
+        let forged = Admissible::check(federation, forged).unwrap();
+        let willing = |transactions: &[Admissible]| {
+            let bytes = Bytes::from(Payload::encode(federation, transactions, Vec::new()));
+            let is_willing =
+                |seat: &usize| Payload::check(bytes.clone(), &committee, Seats::from_iter([*seat]));
+            (0..SEATS).filter(|seat| is_willing(seat).is_some()).count()
+        };
+        assert_eq!(willing(&good), SEATS);
+        for place in 0..=SLICES {
+            let mut all = good.clone();
+            all.insert(place, forged.clone());
+            assert!(
+                (1..QUORUM - 66).contains(&willing(&all)),
+                "with 66 liars, those seats would be a quorum"
+            );
+        }
+    }
+}

@@ -1,0 +1,456 @@
+//! A batcher: it keeps each transaction from a client's submission until a certified block gives it an outcome.
+//!
+//! It sends one copy, to the leader whose payload is open. That leader says what it took, and the rest goes to the next
+//! leader. Whatever a leader said, what a notarized block lacks or a skipped round held is sent again. Everything here
+//! follows from those events, and there is no timer.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use proofs::codec::List;
+use proofs::committee::TERM_SPAN;
+use proofs::pool::MemberId;
+use proofs::registry::Action;
+use proofs::transaction::{SignedTransaction, TransactionId};
+use proofs::{BrokerId, CertifiedHeader, PeerKey, Round};
+
+use super::fair_queue::FairQueue;
+use super::ingress::{Arrival, Client, Ingress, sponsor};
+use super::{LIGHT_WEIGHT_MAX, PART_WEIGHT, PARTS_MAX, Part, RecentOutcomes, Taken};
+use crate::consensus::{BLOCK_GAP, Schedule};
+use crate::effect::Effect;
+use crate::ledger::{BLOCK_WEIGHT_MAX, Block, State, weight};
+use crate::message::{Message, SeatMessage, Submission, TurnedBack};
+use crate::node::Context;
+
+/// How many links are sent one transaction's receipt.
+const CLIENTS_MAX: usize = 4;
+/// A broker is refused while its oldest queued transaction has missed this many payloads.
+const MISSES_MAX: u64 = 3;
+/// Once the queue weighs this much, it takes more only from brokers that have less than an equal share of that.
+const QUEUE_WEIGHT: usize = 2 << 20;
+/// Keys that are not enrolled share this much of each payload, so that they can still get a certified denial.
+const STRANGERS_WEIGHT: usize = 128 << 10;
+/// However many share the queue or the strangers' room, each has enough for a few bookings.
+const SHARE_MIN: usize = 4 << 10;
+/// A client that has read this far past our tip is better served by a batcher that is not behind.
+const BEHIND_BLOCKS_MAX: u64 = 8;
+/// How many rounds ahead a part is sent at most.
+const ROUNDS_OPEN: u32 = 3;
+
+struct Pending {
+    transaction: SignedTransaction,
+    weight: usize,
+    /// Whose share it takes. Strangers have one between them.
+    broker: Option<BrokerId>,
+    /// How many payloads had been sealed when it came.
+    since: u64,
+}
+
+/// What was sent for one round's payload.
+struct Sent {
+    leader: MemberId,
+    /// Once the leader has answered, only what it says that it took.
+    parts: Vec<Vec<Pending>>,
+    /// Of light transactions, and of heavy ones.
+    weights: [usize; 2],
+    is_sealed: bool,
+    /// Whether the round is over, and what is left in `parts` is in a notarized block.
+    is_notarized: bool,
+}
+
+/// A part for our own builder: its round and number, and its transactions.
+type OwnPart = ((Round, u8), Vec<SignedTransaction>);
+
+pub struct Batcher {
+    ingress: Ingress,
+    queue: FairQueue<Option<BrokerId>, Pending>,
+    /// Who is waiting for each transaction that is queued or sent.
+    clients: HashMap<TransactionId, Vec<Client>>,
+    /// By the rounds of the present epoch.
+    sent: BTreeMap<Round, Sent>,
+    /// Leaders whose blocks lacked what they were sent, each with the round by which its term is surely over, and
+    /// whether it is passed over until then.
+    suspects: BTreeMap<MemberId, (Round, bool)>,
+    /// The shares that the last three leaders gave. Some of them may have lied.
+    shares: [usize; 3],
+    /// How many payloads have been sealed, and the weight that strangers have brought since the last.
+    payloads: u64,
+    strangers: usize,
+}
+
+/// Sends each client the answers that are its own.
+pub fn turn_back(cx: &mut Context, answers: impl IntoIterator<Item = (PeerKey, TransactionId, TurnedBack)>) {
+    let mut by_client = BTreeMap::<PeerKey, Vec<_>>::new();
+    answers.into_iter().for_each(|(client, id, why)| by_client.entry(client).or_default().push((id, why)));
+    for (client, answers) in by_client {
+        for some in answers.chunks(1024) {
+            cx.out.send(client, Message::TurnedBack(List::first_of(some.iter().copied())));
+        }
+    }
+}
+
+/// Tells a client to come back once a queue that has missed so many payloads may have drained.
+fn busy(misses: u64) -> TurnedBack {
+    TurnedBack::Busy { retry_after_ms: (BLOCK_GAP.as_millis() as u64 * misses.clamp(1, 10)) as u32 }
+}
+
+impl Default for Batcher {
+    fn default() -> Self {
+        let (ingress, queue, clients, sent, suspects) = Default::default();
+        Self {
+            ingress,
+            queue,
+            clients,
+            sent,
+            suspects,
+            shares: [BLOCK_WEIGHT_MAX; 3],
+            payloads: 0,
+            strangers: 0,
+        }
+    }
+}
+
+impl Sent {
+    fn new(leader: MemberId) -> Self {
+        Self { leader, parts: Vec::new(), weights: [0; 2], is_sealed: false, is_notarized: false }
+    }
+}
+
+impl Batcher {
+    pub fn hear_submit(&mut self, cx: &mut Context, client: Client, submissions: Vec<Submission>) {
+        let federation = cx.federation().id;
+        let why = if self.ingress.is_vouched_for(&client.key) { busy(1) } else { TurnedBack::Crowded };
+        let refused = submissions.into_iter().filter_map(|each| self.ingress.admit(client, each).err());
+        let refused: Vec<_> =
+            refused.map(|each| (client.key, each.transaction.id(federation), why)).collect();
+        if !refused.is_empty() {
+            cx.out.push(Effect::HoldBack(client.key));
+            turn_back(cx, refused);
+        }
+    }
+
+    /// Queues the transactions whose signatures were good.
+    pub fn verified(
+        &mut self,
+        cx: &mut Context,
+        tip: &State,
+        outcomes: &RecentOutcomes,
+        arrivals: Vec<Arrival>,
+    ) {
+        self.ingress.verified(cx.now.tick, &arrivals);
+        let (mut refused, mut decided) = (Vec::new(), Vec::new());
+        for Arrival { client, insist, transaction, host, .. } in arrivals {
+            let transaction = match transaction {
+                Ok(transaction) => transaction,
+                Err((id, why)) => {
+                    refused.push((client.key, id, TurnedBack::Invalid(why)));
+                    continue;
+                }
+            };
+            let id = transaction.id();
+            if let Some(height) = outcomes.find(&id, transaction.read_height()) {
+                decided.push((height, client, id));
+                continue;
+            }
+            let broker = sponsor(tip, &transaction);
+            if let Some(broker) = broker.filter(|_| host.is_none()) {
+                self.ingress.vouch(cx.now.tick, client.key, broker);
+            }
+            let pending = Pending { weight: weight(&transaction), transaction, broker, since: self.payloads };
+            if let Err(why) =
+                self.take(tip, client, pending, (insist, cx.chain.latest_pool().batchers().len()))
+            {
+                refused.push((client.key, id, why));
+            }
+        }
+        turn_back(cx, refused);
+        outcomes.send_receipts_again(cx, decided);
+    }
+
+    fn take(
+        &mut self,
+        tip: &State,
+        client: Client,
+        pending: Pending,
+        (insist, batchers): (bool, usize),
+    ) -> Result<(), TurnedBack> {
+        let Pending { transaction, broker, .. } = &pending;
+        if let Some(clients) = self.clients.get_mut(&transaction.id()) {
+            clients.retain(|other| other.key != client.key);
+            clients.truncate(CLIENTS_MAX - 1);
+            clients.push(client);
+            return Ok(());
+        }
+        if transaction.read_height() > tip.id.height.plus(BEHIND_BLOCKS_MAX) {
+            return Err(TurnedBack::NotGathering);
+        }
+        if !insist && tip.dooms(transaction) {
+            return Err(TurnedBack::Doomed { by: tip.id.height });
+        }
+        let (broker, weight) = (*broker, pending.weight);
+        // A peer that is not heard from loses its stake's seats, so its broker's bookings must not keep it out.
+        let is_heartbeat = broker.is_some()
+            && transaction.action().is_some_and(|action| matches!(**action, Action::Present(_)));
+        let misses = self.queue.front(&broker).map_or(0, |oldest| self.payloads - oldest.since);
+        if misses >= MISSES_MAX && !is_heartbeat || !self.has_room(broker, weight, batchers) {
+            return Err(busy(misses));
+        }
+        self.clients.insert(transaction.id(), vec![client]);
+        self.strangers += if broker.is_none() { weight } else { 0 };
+        match is_heartbeat {
+            true => self.queue.push_front(broker, pending, weight),
+            false => self.queue.push(broker, pending, weight),
+        }
+        Ok(())
+    }
+
+    fn has_room(&self, broker: Option<BrokerId>, weight: usize, batchers: usize) -> bool {
+        let share = SHARE_MIN.max(QUEUE_WEIGHT / (self.queue.senders() + 1));
+        let has_room = self.queue.weight() < QUEUE_WEIGHT || self.queue.weight_of(&broker) + weight <= share;
+        has_room
+            && (broker.is_some() || self.strangers + weight <= SHARE_MIN.max(STRANGERS_WEIGHT / batchers))
+    }
+
+    /// Another payload has been sealed, or has been given up.
+    fn count_payload(&mut self) {
+        (self.payloads, self.strangers) = (self.payloads + 1, 0);
+    }
+
+    /// Lets go of transactions, and tells their clients why.
+    fn give_back(&mut self, cx: &mut Context, ids: impl IntoIterator<Item = TransactionId>, why: TurnedBack) {
+        let clients =
+            |id| self.clients.remove(&id).into_iter().flatten().map(move |client| (client.key, id, why));
+        turn_back(cx, ids.into_iter().flat_map(clients));
+    }
+
+    /// Puts transactions back at the front of their brokers' queues, in the order given.
+    fn requeue(&mut self, all: impl DoubleEndedIterator<Item = Pending>) {
+        for pending in all.rev().filter(|each| self.clients.contains_key(&each.transaction.id())) {
+            let (broker, weight) = (pending.broker, pending.weight);
+            self.queue.push_front(broker, pending, weight);
+        }
+    }
+
+    pub fn hear_taken(&mut self, cx: &mut Context, schedule: &Schedule, from: MemberId, taken: &Taken) {
+        if schedule.leader_of(taken.round) != Some(from) {
+            return;
+        }
+        let sent = self.sent.entry(taken.round).or_insert(Sent::new(from));
+        if std::mem::replace(&mut sent.is_sealed, true) {
+            return;
+        }
+        let counts = taken.counts.iter().map(|count| usize::from(*count)).chain(std::iter::repeat(0));
+        let left =
+            sent.parts.iter_mut().zip(counts).flat_map(|(part, count)| part.split_off(count.min(part.len())));
+        // To offer a heavy transaction to one leader after another would cost them far more than it cost its client.
+        let has_had_its_tries = |each: &Pending| each.weight > LIGHT_WEIGHT_MAX && self.payloads > each.since;
+        let (refused, left): (Vec<_>, Vec<_>) = left.partition(has_had_its_tries);
+        self.give_back(cx, refused.iter().map(|each| each.transaction.id()), busy(MISSES_MAX));
+        self.requeue(left.into_iter());
+        self.shares = [self.shares[1], self.shares[2], taken.share as usize];
+        self.count_payload();
+    }
+
+    /// Checks what has been submitted, and sends what is queued. Returns the parts that are for our own payloads.
+    pub fn advance(&mut self, cx: &mut Context, schedule: Option<&Schedule>) -> Vec<OwnPart> {
+        self.ingress.advance(cx);
+        let mut own = Vec::new();
+        if let Some(schedule) = schedule {
+            self.follow(schedule);
+            while self.queue.weight() > 0 && self.send(cx, schedule, &mut own).is_some() {}
+        }
+        own
+    }
+
+    /// Takes back what the rounds that are over did not notarize.
+    fn follow(&mut self, schedule: &Schedule) {
+        let Some(parent) = &schedule.parent else { return };
+        let block = (parent.header().epoch, parent.header().round);
+        let (mut lacking, mut unanswered) = (Vec::new(), 0);
+        for (round, sent) in self.sent.range_mut(..schedule.round()).filter(|(_, sent)| !sent.is_notarized) {
+            sent.is_notarized = true;
+            unanswered += usize::from(!sent.is_sealed);
+            let before = lacking.len();
+            for part in &mut sent.parts {
+                lacking.extend(part.extract_if(.., |each| !parent.has_decided(&each.transaction)));
+            }
+            // A leader that was skipped has lost its term anyway. No block takes what read at a later height.
+            let was_due = |each: &Pending| each.transaction.read_height() < parent.id.height;
+            if block == (schedule.pool().epoch(), *round) && lacking[before..].iter().any(was_due) {
+                // An answer that never came may have been lost, so that is forgiven once.
+                let is_proved = sent.is_sealed || self.suspects.contains_key(&sent.leader);
+                self.suspects.insert(sent.leader, (round.plus(TERM_SPAN as u32), is_proved));
+            }
+        }
+        (0..unanswered).for_each(|_| self.count_payload());
+        self.requeue(lacking.into_iter());
+    }
+
+    /// The first round whose payload is open. A leader that lied is passed over if the next leader has not, and if
+    /// the log is busy, since an idle round would wait for the work.
+    fn open_round(&self, schedule: &Schedule) -> Option<(Round, MemberId)> {
+        let rounds = schedule.round().through(schedule.round().plus(ROUNDS_OPEN));
+        let rounds = rounds.filter(|round| !schedule.is_past_closing(*round));
+        let mut open = rounds
+            .filter(|round| self.sent.get(round).is_none_or(|sent| !sent.is_sealed))
+            .filter_map(|round| Some((round, schedule.leader_of(round)?)));
+        let has_lied = |(_, leader): &(Round, MemberId)| {
+            self.suspects.get(leader).is_some_and(|(_, is_proved)| *is_proved)
+        };
+        let first = open.next()?;
+        let next = open.next().filter(|next| schedule.timing.is_busy && has_lied(&first) && !has_lied(next));
+        Some(next.unwrap_or(first))
+    }
+
+    /// Sends a part's worth of the queue, unless no leader would have room for it.
+    fn send(&mut self, cx: &mut Context, schedule: &Schedule, own: &mut Vec<OwnPart>) -> Option<()> {
+        let (round, leader) = self.open_round(schedule)?;
+        let sent = self.sent.entry(round).or_insert(Sent::new(leader));
+        // A little more than the last shares, so that they can grow. Much more would only be sent back.
+        let allowed = self.shares.into_iter().fold(SHARE_MIN, usize::max).min(BLOCK_WEIGHT_MAX) * 9 / 8;
+        let room =
+            allowed.checked_sub(sent.weights[0]).filter(|room| *room > 0 && sent.parts.len() < PARTS_MAX)?;
+        let taken = self.queue.take(room.min(PART_WEIGHT)).into_iter();
+        let taken = taken.filter(|each| self.clients.contains_key(&each.transaction.id()));
+        let (heavy, light): (Vec<_>, Vec<_>) = taken.partition(|each| each.weight > LIGHT_WEIGHT_MAX);
+        let mut refused = Vec::new();
+        for part in [light].into_iter().chain(heavy.into_iter().map(|each| vec![each])) {
+            let Some(is_heavy) = part.first().map(|first| first.weight > LIGHT_WEIGHT_MAX) else { continue };
+            let used = &mut sent.weights[usize::from(is_heavy)];
+            if *used >= allowed || sent.parts.len() == PARTS_MAX {
+                refused.extend(part.iter().map(|each| each.transaction.id()));
+                continue;
+            }
+            *used += part.iter().map(|each| each.weight).sum::<usize>();
+            let (number, signed) = (sent.parts.len() as u8, part.iter().map(|each| &each.transaction));
+            if leader == schedule.me {
+                own.push(((round, number), signed.cloned().collect()));
+            } else {
+                let transactions = List::new(signed.map(|each| each.transaction().clone()).collect());
+                let transactions = transactions.expect("a part weighs less than a block");
+                let part = Part { epoch: schedule.pool().epoch(), round, number, transactions };
+                cx.out.send(schedule.pool().key(leader), SeatMessage::Part(part));
+            }
+            sent.parts.push(part);
+        }
+        self.give_back(cx, refused, busy(1));
+        Some(())
+    }
+
+    /// Sends the receipts that a certified block holds.
+    pub fn certified(&mut self, cx: &mut Context, header: &CertifiedHeader, block: &Block) {
+        if self.clients.is_empty() {
+            return;
+        }
+        let mut receipts = BTreeMap::<PeerKey, (Client, Vec<TransactionId>)>::new();
+        for outcome in block.step.changes.outcomes.all() {
+            for client in self.clients.remove(&outcome.id).unwrap_or_default() {
+                let (latest, ids) = receipts.entry(client.key).or_insert((client, Vec::new()));
+                latest.known = latest.known.max(client.known);
+                ids.push(outcome.id);
+            }
+        }
+        for (client, ids) in receipts.into_values() {
+            let advance = cx.chain.recent.advance(client.known, header);
+            for some in ids.chunks(1024) {
+                let outcomes = block.outcomes.prove(some);
+                cx.out.send(client.key, Message::Receipts { advance: advance.clone(), outcomes });
+            }
+        }
+    }
+
+    /// Lets go of what was sent for the rounds up to `last`, now that `tip` is certified and they are settled.
+    pub fn settle(&mut self, tip: &State, last: Round) {
+        let later = self.sent.split_off(&last.next());
+        let settled =
+            std::mem::replace(&mut self.sent, later).into_values().flat_map(|sent| sent.parts).flatten();
+        let waiting = settled.filter(|each| self.clients.contains_key(&each.transaction.id()));
+        let (decided, lacking): (Vec<_>, Vec<_>) =
+            waiting.partition(|each| tip.has_decided(&each.transaction));
+        // Such a one is in a block that we did not follow, and its client must look there.
+        for each in decided {
+            self.clients.remove(&each.transaction.id());
+        }
+        self.requeue(lacking.into_iter());
+        self.suspects.retain(|_, (until, _)| last < *until);
+    }
+
+    /// No payload crosses an epoch's edge, so all that is undecided is for the new pool's leaders.
+    pub fn enter_epoch(&mut self, tip: &State) {
+        self.settle(tip, Round(u32::MAX - 1));
+        self.suspects.clear();
+        self.count_payload();
+    }
+
+    /// Sends every waiting client on to the new batchers.
+    pub fn close(&mut self, cx: &mut Context) {
+        if !self.clients.is_empty() || !self.sent.is_empty() {
+            let ids = BTreeSet::from_iter(self.clients.keys().copied());
+            self.give_back(cx, ids, TurnedBack::NotGathering);
+            (self.queue, self.sent) = Default::default();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use fixtures::Log;
+    use proofs::Height;
+
+    use super::*;
+
+    fn heavy(log: &Log) -> SignedTransaction {
+        log.sign(0, &format!("@b0/a={} ", "x".repeat(16_000)).repeat(12))
+    }
+
+    fn take(batcher: &mut Batcher, log: &Log, broker: Option<u32>, transaction: SignedTransaction) -> bool {
+        let client = Client { key: PeerKey([1; 32]), known: Height(0) };
+        let pending = Pending {
+            weight: weight(&transaction),
+            transaction,
+            broker: broker.map(BrokerId),
+            since: batcher.payloads,
+        };
+        batcher.take(&State::genesis(&log.genesis), client, pending, (true, 4)).is_ok()
+    }
+
+    #[test]
+    fn heavy_transactions_win_a_broker_no_larger_share() {
+        let (log, mut batcher) = (Log::default(), Batcher::default());
+        assert!((0..3).all(|_| take(&mut batcher, &log, Some(0), heavy(&log))));
+        assert!((0..500).all(|_| take(&mut batcher, &log, Some(1), log.sign(1, "dock/a=1"))));
+        assert_eq!(batcher.queue.take(192 << 10).len(), 501);
+    }
+
+    #[test]
+    fn a_stranger_cannot_fill_blocks_with_denials() {
+        let (log, mut batcher) = (Log::default(), Batcher::default());
+        assert!(take(&mut batcher, &log, None, log.sign(0, "dock/a=1")));
+        assert!(!take(&mut batcher, &log, None, heavy(&log)));
+        assert!(take(&mut batcher, &log, Some(0), heavy(&log)));
+        // Room comes back with the next payload, and not as soon as the queue has been sent on.
+        let mut flood = || {
+            let is_taken = take(&mut batcher, &log, None, log.sign(0, "dock/a=1"));
+            is_taken.then(|| batcher.queue.take(usize::MAX))
+        };
+        assert!((0..1000).map_while(|_| flood()).count() < 200);
+    }
+
+    #[test]
+    fn a_queue_that_one_broker_has_filled_still_takes_anothers_booking() {
+        let (log, mut batcher) = (Log::default(), Batcher::default());
+        while take(&mut batcher, &log, Some(0), heavy(&log)) {}
+        assert!(take(&mut batcher, &log, Some(1), log.sign(1, "dock/a=1")));
+    }
+
+    #[test]
+    fn an_old_queue_refuses_only_its_own_broker_and_never_a_heartbeat() {
+        let (log, mut batcher) = (Log::default(), Batcher::default());
+        assert!(take(&mut batcher, &log, Some(0), log.sign(0, "dock/a=1")));
+        batcher.payloads += MISSES_MAX;
+        assert!(!take(&mut batcher, &log, Some(0), log.sign(0, "dock/b=1")));
+        assert!(take(&mut batcher, &log, Some(1), log.sign(1, "dock/b=1")));
+        assert!(take(&mut batcher, &log, Some(0), log.act("b0.0", Action::Present(proofs::Epoch(1)))));
+        assert!(batcher.queue.front(&Some(BrokerId(0))).unwrap().transaction.action().is_some());
+    }
+}

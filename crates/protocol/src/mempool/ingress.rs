@@ -1,0 +1,219 @@
+//! A batcher's ingress: it checks the signatures of what clients submit, so that no sender can crowd out another.
+//!
+//! Until its signature is checked, a transaction could be anyone's, and a link's key says nothing. So a link waits in
+//! the unauthenticated queue, where all share one worker, until it has brought something new that a broker signed. From
+//! then on it is let in on that broker's account.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use proofs::transaction::{BadTransaction, Rejected, SignedTransaction, WINDOW_BLOCKS};
+use proofs::{BrokerId, Height, PeerKey};
+
+use super::fair_queue::FairQueue;
+use crate::effect::Urgency;
+use crate::ledger::{State, checking_weight};
+use crate::message::Submission;
+use crate::node::Context;
+use crate::time::{Tick, ms};
+
+/// Checks start at most this often for each batcher that the pool has. Each check makes one part, so a leader hears
+/// from all the batchers together 2,000 times a second at most.
+const CHECK_GAP_A_BATCHER: Duration = Duration::from_micros(500);
+/// Signatures are cheaper to check many at a time, so however few batchers there are, checks are this far apart.
+const CHECK_GAP_MIN: Duration = ms(8);
+/// This many are worth a check of their own at any time.
+const CHECK_COUNT: usize = 512;
+/// What may be waiting for its signature to be checked, from one broker or link and from all brokers.
+const SENDER_WEIGHT_MAX: usize = 2 << 20;
+const VOUCHED_WEIGHT_MAX: usize = 16 << 20;
+const UNAUTHENTICATED_WEIGHT_MAX: usize = 8 << 20;
+/// A link may have this much in the unauthenticated queue however full it is, for as many links as a peer takes.
+const UNAUTHENTICATED_WEIGHT_ASSURED: usize = 8 << 10;
+const LINKS_MAX: usize = 4096;
+/// What is checked of the unauthenticated queue at a time. If it is all forged, that takes a worker about 15 ms.
+const UNAUTHENTICATED_JOB_WEIGHT: usize = 64 << 10;
+/// How long a broker's links stay in the unauthenticated queue, once one of them has brought a forgery.
+const DOUBT: Duration = ms(60_000);
+
+/// Who submitted something, and the height that it had reached.
+#[derive(Clone, Copy, Debug)]
+pub struct Client {
+    pub key: PeerKey,
+    pub known: Height,
+}
+
+pub struct Arrival {
+    pub client: Client,
+    pub insist: bool,
+    pub transaction: Result<SignedTransaction, Rejected>,
+    /// The broker on whose account it was let in, unless it came through the unauthenticated queue.
+    pub host: Option<BrokerId>,
+    weight: usize,
+}
+
+type Unchecked = (Client, Submission, usize);
+
+#[derive(Default)]
+pub struct Ingress {
+    waiting: Vec<(Option<BrokerId>, Unchecked)>,
+    check_at: Tick,
+    weights: BTreeMap<BrokerId, usize>,
+    weight: usize,
+    unauthenticated: FairQueue<PeerKey, Unchecked>,
+    is_checking_unauthenticated: bool,
+    hosts: BTreeMap<PeerKey, BrokerId>,
+    doubted_until: BTreeMap<BrokerId, Tick>,
+}
+
+impl Ingress {
+    /// Gives the submission back if there is no room for it.
+    pub fn admit(&mut self, client: Client, submission: Submission) -> Result<(), Submission> {
+        let weight = proofs::codec::encoded_len(&submission).max(checking_weight(&submission.transaction));
+        if let Some(&host) = self.hosts.get(&client.key)
+            && self.weight < VOUCHED_WEIGHT_MAX
+            && let used = self.weights.entry(host).or_default()
+            && *used < SENDER_WEIGHT_MAX
+        {
+            *used += weight;
+            self.weight += weight;
+            self.waiting.push((Some(host), (client, submission, weight)));
+            return Ok(());
+        }
+        let (used, all) = (self.unauthenticated.weight_of(&client.key), self.unauthenticated.weight());
+        let is_assured = used + weight <= UNAUTHENTICATED_WEIGHT_ASSURED
+            && all < UNAUTHENTICATED_WEIGHT_MAX + LINKS_MAX * UNAUTHENTICATED_WEIGHT_ASSURED;
+        if !is_assured && (used >= SENDER_WEIGHT_MAX || all >= UNAUTHENTICATED_WEIGHT_MAX) {
+            return Err(submission);
+        }
+        self.unauthenticated.push(client.key, (client, submission, weight), weight);
+        Ok(())
+    }
+
+    /// Starts checking signatures, as soon as the pace allows.
+    pub fn advance(&mut self, cx: &mut Context) {
+        let has_unauthenticated = self.unauthenticated.weight() > 0 && !self.is_checking_unauthenticated;
+        let has_work = has_unauthenticated || !self.waiting.is_empty();
+        if self.waiting.len() < CHECK_COUNT && !(has_work && cx.is_time(self.check_at)) {
+            return;
+        }
+        let batchers = cx.chain.latest_pool().batchers().len() as u32;
+        self.check_at = cx.now.tick + CHECK_GAP_MIN.max(CHECK_GAP_A_BATCHER * batchers);
+        if !self.waiting.is_empty() {
+            check(cx, std::mem::take(&mut self.waiting));
+        }
+        if has_unauthenticated {
+            self.is_checking_unauthenticated = true;
+            let some = self.unauthenticated.take(UNAUTHENTICATED_JOB_WEIGHT);
+            check(cx, some.into_iter().map(|each| (None, each)).collect());
+        }
+    }
+
+    pub fn verified(&mut self, now: Tick, arrivals: &[Arrival]) {
+        if arrivals.iter().all(|arrival| arrival.host.is_none()) {
+            return self.is_checking_unauthenticated = false;
+        }
+        for (arrival, host) in arrivals.iter().filter_map(|arrival| Some((arrival, arrival.host?))) {
+            self.weight -= arrival.weight;
+            self.weights.entry(host).and_modify(|used| *used -= arrival.weight);
+            if matches!(arrival.transaction, Err((_, BadTransaction::BadSignature)))
+                && self.doubted_until.insert(host, now + DOUBT).is_none_or(|until| until <= now)
+            {
+                self.hosts.retain(|_, other| *other != host);
+            }
+        }
+    }
+
+    pub fn is_vouched_for(&self, link: &PeerKey) -> bool {
+        self.hosts.contains_key(link)
+    }
+
+    /// `link` has brought a transaction of `broker`'s that it cannot have copied from the log.
+    pub fn vouch(&mut self, now: Tick, link: PeerKey, broker: BrokerId) {
+        if self.is_vouched_for(&link) || self.doubted_until.get(&broker).is_some_and(|until| now < *until) {
+            return;
+        }
+        // Most of them have gone, and the rest are vouched for again by their next transaction.
+        if self.hosts.len() >= 2 * LINKS_MAX {
+            self.hosts.clear();
+        }
+        self.hosts.insert(link, broker);
+        for (client, submission, _) in self.unauthenticated.remove(&link) {
+            // There was room for it before.
+            _ = self.admit(client, submission);
+        }
+    }
+}
+
+fn check(cx: &mut Context, waiting: Vec<(Option<BrokerId>, Unchecked)>) {
+    let federation = cx.federation().id;
+    cx.out.work(Urgency::Now, move || {
+        let transactions = waiting.iter().map(|(_, (_, each, _))| each.transaction.clone()).collect();
+        let checked = waiting.into_iter().zip(SignedTransaction::sift(federation, transactions));
+        let arrivals = checked.map(|((host, (client, each, weight)), transaction)| Arrival {
+            client,
+            insist: each.insist,
+            transaction,
+            host,
+            weight,
+        });
+        Vec::from_iter(arrivals)
+    });
+}
+
+/// The broker whose share a transaction takes. One that is too old takes no broker's, since the log is full of those.
+pub fn sponsor(tip: &State, transaction: &SignedTransaction) -> Option<BrokerId> {
+    let broker = tip.registry.sponsor(
+        &transaction.signer(),
+        transaction.action().map(AsRef::as_ref),
+        tip.header().time,
+    );
+    broker.filter(|_| tip.id.height.since(transaction.read_height()) <= WINDOW_BLOCKS)
+}
+
+#[cfg(test)]
+mod tests {
+    use fixtures::Log;
+
+    use super::*;
+
+    fn heavy(log: &Log) -> SignedTransaction {
+        log.sign(0, &format!("@b0/a={} ", "x".repeat(16_000)).repeat(12))
+    }
+
+    fn admit(ingress: &mut Ingress, link: u8, transaction: &SignedTransaction) -> bool {
+        let client = Client { key: PeerKey([link; 32]), known: Height(0) };
+        let submission = Submission { transaction: transaction.transaction().clone(), insist: false };
+        ingress.admit(client, submission).is_ok()
+    }
+
+    #[test]
+    fn strangers_who_fill_the_unauthenticated_queue_keep_out_neither_a_broker_nor_a_newcomer() {
+        let (log, mut ingress) = (Log::default(), Ingress::default());
+        let (heavy, light) = (heavy(&log), log.sign(1, "dock/a=1"));
+        for link in 2..=255 {
+            while admit(&mut ingress, link, &heavy) || admit(&mut ingress, link, &light) {}
+        }
+        assert!(
+            !admit(&mut ingress, 1, &heavy) && admit(&mut ingress, 1, &light) && ingress.waiting.is_empty()
+        );
+        ingress.vouch(Tick::default(), PeerKey([1; 32]), BrokerId(1));
+        assert!(admit(&mut ingress, 1, &heavy));
+        assert_eq!(ingress.waiting.len(), 2);
+    }
+
+    #[test]
+    fn a_forgery_keeps_its_brokers_links_in_the_unauthenticated_queue_for_a_while() {
+        let (log, mut ingress, start) = (Log::default(), Ingress::default(), Tick::default());
+        let (sound, links) = (log.sign(0, "dock/a=1"), [1, 2, 3].map(|link| PeerKey([link; 32])));
+        links.iter().zip([0, 0, 1]).for_each(|(link, broker)| ingress.vouch(start, *link, BrokerId(broker)));
+        admit(&mut ingress, 1, &sound);
+        let (host, (client, _, weight)) = ingress.waiting.remove(0);
+        let transaction = Err((sound.id(), BadTransaction::BadSignature));
+        ingress.verified(start, &[Arrival { client, insist: false, transaction, host, weight }]);
+        for (now, known) in [(start, &links[2..]), (start + DOUBT, &links[1..])] {
+            ingress.vouch(now, links[1], BrokerId(0));
+            assert!(ingress.hosts.keys().eq(known));
+        }
+    }
+}

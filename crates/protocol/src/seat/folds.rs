@@ -1,0 +1,89 @@
+//! A member's two parts in folding: it carries keepers' folds, and it signs for those that other carriers show it.
+
+use std::sync::Arc;
+
+use proofs::fold::Fold;
+use proofs::{PeerKey, Round};
+
+use crate::consensus::{Pacemaker, ROUNDS_AHEAD, Schedule};
+use crate::dissemination::{Carrier, CheckedFold, FoldChecker, Purpose};
+use crate::keeper::{CARRIER_CREWS, crew_of};
+use crate::ledger::{FOLD_CERTIFICATE_ROUNDS, FoldCertificate, State};
+use crate::message::SeatMessage;
+use crate::node::Context;
+
+#[derive(Default)]
+pub struct Folds {
+    checker: FoldChecker,
+    pub carrier: Carrier,
+}
+
+impl Folds {
+    /// Takes a fold from one of its shard's keepers, unless we carry one for that shard already. A keeper has only a
+    /// few carriers, since each sends its witness on many times.
+    pub fn hear_keeper(&mut self, schedule: &Schedule, tip: &State, from: PeerKey, fold: Arc<Fold>) {
+        let (pool, me) = (schedule.pool(), schedule.me);
+        let is_ours = |id| {
+            pool.key(me) == from
+                || (0..CARRIER_CREWS).any(|nth| crew_of(pool, id, nth).any(|each| each == me))
+        };
+        let keeps = |(id, _)| is_ours(id) && tip.registry.shards_kept_by(id).contains(&fold.shard);
+        if tip.registry.find(&from).is_some_and(keeps) && !self.carrier.has(fold.shard) {
+            self.checker.hear(tip, from, Purpose::Carry, fold);
+        }
+    }
+
+    pub fn hear_witness(
+        &mut self,
+        schedule: &Schedule,
+        tip: &State,
+        from: PeerKey,
+        round: Round,
+        fold: Arc<Fold>,
+    ) {
+        let near = schedule.round().minus(FOLD_CERTIFICATE_ROUNDS)..=schedule.round().plus(ROUNDS_AHEAD);
+        if near.contains(&round) && schedule.pool().committee(round).has(schedule.me) {
+            self.checker.hear(tip, from, Purpose::Attest(round), fold);
+        }
+    }
+
+    pub fn checked(&mut self, cx: &mut Context, schedule: Option<&Schedule>, checked: CheckedFold) {
+        self.checker.checked(&checked);
+        if let Some(schedule) = schedule {
+            self.act_on(cx, schedule, checked);
+        }
+    }
+
+    fn act_on(&mut self, cx: &mut Context, schedule: &Schedule, checked: CheckedFold) {
+        let CheckedFold { from, purpose, fold, result: Some(result) } = checked else { return };
+        match purpose {
+            Purpose::Carry => self.carrier.carry(schedule, fold, result),
+            Purpose::Attest(round) => {
+                let (pool, shard) = (schedule.pool(), result.shard);
+                let signature = cx.me.secret.sign(&FoldCertificate::digest(pool, round, &result));
+                cx.out.send(from, SeatMessage::Attestation { epoch: pool.epoch(), round, shard, signature });
+            }
+        }
+    }
+
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        schedule: &Schedule,
+        pacemaker: &Pacemaker,
+        tip: &Arc<State>,
+    ) {
+        for known in self.checker.advance(cx, tip) {
+            self.act_on(cx, schedule, known);
+        }
+        self.carrier.advance(cx, schedule, pacemaker, tip);
+    }
+
+    /// A carrier that is in the new pool too goes on with its folds.
+    pub fn enter_epoch(&mut self, is_member: bool) {
+        self.checker.enter_epoch(is_member);
+        if !is_member {
+            self.carrier = Carrier::default();
+        }
+    }
+}

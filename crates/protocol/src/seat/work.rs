@@ -1,0 +1,41 @@
+//! What a finished job of the seat's worked through. A simulation prices the job by it.
+
+use proofs::codec::encoded_len;
+
+use super::Done;
+
+#[derive(Clone, Copy, Debug)]
+pub enum Work {
+    /// So many transactions were decoded, and had their signatures checked.
+    Checked(usize),
+    /// A payload of so many bytes was encoded.
+    Sealed(usize),
+    /// A payload of so many transactions was decoded, and a slice of it checked.
+    Rebuilt(usize),
+    /// A witness of so many bytes was checked.
+    Folded(usize),
+    /// So many transactions were decided.
+    Decided(usize),
+    /// A delta of so many transactions was applied.
+    Applied(usize),
+    /// Votes were added up and checked.
+    Counted,
+}
+
+impl Done {
+    pub(crate) fn work(&self) -> Work {
+        let count = |block: &crate::ledger::Block| block.state.header().transactions as usize;
+        match self {
+            Self::Verified(arrivals) => Work::Checked(arrivals.len()),
+            Self::Parts(parts) => Work::Checked(parts.transaction_count()),
+            Self::Sealed(sealed) => Work::Sealed(sealed.bytes().len()),
+            Self::Rebuilt(rebuilt) => Work::Rebuilt(rebuilt.transaction_count()),
+            Self::Fold(checked) => Work::Folded(encoded_len(&checked.fold)),
+            Self::Decided(decided) => {
+                Work::Decided(decided.block.iter().map(|(block, _)| count(block)).sum())
+            }
+            Self::Applied { block, .. } => Work::Applied(block.iter().map(|block| count(block)).sum()),
+            Self::Counted(_) => Work::Counted,
+        }
+    }
+}
