@@ -32,6 +32,9 @@ const QUEUE_WEIGHT: usize = 2 << 20;
 const STRANGERS_WEIGHT: usize = 128 << 10;
 /// However many share the queue or the strangers' room, each has enough for a few bookings.
 const SHARE_MIN: usize = 4 << 10;
+/// A leader that is too busy to check its parts has room to spare, and takes none. So a batcher that had something
+/// left over sends twice what was taken, or this much, and not its whole queue to one such leader after another.
+const RESTART_WEIGHT: usize = 32 << 10;
 /// A client that has read this far past our tip is better served by a batcher that is not behind.
 const BEHIND_BLOCKS_MAX: u64 = 8;
 /// How many rounds ahead a part is sent at most.
@@ -71,7 +74,7 @@ pub struct Batcher {
     /// Leaders whose blocks lacked what they were sent, each with the round by which its term is surely over, and
     /// whether it is passed over until then.
     suspects: BTreeMap<MemberId, (Round, bool)>,
-    /// The shares that the last three leaders gave. Some of them may have lied.
+    /// The room that the last three leaders had for us. Some of them may have lied.
     shares: [usize; 3],
     /// How many payloads have been sealed, and the weight that strangers have brought since the last.
     payloads: u64,
@@ -211,8 +214,9 @@ impl Batcher {
             && (broker.is_some() || self.strangers + weight <= SHARE_MIN.max(STRANGERS_WEIGHT / batchers))
     }
 
-    /// Another payload has been sealed, or has been given up.
-    fn count_payload(&mut self) {
+    /// Another payload has been sealed, or has been given up, and had room for `share` of ours.
+    fn count_payload(&mut self, share: usize) {
+        self.shares = [self.shares[1], self.shares[2], share];
         (self.payloads, self.strangers) = (self.payloads + 1, 0);
     }
 
@@ -245,10 +249,11 @@ impl Batcher {
         // To offer a heavy transaction to one leader after another would cost them far more than it cost its client.
         let has_had_its_tries = |each: &Pending| each.weight > LIGHT_WEIGHT_MAX && self.payloads > each.since;
         let (refused, left): (Vec<_>, Vec<_>) = left.partition(has_had_its_tries);
+        let weight_taken: usize = sent.parts.iter().flatten().map(|each| each.weight).sum();
         self.give_back(cx, refused.iter().map(|each| each.transaction.id()), busy(MISSES_MAX));
+        let share = if left.is_empty() { usize::MAX } else { RESTART_WEIGHT.max(2 * weight_taken) };
         self.requeue(left.into_iter());
-        self.shares = [self.shares[1], self.shares[2], taken.share as usize];
-        self.count_payload();
+        self.count_payload(share.min(taken.share as usize));
     }
 
     /// Checks what has been submitted, and sends what is queued. Returns the parts that are for our own payloads.
@@ -282,7 +287,7 @@ impl Batcher {
                 self.suspects.insert(sent.leader, (round.plus(TERM_SPAN as u32), is_proved));
             }
         }
-        (0..unanswered).for_each(|_| self.count_payload());
+        (0..unanswered).for_each(|_| self.count_payload(RESTART_WEIGHT));
         self.requeue(lacking.into_iter());
     }
 
@@ -379,7 +384,7 @@ impl Batcher {
     pub fn enter_epoch(&mut self, tip: &State) {
         self.settle(tip, Round(u32::MAX - 1));
         self.suspects.clear();
-        self.count_payload();
+        self.count_payload(self.shares[2]);
     }
 
     /// Sends every waiting client on to the new batchers.
