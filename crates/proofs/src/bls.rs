@@ -71,8 +71,10 @@ impl VotingKey {
 
     /// No key may enter the registry without this: a key made from other keys could forge their aggregate.
     pub fn is_possessed(&self, proof: &BlsSignature) -> bool {
-        self.point().zip(proof.point()).is_some_and(|(key, proof)| {
-            proof.verify(true, self.bytes(), POSSESSION, &[], key, true) == BLST_ERROR::BLST_SUCCESS
+        memo::of("is possessed", &(self, proof), || {
+            self.point().zip(proof.point()).is_some_and(|(key, proof)| {
+                proof.verify(true, self.bytes(), POSSESSION, &[], key, true) == BLST_ERROR::BLST_SUCCESS
+            })
         })
     }
 }
