@@ -175,6 +175,10 @@ impl Tx {
         }
     }
 
+    pub(crate) fn choice_count(&self) -> usize {
+        self.0.draft.lock().choices.len()
+    }
+
     pub(crate) fn header(&self) -> Option<CertifiedHeader> {
         self.0.draft.lock().header.clone()
     }

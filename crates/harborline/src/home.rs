@@ -63,6 +63,8 @@ pub struct Secrets {
     pub voting: [u8; 32],
     /// Its broker's key for landmarks, if it was given that.
     pub witness: Option<Seed>,
+    /// What opens its broker's loads. A peer that was enrolled by its card finds that in the log instead.
+    pub sealing: Option<Seed>,
     /// What programs must show to the gateway.
     pub token: String,
 }
@@ -78,7 +80,24 @@ impl Secrets {
         witness: Option<[u8; 32]>,
     ) -> Self {
         let token = hex::encode(rand::random::<[u8; 16]>());
-        Self { federation: federation.0.0, identity, voting, witness: witness.map(Seed), token }
+        Self {
+            federation: federation.0.0,
+            identity,
+            voting,
+            witness: witness.map(Seed),
+            sealing: None,
+            token,
+        }
+    }
+
+    pub fn with_sealing(self, seed: Option<[u8; 32]>) -> Self {
+        Self { sealing: seed.map(Seed), ..self }
+    }
+
+    /// How this peer comes by its broker's sealing key.
+    pub fn for_freight(&self) -> freight::Secret {
+        let given = |seed: Seed| freight::SealingKey::from_seed(seed.0).into();
+        self.sealing.map_or(freight::Secret::Grantee(self.identity), given)
     }
 
     pub fn key(&self) -> PeerKey {

@@ -111,7 +111,7 @@ async fn serve(
         pin: options.pin,
         ..client::Config::new(genesis.clone())
     };
-    let gateway = Gateway::new(peer.clone(), settings, secret, &secrets.token, config);
+    let gateway = Gateway::new(peer.clone(), settings, secret, &secrets.token, config, secrets.for_freight());
     tokio::spawn(gateway.serve(http));
     tokio::spawn(crate::memory::spare_off_duty(peer.clone()));
     if args.progress {

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 /// From the top down. A crate may use only those in a later row.
 const LAYERS: [&[&str]; 6] = [
     &["harborline"],
-    &["load", "sim", "hostile"],
+    &["load", "sim", "hostile", "freight"],
     &["peer", "client"],
     &["store", "links", "fixtures"],
     &["protocol"],

@@ -131,7 +131,8 @@ pub fn found(args: &Args, dir: &Path, claims: &mut Claims) -> Result<()> {
             seed.of("identity", number),
             seed.of("voting", number),
             Some(seed.broker(number % brokers).witness_seed()),
-        );
+        )
+        .with_sealing(Some(seed.broker(number % brokers).sealing().seed()));
         let home = peer_home(dir, number);
         let is_member = genesis.pool().find(&secrets.key()).is_some();
         home.create(if is_member { &file } else { &front }, &settings, &secrets)?;
@@ -196,9 +197,11 @@ fn registry(
     let mut peers: Vec<_> =
         (0..addresses.len() as u32).into_par_iter().zip(&addresses).map(peer).collect::<Result<_>>()?;
     peers.extend((0..brokers).map(writer));
+    let open = ["dock", "trailer"].map(|text| (text, Sharing::Open));
+    let held =
+        ["held"].into_iter().chain(freight::NAMESPACES).map(|text| (text, Sharing::Held { steward: None }));
     let namespaces =
-        [("dock", Sharing::Open), ("trailer", Sharing::Open), ("held", Sharing::Held { steward: None })];
-    let namespaces = namespaces.map(|(text, sharing)| Namespace { name: name(text), sharing }).into();
+        open.into_iter().chain(held).map(|(text, sharing)| Namespace { name: name(text), sharing }).collect();
     let brokers = (0..brokers).into_par_iter().map(broker).collect();
     Ok(Registry::found(brokers, peers, namespaces, settings.shards, settings.keepers_per_shard)?)
 }

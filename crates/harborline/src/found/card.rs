@@ -46,7 +46,7 @@ pub struct Found {
     /// A broker's stake, if it is not 1
     #[arg(long, value_name = "BROKER=STAKE", value_parser = stake)]
     stake: Vec<(String, u32)>,
-    /// Shared namespaces in which only a key's holder may change it
+    /// Shared namespaces in which only a key's holder may change it. Freight's own are always among them
     #[arg(long, value_name = "NAMES", value_delimiter = ',', default_value = "dock")]
     held: Vec<Name>,
     /// Shared namespaces in which any broker may change any key
@@ -86,7 +86,8 @@ pub fn make(args: &Args) -> Result<()> {
         let none_yet = FederationId(Hash::ZERO);
         home.set_up(
             &settings,
-            &Secrets::new(none_yet, rand::random(), rand::random(), Some(keys.witness_seed())),
+            &Secrets::new(none_yet, rand::random(), rand::random(), Some(keys.witness_seed()))
+                .with_sealing(Some(keys.sealing().seed())),
         )?;
     }
     let secrets = home.secrets()?;
@@ -150,7 +151,12 @@ pub fn found(args: &Found) -> Result<()> {
         }
     }
     let shared = |sharing| move |name: &Name| Namespace { name: name.clone(), sharing };
-    let held = args.held.iter().map(shared(Sharing::Held { steward: None }));
+    let mut held = args.held.clone();
+    for name in freight::NAMESPACES {
+        ensure!(args.open.iter().all(|open| **open != *name), "{name}/ is freight's, and cannot be open");
+        held.extend(args.held.iter().all(|held| **held != *name).then(|| name.parse()).transpose()?);
+    }
+    let held = held.iter().map(shared(Sharing::Held { steward: None }));
     let namespaces = held.chain(args.open.iter().map(shared(Sharing::Open))).collect();
     let shards = Shards::new(args.shards).context("--shards must be a power of two, up to 4096")?;
     let settings = Settings { shards, epoch_blocks: args.epoch_blocks, ..Settings::default() };

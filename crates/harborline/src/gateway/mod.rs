@@ -7,6 +7,7 @@
 
 mod console;
 mod door;
+pub mod freight;
 mod guard;
 mod health;
 pub mod history;
@@ -48,7 +49,7 @@ const DOCUMENT: &str = "/openapi.json";
             of it, and its `result` says whether it was saved."
     ),
     security(("token" = [])),
-    components(schemas(shapes::Problem, shapes::Changes, shapes::Displaced))
+    components(schemas(shapes::Problem, shapes::Changes, shapes::Displaced, ::freight::AppointmentChanges))
 )]
 struct Preface;
 
@@ -64,6 +65,7 @@ pub struct Gateway {
     writer: OnceCell<client::Broker>,
     started: Instant,
     caught_up: OnceCell<()>,
+    freight: freight::Lazy,
 }
 
 type Shared = State<Arc<Gateway>>;
@@ -76,10 +78,12 @@ impl Gateway {
         secret: SecretKey,
         token: &str,
         config: client::Config,
+        sealing: ::freight::Secret,
     ) -> Self {
         let (name, broker, token) = (settings.name.clone(), BrokerId(settings.broker), guard::digest(token));
         let (client, writer, caught_up) = Default::default();
-        Self { peer, name, broker, secret, token, config, client, writer, started: Instant::now(), caught_up }
+        let (started, freight) = (Instant::now(), freight::Lazy::new(sealing));
+        Self { peer, name, broker, secret, token, config, client, writer, started, caught_up, freight }
     }
 
     pub async fn serve(self, listener: TcpListener) {
@@ -161,6 +165,7 @@ fn routes() -> (Router<Arc<Gateway>>, OpenApi) {
         .routes(routes!(writes::release))
         .routes(routes!(writes::outcome))
         .routes(routes!(watch::watch))
+        .merge(freight::routes())
         .split_for_parts()
 }
 
@@ -176,7 +181,9 @@ fn document() -> serde_json::Value {
         ("503", "Nothing changed: try again"),
     ];
     for (path, mut item) in std::mem::take(&mut document.paths.paths) {
-        for operation in item.get.iter_mut().chain(&mut item.post) {
+        for operation in
+            item.get.iter_mut().chain(&mut item.post).chain(&mut item.put).chain(&mut item.delete)
+        {
             for (status, meaning) in refusals {
                 let response =
                     ResponseBuilder::new().description(meaning).content("application/json", problem.clone());

@@ -40,12 +40,14 @@ pub fn add_to(document: &mut Value) {
     }
 
     let kinds = ["changes", "displaced", "notice", "error"];
-    document["paths"]["/v1/watch/{path}"]["get"]["responses"]["200"]["content"]["text/event-stream"]["schema"] = json!({
-        "type": "object",
-        "description": "One event",
-        "required": ["event", "data"],
-        "properties": {"event": {"enum": kinds}, "id": {"type": "string"}, "data": {"type": "string"}},
-    });
+    for stream in ["/v1/watch/{path}", "/v1/appointment-changes"] {
+        document["paths"][stream]["get"]["responses"]["200"]["content"]["text/event-stream"]["schema"] = json!({
+            "type": "object",
+            "description": "One event",
+            "required": ["event", "data"],
+            "properties": {"event": {"enum": kinds}, "id": {"type": "string"}, "data": {"type": "string"}},
+        });
+    }
 
     let paths = document["paths"].as_object_mut().into_iter().flat_map(|paths| paths.values_mut());
     let lists = paths.filter_map(|path| path.pointer_mut("/get/parameters")?.as_array_mut());

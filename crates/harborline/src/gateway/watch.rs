@@ -25,6 +25,17 @@ pub struct Start {
     from: Option<u64>,
 }
 
+impl Start {
+    /// The height that a stream goes on from, which the log has reached.
+    pub async fn height(&self, gateway: &Gateway, headers: &HeaderMap) -> Result<Height, Refusal> {
+        let last = headers.get("last-event-id").map(|id| id.to_str().ok().and_then(|id| id.parse().ok()));
+        let last =
+            last.map(|id| id.ok_or_else(|| Refusal::bad("Last-Event-ID is a height: copy it from an event")));
+        let from = last.transpose()?.or(self.from).map_or_else(|| gateway.floor(), Height);
+        gateway.reached(from).await.map(|()| from)
+    }
+}
+
 struct Follower {
     gateway: Arc<Gateway>,
     watch: client::Watch,
@@ -58,12 +69,7 @@ pub async fn watch(
     } else {
         Watched::Key(shapes::key(&path)?)
     };
-    let last = headers.get("last-event-id").map(|id| id.to_str().ok().and_then(|id| id.parse().ok()));
-    let last =
-        last.map(|id| id.ok_or_else(|| Refusal::bad("Last-Event-ID is a height: copy it from an event")));
-    let (from, client) = (last.transpose()?.or(start.from), gateway.client().await?);
-    let from = from.map_or_else(|| gateway.floor(), Height);
-    gateway.reached(from).await?;
+    let (client, from) = (gateway.client().await?, start.height(&gateway, &headers).await?);
 
     let covers = if let Watched::Folder(folder) = &watched { Some(shapes::covers(folder)) } else { None };
     let mut first =
@@ -144,6 +150,6 @@ impl Follower {
     }
 }
 
-fn event(name: &str, data: impl Serialize) -> Event {
+pub fn event(name: &str, data: impl Serialize) -> Event {
     Event::default().event(name).json_data(data).expect("these shapes are JSON")
 }

@@ -20,7 +20,16 @@ pub struct Once {
     /// Names the request. Sent again with the same body, to any of this broker's peers and at any time, it does
     /// nothing more and gives the first result. With another body it is refused.
     #[param(rename = "Idempotency-Key")]
-    key: Option<String>,
+    pub key: Option<String>,
+}
+
+impl Once {
+    pub fn of(headers: &HeaderMap) -> Result<Self, Refusal> {
+        let key = headers.get("idempotency-key").map(|key| str::from_utf8(key.as_bytes()).map(str::to_owned));
+        let key =
+            key.transpose().map_err(|_| Refusal::bad("an Idempotency-Key is UTF-8 text: choose another"))?;
+        Ok(Self { key })
+    }
 }
 
 /// One write, with the record of its attempts.
@@ -197,11 +206,8 @@ impl Call {
 
     /// For a transaction that the caller has made up, so that no read of this gateway's decides it.
     async fn deciding_nothing(gateway: &Gateway, headers: &HeaderMap) -> Result<Self, Refusal> {
-        let key = headers.get("idempotency-key").map(|key| str::from_utf8(key.as_bytes()).map(str::to_owned));
-        let key =
-            key.transpose().map_err(|_| Refusal::bad("an Idempotency-Key is UTF-8 text: choose another"))?;
-        let broker = gateway.writer().await?.clone();
-        Ok(Self { once: Once { key }, broker, floor: gateway.floor(), attempts: Vec::new() })
+        let (once, broker) = (Once::of(headers)?, gateway.writer().await?.clone());
+        Ok(Self { once, broker, floor: gateway.floor(), attempts: Vec::new() })
     }
 
     fn request(&mut self) -> Request<'_> {

@@ -16,7 +16,7 @@ use super::root::Root;
 /// So that a code never starts with a dash, and its format can change.
 const PREFIX: &str = "hl1";
 
-/// All that a new peer needs. It is a secret until it has been used, and the witness key in it stays one.
+/// All that a new peer needs. It is a secret until it has been used, and the broker's keys in it stay secrets.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Code {
     pub federation: FederationId,
@@ -28,6 +28,8 @@ pub struct Code {
     /// Enough that one is nearly always honest and there, even just after a fifth of all peers have gone.
     pub contacts: List<Contact, 8>,
     pub witness: Option<[u8; 32]>,
+    /// The seed of the broker's sealing key.
+    pub sealing: [u8; 32],
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -67,6 +69,7 @@ impl Root {
             pin,
             contacts: List::first_of(contacts),
             witness: (rights == Rights::All).then(|| self.keys.witness_seed()),
+            sealing: self.keys.sealing().seed(),
         })
     }
 }

@@ -189,7 +189,7 @@ pub async fn redeem(code: &Code, home: &Home, settings: &Settings) -> Result<()>
             };
             home.set_pin(&fetch(code, Question::Header(code.pin.height), pinned).await?)?;
         }
-        create(home, &genesis, settings, code.witness)?;
+        create(home, &genesis, settings, Some(code))?;
     }
     let (client, _) = super::connect(home.dir())?;
     ensure!(
@@ -210,8 +210,10 @@ pub async fn redeem(code: &Code, home: &Home, settings: &Settings) -> Result<()>
     }
 }
 
-fn create(home: &Home, genesis: &Genesis, settings: &Settings, witness: Option<[u8; 32]>) -> Result<()> {
-    let secrets = Secrets::new(genesis.id(), rand::random(), rand::random(), witness);
+fn create(home: &Home, genesis: &Genesis, settings: &Settings, code: Option<&Code>) -> Result<()> {
+    let secrets =
+        Secrets::new(genesis.id(), rand::random(), rand::random(), code.and_then(|code| code.witness))
+            .with_sealing(code.map(|code| code.sealing));
     // Its keys are new, so they have signed nothing that a journal could lack.
     peer::found(&home.data(), genesis.id())?;
     home.create(&genesis.to_front(), settings, &secrets)

@@ -4,6 +4,7 @@
 //! no peer is ever given that.
 
 pub mod code;
+mod grant;
 pub mod join;
 mod passphrase;
 mod resolve;
@@ -110,6 +111,7 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Enrol { card, replacing, read_only, signer } => {
             let (card, root): (Card, _) = (code::read(&card)?, signer.open().await?);
             let name = card.name.clone();
+            root.grant(card.key).await?;
             let order = match replacing {
                 Some(old) => Order::Rotate(root.peer(&old).await?, card),
                 None => Order::Enrol { card, may_write: !read_only },
@@ -139,6 +141,7 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Keygen { file, name } => say!("{}", code::write(&root::Keys::create(&file)?.card(name))),
         Command::Rekey { file, signer } => {
             let (keys, root) = (root::Keys::read(&file)?, signer.open().await?);
+            root.grant(keys.sealing().public()).await?;
             let order = Order::Rekey { root: keys.root().peer_key(), witness: Some(keys.witness()) };
             say!(
                 "the keys are replaced, at height {}. Only peers invited from now on cosign landmarks",

@@ -85,6 +85,11 @@ impl Keys {
         Hash::of("witness", &self.0).0
     }
 
+    /// What opens the broker's loads, unless this root key has replaced another.
+    pub fn sealing(self) -> freight::SealingKey {
+        freight::SealingKey::of_root(&self.0)
+    }
+
     pub fn witness(self) -> Voter {
         Voter::of(&VotingSecret::from_seed(self.witness_seed()))
     }

@@ -1,0 +1,75 @@
+//! Transactions with ranked choices, for layers that give keys a meaning of their own.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofs::row::Row;
+use proofs::transaction::Read;
+use proofs::{Folder, Height, Key, Value};
+
+use crate::{Done, Error, Request, Tx};
+
+/// One way for a transaction to commit. The seats take the first choice whose `takes` are all unchanged.
+#[derive(Clone, Debug)]
+pub struct Choice {
+    /// Keys that must be free, and must not change before the transaction commits.
+    pub takes: Vec<Key>,
+    /// What each key in `takes` will hold.
+    pub value: Value,
+    /// Written only if this choice commits. `None` deletes.
+    pub also: Vec<(Key, Option<Value>)>,
+}
+
+impl Tx {
+    /// The stored row of each key that holds a value, with its writer. The transaction depends on all of `keys`.
+    pub async fn rows(&self, keys: &[Key]) -> Result<Vec<Option<Row>>, Error> {
+        self.fetch(keys.iter()).await?;
+        Ok(keys.iter().map(|key| self.row(key).filter(|row| row.value.is_some())).collect())
+    }
+
+    /// Reads `keys` in one round trip, so that later calls need none. The transaction does not yet depend on them.
+    pub async fn prefetch(&self, keys: &[Key]) -> Result<(), Error> {
+        self.fetch(keys.iter()).await
+    }
+
+    /// The height that this transaction reads at, once it has read anything.
+    pub fn height(&self) -> Option<Height> {
+        self.header().map(|header| header.height)
+    }
+
+    /// Makes any write in `folder` a conflict, for a caller that pages through the folder at [`Self::height`].
+    pub fn depend_on(&self, folder: &Folder) {
+        self.check(Read::Folder(folder.clone()));
+    }
+
+    /// Adds the next best choice. The transaction's other writes commit together with one choice, or not at all.
+    ///
+    /// If a key that the choice takes holds a value, and is not among those `vacated`, nothing is added. That key
+    /// is then returned, and the transaction depends on it.
+    pub async fn choose(&self, choice: Choice, vacated: &[Key]) -> Result<Option<Key>, Error> {
+        let (Choice { takes, value, also }, place) = (choice, self.choice_count());
+        self.fetch(takes.iter()).await?;
+        if let Err(row) = self.choice(&takes, &value, vacated) {
+            return Ok(Some(row.key));
+        }
+        also.into_iter().for_each(|(key, value)| self.write_with(place, key, value));
+        Ok(None)
+    }
+}
+
+impl Request<'_> {
+    /// Like [`Self::transact`], for a `body` that may call [`Tx::choose`]. `body` returns one result for each choice,
+    /// or a single result if it makes none, and the caller gets the result of the choice that committed.
+    ///
+    /// A request key that was used for another `request` is refused. `prefetch` is read in the first round trip.
+    pub async fn offer<T, F>(
+        self,
+        request: &(impl BorshSerialize + Sync),
+        prefetch: &[Key],
+        body: impl FnMut(Tx) -> F,
+    ) -> Result<Done<T>, Error>
+    where
+        T: BorshSerialize + BorshDeserialize,
+        F: Future<Output = Result<Vec<T>, Error>>,
+    {
+        self.once(&("offer", request), prefetch, body).await
+    }
+}

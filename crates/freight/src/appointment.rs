@@ -1,0 +1,225 @@
+//! A broker's own record of each appointment, and the ways to look one up.
+//!
+//! A record is written in the same transaction as the appointment's cells, and a copy of the record goes in the
+//! folder of the appointment's day. A cancelled appointment keeps its record.
+
+use std::collections::BTreeMap;
+
+use jiff::civil::Date;
+use proofs::provenance::ReceiptFile;
+use proofs::row::Row;
+use proofs::{Height, Key};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::error::quoted;
+use crate::facility::Published;
+use crate::freight::from_row;
+use crate::load::Load;
+use crate::name::{Id, Name};
+use crate::time::{DAY_MINUTES, Minute, Span, parse_day};
+use crate::{Details, Error, Freight, keys};
+
+/// One of this broker's appointments.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Appointment {
+    pub id: String,
+    pub facility: String,
+    pub door: String,
+    /// With the offset of the facility's clocks.
+    pub start: String,
+    pub minutes: u32,
+    /// Null, as are the details, only if the sealed load cannot be read.
+    pub load: Option<String>,
+    #[schema(value_type = Option<Object>)]
+    pub details: Option<Details>,
+    pub state: State,
+    /// 0 when it is booked, and one more with each move and with its cancellation.
+    pub sequence: u32,
+    /// In a listing or a look-up, why the facility's present plan no longer allows the appointment.
+    pub stranded: Option<String>,
+}
+
+/// Whether an appointment holds its door.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    Booked,
+    Cancelled,
+}
+
+/// The appointments that start on one day, by each facility's own clocks.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Appointments {
+    /// The certified height at which the list is proved complete.
+    pub height: u64,
+    /// Earliest first.
+    pub appointments: Vec<Appointment>,
+}
+
+/// Every state that an appointment has been in.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct AppointmentHistory {
+    /// The certified height up to which the history is proved complete.
+    pub height: u64,
+    /// Oldest first. Those from before the federation was founded or recovered are left out.
+    pub revisions: Vec<Revision>,
+}
+
+/// An appointment as one certified transaction left it.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Revision {
+    pub height: u64,
+    /// The block's time, in Unix milliseconds.
+    pub time: u64,
+    pub transaction: String,
+    pub appointment: Appointment,
+}
+
+/// What is stored, in the clear.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Record {
+    pub id: String,
+    pub facility: String,
+    pub door: String,
+    pub start: String,
+    pub minutes: u32,
+    pub cell_minutes: u32,
+    pub state: State,
+    pub sequence: u32,
+}
+
+/// A record whose fields have been parsed.
+pub struct Placed {
+    pub record: Record,
+    pub id: Id,
+    pub facility: Name,
+    pub door: Name,
+    pub span: Span,
+    /// By the facility's clocks.
+    pub day: Date,
+}
+
+impl Record {
+    pub fn show(self, load: Option<Load>) -> Appointment {
+        let Self { id, facility, door, start, minutes, state, sequence, .. } = self;
+        let (load, details) = Load::split(load);
+        Appointment { id, facility, door, start, minutes, load, details, state, sequence, stranded: None }
+    }
+}
+
+impl Placed {
+    /// Any program of the broker's own can write anything in its namespace, so even these rows are checked.
+    pub fn parse(row: &Row) -> Option<Self> {
+        let record: Record = from_row(row)?;
+        let is_sound = record.id == row.key.name()
+            && record.minutes <= DAY_MINUTES
+            && matches!(record.cell_minutes, 5 | 15);
+        Some(Self {
+            id: Id::parse(&record.id).filter(|_| is_sound)?,
+            facility: Name::new("facility", &record.facility).ok()?,
+            door: Name::new("door", &record.door).ok()?,
+            span: Span::new(Minute::parse(&record.start).ok()?, record.minutes),
+            day: parse_day(record.start.get(..10)?).ok()?,
+            record,
+        })
+    }
+
+    pub fn cells(&self) -> Vec<Key> {
+        let starts = self.span.cells(self.record.cell_minutes);
+        starts.map(|start| keys::cell(&self.facility, &self.door, start)).collect()
+    }
+}
+
+impl Freight {
+    pub(crate) fn no_appointment(&self, id: &str) -> Error {
+        Error::NotFound(format!("{} has no appointment {}", self.broker_name(), quoted(id)))
+    }
+
+    pub(crate) fn record_key(&self, id: &str) -> Result<Key, Error> {
+        Ok(keys::appointment(self.broker_name(), Id::parse(id).ok_or_else(|| self.no_appointment(id))?))
+    }
+
+    /// This broker's appointments that start on `day`, at every facility.
+    pub async fn appointments(&self, day: &str) -> Result<Appointments, Error> {
+        let listing =
+            self.client().list(&keys::day(self.broker_name(), parse_day(day)?), self.floor()).await?;
+        let mut placed: Vec<_> = listing.rows.iter().filter_map(Placed::parse).collect();
+        placed.sort_by_key(|each| (each.span.start, each.cells().first().cloned()));
+        let height = listing.header.height;
+        Ok(Appointments { height: height.0, appointments: self.check_and_open(&placed, height).await? })
+    }
+
+    /// One of this broker's appointments, which may have been cancelled.
+    pub async fn appointment(&self, id: &str) -> Result<Appointment, Error> {
+        let (placed, height) = self.placed(id).await?;
+        Ok(self.check_and_open(&[placed], height).await?.remove(0))
+    }
+
+    pub(crate) async fn placed(&self, id: &str) -> Result<(Placed, Height), Error> {
+        let (row, height) = self.row(&self.record_key(id)?).await?;
+        Ok((row.as_ref().and_then(Placed::parse).ok_or_else(|| self.no_appointment(id))?, height))
+    }
+
+    /// When the appointment was booked, moved and cancelled, with nothing left out.
+    pub async fn history(&self, id: &str) -> Result<AppointmentHistory, Error> {
+        let (key, heights, height) = self.heights(id).await?;
+        let writes = self.client().writes(&key, heights).await?;
+        let (writes, placed): (Vec<_>, Vec<_>) =
+            writes.iter().filter_map(|write| Some((write, Placed::parse(&write.row)?))).unzip();
+        let revision = |(write, appointment): (&client::Written, _)| Revision {
+            height: write.row.position.height.0,
+            time: write.time.0,
+            transaction: write.id.to_string(),
+            appointment,
+        };
+        let revisions = writes.into_iter().zip(self.open_all(&placed, height).await?).map(revision).collect();
+        Ok(AppointmentHistory { height: height.0, revisions })
+    }
+
+    /// Proves the appointment's newest revision, or the one at `height`, to anyone who has the genesis file. The
+    /// receipt shows the door and the time. The load stays sealed.
+    pub async fn receipt(&self, id: &str, height: Option<Height>) -> Result<ReceiptFile, Error> {
+        let (key, heights, _) = self.heights(id).await?;
+        let none =
+            || Error::NotFound("the appointment has no such revision: its history shows those it has".into());
+        let found = heights.into_iter().rfind(|each| height.is_none_or(|height| height == *each));
+        self.client().receipt(&key, found.ok_or_else(none)?).await?.ok_or_else(none)
+    }
+
+    /// The record's key, the blocks of this log that wrote the record, and the height up to which that is proved.
+    async fn heights(&self, id: &str) -> Result<(Key, Vec<Height>, Height), Error> {
+        let (key, (_, height)) = (self.record_key(id)?, self.placed(id).await?);
+        let proven = self.client().history(&key, height).await?;
+        let origin = self.client().genesis().federation().settings.origin;
+        Ok((key, proven.heights().iter().copied().filter(|each| *each > origin).collect(), proven.height()))
+    }
+
+    /// Each record with its load.
+    pub(crate) async fn open_all(&self, placed: &[Placed], since: Height) -> Result<Vec<Appointment>, Error> {
+        let places: Vec<_> =
+            placed.iter().map(|each| Some(keys::load(self.broker_name(), each.id))).collect();
+        let loads = self.loads(&places, since).await?;
+        Ok(placed.iter().zip(loads).map(|(each, load)| each.record.clone().show(load)).collect())
+    }
+
+    /// The same, with each appointment to come held to its facility's present plan.
+    async fn check_and_open(&self, placed: &[Placed], since: Height) -> Result<Vec<Appointment>, Error> {
+        let facilities: BTreeMap<_, _> =
+            placed.iter().map(|each| (keys::plan(&each.facility), &each.facility)).collect();
+        let rows = self.rows(&Vec::from_iter(facilities.keys().cloned()), since).await?;
+        let plans: BTreeMap<_, _> = (facilities.values().zip(rows))
+            .filter_map(|(id, row)| Some((id.folded(), Published::parse(id, row?)?)))
+            .collect();
+        let mut appointments = self.open_all(placed, since).await?;
+        for (appointment, each) in appointments.iter_mut().zip(placed) {
+            if appointment.state == State::Booked && each.span.end > self.now() {
+                appointment.stranded = match plans.get(each.facility.folded()) {
+                    Some(published) => published.schedule.strands(&each.door, each.span),
+                    None => Some(format!("{} no longer has a usable plan", each.facility)),
+                };
+            }
+        }
+        Ok(appointments)
+    }
+}

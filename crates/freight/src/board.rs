@@ -1,0 +1,105 @@
+//! A facility's day: who holds each door, and what is free.
+
+use std::collections::HashMap;
+
+use client::At;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::load::Load;
+use crate::time::{DAY_MINUTES, Span, parse_day};
+use crate::{Error, Facility, Freight, Holding, keys};
+
+/// A facility's doors against time, on one day by its own clocks.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct FacilityDay {
+    /// The certified height at which `holdings` is proved complete.
+    pub height: u64,
+    pub facility: Facility,
+    pub day: String,
+    /// The start of each slot within opening hours, past ones included. Clock changes make a day longer or shorter.
+    pub slots: Vec<String>,
+    /// Each slot of each door that a closure touches.
+    pub closed: Vec<DoorSlot>,
+    /// All that overlaps the day, in order of start.
+    pub holdings: Vec<Holding>,
+}
+
+/// A door, and a time at which an appointment may start.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct DoorSlot {
+    pub door: String,
+    pub start: String,
+}
+
+/// Every way to book some length of time on one day.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct FreeDoors {
+    pub height: u64,
+    /// Earliest first, and then in the order of the facility's doors.
+    pub free: Vec<DoorSlot>,
+}
+
+impl Freight {
+    /// Who holds the doors of `facility` on `day`, with the loads that this broker may open.
+    pub async fn day(&self, facility: &str, day: &str) -> Result<FacilityDay, Error> {
+        let date = parse_day(day)?;
+        let (published, height) = self.look_up(facility).await?;
+        let (schedule, is_owner) = (&published.schedule, self.wrote(&published.row));
+        let whole = Span::of_day(date, &schedule.zone);
+        // An appointment that crosses midnight is shown whole.
+        let around = Span { start: whole.start.minus(DAY_MINUTES), end: whole.end.plus(DAY_MINUTES) };
+        let (stretches, height) = self.scan(schedule, around, At::Exactly(height)).await?;
+
+        let (mut holdings, mut places) = (Vec::new(), Vec::new());
+        for stretch in stretches.iter().filter(|stretch| stretch.span.overlaps(whole)) {
+            if stretch.id.is_some() || schedule.doors.contains(&stretch.door) {
+                let holding = self.holding(schedule, stretch).await?;
+                let id = stretch.id.filter(|_| is_owner || holding.holder == self.broker_name());
+                places.push(id.map(|id| keys::load(&holding.holder, id)));
+                holdings.push(holding);
+            }
+        }
+        for (holding, load) in holdings.iter_mut().zip(self.loads(&places, height).await?) {
+            (holding.load, holding.details) = Load::split(load);
+        }
+
+        let (mut slots, mut closed) = (Vec::new(), Vec::new());
+        let slot = |start| schedule.span(start, schedule.plan.slot_minutes, around.start).ok();
+        for span in whole.cells(schedule.cell_minutes()).filter_map(slot) {
+            let start = span.start.in_zone(&schedule.zone);
+            let doors = schedule.doors.iter().filter(|door| schedule.check_no_closure(door, span).is_err());
+            closed.extend(doors.map(|door| DoorSlot { door: door.to_string(), start: start.clone() }));
+            slots.push(start);
+        }
+        let facility = Facility::new(schedule, self.writer_of(&published.row).await?);
+        Ok(FacilityDay { height: height.0, facility, day: day.to_owned(), slots, closed, holdings })
+    }
+
+    /// Where an appointment of `minutes`, or else of one slot, could start at `facility` on `day`.
+    pub async fn free(&self, facility: &str, day: &str, minutes: Option<u32>) -> Result<FreeDoors, Error> {
+        let date = parse_day(day)?;
+        let (published, height) = self.look_up(facility).await?;
+        let schedule = &published.schedule;
+        let minutes = minutes.unwrap_or(schedule.plan.slot_minutes);
+        schedule.check_length(minutes)?;
+        let (whole, now) = (Span::of_day(date, &schedule.zone), self.now());
+        let reach = Span { end: whole.end.plus(minutes), ..whole };
+        let mut held = HashMap::<_, Vec<_>>::new();
+        for stretch in self.scan(schedule, reach, At::Exactly(height)).await?.0 {
+            held.entry(stretch.door.folded().to_owned()).or_default().push(stretch.span);
+        }
+
+        let mut free = Vec::new();
+        for span in whole.cells(schedule.cell_minutes()).filter_map(|at| schedule.span(at, minutes, now).ok())
+        {
+            for door in &schedule.doors {
+                let is_held = held.get(door.folded()).into_iter().flatten().any(|held| held.overlaps(span));
+                if !is_held && schedule.check_no_closure(door, span).is_ok() {
+                    free.push(DoorSlot { door: door.to_string(), start: span.start.in_zone(&schedule.zone) });
+                }
+            }
+        }
+        Ok(FreeDoors { height: height.0, free })
+    }
+}

@@ -1,0 +1,282 @@
+//! Booking, moving and cancelling. Each is one transaction over an appointment's cells and its record.
+
+use std::collections::BTreeSet;
+
+use client::{Choice, Tx};
+use proofs::Key;
+use proofs::transaction::NAMES_MAX;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::appointment::{Placed, Record};
+use crate::error::require;
+use crate::freight::to_value;
+use crate::holding::stretches;
+use crate::load::Load;
+use crate::name::{Id, Name};
+use crate::plan::Schedule;
+use crate::time::{Minute, Span};
+use crate::{Appointment, Details, Error, Freight, Saved, State, Taken, keys};
+
+/// How many free doors one transaction offers. Up to this many brokers who race for any door all win in one block.
+const DOORS_OFFERED_MAX: usize = 8;
+/// Every seat checks a proof for each key offered, so a long appointment offers fewer doors.
+pub const KEYS_OFFERED_MAX: usize = 256;
+/// An answer of "taken" names every cell that it looked at, and a move also names up to a day of old cells.
+const CELLS_READ_MAX: usize = NAMES_MAX - 300;
+
+/// What a broker asks for.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct AppointmentRequest {
+    #[schema(example = "ORD-17")]
+    pub facility: String,
+    /// RFC 3339, with any offset.
+    #[schema(example = "2027-01-04T08:00:00-06:00")]
+    pub start: String,
+    #[schema(minimum = 1, maximum = 1440, example = 90)]
+    pub minutes: u32,
+    /// Sealed, as are the details, to this broker and the facility's owner.
+    #[schema(example = "L123")]
+    pub load: String,
+    /// Without it, the first door that is free.
+    pub door: Option<String>,
+    #[schema(value_type = Option<Object>)]
+    pub details: Option<Details>,
+}
+
+/// Where an appointment is to go, at the same facility.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct MoveRequest {
+    /// RFC 3339, with any offset.
+    #[schema(example = "2027-01-04T10:00:00-06:00")]
+    pub start: String,
+    /// Without it, the present door if that is free, and else the first that is.
+    pub door: Option<String>,
+    /// Without it, as long as before.
+    #[schema(minimum = 1, maximum = 1440)]
+    pub minutes: Option<u32>,
+}
+
+impl AppointmentRequest {
+    /// A request for the first free door, with no details.
+    pub fn new(facility: &str, start: &str, minutes: u32, load: &str) -> Self {
+        Self {
+            facility: facility.into(),
+            start: start.into(),
+            minutes,
+            load: load.into(),
+            door: None,
+            details: None,
+        }
+    }
+}
+
+/// A time, and perhaps a door, that has not been held to a facility's plan yet.
+struct Wish {
+    start: Minute,
+    minutes: u32,
+    door: Option<Name>,
+}
+
+/// A time that the plan allows, and the doors that would do, best first.
+struct Candidates<'a> {
+    schedule: &'a Schedule,
+    span: Span,
+    doors: Vec<&'a Name>,
+}
+
+fn parse_door(door: Option<&str>) -> Result<Option<Name>, Error> {
+    door.map(|door| Name::new("door", door)).transpose()
+}
+
+impl<'a> Candidates<'a> {
+    fn new(schedule: &'a Schedule, wish: &Wish, now: Minute) -> Result<Self, Error> {
+        let mut doors = match &wish.door {
+            Some(door) => vec![schedule.door(door)?],
+            None => schedule.doors.iter().collect(),
+        };
+        let (span, first) = (schedule.span(wish.start, wish.minutes, now)?, doors[0]);
+        doors.retain(|door| schedule.check_no_closure(door, span).is_ok());
+        if doors.is_empty() {
+            schedule.check_no_closure(first, span)?;
+        }
+        require!(
+            doors.len() * span.cells(schedule.cell_minutes()).count() <= CELLS_READ_MAX,
+            "{} has too many doors to search for so long an appointment: name one that is listed as free",
+            schedule.id
+        );
+        Ok(Self { schedule, span, doors })
+    }
+
+    fn cells(&self) -> Vec<Key> {
+        self.doors.iter().flat_map(|door| self.schedule.cells(door, self.span)).collect()
+    }
+}
+
+impl Freight {
+    /// Books the door that is asked for, or else the first that is free. Fails with [`Error::Taken`] if none is.
+    ///
+    /// With a `request_key` the request takes effect once, however often and through whichever peer it is made.
+    pub async fn book(
+        &self,
+        request: &AppointmentRequest,
+        request_key: Option<&str>,
+    ) -> Result<Saved<Appointment>, Error> {
+        let facility = &Name::new("facility", &request.facility)?;
+        let (start, door) = (Minute::parse(&request.start)?, parse_door(request.door.as_deref())?);
+        let wish = &Wish { start, minutes: request.minutes, door };
+        let (load, id, plan) =
+            (&Load::new(&request.load, request.details.as_ref())?, Id::random(), &keys::plan(facility));
+        // With the plan as it was last seen, the cells can be read in the same round trip as the plan itself.
+        let guess = |schedule: &Schedule| Some(Candidates::new(schedule, wish, self.now()).ok()?.cells());
+        let mut prefetch = self.recall(plan).and_then(|schedule| guess(&schedule)).unwrap_or_default();
+        prefetch.push(plan.clone());
+
+        let body = |tx: Tx| async move {
+            let published =
+                self.published(facility, tx.rows(std::slice::from_ref(plan)).await?.remove(0)).await?;
+            let candidates = Candidates::new(&published.schedule, wish, self.now())?;
+            let offered = self.offer_doors(&tx, &candidates, id, None).await;
+            if offered.is_ok() {
+                let place = keys::load(self.broker_name(), id);
+                tx.put(place.clone(), self.seal(&place, load, published.seal_to));
+            }
+            Self::settle(offered, request_key)
+        };
+        let saved = self.write(&("book", request), request_key, &prefetch, body).await?;
+        let record = saved.value.clone().map_err(Error::Taken)?;
+        Ok(saved.with(record.show(Some(load.clone()))))
+    }
+
+    /// Moves an appointment whole, even to a time that overlaps its old one. After any error it stands as it was.
+    pub async fn move_to(
+        &self,
+        id: &str,
+        to: &MoveRequest,
+        request_key: Option<&str>,
+    ) -> Result<Saved<Appointment>, Error> {
+        let (key, start, door) =
+            (self.record_key(id)?, Minute::parse(&to.start)?, &parse_door(to.door.as_deref())?);
+        // The load is read first, so that nothing can fail once the move is saved.
+        let Appointment { load, details, .. } =
+            self.open_all(&[self.placed(id).await?.0], self.floor()).await?.remove(0);
+        let body = |tx: Tx| async move {
+            let old = self.read_record(&tx, id).await?;
+            if old.record.state == State::Cancelled {
+                return Err(Error::Conflict(format!("appointment {id} has been cancelled. Book a new one")));
+            }
+            let mut places = old.cells();
+            places.push(keys::plan(&old.facility));
+            let plan = tx.rows(&places).await?.pop().flatten();
+            let published = self.published(&old.facility, plan).await?;
+            let wish = Wish { start, minutes: to.minutes.unwrap_or(old.record.minutes), door: door.clone() };
+            let mut candidates = Candidates::new(&published.schedule, &wish, self.now())?;
+            candidates.doors.sort_by_key(|door| **door != old.door);
+            Self::settle(self.offer_doors(&tx, &candidates, old.id, Some(&old)).await, request_key)
+        };
+        let saved =
+            self.write(&("move", key.as_str(), to), request_key, std::slice::from_ref(&key), body).await?;
+        let record = saved.value.clone().map_err(Error::Taken)?;
+        Ok(saved.with(Appointment { load, details, ..record.show(None) }))
+    }
+
+    /// Gives up an appointment's door. Cancelling a cancelled appointment writes nothing, and is no error.
+    pub async fn cancel(&self, id: &str, request_key: Option<&str>) -> Result<Saved<()>, Error> {
+        let key = &self.record_key(id)?;
+        let body = |tx: Tx| async move {
+            let old = self.read_record(&tx, id).await?;
+            if old.record.state == State::Booked {
+                self.own_cells(&tx, &old).await?.into_iter().for_each(|cell| tx.delete(cell));
+                tx.delete(keys::day_entry(self.broker_name(), old.day, old.id));
+                let sequence = old.record.sequence.saturating_add(1);
+                tx.put(key.clone(), to_value(&Record { state: State::Cancelled, sequence, ..old.record })?);
+            }
+            Ok(vec![()])
+        };
+        self.write(&("cancel", key.as_str()), request_key, std::slice::from_ref(key), body).await
+    }
+
+    async fn read_record(&self, tx: &Tx, id: &str) -> Result<Placed, Error> {
+        let row = tx.rows(&[self.record_key(id)?]).await?.remove(0);
+        row.as_ref().and_then(Placed::parse).ok_or_else(|| self.no_appointment(id))
+    }
+
+    /// The cells that the appointment still holds. A raw write of this broker's may have given some away.
+    async fn own_cells(&self, tx: &Tx, placed: &Placed) -> Result<Vec<Key>, Error> {
+        let rows = tx.rows(&placed.cells()).await?.into_iter().flatten();
+        Ok(rows.filter(|row| self.holds(row, placed.id)).map(|row| row.key).collect())
+    }
+
+    /// Offers the best free doors as the transaction's choices, and returns the record that each would leave. Each
+    /// choice gives up whatever the appointment held in its `old` place and no longer needs.
+    async fn offer_doors(
+        &self,
+        tx: &Tx,
+        candidates: &Candidates<'_>,
+        id: Id,
+        old: Option<&Placed>,
+    ) -> Result<Vec<Record>, Error> {
+        let (Candidates { schedule, span, doors }, name) = (candidates, self.broker_name());
+        let own = if let Some(old) = old { self.own_cells(tx, old).await? } else { Vec::new() };
+        let old_entry = old.map(|old| keys::day_entry(name, old.day, id));
+        let day_entry = keys::day_entry(name, span.start.wall_clock(&schedule.zone).date(), id);
+        tx.prefetch(&candidates.cells()).await?;
+
+        let (mut records, mut offered_keys) = (Vec::new(), 0);
+        for door in doors {
+            let record = Record {
+                id: id.to_string(),
+                facility: schedule.id.to_string(),
+                door: door.to_string(),
+                start: span.start.in_zone(&schedule.zone),
+                minutes: span.minutes(),
+                cell_minutes: schedule.cell_minutes(),
+                state: State::Booked,
+                sequence: old.map_or(0, |old| old.record.sequence.saturating_add(1)),
+            };
+            let (takes, value) = (schedule.cells(door, *span), Some(to_value(&record)?));
+            let left = own.iter().chain(&old_entry).filter(|key| !takes.contains(key) && **key != day_entry);
+            let mut also: Vec<_> = left.map(|key| (key.clone(), None)).collect();
+            also.extend([(keys::appointment(name, id), value.clone()), (day_entry.clone(), value)]);
+            let key_count = takes.len() + also.len();
+            if tx.choose(Choice { takes, value: id.to_value(), also }, &own).await?.is_none() {
+                records.push(record);
+                offered_keys += key_count;
+            }
+            if records.len() == DOORS_OFFERED_MAX || offered_keys >= KEYS_OFFERED_MAX {
+                break;
+            }
+        }
+        if records.is_empty() {
+            Err(Error::Taken(self.who_holds(tx, candidates, &own).await?))
+        } else {
+            Ok(records)
+        }
+    }
+
+    async fn who_holds(&self, tx: &Tx, candidates: &Candidates<'_>, own: &[Key]) -> Result<Taken, Error> {
+        let rows = tx.rows(&candidates.cells()).await?;
+        let stretches =
+            stretches(candidates.schedule, rows.iter().flatten().filter(|row| !own.contains(&row.key)));
+        let (mut holders, mut words) = (BTreeSet::new(), Vec::new());
+        for stretch in &stretches {
+            let holding = self.holding(candidates.schedule, stretch).await?;
+            words.push(match &holding.id {
+                // This may be the caller's own earlier try, which it must not book a second time elsewhere.
+                Some(id) if holding.holder == self.broker_name() => (
+                    false,
+                    format!("your own appointment {id} has door {} at {}", holding.door, holding.start),
+                ),
+                _ => (true, format!("{} has door {} at {}", holding.holder, holding.door, holding.start)),
+            });
+            holders.insert(holding.holder);
+        }
+        let (_, first) =
+            words.into_iter().min_by_key(|(is_rivals, _)| *is_rivals).expect("some cell is held");
+        let why =
+            if candidates.doors.len() > 1 { format!("every door is taken, and {first}") } else { first };
+        Ok(Taken { why, holders: holders.into_iter().collect() })
+    }
+}

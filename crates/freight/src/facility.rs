@@ -1,0 +1,245 @@
+//! Making, editing and finding facilities. The broker that holds a facility's plan owns the facility.
+
+use std::sync::Arc;
+
+use client::{At, Tx};
+use proofs::row::Row;
+use proofs::{Hash, Height, PeerKey};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::freight::{from_row, to_value};
+use crate::holding::Stretch;
+use crate::name::Name;
+use crate::plan::Schedule;
+use crate::time::{Minute, Span};
+use crate::{Closure, Error, Freight, Holding, Hours, Plan, Saved, keys, sealing};
+
+/// A facility's plan, with its id and its owner.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Facility {
+    /// As it was spelled when the facility was made.
+    pub id: String,
+    pub owner: String,
+    pub name: String,
+    pub time_zone: String,
+    pub slot_minutes: u32,
+    pub doors: Vec<String>,
+    pub hours: Hours,
+    pub closures: Vec<Closure>,
+    /// In the answer to an edit that was allowed to strand appointments, those that the plan does not allow.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stranded: Vec<Holding>,
+}
+
+/// A facility's line in the list.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct FacilityEntry {
+    pub id: String,
+    pub owner: String,
+    pub name: String,
+    pub time_zone: String,
+}
+
+/// Every facility in the federation, in order of id.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Facilities {
+    pub height: u64,
+    pub facilities: Vec<FacilityEntry>,
+}
+
+/// What an edit does about appointments that its new plan does not allow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub enum Stranding {
+    /// Fail with [`Error::Strands`].
+    Refuse,
+    /// Save the plan. The appointments keep their cells, and are shown as stranded to the owner and their holders.
+    Allow,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredPlan {
+    id: String,
+    /// The owner's public sealing key, in hex.
+    seal_to: String,
+    plan: Plan,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredEntry {
+    id: String,
+    name: String,
+    time_zone: String,
+}
+
+/// A stored plan that has passed every check that its owner's client should have made.
+pub struct Published {
+    pub schedule: Arc<Schedule>,
+    pub seal_to: PeerKey,
+    pub row: Row,
+}
+
+impl Published {
+    pub fn parse(id: &Name, row: Row) -> Option<Self> {
+        let stored: StoredPlan = from_row(&row)?;
+        let spelled = Name::new("facility", &stored.id).ok().filter(|spelled| spelled == id)?;
+        let schedule = Arc::new(Schedule::new(spelled, stored.plan).ok()?);
+        Some(Self { schedule, seal_to: parse_recipient(&stored.seal_to)?, row })
+    }
+}
+
+pub fn parse_recipient(hex: &str) -> Option<PeerKey> {
+    Some(PeerKey(hex.parse::<Hash>().ok()?.0)).filter(sealing::is_recipient)
+}
+
+impl Facility {
+    pub(crate) fn new(schedule: &Schedule, owner: String) -> Self {
+        let Plan { name, time_zone, slot_minutes, doors, hours, closures } = schedule.plan.clone();
+        let (id, stranded) = (schedule.id.to_string(), Vec::new());
+        Self { id, owner, name, time_zone, slot_minutes, doors, hours, closures, stranded }
+    }
+}
+
+impl Freight {
+    /// Makes a facility that this broker will own, or replaces the plan of one that it owns.
+    pub async fn put_facility(
+        &self,
+        id: &str,
+        plan: &Plan,
+        stranding: Stranding,
+        request_key: Option<&str>,
+    ) -> Result<Saved<Facility>, Error> {
+        let id = &Name::new("facility", id)?;
+        let checked = Schedule::new(id.clone(), plan.clone())?;
+        let places = &[keys::plan(id), keys::facility_entry(id)];
+        let body = |tx: Tx| async move {
+            let rows = tx.rows(places).await?;
+            if let Some(row) = rows.iter().flatten().find(|row| !self.wrote(row)) {
+                return Err(Error::NotOwner {
+                    what: format!("facility {id}"),
+                    owner: self.writer_of(row).await?,
+                });
+            }
+            let old = rows[0].clone().and_then(|row| Published::parse(id, row)).map(|old| old.schedule);
+            let new = Schedule::new(old.as_ref().map_or(id, |old| &old.id).clone(), plan.clone())?;
+            if let Some(old) = &old {
+                self.check_edit(&tx, old, &new, stranding).await?;
+            }
+            let (id, Plan { name, time_zone, .. }) = (new.id.to_string(), new.plan.clone());
+            let seal_to = self.sealing().public().to_string();
+            tx.put(places[0].clone(), to_value(&StoredPlan { id: id.clone(), seal_to, plan: new.plan })?);
+            tx.put(places[1].clone(), to_value(&StoredEntry { id: id.clone(), name, time_zone })?);
+            Ok(vec![id])
+        };
+        let request = ("put facility", id.folded(), plan, stranding);
+        let saved = self.write(&request, request_key, places, body).await?;
+        let mut facility =
+            Facility { id: saved.value.clone(), ..Facility::new(&checked, self.broker_name().into()) };
+        if stranding == Stranding::Allow {
+            // The plan is saved, so a failure here must not read as "nothing changed". The day's view shows the same.
+            let at = At::AtLeast(saved.height.unwrap_or_default());
+            facility.stranded = self.stranded(&checked, &checked, at, |_| true).await.unwrap_or_default();
+        }
+        Ok(saved.with(facility))
+    }
+
+    /// Every booking reads the plan, and an edit that looks for appointments depends on all of the cells. So of an
+    /// edit and a booking that race, the later sees the earlier.
+    async fn check_edit(
+        &self,
+        tx: &Tx,
+        old: &Schedule,
+        new: &Schedule,
+        stranding: Stranding,
+    ) -> Result<(), Error> {
+        let is_recut = old.cell_minutes() != new.cell_minutes();
+        if !is_recut && (stranding == Stranding::Allow || !new.may_narrow(old)) {
+            return Ok(());
+        }
+        tx.depend_on(&keys::facility(&old.id));
+        let at = At::Exactly(tx.height().expect("the plan has been read"));
+        if is_recut {
+            let (ahead, _) = self.scan(old, self.future(old), at).await?;
+            if ahead.iter().any(|stretch| stretch.id.is_some()) {
+                return Err(Error::Conflict(format!(
+                    "slots of {} minutes cannot replace slots of {} while {} has appointments to come. Either both \
+                     lengths or neither must be a multiple of 15",
+                    new.plan.slot_minutes, old.plan.slot_minutes, old.id
+                )));
+            }
+            return Ok(());
+        }
+        let was_allowed = |stretch: &Stretch| old.strands(&stretch.door, stretch.span).is_none();
+        let stranded = self.stranded(old, new, at, was_allowed).await?;
+        if stranded.is_empty() { Ok(()) } else { Err(Error::Strands(stranded)) }
+    }
+
+    fn future(&self, schedule: &Schedule) -> Span {
+        Span { start: self.now().floor(schedule.cell_minutes()), end: Minute::NEVER }
+    }
+
+    /// The appointments to come that `new` does not allow, of those that `counts`. Doors are spelled as in `old`.
+    async fn stranded(
+        &self,
+        old: &Schedule,
+        new: &Schedule,
+        at: At,
+        counts: impl Fn(&Stretch) -> bool,
+    ) -> Result<Vec<Holding>, Error> {
+        let mut stranded = Vec::new();
+        for stretch in self.scan(old, self.future(old), at).await?.0 {
+            if stretch.id.is_some() && new.strands(&stretch.door, stretch.span).is_some() && counts(&stretch)
+            {
+                stranded.push(self.holding(new, &stretch).await?);
+            }
+        }
+        Ok(stranded)
+    }
+
+    /// A facility, whoever owns it.
+    pub async fn facility(&self, id: &str) -> Result<Facility, Error> {
+        let (published, _) = self.look_up(id).await?;
+        Ok(Facility::new(&published.schedule, self.writer_of(&published.row).await?))
+    }
+
+    /// Every facility, whoever owns it.
+    pub async fn facilities(&self) -> Result<Facilities, Error> {
+        let (listing, mut facilities) =
+            (self.client().list(&keys::facilities(), self.floor()).await?, Vec::new());
+        for row in &listing.rows {
+            let Some(StoredEntry { id, name, time_zone }) = from_row(row) else { continue };
+            let Ok(id) = Name::new("facility", &id) else { continue };
+            if keys::facility_entry(&id) == row.key
+                && !name.chars().chain(time_zone.chars()).any(char::is_control)
+            {
+                facilities.push(FacilityEntry {
+                    id: id.to_string(),
+                    owner: self.writer_of(row).await?,
+                    name,
+                    time_zone,
+                });
+            }
+        }
+        Ok(Facilities { height: listing.header.height.0, facilities })
+    }
+
+    /// A facility's plan, and the height that it was read at.
+    pub(crate) async fn look_up(&self, id: &str) -> Result<(Published, Height), Error> {
+        let id = Name::new("facility", id)?;
+        let (row, height) = self.row(&keys::plan(&id)).await?;
+        Ok((self.published(&id, row).await?, height))
+    }
+
+    /// The plan in `row`, which is what the key of facility `id` holds.
+    pub(crate) async fn published(&self, id: &Name, row: Option<Row>) -> Result<Published, Error> {
+        let row = row.ok_or_else(|| Error::NotFound(format!("there is no facility {id}")))?;
+        let Some(published) = Published::parse(id, row.clone()) else {
+            let owner = self.writer_of(&row).await?;
+            return Err(Error::Conflict(format!(
+                "{owner} holds facility {id}, and has not given it a usable plan"
+            )));
+        };
+        self.remember(&published.schedule);
+        Ok(published)
+    }
+}

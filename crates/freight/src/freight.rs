@@ -1,0 +1,271 @@
+//! One broker's handle on the freight layer, and the way that all of its reads and writes are made.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use client::{Broker, Client, Tx};
+use parking_lot::Mutex;
+use proofs::registry::{Namespace, Sharing, Topic};
+use proofs::row::Row;
+use proofs::{BrokerId, Height, Key, PeerKey, Value};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::name::Id;
+use crate::plan::Schedule;
+use crate::time::Minute;
+use crate::{Error, NAMESPACES, SealingKey, Taken, keys, sealing};
+
+/// Books for one broker. Cheap to clone.
+#[derive(Clone)]
+pub struct Freight {
+    shared: Arc<Shared>,
+    floor: Height,
+}
+
+struct Shared {
+    broker: Broker,
+    id: BrokerId,
+    name: String,
+    sealing: SealingKey,
+    /// Each facility's plan as last read. It only says which keys to prefetch, so a stale one costs a round trip.
+    schedules: Mutex<HashMap<Key, Arc<Schedule>>>,
+}
+
+/// How a program comes by its broker's sealing key.
+#[derive(Clone, Debug)]
+pub enum Secret {
+    /// The key that the broker's root key yields, which founding and invitations hand to peers.
+    Sealing(SealingKey),
+    /// The seed of an enrolled key that [`SealingKey::grant`] has sealed the broker's key to.
+    Grantee([u8; 32]),
+}
+
+/// What a write came to.
+#[derive(Clone, Debug)]
+pub struct Saved<T> {
+    pub value: T,
+    /// The certified block that holds the write. There is none if nothing needed writing.
+    pub height: Option<Height>,
+    /// Whether an earlier call with the same request key had made the write.
+    pub is_repeat: bool,
+}
+
+impl<T> Saved<T> {
+    pub(crate) fn with<U>(self, value: U) -> Saved<U> {
+        Saved { value, height: self.height, is_repeat: self.is_repeat }
+    }
+}
+
+impl From<SealingKey> for Secret {
+    fn from(key: SealingKey) -> Self {
+        Self::Sealing(key)
+    }
+}
+
+impl Secret {
+    /// The sealing key of the broker named `broker`. A grant comes first, since a broker that has replaced its root
+    /// key goes on with the sealing key of its first.
+    pub async fn resolve(self, client: &Client, broker: &str) -> Result<SealingKey, Error> {
+        let held = match &self {
+            Self::Sealing(key) => key.clone(),
+            Self::Grantee(seed) => SealingKey::from_seed(*seed),
+        };
+        let place = keys::grant(broker, held.public());
+        let read = client.get(std::slice::from_ref(&place), client.latest().await?.height).await?;
+        let granted = read.rows[0].value().and_then(|sealed| held.open(&place, sealed)?.try_into().ok());
+        match (granted, self) {
+            (Some(seed), _) => Ok(SealingKey::from_seed(seed)),
+            (None, Self::Sealing(key)) => Ok(key),
+            (None, Self::Grantee(_)) => Err(Error::Conflict(
+                "this key has not been given its broker's sealing key. Have the broker invite or enrol it again".into(),
+            )),
+        }
+    }
+}
+
+impl SealingKey {
+    /// The row that gives this key, which is that of the broker named `broker`, to whoever holds `to`.
+    pub fn grant(&self, broker: &str, to: PeerKey) -> Result<(Key, Value), Error> {
+        crate::error::require!(sealing::is_recipient(&to), "nothing can be sealed to the key {to}");
+        let place = keys::grant(broker, to);
+        let sealed = sealing::seal(&place, &self.seed(), &[to]);
+        Ok((place, sealed))
+    }
+}
+
+impl Freight {
+    const SCHEDULES_MAX: usize = 1024;
+
+    /// Checks that the federation has declared [`NAMESPACES`] as held, and finds the broker's sealing key.
+    pub async fn open(broker: Broker, secret: Secret) -> Result<Self, Error> {
+        let (client, id) = (broker.client(), broker.id().await?);
+        let are_held = |declared: &[Namespace]| {
+            let is_held = |each: &&Namespace| matches!(each.sharing, Sharing::Held { .. });
+            NAMESPACES.iter().all(|name| declared.iter().filter(is_held).any(|each| *each.name == **name))
+        };
+        if !are_held(client.genesis().registry().namespaces())
+            && !are_held(client.registry(Topic::Writer(Default::default())).await?.namespaces())
+        {
+            let names = NAMESPACES.join("/ and ");
+            return Err(Error::Conflict(format!(
+                "freight needs {names}/ to be held namespaces. Declare them with a resolution"
+            )));
+        }
+        let name = client.broker_name(id).await?.to_string();
+        let sealing = secret.resolve(client, &name).await?;
+        let shared = Arc::new(Shared { broker, id, name, sealing, schedules: Mutex::default() });
+        Ok(Self { shared, floor: Height(0) })
+    }
+
+    /// The same handle, whose reads are no lower than `height`.
+    pub fn at_least(&self, height: Height) -> Self {
+        Self { shared: self.shared.clone(), floor: self.floor.max(height) }
+    }
+
+    /// The name of the broker that this handle books for.
+    pub fn broker_name(&self) -> &str {
+        &self.shared.name
+    }
+
+    pub(crate) fn client(&self) -> &Client {
+        self.shared.broker.client()
+    }
+
+    pub(crate) fn sealing(&self) -> &SealingKey {
+        &self.shared.sealing
+    }
+
+    pub(crate) fn floor(&self) -> Height {
+        self.floor
+    }
+
+    pub(crate) fn wrote(&self, row: &Row) -> bool {
+        row.writer.broker == self.shared.id
+    }
+
+    /// Whether `row` is a cell or a pallet position of this broker's booking `id`.
+    pub(crate) fn holds(&self, row: &Row, id: Id) -> bool {
+        self.wrote(row) && row.value.as_ref().and_then(Id::held_in) == Some(id)
+    }
+
+    pub(crate) async fn writer_of(&self, row: &Row) -> Result<String, Error> {
+        Ok(self.client().broker_name(row.writer.broker).await?.to_string())
+    }
+
+    /// The log's time, which no one laptop's clock can move.
+    pub(crate) fn now(&self) -> Minute {
+        Minute::of_block(self.client().tip().time)
+    }
+
+    pub(crate) fn remember(&self, schedule: &Arc<Schedule>) {
+        let mut schedules = self.shared.schedules.lock();
+        if schedules.len() >= Self::SCHEDULES_MAX {
+            schedules.clear();
+        }
+        schedules.insert(keys::plan(&schedule.id), schedule.clone());
+    }
+
+    pub(crate) fn recall(&self, plan: &Key) -> Option<Arc<Schedule>> {
+        self.shared.schedules.lock().get(plan).cloned()
+    }
+
+    /// The row of each of `keys` that holds a value.
+    pub(crate) async fn rows(&self, keys: &[Key], since: Height) -> Result<Vec<Option<Row>>, Error> {
+        if keys.is_empty() {
+            return Ok(Vec::new());
+        }
+        let read = self.client().get(keys, self.floor.max(since)).await?;
+        Ok(read.rows.iter().map(|proven| proven.value().and(proven.row().cloned())).collect())
+    }
+
+    /// One key's row, and the height read. The caller may just have heard of the row through another peer, so
+    /// an absence is confirmed at the newest height.
+    pub(crate) async fn row(&self, key: &Key) -> Result<(Option<Row>, Height), Error> {
+        let (client, keys) = (self.client(), std::slice::from_ref(key));
+        let mut read = client.get(keys, self.floor).await?;
+        if read.rows[0].value().is_none() {
+            read = client.get(keys, client.latest().await?.height).await?;
+        }
+        Ok((read.rows[0].value().and(read.rows[0].row().cloned()), read.header.height))
+    }
+
+    /// The results of a booking's `body`. Under a request key "taken" is a result too, and is stored, so that
+    /// a copy of the request that is still on its way cannot book after its caller has been told otherwise.
+    pub(crate) fn settle<T>(
+        offered: Result<Vec<T>, Error>,
+        request_key: Option<&str>,
+    ) -> Result<Vec<Result<T, Taken>>, Error> {
+        match offered {
+            Err(Error::Taken(taken)) if request_key.is_some() => Ok(vec![Err(taken)]),
+            offered => Ok(offered?.into_iter().map(Ok).collect()),
+        }
+    }
+
+    /// Runs `body` as one transaction, afresh after each conflict. `body` returns one result for each choice that it
+    /// offers. If `body` fails, nothing is written.
+    ///
+    /// Under a request key the result is stored in the clear, so it must hold no load. `request` and the request key
+    /// may: rivals see only digests of them that are keyed with this broker's secret.
+    pub(crate) async fn write<T, F>(
+        &self,
+        request: &impl Serialize,
+        request_key: Option<&str>,
+        prefetch: &[Key],
+        body: impl Fn(Tx) -> F,
+    ) -> Result<Saved<T>, Error>
+    where
+        T: Serialize + DeserializeOwned,
+        F: Future<Output = Result<Vec<T>, Error>>,
+    {
+        let digest = self.sealing().digest(&json(request));
+        let name = request_key.map(|key| self.sealing().digest(key).to_string());
+        let (body, refused) = (&body, &Mutex::new(None));
+        let attempt = |tx: Tx| async move {
+            match body(tx.clone()).await {
+                Ok(results) => Ok(results.iter().map(json).collect()),
+                Err(Error::Client(error)) => Err(error),
+                Err(refusal) => {
+                    *refused.lock() = Some((refusal, tx.height()));
+                    Err(client::Error::BadRequest("the freight layer refused it"))
+                }
+            }
+        };
+        let mut has_caught_up = false;
+        loop {
+            let request = name.iter().fold(self.shared.broker.request(), |request, name| request.key(name));
+            let done = request.min_height(self.floor).offer::<String, _>(&digest, prefetch, attempt).await;
+            let refusal = refused.lock().take();
+            let reused = || client::Error::KeyReused { key: request_key.unwrap_or_default().to_owned() };
+            match (done, refusal) {
+                // The caller may be acting on a write that it has just made through another peer.
+                (_, Some((refusal, read_height))) => {
+                    if has_caught_up || Some(self.client().latest().await?.height) <= read_height {
+                        return Err(refusal);
+                    }
+                    has_caught_up = true;
+                }
+                (Err(client::Error::KeyReused { .. }), _) => return Err(reused().into()),
+                (done, None) => {
+                    let done = done?;
+                    let value = serde_json::from_str(&done.value).map_err(|_| reused())?;
+                    let height = done.position.map(|position| position.height);
+                    return Ok(Saved { value, height, is_repeat: done.is_repeat });
+                }
+            }
+        }
+    }
+}
+
+pub(crate) fn json(value: &impl Serialize) -> String {
+    serde_json::to_string(value).expect("these shapes are JSON")
+}
+
+/// Rows that rivals may read are JSON, so that `harborline get` and receipts show them as they are.
+pub(crate) fn to_value(value: &impl Serialize) -> Result<Value, Error> {
+    Ok(Value::new(json(value)).map_err(client::Error::from)?)
+}
+
+pub(crate) fn from_row<T: DeserializeOwned>(row: &Row) -> Option<T> {
+    serde_json::from_slice(row.value.as_ref()?.as_bytes()).ok()
+}

@@ -1,0 +1,111 @@
+//! Who holds which door and when, worked out from the cells' keys and writers alone.
+//!
+//! A cell's value is believed only as an id. So a modified client can appear to hold no more than it does hold, and
+//! a key that no honest client would make is ignored.
+
+use client::At;
+use proofs::row::Row;
+use proofs::{BrokerId, Height};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::name::{Id, Name};
+use crate::plan::Schedule;
+use crate::time::Span;
+use crate::{Details, Error, Freight, keys};
+
+/// A stretch of one door's time that one broker holds.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Holding {
+    pub door: String,
+    pub start: String,
+    pub minutes: u32,
+    /// The broker that holds the door.
+    pub holder: String,
+    /// The holder's id for the appointment. Null if a modified client holds the door without one.
+    pub id: Option<String>,
+    /// Null, as are the details, unless this broker is the holder or owns the facility.
+    pub load: Option<String>,
+    #[schema(value_type = Option<Object>)]
+    pub details: Option<Details>,
+    /// Why the facility's present plan no longer allows the appointment.
+    pub stranded: Option<String>,
+}
+
+/// Consecutive cells of one door, with one holder and one id.
+pub struct Stretch {
+    pub door: Name,
+    pub span: Span,
+    pub holder: BrokerId,
+    pub id: Option<Id>,
+}
+
+/// Joins cells into stretches, in order of start. `rows` are in the order of their keys.
+pub fn stretches<'a>(schedule: &Schedule, rows: impl IntoIterator<Item = &'a Row>) -> Vec<Stretch> {
+    let cell_minutes = schedule.cell_minutes();
+    let (mut stretches, mut last_at_door) = (Vec::<Stretch>::new(), std::collections::HashMap::new());
+    for row in rows {
+        let cell = keys::parse_cell(&schedule.id, &row.key);
+        let Some((door, start)) = cell.filter(|(_, start)| start.floor(cell_minutes) == *start) else {
+            continue;
+        };
+        let (holder, id) = (row.writer.broker, row.value.as_ref().and_then(Id::held_in));
+        let (span, last) = (Span::new(start, cell_minutes), last_at_door.get(door.folded()));
+        match last.and_then(|last: &usize| stretches.get_mut(*last)) {
+            Some(last) if (last.span.end, last.holder, last.id) == (start, holder, id) => {
+                last.span.end = span.end
+            }
+            _ => {
+                last_at_door.insert(door.folded().to_owned(), stretches.len());
+                stretches.push(Stretch {
+                    door: schedule.door(&door).cloned().unwrap_or(door),
+                    span,
+                    holder,
+                    id,
+                });
+            }
+        }
+    }
+    stretches
+}
+
+impl Freight {
+    /// All that is held within `span`, proved complete at the height returned.
+    pub(crate) async fn scan(
+        &self,
+        schedule: &Schedule,
+        span: Span,
+        mut at: At,
+    ) -> Result<(Vec<Stretch>, Height), Error> {
+        /// A page that reaches far past a quiet facility's day would be wasted.
+        const PAGE_ROWS: usize = 500;
+        let (folder, end) = (keys::facility(&schedule.id), keys::before_cells(&schedule.id, span.end));
+        let (mut after, mut rows) = (keys::before_cells(&schedule.id, span.start), Vec::new());
+        loop {
+            let page = self.client().page(&folder, Some(&after), at, PAGE_ROWS).await?;
+            at = At::Exactly(page.header.height);
+            // Only an id is kept of each value, however much rubbish the folder holds.
+            let slim =
+                |row: Row| Row { value: row.value.as_ref().and_then(Id::held_in).map(Id::to_value), ..row };
+            rows.extend(page.rows.into_iter().filter(|row| row.key < end).map(slim));
+            match page.next.filter(|next| *next < end) {
+                Some(next) => after = next,
+                None => return Ok((stretches(schedule, &rows), page.header.height)),
+            }
+        }
+    }
+
+    /// `stretch` with its holder named, and without its load.
+    pub(crate) async fn holding(&self, schedule: &Schedule, stretch: &Stretch) -> Result<Holding, Error> {
+        Ok(Holding {
+            door: stretch.door.to_string(),
+            start: stretch.span.start.in_zone(&schedule.zone),
+            minutes: stretch.span.minutes(),
+            holder: self.client().broker_name(stretch.holder).await?.to_string(),
+            id: stretch.id.map(|id| id.to_string()),
+            load: None,
+            details: None,
+            stranded: schedule.strands(&stretch.door, stretch.span).filter(|_| stretch.span.end > self.now()),
+        })
+    }
+}

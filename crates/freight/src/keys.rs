@@ -1,0 +1,91 @@
+//! Where everything is stored. docs/freight.md has the same layout as a table.
+//!
+//! A facility's plan and cells share one folder, and so one shard: a booking reads them with one proof, a day is a
+//! range of that folder, and one watch follows the whole facility.
+
+use jiff::civil::Date;
+use proofs::{Folder, Key};
+
+use crate::name::{Id, Name};
+use crate::time::Minute;
+
+/// The namespaces that a federation must declare as held.
+pub const NAMESPACES: [&str; 2] = ["facility", "space"];
+
+fn key(text: String) -> Key {
+    Key::new(&text).expect("names are short and printable")
+}
+
+fn folder(text: String) -> Folder {
+    Folder::new(&text).expect("names are short and printable")
+}
+
+pub fn facilities() -> Folder {
+    folder("facility/".into())
+}
+
+/// A facility's line in the list of all facilities.
+pub fn facility_entry(facility: &Name) -> Key {
+    key(format!("facility/{}", facility.folded()))
+}
+
+pub fn facility(facility: &Name) -> Folder {
+    folder(format!("facility/{}/", facility.folded()))
+}
+
+pub fn plan(facility: &Name) -> Key {
+    key(format!("facility/{}/plan", facility.folded()))
+}
+
+pub fn cell(facility: &Name, door: &Name, start: Minute) -> Key {
+    key(format!("{} {}", before_cells(facility, start), door.folded()))
+}
+
+/// Sorts after every cell that starts before `start`, and before all the rest.
+pub fn before_cells(facility: &Name, start: Minute) -> Key {
+    key(format!("facility/{}/{}", facility.folded(), start.in_key()))
+}
+
+/// The door and the time that `key` stands for, if `key` is exactly what [`cell`] would make of them.
+pub fn parse_cell(facility: &Name, key: &Key) -> Option<(Name, Minute)> {
+    let (start, door) = key.name().split_once(' ')?;
+    let (door, start) = (Name::new("door", door).ok()?, Minute::parse(start).ok()?);
+    (cell(facility, &door, start) == *key).then_some((door, start))
+}
+
+pub fn trailer_runs(day: Date) -> Folder {
+    folder(format!("space/{day}/"))
+}
+
+pub fn trailer_run(trailer: &Name, day: Date) -> Key {
+    key(format!("space/{day}/{}", trailer.folded()))
+}
+
+pub fn pallet(run: &Key, position: u16) -> Key {
+    key(format!("{run}/{position:04}"))
+}
+
+/// The rest lie in a broker's own namespace, where no rival can write.
+pub fn appointments(broker: &str) -> Folder {
+    folder(format!("@{broker}/.freight/appointments/"))
+}
+
+pub fn appointment(broker: &str, id: Id) -> Key {
+    key(format!("{}{id}", appointments(broker)))
+}
+
+pub fn day(broker: &str, day: Date) -> Folder {
+    folder(format!("@{broker}/.freight/days/{day}/"))
+}
+
+pub fn day_entry(broker: &str, on: Date, id: Id) -> Key {
+    key(format!("{}{id}", day(broker, on)))
+}
+
+pub fn load(broker: &str, id: Id) -> Key {
+    key(format!("@{broker}/.freight/loads/{id}"))
+}
+
+pub fn grant(broker: &str, to: proofs::PeerKey) -> Key {
+    key(format!("@{broker}/.freight/grants/{to}"))
+}

@@ -1,0 +1,51 @@
+//! Facilities, appointments and trailer space, built on the client's public interface alone.
+//!
+//! Seats know nothing of freight. Every guarantee here follows from one rule of theirs: in a held namespace, only
+//! the broker that holds a key may change it. So each quarter of an hour at a door is one key, and so is each pallet
+//! position on a trailer. A modified client can hold such keys, and can do nothing else to another broker's.
+//!
+//! ```no_run
+//! # use harborline_freight as freight;
+//! use freight::{AppointmentRequest, Error, Freight};
+//!
+//! # async fn book(broker: client::Broker, sealing: freight::SealingKey) -> Result<(), Error> {
+//! let freight = Freight::open(broker, sealing.into()).await?;
+//! let request = AppointmentRequest::new("ORD-17", "2027-01-04T08:00:00-06:00", 90, "L123");
+//! match freight.book(&request, Some("L123 pickup")).await {
+//!     Ok(saved) => println!("door {} is yours", saved.value.door),
+//!     Err(Error::Taken(taken)) => println!("{taken}"),
+//!     Err(error) => return Err(error),
+//! }
+//! # Ok(())
+//! # }
+//! ```
+
+mod appointment;
+mod board;
+mod booking;
+mod changes;
+mod error;
+mod facility;
+mod freight;
+mod holding;
+mod keys;
+mod load;
+mod name;
+mod plan;
+mod sealing;
+mod time;
+mod trailer;
+
+pub use appointment::{Appointment, AppointmentHistory, Appointments, Revision, State};
+pub use board::{DoorSlot, FacilityDay, FreeDoors};
+pub use booking::{AppointmentRequest, MoveRequest};
+pub use changes::{AppointmentChange, AppointmentChanges, ChangeFeed, ChangeKind};
+pub use error::{Error, Taken};
+pub use facility::{Facilities, Facility, FacilityEntry, Stranding};
+pub use freight::{Freight, Saved, Secret};
+pub use holding::Holding;
+pub use keys::NAMESPACES;
+pub use load::Details;
+pub use plan::{Closure, Hours, Plan};
+pub use sealing::SealingKey;
+pub use trailer::{Space, SpaceRequest, TrailerEntry, TrailerRun, TrailerRuns};

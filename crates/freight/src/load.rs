@@ -1,0 +1,64 @@
+//! A booking's load and details, which are sealed to its broker and to the owner of the facility or the trailer.
+
+use proofs::{Height, Key, PeerKey, Value};
+use serde::{Deserialize, Serialize};
+
+use crate::error::require;
+use crate::{Error, Freight, sealing};
+
+/// Whatever else a broker wants the facility to know: the driver, the carrier, purchase orders.
+pub type Details = serde_json::Map<String, serde_json::Value>;
+
+const LOAD_BYTES_MAX: usize = 200;
+const DETAILS_BYTES_MAX: usize = 8 << 10;
+/// A sealed load's length shows only how many of these it fills.
+const PADDING_BYTES: usize = 256;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Load {
+    pub load: String,
+    pub details: Details,
+}
+
+impl Load {
+    pub fn new(load: &str, details: Option<&Details>) -> Result<Self, Error> {
+        let load = Self { load: load.to_owned(), details: details.cloned().unwrap_or_default() };
+        require!(
+            !load.load.trim().is_empty() && load.load.len() <= LOAD_BYTES_MAX,
+            "a load is named in 1 to {LOAD_BYTES_MAX} bytes: put the rest in its details"
+        );
+        require!(
+            crate::freight::json(&load.details).len() <= DETAILS_BYTES_MAX,
+            "details take at most {DETAILS_BYTES_MAX} bytes of JSON: leave some out"
+        );
+        Ok(load)
+    }
+
+    /// The fields of an answer, which are null for a load that this broker cannot open.
+    pub fn split(load: Option<Self>) -> (Option<String>, Option<Details>) {
+        load.map(|Self { load, details }| (load, details)).unzip()
+    }
+}
+
+impl Freight {
+    pub(crate) fn seal(&self, place: &Key, load: &Load, owner: PeerKey) -> Value {
+        let mut text = crate::freight::json(load).into_bytes();
+        text.resize(text.len().next_multiple_of(PADDING_BYTES), b' ');
+        sealing::seal(place, &text, &[self.sealing().public(), owner])
+    }
+
+    /// Opens the load under each of `places`. A load never changes, so any height since its booking will do.
+    pub(crate) async fn loads(
+        &self,
+        places: &[Option<Key>],
+        since: Height,
+    ) -> Result<Vec<Option<Load>>, Error> {
+        let keys: Vec<_> = places.iter().flatten().cloned().collect();
+        let mut rows = self.rows(&keys, since).await?.into_iter();
+        let open = |place: &Option<Key>| {
+            let (place, sealed) = (place.as_ref()?, rows.next()??.value?);
+            serde_json::from_slice(&self.sealing().open(place, &sealed)?).ok()
+        };
+        Ok(places.iter().map(open).collect())
+    }
+}

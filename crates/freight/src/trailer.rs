@@ -1,0 +1,362 @@
+//! Space on a trailer's run. Each pallet position is a held key, so there is no counter for anyone to falsify.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use client::{Choice, Tx};
+use jiff::civil::Date;
+use jiff::tz::TimeZone;
+use proofs::row::Row;
+use proofs::{Key, PeerKey};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::booking::KEYS_OFFERED_MAX;
+use crate::error::{quoted, require};
+use crate::facility::parse_recipient;
+use crate::freight::{from_row, to_value};
+use crate::load::Load;
+use crate::name::{Id, Name};
+use crate::time::parse_day;
+use crate::{Details, Error, Freight, Saved, Taken, keys};
+
+const PALLETS_MAX: u16 = 1000;
+/// How many disjoint sets of positions one transaction offers, so that racing brokers can win in one block.
+const SETS_OFFERED_MAX: usize = 8;
+
+/// A trailer's run on one day, and who has space on it.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct TrailerRun {
+    /// The certified height that was read.
+    pub height: u64,
+    /// The trailer, as it was spelled when the run was made.
+    pub trailer: String,
+    pub day: String,
+    pub owner: String,
+    pub pallets: u16,
+    /// How many of the pallets are unsold.
+    pub free: u16,
+    pub bookings: Vec<Space>,
+}
+
+/// A run's line in the list of a day's runs.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct TrailerEntry {
+    pub trailer: String,
+    pub owner: String,
+    pub pallets: u16,
+}
+
+/// Every run on one day, in order of trailer.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct TrailerRuns {
+    pub height: u64,
+    pub trailers: Vec<TrailerEntry>,
+}
+
+/// Pallets that one broker has booked on a run.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Space {
+    /// Null if a modified client holds the pallets without an id.
+    pub id: Option<String>,
+    pub holder: String,
+    pub pallets: u16,
+    /// Null, as are the details, unless this broker is the holder or owns the run.
+    pub load: Option<String>,
+    #[schema(value_type = Option<Object>)]
+    pub details: Option<Details>,
+}
+
+/// What a broker asks of a run.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SpaceRequest {
+    #[schema(minimum = 1, maximum = 1000, example = 4)]
+    pub pallets: u16,
+    /// Sealed, as are the details, to this broker and the run's owner.
+    #[schema(example = "L123")]
+    pub load: String,
+    #[schema(value_type = Option<Object>)]
+    pub details: Option<Details>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredRun {
+    trailer: String,
+    /// The owner's public sealing key, in hex.
+    seal_to: String,
+    /// A run that shrinks gives up whichever positions are unsold, so these need not be consecutive.
+    positions: BTreeSet<u16>,
+}
+
+/// A stored run that has passed every check that its owner's client should have made.
+struct Run {
+    trailer: Name,
+    seal_to: PeerKey,
+    positions: BTreeSet<u16>,
+    row: Row,
+}
+
+/// Which run a request is about.
+struct Which {
+    trailer: Name,
+    day: Date,
+    key: Key,
+}
+
+impl Which {
+    fn new(trailer: &str, day: &str) -> Result<Self, Error> {
+        let (trailer, day) = (Name::new("trailer", trailer)?, parse_day(day)?);
+        Ok(Self { key: keys::trailer_run(&trailer, day), trailer, day })
+    }
+
+    fn title(&self) -> String {
+        format!("the run of trailer {} on {}", self.trailer, self.day)
+    }
+}
+
+impl Run {
+    fn parse(day: Date, row: &Row) -> Option<Self> {
+        let StoredRun { trailer, seal_to, positions } = from_row(row)?;
+        let trailer = Name::new("trailer", &trailer).ok()?;
+        let is_sound = keys::trailer_run(&trailer, day) == row.key
+            && positions.last().is_none_or(|last| *last <= PALLETS_MAX);
+        Some(Self {
+            trailer,
+            seal_to: parse_recipient(&seal_to).filter(|_| is_sound)?,
+            positions,
+            row: row.clone(),
+        })
+    }
+
+    fn pallets(&self) -> Vec<Key> {
+        self.positions.iter().map(|position| keys::pallet(&self.row.key, *position)).collect()
+    }
+}
+
+impl Freight {
+    /// Offers a run that this broker will own, or changes the size of one that it owns. A run cannot shrink below
+    /// what is sold.
+    pub async fn put_trailer(
+        &self,
+        trailer: &str,
+        day: &str,
+        pallets: u16,
+        request_key: Option<&str>,
+    ) -> Result<Saved<TrailerRun>, Error> {
+        let which = &Which::new(trailer, day)?;
+        require!(pallets <= PALLETS_MAX, "a trailer takes at most {PALLETS_MAX} pallets");
+        let body = |tx: Tx| async move {
+            let row = tx.rows(std::slice::from_ref(&which.key)).await?.remove(0);
+            if let Some(row) = row.as_ref().filter(|row| !self.wrote(row)) {
+                return Err(Error::NotOwner { what: which.title(), owner: self.writer_of(row).await? });
+            }
+            self.check_to_come(which)?;
+            let old = row.and_then(|row| Run::parse(which.day, &row));
+            let (mut positions, mut sold) = (BTreeSet::new(), Vec::new());
+            if let Some(old) = &old {
+                for (position, row) in old.positions.iter().zip(tx.rows(&old.pallets()).await?) {
+                    positions.extend(row.is_some().then_some(*position));
+                    sold.extend(row);
+                }
+            }
+            let Some(free) = pallets.checked_sub(sold.len() as u16) else {
+                let (count, title) = (sold.len(), which.title());
+                return Err(Error::Conflict(format!(
+                    "{count} pallets are sold on {title}. Have some given back first"
+                )));
+            };
+            // The positions that were read as unsold come first, and only then any that are new to the run.
+            let mut spare = old.iter().flat_map(|old| old.positions.iter().copied()).chain(1..=PALLETS_MAX);
+            while positions.len() < pallets.into() {
+                positions.insert(spare.next().expect("there are enough positions"));
+            }
+            let trailer = old.as_ref().map_or(&which.trailer, |old| &old.trailer).to_string();
+            let seal_to = self.sealing().public().to_string();
+            tx.put(which.key.clone(), to_value(&StoredRun { trailer: trailer.clone(), seal_to, positions })?);
+            Ok(vec![(trailer, free)])
+        };
+        let request = ("put trailer", which.key.as_str(), pallets);
+        let saved = self.write(&request, request_key, std::slice::from_ref(&which.key), body).await?;
+        let ((trailer, free), height) = (saved.value.clone(), saved.height.unwrap_or_default());
+        // The run is saved, so failing to list its bookings must not read as "nothing changed".
+        let run = self.at_least(height).trailer(&trailer, day).await.unwrap_or_else(|_| TrailerRun {
+            height: height.0,
+            trailer,
+            day: day.to_owned(),
+            owner: self.broker_name().into(),
+            pallets,
+            free,
+            bookings: Vec::new(),
+        });
+        Ok(saved.with(run))
+    }
+
+    /// Books pallets on a run, all or none. Fails with [`Error::Taken`] if too few are left.
+    pub async fn book_space(
+        &self,
+        trailer: &str,
+        day: &str,
+        request: &SpaceRequest,
+        request_key: Option<&str>,
+    ) -> Result<Saved<Space>, Error> {
+        let (which, id) = (&Which::new(trailer, day)?, Id::random());
+        let load = &Load::new(&request.load, request.details.as_ref())?;
+        require!(request.pallets > 0, "book at least one pallet");
+        let offer = async |tx: &Tx| {
+            let run = self.read_run(tx, which).await?;
+            self.check_to_come(which)?;
+            let (pallets, mut takes, mut sets) = (run.pallets(), Vec::new(), 0);
+            let wanted = usize::from(request.pallets);
+            tx.prefetch(&pallets).await?;
+            for pallet in &pallets {
+                takes.push(pallet.clone());
+                if takes.len() == wanted && sets < SETS_OFFERED_MAX && sets * wanted < KEYS_OFFERED_MAX {
+                    let choice = Choice { takes: takes.clone(), value: id.to_value(), also: Vec::new() };
+                    match tx.choose(choice, &[]).await? {
+                        Some(sold) => takes.retain(|pallet| *pallet != sold),
+                        None => (takes, sets) = (Vec::new(), sets + 1),
+                    }
+                }
+            }
+            if sets == 0 {
+                let sold = tx.rows(&pallets).await?;
+                let left = sold.iter().filter(|row| row.is_none()).count();
+                let why = format!("{} has {left} of its {} pallets left", which.title(), pallets.len());
+                let holders =
+                    BTreeSet::from_iter(self.spaces(&sold).await?.into_iter().map(|(_, space)| space.holder));
+                return Err(Error::Taken(Taken { why, holders: holders.into_iter().collect() }));
+            }
+            let place = keys::load(self.broker_name(), id);
+            tx.put(place.clone(), self.seal(&place, load, run.seal_to));
+            Ok(vec![id.to_string(); sets])
+        };
+        let offer = &offer;
+        let body = |tx: Tx| async move { Self::settle(offer(&tx).await, request_key) };
+        let named = ("book space", which.key.as_str(), request);
+        let saved = self.write(&named, request_key, std::slice::from_ref(&which.key), body).await?;
+        let (id, (load, details)) =
+            (saved.value.clone().map_err(Error::Taken)?, Load::split(Some(load.clone())));
+        let holder = self.broker_name().into();
+        Ok(saved.with(Space { id: Some(id), holder, pallets: request.pallets, load, details }))
+    }
+
+    /// Gives back all the pallets of this broker's booking `id`.
+    pub async fn release_space(
+        &self,
+        trailer: &str,
+        day: &str,
+        id: &str,
+        request_key: Option<&str>,
+    ) -> Result<Saved<()>, Error> {
+        let which = &Which::new(trailer, day)?;
+        let none = &|| {
+            let (broker, id, title) = (self.broker_name(), quoted(id), which.title());
+            Error::NotFound(format!(
+                "{broker} has no booking {id} on {title}. It may have been given back already"
+            ))
+        };
+        let id = Id::parse(id).ok_or_else(none)?;
+        let body = |tx: Tx| async move {
+            let pallets = self.read_run(&tx, which).await?.pallets();
+            // Other brokers' pallets are not depended on, so their bookings cannot hold up a release.
+            let at = tx.height().expect("the run has been read");
+            let read =
+                if pallets.is_empty() { Vec::new() } else { self.client().get_at(&pallets, at).await?.rows };
+            let own = read.iter().filter_map(|proven| proven.row()).filter(|row| self.holds(row, id));
+            let own: Vec<_> = own.map(|row| row.key.clone()).collect();
+            if tx.rows(&own).await?.is_empty() {
+                return Err(none());
+            }
+            own.into_iter().for_each(|pallet| tx.delete(pallet));
+            Ok(vec![()])
+        };
+        let request = ("release space", which.key.as_str(), id.to_string());
+        self.write(&request, request_key, std::slice::from_ref(&which.key), body).await
+    }
+
+    /// A run and its bookings, with the loads that this broker may open.
+    pub async fn trailer(&self, trailer: &str, day: &str) -> Result<TrailerRun, Error> {
+        let which = Which::new(trailer, day)?;
+        let (row, height) = self.row(&which.key).await?;
+        let run = self.run(&which, row).await?;
+        let mut places = run.pallets();
+        places.push(which.key);
+        let read = self.client().get_at(&places, height).await?;
+        let rows =
+            read.rows[..run.positions.len()].iter().map(|proven| proven.value().and(proven.row().cloned()));
+        let (ids, mut bookings): (Vec<_>, Vec<_>) =
+            self.spaces(&Vec::from_iter(rows)).await?.into_iter().unzip();
+
+        let may_open = |space: &Space| self.wrote(&run.row) || space.holder == self.broker_name();
+        let place = |(id, space): (&Option<Id>, &Space)| {
+            Some(keys::load(&space.holder, id.filter(|_| may_open(space))?))
+        };
+        let places: Vec<_> = ids.iter().zip(&bookings).map(place).collect();
+        for (space, load) in bookings.iter_mut().zip(self.loads(&places, height).await?) {
+            (space.load, space.details) = Load::split(load);
+        }
+        let pallets = run.positions.len() as u16;
+        Ok(TrailerRun {
+            height: height.0,
+            trailer: run.trailer.to_string(),
+            day: day.to_owned(),
+            owner: self.writer_of(&run.row).await?,
+            pallets,
+            free: pallets - bookings.iter().map(|space| space.pallets).sum::<u16>(),
+            bookings,
+        })
+    }
+
+    /// Every run on `day`, whoever owns it.
+    pub async fn trailers(&self, day: &str) -> Result<TrailerRuns, Error> {
+        let day = parse_day(day)?;
+        let (listing, mut trailers) =
+            (self.client().list(&keys::trailer_runs(day), self.floor()).await?, Vec::new());
+        for row in &listing.rows {
+            if let Some(run) = Run::parse(day, row) {
+                let (trailer, pallets) = (run.trailer.to_string(), run.positions.len() as u16);
+                trailers.push(TrailerEntry { trailer, owner: self.writer_of(row).await?, pallets });
+            }
+        }
+        Ok(TrailerRuns { height: listing.header.height.0, trailers })
+    }
+
+    /// A run has no time zone, so its day is past only once that day has ended everywhere.
+    fn check_to_come(&self, which: &Which) -> Result<(), Error> {
+        let earliest_today = self.now().minus(12 * 60).wall_clock(&TimeZone::UTC).date();
+        require!(which.day >= earliest_today, "{} is in the past", which.day);
+        Ok(())
+    }
+
+    async fn read_run(&self, tx: &Tx, which: &Which) -> Result<Run, Error> {
+        self.run(which, tx.rows(std::slice::from_ref(&which.key)).await?.remove(0)).await
+    }
+
+    async fn run(&self, which: &Which, row: Option<Row>) -> Result<Run, Error> {
+        let row = row.ok_or_else(|| Error::NotFound(format!("no one offers {}", which.title())))?;
+        match Run::parse(which.day, &row) {
+            Some(run) => Ok(run),
+            None => {
+                let (owner, title) = (self.writer_of(&row).await?, which.title());
+                Err(Error::Conflict(format!("{owner} holds {title}, and has not made it usable")))
+            }
+        }
+    }
+
+    /// Groups the positions that are held by holder and id.
+    async fn spaces(&self, pallets: &[Option<Row>]) -> Result<Vec<(Option<Id>, Space)>, Error> {
+        let mut counts = BTreeMap::<_, u16>::new();
+        for row in pallets.iter().flatten() {
+            *counts.entry((row.writer.broker, row.value.as_ref().and_then(Id::held_in))).or_default() += 1;
+        }
+        let mut spaces = Vec::new();
+        for ((holder, id), pallets) in counts {
+            let holder = self.client().broker_name(holder).await?.to_string();
+            spaces.push((
+                id,
+                Space { id: id.map(|id| id.to_string()), holder, pallets, load: None, details: None },
+            ));
+        }
+        Ok(spaces)
+    }
+}

@@ -1,0 +1,135 @@
+//! This broker's appointments.
+
+use std::convert::Infallible;
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use axum::http::HeaderMap;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use axum::response::sse::{Event, KeepAlive, Sse};
+use freight::{
+    Appointment, AppointmentChanges, AppointmentHistory, AppointmentRequest, Appointments, MoveRequest,
+};
+use futures::{Stream, StreamExt, stream};
+use proofs::Height;
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use super::{FreightAnswer, OnDay};
+use crate::gateway::guard::{Body, Refusal};
+use crate::gateway::shapes::{Ending, Problem};
+use crate::gateway::watch::{Start, event};
+use crate::gateway::writes::Once;
+use crate::gateway::{Reply, Shared};
+
+#[derive(Deserialize, IntoParams)]
+pub struct WhichRevision {
+    /// The height of a revision in the appointment's history. Without it, the newest.
+    height: Option<u64>,
+}
+
+fn placed(verb: &str, appointment: Appointment) -> FreightAnswer {
+    let Appointment { id, facility, door, start, minutes, .. } = &appointment;
+    let message = format!("{verb} {id}: door {door} at {facility}, {start} for {minutes} minutes");
+    FreightAnswer { appointment: Some(appointment), ..FreightAnswer::new(Ending::Booked, message) }
+}
+
+/// Book a door, or the first that is free.
+#[utoipa::path(post, path = "/v1/appointments", params(Once), request_body = AppointmentRequest, responses((status = 200, description = "What became of it", body = FreightAnswer)))]
+pub async fn book_appointment(
+    State(gateway): Shared,
+    headers: HeaderMap,
+    Body(request): Body<AppointmentRequest>,
+) -> Reply<FreightAnswer> {
+    let (once, freight) = (Once::of(&headers)?, gateway.freight().await?);
+    FreightAnswer::of(freight.book(&request, once.key.as_deref()).await, |appointment| {
+        placed("Booked", appointment)
+    })
+}
+
+/// Move an appointment. Unless the result is `booked` or `unknown`, it stands as it was.
+#[utoipa::path(post, path = "/v1/appointments/{id}/move", params(Once), request_body = MoveRequest, responses((status = 200, description = "What became of it", body = FreightAnswer)))]
+pub async fn move_appointment(
+    State(gateway): Shared,
+    Path(id): Path<String>,
+    headers: HeaderMap,
+    Body(to): Body<MoveRequest>,
+) -> Reply<FreightAnswer> {
+    let (once, freight) = (Once::of(&headers)?, gateway.freight().await?);
+    FreightAnswer::of(freight.move_to(&id, &to, once.key.as_deref()).await, |appointment| {
+        placed("Moved", appointment)
+    })
+}
+
+/// Cancel an appointment. Its history stays.
+#[utoipa::path(delete, path = "/v1/appointments/{id}", params(Once), responses((status = 200, description = "What became of it", body = FreightAnswer)))]
+pub async fn cancel_appointment(
+    State(gateway): Shared,
+    Path(id): Path<String>,
+    headers: HeaderMap,
+) -> Reply<FreightAnswer> {
+    let (once, freight) = (Once::of(&headers)?, gateway.freight().await?);
+    let cancelled = freight.cancel(&id, once.key.as_deref()).await;
+    FreightAnswer::of(cancelled, |()| FreightAnswer::new(Ending::Done, format!("Cancelled {id}")))
+}
+
+/// This broker's appointments that start on one day, at every facility.
+#[utoipa::path(get, path = "/v1/appointments", params(OnDay), responses((status = 200, description = "Earliest first", body = Appointments)))]
+pub async fn list_appointments(State(gateway): Shared, Query(on): Query<OnDay>) -> Reply<Appointments> {
+    Ok(Json(gateway.freight().await?.appointments(&on.day).await?))
+}
+
+/// One of this broker's appointments, which may have been cancelled.
+#[utoipa::path(get, path = "/v1/appointments/{id}", responses((status = 200, description = "The appointment", body = Appointment)))]
+pub async fn get_appointment(State(gateway): Shared, Path(id): Path<String>) -> Reply<Appointment> {
+    Ok(Json(gateway.freight().await?.appointment(&id).await?))
+}
+
+/// When an appointment was booked, moved and cancelled, with nothing left out.
+#[utoipa::path(get, path = "/v1/appointments/{id}/history", responses((status = 200, description = "Oldest first", body = AppointmentHistory)))]
+pub async fn appointment_history(
+    State(gateway): Shared,
+    Path(id): Path<String>,
+) -> Reply<AppointmentHistory> {
+    Ok(Json(gateway.freight().await?.history(&id).await?))
+}
+
+/// A file that proves an appointment's door and time to anyone who has the genesis file. `harborline verify` checks it.
+#[utoipa::path(get, path = "/v1/appointments/{id}/receipt", params(WhichRevision), responses((status = 200, description = "The file", content_type = "application/octet-stream")))]
+pub async fn appointment_receipt(
+    State(gateway): Shared,
+    Path(id): Path<String>,
+    Query(which): Query<WhichRevision>,
+) -> Result<impl IntoResponse, Refusal> {
+    let receipt = gateway.freight().await?.receipt(&id, which.height.map(Height)).await?;
+    Ok(([(CONTENT_TYPE, "application/octet-stream")], receipt.to_file()))
+}
+
+/// Follow every change to this broker's appointments.
+///
+/// A `changes` event holds `AppointmentChanges`, and its id is their height. An `error` event holds a `Problem` and
+/// ends the stream.
+#[utoipa::path(
+    get,
+    path = "/v1/appointment-changes",
+    params(Start, ("Last-Event-ID" = Option<u64>, Header, description = "Takes the place of `from`")),
+    responses((status = 200, description = "Events", content_type = "text/event-stream", body = String))
+)]
+pub async fn appointment_changes(
+    State(gateway): Shared,
+    Query(start): Query<Start>,
+    headers: HeaderMap,
+) -> Result<Sse<impl Stream<Item = Result<Event, Infallible>>>, Refusal> {
+    let (freight, from) = (gateway.freight().await?, start.height(&gateway, &headers).await?);
+    let show = |changes: AppointmentChanges| event("changes", &changes).id(changes.height.to_string());
+    let later = stream::unfold(Some(freight.changes(from)), move |feed| async move {
+        let mut feed = feed?;
+        Some(match feed.next().await {
+            Ok(changes) => (show(changes), Some(feed)),
+            Err(error) => (event("error", Problem { error: error.to_string() }), None),
+        })
+    });
+    let first = show(AppointmentChanges { height: from.0, changes: Vec::new() });
+    Ok(Sse::new(stream::iter([first]).chain(later).map(Ok)).keep_alive(KeepAlive::default()))
+}

@@ -1,0 +1,89 @@
+//! Facilities: their plans, their days and their free doors.
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use axum::http::HeaderMap;
+use freight::{Facilities, Facility, FacilityDay, FreeDoors, Plan, Stranding};
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use super::OnDay;
+use crate::gateway::guard::Body;
+use crate::gateway::shapes::Problem;
+use crate::gateway::writes::Once;
+use crate::gateway::{Reply, Shared};
+
+#[derive(Deserialize, IntoParams)]
+pub struct Edit {
+    /// Save the plan even if it does not allow some appointments that are booked. The answer lists them.
+    #[serde(default)]
+    #[param(required = false)]
+    strand: bool,
+}
+
+#[derive(Deserialize, IntoParams)]
+pub struct Wanted {
+    /// By the facility's clocks.
+    #[param(example = "2027-01-04")]
+    day: String,
+    /// Without it, one slot.
+    #[param(minimum = 1, maximum = 1440)]
+    minutes: Option<u32>,
+}
+
+/// Every facility, whoever owns it.
+#[utoipa::path(get, path = "/v1/facilities", responses((status = 200, description = "All of them", body = Facilities)))]
+pub async fn list_facilities(State(gateway): Shared) -> Reply<Facilities> {
+    Ok(Json(gateway.freight().await?.facilities().await?))
+}
+
+/// A facility's plan.
+#[utoipa::path(get, path = "/v1/facilities/{id}", responses((status = 200, description = "The facility", body = Facility)))]
+pub async fn get_facility(State(gateway): Shared, Path(id): Path<String>) -> Reply<Facility> {
+    Ok(Json(gateway.freight().await?.facility(&id).await?))
+}
+
+/// Make a facility, or replace its plan.
+///
+/// Whoever first makes it owns it, and anyone else gets 403. An edit that would strand an appointment gets 409.
+#[utoipa::path(
+    put,
+    path = "/v1/facilities/{id}",
+    params(Edit, Once),
+    request_body = Plan,
+    responses(
+        (status = 200, description = "The facility, saved", body = Facility),
+        (status = 504, description = "It may still be saved: send it again", body = Problem)
+    )
+)]
+pub async fn put_facility(
+    State(gateway): Shared,
+    Path(id): Path<String>,
+    Query(edit): Query<Edit>,
+    headers: HeaderMap,
+    Body(plan): Body<Plan>,
+) -> Reply<Facility> {
+    let (once, stranding) =
+        (Once::of(&headers)?, if edit.strand { Stranding::Allow } else { Stranding::Refuse });
+    Ok(Json(gateway.freight().await?.put_facility(&id, &plan, stranding, once.key.as_deref()).await?.value))
+}
+
+/// Each door and time at which an appointment could start on one day.
+#[utoipa::path(get, path = "/v1/facilities/{id}/free", params(Wanted), responses((status = 200, description = "Earliest first", body = FreeDoors)))]
+pub async fn free_doors(
+    State(gateway): Shared,
+    Path(id): Path<String>,
+    Query(wanted): Query<Wanted>,
+) -> Reply<FreeDoors> {
+    Ok(Json(gateway.freight().await?.free(&id, &wanted.day, wanted.minutes).await?))
+}
+
+/// Who holds a facility's doors on one day.
+#[utoipa::path(get, path = "/v1/facilities/{id}/day", params(OnDay), responses((status = 200, description = "Doors against time", body = FacilityDay)))]
+pub async fn facility_day(
+    State(gateway): Shared,
+    Path(id): Path<String>,
+    Query(on): Query<OnDay>,
+) -> Reply<FacilityDay> {
+    Ok(Json(gateway.freight().await?.day(&id, &on.day).await?))
+}

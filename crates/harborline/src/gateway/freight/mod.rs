@@ -1,0 +1,144 @@
+//! The routes for facilities, appointments and trailer space. Each is one call to the freight crate.
+
+mod appointments;
+mod facilities;
+mod trailers;
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::http::StatusCode;
+use client::Ending as Kind;
+use freight::{Appointment, Error, Freight, Saved, Secret, Space};
+use serde::{Deserialize, Serialize};
+use tokio::sync::OnceCell;
+use utoipa::{IntoParams, ToSchema};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::guard::Refusal;
+use super::shapes::Ending;
+use super::{Gateway, Reply};
+
+/// The gateway's handle on freight, which is opened by the first request that needs it.
+pub struct Lazy {
+    secret: Secret,
+    opened: OnceCell<Freight>,
+}
+
+/// What became of a request to book, move, cancel or give back.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct FreightAnswer {
+    pub result: Ending,
+    /// Whether it was saved, why, and what to do next, in words.
+    pub message: String,
+    /// The appointment that was booked or moved.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub appointment: Option<Appointment>,
+    /// The trailer space that was booked.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub space: Option<Space>,
+    /// For `taken`, the brokers whose bookings were in the way.
+    pub holders: Vec<String>,
+    /// The certified block that holds the write.
+    pub height: Option<u64>,
+    /// For `unknown`, what `/v1/outcomes` settles it by.
+    pub ticket: Option<String>,
+    /// Whether an earlier request with the same `Idempotency-Key` had done it already.
+    pub repeat: bool,
+}
+
+#[derive(Deserialize, IntoParams)]
+pub struct OnDay {
+    /// By each facility's own clocks.
+    #[param(example = "2027-01-04")]
+    day: String,
+}
+
+impl Lazy {
+    pub fn new(secret: Secret) -> Self {
+        Self { secret, opened: OnceCell::new() }
+    }
+}
+
+impl Gateway {
+    /// This broker's freight, read no lower than this peer's own height.
+    pub(super) async fn freight(&self) -> Result<Freight, Refusal> {
+        self.client().await?;
+        let (Lazy { secret, opened }, writer) = (&self.freight, self.writer().await?);
+        let opened = opened.get_or_try_init(|| Freight::open(writer.clone(), secret.clone())).await?;
+        Ok(opened.at_least(self.floor()))
+    }
+}
+
+pub fn routes() -> OpenApiRouter<Arc<Gateway>> {
+    OpenApiRouter::new()
+        .routes(routes!(facilities::list_facilities))
+        .routes(routes!(facilities::get_facility, facilities::put_facility))
+        .routes(routes!(facilities::free_doors))
+        .routes(routes!(facilities::facility_day))
+        .routes(routes!(appointments::list_appointments, appointments::book_appointment))
+        .routes(routes!(appointments::get_appointment, appointments::cancel_appointment))
+        .routes(routes!(appointments::move_appointment))
+        .routes(routes!(appointments::appointment_history))
+        .routes(routes!(appointments::appointment_receipt))
+        .routes(routes!(appointments::appointment_changes))
+        .routes(routes!(trailers::list_trailers))
+        .routes(routes!(trailers::get_trailer, trailers::put_trailer))
+        .routes(routes!(trailers::book_space))
+        .routes(routes!(trailers::release_space))
+}
+
+impl From<Error> for Refusal {
+    fn from(error: Error) -> Self {
+        let status = match &error {
+            Error::Client(error) => match error.ending() {
+                Kind::Denied => StatusCode::FORBIDDEN,
+                // Every other refusal means that nothing changed.
+                Kind::Unknown => StatusCode::GATEWAY_TIMEOUT,
+                Kind::Invalid | Kind::Failed => return error.clone().into(),
+            },
+            Error::Invalid(_) => StatusCode::UNPROCESSABLE_ENTITY,
+            Error::NotFound(_) => StatusCode::NOT_FOUND,
+            Error::NotOwner { .. } => StatusCode::FORBIDDEN,
+            Error::Taken(_) | Error::Conflict(_) | Error::Strands(_) => StatusCode::CONFLICT,
+        };
+        Self(status, error.to_string())
+    }
+}
+
+impl FreightAnswer {
+    /// An answer that says only how the request ended.
+    pub fn new(result: Ending, message: String) -> Self {
+        let (appointment, space, holders, height, ticket, repeat) = Default::default();
+        Self { result, message, appointment, space, holders, height, ticket, repeat }
+    }
+
+    /// `tell` says what a saved write did, in a sentence without its full stop.
+    fn of<T>(written: Result<Saved<T>, Error>, tell: impl FnOnce(T) -> Self) -> Reply<Self> {
+        let error = match written {
+            Ok(Saved { value, height, is_repeat }) => {
+                let (mut answer, height) = (tell(value), height.map(|height| height.0));
+                answer.message += &match height {
+                    Some(height) if is_repeat => {
+                        format!(". An earlier request did so, certified at height {height}.")
+                    }
+                    Some(height) => format!(", certified at height {height}."),
+                    None => " already.".into(),
+                };
+                return Ok(Json(Self { height, repeat: is_repeat, ..answer }));
+            }
+            Err(error) => error,
+        };
+        let says = |result| Self::new(result, error.to_string());
+        Ok(Json(match &error {
+            Error::Taken(taken) => Self { holders: taken.holders.clone(), ..says(Ending::Taken) },
+            Error::Client(client::Error::Undecided { ticket }) => {
+                Self { ticket: Some(ticket.to_string()), ..says(Ending::Unknown) }
+            }
+            Error::Client(why) if why.ending() == Kind::Denied => says(Ending::Denied),
+            Error::Client(why) if why.ending() == Kind::Failed => says(Ending::Failed),
+            _ => return Err(error.into()),
+        }))
+    }
+}

@@ -1,0 +1,88 @@
+//! Trailers' runs, and the space on them.
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use axum::http::HeaderMap;
+use freight::{Space, SpaceRequest, TrailerRun, TrailerRuns};
+use serde::Deserialize;
+use utoipa::ToSchema;
+
+use super::{FreightAnswer, OnDay};
+use crate::gateway::guard::Body;
+use crate::gateway::shapes::{Ending, Problem};
+use crate::gateway::writes::Once;
+use crate::gateway::{Reply, Shared};
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Capacity {
+    /// How many the trailer takes in all.
+    #[schema(maximum = 1000, example = 26)]
+    pallets: u16,
+}
+
+/// Every run on one day, whoever owns it.
+#[utoipa::path(get, path = "/v1/trailers", params(OnDay), responses((status = 200, description = "All of them", body = TrailerRuns)))]
+pub async fn list_trailers(State(gateway): Shared, Query(on): Query<OnDay>) -> Reply<TrailerRuns> {
+    Ok(Json(gateway.freight().await?.trailers(&on.day).await?))
+}
+
+/// A trailer's run, and who has space on it.
+#[utoipa::path(get, path = "/v1/trailers/{id}/{day}", responses((status = 200, description = "The run", body = TrailerRun)))]
+pub async fn get_trailer(
+    State(gateway): Shared,
+    Path((id, day)): Path<(String, String)>,
+) -> Reply<TrailerRun> {
+    Ok(Json(gateway.freight().await?.trailer(&id, &day).await?))
+}
+
+/// Offer a trailer's run, or change its size.
+///
+/// Whoever first makes it owns it, and anyone else gets 403. A size below what is sold gets 409.
+#[utoipa::path(
+    put,
+    path = "/v1/trailers/{id}/{day}",
+    params(Once),
+    request_body = Capacity,
+    responses(
+        (status = 200, description = "The run, saved", body = TrailerRun),
+        (status = 504, description = "It may still be saved: send it again", body = Problem)
+    )
+)]
+pub async fn put_trailer(
+    State(gateway): Shared,
+    Path((id, day)): Path<(String, String)>,
+    headers: HeaderMap,
+    Body(Capacity { pallets }): Body<Capacity>,
+) -> Reply<TrailerRun> {
+    let (once, freight) = (Once::of(&headers)?, gateway.freight().await?);
+    Ok(Json(freight.put_trailer(&id, &day, pallets, once.key.as_deref()).await?.value))
+}
+
+/// Book pallets on a run, all or none.
+#[utoipa::path(post, path = "/v1/trailers/{id}/{day}/space", params(Once), request_body = SpaceRequest, responses((status = 200, description = "What became of it", body = FreightAnswer)))]
+pub async fn book_space(
+    State(gateway): Shared,
+    Path((id, day)): Path<(String, String)>,
+    headers: HeaderMap,
+    Body(request): Body<SpaceRequest>,
+) -> Reply<FreightAnswer> {
+    let (once, freight) = (Once::of(&headers)?, gateway.freight().await?);
+    FreightAnswer::of(freight.book_space(&id, &day, &request, once.key.as_deref()).await, |space: Space| {
+        let (booking, pallets) = (space.id.as_deref().unwrap_or_default(), space.pallets);
+        let message = format!("Booked {booking}: {pallets} pallets on {} on {day}", id.trim());
+        FreightAnswer { space: Some(space), ..FreightAnswer::new(Ending::Booked, message) }
+    })
+}
+
+/// Give back the pallets of one of this broker's bookings.
+#[utoipa::path(delete, path = "/v1/trailers/{id}/{day}/space/{booking}", params(Once), responses((status = 200, description = "What became of it", body = FreightAnswer)))]
+pub async fn release_space(
+    State(gateway): Shared,
+    Path((id, day, booking)): Path<(String, String, String)>,
+    headers: HeaderMap,
+) -> Reply<FreightAnswer> {
+    let (once, freight) = (Once::of(&headers)?, gateway.freight().await?);
+    let released = freight.release_space(&id, &day, &booking, once.key.as_deref()).await;
+    FreightAnswer::of(released, |()| FreightAnswer::new(Ending::Done, format!("Gave back {booking}")))
+}
