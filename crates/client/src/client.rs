@@ -100,6 +100,15 @@ impl Client {
         Self::start(config, rand::random(), |inbox| Network::start(federation, inbox))
     }
 
+    /// Like [`Self::connect`], with what `wrap` makes of the real network, so that sending can be watched or slowed.
+    pub fn connect_through<T: Transport>(
+        config: Config,
+        wrap: impl FnOnce(Arc<dyn Transport>) -> T,
+    ) -> Result<Self, Error> {
+        let federation = config.genesis.id();
+        Self::start(config, rand::random(), |inbox| Arc::new(wrap(Network::start(federation, inbox))))
+    }
+
     /// Runs over any transport. Nonces come from `seed`, so no two clients may ever share one.
     pub fn over(config: Config, transport: impl Transport, seed: [u8; 32]) -> Result<(Self, Inbox), Error> {
         let client = Self::start(config, seed, |_| Arc::new(transport))?;

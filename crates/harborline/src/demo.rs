@@ -1,23 +1,25 @@
-//! A race for one slot, told for someone who books slots. All that it shows comes from a real federation's answers.
+//! A race for one door, told for someone who books doors. All that it shows comes from a real federation's answers.
 
 use std::path::Path;
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
-use client::{Booked, Booking, Client, Config};
+use client::{Client, Config};
+use freight::{AppointmentRequest, Error, Freight, Hours, Plan, Stranding};
 use futures::future::try_join_all;
+use jiff::Timestamp;
+use jiff::tz::TimeZone;
 use proofs::committee::{QUORUM, SEATS};
-use proofs::outcome::Receipt;
-use proofs::{Hash, Key, SecretKey};
+use proofs::{Hash, Height, SecretKey};
 
 use crate::dev::{self, Federation};
 use crate::home::Home;
 use crate::signals::Signals;
 
-const DOCK: &str = "ORD-17-door3";
-const DAY: &str = "2027-01-04";
+const FACILITY: &str = "ORD-17";
+const TIME_ZONE: &str = "America/Chicago";
 
-/// Watch brokers race for one slot, and see why the result can be trusted
+/// Watch brokers race for one door, and see why the result can be trusted
 #[derive(Debug, clap::Args)]
 #[command(after_help = "Examples:\n  harborline demo\n  harborline demo --stay")]
 pub struct Args {
@@ -33,8 +35,8 @@ pub async fn run(args: &Args) -> Result<()> {
     let mut federation =
         Federation::start(&dev::Args { dir: dir.path().into(), ..Default::default() }).await?;
     let show = async {
-        tell(&mut federation, dir.path()).await?;
-        tell_consoles(&federation, dir.path(), args.stay).await
+        let day = tell(&mut federation, dir.path()).await?;
+        tell_consoles(&federation, dir.path(), &day, args.stay).await
     };
     let told = signals.until_stopped(show).await;
     federation.stop().await;
@@ -46,63 +48,112 @@ pub async fn run(args: &Args) -> Result<()> {
     Ok(())
 }
 
-async fn tell(federation: &mut Federation, dir: &Path) -> Result<()> {
+/// Returns the day that was raced for.
+async fn tell(federation: &mut Federation, dir: &Path) -> Result<String> {
     federation.ready().await?;
-    let slot: Key = format!("dock/{DOCK}/{DAY}/0800").parse()?;
-    let connect = || Client::connect(Config::new(federation.genesis.clone()));
     let mut rivals = Vec::new();
-    for (peer, load) in federation.peers.iter().zip(101..) {
-        let (client, secrets) = (connect()?, Home::at(dir.join(&peer.name)).secrets()?);
-        client.get(std::slice::from_ref(&slot), Default::default()).await?;
-        rivals.push((
-            &peer.broker,
-            format!("load L{load}"),
-            client.broker(SecretKey::from_seed(secrets.identity)),
+    for peer in &federation.peers {
+        let (client, secrets) = (
+            Client::connect(Config::new(federation.genesis.clone()))?,
+            Home::at(dir.join(&peer.name)).secrets()?,
+        );
+        let broker = client.broker(SecretKey::from_seed(secrets.identity));
+        rivals.push((Freight::open(broker, secrets.for_freight()).await?, client));
+    }
+    let owner = &rivals[0].0;
+    owner.put_facility(FACILITY, &plan(), Stranding::Refuse, None).await?;
+    let zone = TimeZone::get(TIME_ZONE)?;
+    let day = zone.to_datetime(Timestamp::now()).date().tomorrow()?;
+    try_join_all(rivals.iter().map(|(freight, _)| freight.facility(FACILITY))).await?;
+
+    say!(
+        "\nTHE RACE\n{} runs {FACILITY}, in Chicago. All four see that its door 3A is free tomorrow morning, and ask for\n\
+         90 minutes at the same instant. No two spell the door or the time alike, and all four overlap.\n",
+        owner.broker_name()
+    );
+    let asks = [
+        ("ORD-17", "3A", 0, TIME_ZONE),
+        ("ord-17", "3a", 30, "UTC"),
+        (" Ord-17", "3A ", 0, "America/New_York"),
+        ("ORD-17 ", " 3a", 30, TIME_ZONE),
+    ];
+    let began = Instant::now();
+    let race = rivals.iter().zip(asks).zip(101..).map(
+        async |(((freight, _), (facility, door, minute, clocks)), load)| {
+            let instant = zone.to_timestamp(day.at(8, minute, 0, 0))?;
+            let start = instant.display_with_offset(TimeZone::get(clocks)?.to_offset(instant)).to_string();
+            let request = AppointmentRequest {
+                door: Some(door.into()),
+                ..AppointmentRequest::new(facility, &start, 90, &format!("L{load}"))
+            };
+            let result = match freight.book(&request, None).await {
+                Err(Error::Taken(taken)) => Err(taken),
+                result => Ok(result?),
+            };
+            anyhow::Ok((freight, request, result, began.elapsed().as_secs_f32()))
+        },
+    );
+    let results = try_join_all(race).await?;
+    for (freight, AppointmentRequest { facility, door, start, .. }, result, seconds) in &results {
+        let result = result.as_ref().map_or_else(
+            |taken| format!("not booked: {} has it", taken.holders.join(" and ")),
+            |_| "BOOKED".into(),
+        );
+        let (name, door) = (freight.broker_name(), door.as_deref().unwrap_or_default());
+        say!("  {name} asks {facility:?} for {door:?} at {start}. After {seconds:.2} s: {result}");
+    }
+    let winners = results.iter().filter_map(|(freight, _, result, _)| Some((freight, result.as_ref().ok()?)));
+    let [(winner, won)] = winners.collect::<Vec<_>>()[..] else {
+        bail!("the door did not go to exactly one broker")
+    };
+
+    let height = won.height.context("the winner has no receipt")?;
+    let is_bystander =
+        |freight: &Freight| ![winner, owner].iter().any(|each| each.broker_name() == freight.broker_name());
+    let (rival, client) = rivals.iter().find(|(freight, _)| is_bystander(freight)).context("no one lost")?;
+    tell_certificate(client, height).await?;
+
+    let (day, mut seen) = (day.to_string(), Vec::new());
+    for reader in [rival, owner] {
+        let board = reader.at_least(height).day(FACILITY, &day).await?;
+        let [holding] = &board.holdings[..] else { bail!("the door does not have exactly one booking") };
+        ensure!(holding.id.as_ref() == Some(&won.value.id), "the door holds another booking");
+        let load =
+            holding.load.as_ref().map_or("a load that it cannot read".into(), |load| format!("load {load}"));
+        seen.push(format!(
+            "  {} sees, as of block {}: {} has door {} at {}, with {load}.",
+            reader.broker_name(),
+            board.height,
+            holding.holder,
+            holding.door,
+            holding.start
         ));
     }
-
-    say!("\nTHE RACE\nAll four see that this slot is free, and ask for it at the same instant:\n{slot}\n");
-    let (start, slot) = (Instant::now(), &slot);
-    let race = rivals.iter().map(async |(name, load, broker)| {
-        let done = broker.request().book(&Booking::new(vec![vec![slot.clone()]], load.parse()?)).await?;
-        anyhow::Ok((name, load, done, start.elapsed().as_secs_f32()))
-    });
-    let results = try_join_all(race).await?;
-    let winners: Vec<_> = results.iter().filter(|(.., done, _)| done.value != Booked::Taken).collect();
-    let [(winner, load, won, _)] = winners[..] else { bail!("{} brokers won one slot", winners.len()) };
-    for (name, load, done, seconds) in &results {
-        let result = if done.value == Booked::Taken {
-            format!("not booked: {winner} has it")
-        } else {
-            "BOOKED".into()
-        };
-        say!("  {name} with {load}, after {seconds:.2} s: {result}");
-    }
-
-    let auditor = connect()?;
-    let receipt = won.receipt.as_ref().context("the winner has no receipt")?;
-    tell_certificate(&auditor, receipt).await?;
-
-    let read = auditor.get(std::slice::from_ref(slot), receipt.position().height).await?;
-    let row = read.rows[0].row().context("the booking has disappeared")?;
-    let holder = crate::broker_name(federation.genesis.registry(), row.writer.broker);
-    ensure!(holder == ***winner && row.value == Some(load.parse()?), "the slot holds another booking");
     say!(
-        "\nTHE PROOF\n\
-         An auditor, who knows only the federation's founding file, asks a peer who has the slot.\n\n  \
-         \"{load}\", written by {holder} in block {}, and not changed since, as of block {}.\n\n\
-         The auditor did not take that peer's word. The answer came with a chain of fingerprints that leads\n\
-         from the slot to a signed block. An old value, or a false \"free\", would have led somewhere else.",
-        row.position.height,
-        read.header.height
+        "\nTHE PROOF\nA loser, and then the facility's owner, ask a peer who has the door.\n\n{}\n\n\
+         Neither took that peer's word. The answer came with a chain of fingerprints that leads from the\n\
+         door to a signed block. An old answer, or a false \"free\", would have led somewhere else.",
+        seen.join("\n")
     );
-    Ok(())
+    Ok(day)
 }
 
-async fn tell_consoles(federation: &Federation, dir: &Path, stay: bool) -> Result<()> {
+fn plan() -> Plan {
+    let [mon, tue, wed, thu, fri, sat, sun] = [(); 7].map(|()| vec!["06:00".into(), "18:00".into()]);
+    Plan {
+        name: "O'Hare cross-dock".into(),
+        time_zone: TIME_ZONE.into(),
+        slot_minutes: 30,
+        doors: ["1", "2", "3A", "3B"].map(String::from).into(),
+        hours: Hours { mon, tue, wed, thu, fri, sat, sun },
+        closures: Vec::new(),
+    }
+}
+
+async fn tell_consoles(federation: &Federation, dir: &Path, day: &str, stay: bool) -> Result<()> {
     say!("\nTHE CONSOLE\nEach broker's own peer shows it the dock's day, live, in a browser:\n");
     for peer in &federation.peers {
-        let link = || crate::console::link(&Home::at(dir.join(&peer.name)), Some(DOCK), Some(DAY));
+        let link = || crate::console::link(&Home::at(dir.join(&peer.name)), Some(FACILITY), Some(day));
         say!("  {}: {}", peer.broker, if stay { link()? } else { format!("{}/", peer.http) });
     }
     if stay {
@@ -113,8 +164,8 @@ async fn tell_consoles(federation: &Federation, dir: &Path, stay: bool) -> Resul
     Ok(())
 }
 
-async fn tell_certificate(auditor: &Client, receipt: &Receipt) -> Result<()> {
-    let header = receipt.header();
+async fn tell_certificate(auditor: &Client, height: Height) -> Result<()> {
+    let header = &auditor.header(height).await?;
     let (committee, signed) = (auditor.committee(header).await?, header.sealed().votes.seats);
     let pool = committee.pool();
     say!(

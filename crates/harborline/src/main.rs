@@ -50,6 +50,8 @@ enum Command {
     Console(console::Args),
     Roots(bulk::RootsArgs),
     #[command(flatten)]
+    Freight(desk::freight::Command),
+    #[command(flatten)]
     Desk(desk::Command),
     #[command(flatten)]
     Care(care::Command),
@@ -88,9 +90,10 @@ const FIRST_STEPS: &str = "\
 First steps:
   harborline demo
   harborline dev    # and then, in another terminal:
-  harborline book dock/ORD-17/2027-01-04/0800 'load L123'
-  harborline book dock/ORD-17/2027-01-04/0800 'load L999' --broker b1
-  harborline list dock/ORD-17/2027-01-04/
+  harborline facility put ORD-17 --time-zone America/Chicago --doors 1,2 --hours mon-sun=06:00-18:00
+  harborline appointment book ORD-17 'tomorrow 08:00' --minutes 90 --load L123
+  harborline appointment book ORD-17 'tomorrow 08:30' --minutes 60 --load L999 --door 1 --broker b1
+  harborline facility day ORD-17 tomorrow
   harborline console --open --dock ORD-17 --day 2027-01-04";
 
 fn main() -> ExitCode {
@@ -107,6 +110,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Dev(args) => Runtime::new()?.block_on(dev::run(&args))?,
         Command::Peer(args) => serve::run(&args)?,
         Command::Roots(args) => bulk::print_roots(&args)?,
+        Command::Freight(command) => return Ok(desk::freight::run(command)),
         Command::Desk(command) => return Ok(desk::run(command)),
         // `join` goes on to be the peer, which has threads of its own.
         Command::Roll(command) => tokio::runtime::Builder::new_multi_thread()

@@ -3,6 +3,7 @@
 //! With `--json` they print what the gateway said, so a script can move between the two unchanged.
 
 mod command;
+pub mod freight;
 mod remote;
 mod sheet;
 mod status;
@@ -115,9 +116,13 @@ impl How {
     }
 
     fn answer(&self, answer: &Answer) -> Result<ExitCode> {
+        self.ending(answer, answer.result, &answer.message)
+    }
+
+    fn ending(&self, json: &impl Serialize, result: Ending, message: &str) -> Result<ExitCode> {
         // The exit code must tell the truth even if no one reads the words.
-        _ = self.show(answer, answer.message.clone());
-        Ok(ExitCode::from(match answer.result {
+        _ = self.show(json, message.to_owned());
+        Ok(ExitCode::from(match result {
             Ending::Booked | Ending::Done => 0,
             Ending::Failed => 1,
             Ending::Taken | Ending::Skipped => 3,

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use ureq::http::Response;
+use ureq::http::{Request, Response, StatusCode};
 use ureq::{Agent, Body};
 
 use crate::gateway::shapes::{Answer, Problem};
@@ -111,12 +111,29 @@ impl Remote {
         request_key: Option<&str>,
         body: &impl Serialize,
     ) -> Result<Result<Answer, NoAnswer>> {
+        self.send("POST", path, request_key, body)
+    }
+
+    /// `target` is a path and any query, already escaped.
+    pub fn send<T: DeserializeOwned>(
+        &self,
+        method: &str,
+        target: &str,
+        request_key: Option<&str>,
+        body: &impl Serialize,
+    ) -> Result<Result<T, NoAnswer>> {
+        let request = Request::builder().method(method).uri(format!("{}{target}", self.url));
         let request =
-            self.agent.post(format!("{}{path}", self.url)).header("authorization", &self.authorization);
+            request.header("authorization", &self.authorization).header("content-type", "application/json");
         let request =
             request_key.into_iter().fold(request, |request, key| request.header("idempotency-key", key));
-        let request = request.content_type("application/json");
-        match request.config().timeout_global(Some(self.wait)).build().send(serde_json::to_vec(body)?) {
+        let sent = request.body(serde_json::to_vec(body)?).map_err(ureq::Error::Http).and_then(|request| {
+            self.agent.run(self.agent.configure_request(request).timeout_global(Some(self.wait)).build())
+        });
+        match sent {
+            Ok(response) if response.status() == StatusCode::GATEWAY_TIMEOUT => {
+                Ok(Err(NoAnswer(ureq::Error::StatusCode(response.status().as_u16()))))
+            }
             Ok(response) => Ok(serde_json::from_reader(accepted(response)?)
                 .map_err(|why| NoAnswer(io::Error::from(why).into()))),
             Err(ureq::Error::Io(why)) if why.kind() == io::ErrorKind::ConnectionRefused => {

@@ -8,6 +8,7 @@ mod commands;
 mod dev;
 mod documents;
 mod founding;
+mod freight;
 mod harness;
 mod http;
 mod laptops;

@@ -10,20 +10,20 @@ use crate::harness::{Federation, Peer, Running, SLOT, eventually, has, signal};
 impl Federation {
     /// What a command printed, which must have succeeded.
     #[track_caller]
-    fn out(&self, words: &str) -> String {
+    pub fn out(&self, words: &str) -> String {
         let ran = self.run(words);
         assert_eq!(ran.code, Some(0), "{ran:?}");
         ran.out.trim().to_owned()
     }
 
     /// Runs the peer that `words` start, until it serves.
-    fn serving(&self, words: &str) -> Running {
+    pub fn serving(&self, words: &str) -> Running {
         let peer = Running::start(&mut self.command(words));
         peer.line_with("serving");
         peer
     }
 
-    fn join(&self, name: &str, invite: &str) -> Running {
+    pub fn join(&self, name: &str, invite: &str) -> Running {
         self.serving(&format!("join {} --dir {name} --name {name}", self.out(&format!("invite {invite}"))))
     }
 }

@@ -1,0 +1,188 @@
+//! `harborline appointment`.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, Write};
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, bail};
+use freight::{
+    Appointment, AppointmentChanges, AppointmentHistory, AppointmentRequest, Appointments, ChangeKind,
+    MoveRequest,
+};
+use proofs::Time;
+
+use super::{Sealed, listing, load_in_words, target, when};
+use crate::desk::{How, HowOnce, Remote};
+use crate::gateway::shapes::Problem;
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// Book a door, or the first that is free
+    #[command(
+        after_help = "Examples:\n  harborline appointment book ORD-17 'tomorrow 08:00' --minutes 90 --load L123\n  \
+        harborline appointment book ORD-17 2027-01-04T14:00:00Z --minutes 60 --door 3 --load L124 --details '{\"driver\": \"Sam\"}'"
+    )]
+    Book {
+        facility: String,
+        /// A day and a time by the facility's clocks, or an RFC 3339 time
+        start: String,
+        #[arg(long)]
+        minutes: u32,
+        /// [default: the first that is free]
+        #[arg(long)]
+        door: Option<String>,
+        #[command(flatten)]
+        sealed: Sealed,
+        #[command(flatten)]
+        how: HowOnce,
+    },
+    /// Move an appointment. If the new time is taken, the old one stands
+    #[command(after_help = "Example:\n  harborline appointment move \"$ID\" 'tomorrow 10:00'")]
+    Move {
+        id: String,
+        /// A day and a time by the facility's clocks, or an RFC 3339 time
+        start: String,
+        /// [default: as long as before]
+        #[arg(long)]
+        minutes: Option<u32>,
+        /// [default: the same if it is free, and else the first that is]
+        #[arg(long)]
+        door: Option<String>,
+        #[command(flatten)]
+        how: HowOnce,
+    },
+    /// Cancel an appointment
+    Cancel {
+        id: String,
+        #[command(flatten)]
+        how: HowOnce,
+    },
+    /// List your firm's appointments on one day, at every facility
+    List {
+        #[arg(default_value = "today")]
+        day: String,
+        #[command(flatten)]
+        how: How,
+    },
+    /// Show one appointment
+    Show {
+        id: String,
+        #[command(flatten)]
+        how: How,
+    },
+    /// Show when an appointment was booked, moved and cancelled, with proof that nothing is left out
+    History {
+        id: String,
+        #[command(flatten)]
+        how: How,
+    },
+    /// Save a new file that proves an appointment's door and time, and keeps its load sealed
+    Receipt {
+        id: String,
+        file: PathBuf,
+        /// A height that `history` shows [default: the newest]
+        #[arg(long)]
+        height: Option<u64>,
+        #[command(flatten)]
+        how: How,
+    },
+    /// Print every change to your firm's appointments
+    Watch {
+        /// Start with the changes after this height [default: now]
+        #[arg(long)]
+        from: Option<u64>,
+        #[command(flatten)]
+        how: How,
+    },
+}
+
+pub fn run(command: Command) -> ExitCode {
+    match command {
+        Command::Book { facility, start, minutes, door, sealed: Sealed { load, details }, how } => {
+            how.how.run(|gateway| {
+                let start = when::start(&start, || when::zone_of(gateway, &facility))?;
+                let request = AppointmentRequest { facility, start, minutes, load, door, details };
+                how.book(gateway, ("POST", "/v1/appointments"), &request)
+            })
+        }
+        Command::Move { id, start, minutes, door, how } => how.how.run(|gateway| {
+            let start = when::start(&start, || when::zone_of(gateway, &get(gateway, &id)?.facility))?;
+            how.book(
+                gateway,
+                ("POST", &target(&["appointments", &id, "move"])),
+                &MoveRequest { start, door, minutes },
+            )
+        }),
+        Command::Cancel { id, how } => {
+            how.how.run(|gateway| how.book(gateway, ("DELETE", &target(&["appointments", &id])), &()))
+        }
+        Command::List { day, how } => how.run(|gateway| {
+            let all: Appointments =
+                gateway.get("/v1/appointments", &[("day", Some(when::day_here(&day)?))])?;
+            how.show(&all, listing(all.appointments.iter().map(in_words), all.height))
+        }),
+        Command::Show { id, how } => how.run(|gateway| {
+            let appointment = get(gateway, &id)?;
+            how.show(&appointment, in_words(&appointment))
+        }),
+        Command::History { id, how } => how.run(|gateway| {
+            let history: AppointmentHistory = gateway.get(&format!("/v1/appointments/{id}/history"), &[])?;
+            let lines = history.revisions.iter().map(|each| {
+                format!(
+                    "{}  height {}  {}",
+                    crate::past::date(Time(each.time)),
+                    each.height,
+                    in_words(&each.appointment)
+                )
+            });
+            how.show(&history, listing(lines, history.height))
+        }),
+        Command::Receipt { id, file, height, how } => how.run(|gateway| {
+            let query = [("height", height.map(|height| height.to_string()))];
+            let (receipt, shown) =
+                (gateway.download(&format!("/v1/appointments/{id}/receipt"), &query)?, file.display());
+            let written = File::create_new(&file).and_then(|mut file| file.write_all(&receipt));
+            written.with_context(|| format!("cannot make {shown}"))?;
+            let words =
+                format!("Saved. Anyone can check it with `harborline verify {shown} --genesis GENESIS`.");
+            how.show(&serde_json::json!({ "file": file }), words)
+        }),
+        Command::Watch { from, how } => how.run(|gateway| watch(gateway, from, &how)),
+    }
+}
+
+fn get(gateway: &Remote, id: &str) -> Result<Appointment> {
+    gateway.get(&format!("/v1/appointments/{id}"), &[])
+}
+
+fn watch(gateway: &Remote, from: Option<u64>, how: &How) -> Result<ExitCode> {
+    let query = [("from", from.map(|height| height.to_string()))];
+    let (events, mut resume) =
+        (BufReader::new(gateway.follow("/v1/appointment-changes", &query)?), String::new());
+    for line in events.lines().map_while(Result::ok) {
+        let Some(data) = line.strip_prefix("data: ") else { continue };
+        match serde_json::from_str::<AppointmentChanges>(data) {
+            Ok(AppointmentChanges { height, changes }) => {
+                resume = format!(" with --from {height}");
+                for change in &changes {
+                    how.show(change, format!("height {}  {}", change.height, in_words(&change.appointment)))?;
+                }
+            }
+            Err(_) => warn!("{}", serde_json::from_str::<Problem>(data)?.error),
+        }
+    }
+    bail!("the watch has ended: start it again{resume}")
+}
+
+fn in_words(appointment: &Appointment) -> String {
+    let Appointment { id, facility, door, start, minutes, load, details, stranded, .. } = appointment;
+    let state = match appointment.last_change() {
+        ChangeKind::Booked => "booked",
+        ChangeKind::Moved => "moved",
+        ChangeKind::Cancelled => "cancelled",
+    };
+    let stranded = stranded.as_ref().map(|why| format!("  STRANDED: {why}")).unwrap_or_default();
+    let load = load_in_words(load.as_deref(), details.as_ref());
+    format!("{id}  {state}  {start}  {minutes} minutes  door {door} at {facility}{load}{stranded}")
+}

@@ -1,0 +1,181 @@
+//! `harborline facility`.
+
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use freight::{Closure, Facilities, Facility, FacilityDay, FreeDoors, Holding, Hours, Plan};
+
+use super::{listing, load_in_words, target, when};
+use crate::desk::{How, HowOnce};
+
+const WEEK: [&str; 7] = ["mon", "tue", "wed", "thu", "fri", "sat", "sun"];
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// Make a facility that your broker will own, or replace the whole plan of one that it owns
+    #[command(
+        after_help = "Example:\n  harborline facility put ORD-17 --time-zone America/Chicago --doors 1,2,3 \
+        --hours mon-fri=06:00-18:00 --hours sat=08:00-12:00 --closed 2027-12-24..2027-12-26"
+    )]
+    Put {
+        id: String,
+        /// What people call it [default: its id]
+        #[arg(long)]
+        name: Option<String>,
+        /// As in America/Chicago
+        #[arg(long)]
+        time_zone: String,
+        /// Appointments start this far apart, and last a multiple of it
+        #[arg(long, default_value_t = 30)]
+        slot_minutes: u32,
+        /// In the order that the first free door is looked for
+        #[arg(long, value_delimiter = ',', required = true)]
+        doors: Vec<String>,
+        /// When it is open. Give it again for other days, or for later the same day
+        #[arg(long, value_name = "DAYS=OPEN-CLOSE", required = true, value_parser = stretch)]
+        hours: Vec<Stretch>,
+        /// A day, or FIRST..LAST as days or times, when it is closed. End it with @DOOR to close one door
+        #[arg(long, value_name = "WHEN", value_parser = closure)]
+        closed: Vec<Closure>,
+        /// Save the plan even if it does not allow some appointments that are booked, and list those
+        #[arg(long)]
+        strand: bool,
+        #[command(flatten)]
+        how: HowOnce,
+    },
+    /// List every facility
+    List {
+        #[command(flatten)]
+        how: How,
+    },
+    /// Show a facility's plan
+    Show {
+        id: String,
+        #[command(flatten)]
+        how: How,
+    },
+    /// Show who holds a facility's doors on one day
+    #[command(after_help = "Example:\n  harborline facility day ORD-17 2027-01-04")]
+    Day {
+        id: String,
+        #[arg(default_value = "today")]
+        day: String,
+        #[command(flatten)]
+        how: How,
+    },
+    /// Show where an appointment could start on one day
+    #[command(after_help = "Example:\n  harborline facility free ORD-17 tomorrow --minutes 90")]
+    Free {
+        id: String,
+        #[arg(default_value = "today")]
+        day: String,
+        /// [default: one slot]
+        #[arg(long)]
+        minutes: Option<u32>,
+        #[command(flatten)]
+        how: How,
+    },
+}
+
+/// One `--hours`.
+#[derive(Clone, Debug)]
+pub struct Stretch {
+    days: std::ops::RangeInclusive<usize>,
+    times: [String; 2],
+}
+
+fn stretch(text: &str) -> Result<Stretch> {
+    let parse = || {
+        let (days, times) = text.split_once('=')?;
+        let ((first, last), (opens, closes)) =
+            (days.split_once('-').unwrap_or((days, days)), times.split_once('-')?);
+        let place = |day: &str| WEEK.iter().position(|each| each.eq_ignore_ascii_case(day));
+        let days = Some(place(first)?..=place(last)?).filter(|days| !days.is_empty())?;
+        Some(Stretch { days, times: [opens.into(), closes.into()] })
+    };
+    parse().context("write it as mon-fri=06:00-18:00 or sat=08:00-12:00, in a week that starts on Monday")
+}
+
+fn closure(text: &str) -> Result<Closure> {
+    let (span, door) = text.split_once('@').map_or((text, None), |(span, door)| (span, Some(door.into())));
+    let (start, end) = span.split_once("..").unwrap_or((span, span));
+    Ok(Closure { start: start.into(), end: end.into(), door })
+}
+
+fn week(stretches: &[Stretch]) -> Hours {
+    let [mon, tue, wed, thu, fri, sat, sun] = std::array::from_fn(|day| {
+        stretches.iter().filter(|each| each.days.contains(&day)).flat_map(|each| each.times.clone()).collect()
+    });
+    Hours { mon, tue, wed, thu, fri, sat, sun }
+}
+
+pub fn run(command: Command) -> ExitCode {
+    match command {
+        Command::Put { id, name, time_zone, slot_minutes, doors, hours, closed, strand, how } => {
+            let name = name.unwrap_or_else(|| id.clone());
+            let plan = Plan { name, time_zone, slot_minutes, doors, hours: week(&hours), closures: closed };
+            let target = format!("{}?strand={strand}", target(&["facilities", &id]));
+            let show =
+                |facility: Facility| how.how.show(&facility, format!("Saved. {}", in_words(&facility)));
+            how.how.run(|gateway| how.send(gateway, ("PUT", &target), &plan, show))
+        }
+        Command::List { how } => how.run(|gateway| {
+            let all: Facilities = gateway.get("/v1/facilities", &[])?;
+            let lines = (all.facilities.iter()).map(|each| {
+                format!("{}  {:?} in {}, owned by {}", each.id, each.name, each.time_zone, each.owner)
+            });
+            how.show(&all, listing(lines, all.height))
+        }),
+        Command::Show { id, how } => how.run(|gateway| {
+            let facility: Facility = gateway.get(&format!("/v1/facilities/{id}"), &[])?;
+            how.show(&facility, in_words(&facility))
+        }),
+        Command::Day { id, day, how } => how.run(|gateway| {
+            let query = [("day", Some(when::day(&day, || when::zone_of(gateway, &id))?))];
+            let day: FacilityDay = gateway.get(&format!("/v1/facilities/{id}/day"), &query)?;
+            how.show(&day, listing(day.holdings.iter().map(holding_in_words), day.height))
+        }),
+        Command::Free { id, day, minutes, how } => how.run(|gateway| {
+            let day = when::day(&day, || when::zone_of(gateway, &id))?;
+            let query = [("day", Some(day)), ("minutes", minutes.map(|minutes| minutes.to_string()))];
+            let found: FreeDoors = gateway.get(&format!("/v1/facilities/{id}/free"), &query)?;
+            let lines = found.free.chunk_by(|a, b| a.start == b.start).map(|slots| {
+                let doors: Vec<_> = slots.iter().map(|slot| slot.door.as_str()).collect();
+                format!("{}  door {}", slots[0].start, doors.join(", "))
+            });
+            how.show(&found, listing(lines, found.height))
+        }),
+    }
+}
+
+fn holding_in_words(holding: &Holding) -> String {
+    let Holding { door, start, minutes, holder, load, details, stranded, .. } = holding;
+    let stranded = stranded.as_ref().map(|why| format!("  STRANDED: {why}")).unwrap_or_default();
+    let load = load_in_words(load.as_deref(), details.as_ref());
+    format!("{start}  {minutes} minutes  door {door}  {holder}{load}{stranded}")
+}
+
+fn in_words(facility: &Facility) -> String {
+    let Facility { id, owner, name, time_zone, slot_minutes, doors, hours, closures, stranded } = facility;
+    let mut lines = vec![
+        format!("{id} is {name:?}, owned by {owner}."),
+        format!(
+            "Doors {}, in slots of {slot_minutes} minutes by the clocks of {time_zone}.",
+            doors.join(", ")
+        ),
+    ];
+    let Hours { mon, tue, wed, thu, fri, sat, sun } = hours;
+    for (day, times) in WEEK.iter().zip([mon, tue, wed, thu, fri, sat, sun]) {
+        let stretches: Vec<_> = times.chunks(2).map(|stretch| stretch.join("-")).collect();
+        lines.push(format!(
+            "  {day} {}",
+            if times.is_empty() { "closed".into() } else { stretches.join(" ") }
+        ));
+    }
+    for Closure { start, end, door } in closures {
+        let what = door.as_ref().map_or("Closed".into(), |door| format!("Door {door:?} is closed"));
+        lines.push(format!("{what} from {start} to {end}."));
+    }
+    lines.extend(stranded.iter().map(holding_in_words));
+    lines.join("\n")
+}

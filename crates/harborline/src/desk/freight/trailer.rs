@@ -1,0 +1,104 @@
+//! `harborline trailer`.
+
+use std::process::ExitCode;
+
+use freight::{SpaceRequest, TrailerRun, TrailerRuns};
+
+use super::{Sealed, listing, load_in_words, target, when};
+use crate::desk::{How, HowOnce};
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// Offer a trailer's run that your broker will own, or change the size of one that it owns
+    #[command(after_help = "Example:\n  harborline trailer put T7 2027-01-04 --pallets 26")]
+    Put {
+        trailer: String,
+        day: String,
+        #[arg(long)]
+        pallets: u16,
+        #[command(flatten)]
+        how: HowOnce,
+    },
+    /// Book pallets on a run, all or none
+    #[command(after_help = "Example:\n  harborline trailer book T7 2027-01-04 --pallets 4 --load L123")]
+    Book {
+        trailer: String,
+        day: String,
+        #[arg(long)]
+        pallets: u16,
+        #[command(flatten)]
+        sealed: Sealed,
+        #[command(flatten)]
+        how: HowOnce,
+    },
+    /// Give back the pallets of one booking
+    Release {
+        trailer: String,
+        day: String,
+        /// As `book` or `show` printed it
+        id: String,
+        #[command(flatten)]
+        how: HowOnce,
+    },
+    /// Show a run, and who has space on it
+    Show {
+        trailer: String,
+        #[arg(default_value = "today")]
+        day: String,
+        #[command(flatten)]
+        how: How,
+    },
+    /// List every run on one day
+    List {
+        #[arg(default_value = "today")]
+        day: String,
+        #[command(flatten)]
+        how: How,
+    },
+}
+
+pub fn run(command: Command) -> ExitCode {
+    match command {
+        Command::Put { trailer, day, pallets, how } => how.how.run(|gateway| {
+            let target = target(&["trailers", &trailer, &when::day_here(&day)?]);
+            let show = |run: TrailerRun| how.how.show(&run, format!("Saved. {}", in_words(&run)));
+            how.send(gateway, ("PUT", &target), &serde_json::json!({ "pallets": pallets }), show)
+        }),
+        Command::Book { trailer, day, pallets, sealed: Sealed { load, details }, how } => {
+            how.how.run(|gateway| {
+                let target = target(&["trailers", &trailer, &when::day_here(&day)?, "space"]);
+                how.book(gateway, ("POST", &target), &SpaceRequest { pallets, load, details })
+            })
+        }
+        Command::Release { trailer, day, id, how } => how.how.run(|gateway| {
+            how.book(
+                gateway,
+                ("DELETE", &target(&["trailers", &trailer, &when::day_here(&day)?, "space", &id])),
+                &(),
+            )
+        }),
+        Command::Show { trailer, day, how } => how.run(|gateway| {
+            let run: TrailerRun =
+                gateway.get(&format!("/v1/trailers/{trailer}/{}", when::day_here(&day)?), &[])?;
+            how.show(&run, in_words(&run))
+        }),
+        Command::List { day, how } => how.run(|gateway| {
+            let all: TrailerRuns = gateway.get("/v1/trailers", &[("day", Some(when::day_here(&day)?))])?;
+            let lines = (all.trailers.iter())
+                .map(|run| format!("{}  {} pallets, owned by {}", run.trailer, run.pallets, run.owner));
+            how.show(&all, listing(lines, all.height))
+        }),
+    }
+}
+
+fn in_words(run: &TrailerRun) -> String {
+    let TrailerRun { trailer, day, owner, pallets, free, bookings, .. } = run;
+    let mut words =
+        format!("{trailer} on {day}, owned by {owner}, has {free} of its {pallets} pallets free.");
+    for space in bookings {
+        let load = load_in_words(space.load.as_deref(), space.details.as_ref());
+        let id = space.id.as_deref().unwrap_or("(no id)");
+        words += &format!("\n{id}  {} pallets  {}{load}", space.pallets, space.holder);
+    }
+    words
+}

@@ -1,0 +1,60 @@
+//! Days and times as people type them. The gateway is sent only dates, and times with an offset.
+
+use anyhow::{Context, Result, anyhow};
+use freight::Facility;
+use jiff::Timestamp;
+use jiff::civil::{Date, Time};
+use jiff::tz::TimeZone;
+
+use crate::desk::Remote;
+
+/// The clocks of a facility.
+pub fn zone_of(gateway: &Remote, facility: &str) -> Result<TimeZone> {
+    let facility: Facility = gateway.get(&format!("/v1/facilities/{facility}"), &[])?;
+    Ok(TimeZone::get(&facility.time_zone)?)
+}
+
+/// `today` and `tomorrow` become dates in `zone`. Anything else is left for the gateway to judge.
+pub fn day(text: &str, zone: impl FnOnce() -> Result<TimeZone>) -> Result<String> {
+    Ok(match text {
+        "today" => zone()?.to_datetime(Timestamp::now()).date().to_string(),
+        "tomorrow" => zone()?.to_datetime(Timestamp::now()).date().tomorrow()?.to_string(),
+        _ => text.to_owned(),
+    })
+}
+
+/// The same, by this machine's clock.
+pub fn day_here(text: &str) -> Result<String> {
+    day(text, || Ok(TimeZone::system()))
+}
+
+/// A time with an offset stands. A day and a time of day are read by the clocks of `zone`.
+pub fn start(text: &str, zone: impl FnOnce() -> Result<TimeZone>) -> Result<String> {
+    if text.parse::<Timestamp>().is_ok() {
+        return Ok(text.to_owned());
+    }
+    let malformed = || format!("{text:?} is not a time, as in '2027-01-04 08:00' or 'tomorrow 08:00'");
+    let ((date, time), zone) = (text.split_once([' ', 'T']).with_context(malformed)?, zone()?);
+    let date: Date = day(date, || Ok(zone.clone()))?.parse().ok().with_context(malformed)?;
+    let wall = date.to_datetime(time.parse::<Time>().ok().with_context(malformed)?);
+    let instant = zone.to_ambiguous_timestamp(wall).unambiguous().map_err(|_| {
+        anyhow!("the clocks change then, so {wall} comes twice or never. Add the offset that you mean, as in -05:00")
+    })?;
+    Ok(instant.display_with_offset(zone.to_offset(instant)).to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_time_that_the_clocks_skip_or_repeat_needs_its_offset() {
+        let start = |text| start(text, || Ok(TimeZone::get("America/Chicago")?)).ok();
+        assert_eq!(start("2027-07-05 08:00").unwrap(), "2027-07-05T08:00:00-05:00");
+        assert_eq!(start("2027-11-07T01:30-06:00").unwrap(), "2027-11-07T01:30-06:00");
+        assert_eq!(
+            [start("2027-11-07 01:30"), start("2027-03-14 02:30"), start("08:00")],
+            [None, None, None]
+        );
+    }
+}

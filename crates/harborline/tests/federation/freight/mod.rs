@@ -1,0 +1,96 @@
+//! Facilities, appointments and trailer space, on real peers.
+
+mod day;
+mod race;
+mod rubbish;
+mod secrecy;
+mod tap;
+mod trips;
+
+use std::fs;
+use std::sync::Arc;
+
+use client::{Client, Config};
+use freight::{Freight, SealingKey};
+use proofs::{Genesis, SecretKey};
+use serde_json::{Value, json};
+
+use crate::harness::{Federation, PATIENCE, Peer};
+
+/// A Monday, on which Chicago is six hours behind UTC.
+const DAY: &str = "2100-01-04";
+
+/// A time of day in Chicago.
+fn at(clock: &str) -> String {
+    format!("{DAY}T{clock}:00-06:00")
+}
+
+/// A facility in Chicago that is open on Mondays.
+fn plan(doors: &[&str]) -> Value {
+    let hours = json!({"mon": ["06:00", "18:00"]});
+    json!({"name": "Cross-dock", "time_zone": "America/Chicago", "slot_minutes": 30, "doors": doors, "hours": hours})
+}
+
+fn wish(facility: &str, clock: &str, minutes: u32, load: &str) -> Value {
+    json!({"facility": facility, "start": at(clock), "minutes": minutes, "load": load})
+}
+
+fn with(mut object: Value, more: Value) -> Value {
+    object.as_object_mut().unwrap().extend(more.as_object().unwrap().clone());
+    object
+}
+
+/// These fields of each object in `list`.
+fn columns(list: &Value, fields: &[&str]) -> Value {
+    let row = |object: &Value| fields.iter().map(|field| object[field].clone()).collect::<Value>();
+    list.as_array().unwrap().iter().map(row).collect()
+}
+
+impl Peer {
+    #[track_caller]
+    fn expect(&self, status: u16, request: &str, body: Value) -> Value {
+        let (found, answer) = self.ask(request, &[], &body.to_string());
+        assert_eq!(found, status, "{request} {body}: {answer}");
+        answer
+    }
+
+    #[track_caller]
+    fn refuses(&self, status: u16, request: &str, body: Value, words: &str) {
+        let answer = self.expect(status, request, body);
+        assert!(answer["error"].as_str().unwrap().contains(words), "no {words:?} in {answer}");
+    }
+
+    /// Books, and returns the appointment's id.
+    #[track_caller]
+    fn appoint(&self, request: Value) -> String {
+        let answer = self.post("/v1/appointments", request);
+        assert_eq!(answer["result"], "booked", "{answer}");
+        answer["appointment"]["id"].as_str().unwrap().to_owned()
+    }
+}
+
+impl Federation {
+    /// Waits until every peer that is up has each block that any has.
+    fn settle(&self) {
+        let peers = || self.peers.iter().filter(|peer| peer.is_up());
+        let height = peers().map(Peer::height).max().unwrap();
+        crate::harness::eventually("peers agree", || {
+            peers().all(|peer| peer.height() >= height).then_some(())
+        });
+    }
+
+    fn client_config(&self) -> Config {
+        let genesis = Genesis::from_file(&fs::read(self.path("genesis")).unwrap()).unwrap();
+        Config { patience: PATIENCE, ..Config::new(Arc::new(genesis)) }
+    }
+
+    /// A broker's own program, which books with its writing key.
+    async fn program(&self, client: &Client, broker: usize) -> (client::Broker, Freight) {
+        let line = |file| {
+            let lines = fs::read_to_string(self.path(file)).unwrap();
+            <[u8; 32] as hex::FromHex>::from_hex(lines.lines().nth(broker).unwrap()).unwrap()
+        };
+        let writer = client.broker(SecretKey::from_seed(line("writers")));
+        (writer.clone(), Freight::open(writer, SealingKey::of_root(&line("roots")).into()).await.unwrap())
+    }
+}

@@ -1,0 +1,142 @@
+//! Who can read a load, and who cannot.
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use freight::{AppointmentRequest, MoveRequest, SpaceRequest};
+use proofs::Hash;
+use proofs::codec::encode;
+use serde_json::{Value, json};
+
+use super::{DAY, at, columns, plan, wish, with};
+use crate::harness::{Federation, has};
+
+const LOAD: &str = "quinces-4471";
+const DRIVER: &str = "Zebulon Thackeray";
+/// Written in the clear, to show that each search would find a load that was.
+const CONTROL: &str = "plums-9034";
+
+fn files(path: &Path) -> Vec<u8> {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flatten().flat_map(|entry| files(&entry.path())).collect(),
+        Err(_) => fs::read(path).unwrap_or_default(),
+    }
+}
+
+#[track_caller]
+fn assert_keeps_the_secret(place: &str, bytes: &[u8]) {
+    let text = String::from_utf8_lossy(bytes);
+    assert!(text.contains(CONTROL) && text.contains("facility/ord-9/"), "the search of {place} is blind");
+    // Loads make natural request keys, and a rival could test guesses against a plain digest of one.
+    let guessable = Hash::of("request key", LOAD).to_string();
+    for secret in [LOAD, DRIVER, &hex::encode(LOAD), &guessable[2..32]] {
+        assert!(!text.contains(secret), "{secret} is in {place}");
+    }
+}
+
+#[test]
+fn no_rivals_disk_or_traffic_has_a_loads_text() {
+    let mut federation = Federation::start("");
+    let [owner, acme, ..] = &federation.peers[..] else { panic!() };
+    owner.expect(200, "PUT /v1/facilities/ORD-9", plan(&["1", "2"]));
+    owner.expect(200, &format!("PUT /v1/trailers/T7/{DAY}"), json!({"pallets": 26}));
+    let details = json!({"driver": DRIVER});
+    let request = with(wish("ORD-9", "08:00", 60, LOAD), json!({"details": details}));
+    has(
+        &acme.ask("POST /v1/appointments", &[("idempotency-key", LOAD)], &request.to_string()).1,
+        json!({"result": "booked"}),
+    );
+
+    // Links are encrypted, so the traffic is taken from inside a client: all that it sends, and every block.
+    let (sent, blocks) = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let (client, sent) = federation.tapped_client(Duration::ZERO);
+        let ((broker, freight), details) =
+            (federation.program(&client, 1).await, details.as_object().cloned());
+        let request = AppointmentRequest {
+            details: details.clone(),
+            ..AppointmentRequest::new("ORD-9", &at("10:00"), 60, LOAD)
+        };
+        let id = freight.book(&request, Some(&format!("{LOAD} again"))).await.unwrap().value.id;
+        let to = MoveRequest { start: at("11:00"), door: None, minutes: None };
+        assert_eq!(freight.move_to(&id, &to, Some(DRIVER)).await.unwrap().value.load.unwrap(), LOAD);
+        freight
+            .book_space("T7", DAY, &SpaceRequest { pallets: 4, load: LOAD.into(), details }, None)
+            .await
+            .unwrap();
+        let control = [("dock/control/1".parse().unwrap(), Some(CONTROL.parse().unwrap()))];
+        let last = broker.request().put(&control).await.unwrap().position.unwrap().height;
+        let mut blocks = Vec::new();
+        for height in proofs::Height(1).through(last) {
+            blocks.extend(encode(&client.block(height).await.unwrap().1));
+        }
+        (sent.lock().iter().flat_map(|(_, message)| encode(message)).collect::<Vec<_>>(), blocks)
+    });
+    assert_keeps_the_secret("what the broker sent", &sent);
+    assert_keeps_the_secret("the blocks", &blocks);
+
+    federation.settle();
+    for (peer, load, details) in
+        [(0, json!(LOAD), &details), (1, json!(LOAD), &details), (2, Value::Null, &Value::Null)]
+    {
+        let (peer, seen) = (&federation.peers[peer], json!(["b1", load, details]));
+        let holdings = &peer.get(&format!("/v1/facilities/ORD-9/day?day={DAY}"))["holdings"];
+        assert_eq!(columns(holdings, &["holder", "load", "details"]), json!([seen, seen]));
+        let bookings = &peer.get(&format!("/v1/trailers/T7/{DAY}"))["bookings"];
+        assert_eq!(columns(bookings, &["holder", "load", "details"]), json!([seen]));
+    }
+    // Keepers store rows once they are folded.
+    for rival in &federation.peers[2..] {
+        let is_stored = || String::from_utf8_lossy(&files(&rival.data)).contains(CONTROL).then_some(());
+        crate::harness::eventually("the rival has stored the last write", is_stored);
+    }
+    assert!(federation.stop(rustix::process::Signal::TERM).success());
+    for rival in &federation.peers[2..] {
+        assert_keeps_the_secret(&rival.name, &files(rival.data.parent().unwrap()));
+    }
+}
+
+#[test]
+fn every_later_peer_opens_old_loads_and_so_does_a_broker_with_only_its_root_key() {
+    let federation = Federation::start("--peers 5 --epoch-blocks 10000");
+    let [owner, acme, ..] = &federation.peers[..] else { panic!() };
+    owner.expect(200, "PUT /v1/facilities/ORD-9", plan(&["1"]));
+    let id = acme.appoint(wish("ORD-9", "08:00", 60, LOAD));
+    let opens = |dir: &str| {
+        has(
+            &federation.run(&format!("appointment show {id} --json --dir {dir}")).json(0),
+            json!({"load": LOAD}),
+        )
+    };
+    let apply = |name: &str, root: &str| {
+        let contacts = fs::read_to_string(federation.path("contacts")).unwrap();
+        let contact = contacts.lines().next().unwrap();
+        let card = federation
+            .out(&format!("apply b1 --genesis genesis --contact {contact} --dir {name} --name {name}"));
+        federation.out(&format!("enrol {card} {root}"));
+        federation.serving(&format!("peer --dir {name} --progress"))
+    };
+
+    // The broker loses its only peer, disk and all.
+    acme.kill();
+    fs::remove_dir_all(federation.path("p1")).unwrap();
+    federation.out("revoke p1 --broker b1");
+    let _invited = federation.join("kiosk", "--broker b1 --kiosk");
+    opens("kiosk");
+    let _enrolled = apply("ann", "--broker b1");
+    opens("ann");
+
+    // A new root key still opens what was sealed before it, and old peers what is sealed after.
+    federation.out("keygen new.root --name b1");
+    federation.out("rekey new.root --broker b1");
+    let _invited = federation.join("bob", "--root new.root");
+    opens("bob");
+    let _enrolled = apply("cat", "--root new.root");
+    opens("cat");
+    let booked = federation
+        .run(&format!("appointment book ORD-9 {} --minutes 30 --load L2 --dir bob --json", at("12:00")));
+    let later = booked.json(0)["appointment"]["id"].as_str().unwrap().to_owned();
+    federation.run(&format!("appointment show {later} --dir kiosk")).says(0, "L2");
+    federation.run(&format!("appointment cancel {later} --dir kiosk")).says(5, "may not write");
+    assert!(!federation.out("peers --root new.root").contains("grant"));
+}
