@@ -5,6 +5,7 @@ import tomllib
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from datetime import timedelta
+from functools import cached_property
 from os import PathLike
 from pathlib import Path
 from typing import Self, TypeVar
@@ -12,6 +13,7 @@ from typing import Self, TypeVar
 from . import _core
 from .answers import Booking, Done, Receipt, Row, Rows
 from .errors import HarborlineError, Taken
+from .freight import Freight
 
 T = TypeVar("T")
 Slot = str | Sequence[str]
@@ -31,6 +33,7 @@ def connect(peer: str | PathLike[str], *, patience: float = 60) -> "Broker":
     return Broker(
         (folder / "genesis").read_bytes(),
         bytes.fromhex(secrets["identity"]),
+        sealing=bytes.fromhex(secrets["sealing"]) if "sealing" in secrets else None,
         contacts=settings.get("contacts", ()),
         pin=pin.read_bytes() if pin.exists() else None,
         # The peer's gateway keeps this file too, so a program starts from the highest block that either has seen.
@@ -94,6 +97,7 @@ class Broker:
         genesis: bytes,
         secret: bytes,
         *,
+        sealing: bytes | None = None,
         contacts: Sequence[str] = (),
         pin: bytes | None = None,
         header_file: str | PathLike[str] | None = None,
@@ -102,6 +106,12 @@ class Broker:
         """For a program that has a genesis file and an enrolled key's 32-byte seed. Most use `connect`."""
         kept = None if header_file is None else Path(header_file)
         self._core = _core.Connection(genesis, secret, contacts, pin, kept, timedelta(seconds=patience))
+        self._sealing = sealing
+
+    @cached_property
+    def freight(self) -> Freight:
+        """Facilities, appointments and trailer space."""
+        return Freight(self._core.freight(self._sealing))
 
     def height(self) -> int:
         """The newest certified block that peers can show."""

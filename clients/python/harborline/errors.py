@@ -1,5 +1,7 @@
 """Every exception says whether the write was saved. `Undecided` is the only one that is not a `NotSaved`."""
 
+from collections.abc import Iterable
+
 from .answers import Row
 
 
@@ -28,11 +30,20 @@ class NotSaved(HarborlineError):
 
 
 class Taken(NotSaved):
-    """No choice was free. `holders` are the rows that were in the way, if they could still be read."""
+    """No choice was free. `brokers` were in the way, and for plain keys `holders` are their rows, if still readable."""
 
-    def __init__(self, message: str, holders: tuple[Row, ...]) -> None:
-        super().__init__(message, holders)
+    def __init__(self, message: str, holders: tuple[Row, ...], brokers: Iterable[str] = ()) -> None:
         self.holders = holders
+        self.brokers = tuple(sorted({*brokers, *(row.writer for row in holders)}))
+        super().__init__(message, holders, self.brokers)
+
+
+class NotFound(NotSaved, LookupError):
+    """There is no such facility, trailer run, or booking of this broker's."""
+
+
+class Refused(NotSaved):
+    """It does not fit what is stored: an edit would strand an appointment, say, or a cancelled one cannot move."""
 
 
 class Conflict(NotSaved):

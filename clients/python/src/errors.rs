@@ -9,6 +9,9 @@ import_exception!(harborline.errors, NotSaved);
 import_exception!(harborline.errors, Conflict);
 import_exception!(harborline.errors, Denied);
 import_exception!(harborline.errors, Invalid);
+import_exception!(harborline.errors, NotFound);
+import_exception!(harborline.errors, Refused);
+import_exception!(harborline.errors, Taken);
 import_exception!(harborline.errors, Unavailable);
 import_exception!(harborline.errors, Untrustworthy);
 import_exception!(harborline.errors, Undecided);
@@ -24,6 +27,18 @@ pub fn raise(error: Error) -> PyErr {
         (Ending::Denied, _) => Denied::new_err(words),
         (Ending::Invalid, _) => Invalid::new_err(words),
         _ => Unavailable::new_err(words),
+    }
+}
+
+pub fn raise_freight(error: freight::Error) -> PyErr {
+    let words = error.to_string();
+    match error {
+        freight::Error::Client(error) => raise(error),
+        freight::Error::Taken(taken) => Taken::new_err((words, (), taken.holders)),
+        freight::Error::Invalid(_) => Invalid::new_err(words),
+        freight::Error::NotFound(_) => NotFound::new_err(words),
+        freight::Error::NotOwner { .. } => Denied::new_err(words),
+        freight::Error::Conflict(_) | freight::Error::Strands(_) => Refused::new_err(words),
     }
 }
 

@@ -3,6 +3,7 @@
 //! Every proof is checked in this process. A call lets go of the interpreter while it waits, and Ctrl-C ends it.
 
 mod errors;
+mod freight;
 mod transaction;
 mod waiter;
 
@@ -29,6 +30,8 @@ type Saved = (u64, u32, bool);
 #[pymodule]
 mod _core {
     #[pymodule_export]
+    use crate::freight::{ChangeFeed, Freight};
+    #[pymodule_export]
     use crate::{Connection, Watch, transaction::Transaction};
 }
 
@@ -36,6 +39,7 @@ mod _core {
 struct Connection {
     waiter: Waiter,
     broker: Broker,
+    key: SecretKey,
 }
 
 #[pyclass]
@@ -69,7 +73,14 @@ impl Connection {
         };
         let waiter = Waiter::for_this_process()?;
         let client = waiter.inside(|| Client::connect(config)).map_err(errors::raise)?;
-        Ok(Self { waiter, broker: client.broker(SecretKey::from_seed(secret)) })
+        let key = SecretKey::from_seed(secret);
+        Ok(Self { waiter, broker: client.broker(key.clone()), key })
+    }
+
+    fn freight(&self, py: Python, sealing: Option<[u8; 32]>) -> PyResult<freight::Freight> {
+        let secret = ::freight::Secret::new(&self.key, sealing.map(::freight::SealingKey::from_seed));
+        let opened = self.waiter.wait(py, ::freight::Freight::open(self.broker.clone(), secret))?;
+        Ok(freight::Freight { waiter: self.waiter, freight: opened.map_err(errors::raise_freight)? })
     }
 
     fn height(&self, py: Python) -> PyResult<u64> {

@@ -129,19 +129,32 @@ impl Freight {
         let wish = &Wish { start, minutes: request.minutes, door };
         let (load, id, plan) =
             (&Load::new(&request.load, request.details.as_ref())?, Id::random(), &keys::plan(facility));
-        // With the plan as it was last seen, the cells can be read in the same round trip as the plan itself.
-        let guess = |schedule: &Schedule| Some(Candidates::new(schedule, wish, self.now()).ok()?.cells());
-        let mut prefetch = self.recall(plan).and_then(|schedule| guess(&schedule)).unwrap_or_default();
-        prefetch.push(plan.clone());
+        // With the plan as it was last seen, all else can be read in the same round trip as the plan itself.
+        let mut prefetch = vec![plan.clone()];
+        if let Some(published) = self.recall(plan)
+            && let Ok(candidates) = Candidates::new(&published.schedule, wish, self.now())
+        {
+            prefetch.extend(
+                candidates
+                    .cells()
+                    .into_iter()
+                    .chain(self.announcements(&self.writer_of(&published.row).await?)),
+            );
+        }
 
         let body = |tx: Tx| async move {
             let published =
                 self.published(facility, tx.rows(std::slice::from_ref(plan)).await?.remove(0)).await?;
             let candidates = Candidates::new(&published.schedule, wish, self.now())?;
+            let owner = self.writer_of(&published.row).await?;
+            tx.prefetch(&[&candidates.cells()[..], &self.announcements(&owner)].concat()).await?;
             let offered = self.offer_doors(&tx, &candidates, id, None).await;
             if offered.is_ok() {
                 let place = keys::load(self.broker_name(), id);
-                tx.put(place.clone(), self.seal(&place, load, published.seal_to));
+                tx.put(
+                    place.clone(),
+                    load.seal(&place, self.recipients(&tx, &owner, published.seal_to).await?),
+                );
             }
             Self::settle(offered, request_key)
         };

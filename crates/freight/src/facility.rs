@@ -4,16 +4,17 @@ use std::sync::Arc;
 
 use client::{At, Tx};
 use proofs::row::Row;
-use proofs::{Hash, Height, PeerKey};
+use proofs::{Height, PeerKey};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::freight::{from_row, to_value};
 use crate::holding::Stretch;
+use crate::keyring::parse_recipient;
 use crate::name::Name;
 use crate::plan::Schedule;
 use crate::time::{Minute, Span};
-use crate::{Closure, Error, Freight, Holding, Hours, Plan, Saved, keys, sealing};
+use crate::{Closure, Error, Freight, Holding, Hours, Plan, Saved, keys};
 
 /// A facility's plan, with its id and its owner.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -60,7 +61,7 @@ pub enum Stranding {
 #[derive(Serialize, Deserialize)]
 struct StoredPlan {
     id: String,
-    /// The owner's public sealing key, in hex.
+    /// The owner's first public sealing key, in hex.
     seal_to: String,
     plan: Plan,
 }
@@ -73,6 +74,7 @@ struct StoredEntry {
 }
 
 /// A stored plan that has passed every check that its owner's client should have made.
+#[derive(Clone)]
 pub struct Published {
     pub schedule: Arc<Schedule>,
     pub seal_to: PeerKey,
@@ -86,10 +88,6 @@ impl Published {
         let schedule = Arc::new(Schedule::new(spelled, stored.plan).ok()?);
         Some(Self { schedule, seal_to: parse_recipient(&stored.seal_to)?, row })
     }
-}
-
-pub fn parse_recipient(hex: &str) -> Option<PeerKey> {
-    Some(PeerKey(hex.parse::<Hash>().ok()?.0)).filter(sealing::is_recipient)
 }
 
 impl Facility {
@@ -126,7 +124,7 @@ impl Freight {
                 self.check_edit(&tx, old, &new, stranding).await?;
             }
             let (id, Plan { name, time_zone, .. }) = (new.id.to_string(), new.plan.clone());
-            let seal_to = self.sealing().public().to_string();
+            let seal_to = self.keyring().first().to_string();
             tx.put(places[0].clone(), to_value(&StoredPlan { id: id.clone(), seal_to, plan: new.plan })?);
             tx.put(places[1].clone(), to_value(&StoredEntry { id: id.clone(), name, time_zone })?);
             Ok(vec![id])
@@ -239,7 +237,7 @@ impl Freight {
                 "{owner} holds facility {id}, and has not given it a usable plan"
             )));
         };
-        self.remember(&published.schedule);
+        self.remember(&published);
         Ok(published)
     }
 }

@@ -7,14 +7,14 @@ use client::{Broker, Client, Tx};
 use parking_lot::Mutex;
 use proofs::registry::{Namespace, Sharing, Topic};
 use proofs::row::Row;
-use proofs::{BrokerId, Height, Key, PeerKey, Value};
+use proofs::{BrokerId, Height, Key, Value};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::facility::Published;
 use crate::name::Id;
-use crate::plan::Schedule;
 use crate::time::Minute;
-use crate::{Error, NAMESPACES, SealingKey, Taken, keys, sealing};
+use crate::{Error, Keyring, NAMESPACES, Secret, Taken};
 
 /// Books for one broker. Cheap to clone.
 #[derive(Clone)]
@@ -27,18 +27,10 @@ struct Shared {
     broker: Broker,
     id: BrokerId,
     name: String,
-    sealing: SealingKey,
+    secret: Secret,
+    keyring: Mutex<Arc<Keyring>>,
     /// Each facility's plan as last read. It only says which keys to prefetch, so a stale one costs a round trip.
-    schedules: Mutex<HashMap<Key, Arc<Schedule>>>,
-}
-
-/// How a program comes by its broker's sealing key.
-#[derive(Clone, Debug)]
-pub enum Secret {
-    /// The key that the broker's root key yields, which founding and invitations hand to peers.
-    Sealing(SealingKey),
-    /// The seed of an enrolled key that [`SealingKey::grant`] has sealed the broker's key to.
-    Grantee([u8; 32]),
+    plans: Mutex<HashMap<Key, Published>>,
 }
 
 /// What a write came to.
@@ -57,47 +49,10 @@ impl<T> Saved<T> {
     }
 }
 
-impl From<SealingKey> for Secret {
-    fn from(key: SealingKey) -> Self {
-        Self::Sealing(key)
-    }
-}
-
-impl Secret {
-    /// The sealing key of the broker named `broker`. A grant comes first, since a broker that has replaced its root
-    /// key goes on with the sealing key of its first.
-    pub async fn resolve(self, client: &Client, broker: &str) -> Result<SealingKey, Error> {
-        let held = match &self {
-            Self::Sealing(key) => key.clone(),
-            Self::Grantee(seed) => SealingKey::from_seed(*seed),
-        };
-        let place = keys::grant(broker, held.public());
-        let read = client.get(std::slice::from_ref(&place), client.latest().await?.height).await?;
-        let granted = read.rows[0].value().and_then(|sealed| held.open(&place, sealed)?.try_into().ok());
-        match (granted, self) {
-            (Some(seed), _) => Ok(SealingKey::from_seed(seed)),
-            (None, Self::Sealing(key)) => Ok(key),
-            (None, Self::Grantee(_)) => Err(Error::Conflict(
-                "this key has not been given its broker's sealing key. Have the broker invite or enrol it again".into(),
-            )),
-        }
-    }
-}
-
-impl SealingKey {
-    /// The row that gives this key, which is that of the broker named `broker`, to whoever holds `to`.
-    pub fn grant(&self, broker: &str, to: PeerKey) -> Result<(Key, Value), Error> {
-        crate::error::require!(sealing::is_recipient(&to), "nothing can be sealed to the key {to}");
-        let place = keys::grant(broker, to);
-        let sealed = sealing::seal(&place, &self.seed(), &[to]);
-        Ok((place, sealed))
-    }
-}
-
 impl Freight {
-    const SCHEDULES_MAX: usize = 1024;
+    const PLANS_MAX: usize = 1024;
 
-    /// Checks that the federation has declared [`NAMESPACES`] as held, and finds the broker's sealing key.
+    /// Checks that the federation has declared [`NAMESPACES`] as held, and finds the broker's keyring.
     pub async fn open(broker: Broker, secret: Secret) -> Result<Self, Error> {
         let (client, id) = (broker.client(), broker.id().await?);
         let are_held = |declared: &[Namespace]| {
@@ -113,8 +68,8 @@ impl Freight {
             )));
         }
         let name = client.broker_name(id).await?.to_string();
-        let sealing = secret.resolve(client, &name).await?;
-        let shared = Arc::new(Shared { broker, id, name, sealing, schedules: Mutex::default() });
+        let keyring = Mutex::new(Arc::new(secret.keyring(client, &name).await?));
+        let shared = Arc::new(Shared { broker, id, name, secret, keyring, plans: Mutex::default() });
         Ok(Self { shared, floor: Height(0) })
     }
 
@@ -132,8 +87,15 @@ impl Freight {
         self.shared.broker.client()
     }
 
-    pub(crate) fn sealing(&self) -> &SealingKey {
-        &self.shared.sealing
+    pub(crate) fn keyring(&self) -> Arc<Keyring> {
+        self.shared.keyring.lock().clone()
+    }
+
+    /// Looks for keys that the broker has added since the keyring was last read.
+    pub(crate) async fn refresh_keyring(&self) -> Result<(), Error> {
+        let keyring = self.shared.secret.keyring(self.client(), self.broker_name()).await?;
+        *self.shared.keyring.lock() = Arc::new(keyring);
+        Ok(())
     }
 
     pub(crate) fn floor(&self) -> Height {
@@ -158,16 +120,16 @@ impl Freight {
         Minute::of_block(self.client().tip().time)
     }
 
-    pub(crate) fn remember(&self, schedule: &Arc<Schedule>) {
-        let mut schedules = self.shared.schedules.lock();
-        if schedules.len() >= Self::SCHEDULES_MAX {
-            schedules.clear();
+    pub(crate) fn remember(&self, published: &Published) {
+        let mut plans = self.shared.plans.lock();
+        if plans.len() >= Self::PLANS_MAX {
+            plans.clear();
         }
-        schedules.insert(keys::plan(&schedule.id), schedule.clone());
+        plans.insert(published.row.key.clone(), published.clone());
     }
 
-    pub(crate) fn recall(&self, plan: &Key) -> Option<Arc<Schedule>> {
-        self.shared.schedules.lock().get(plan).cloned()
+    pub(crate) fn recall(&self, plan: &Key) -> Option<Published> {
+        self.shared.plans.lock().get(plan).cloned()
     }
 
     /// The row of each of `keys` that holds a value.
@@ -218,8 +180,8 @@ impl Freight {
         T: Serialize + DeserializeOwned,
         F: Future<Output = Result<Vec<T>, Error>>,
     {
-        let digest = self.sealing().digest(&json(request));
-        let name = request_key.map(|key| self.sealing().digest(key).to_string());
+        let digest = self.keyring().digest(&json(request));
+        let name = request_key.map(|key| self.keyring().digest(key).to_string());
         let (body, refused) = (&body, &Mutex::new(None));
         let attempt = |tx: Tx| async move {
             match body(tx.clone()).await {

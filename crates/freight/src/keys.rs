@@ -86,6 +86,10 @@ pub fn load(broker: &str, id: Id) -> Key {
     key(format!("@{broker}/.freight/loads/{id}"))
 }
 
+pub fn seal_to(broker: &str) -> Key {
+    key(format!("@{broker}/.freight/seal-to"))
+}
+
 pub fn grant(broker: &str, to: proofs::PeerKey) -> Key {
     key(format!("@{broker}/.freight/grants/{to}"))
 }

@@ -6,10 +6,10 @@
 //!
 //! ```no_run
 //! # use harborline_freight as freight;
-//! use freight::{AppointmentRequest, Error, Freight};
+//! use freight::{AppointmentRequest, Error, Freight, SealingKey, Secret};
 //!
-//! # async fn book(broker: client::Broker, sealing: freight::SealingKey) -> Result<(), Error> {
-//! let freight = Freight::open(broker, sealing.into()).await?;
+//! # async fn book(client: client::Client, key: proofs::SecretKey, sealing: SealingKey) -> Result<(), Error> {
+//! let freight = Freight::open(client.broker(key.clone()), Secret::new(&key, Some(sealing))).await?;
 //! let request = AppointmentRequest::new("ORD-17", "2027-01-04T08:00:00-06:00", 90, "L123");
 //! match freight.book(&request, Some("L123 pickup")).await {
 //!     Ok(saved) => println!("door {} is yours", saved.value.door),
@@ -28,6 +28,7 @@ mod error;
 mod facility;
 mod freight;
 mod holding;
+mod keyring;
 mod keys;
 mod load;
 mod name;
@@ -42,8 +43,9 @@ pub use booking::{AppointmentRequest, MoveRequest};
 pub use changes::{AppointmentChange, AppointmentChanges, ChangeFeed, ChangeKind};
 pub use error::{Error, Taken};
 pub use facility::{Facilities, Facility, FacilityEntry, Stranding};
-pub use freight::{Freight, Saved, Secret};
+pub use freight::{Freight, Saved};
 pub use holding::Holding;
+pub use keyring::{Keyring, Secret};
 pub use keys::NAMESPACES;
 pub use load::Details;
 pub use plan::{Closure, Hours, Plan};

@@ -1,5 +1,6 @@
 //! A booking's load and details, which are sealed to its broker and to the owner of the facility or the trailer.
 
+use proofs::row::Row;
 use proofs::{Height, Key, PeerKey, Value};
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +35,12 @@ impl Load {
         Ok(load)
     }
 
+    pub fn seal(&self, place: &Key, recipients: [PeerKey; 2]) -> Value {
+        let mut text = crate::freight::json(self).into_bytes();
+        text.resize(text.len().next_multiple_of(PADDING_BYTES), b' ');
+        sealing::seal(place, &text, &recipients)
+    }
+
     /// The fields of an answer, which are null for a load that this broker cannot open.
     pub fn split(load: Option<Self>) -> (Option<String>, Option<Details>) {
         load.map(|Self { load, details }| (load, details)).unzip()
@@ -41,12 +48,6 @@ impl Load {
 }
 
 impl Freight {
-    pub(crate) fn seal(&self, place: &Key, load: &Load, owner: PeerKey) -> Value {
-        let mut text = crate::freight::json(load).into_bytes();
-        text.resize(text.len().next_multiple_of(PADDING_BYTES), b' ');
-        sealing::seal(place, &text, &[self.sealing().public(), owner])
-    }
-
     /// Opens the load under each of `places`. A load never changes, so any height since its booking will do.
     pub(crate) async fn loads(
         &self,
@@ -54,11 +55,18 @@ impl Freight {
         since: Height,
     ) -> Result<Vec<Option<Load>>, Error> {
         let keys: Vec<_> = places.iter().flatten().cloned().collect();
-        let mut rows = self.rows(&keys, since).await?.into_iter();
-        let open = |place: &Option<Key>| {
-            let (place, sealed) = (place.as_ref()?, rows.next()??.value?);
-            serde_json::from_slice(&self.sealing().open(place, &sealed)?).ok()
+        let rows = self.rows(&keys, since).await?;
+        let open_all = || {
+            let keyring = self.keyring();
+            let open = |row: &Row| serde_json::from_slice(&keyring.open(&row.key, row.value.as_ref()?)?).ok();
+            rows.iter().map(|row| row.as_ref().and_then(open)).collect::<Vec<Option<Load>>>()
         };
-        Ok(places.iter().map(open).collect())
+        let mut loads = open_all();
+        if loads.iter().flatten().count() < rows.iter().flatten().count() {
+            self.refresh_keyring().await?;
+            loads = open_all();
+        }
+        let mut loads = loads.into_iter();
+        Ok(places.iter().map(|place| place.as_ref().and_then(|_| loads.next()?)).collect())
     }
 }

@@ -21,7 +21,7 @@ type Envelope = (u8, List<Wrapped, 2>, List<u8, { Value::BYTES_MAX }>);
 const VERSION: u8 = 1;
 const INFO: &[u8] = b"harborline freight";
 
-/// The secret that opens what is sealed to one broker. Every peer of that broker has the same one.
+/// A secret that opens what is sealed to one broker.
 #[derive(Clone, Debug)]
 pub struct SealingKey(SecretKey);
 
@@ -42,11 +42,6 @@ impl SealingKey {
     /// What others seal to.
     pub fn public(&self) -> PeerKey {
         self.0.peer_key()
-    }
-
-    /// A digest that only this broker can compute, so that a rival cannot test a guess at `text` against it.
-    pub(crate) fn digest(&self, text: &str) -> Hash {
-        Hash::of("sealed digest", &(self.seed(), text))
     }
 
     /// What `sealed` holds, if it was sealed to this key to be stored under `place`.

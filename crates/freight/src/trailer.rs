@@ -12,8 +12,8 @@ use utoipa::ToSchema;
 
 use crate::booking::KEYS_OFFERED_MAX;
 use crate::error::{quoted, require};
-use crate::facility::parse_recipient;
 use crate::freight::{from_row, to_value};
+use crate::keyring::parse_recipient;
 use crate::load::Load;
 use crate::name::{Id, Name};
 use crate::time::parse_day;
@@ -82,7 +82,7 @@ pub struct SpaceRequest {
 #[derive(Serialize, Deserialize)]
 struct StoredRun {
     trailer: String,
-    /// The owner's public sealing key, in hex.
+    /// The owner's first public sealing key, in hex.
     seal_to: String,
     /// A run that shrinks gives up whichever positions are unsold, so these need not be consecutive.
     positions: BTreeSet<u16>,
@@ -171,7 +171,7 @@ impl Freight {
                 positions.insert(spare.next().expect("there are enough positions"));
             }
             let trailer = old.as_ref().map_or(&which.trailer, |old| &old.trailer).to_string();
-            let seal_to = self.sealing().public().to_string();
+            let seal_to = self.keyring().first().to_string();
             tx.put(which.key.clone(), to_value(&StoredRun { trailer: trailer.clone(), seal_to, positions })?);
             Ok(vec![(trailer, free)])
         };
@@ -207,7 +207,8 @@ impl Freight {
             self.check_to_come(which)?;
             let (pallets, mut takes, mut sets) = (run.pallets(), Vec::new(), 0);
             let wanted = usize::from(request.pallets);
-            tx.prefetch(&pallets).await?;
+            let owner = self.writer_of(&run.row).await?;
+            tx.prefetch(&[&pallets[..], &self.announcements(&owner)].concat()).await?;
             for pallet in &pallets {
                 takes.push(pallet.clone());
                 if takes.len() == wanted && sets < SETS_OFFERED_MAX && sets * wanted < KEYS_OFFERED_MAX {
@@ -227,7 +228,7 @@ impl Freight {
                 return Err(Error::Taken(Taken { why, holders: holders.into_iter().collect() }));
             }
             let place = keys::load(self.broker_name(), id);
-            tx.put(place.clone(), self.seal(&place, load, run.seal_to));
+            tx.put(place.clone(), load.seal(&place, self.recipients(tx, &owner, run.seal_to).await?));
             Ok(vec![id.to_string(); sets])
         };
         let offer = &offer;

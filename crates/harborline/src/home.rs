@@ -94,10 +94,10 @@ impl Secrets {
         Self { sealing: seed.map(Seed), ..self }
     }
 
-    /// How this peer comes by its broker's sealing key.
+    /// How this peer comes by its broker's sealing keys.
     pub fn for_freight(&self) -> freight::Secret {
-        let given = |seed: Seed| freight::SealingKey::from_seed(seed.0).into();
-        self.sealing.map_or(freight::Secret::Grantee(self.identity), given)
+        let sealing = self.sealing.map(|seed| freight::SealingKey::from_seed(seed.0));
+        freight::Secret::new(&SecretKey::from_seed(self.identity), sealing)
     }
 
     pub fn key(&self) -> PeerKey {

@@ -81,7 +81,7 @@ pub enum Command {
         #[arg(long)]
         name: proofs::registry::Name,
     },
-    /// Replace your broker's root key, and the key that its peers cosign landmarks with
+    /// Replace your broker's root key, and its keys for cosigning landmarks and for sealed loads
     #[command(after_help = "Example:\n  harborline rekey new.root --root acme.root")]
     Rekey {
         /// A file that `harborline keygen` made
@@ -141,11 +141,9 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Keygen { file, name } => say!("{}", code::write(&root::Keys::create(&file)?.card(name))),
         Command::Rekey { file, signer } => {
             let (keys, root) = (root::Keys::read(&file)?, signer.open().await?);
-            root.grant(keys.sealing().public()).await?;
-            let order = Order::Rekey { root: keys.root().peer_key(), witness: Some(keys.witness()) };
             say!(
                 "the keys are replaced, at height {}. Only peers invited from now on cosign landmarks",
-                root.order(order).await?
+                root.rekey(keys).await?
             );
         }
         Command::Resolution(command) => resolve::run(command).await?,

@@ -85,7 +85,7 @@ impl Keys {
         Hash::of("witness", &self.0).0
     }
 
-    /// What opens the broker's loads, unless this root key has replaced another.
+    /// What the broker's loads are sealed to while this is its root key.
     pub fn sealing(self) -> freight::SealingKey {
         freight::SealingKey::of_root(&self.0)
     }

@@ -11,7 +11,7 @@ use std::fs;
 use std::sync::Arc;
 
 use client::{Client, Config};
-use freight::{Freight, SealingKey};
+use freight::{Freight, SealingKey, Secret};
 use proofs::{Genesis, SecretKey};
 use serde_json::{Value, json};
 
@@ -90,7 +90,9 @@ impl Federation {
             let lines = fs::read_to_string(self.path(file)).unwrap();
             <[u8; 32] as hex::FromHex>::from_hex(lines.lines().nth(broker).unwrap()).unwrap()
         };
-        let writer = client.broker(SecretKey::from_seed(line("writers")));
-        (writer.clone(), Freight::open(writer, SealingKey::of_root(&line("roots")).into()).await.unwrap())
+        let key = SecretKey::from_seed(line("writers"));
+        let (secret, writer) =
+            (Secret::new(&key, Some(SealingKey::of_root(&line("roots")))), client.broker(key));
+        (writer.clone(), Freight::open(writer, secret).await.unwrap())
     }
 }

@@ -4,9 +4,10 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use freight::{AppointmentRequest, MoveRequest, SpaceRequest};
-use proofs::Hash;
+use client::Client;
+use freight::{AppointmentRequest, Freight, MoveRequest, SealingKey, Secret, SpaceRequest};
 use proofs::codec::encode;
+use proofs::{Hash, SecretKey};
 use serde_json::{Value, json};
 
 use super::{DAY, at, columns, plan, wish, with};
@@ -97,7 +98,7 @@ fn no_rivals_disk_or_traffic_has_a_loads_text() {
 }
 
 #[test]
-fn every_later_peer_opens_old_loads_and_so_does_a_broker_with_only_its_root_key() {
+fn a_broker_with_only_its_root_key_reads_its_loads_again_and_shuts_a_thief_out() {
     let federation = Federation::start("--peers 5 --epoch-blocks 10000");
     let [owner, acme, ..] = &federation.peers[..] else { panic!() };
     owner.expect(200, "PUT /v1/facilities/ORD-9", plan(&["1"]));
@@ -117,7 +118,8 @@ fn every_later_peer_opens_old_loads_and_so_does_a_broker_with_only_its_root_key(
         federation.serving(&format!("peer --dir {name} --progress"))
     };
 
-    // The broker loses its only peer, disk and all.
+    // The broker's only peer is stolen, disk and all.
+    let [identity, sealing] = ["identity", "sealing"].map(|name| acme.secret(name));
     acme.kill();
     fs::remove_dir_all(federation.path("p1")).unwrap();
     federation.out("revoke p1 --broker b1");
@@ -139,4 +141,22 @@ fn every_later_peer_opens_old_loads_and_so_does_a_broker_with_only_its_root_key(
     federation.run(&format!("appointment show {later} --dir kiosk")).says(0, "L2");
     federation.run(&format!("appointment cancel {later} --dir kiosk")).says(5, "may not write");
     assert!(!federation.out("peers --root new.root").contains("grant"));
+
+    // The thief is given every row by a rival, and opens only what was sealed before the keys were replaced.
+    let bolt = &federation.peers[2];
+    federation
+        .out("facility put OWN --time-zone America/Chicago --doors 1 --hours mon=06:00-18:00 --dir ann");
+    bolt.appoint(wish("OWN", "08:00", 30, "L3"));
+    let loads = |board: &Value| columns(&board["holdings"], &["load"]);
+    let own_day =
+        || Some(loads(&federation.run(&format!("facility day OWN {DAY} --json --dir ann")).json(0)));
+    crate::harness::eventually("the owner reads it", || own_day().filter(|loads| *loads == json!([["L3"]])));
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::connect(federation.client_config()).unwrap();
+        let stolen = Secret::new(&SecretKey::from_seed(identity), Some(SealingKey::from_seed(sealing)));
+        let thief = Freight::open(federation.program(&client, 1).await.0, stolen).await.unwrap();
+        assert_eq!(thief.appointment(&id).await.unwrap().load.unwrap(), LOAD);
+        assert_eq!(thief.appointment(&later).await.unwrap().load, None);
+        assert_eq!(loads(&json!(thief.day("OWN", DAY).await.unwrap())), json!([[null]]));
+    });
 }

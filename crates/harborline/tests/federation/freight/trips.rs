@@ -51,8 +51,10 @@ async fn round_trips(sent: &Sent, book: impl AsyncFn(usize)) -> usize {
 #[tokio::test]
 async fn an_appointment_takes_at_most_one_more_round_trip_than_a_key() {
     let federation = Federation::start("");
+    // With more doors than one offer takes, no two of a booking's reads are the same question.
+    let doors = ["1", "2", "3", "4", "5", "6", "7", "8", "9"];
     for facility in 0..TRIES {
-        federation.peers[0].expect(200, &format!("PUT /v1/facilities/F{facility}"), plan(&["1", "2", "3"]));
+        federation.peers[0].expect(200, &format!("PUT /v1/facilities/F{facility}"), plan(&doors));
     }
     let (client, sent) = federation.tapped_client(DELAY);
     let (broker, freight) = federation.program(&client, 1).await;

@@ -1,0 +1,115 @@
+//! A broker's sealing keys, and how each of its peers comes by them.
+//!
+//! Each root key that the broker has had yields one sealing key. Founding and invitations hand a peer the key of
+//! the day. Every other key reaches a peer as a *grant*: a row in the broker's namespace that holds the whole
+//! keyring, sealed to a key that the peer has. Another row says which key loads are sealed to from now on.
+
+use client::{Client, Tx};
+use proofs::{Hash, Key, PeerKey, SecretKey, Value};
+
+use crate::error::require;
+use crate::{Error, Freight, SealingKey, keys, sealing};
+
+/// What a program is given, from which it finds its broker's keyring.
+#[derive(Clone, Debug)]
+pub struct Secret {
+    identity: SealingKey,
+    sealing: Option<SealingKey>,
+}
+
+/// Every sealing key that a broker has had, oldest first. Never empty.
+#[derive(Clone, Debug)]
+pub struct Keyring(Vec<SealingKey>);
+
+impl Secret {
+    /// `identity` is the program's enrolled key. One that was enrolled by its card has no `sealing` key.
+    pub fn new(identity: &SecretKey, sealing: Option<SealingKey>) -> Self {
+        Self { identity: SealingKey::from_seed(identity.seed()), sealing }
+    }
+
+    /// The keyring of the broker named `broker`, as of the newest block.
+    pub async fn keyring(&self, client: &Client, broker: &str) -> Result<Keyring, Error> {
+        let held: Vec<_> = [&self.identity].into_iter().chain(&self.sealing).collect();
+        let places: Vec<_> = held.iter().map(|key| keys::grant(broker, key.public())).collect();
+        let grants = client.get(&places, client.latest().await?.height).await?.rows;
+        let mut keyring = Keyring(Vec::new());
+        for (key, grant) in held.iter().zip(&grants) {
+            let seeds = grant.value().and_then(|sealed| key.open(grant.key(), sealed)).unwrap_or_default();
+            seeds.as_chunks().0.iter().for_each(|seed| keyring.add(SealingKey::from_seed(*seed)));
+        }
+        self.sealing.iter().for_each(|key| keyring.add(key.clone()));
+        if keyring.0.is_empty() {
+            let why = "this key has not been given its broker's sealing key. Have the broker enrol a new one";
+            return Err(Error::Conflict(why.into()));
+        }
+        Ok(keyring)
+    }
+}
+
+impl Keyring {
+    /// A grant must fit in a value.
+    const KEYS_MAX: usize = 500;
+
+    /// Adds the key of a new root.
+    pub fn add(&mut self, key: SealingKey) {
+        if self.0.iter().all(|old| old.seed() != key.seed()) {
+            self.0.push(key);
+        }
+    }
+
+    /// The row that gives this keyring, which is that of the broker named `broker`, to whoever holds `to`.
+    pub fn grant(&self, broker: &str, to: PeerKey) -> Result<(Key, Value), Error> {
+        require!(sealing::is_recipient(&to), "nothing can be sealed to the key {to}");
+        require!(self.0.len() <= Self::KEYS_MAX, "a broker can have {} sealing keys", Self::KEYS_MAX);
+        let (place, seeds) = (keys::grant(broker, to), self.0.iter().flat_map(SealingKey::seed));
+        let sealed = sealing::seal(&place, &Vec::from_iter(seeds), &[to]);
+        Ok((place, sealed))
+    }
+
+    /// The key that loads are sealed to until the broker announces another.
+    pub(crate) fn first(&self) -> PeerKey {
+        self.0[0].public()
+    }
+
+    /// A digest that only this broker can compute, so that a rival cannot test a guess at `text` against it. It
+    /// stays the same when a key is added, so request keys outlive a change of root.
+    pub(crate) fn digest(&self, text: &str) -> Hash {
+        Hash::of("sealed digest", &(self.0[0].seed(), text))
+    }
+
+    pub(crate) fn open(&self, place: &Key, sealed: &Value) -> Option<Vec<u8>> {
+        self.0.iter().rev().find_map(|key| key.open(place, sealed))
+    }
+}
+
+impl SealingKey {
+    /// The row that has every broker seal to this key from now on. Grant the key to the broker's peers first.
+    pub fn announcement(&self, broker: &str) -> (Key, Value) {
+        (keys::seal_to(broker), Value::new(self.public().to_string()).expect("a key is short"))
+    }
+}
+
+/// A public key in hex, if anything can be sealed to it.
+pub fn parse_recipient(hex: &str) -> Option<PeerKey> {
+    Some(PeerKey(hex.parse::<Hash>().ok()?.0)).filter(sealing::is_recipient)
+}
+
+impl Freight {
+    /// The rows that [`Self::recipients`] reads.
+    pub(crate) fn announcements(&self, owner: &str) -> [Key; 2] {
+        [self.broker_name(), owner].map(keys::seal_to)
+    }
+
+    /// The present keys of this broker and of `owner`, whose first key is `owners_first`. The transaction depends
+    /// on both, so nothing that commits after an announcement is sealed to an earlier key.
+    pub(crate) async fn recipients(
+        &self,
+        tx: &Tx,
+        owner: &str,
+        owners_first: PeerKey,
+    ) -> Result<[PeerKey; 2], Error> {
+        let announced = tx.get_all(&self.announcements(owner)).await?;
+        let parse = |place: usize| parse_recipient(&announced[place].as_ref()?.to_string());
+        Ok([parse(0).unwrap_or(self.keyring().first()), parse(1).unwrap_or(owners_first)])
+    }
+}

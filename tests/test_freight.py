@@ -1,0 +1,58 @@
+"""The Python package's freight, against a real federation. Its README covers the everyday calls."""
+
+import pickle
+from datetime import date, datetime, timezone
+
+import harborline
+import pytest
+
+DAY = date(2100, 1, 4)
+PLAN = {"time_zone": "UTC", "doors": ["A"], "hours": {"mon": ["06:00", "09:00"]}}
+
+
+def at(hour):
+    return datetime(2100, 1, 4, hour, tzinfo=timezone.utc)
+
+
+@pytest.fixture(scope="module")
+def brokers(federation):
+    return [harborline.connect(federation.folder / peer["name"]) for peer in federation.peers]
+
+
+def test_each_refusal_has_its_exception(brokers):
+    owner, acme = (broker.freight for broker in brokers[:2])
+    owner.put_facility("F", **PLAN)
+    booked = acme.book("F", at(8), 60, "L1")
+    for kind, call in [
+        (harborline.Taken, lambda: owner.book("f", at(8), 30, "L2")),
+        (harborline.Invalid, lambda: acme.book("F", at(8).replace(tzinfo=None), 30, "L2")),
+        (harborline.Invalid, lambda: acme.book("F", at(9), 30, "L2")),
+        (harborline.Invalid, lambda: acme.book("F", at(6), -30, "L2")),
+        (harborline.NotFound, lambda: owner.cancel(booked.id)),
+        (harborline.Denied, lambda: acme.put_facility("F", **PLAN)),
+        (harborline.Refused, lambda: owner.put_facility("F", **PLAN, closures=[{"start": DAY, "end": DAY}])),
+    ]:
+        with pytest.raises(kind) as raised:
+            call()
+        assert pickle.loads(pickle.dumps(raised.value)).saved is False
+    closed = owner.put_facility("F", **PLAN, closures=[{"start": at(8), "end": at(9)}], strand=True)
+    assert [(each.id, each.holder, each.start) for each in closed.stranded] == [(booked.id, "b1", at(8))]
+    assert [each.load for each in owner.day("F", DAY)] == ["L1"]
+    assert [each.start for each in owner.free("F", DAY, 120)] == [at(6)]
+    assert owner.facility("f").owner == owner.facilities()[0].owner == "b0"
+
+
+def test_a_feed_goes_on_from_its_height_and_a_receipt_verifies(federation, brokers, tmp_path):
+    acme = brokers[2].freight
+    acme.put_facility("G", **PLAN)
+    feed = acme.changes(after=brokers[2].height())
+    with pytest.raises(TimeoutError):
+        feed.next(timeout=0.3)
+    booked = acme.book("G", at(6), 30, "L3", details={"seals": [1, 2]})
+    assert [change.appointment for change in feed.next()] == [booked]
+    acme.cancel(booked.id)
+    assert [change.appointment for change in next(acme.changes(after=feed.height))] == [acme.appointment(booked.id)]
+
+    (tmp_path / "receipt").write_bytes(acme.receipt(booked.id, height=acme.history(booked.id)[0].height))
+    verified = federation.run("verify", tmp_path / "receipt", "--genesis", federation.folder / "genesis")
+    assert "2100-01-04T06:00Z a" in verified
