@@ -35,6 +35,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [leaders](leaders.md) | Liars set the p99: terms for leaders, and less patience |
 | [stragglers](stragglers.md) | What sets the p99 among ten thousand peers, and what did not help |
 | [sheaves](sheaves.md) | One signature for several of a busy key's bookings |
+| [freight](freight.md) | Doors and pallets as held keys, and sealed loads |
 | [founding](founding.md), [nat](nat.md) | Rivals' first day, and laptops that cannot be dialled |
 
 ## The baseline

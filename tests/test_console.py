@@ -1,5 +1,6 @@
 """The console in headless Chromium, against real peers. Any error in a page, or request that leaves it, fails a test."""
 
+import json
 import os
 import pty
 import re
@@ -10,6 +11,8 @@ import threading
 import time
 from contextlib import ExitStack, suppress
 from pathlib import Path
+from urllib.parse import parse_qsl
+from urllib.request import Request, urlopen
 
 import pytest
 from conftest import PROGRAM, Federation, running
@@ -264,8 +267,13 @@ def copy_until_closed(terminal, drawn):
             drawn.append(some)
 
 
-def test_the_demo_stays_up_and_its_consoles_show_the_race(visit, tmp_path):
+def test_the_demo_stays_up_and_its_links_lead_to_the_race(visit, tmp_path):
     with running("demo", "--stay", TMPDIR=str(tmp_path)) as demo:
         link = next(line.split()[-1] for line in demo.stdout if "http://" in line)
-        expect(slot(visit(link), "08:00")).to_contain_text("load L10")
+        expect(slot(visit(link), "08:00")).to_be_visible()
+        gateway, fields = link.split("/#")
+        fields = dict(parse_qsl(fields))
+        day = f"{gateway}/v1/facilities/{fields['dock']}/day?day={fields['day']}"
+        (holding,) = json.load(urlopen(Request(day, headers={"Authorization": f"Bearer {fields['token']}"})))["holdings"]
+        assert (holding["door"], holding["load"][:3]) == ("3A", "L10")
     assert (demo.returncode, list(tmp_path.iterdir())) == (0, [])

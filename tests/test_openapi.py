@@ -7,6 +7,15 @@ from concurrent.futures import ThreadPoolExecutor
 from urllib.request import urlopen
 
 OPTIONS = "--checks all --max-examples 40 --seed 1 --request-timeout 120 --no-color --suppress-health-check too_slow"
+# No schema can say that a time is within a facility's hours, so freight may answer a request that fits with 422.
+FREIGHT_OPTIONS = """
+[checks.positive_data_acceptance]
+expected-statuses = ["2xx", "403", "404", "409", "422"]
+"""
+
+
+def is_freight(path):
+    return path.startswith(("/v1/facilities", "/v1/appointments", "/v1/trailers"))
 
 
 def test_the_gateway_keeps_to_its_document(federation, tmp_path):
@@ -17,7 +26,7 @@ def test_the_gateway_keeps_to_its_document(federation, tmp_path):
         folder = tmp_path / path.replace("/", "-")
         folder.mkdir()
         # A watch has no end, and only its first event is sure to come.
-        (folder / "schemathesis.toml").write_text("max-stream-events = 1")
+        (folder / "schemathesis.toml").write_text("max-stream-events = 1\n" + (FREIGHT_OPTIONS if is_freight(path) else ""))
         command = [sys.executable, "-m", "schemathesis.cli", "run", document, "--include-path", path, *OPTIONS.split()]
         command += ["--header", f"Authorization: Bearer {peer['token']}"]
         ran = subprocess.run(command, cwd=folder, text=True, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)

@@ -1,11 +1,10 @@
 //! `harborline appointment`.
 
-use std::fs::File;
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use freight::{
     Appointment, AppointmentChanges, AppointmentHistory, AppointmentRequest, Appointments, ChangeKind,
     MoveRequest,
@@ -142,8 +141,7 @@ pub fn run(command: Command) -> ExitCode {
             let query = [("height", height.map(|height| height.to_string()))];
             let (receipt, shown) =
                 (gateway.download(&format!("/v1/appointments/{id}/receipt"), &query)?, file.display());
-            let written = File::create_new(&file).and_then(|mut file| file.write_all(&receipt));
-            written.with_context(|| format!("cannot make {shown}"))?;
+            crate::home::write_new(&file, &receipt)?;
             let words =
                 format!("Saved. Anyone can check it with `harborline verify {shown} --genesis GENESIS`.");
             how.show(&serde_json::json!({ "file": file }), words)

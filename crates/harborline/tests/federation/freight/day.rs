@@ -83,7 +83,7 @@ fn appointments_are_booked_moved_and_cancelled_whole() {
     );
 
     federation.run(&format!("appointment receipt {id} moved --broker b1")).says(0, "Saved");
-    federation.run(&format!("appointment receipt {id} moved --broker b1")).says(1, "cannot make");
+    federation.run(&format!("appointment receipt {id} moved --broker b1")).says(1, "moved exists");
     federation.run("verify moved --genesis genesis").says(0, &at("08:30"));
     has(&acme.expect(200, &format!("DELETE {path}"), Value::Null), json!({"result": "done"}));
     acme.refuses(409, &format!("POST {path}/move"), json!({"start": at("13:00")}), "cancelled");
