@@ -290,6 +290,6 @@ impl Freight {
             words.into_iter().min_by_key(|(is_rivals, _)| *is_rivals).expect("some cell is held");
         let why =
             if candidates.doors.len() > 1 { format!("every door is taken, and {first}") } else { first };
-        Ok(Taken { why, holders: holders.into_iter().collect() })
+        Ok(Taken::new(why, holders))
     }
 }

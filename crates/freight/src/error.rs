@@ -1,5 +1,7 @@
 //! Why a freight request was not carried out, in words for a dispatcher.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use crate::Holding;
@@ -37,8 +39,15 @@ pub enum Error {
 #[error("Not booked: {why}. Nothing changed.")]
 pub struct Taken {
     pub why: String,
-    /// The brokers whose bookings were in the way.
+    /// The brokers whose bookings were in the way, in order of name. Only the first 64 are listed.
     pub holders: Vec<String>,
+}
+
+impl Taken {
+    /// A request key's row stores this, so it must fit in a value.
+    pub(crate) fn new(why: String, holders: BTreeSet<String>) -> Self {
+        Self { why, holders: holders.into_iter().take(64).collect() }
+    }
 }
 
 fn describe(stranded: &[Holding]) -> String {

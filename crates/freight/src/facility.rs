@@ -12,7 +12,7 @@ use crate::freight::{from_row, to_value};
 use crate::holding::Stretch;
 use crate::keyring::parse_recipient;
 use crate::name::Name;
-use crate::plan::Schedule;
+use crate::plan::{Schedule, is_title};
 use crate::time::{Minute, Span};
 use crate::{Closure, Error, Freight, Holding, Hours, Plan, Saved, keys};
 
@@ -207,9 +207,7 @@ impl Freight {
         for row in &listing.rows {
             let Some(StoredEntry { id, name, time_zone }) = from_row(row) else { continue };
             let Ok(id) = Name::new("facility", &id) else { continue };
-            if keys::facility_entry(&id) == row.key
-                && !name.chars().chain(time_zone.chars()).any(char::is_control)
-            {
+            if keys::facility_entry(&id) == row.key && is_title(&name) && is_title(&time_zone) {
                 facilities.push(FacilityEntry {
                     id: id.to_string(),
                     owner: self.writer_of(row).await?,

@@ -12,6 +12,8 @@ pub type Details = serde_json::Map<String, serde_json::Value>;
 
 const LOAD_BYTES_MAX: usize = 200;
 const DETAILS_BYTES_MAX: usize = 8 << 10;
+/// JSON parsers give up at about 128 levels, and details lie a few levels down in an answer.
+const DETAILS_DEPTH_MAX: usize = 32;
 /// A sealed load's length shows only how many of these it fills.
 const PADDING_BYTES: usize = 256;
 
@@ -19,6 +21,14 @@ const PADDING_BYTES: usize = 256;
 pub struct Load {
     pub load: String,
     pub details: Details,
+}
+
+fn depth(value: &serde_json::Value) -> usize {
+    match value {
+        serde_json::Value::Array(items) => 1 + items.iter().map(depth).max().unwrap_or(0),
+        serde_json::Value::Object(fields) => 1 + fields.values().map(depth).max().unwrap_or(0),
+        _ => 0,
+    }
 }
 
 impl Load {
@@ -32,7 +42,17 @@ impl Load {
             crate::freight::json(&load.details).len() <= DETAILS_BYTES_MAX,
             "details take at most {DETAILS_BYTES_MAX} bytes of JSON: leave some out"
         );
+        require!(
+            load.details.values().all(|value| depth(value) < DETAILS_DEPTH_MAX),
+            "details nest at most {DETAILS_DEPTH_MAX} deep: flatten them"
+        );
         Ok(load)
+    }
+
+    /// A modified client can seal anything, so what is opened is held to the same limits.
+    fn parse(text: &[u8]) -> Option<Self> {
+        let Self { load, details } = serde_json::from_slice(text).ok()?;
+        Self::new(&load, Some(&details)).ok()
     }
 
     pub fn seal(&self, place: &Key, recipients: [PeerKey; 2]) -> Value {
@@ -58,7 +78,7 @@ impl Freight {
         let rows = self.rows(&keys, since).await?;
         let open_all = || {
             let keyring = self.keyring();
-            let open = |row: &Row| serde_json::from_slice(&keyring.open(&row.key, row.value.as_ref()?)?).ok();
+            let open = |row: &Row| Load::parse(&keyring.open(&row.key, row.value.as_ref()?)?);
             rows.iter().map(|row| row.as_ref().and_then(open)).collect::<Vec<Option<Load>>>()
         };
         let mut loads = open_all();
@@ -68,5 +88,19 @@ impl Freight {
         }
         let mut loads = loads.into_iter();
         Ok(places.iter().map(|place| place.as_ref().and_then(|_| loads.next()?)).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sealed_load_that_would_break_an_answer_is_unreadable() {
+        let nested = |depth| {
+            format!(r#"{{"load": "L", "details": {{"a": {}{}}}}}"#, "[".repeat(depth), "]".repeat(depth))
+        };
+        assert!(Load::parse(nested(31).as_bytes()).is_some());
+        assert!(Load::parse(nested(124).as_bytes()).is_none());
     }
 }

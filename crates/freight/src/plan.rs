@@ -113,6 +113,11 @@ fn parse_hours(times: &[String], cell_minutes: u32) -> Result<Vec<(u32, u32)>, E
     Ok(stretches)
 }
 
+/// Whether `text` is fit to show as a facility's name.
+pub fn is_title(text: &str) -> bool {
+    !text.trim().is_empty() && text.len() <= TITLE_BYTES_MAX && !text.chars().any(char::is_control)
+}
+
 fn clock(minutes: u32) -> String {
     format!("{:02}:{:02}", minutes / 60, minutes % 60)
 }
@@ -136,9 +141,7 @@ impl Closure {
 impl Schedule {
     pub fn new(id: Name, mut plan: Plan) -> Result<Self, Error> {
         require!(
-            !plan.name.trim().is_empty()
-                && plan.name.len() <= TITLE_BYTES_MAX
-                && !plan.name.chars().any(char::is_control),
+            is_title(&plan.name),
             "a facility's name has 1 to {TITLE_BYTES_MAX} bytes, and no control characters"
         );
         let zone = TimeZone::get(&plan.time_zone).ok().filter(|zone| zone.iana_name().is_some());

@@ -225,7 +225,7 @@ impl Freight {
                 let why = format!("{} has {left} of its {} pallets left", which.title(), pallets.len());
                 let holders =
                     BTreeSet::from_iter(self.spaces(&sold).await?.into_iter().map(|(_, space)| space.holder));
-                return Err(Error::Taken(Taken { why, holders: holders.into_iter().collect() }));
+                return Err(Error::Taken(Taken::new(why, holders)));
             }
             let place = keys::load(self.broker_name(), id);
             tx.put(place.clone(), load.seal(&place, self.recipients(tx, &owner, run.seal_to).await?));
