@@ -35,6 +35,7 @@ pub struct AppointmentRequest {
     #[schema(example = "2027-01-04T08:00:00-06:00")]
     pub start: String,
     #[schema(minimum = 1, maximum = 1440, example = 90)]
+    #[serde(deserialize_with = "crate::number::whole")]
     pub minutes: u32,
     /// Sealed, as are the details, to this broker and the facility's owner.
     #[schema(example = "L123")]
@@ -56,6 +57,7 @@ pub struct MoveRequest {
     pub door: Option<String>,
     /// Without it, as long as before.
     #[schema(minimum = 1, maximum = 1440)]
+    #[serde(default, deserialize_with = "crate::number::whole_or_none")]
     pub minutes: Option<u32>,
 }
 

@@ -30,6 +30,7 @@ pub struct Plan {
     pub time_zone: String,
     /// Appointments start this far apart, counted from opening time, and last a multiple of it. A multiple of 5.
     #[schema(minimum = 5, maximum = 1440, example = 30)]
+    #[serde(deserialize_with = "crate::number::whole")]
     pub slot_minutes: u32,
     /// In the order that the first free door is looked for.
     pub doors: Vec<String>,

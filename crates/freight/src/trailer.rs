@@ -66,11 +66,22 @@ pub struct Space {
     pub details: Option<Details>,
 }
 
+/// What an owner offers.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Capacity {
+    /// How many the trailer takes in all.
+    #[schema(maximum = 1000, example = 26)]
+    #[serde(deserialize_with = "crate::number::whole")]
+    pub pallets: u16,
+}
+
 /// What a broker asks of a run.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct SpaceRequest {
     #[schema(minimum = 1, maximum = 1000, example = 4)]
+    #[serde(deserialize_with = "crate::number::whole")]
     pub pallets: u16,
     /// Sealed, as are the details, to this broker and the run's owner.
     #[schema(example = "L123")]

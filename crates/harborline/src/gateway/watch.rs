@@ -31,6 +31,9 @@ impl Start {
         let last = headers.get("last-event-id").map(|id| id.to_str().ok().and_then(|id| id.parse().ok()));
         let last =
             last.map(|id| id.ok_or_else(|| Refusal::bad("Last-Event-ID is a height: copy it from an event")));
+        if self.from.is_some_and(|from| i64::try_from(from).is_err()) {
+            return Err(Refusal::bad("`from` is a height: copy it from an event"));
+        }
         let from = last.transpose()?.or(self.from).map_or_else(|| gateway.floor(), Height);
         gateway.reached(from).await.map(|()| from)
     }

@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use freight::{SpaceRequest, TrailerRun, TrailerRuns};
+use freight::{Capacity, SpaceRequest, TrailerRun, TrailerRuns};
 
 use super::{Sealed, listing, load_in_words, target, when};
 use crate::desk::{How, HowOnce};
@@ -62,7 +62,7 @@ pub fn run(command: Command) -> ExitCode {
         Command::Put { trailer, day, pallets, how } => how.how.run(|gateway| {
             let target = target(&["trailers", &trailer, &when::day_here(&day)?]);
             let show = |run: TrailerRun| how.how.show(&run, format!("Saved. {}", in_words(&run)));
-            how.send(gateway, ("PUT", &target), &serde_json::json!({ "pallets": pallets }), show)
+            how.send(gateway, ("PUT", &target), &Capacity { pallets }, show)
         }),
         Command::Book { trailer, day, pallets, sealed: Sealed { load, details }, how } => {
             how.how.run(|gateway| {

@@ -3,23 +3,13 @@
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::HeaderMap;
-use freight::{Space, SpaceRequest, TrailerRun, TrailerRuns};
-use serde::Deserialize;
-use utoipa::ToSchema;
+use freight::{Capacity, Space, SpaceRequest, TrailerRun, TrailerRuns};
 
 use super::{FreightAnswer, OnDay};
 use crate::gateway::guard::Body;
 use crate::gateway::shapes::{Ending, Problem};
 use crate::gateway::writes::Once;
 use crate::gateway::{Reply, Shared};
-
-#[derive(Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct Capacity {
-    /// How many the trailer takes in all.
-    #[schema(maximum = 1000, example = 26)]
-    pallets: u16,
-}
 
 /// Every run on one day, whoever owns it.
 #[utoipa::path(get, path = "/v1/trailers", params(OnDay), responses((status = 200, description = "All of them", body = TrailerRuns)))]
