@@ -34,3 +34,8 @@ The plan says which cells to read, which is the extra trip. The client remembers
 - The first design kept one sealing key for good. The runbook's answer to a stolen laptop is `revoke` and `rekey`, after which the thief would still have opened every new load.
   Now `rekey` adds a key, and each booking depends on the rows that say which keys to seal to.
 - A request key's row holds digests of the key and of the request. Load numbers are few, so a rival could have tested guesses against either. Freight keys both digests with the broker's secret.
+
+## Whether the tests can fail
+
+Four faults were planted, and each failed the test that is meant for it: an edit that does not depend on the cells (an edit and a booking were both saved), a booking that
+takes only its first two cells (a door went twice among the 100 brokers), a plain digest of the request key, and sealing to an owner's replaced key.
