@@ -297,7 +297,7 @@ mod tests {
     }
 
     fn book(schedule: &Schedule, start: &str, minutes: u32) -> Result<Vec<Key>, String> {
-        let now = Minute::parse("2027-01-01T00:00:00Z").unwrap();
+        let now = Minute::parse("2024-01-01T00:00:00Z").unwrap();
         let span = Minute::parse(start).and_then(|start| schedule.span(start, minutes, now));
         span.map(|span| schedule.cells(&schedule.doors[0], span)).map_err(|why| why.to_string())
     }
@@ -319,7 +319,7 @@ mod tests {
             ("2027-01-04T08:07:00-06:00", 30, "off the grid"),
             ("2027-01-04T05:30:00-06:00", 60, "out of hours"),
             ("2027-01-04T17:30:00-06:00", 60, "out of hours"),
-            ("2026-12-31T08:00:00-06:00", 30, "in the past"),
+            ("2023-12-31T08:00:00-06:00", 30, "in the past"),
             ("2027-01-04T08:00:00-06:00", 45, "multiple of 30"),
             ("2027-01-04T08:00:00-06:00", 0, "multiple of 30"),
             ("2027-01-04T08:00:00-06:00", u32::MAX, "multiple of 30"),
@@ -330,12 +330,13 @@ mod tests {
 
     #[test]
     fn the_days_when_clocks_change_have_each_real_slot_once() {
+        // These days have passed, so no government can change their rules.
         for (zone, day, slots) in [
-            ("America/Chicago", "2027-03-14", 46),
-            ("America/Chicago", "2027-11-07", 50),
-            ("Australia/Lord_Howe", "2027-04-04", 49),
-            ("America/Havana", "2027-03-14", 46),
-            ("Asia/Kathmandu", "2027-03-14", 48),
+            ("America/Chicago", "2024-03-10", 46),
+            ("America/Chicago", "2024-11-03", 50),
+            ("Australia/Lord_Howe", "2024-04-07", 49),
+            ("America/Havana", "2024-03-10", 46),
+            ("Asia/Kathmandu", "2024-03-10", 48),
         ] {
             let schedule = open_all_week(zone, 30, &["00:00", "24:00"]).unwrap();
             let starts = Span::of_day(parse_day(day).unwrap(), &schedule.zone).cells(1);
