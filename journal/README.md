@@ -34,6 +34,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [stalls](stalls.md), [patience](patience.md) | What held a block or two up, and how long to wait for a leader or a gatherer |
 | [leaders](leaders.md) | Liars set the p99: terms for leaders, and less patience |
 | [stragglers](stragglers.md) | What sets the p99 among ten thousand peers, and what did not help |
+| [quiet-peers](quiet-peers.md) | Folding a shard only when it has enough, and what a peer that no one asks need not do |
 | [sheaves](sheaves.md) | One signature for several of a busy key's bookings |
 | [freight](freight.md) | Doors and pallets as held keys, and sealed loads |
 | [founding](founding.md), [nat](nat.md) | Rivals' first day, and laptops that cannot be dialled |

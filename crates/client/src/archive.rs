@@ -107,12 +107,16 @@ impl Core {
                 wanted.map(|height| sealed(&catalog, height)).transpose()?;
                 Ok(catalog)
             };
-            let catalog = if view.is_safe(bundle) {
+            let mut catalog = Err(Error::NotHeld);
+            if !view.is_safe(bundle) {
+                catalog = self.ask_members(Pace::Slow, deadline, ask).await;
+            }
+            // Members that were not in that epoch's pool have not checked all of its votes.
+            if matches!(catalog, Err(Error::NotHeld)) {
                 let archivists = view.archivists(bundle, 0).into_iter().map(|(peer, _)| peer);
-                self.ask_any(&self.remotes.order(archivists, usize::MAX), Pace::Slow, deadline, ask).await
-            } else {
-                self.ask_members(Pace::Slow, deadline, ask).await
-            };
+                let archivists = self.remotes.order(archivists, usize::MAX);
+                catalog = self.ask_any(&archivists, Pace::Slow, deadline, ask).await;
+            }
             Ok(Arc::new((view, catalog?)))
         };
         self.archive.epochs.get(epoch, fetch).await

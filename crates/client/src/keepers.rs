@@ -26,6 +26,9 @@ use crate::{Error, Trouble};
 const REFRESH_GAP: Duration = Duration::from_millis(500);
 const REFRESH_TIME_MAX: Duration = Duration::from_secs(5);
 const REFRESHES_MAX: usize = 32;
+/// Clients spread over this many of a shard's keepers, and turn to the others only when those fail them. A keeper
+/// that is asked checks a certificate for each block, which is most of what a peer outside the pool ever does.
+const FRONT: usize = 4;
 
 pub struct Keepers {
     shards: Vec<Listed>,
@@ -87,7 +90,7 @@ impl Core {
             let (first, batchers) = (self.config.genesis.registry(), self.batchers());
             let founders = batchers.all().iter().filter(|member| first.find(&member.key).is_some()).count();
             let guess = first.keepers(shard).filter(|_| 2 * founders > batchers.all().len());
-            order.write().get_or_insert_with(|| Arc::new(self.remotes.order(guess, usize::MAX))).clone()
+            order.write().get_or_insert_with(|| Arc::new(self.remotes.order(guess, FRONT))).clone()
         })
     }
 
@@ -140,7 +143,7 @@ impl Core {
         let is_same = old.all().len() == contacts.len()
             && old.all().iter().all(|old| contacts.contains(&old.contact()));
         if !is_same {
-            *listed.order.write() = Some(Arc::new(self.remotes.order(contacts.into_iter(), usize::MAX)));
+            *listed.order.write() = Some(Arc::new(self.remotes.order(contacts.into_iter(), FRONT)));
             listed.replaced.notify_waiters();
         }
         let rest = &mut *listed.rest.lock();

@@ -105,8 +105,6 @@ impl Standing {
 /// Peers that could all do one job, in this client's own order.
 pub struct Order {
     remotes: Vec<Arc<Remote>>,
-    /// Those after this many are a last resort.
-    preferred: usize,
 }
 
 /// A peer with this much in hand shares the work with the next.
@@ -133,13 +131,12 @@ impl Order {
         let now = Instant::now();
         let rank = |&(place, remote): &(usize, &Arc<Remote>)| {
             let blame = remote.standing.left_ms(now).div_ceil(Blame::STEP.0 * 1000);
-            let handicap = if place < self.preferred { 0 } else { Blame::SWALLOWED.0 / Blame::STEP.0 + 1 };
             let busy = match load {
                 // More connections mean more and smaller messages, so a busy client still keeps to a few.
                 Load::Questions => (place / 4, remote.questions.count() / Load::Questions as usize),
                 Load::Transactions => (0, remote.transactions.count() / Load::Transactions as usize),
             };
-            (blame + handicap, busy)
+            (blame, busy)
         };
         let left = self.remotes.iter().enumerate().filter(|(_, remote)| !passed.contains(&remote.key));
         left.min_by_key(rank).map(|(_, remote)| remote.clone())
@@ -177,7 +174,7 @@ impl Remotes {
 
     pub fn strangers(&self, contacts: &[Contact]) -> Order {
         let remotes = contacts.iter().map(|contact| self.meet_stranger(contact.clone())).collect();
-        Order { remotes, preferred: contacts.len() }
+        Order { remotes }
     }
 
     /// Peers come and go, so those who are on no list and have no blame to remember are not kept.
@@ -188,11 +185,12 @@ impl Remotes {
             .retain(|_, remote| Arc::strong_count(remote) > 1 || remote.standing.left_ms(now) > 0);
     }
 
-    pub fn order(&self, contacts: impl Iterator<Item = Contact>, preferred: usize) -> Order {
+    /// The first `shuffled` of `contacts` in this client's own order, and then the rest as they come.
+    pub fn order(&self, contacts: impl Iterator<Item = Contact>, shuffled: usize) -> Order {
         let mut remotes: Vec<_> = contacts.map(|contact| self.meet(contact)).collect();
-        let preferred = preferred.min(remotes.len());
-        remotes[..preferred].sort_by_cached_key(|remote| Hash::of("order", &(self.salt, remote.key)));
-        Order { remotes, preferred }
+        let shuffled = shuffled.min(remotes.len());
+        remotes[..shuffled].sort_by_cached_key(|remote| Hash::of("order", &(self.salt, remote.key)));
+        Order { remotes }
     }
 }
 

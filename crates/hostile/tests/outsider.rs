@@ -6,8 +6,9 @@ use fixtures::{Log, found, secret, settings};
 use proofs::body::Runs;
 use proofs::genesis::Settings;
 use proofs::{Height, SealedHeader};
+use protocol::effect::Effect;
 use protocol::keeper::Feed;
-use protocol::message::Message;
+use protocol::message::{Answer, AskId, Message, Question};
 use protocol::node::{Config, Input};
 use protocol::time::{Now, Tick, ms};
 use protocol::{Effects, Node};
@@ -16,6 +17,9 @@ use store::{Simulated, Store};
 struct Outsider {
     log: Log,
     node: Node,
+    store: Store,
+    /// What it has answered.
+    shown: Vec<SealedHeader>,
 }
 
 impl Outsider {
@@ -26,14 +30,44 @@ impl Outsider {
         let (genesis, secret, options) = (log.genesis.clone(), secret("b1.0"), Default::default());
         let config = Config { genesis, secret, voting: None, entropy: [0; 32], trust_disk: false, options };
         let now = Now { tick: Tick::default(), wall: log.tip.header().time };
-        Self { node: Node::start(now, config, journal, store.shelf(), &mut Effects::default()), log }
+        let node = Node::start(now, config, journal, store.shelf(), &mut Effects::default());
+        Self { node, log, store, shown: Vec::new() }
     }
 
     /// Returns its height afterwards.
     fn take(&mut self, at_ms: u64, input: Input) -> u64 {
         let now = Now { tick: Tick(ms(at_ms)), wall: self.log.tip.header().time };
-        self.node.handle(now, input, &mut Effects::default());
+        let mut effects = Effects::default();
+        self.node.handle(now, input, &mut effects);
+        for effect in effects.drain() {
+            match effect {
+                Effect::Disk(write) => {
+                    self.store.apply(write).and_then(|()| self.store.commit()).map(drop).unwrap()
+                }
+                Effect::Work(job) => _ = self.take(at_ms, Input::Done(job.run())),
+                Effect::Send(_, Message::Answer { advance, answer, .. }) => {
+                    self.shown.extend(advance.map(|advance| advance.header));
+                    if let Answer::Headers(headers) = answer {
+                        self.shown.extend(headers);
+                    }
+                }
+                _ => {}
+            }
+        }
         self.node.status().tip.height.0
+    }
+
+    /// The headers in its answer.
+    fn ask(&mut self, question: Question) -> Vec<SealedHeader> {
+        let ask = Message::Ask { id: AskId(9), known: Height(0), question };
+        self.take(0, Input::Heard(secret("a stranger").peer_key(), ask));
+        std::mem::take(&mut self.shown)
+    }
+
+    fn with_false_votes(&self, height: u64) -> SealedHeader {
+        let mut forged = self.log.sealed(height);
+        forged.votes.signature = self.log.sealed(1).votes.signature;
+        forged
     }
 
     fn feed(&mut self, header: SealedHeader) -> u64 {
@@ -52,16 +86,46 @@ fn headers_wait_until_they_are_wanted_or_a_moment_has_passed() {
     assert_eq!([1, 2, 3].map(|height| peer.feed(peer.log.sealed(height))), [1, 1, 1]);
     assert_eq!(peer.take(0, Input::Open), 3);
     assert_eq!([4, 5].map(|height| peer.feed(peer.log.sealed(height))), [3, 3]);
-    assert_eq!(peer.take(1600, Input::Woke), 5);
+    assert_eq!(peer.take(3200, Input::Woke), 5);
 }
 
 #[test]
 fn a_forged_header_among_them_spoils_only_itself_and_what_follows() {
     let mut peer = Outsider::start();
     let mut forged = peer.log.sealed(3);
-    forged.votes.signature = peer.log.sealed(4).votes.signature;
+    forged.leaf.header.transactions += 1;
     for header in [peer.log.sealed(1), peer.log.sealed(2), forged, peer.log.sealed(4)] {
         assert_eq!(peer.feed(header), 1);
     }
     assert_eq!(peer.take(0, Input::Open), 2);
+}
+
+#[test]
+fn the_newest_header_needs_true_votes() {
+    let mut peer = Outsider::start();
+    for header in [peer.log.sealed(1), peer.log.sealed(2), peer.with_false_votes(3)] {
+        assert_eq!(peer.feed(header), 1);
+    }
+    assert_eq!(peer.take(0, Input::Open), 2);
+}
+
+#[test]
+fn an_older_header_is_shown_with_its_votes_only_if_they_are_true() {
+    let mut peer = Outsider::start();
+    let [first, second, fourth, fifth] = [1, 2, 4, 5].map(|height| peer.log.sealed(height));
+    for header in [first, second.clone(), peer.with_false_votes(3), fourth.clone(), fifth.clone()] {
+        peer.feed(header);
+    }
+    assert_eq!(peer.take(0, Input::Open), 5);
+    let is_unchecked =
+        |peer: &Outsider, height| peer.store.shelf().certified(Height(height)).unwrap().unchecked().is_some();
+    assert!([2, 3, 4].iter().all(|height| is_unchecked(&peer, *height)));
+    // The second time, the answers come from what the first has shelved.
+    for _ in 0..2 {
+        assert_eq!(peer.ask(Question::Headers { from: Height(2) }), std::slice::from_ref(&second));
+        assert_eq!(peer.ask(Question::Header(Height(3))), []);
+        assert_eq!(peer.ask(Question::Header(Height(4))), std::slice::from_ref(&fourth));
+        assert_eq!(peer.ask(Question::Headers { from: Height(4) }), [fourth.clone(), fifth.clone()]);
+        assert!([2, 3, 4].iter().all(|height| !is_unchecked(&peer, *height)));
+    }
 }

@@ -129,11 +129,11 @@ impl Peer {
     pub fn block(&self, height: Height) -> Option<(CertifiedHeader, Arc<Pool>)> {
         let roles = self.shared.roles();
         // The tip may not have reached the shelf yet.
-        let tip = roles.status.lock().tip.clone();
+        let protocol::node::Status { tip, pool, .. } = roles.status.lock().clone();
         let header = if height == tip.height {
             tip
         } else {
-            roles.stored.header(height).filter(CertifiedHeader::is_sealed)?
+            protocol::VoteChecker::new(&roles.stored, pool).seal(roles.stored.header(height)?)?
         };
         roles.stored.pool(header.epoch).map(|pool| (header, pool))
     }

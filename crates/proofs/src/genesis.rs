@@ -12,7 +12,7 @@ use crate::identity::Signature;
 use crate::pool::{Pool, Roster};
 use crate::registry::{Name, Registry};
 use crate::succession::Predecessor;
-use crate::table::Table;
+use crate::table::{Cadence, Table};
 use crate::{BrokerId, Epoch, FederationId, Hash, Header, Height, Leaf, Round, Shards, Time};
 
 /// A genesis file starts with this. The last byte is the format's version.
@@ -24,8 +24,10 @@ pub struct Settings {
     pub epoch_blocks: u64,
     /// How many candidates each seat has in an epoch.
     pub crew: u8,
-    /// A shard's runs are folded this many blocks apart.
+    /// A busy shard's runs are folded this many blocks apart.
     pub fold_period: u64,
+    /// A quiet shard's runs wait for up to this many periods.
+    pub fold_periods_max: u8,
     pub keepers_per_shard: u8,
     /// A heartbeat lasts this many epochs beyond the one that it names.
     pub presence_epochs: u8,
@@ -105,6 +107,7 @@ impl Default for Settings {
             epoch_blocks: 1000,
             crew: 5,
             fold_period: 32,
+            fold_periods_max: 16,
             keepers_per_shard: 20,
             presence_epochs: 6,
             landmark_epochs: 2,
@@ -128,6 +131,11 @@ impl Settings {
     /// The height whose block draws the pool that follows `epoch`.
     pub fn drawing(&self, epoch: Epoch) -> Height {
         self.closing(epoch).minus(self.epoch_blocks / 2)
+    }
+
+    /// When the shard table cuts a shard for a fold.
+    pub fn cadence(&self) -> Cadence {
+        Cadence { period: self.fold_period, turns_max: self.fold_periods_max }
     }
 
     /// However short the epochs are, a peer has the time to send its heartbeat many times over.
@@ -159,6 +167,10 @@ impl Settings {
         need((2..=1 << 20).contains(&self.epoch_blocks), "an epoch has 2 to 1,048,576 blocks")?;
         need((1..=Roster::CREW_MAX).contains(&self.crew.into()), "a crew has 1 to 5 members")?;
         need((1..=64).contains(&self.fold_period), "folds are 1 to 64 blocks apart")?;
+        need(
+            self.fold_periods_max.is_power_of_two(),
+            "a quiet shard waits for 1, 2, 4, ... or 128 fold periods",
+        )?;
         need(self.presence_epochs >= 2, "a heartbeat lasts at least 2 epochs")?;
         need((1..=100).contains(&self.keepers_per_shard), "a shard has 1 to 100 keepers")
     }
@@ -281,9 +293,9 @@ impl Genesis {
     }
 
     pub fn table(&self) -> Table {
-        let Settings { shards, origin, fold_period, .. } = self.federation.settings;
+        let settings @ Settings { shards, origin, .. } = self.federation.settings;
         match (self.predecessor(), &self.founding.imported[..]) {
-            (Some(old), _) => old.table.advance(origin, fold_period, &[], &[]),
+            (Some(old), _) => old.table.advance(origin, settings.cadence(), &[], &[]),
             (None, []) => Table::empty(shards),
             (None, roots) => Table::new(roots.to_vec()),
         }

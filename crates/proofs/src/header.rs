@@ -70,7 +70,10 @@ pub struct Descendant {
 
 /// A header that is saved: it will never be lost or reversed.
 #[derive(Clone, Debug)]
-pub struct CertifiedHeader(Arc<(SealedHeader, BlockId)>);
+pub struct CertifiedHeader(Arc<(SealedHeader, BlockId, Option<UncheckedVotes>)>);
+
+/// The votes that came with a header, which was accepted because a later one extends it.
+type UncheckedVotes = (Aggregate, Option<Box<Descendant>>);
 
 impl Header {
     pub fn leaf_hash(&self) -> Hash {
@@ -119,6 +122,18 @@ impl SealedHeader {
         };
         all.into_iter().map(seal).collect()
     }
+
+    /// Accepts all or none of some consecutive headers, oldest first, at the cost of one. Only the newest has its
+    /// votes checked and so is sealed: each of the others is the parent of the next.
+    pub fn verify_newest(mut all: Vec<Self>, pool: &Arc<Pool>) -> Result<Vec<CertifiedHeader>, BadProof> {
+        let mut newest_first = Vec::from_iter(all.pop().map(|newest| newest.verify(pool)).transpose()?);
+        for older in all.into_iter().rev() {
+            let parent = newest_first.last().expect("the newest is there").leaf().parent();
+            newest_first.push(CertifiedHeader::vouched(older.leaf.clone(), parent)?.with_unchecked(older));
+        }
+        newest_first.reverse();
+        Ok(newest_first)
+    }
 }
 
 impl CertifiedHeader {
@@ -138,6 +153,11 @@ impl CertifiedHeader {
         let statement = Statement { epoch, round, motion: Motion::Certify(leaf.id()) };
         let votes = Aggregate { statement, seats: Default::default(), signature: BlsSignature::NONE };
         Self::trust(SealedHeader { leaf, votes, descendant: None })
+    }
+
+    fn with_unchecked(self, claim: SealedHeader) -> Self {
+        let (sealed, id, _) = Arc::unwrap_or_clone(self.0);
+        Self(Arc::new((sealed, id, Some((claim.votes, claim.descendant)))))
     }
 
     /// Joins a leaf to certificates that were checked already.
@@ -162,13 +182,29 @@ impl CertifiedHeader {
             }
         }
         let descendant = descendant.map(|(votes, extends)| Box::new(Descendant { votes: *votes, extends }));
-        Ok(Self(Arc::new((SealedHeader { leaf, votes: *own, descendant }, id))))
+        Ok(Self(Arc::new((SealedHeader { leaf, votes: *own, descendant }, id, None))))
     }
 
     /// Takes back a header that this same program verified and then stored on its own disk.
     pub fn trust(stored: SealedHeader) -> Self {
         let id = stored.leaf.id();
-        Self(Arc::new((stored, id)))
+        Self(Arc::new((stored, id, None)))
+    }
+
+    /// Likewise, for what [`Self::unchecked`] gave.
+    pub fn trust_leaf(stored: SealedHeader) -> Self {
+        Self::without_votes(stored.leaf.clone()).with_unchecked(stored)
+    }
+
+    /// The header as it came, if its votes were not checked. They may be false, and must be verified to be shown.
+    pub fn unchecked(&self) -> Option<SealedHeader> {
+        let (votes, descendant) = self.0.2.clone()?;
+        Some(SealedHeader { leaf: self.leaf().clone(), votes, descendant })
+    }
+
+    /// The header as it came, checked or not, for a reader that verifies the votes and blames no one for them.
+    pub fn claim(&self) -> SealedHeader {
+        self.unchecked().unwrap_or_else(|| self.sealed().clone())
     }
 
     pub fn id(&self) -> BlockId {

@@ -2,7 +2,7 @@
 //!
 //! A shard's rows are its tree plus the runs that have not been folded into it. A fold may end only at a *cut*,
 //! which the table makes by rule, so keepers need not agree on anything. The runs between two cuts always fit in
-//! one fold. While folds do not come, the shard's room falls to nothing, which bounds every read's proof.
+//! one fold, and a shard is cut only once it has enough to be worth one. While folds do not come, the shard's room falls to nothing, which bounds every read's proof.
 
 use std::io::{self, Read, Write};
 use std::sync::Arc;
@@ -20,7 +20,29 @@ pub const CUT_WEIGHT_MAX: u32 = Fold::BYTES_MAX as u32 - (1 << 16);
 pub const CUTS_MAX: usize = 8;
 /// While a shard's folds keep up, it has no more cuts than this.
 const CUTS_USUAL: usize = 2;
-pub const UNFOLDED_RUNS_MAX: usize = 192;
+pub const UNFOLDED_RUNS_MAX: usize = 255;
+/// A shard that gains this weight in each block, about 16 rows, is cut at every turn.
+const BUSY_WEIGHT: u64 = 96 << 10;
+/// No cut has more runs. The rest of the shard's room is for the blocks that its fold takes.
+const CUT_RUNS_MAX: u64 = 144;
+/// How many blocks apart neighbouring shards' turns are. A prime spreads even a few shards over all turns.
+const STAGGER: u64 = 67;
+
+/// When shards are cut.
+#[derive(Clone, Copy, Debug)]
+pub struct Cadence {
+    /// The blocks from one of a shard's turns to the next.
+    pub period: u64,
+    /// At one turn in this many, a shard is cut however little it has. It is a power of two.
+    pub turns_max: u8,
+}
+
+impl Cadence {
+    /// Cuts at every turn.
+    pub const fn every(period: u64) -> Self {
+        Self { period, turns_max: 1 }
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Cut {
@@ -57,6 +79,17 @@ impl Entry {
 
     fn can_cut(&self) -> bool {
         self.uncut_runs > 0 && self.cuts.len() < CUTS_MAX
+    }
+
+    /// Whether the uncut runs are worth a fold at the shard's turn of this number.
+    ///
+    /// Every second turn asks for half of the weight, every fourth for a quarter, and so on. So a shard with a
+    /// quarter of the writes is folded half as often, and shards that fill together are still cut at different blocks.
+    fn has_enough(&self, turn: u64, Cadence { period, turns_max }: Cadence) -> bool {
+        let turns = 1 << (turn | u64::from(turns_max.max(1))).trailing_zeros();
+        turns >= u64::from(turns_max)
+            || u64::from(self.uncut_weight) * turns >= BUSY_WEIGHT * period
+            || u64::from(self.uncut_runs) + period > CUT_RUNS_MAX
     }
 
     fn cut(&mut self) {
@@ -157,7 +190,7 @@ impl Table {
     pub fn advance(
         &self,
         height: Height,
-        fold_period: u64,
+        cadence: Cadence,
         runs: &[RunSummary],
         folds: &[FoldResult],
     ) -> Self {
@@ -178,10 +211,11 @@ impl Table {
                 Arc::make_mut(entry).append(height, run);
             }
         }
-        let period = fold_period.max(1);
+        let period = cadence.period.max(1);
         let mut leaves = self.tree.leaves().to_vec();
         for (shard, entry) in entries.iter_mut().enumerate() {
-            if shard as u64 % period == height.0 % period && entry.can_cut() {
+            let clock = height.0.wrapping_add(shard as u64 * STAGGER);
+            if clock.is_multiple_of(period) && entry.can_cut() && entry.has_enough(clock / period, cadence) {
                 Arc::make_mut(entry).cut();
             }
             if !Arc::ptr_eq(entry, &self.entries[shard]) {

@@ -48,16 +48,13 @@ impl Stored {
     }
 
     pub fn header(&self, height: Height) -> Option<CertifiedHeader> {
-        if height == self.genesis.height {
-            Some(self.genesis.clone())
-        } else {
-            self.shelf.header(height).map(CertifiedHeader::trust)
-        }
+        if height == self.genesis.height { Some(self.genesis.clone()) } else { self.shelf.certified(height) }
     }
 
     /// What cannot be read back is fetched again, like anything else that is missing.
     pub fn tip(&self) -> CertifiedHeader {
-        let readable = |height| self.header(height).filter(|tip| self.pool(tip.epoch).is_some());
+        let is_fit = |tip: &CertifiedHeader| tip.unchecked().is_none() && self.pool(tip.epoch).is_some();
+        let readable = |height| self.header(height).filter(is_fit);
         let mut shelved = self.genesis.height.next().through(self.shelf.tip()).rev().take(DAMAGED_MAX);
         shelved.find_map(readable).unwrap_or_else(|| self.genesis.clone())
     }
@@ -188,7 +185,7 @@ impl Chain {
             return;
         }
         if anchor.height > self.tip().height {
-            out.disk(Disk::Shelve(Shelved::Header(Box::new(anchor.sealed().clone()))));
+            out.disk(Disk::Shelve((&anchor).into()));
         }
         if self.pool(pool.epoch()).is_none_or(|known| known.digest() != pool.digest()) {
             out.disk(Disk::Shelve(Shelved::Roster(Box::new(pool.roster().clone()))));
@@ -206,7 +203,7 @@ impl Chain {
     }
 
     fn move_to(&mut self, now: Tick, header: CertifiedHeader, out: &mut Effects) {
-        out.disk(Disk::Shelve(Shelved::Header(Box::new(header.sealed().clone()))));
+        out.disk(Disk::Shelve((&header).into()));
         self.pools.retain(|epoch, _| epoch.next() >= header.epoch);
         self.fresh.push(header.clone());
         self.recent.push(header);
@@ -322,12 +319,14 @@ impl Chain {
             return;
         }
         self.is_verifying = true;
-        // Those of a later epoch fail, and are asked for again once its pool is known.
+        // Those of a later epoch are asked for again once its pool is known.
+        headers.retain(|sealed| sealed.leaf.header.epoch == pool.epoch());
+        // Others turn to members for headers, so a member checks the votes of all.
+        let is_member = self.is_member(&self.me);
         out.work(Urgency::Now, move || {
-            Done(Finished::Headers(
-                from,
-                headers.into_iter().map_while(|sealed| sealed.verify(&pool).ok()).collect(),
-            ))
+            let at_once = (!is_member).then(|| SealedHeader::verify_newest(headers.clone(), &pool).ok());
+            let each = || headers.into_iter().map_while(|sealed| sealed.verify(&pool).ok()).collect();
+            Done(Finished::Headers(from, at_once.flatten().unwrap_or_else(each)))
         });
     }
 

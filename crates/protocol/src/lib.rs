@@ -21,8 +21,10 @@ pub mod record;
 pub mod recovery;
 pub mod seat;
 pub mod time;
+mod vote_checker;
 
 pub use chain::Stored;
 pub use effect::{Effect, Effects};
 pub use message::Message;
 pub use node::Node;
+pub use vote_checker::VoteChecker;

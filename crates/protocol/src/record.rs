@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::certificate::{Aggregate, BlockId, Evidence, Statement};
 use proofs::pieces::Share;
 use proofs::pool::Roster;
-use proofs::{Epoch, Height, Leaf, SealedHeader};
+use proofs::{CertifiedHeader, Epoch, Height, Leaf, SealedHeader};
 
 use crate::archive;
 use crate::ledger::{Snapshot, Step};
@@ -34,13 +34,28 @@ pub enum Shelved {
     Roster(Box<Roster>),
     /// Our pieces of a block that we voted for. A height can have several blocks, until one is certified.
     Share(Box<Leaf>, Share),
+    /// In place of a `Header`: one that is saved, with votes that have not been checked.
+    UncheckedHeader(Box<SealedHeader>),
+}
+
+impl From<&CertifiedHeader> for Shelved {
+    fn from(header: &CertifiedHeader) -> Self {
+        match header.unchecked() {
+            Some(claim) => Self::UncheckedHeader(Box::new(claim)),
+            None => Self::Header(Box::new(header.sealed().clone())),
+        }
+    }
 }
 
 /// What was shelved, as far as it has been written and is undamaged. Shelving something again repairs it.
 pub trait Shelf: Send + Sync {
     /// The height of the last header, or 0.
     fn tip(&self) -> Height;
-    fn header(&self, height: Height) -> Option<SealedHeader>;
+    fn certified(&self, height: Height) -> Option<CertifiedHeader>;
+    /// The same header as it was shelved, whether or not its votes were checked.
+    fn header(&self, height: Height) -> Option<SealedHeader> {
+        self.certified(height).as_ref().map(CertifiedHeader::claim)
+    }
     fn roster(&self, epoch: Epoch) -> Option<Roster>;
     fn share(&self, block: BlockId) -> Option<(Leaf, Share)>;
     /// Where the archivist's jobs read and write, without going through the journal.

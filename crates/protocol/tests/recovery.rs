@@ -32,8 +32,12 @@ impl Shelf for Disk {
         Height(self.headers.len() as u64)
     }
 
-    fn header(&self, height: Height) -> Option<SealedHeader> {
-        self.headers.iter().find(|sealed| sealed.leaf.header.height == height).cloned()
+    fn certified(&self, height: Height) -> Option<proofs::CertifiedHeader> {
+        self.headers
+            .iter()
+            .find(|sealed| sealed.leaf.header.height == height)
+            .cloned()
+            .map(proofs::CertifiedHeader::trust)
     }
 
     fn roster(&self, epoch: Epoch) -> Option<Roster> {

@@ -106,6 +106,7 @@ impl Plan {
             whole_payloads_kib: if seed.is_multiple_of(3) { 0 } else { 4096 },
             crew: rng.random_range(1..=5),
             fold_period: one_of(&[1, 4, 8, 16, 32], rng),
+            fold_periods_max: if seed % 3 == 2 { 16 } else { 1 },
             keepers_per_shard: one_of(&[1, 2, 3, 5, 20], rng),
             // The liars' seats are counted from the stakes, which holds only while no honest broker lapses.
             presence_epochs: u8::MAX,

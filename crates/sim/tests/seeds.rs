@@ -15,6 +15,7 @@ fn pass(plan: Plan) -> Report {
 fn calm(seed: u64) -> Plan {
     let mut plan = Plan::new(seed);
     (plan.settings.epoch_blocks, plan.settings.fold_period, plan.settings.keepers_per_shard) = (8, 4, 20);
+    plan.settings.fold_periods_max = 1;
     Plan {
         stakes: vec![1000; 4],
         peers: (0..4).map(|broker| Character { broker, ..Character::default() }).collect(),

@@ -133,7 +133,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let count = if usize::from(shard.0) < kept { rows } else { 0 };
         import(&[&*file as _][..count.min(1)], shard, in_order(founded(shards, shard, count))).unwrap()
     };
-    let settings = Settings { shards, fold_period: period as u64, ..Settings::default() };
+    let settings =
+        Settings { shards, fold_period: period as u64, fold_periods_max: 1, ..Settings::default() };
     let founding = fixtures::found(&[(1, 1)], settings).founding().clone();
     let genesis = Genesis::new(Founding { imported: List::first_of(shards.all().map(root)), ..founding })?;
     let me = fixtures::secret("b0.0").peer_key();
@@ -156,7 +157,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let run = |(shard, rows)| (shard, Run::new(shard, height, rows));
         let runs: Runs = bench.costs.time("write: seat makes runs", || writes.into_iter().map(run).collect());
         let summaries = Vec::from_iter(runs.values().map(Run::summary));
-        table = table.advance(height, settings.fold_period, &summaries, &std::mem::take(&mut bench.folds));
+        table = table.advance(height, settings.cadence(), &summaries, &std::mem::take(&mut bench.folds));
         let next = Header { height, table: table.root(), ..header.header().clone() };
         let leaf = Leaf { header: next, before: header.leaf().after() };
         header = CertifiedHeader::trust(SealedHeader { leaf, ..header.sealed().clone() });

@@ -13,7 +13,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::certificate::BlockId;
 use proofs::pieces::Share;
 use proofs::pool::Roster;
-use proofs::{Epoch, FederationId, Hash, Height, Leaf, SealedHeader, codec};
+use proofs::{CertifiedHeader, Epoch, FederationId, Hash, Height, Leaf, codec};
 use protocol::record::{Shelf, Shelved};
 
 use crate::Files;
@@ -46,7 +46,9 @@ const PLACE_BYTES: usize = 16;
 impl Title {
     pub fn of(item: &Shelved) -> Self {
         match item {
-            Shelved::Header(sealed) => Self::Header(sealed.leaf.header.height),
+            Shelved::Header(sealed) | Shelved::UncheckedHeader(sealed) => {
+                Self::Header(sealed.leaf.header.height)
+            }
             Shelved::Roster(roster) => Self::Roster(roster.epoch),
             Shelved::Share(leaf, _) => Self::Share(leaf.id()),
         }
@@ -99,8 +101,12 @@ impl Shelf for Reader {
         Height(self.tip.load(Ordering::Acquire))
     }
 
-    fn header(&self, height: Height) -> Option<SealedHeader> {
-        if let Shelved::Header(sealed) = self.find(Title::Header(height))? { Some(*sealed) } else { None }
+    fn certified(&self, height: Height) -> Option<CertifiedHeader> {
+        match self.find(Title::Header(height))? {
+            Shelved::Header(sealed) => Some(CertifiedHeader::trust(*sealed)),
+            Shelved::UncheckedHeader(claim) => Some(CertifiedHeader::trust_leaf(*claim)),
+            _ => None,
+        }
     }
 
     fn roster(&self, epoch: Epoch) -> Option<Roster> {

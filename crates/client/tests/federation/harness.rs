@@ -62,7 +62,14 @@ pub fn peer_key(number: u32) -> PeerKey {
 
 fn genesis(epoch_blocks: u64) -> Genesis {
     let shards = Shards::new(4).unwrap();
-    let settings = Settings { shards, epoch_blocks, fold_period: 8, for_tests: true, ..Settings::default() };
+    let settings = Settings {
+        shards,
+        epoch_blocks,
+        fold_period: 8,
+        fold_periods_max: 1,
+        for_tests: true,
+        ..Settings::default()
+    };
     let broker = |number| registry::Broker {
         name: format!("b{number}").parse().unwrap(),
         root: secret("root", number).peer_key(),

@@ -158,6 +158,7 @@ fn settings(args: &Args, peers: u32) -> Result<genesis::Settings> {
         epoch_blocks: args.epoch_blocks.unwrap_or(if is_large { 300 } else { 100 }),
         crew: args.crew.unwrap_or(if is_large { 2 } else { usual.crew }),
         fold_period: args.fold_period.unwrap_or(usual.fold_period),
+        fold_periods_max: args.fold_period.map_or(usual.fold_periods_max, |_| 1),
         presence_epochs: 3,
         keepers_per_shard: args.keepers.unwrap_or(usual.keepers_per_shard),
         for_tests: true,

@@ -67,7 +67,7 @@ pub struct Args {
     /// Candidates for each seat in an epoch [default: 5, or 2 with over 300 peers]
     #[arg(long)]
     pub crew: Option<u8>,
-    /// Blocks between one fold of a shard and the next [default: 32]
+    /// Blocks between one fold of a shard and the next [default: 32 for a busy shard, and up to 512 for a quiet one]
     #[arg(long)]
     pub fold_period: Option<u64>,
     /// Replace peers with empty, newly invited ones, oldest first, at this many percent an hour

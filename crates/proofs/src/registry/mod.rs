@@ -226,8 +226,13 @@ impl Registry {
     }
 
     /// The keepers of `shard` that are present or, if none is, all of them.
+    ///
+    /// They come in an order that is the same for every shard, so a peer that is late in one list is late in all
+    /// of its lists. Clients ask the first few, and most peers are then asked by no one.
     pub fn keepers(&self, shard: Shard) -> impl Iterator<Item = Contact> {
-        let all = self.keeper_ids(shard).iter().filter_map(|id| self.entry(*id));
+        let mut ids = self.keeper_ids(shard).to_vec();
+        ids.sort_by_cached_key(|id| Hash::of("rank", id));
+        let all = ids.into_iter().filter_map(|id| self.entry(id));
         let is_deserted = !all.clone().any(|entry| entry.presence.is_present());
         all.filter(move |entry| is_deserted || entry.presence.is_present())
             .filter_map(|entry| entry.peer.contact())

@@ -3,6 +3,7 @@
 use harborline_proofs::Value;
 use harborline_proofs::codec::{decode, encoded_len};
 use harborline_proofs::fold::FoldResult;
+use harborline_proofs::genesis::Settings;
 use harborline_proofs::read::{ChangesProof, HistoryProof, ListProof, ReadProof, Watched};
 use harborline_proofs::row::Past;
 use harborline_proofs::run::{RunSummary, weight};
@@ -25,7 +26,7 @@ fn without_folds_a_shard_runs_out_of_room() {
         let mut table = World::new().table;
         for height in Height(1).through(Height(runs_max as u64)) {
             assert!(table.room(SHARD) >= weight);
-            table = table.advance(height, 16, &run(weight), &[]);
+            table = table.advance(height, Cadence::every(16), &run(weight), &[]);
         }
         assert_eq!(table.room(SHARD), 0);
     }
@@ -38,7 +39,7 @@ fn a_hot_shard_takes_10_000_writes_a_second_though_each_fold_takes_2_seconds() {
     for height in Height(1).through(Height(500)) {
         assert!(table.room(SHARD) >= block, "at height {height}");
         let landed = in_flight.take_if(|_| height.0 % 10 == 0);
-        table = table.advance(height, 64, &run(block), landed.as_slice());
+        table = table.advance(height, Cadence::every(64), &run(block), landed.as_slice());
         let entry = table.entry(SHARD).unwrap();
         let (from, tree) = (entry.folded, entry.tree);
         let fold = entry.cuts.last().map(|cut| FoldResult {
@@ -52,9 +53,44 @@ fn a_hot_shard_takes_10_000_writes_a_second_though_each_fold_takes_2_seconds() {
     }
 }
 
+/// How many of 1,024 shards each block cuts, if each gains `rows` in one block of `every`, and folds land at once.
+fn cuts_by_block(rows: u32, every: u64) -> Vec<usize> {
+    let settings = Settings::default();
+    let (shards, mut table, mut folds) = (settings.shards, Table::empty(settings.shards), Vec::new());
+    let count = |height: Height| {
+        let run = |shard| RunSummary { shard, root: Hash::ZERO, weight: rows * weight(b"dock/ORD-17/0800") };
+        let runs: Vec<_> = shards.all().filter(|_| height.0.is_multiple_of(every)).map(run).collect();
+        table = table.advance(height, settings.cadence(), &runs, &folds);
+        let fold = |shard| {
+            let entry = table.entry(shard)?;
+            let (from, tree) = (entry.folded, entry.tree);
+            Some(FoldResult { shard, from, to: entry.cuts.last()?.link, old_tree: tree, tree })
+        };
+        folds = shards.all().filter_map(fold).collect();
+        folds.len()
+    };
+    Height(1).through(Height(800)).map(count).collect()
+}
+
+#[test]
+fn quieter_shards_are_folded_less_often_and_never_all_together() {
+    for (rows, every, cuts) in [(32, 1, 32), (8, 1, 16), (2, 1, 8), (1, 2, 4), (1, 100, 2)] {
+        let counts = cuts_by_block(rows, every);
+        assert!(
+            counts[600..].iter().all(|count| *count == cuts),
+            "{rows} rows in {every} blocks: {counts:?}"
+        );
+        // When writes begin, many shards reach the most runs that a cut may have within one period.
+        assert!(
+            counts.iter().all(|count| *count <= cuts.max(18)),
+            "{rows} rows in {every} blocks: {counts:?}"
+        );
+    }
+}
+
 #[test]
 fn the_heaviest_transaction_fits_in_a_busy_shard() {
-    let table = World::new().table.advance(Height(1), 16, &run(CUT_WEIGHT_MAX / 2), &[]);
+    let table = World::new().table.advance(Height(1), Cadence::every(16), &run(CUT_WEIGHT_MAX / 2), &[]);
     assert!(table.room(SHARD) >= 1024 * weight(format!("/{}", "x".repeat(199)).as_bytes()));
 }
 
@@ -66,7 +102,10 @@ fn the_table_ignores_what_it_cannot_use() {
     let folds =
         [SHARD, Shard(9)].map(|shard| FoldResult { shard, from: link, to: link, old_tree: Hash::ZERO, tree });
     let twice = [run(u32::MAX)[0], run(1)[0], stray];
-    assert_eq!(table.advance(Height(1), 0, &twice, &folds), table.advance(Height(1), 1, &run(u32::MAX), &[]));
+    assert_eq!(
+        table.advance(Height(1), Cadence::every(0), &twice, &folds),
+        table.advance(Height(1), Cadence::every(1), &run(u32::MAX), &[])
+    );
 }
 
 #[test]

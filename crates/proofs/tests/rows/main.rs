@@ -11,7 +11,7 @@ use harborline_proofs::lent::Lent;
 use harborline_proofs::read::View;
 use harborline_proofs::row::{Kept, Path, Row};
 use harborline_proofs::run::{Link, Run};
-use harborline_proofs::table::{EntryProof, Table};
+use harborline_proofs::table::{Cadence, EntryProof, Table};
 use harborline_proofs::tree::Tree;
 use harborline_proofs::{Hash, Height, Key, Position, Shard, Shards, Writer};
 
@@ -92,8 +92,12 @@ impl World {
                 .extend(changed.rows.iter().filter_map(Lent::to_kept).map(|kept| (kept.path.clone(), kept)));
         }
         let run = (!rows.is_empty()).then(|| Run::new(SHARD, height, rows.into_iter().rev().collect()));
-        self.table =
-            self.table.advance(height, FOLD_PERIOD, run.as_ref().map(Run::summary).as_slice(), &folds);
+        self.table = self.table.advance(
+            height,
+            Cadence::every(FOLD_PERIOD),
+            run.as_ref().map(Run::summary).as_slice(),
+            &folds,
+        );
         self.runs.extend(run.map(|run| (self.entry.entry.head, run)));
         self.entry = self.table.prove(SHARD).unwrap();
         assert_eq!(self.tree.root(), self.entry.entry.tree);

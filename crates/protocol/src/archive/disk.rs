@@ -47,33 +47,42 @@ impl Volume {
     }
 }
 
+fn volumes(stored: &Stored, bundle: Bundle) -> impl Iterator<Item = Volume> + use<> {
+    stored.shelf.archive().volumes(bundle.vault(stored.federation.settings.shards), Some(bundle)).into_iter()
+}
+
+/// From this peer's volumes, or else from its shelf if `is_fit` accepts each of the epoch's headers.
+pub(super) fn contents(
+    stored: &Stored,
+    bundle: Bundle,
+    mut is_fit: impl FnMut(&CertifiedHeader) -> bool,
+) -> Option<Contents> {
+    let (disk, settings) = (stored.shelf.archive(), stored.federation.settings);
+    let kept = volumes(stored, bundle).find_map(|volume| decode(&disk.read(volume, Page::Contents)?).ok());
+    kept.or_else(|| {
+        let Bundle::Epoch(epoch) = bundle else { return None };
+        let opening = settings.closing(epoch.previous());
+        let claim = |height| Some(stored.header(height).filter(&mut is_fit)?.claim());
+        let headers: Vec<_> =
+            opening.next().through(settings.closing(epoch)).map(claim).collect::<Option<_>>()?;
+        let (leaf, roster) = (stored.header(opening)?.leaf().clone(), stored.pool(epoch)?.roster().clone());
+        Some(Contents::of_epoch(leaf, roster, headers))
+    })
+}
+
 /// Answers from this peer's volumes or, as a seat of that epoch, from its shelf.
 pub fn answer(stored: &Stored, question: Question) -> Option<Answer> {
     let (disk, settings) = (stored.shelf.archive(), stored.federation.settings);
-    let volumes = |bundle: Bundle| disk.volumes(bundle.vault(settings.shards), Some(bundle)).into_iter();
-    let opening = |bundle| match bundle {
-        Bundle::Epoch(epoch) => Some((epoch, settings.closing(epoch.previous()))),
-        Bundle::Snapshot(..) => None,
-    };
     match question {
-        Question::Contents(bundle) => {
-            let shelved = || {
-                let (epoch, opening) = opening(bundle)?;
-                let sealed =
-                    |height| Some(stored.header(height).filter(CertifiedHeader::is_sealed)?.sealed().clone());
-                let headers: Option<Vec<_>> =
-                    opening.next().through(settings.closing(epoch)).map(sealed).collect();
-                let (leaf, roster) =
-                    (stored.header(opening)?.leaf().clone(), stored.pool(epoch)?.roster().clone());
-                Some(Contents::of_epoch(leaf, roster, headers?))
-            };
-            let kept = volumes(bundle).find_map(|volume| decode(&disk.read(volume, Page::Contents)?).ok());
-            kept.or_else(shelved).map(|contents| Answer::Contents(contents.into()))
-        }
+        Question::Contents(bundle) => contents(stored, bundle, CertifiedHeader::is_sealed)
+            .map(|contents| Answer::Contents(contents.into())),
         Question::Pieces { bundle, first, count } => {
             let read = |volume| decode::<Pieces>(&disk.read(volume, Page::Stripe(first))?).ok();
-            let mut pieces: Vec<_> = volumes(bundle).filter_map(read).flatten().collect();
-            if let Some((_, opening)) = opening(bundle).filter(|_| pieces.is_empty()) {
+            let mut pieces: Vec<_> = volumes(stored, bundle).filter_map(read).flatten().collect();
+            if let Bundle::Epoch(epoch) = bundle
+                && pieces.is_empty()
+            {
+                let opening = settings.closing(epoch.previous());
                 pieces.extend((0..count.min(STRIPE_ITEMS_MAX as u8)).filter_map(|nth| {
                     let block = stored.header(opening.plus(1 + u64::from(first) + u64::from(nth)))?.id();
                     Some((nth, stored.shelf.share(block)?.1))

@@ -12,9 +12,11 @@ use proofs::pieces::Gathered;
 use proofs::registry::{Excerpt, Topic};
 use proofs::{Contact, Hash, Height, PeerKey, Shard};
 
+use super::disk::contents;
 use super::gather::Gathering;
 use super::view::View;
 use super::{Done, FIRST_ASK, Question};
+use crate::Stored;
 use crate::effect::{Effect, Urgency};
 use crate::ledger::State;
 use crate::message::{self, Answer, AskId, Message};
@@ -153,7 +155,7 @@ impl Fetcher {
         newest.filter(|newest| newest.height > old.height).unwrap_or(old)
     }
 
-    /// This peer is asked first, since it nearly always has a new epoch's headers, and need not check them again.
+    /// This peer's own disk is tried first, since it nearly always has a new epoch's headers.
     pub fn catalog(&mut self, cx: &mut Context, view: &View, bundle: Bundle) -> Option<Arc<Catalog>> {
         let digest = view.digest(bundle)?;
         let new =
@@ -164,8 +166,11 @@ impl Fetcher {
             fetch.ask_at = cx.wake_by(cx.now.tick + ASK_AGAIN);
             let question = Question::Contents(bundle);
             if own.misses == 0 {
-                let question = message::Question::Archive(question);
-                cx.out.send(cx.me.key, Message::Ask { id: fetch.id, known: Height(0), question });
+                let stored = cx.chain.stored.clone();
+                own.is_checking = true;
+                cx.out.work(Urgency::Archive, move || {
+                    Done::Catalogued(bundle, own_catalog(&stored, bundle, digest).map(Arc::new))
+                });
             } else {
                 if own.sources.is_empty() {
                     let archivists = view.archivists(bundle, cx.random() as usize);
@@ -173,7 +178,7 @@ impl Fetcher {
                     let anyone = [(); 2].map(|()| cx.pick(&archivists).cloned()).into_iter().flatten();
                     let archivists = archivists.into_iter().take(3).chain(anyone).map(|(peer, _)| peer);
                     let origin =
-                        view.maker(bundle).or(Some(cx.some_member())).filter(|_| !view.is_safe(bundle));
+                        view.maker(bundle).or(Some(origin(cx, bundle))).filter(|_| !view.is_safe(bundle));
                     own.sources = origin.into_iter().chain(archivists).collect();
                 }
                 ask(cx, Vec::from_iter(own.sources.pop_front()), fetch.id, question);
@@ -230,7 +235,7 @@ impl Fetcher {
                 state.offered = Some((height, topic, *excerpt));
             }
         } else if let Some((&bundle, fetch)) = self.catalogs.iter_mut().find(|(_, fetch)| fetch.id == id) {
-            let (own, federation, is_own) = (&mut fetch.state, cx.federation(), from == cx.me.key);
+            let (own, federation) = (&mut fetch.state, cx.federation());
             match answer {
                 Answer::Contents(contents) if own.catalog.is_none() && !own.is_checking => {
                     let digest = own.digest;
@@ -239,7 +244,7 @@ impl Fetcher {
                         let catalog = contents.check(federation, bundle, digest).ok();
                         Done::Catalogued(
                             bundle,
-                            catalog.filter(|catalog| is_own || catalog.check_votes().is_ok()).map(Arc::new),
+                            catalog.filter(|catalog| catalog.check_votes().is_ok()).map(Arc::new),
                         )
                     });
                 }
@@ -257,4 +262,22 @@ impl Fetcher {
             }
         }
     }
+}
+
+/// Votes that this peer has checked before are not checked again.
+fn own_catalog(stored: &Stored, bundle: Bundle, digest: Hash) -> Option<Catalog> {
+    let mut is_checked = true;
+    let contents = contents(stored, bundle, |header| {
+        is_checked &= header.is_sealed();
+        true
+    })?;
+    let catalog = contents.check(stored.federation, bundle, digest).ok()?;
+    (is_checked || catalog.check_votes().is_ok()).then_some(catalog)
+}
+
+/// Only the members of an epoch's own pool are sure to have checked all of its votes.
+fn origin(cx: &mut Context, bundle: Bundle) -> Contact {
+    let pool = if let Bundle::Epoch(epoch) = bundle { cx.chain.pool(epoch).cloned() } else { None };
+    let member = pool.and_then(|pool| Some(cx.pick(&pool.roster().members)?.contact.clone()));
+    member.unwrap_or_else(|| cx.some_member())
 }

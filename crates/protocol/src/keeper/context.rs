@@ -99,11 +99,12 @@ impl Context {
         }
     }
 
-    /// Sends `answer`, with the header of `height` unless that is the asker's own.
+    /// Sends `answer`, with the header of `height` unless that is the asker's own. If the header's votes were not
+    /// checked it is left out too, and an asker that lacks it asks the node.
     pub fn answer(&mut self, request: &Request, answer: Answer, height: Option<Height>) {
         let advance =
             match height.filter(|height| *height != request.known).map(|height| self.recent.get(height)) {
-                Some(Some(header)) => Some(self.recent.advance(request.known, header)),
+                Some(Some(header)) => header.is_sealed().then(|| self.recent.advance(request.known, header)),
                 Some(None) => return self.refuse(request, Cannot::NotHeld),
                 None => None,
             };

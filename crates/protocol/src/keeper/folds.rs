@@ -15,8 +15,10 @@ use super::{CARRIER_CREWS, Context, Effect};
 use crate::message::SeatMessage;
 
 /// Counted in blocks, so that no one steps in while the log stands still. A fold lands in about half of this. One
-/// sent twice costs 80 seats its bytes twice, so keepers wait half a period if that is longer.
+/// sent twice costs 80 seats its bytes twice, and the keeper whose turn it is may see the cut 16 blocks late, so
+/// keepers wait a period if that is longer.
 const STEP_IN_BLOCKS_MIN: u64 = 8;
+const STEP_IN_BLOCKS_MAX: u64 = 24;
 const RESEND_BLOCKS: u64 = 32;
 
 /// When this keeper is to send a fold from the tree as of `from`.
@@ -51,7 +53,8 @@ impl Holding {
         let turn = self.turn.get_or_insert_with(|| {
             let lot = (entry.folded.hash.number() >> 1) + u64::from(self.spell.shard.0) + self.place as u64;
             let rank = lot % (self.fellows.len() as u64 + 1);
-            let step_in = STEP_IN_BLOCKS_MIN.max(context.pool.federation().settings.fold_period / 2);
+            let step_in =
+                context.pool.federation().settings.fold_period.clamp(STEP_IN_BLOCKS_MIN, STEP_IN_BLOCKS_MAX);
             Turn {
                 from: entry.folded,
                 at: newest.height.plus(step_in * u64::from((rank + 1).ilog2())),

@@ -108,6 +108,7 @@ impl Holding {
     pub fn progress(&self, context: &Context) -> Progress {
         match (self.served(context.tip()), &self.mark.copied) {
             (Some(_), _) => Progress::Serving,
+            _ if self.is_about_to_serve(context) => Progress::Serving,
             (None, Some((_, key))) => {
                 let within_shard = key.folder_hash().number().wrapping_mul(context.shards.count() as u64);
                 Progress::Copying { percent: (within_shard / (u64::MAX / 100 + 1)) as u8 }

@@ -55,7 +55,7 @@ const DISK_PAUSE: Duration = ms(10_000);
 /// How long after a header its feed is asked for, and then asked for again.
 const FEED_PATIENCE: Duration = ms(200);
 /// How many feeds may wait for their headers. A sender gets one place at each height.
-const EARLY_FEEDS_MAX: usize = 16;
+const EARLY_FEEDS_MAX: usize = 32;
 const PUT_OFF_MAX: usize = 256;
 
 #[derive(Clone)]
@@ -190,8 +190,12 @@ impl Keeper {
         {
             self.hear(Request { from, id, known, question });
         } else {
+            // A header without checked votes is always followed by a later one, so nothing is done at its height.
+            let is_passing = matches!(&input, Input::Certified(header) if header.unchecked().is_some());
             self.take(input);
-            self.settle();
+            if !is_passing {
+                self.settle();
+            }
         }
         effects.append(&mut self.context.effects);
     }

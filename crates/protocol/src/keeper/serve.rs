@@ -84,6 +84,14 @@ impl Holding {
         recent.find(|(_, entry)| self.snapshot(entry).is_some()).map(|(height, _)| *height)
     }
 
+    /// Whether it has just taken in many blocks at once, a cut and its fold among them, and lacks only the new tree.
+    pub fn is_about_to_serve(&self, context: &Context) -> bool {
+        let tip = context.tip();
+        context.recent.get(tip.previous()).is_some_and(|header| header.unchecked().is_some())
+            && matches!(&self.stage, Stage::Serving(versions) if versions.folding.is_some())
+            && self.chain.through() >= tip
+    }
+
     pub fn asked(&mut self, request: Request, context: &mut Context) {
         let is_watch = matches!(request.question, Question::Changes { .. });
         self.consider(context.now + if is_watch { WATCH_PATIENCE } else { READ_PATIENCE }, request, context);
@@ -143,8 +151,9 @@ impl Holding {
         }
     }
 
-    fn at(&self, at: At, tip: Height) -> Result<Snapshot<'_>, Unanswered> {
-        let served = self.served(tip).ok_or(Unanswered::NotHeld)?;
+    fn at(&self, at: At, context: &Context) -> Result<Snapshot<'_>, Unanswered> {
+        let unserved = if self.is_about_to_serve(context) { Unanswered::NotYet } else { Unanswered::NotHeld };
+        let served = self.served(context.tip()).ok_or(unserved)?;
         let height = match at {
             At::AtLeast(least) => served.max(least),
             At::Exactly(height) => height,
@@ -159,7 +168,7 @@ impl Holding {
         context: &Context,
         prove: impl FnOnce(View) -> Result<Answer, Unanswered>,
     ) -> Result<(Answer, Option<Height>), Unanswered> {
-        let Snapshot { entry, runs, version } = self.at(at, context.tip())?;
+        let Snapshot { entry, runs, version } = self.at(at, context)?;
         let rows = Layered::new(version.link.height, version.layers, &*context.disk, self.spell.shard)?;
         Ok((prove(View { entry, runs, tree: version.tree, rows: &rows })?, Some(entry.height)))
     }

@@ -113,7 +113,7 @@ impl State {
             self.next_pool.clone().filter(|_| !starts_epoch)
         };
         let registry = Arc::new(self.registry.next(settings, &self.leaf, opening.time, &changes.deeds));
-        let table = self.table.advance(height, settings.fold_period, &changes.runs, &changes.folds);
+        let table = self.table.advance(height, settings.cadence(), &changes.runs, &changes.folds);
         let window =
             self.window.with(Marked { height, table_before: parent.table, marks: changes.marks.clone() });
         let outcomes = Arc::new(changes.outcomes.tree());

@@ -10,6 +10,7 @@ use proofs::{CertifiedHeader, Contact, Genesis, Hash, Height};
 
 use super::Context;
 use super::place::STALE_BLOCKS;
+use crate::VoteChecker;
 use crate::chain::Stored;
 use crate::keeper::Feed;
 use crate::mempool::Client;
@@ -53,8 +54,11 @@ pub fn answer(cx: &mut Context, seat: &Seat, asker: Client, id: AskId, question:
                     Some(cx.pick(&pool.roster().members)?.contact.clone())
                 })),
             };
-            let is_started = cx
-                .serve(&asker.key, move || vec![(asker.key, message(id, log.answer(asker.known, question)))]);
+            let is_started = cx.serve_and_shelve(&asker.key, move || {
+                let mut checker = VoteChecker::new(&log.stored, pool);
+                let reply = log.answer(&mut checker, asker.known, question);
+                (vec![(asker.key, message(id, reply))], checker.checked)
+            });
             (!is_started).then_some(Err(Cannot::Busy))
         }),
     };
@@ -63,8 +67,9 @@ pub fn answer(cx: &mut Context, seat: &Seat, asker: Client, id: AskId, question:
 
 fn from_memory(cx: &Context, seat: &Seat, known: Height, question: &Question) -> Option<Reply> {
     let (recent, tip) = (&cx.chain.recent, cx.chain.tip().height);
+    let sealed = |height| recent.get(height).filter(|header| header.is_sealed());
     let header = |height| {
-        let header = recent.get(height).filter(|_| known > tip || recent.get(known).is_some())?;
+        let header = sealed(height).filter(|_| known > tip || recent.get(known).is_some())?;
         Some(Ok((Some(recent.advance(known, header)), Answer::Header)))
     };
     let answer = match *question {
@@ -78,9 +83,9 @@ fn from_memory(cx: &Context, seat: &Seat, known: Height, question: &Question) ->
         Question::Tip => return header(tip),
         Question::Header(height) => return header(height),
         Question::Headers { from } => {
-            recent.get(from)?;
+            sealed(from)?;
             Answer::Headers(List::first_of(
-                from.through(tip).map_while(|height| Some(recent.get(height)?.sealed().clone())),
+                from.through(tip).map_while(|height| Some(sealed(height)?.sealed().clone())),
             ))
         }
         Question::Consistency { old, new } => {
@@ -132,10 +137,6 @@ impl Log {
             .then(|| self.recent.get(height).cloned().or_else(|| self.stored.header(height)))?
     }
 
-    fn sealed(&self, height: Height) -> Option<CertifiedHeader> {
-        self.header(height).filter(CertifiedHeader::is_sealed)
-    }
-
     /// One that ends in a gap may still be on the edge of a header after it.
     fn subtree(&self, subtree: Subtree) -> Option<Hash> {
         let own = self.header(Height(subtree.end).previous());
@@ -147,16 +148,17 @@ impl Log {
         own.map_or_else(on_an_edge, |header| header.leaf().subtree(subtree))
     }
 
-    fn answer(&self, known: Height, question: Question) -> Reply {
-        let with_header = |height| {
-            let header = self.sealed(height).ok_or(Cannot::NotHeld)?;
+    fn answer(&self, checker: &mut VoteChecker, known: Height, question: Question) -> Reply {
+        let mut sealed = |height| checker.seal(self.header(height)?);
+        let mut with_header = |height| {
+            let header = sealed(height).ok_or(Cannot::NotHeld)?;
             Ok((Some(advance(known, &header, |subtree| self.subtree(subtree))), Answer::Header))
         };
         let answer = match question {
             Question::Tip => return with_header(self.recent.tip().height),
             Question::Header(height) => return with_header(height),
             Question::Headers { from } => {
-                let headers = from.through(self.recent.tip().height).map_while(|height| self.sealed(height));
+                let headers = from.through(self.recent.tip().height).map_while(sealed);
                 let headers = List::first_of(headers.map(|header| header.sealed().clone()));
                 (!headers.is_empty()).then_some(Answer::Headers(headers))
             }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use proofs::bls::VotingSecret;
 use proofs::{Contact, Federation, Genesis, Hash, PeerKey, SecretKey};
 
-use super::{Done, Finished, Options};
+use super::{Done, Finished, Options, Served};
 use crate::chain::Chain;
 use crate::effect::{Effects, Urgency};
 use crate::message::Message;
@@ -90,6 +90,15 @@ impl Context<'_> {
         &mut self,
         asker: &PeerKey,
         work: impl FnOnce() -> Vec<(PeerKey, Message)> + Send + 'static,
+    ) -> bool {
+        self.serve_and_shelve(asker, || (work(), Vec::new()))
+    }
+
+    /// Likewise, for work that may also find something worth keeping.
+    pub fn serve_and_shelve(
+        &mut self,
+        asker: &PeerKey,
+        work: impl FnOnce() -> Served + Send + 'static,
     ) -> bool {
         let has_room =
             self.me.serving < if self.chain.is_member(asker) { SERVING_MAX } else { SERVING_STRANGERS_MAX };

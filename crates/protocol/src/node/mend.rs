@@ -166,7 +166,8 @@ fn scan(stored: &Stored, me: PeerKey, first: Height, last: Height) -> Scanned {
             let is_named = stored.header(opening(&stored.federation.settings, next)).is_some();
             return stop(if is_named { Lack::Roster } else { Lack::Opening });
         };
-        let Some(header) = stored.header(next).filter(CertifiedHeader::is_sealed) else {
+        let has_votes = |header: &CertifiedHeader| header.is_sealed() || header.unchecked().is_some();
+        let Some(header) = stored.header(next).filter(has_votes) else {
             return stop(Lack::Header);
         };
         let held_seats = pool.find(&me).is_some_and(|me| pool.committee(header.round).has(me));

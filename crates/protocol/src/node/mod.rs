@@ -28,7 +28,7 @@ use self::mend::{MEND_ASK, Mender};
 pub use self::place::Enrolled;
 use self::place::{PLACE_ASK, Place};
 use self::rebuild::Rebuilder;
-use self::unopened::Unopened;
+use self::unopened::{Fed, Unopened};
 use self::warm::Warmer;
 use crate::archive::{self, Archivist};
 use crate::chain::{Chain, NEXT_ASK, Stored};
@@ -36,7 +36,7 @@ use crate::effect::{Disk, Effect, Effects, SyncId};
 use crate::keeper;
 use crate::mempool::Client;
 use crate::message::{Advance, Answer, AskId, Cannot, Message};
-use crate::record::{Record, Shelf};
+use crate::record::{Record, Shelf, Shelved};
 use crate::seat::{self, Seat, SeatStatus};
 use crate::time::{Now, Tick, ms};
 
@@ -93,11 +93,14 @@ impl Done {
     }
 }
 
+/// Messages to send, and what was found on the way that is worth shelving.
+type Served = (Vec<(PeerKey, Message)>, Vec<Shelved>);
+
 pub(crate) enum Finished {
     Seat(seat::Done),
     Archive(archive::Done),
     Headers(PeerKey, Vec<CertifiedHeader>),
-    Served(Vec<(PeerKey, Message)>),
+    Served(Served),
     Rebuilt(Box<rebuild::Rebuilt>),
     Scanned(mend::Scanned),
     Mended(Vec<CertifiedHeader>),
@@ -253,8 +256,11 @@ impl Roles {
             Input::Done(Done(Finished::Headers(from, headers))) => {
                 cx.chain.verified(cx.now.tick, from, headers, cx.out)
             }
-            Input::Done(Done(Finished::Served(messages))) => {
+            Input::Done(Done(Finished::Served((messages, found)))) => {
                 cx.me.serving -= 1;
+                for item in found {
+                    cx.out.disk(Disk::Shelve(item));
+                }
                 messages.into_iter().for_each(|(to, message)| cx.out.send(to, message));
             }
             Input::Done(Done(Finished::Rebuilt(rebuilt))) => self.rebuilder.deliver(cx, *rebuilt),
@@ -265,7 +271,10 @@ impl Roles {
             Input::Done(Done(Finished::Landmark(from, landmark))) => self.joiner.checked(cx, from, landmark),
             Input::Done(Done(Finished::Archive(done))) => self.archivist.done(cx, done),
             Input::Open => self.unopened.open(cx, &mut self.place),
-            Input::Leave => self.herald.leave(),
+            Input::Leave => {
+                self.unopened.open(cx, &mut self.place);
+                self.herald.leave()
+            }
             Input::Rebuild(height) if height <= cx.federation().settings.origin => {
                 rebuild::inherited(cx, height)
             }
@@ -284,13 +293,11 @@ impl Roles {
                 self.unopened.open(cx, &mut self.place);
                 answer::answer(cx, &self.seat, Client { key: from, known }, id, question)
             }
-            Message::Feed { header, feed, changed } => {
-                let height = header.leaf.header.height;
-                self.unopened.hear(cx, &mut self.place, (from, *header, changed));
-                if self.place.is_news(cx, from, height) {
-                    cx.out.push(Effect::Keeper(keeper::Input::Fed { from, height, feed }));
-                }
-            }
+            Message::Feed { header, feed, changed } => self.unopened.hear(
+                cx,
+                &mut self.place,
+                Fed { from, header: *header, feed: Some(feed), changed },
+            ),
             Message::Relay(transaction) => herald::relay(cx, &self.seat.state().registry, from, transaction),
             Message::Filled(shards) if from == cx.me.key => self.herald.filled(&shards),
             Message::Restore(shard, bookmark) if from == cx.me.key => {

@@ -9,7 +9,7 @@ use proofs::identity::Signature;
 use proofs::pieces::Share;
 use proofs::pool::Roster;
 use proofs::succession::LAST_BLOCKS_MAX;
-use proofs::{FederationId, Genesis, Hash, Leaf, PeerKey, SealedHeader, SecretKey};
+use proofs::{CertifiedHeader, FederationId, Genesis, Hash, Leaf, PeerKey, SealedHeader, SecretKey};
 
 use crate::Stored;
 use crate::ledger::{Snapshot, State, Step};
@@ -22,7 +22,7 @@ pub struct Salvage {
     pub peer: PeerKey,
     signature: Signature,
     pub tip: Leaf,
-    /// The last few, and those that name their pools.
+    /// The last few, and those that name their pools. Their votes may not have been checked.
     pub(super) headers: Vec<SealedHeader>,
     pub(super) rosters: Vec<Roster>,
     /// The last certified state that it holds, and the steps beyond that.
@@ -71,7 +71,7 @@ impl Salvage {
             peer: secret.peer_key(),
             signature: secret.sign(&digest(genesis.id())),
             tip: tip.leaf().clone(),
-            headers: headers.iter().map(|header| header.sealed().clone()).collect(),
+            headers: headers.iter().map(CertifiedHeader::claim).collect(),
             rosters: epochs.filter_map(|epoch| stored.shelf.roster(epoch)).collect(),
             snapshot: state.snapshot(),
             steps: steps.into_values().collect(),

@@ -6,6 +6,7 @@ use proofs::body::Runs;
 use proofs::codec::List;
 use proofs::read::Watched;
 use proofs::run::Run;
+use proofs::table::Cadence;
 use proofs::{Height, PeerKey, Shard};
 
 use crate::world::{Counts, FOLD_PERIOD, SEAT, World, key, row};
@@ -170,6 +171,23 @@ fn slow_jobs_and_flushes_never_spoil_a_read() {
 }
 
 #[test]
+fn a_keeper_that_is_given_many_blocks_at_once_answers_at_the_newest_without_asking_anyone() {
+    let (mut world, slot) = (World::new(4, Vec::new()), key("dock/2/9"));
+    world.traffic(20);
+    let before = world.tip();
+    world.machines[0].is_put_off = true;
+    world.traffic(16);
+    world.open(0, before);
+    assert!(world.is_serving(0));
+    let (keys, at) = (List::first_of([slot]), At::AtLeast(Height(0)));
+    let id = world.ask(0, Question::Read { keys, at, known: Default::default() });
+    world.wait(4);
+    assert!(world.answer(id).unwrap().unwrap().1.height > before.plus(7));
+    world.assert_right(0);
+    assert_eq!(world.counts, Counts { folds: world.counts.folds, ..Counts::default() });
+}
+
+#[test]
 fn a_false_feed_changes_nothing() {
     let mut world = World::new(2, Vec::new());
     world.traffic(10);
@@ -178,7 +196,9 @@ fn a_false_feed_changes_nothing() {
     world.traffic(1);
     let (height, shard) = (world.tip(), before.shards().of(&slot.folder_hash()));
     let run = Run::new(shard, height, vec![row(slot, Some("forged".into()), height, 0)]);
-    for table in [before.advance(height, FOLD_PERIOD, &[run.summary()], &[]), world.table().clone()] {
+    for table in
+        [before.advance(height, Cadence::every(FOLD_PERIOD), &[run.summary()], &[]), world.table().clone()]
+    {
         let feed = Feed::new(&table, &Runs::from([(shard, run.clone())]), &[shard]);
         world.give(0, Input::Fed { from: SEAT, height, feed });
         world.assert_right(0);

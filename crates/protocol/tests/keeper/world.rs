@@ -19,7 +19,7 @@ use proofs::genesis::{Founding, Settings};
 use proofs::registry::{Broker, Peer, Registry, Voter};
 use proofs::row::Row;
 use proofs::run::Run;
-use proofs::table::Table;
+use proofs::table::{Cadence, Table};
 use proofs::tree::{Damaged, Rows};
 use proofs::{
     BrokerId, CertifiedHeader, Contact, Genesis, Header, Height, Key, PeerId, PeerKey, Position,
@@ -51,7 +51,7 @@ fn genesis(shards: Shards, imported: Vec<proofs::Hash>) -> Genesis {
         voter: Some(Voter { key: voting.key(), possession: voting.prove_possession() }),
     };
     let registry = Arc::new(Registry::found(vec![broker], vec![seat], Vec::new(), shards, 1).unwrap());
-    let settings = Settings { shards, fold_period: FOLD_PERIOD, ..Settings::default() };
+    let settings = Settings { shards, fold_period: FOLD_PERIOD, fold_periods_max: 1, ..Settings::default() };
     let (name, imported) = ("test".parse().unwrap(), List::first_of(imported));
     Genesis::new(Founding { name, time: Time(0), settings, registry, imported, predecessor: None }).unwrap()
 }
@@ -92,6 +92,8 @@ pub struct Machine {
     pub keeper: Option<Keeper>,
     pub disk: Arc<TestDisk>,
     pub is_unfed: bool,
+    /// Its node keeps the blocks from it, until [`World::open`].
+    pub is_put_off: bool,
     /// Changes or drops all that it sends.
     pub lie: Option<Lie>,
     /// How many steps each job takes.
@@ -300,7 +302,7 @@ impl World {
             Arc::new(rows.into_iter().map(|(shard, rows)| (shard, Run::new(shard, height, rows))).collect());
         let (summaries, folds) =
             (Vec::from_iter(runs.values().map(Run::summary)), std::mem::take(&mut self.folds));
-        let table = self.table().advance(height, FOLD_PERIOD, &summaries, &folds);
+        let table = self.table().advance(height, Cadence::every(FOLD_PERIOD), &summaries, &folds);
         let parent = &self.blocks[self.blocks.len() - 1].0;
         let header = Header { height, table: table.root(), ..parent.header().clone() };
         let leaf = Leaf { header, before: parent.leaf().after() };
@@ -315,6 +317,7 @@ impl World {
                 Input::Ran { height, table: table.clone(), runs: runs.clone() },
             );
             let inputs = match (index as u64 + height.0) % 3 {
+                _ if self.machines[index].is_put_off => Vec::new(),
                 _ if self.machines[index].is_unfed => vec![certified],
                 0 => vec![certified, ran],
                 1 => vec![certified, fed],
@@ -323,6 +326,21 @@ impl World {
             inputs.into_iter().for_each(|input| self.give(index, input));
         }
         self.wait(4);
+    }
+
+    /// Gives a machine the blocks after `after` all at once, with only the newest header's votes checked.
+    pub fn open(&mut self, index: usize, after: Height) {
+        let blocks = self.blocks[after.next().0 as usize..].to_vec();
+        for (header, table, runs) in &blocks {
+            let feed = Feed::new(table, runs, &[Shard(0), Shard(1)]);
+            self.give(index, Input::Fed { from: SEAT, height: header.height, feed });
+        }
+        for (mut header, ..) in blocks {
+            if header.height < self.tip() {
+                header = CertifiedHeader::trust_leaf(header.sealed().clone());
+            }
+            self.give(index, Input::Certified(header));
+        }
     }
 
     /// Blocks that write new keys, overwrite old ones and delete some, in both shards.
