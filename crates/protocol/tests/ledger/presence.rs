@@ -86,7 +86,7 @@ fn the_draw_spans_two_thirds_of_the_stake_and_the_absent_may_lead_but_batch_last
     // The absent take transactions too, after the present, so that those who are left cannot keep the others out.
     let batchers = Vec::from_iter(pool.batchers().iter().map(|id| pool.member(*id).is_present));
     assert_eq!(batchers, [[true; 5], [false; 5]].concat());
-    let committees = Vec::from_iter(Round(1).through(Round(200)).map(|round| pool.committee(round)));
+    let committees = Vec::from_iter(Round(0).through(Round(199)).map(|round| pool.committee(round)));
     assert!(committees.iter().flat_map(|each| each.collectors(5)).all(|id| pool.member(id).is_present));
     assert_eq!(committees.iter().filter(|each| !pool.member(each.drawn_leader()).is_present).count(), 100);
     live(&mut log, 24, |_| true);
