@@ -21,6 +21,9 @@ const SILENCE: Duration = Duration::from_secs(2);
 /// A liar can say "busy" for ever. After this long, the caller is told that others do not hold what it wants.
 const EXCUSES_MAX: Duration = Duration::from_secs(5);
 
+/// A key that has just been enrolled is refused until a peer has that block.
+const ENROLMENT_LAG: Duration = Duration::from_secs(2);
+
 /// How soon an honest peer answers.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Pace {
@@ -73,6 +76,8 @@ impl Core {
                 let wait = gap + parked;
                 gap = (gap * 3 / 2).min(GAP_MAX);
                 wait
+            } else if survey.is_shut_out(peers) && now - began >= ENROLMENT_LAG {
+                return Err(Error::NotEnrolled);
             } else if survey.is_hopeless(peers, now - began) {
                 return Err(self.give_up(survey));
             } else {
@@ -147,6 +152,13 @@ impl Survey {
         self.waiting.retain(|(other, _)| !Arc::ptr_eq(other, &remote));
         self.troubles.retain(|(other, _)| !Arc::ptr_eq(other, &remote));
         self.troubles.push((remote, trouble));
+    }
+
+    /// Whether most say that the client's key is not enrolled. A few could be lying.
+    fn is_shut_out(&self, peers: &Order) -> bool {
+        let refusals =
+            self.troubles.iter().filter(|(_, trouble)| *trouble == Trouble::Cannot(Cannot::NotEnrolled));
+        2 * refusals.count() > peers.all().len()
     }
 
     /// Whether all have lied, or the only ones who answer do not hold what is wanted.

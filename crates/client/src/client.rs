@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
-use proofs::{CertifiedHeader, Contact, Genesis, Hash, Header};
+use proofs::{CertifiedHeader, Contact, Genesis, Hash, Header, SecretKey};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 use tokio::sync::{Notify, Semaphore};
@@ -38,6 +38,8 @@ pub struct Config {
     pub contacts: Vec<Contact>,
     /// A closing header to start from, which an invitation vouched for.
     pub pin: Option<CertifiedHeader>,
+    /// The enrolled key to read as, since peers answer no one else. By default, the first given to [`Client::broker`].
+    pub reader: Option<SecretKey>,
 }
 
 /// One certified height and one set of links, for any number of brokers and tasks. Cheap to clone.
@@ -89,6 +91,7 @@ impl Config {
             age_max: minute,
             contacts: Vec::new(),
             pin: None,
+            reader: None,
         }
     }
 }
@@ -149,6 +152,9 @@ impl Client {
             random: Mutex::new(random),
             config,
         });
+        if let Some(reader) = &core.config.reader {
+            core.transport.read_as(reader);
+        }
         let mut chores = JoinSet::new();
         chores.spawn(core.clone().keep_sending());
         chores.spawn(core.clone().keep_up());

@@ -35,6 +35,11 @@ pub enum Error {
 
     #[error("Not saved: this signing key may not write. Ask your broker to enrol it.")]
     SignerDenied,
+    #[error(
+        "Nothing changed: this signing key may not write or read, since it is revoked or was never enrolled. Ask \
+         your broker to enrol it."
+    )]
+    NotEnrolled,
     #[error("Not saved: your broker may not write {key}. Use its own namespace, or a shared one.")]
     KeyDenied { key: String },
     #[error("Not saved: another broker holds {key}. Ask that broker, or the steward, to release it.")]
@@ -109,9 +114,11 @@ impl Error {
     pub fn ending(&self) -> Ending {
         match self {
             Self::Undecided { .. } => Ending::Unknown,
-            Self::SignerDenied | Self::KeyDenied { .. } | Self::Held { .. } | Self::Refused(_) => {
-                Ending::Denied
-            }
+            Self::SignerDenied
+            | Self::NotEnrolled
+            | Self::KeyDenied { .. }
+            | Self::Held { .. }
+            | Self::Refused(_) => Ending::Denied,
             Self::BadKey(_)
             | Self::BadTransaction(_)
             | Self::BadRequest(_)

@@ -5,9 +5,9 @@
 //!
 //! ```no_run
 //! # use harborline_client as client;
-//! use client::{Booked, Booking, Client, Config};
+//! use client::{Booked, Booking, Client, Config, Genesis, SecretKey};
 //!
-//! # async fn book(genesis: proofs::Genesis, secret: proofs::SecretKey) -> Result<(), client::Error> {
+//! # async fn book(genesis: Genesis, secret: SecretKey) -> Result<(), client::Error> {
 //! let broker = Client::connect(Config::new(genesis.into()))?.broker(secret);
 //! let slots = vec![vec!["dock/ORD-17/2027-01-04/0800".parse()?], vec!["dock/ORD-17/2027-01-04/0830".parse()?]];
 //! match broker.request().key("load L123").book(&Booking::new(slots, "load L123".parse()?)).await?.value {
@@ -62,6 +62,9 @@ pub use error::{Ending, Error, Trouble};
 pub use fate::{BadTicket, Fate, Ticket};
 pub use history::Written;
 pub use offer::Choice;
+pub use proofs::read::Watched;
+pub use proofs::row::Row;
+pub use proofs::{Contact, Folder, Genesis, Height, Key, SecretKey, Value};
 pub use read::{At, Listing, Rows};
 pub use request::{Broker, Done, Request};
 pub use transport::{Inbox, Transport};

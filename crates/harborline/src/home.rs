@@ -46,6 +46,9 @@ pub struct Settings {
     /// The most disk that its part of the archive may take. What does not fit goes to other peers.
     #[serde(default = "Settings::archive_megabytes")]
     pub archive_megabytes: u32,
+    /// Whether keys that are not enrolled may read from this peer. That shows them every broker's rows in its shards.
+    #[serde(default)]
+    pub answers_strangers: bool,
     // This is required and quoted, and stays last, so that a file that was cut short never parses.
     /// Where it listens for other peers and clients, as `host:port`.
     pub listen: String,
@@ -118,8 +121,8 @@ impl Home {
 
     pub fn set_up(&self, settings: &Settings, secrets: &Secrets) -> Result<()> {
         make_private(&self.0)?;
-        write_private(&self.0.join("secrets.toml"), toml::to_string(secrets)?.as_bytes())?;
-        write_private(&self.0.join("settings.toml"), toml::to_string(settings)?.as_bytes())
+        write_toml(&self.0.join("secrets.toml"), secrets)?;
+        write_toml(&self.0.join("settings.toml"), settings)
     }
 
     pub fn set_genesis(&self, genesis: &[u8]) -> Result<()> {
@@ -129,6 +132,16 @@ impl Home {
     /// A founder's has none until it accepts one.
     pub fn has_genesis(&self) -> bool {
         self.0.join("genesis").exists()
+    }
+
+    /// The same, as an error that says what to do.
+    pub fn check_has_genesis(&self) -> Result<()> {
+        ensure!(
+            self.has_genesis(),
+            "{} has no genesis file: give it one with `harborline accept`",
+            self.0.display()
+        );
+        Ok(())
     }
 
     /// Where all that is left of its present federation goes, if that is recovered.
@@ -159,11 +172,7 @@ impl Home {
 
     /// Only a member of the first pool reads the founders' rows, so no other peer's memory depends on their number.
     pub fn genesis(&self, key: &PeerKey) -> Result<Genesis> {
-        ensure!(
-            self.has_genesis(),
-            "{} has no genesis file: give it one with `harborline accept`",
-            self.0.display()
-        );
+        self.check_has_genesis()?;
         let front = read_front(&self.0)?;
         if front.pool().find(key).is_some() { read_genesis(&self.0) } else { Ok(front) }
     }
@@ -367,6 +376,11 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path, explain: fn(&toml::de::Error)
         let (path, why) = (path.display(), explain(&error));
         anyhow!("{path} is damaged at line {line} ({why}): mend it, or restore a copy")
     })
+}
+
+/// Writes `value` as [`write_private`] does.
+pub fn write_toml(path: &Path, value: &impl Serialize) -> Result<()> {
+    write_private(path, toml::to_string(value)?.as_bytes())
 }
 
 /// Replaces the file whole, so that neither a reader nor a crash finds half of it.

@@ -23,6 +23,7 @@ mod found;
 mod gateway;
 mod home;
 mod memory;
+mod office;
 mod past;
 mod recover;
 mod roll;
@@ -55,6 +56,8 @@ enum Command {
     Desk(desk::Command),
     #[command(flatten)]
     Care(care::Command),
+    #[command(flatten)]
+    Office(office::Command),
     #[command(flatten)]
     Roll(roll::Command),
     #[command(flatten)]
@@ -119,6 +122,7 @@ fn run(command: Command) -> Result<ExitCode> {
             .build()?
             .block_on(roll::run(command))?,
         Command::Care(command) => return Runtime::new()?.block_on(care::run(command)),
+        Command::Office(command) => office::run(command)?,
         Command::Found(command) => found::run(command)?,
         Command::Recover(command) => recover::run(command)?,
         Command::Past(command) => Runtime::new()?.block_on(past::run(command))?,

@@ -16,6 +16,8 @@ use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
 use crate::gateway::Gateway;
+use crate::gateway::https::{Certificate, Https};
+use crate::gateway::tokens::Tokens;
 use crate::home::{self, Home, Secrets, Settings};
 use crate::signals::Signals;
 
@@ -86,7 +88,15 @@ async fn serve(
         archive_bytes_max: Some(u64::from(settings.archive_megabytes) * 1_000_000),
     };
     let address = settings.http_address();
-    let http = TcpListener::bind(&address).await.with_context(|| format!("cannot listen on {address}"))?;
+    let listen = async |address: &str| {
+        TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))
+    };
+    let (http, https) = (listen(&address).await?, Https::read(home)?);
+    let office = match &https {
+        Some(https) => Some((listen(&https.listen.to_string()).await?, Certificate::open(home, https)?)),
+        None => None,
+    };
+    let tokens = Tokens::open(home.dir().join("tokens.toml"), &secrets.token)?;
     let peer = Peer::start(peer::Config {
         genesis: genesis.clone(),
         secret: secret.clone(),
@@ -100,19 +110,22 @@ async fn serve(
             .and_then(|kb| (u64::from(kb.get()) * 1000).try_into().ok()),
         trust_disk: args.trust_disk,
         lies: args.lie,
+        answers_strangers: settings.answers_strangers,
         options: options.clone(),
     })?;
-    tracing::info!(name = settings.name, listen = settings.listen, http = address, "started");
+    let https = https.map(|https| https.url());
+    tracing::info!(name = settings.name, listen = settings.listen, http = address, https, "started");
 
     let config = client::Config {
         header_file: Some(home.data().join("gateway.header")),
         patience: settings.patience(),
         contacts: home.contacts()?,
         pin: options.pin,
+        reader: Some(secret.clone()),
         ..client::Config::new(genesis.clone())
     };
-    let gateway = Gateway::new(peer.clone(), settings, secret, &secrets.token, config, secrets.for_freight());
-    tokio::spawn(gateway.serve(http));
+    let gateway = Gateway::new(peer.clone(), settings, secret, tokens, config, secrets.for_freight());
+    tokio::spawn(gateway.serve(http, office));
     tokio::spawn(crate::memory::spare_off_duty(peer.clone()));
     if args.progress {
         tokio::spawn(show_progress(peer.clone(), settings.gateway_url()));

@@ -15,6 +15,7 @@ mod inbox;
 mod metrics;
 mod peer;
 mod post;
+mod readers;
 mod roles;
 pub mod tidy;
 

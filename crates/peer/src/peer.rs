@@ -51,6 +51,8 @@ pub struct Config {
     pub trust_disk: bool,
     /// Whether to misbehave in every role. It refuses to start so unless the federation is for tests.
     pub lies: bool,
+    /// Whether keys that are not enrolled may read from it too.
+    pub answers_strangers: bool,
     pub options: node::Options,
 }
 

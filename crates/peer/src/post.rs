@@ -13,6 +13,7 @@ use protocol::{keeper, node};
 
 use crate::inbox::{Inbox, Rank};
 use crate::metrics::{Kind, Metrics};
+use crate::readers::{Access, Readers};
 
 /// Decoding more than this would hold up the other links on the same thread.
 const QUICK_DECODE_BYTES_MAX: usize = 512 << 10;
@@ -26,6 +27,8 @@ pub struct Post {
     pub node: Inbox<node::Input>,
     pub keepers: Vec<Inbox<keeper::Input>>,
     pub metrics: Arc<Metrics>,
+    /// None if this peer answers anyone.
+    pub readers: Option<Arc<Readers>>,
     /// Until this peer has read its own entry at the tip, the proofs that it fetches are the cost of joining.
     pub is_joining: AtomicBool,
     /// Whether a peer in the address book has answered as one of another federation.
@@ -39,6 +42,7 @@ impl Post {
         links: links::Config,
         federation: Federation,
         keepers: usize,
+        readers: Option<Arc<Readers>>,
         metrics: Arc<Metrics>,
     ) -> Arc<Self> {
         Arc::new_cyclic(|post: &Weak<Self>| {
@@ -48,6 +52,7 @@ impl Post {
                 node: Inbox::default(),
                 keepers: (0..keepers).map(|_| Inbox::default()).collect(),
                 metrics,
+                readers,
                 is_joining: AtomicBool::new(true),
                 has_met_another: AtomicBool::new(false),
                 federation,
@@ -64,11 +69,13 @@ impl Post {
                     tokio::time::sleep_until(until.into()).await;
                 }
                 let is_quick = messages.iter().all(|message| message.len() <= QUICK_DECODE_BYTES_MAX);
-                if is_quick {
-                    post.hear(from, &messages);
+                let reads = if is_quick {
+                    post.hear(from, &messages)
                 } else {
-                    let _ = tokio::task::spawn_blocking(move || post.hear(from, &messages)).await;
-                }
+                    let post = post.clone();
+                    tokio::task::spawn_blocking(move || post.hear(from, &messages)).await.unwrap_or_default()
+                };
+                post.admit(from, reads).await;
             }
             Event::Up(_) | Event::Down(_, Fault::Idle) => {}
             Event::Down(peer, _) if !post.links.knows(&peer) => {}
@@ -86,8 +93,9 @@ impl Post {
         }
     }
 
-    fn hear(&self, from: PeerKey, messages: &[Bytes]) {
-        let is_known = self.links.knows(&from);
+    /// Delivers all but the questions that need enrolment, which it returns with their lengths.
+    fn hear(&self, from: PeerKey, messages: &[Bytes]) -> Vec<(Message, usize)> {
+        let (is_known, mut reads) = (self.links.knows(&from), Vec::new());
         for bytes in messages {
             let Ok(message) = codec::decode::<Message>(bytes) else {
                 self.metrics.malformed_messages.add(1);
@@ -97,7 +105,44 @@ impl Post {
                 self.metrics.join_proof_bytes.add(bytes.len());
             }
             let rank = if is_known { rank(&message) } else { Rank::Clients };
-            self.deliver(rank, from, message, bytes.len());
+            let message = match &self.readers {
+                Some(readers) => readers.hear(&self.links, from, message),
+                None => Some(message),
+            };
+            match message {
+                Some(Message::Ask { ref question, .. }) if question.needs_enrolment() => {
+                    reads.extend(message.map(|read| (read, bytes.len())))
+                }
+                Some(message) => self.deliver(rank, from, message, bytes.len()),
+                None => {}
+            }
+        }
+        reads
+    }
+
+    /// Delivers `reads` if their link may read, and otherwise says why not.
+    async fn admit(self: &Arc<Self>, from: PeerKey, reads: Vec<(Message, usize)>) {
+        let readers = self.readers.as_ref().filter(|_| !reads.is_empty());
+        let access = || readers.map_or(Access::Granted, |readers| readers.access(self, from));
+        let access = match access() {
+            Access::Pending(lookup) => {
+                lookup.wait().await;
+                access()
+            }
+            settled => settled,
+        };
+        let refusal = match access {
+            Access::Granted => None,
+            Access::Refused(why) => Some(why),
+            Access::Pending(_) => Some(Cannot::Busy),
+        };
+        for (read, bytes) in reads {
+            if let (Some(why), Message::Ask { id, .. }) = (refusal, &read) {
+                self.metrics.refused_reads.add(1);
+                self.send(&[from], Message::Answer { id: *id, advance: None, answer: Answer::Cannot(why) });
+            } else {
+                self.deliver(rank(&read), from, read, bytes);
+            }
         }
     }
 
@@ -201,8 +246,9 @@ mod tests {
         let listener = Listener::bind("127.0.0.1:0").unwrap();
         let address = listener.address().to_string().parse().unwrap();
         // No thread takes from this peer's inboxes.
-        let peer = Post::new(Config { listener: Some(listener), ..config(1) }, federation, 1, Arc::default());
-        let client = Post::new(config(2), federation, 1, Arc::default());
+        let peer =
+            Post::new(Config { listener: Some(listener), ..config(1) }, federation, 1, None, Arc::default());
+        let client = Post::new(config(2), federation, 1, None, Arc::default());
         client.links.learn(Contact { key: peer.links.key(), address });
         for id in (0..20_000).map(AskId) {
             client.send(&[peer.links.key()], Message::Ask { id, known: Height(0), question: Question::Tip });

@@ -24,6 +24,7 @@ use crate::data::Data;
 use crate::inbox::{Inbox, Rank, Taken};
 use crate::metrics::Metrics;
 use crate::post::{HOLD_BACK, Post};
+use crate::readers::Readers;
 use crate::{CannotStart, Config};
 
 /// How far the disk or a keeper may fall behind before the node waits for it.
@@ -103,10 +104,12 @@ impl Roles {
             sent_bytes_per_s: config.sent_bytes_per_s,
             ..links::Config::new(config.secret.clone(), genesis.id())
         };
+        let (stored, status) = (Stored::new(genesis, store.shelf()), node.status());
+        let readers = (!config.answers_strangers).then(|| Readers::new(stored.clone(), &status).into());
         let roles = Self {
-            post: Post::new(links, genesis.federation(), count, metrics),
-            stored: Stored::new(genesis, store.shelf()),
-            status: Mutex::new(node.status()),
+            post: Post::new(links, genesis.federation(), count, readers, metrics),
+            stored,
+            status: Mutex::new(status),
             serving: (0..count).map(|_| AtomicBool::new(false)).collect(),
             progress: (0..count).map(|_| Mutex::default()).collect(),
             writes: Inbox::default(),
@@ -202,6 +205,9 @@ impl Roles {
                 if has_news || now.tick.since(published) >= STATUS_PERIOD {
                     let status = node.status();
                     self.post.is_joining.fetch_and(status.enrolled.is_none(), Ordering::Relaxed);
+                    if let Some(readers) = &self.post.readers {
+                        readers.follow(&status);
+                    }
                     (*self.status.lock(), published) = (status, now.tick);
                 }
             });

@@ -82,6 +82,7 @@ impl Federation {
             sent_bytes_per_s: None,
             trust_disk: false,
             lies: false,
+            answers_strangers: false,
             options: Default::default(),
         }
     }

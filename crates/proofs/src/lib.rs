@@ -25,6 +25,7 @@ pub mod log;
 pub mod memo;
 mod numbers;
 pub mod outcome;
+pub mod pass;
 pub mod pieces;
 pub mod pool;
 pub mod provenance;

@@ -12,6 +12,7 @@ use proofs::identity::Signature;
 use proofs::landmark::Route;
 use proofs::log::ConsistencyProof;
 use proofs::outcome::{OutcomeProof, Search};
+use proofs::pass::Pass;
 use proofs::pieces::Share;
 use proofs::pool::Roster;
 use proofs::registry::{Excerpt, Topic};
@@ -26,7 +27,7 @@ use crate::{archive, keeper};
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Message {
-    /// Anyone may ask any peer. `known` is the asker's certified height.
+    /// Anyone may ask any peer, unless [`Question::needs_enrolment`]. `known` is the asker's certified height.
     Ask {
         id: AskId,
         known: Height,
@@ -66,6 +67,8 @@ pub enum Message {
     /// From a keeper to its own node: it wants this chunk of the shard's snapshot.
     Restore(Shard, archive::Bookmark),
     Parcel(archive::Parcel),
+    /// From a client, before its first question on a link that needs enrolment.
+    Pass(Pass),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -112,6 +115,20 @@ pub enum Question {
     Archive(archive::Question),
 }
 
+impl Question {
+    /// Whether the answer may hold keys or values. The other questions are what it takes to join and to verify.
+    pub fn needs_enrolment(&self) -> bool {
+        use Question::*;
+        match self {
+            Keeper(_) | Feed { .. } | Share(_) | Archive(_) => true,
+            Tip | Header(_) | Headers { .. } | Next | Consistency { .. } | Roster(_) | Landmark { .. } => {
+                false
+            }
+            Genesis | Registry(_) | Outcome { .. } => false,
+        }
+    }
+}
+
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Answer {
     Header,
@@ -148,6 +165,8 @@ pub enum Cannot {
     NotHeld,
     #[error("it is too busy")]
     Busy,
+    #[error("it answers only enrolled keys")]
+    NotEnrolled,
 }
 
 /// A header, and what moves a client to it.

@@ -80,11 +80,13 @@ pub fn run(command: Command) -> ExitCode {
             how.run(|gateway| sheet::run(gateway, file, *dry_run, how))
         }
         Command::Status { wait, how } => {
-            let is_well = wait.is_none_or(|seconds| {
+            let is_well = wait.map_or(Ok(true), |seconds| {
                 status::wait_until_well(&how.whose, Duration::from_secs(seconds.into()))
             });
-            let code = how.run(|gateway| status::show(&gateway.get("/v1/status", &[])?, how));
-            if is_well { code } else { ExitCode::FAILURE }
+            how.run(|gateway| {
+                let (is_well, code) = (is_well?, status::show(&gateway.get("/v1/status", &[])?, how)?);
+                Ok(if is_well { code } else { ExitCode::FAILURE })
+            })
         }
         Command::History { key, how } => how.run(|gateway| history(gateway, key, how)),
         Command::Receipt { key, file, height, how } => how.run(|gateway| {
@@ -94,7 +96,11 @@ pub fn run(command: Command) -> ExitCode {
             crate::home::write_new(file, &receipt)?;
             how.show(
                 &serde_json::json!({ "file": file }),
-                format!("Saved. Anyone can check it with `harborline verify {shown}`."),
+                format!(
+                    "Saved. Check it with `harborline verify {shown} --genesis {}`. Anyone else can, with their own \
+                     copy of the genesis file.",
+                    how.whose.home()?.dir().join("genesis").display()
+                ),
             )
         }),
     }

@@ -54,7 +54,8 @@ impl Whose {
         }
         let dir = self.dir.display();
         ensure!(list.exists(), "{dir} holds no peer and no federation: give --dir, or run `harborline dev`");
-        let peers = crate::dev::list::read(&self.dir)?;
+        let mut peers = crate::dev::list::read(&self.dir)?;
+        peers.sort_by_cached_key(|peer| peer.retiring().exists());
         match peers.iter().find(|peer| self.broker.as_ref().is_none_or(|broker| *broker == peer.broker)) {
             Some(peer) => Ok(Home::at(self.dir.join(&peer.name))),
             None => bail!("that broker has no peer in {dir}: choose one from {}", list.display()),
@@ -142,6 +143,15 @@ impl Remote {
             Err(ureq::Error::Http(_)) => bail!("a request key cannot hold control characters: remove them"),
             Err(why) => Ok(Err(NoAnswer(why))),
         }
+    }
+
+    /// Changes the gateway's own settings, and not the log.
+    pub fn manage<T: DeserializeOwned>(&self, method: &str, path: &str, body: &impl Serialize) -> Result<T> {
+        let url = format!("{}{}", self.url, utf8_percent_encode(path, IN_URL));
+        let request = Request::builder().method(method).uri(url).header("authorization", &self.authorization);
+        let request = self.agent.configure_request(request.body(serde_json::to_vec(body)?)?);
+        let sent = self.agent.run(request.timeout_global(Some(self.wait)).build());
+        Ok(serde_json::from_reader(accepted(sent.map_err(|why| self.unreachable(why))?)?)?)
     }
 
     fn unreachable(&self, why: ureq::Error) -> anyhow::Error {

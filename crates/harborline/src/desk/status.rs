@@ -6,21 +6,35 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 
 use super::{How, Whose};
-use crate::gateway::shapes::{self, Status};
+use crate::gateway::shapes::{self, Status, Stuck};
 
-/// The peer may not have started yet, or even have a folder.
-pub fn wait_until_well(whose: &Whose, patience: Duration) -> bool {
-    let (deadline, mut first) = (Instant::now() + patience, None);
+/// After this, and again each time as long has passed, a wait says what it is waiting for.
+const QUIET_MAX: Duration = Duration::from_secs(5);
+
+/// The peer may not have started yet, or even have a folder. A peer that cannot start is not waited for.
+pub fn wait_until_well(whose: &Whose, patience: Duration) -> Result<bool> {
+    let (deadline, mut first, mut spoke_at) = (Instant::now() + patience, None, Instant::now());
     while Instant::now() < deadline {
-        if let Ok(Status { serving: true, stuck: None, height, .. }) =
-            whose.gateway().and_then(|gateway| gateway.get("/v1/status", &[]))
-            && *first.get_or_insert(height) < height
-        {
-            return true;
+        if let Ok(home) = whose.home() {
+            home.check_has_genesis()?;
+        }
+        let why = match whose.gateway().and_then(|gateway| gateway.get("/v1/status", &[])) {
+            Ok(Status { serving: true, stuck: None, height, .. })
+                if *first.get_or_insert(height) < height =>
+            {
+                return Ok(true);
+            }
+            Ok(Status { trouble: Some(why), .. } | Status { stuck: Some(Stuck { why, .. }), .. }) => why,
+            Ok(status) => format!("the peer is catching up, at height {}", status.height),
+            Err(error) => format!("{error:#}"),
+        };
+        if spoke_at.elapsed() >= QUIET_MAX {
+            warn!("still waiting: {why}");
+            spoke_at = Instant::now();
         }
         std::thread::sleep(Duration::from_millis(100));
     }
-    false
+    Ok(false)
 }
 
 pub fn show(status: &Status, how: &How) -> Result<ExitCode> {

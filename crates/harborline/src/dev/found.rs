@@ -125,6 +125,7 @@ pub fn found(args: &Args, dir: &Path, claims: &mut Claims) -> Result<()> {
             upload_kb_per_s: None,
             patience_seconds: 30,
             archive_megabytes: Settings::archive_megabytes(),
+            answers_strangers: false,
         };
         let secrets = Secrets::new(
             genesis.id(),

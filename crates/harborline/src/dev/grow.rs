@@ -196,6 +196,7 @@ impl Grower {
             anyhow::Ok(fs::remove_dir_all(home.dir())?)
         };
         let id = root.peer(&old.name).await?;
+        fs::write(old.retiring(), "")?;
         if spared.is_ok() {
             stop().await?;
         }

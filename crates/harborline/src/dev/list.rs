@@ -42,6 +42,11 @@ impl Listed {
         })
     }
 
+    /// A file that is there once the peer is to be revoked. It then stays up for its seats, and cannot read or write.
+    pub fn retiring(&self) -> PathBuf {
+        self.data.with_file_name("retiring")
+    }
+
     pub fn home(&self) -> Home {
         Home::at(self.data.with_file_name(""))
     }

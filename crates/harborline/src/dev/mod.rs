@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::value_parser;
-use proofs::{BrokerId, Genesis, Height};
+use proofs::{BrokerId, Genesis, Height, SecretKey};
 
 pub use self::grow::Grower;
 pub use self::list::Listed;
@@ -195,6 +195,7 @@ impl Federation {
     pub async fn ready(&mut self) -> Result<Height> {
         let config = client::Config {
             contacts: load::bench::contacts(&self.dir)?,
+            reader: Some(writer(&self.dir, 0)?),
             ..client::Config::new(self.genesis.clone())
         };
         let mut ready = std::pin::pin!(ready::wait(config, &self.peers, self.processes.live()));
@@ -234,6 +235,13 @@ fn lying_brokers(genesis: &Genesis, percent: f64) -> Result<BTreeSet<BrokerId>> 
         warn!("no peer lies, since each broker has more than {percent}% of the stake: use more peers");
     }
     Ok(liars)
+}
+
+/// The key that a test federation has enrolled for a broker's programs.
+pub fn writer(federation: &Path, broker: usize) -> Result<SecretKey> {
+    let writers = home::read(&federation.join("writers"))?;
+    let seed = hex::FromHex::from_hex(writers.split(u8::is_ascii_whitespace).nth(broker).unwrap_or_default());
+    Ok(SecretKey::from_seed(seed.context("the file of writers' keys is damaged")?))
 }
 
 fn homes(dir: &Path) -> Result<Vec<(u32, Home)>> {

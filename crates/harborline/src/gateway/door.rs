@@ -1,5 +1,5 @@
-//! Takes the gateway's calls. It shares its files, memory and threads with the peer, and any user of the machine can
-//! call it, so those who have not shown the token get only a little of each. Those who have are not limited.
+//! Takes the gateway's calls. It shares its files, memory and threads with the peer, and anyone who reaches its port can
+//! call it, so those who have not shown a token get only a little of each. Those who have are not limited.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -12,9 +12,12 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
 use tokio::sync::Mutex;
 use tokio::task::AbortHandle;
+
+use super::https::Certificate;
 
 /// A broker's own connections count until their first request is read, and it may open hundreds at once.
 const STRANGERS_MAX: usize = 1024;
@@ -26,6 +29,8 @@ const STRANGERS_GAP: Duration = Duration::from_millis(5);
 /// Comes with each request, and stands for its connection.
 #[derive(Clone)]
 pub struct Caller {
+    /// Whether it came to the plain listener on loopback, and not over TLS.
+    pub is_loopback: bool,
     has_shown_token: Arc<AtomicBool>,
     strangers_turn: Arc<Mutex<()>>,
 }
@@ -41,8 +46,9 @@ impl Caller {
     }
 }
 
-pub async fn serve(mut listener: TcpListener, router: Router) {
-    let (router, strangers_turn) = (TowerToHyperService::new(router), Arc::default());
+/// Each listener has its own limits, so a flood from the network leaves loopback alone.
+pub async fn serve(mut listener: TcpListener, certificate: Option<Certificate>, router: Router) {
+    let strangers_turn = Arc::default();
     let mut strangers = VecDeque::<(Arc<AtomicBool>, AbortHandle)>::new();
     loop {
         let (socket, _) = Listener::accept(&mut listener).await;
@@ -54,14 +60,29 @@ pub async fn serve(mut listener: TcpListener, router: Router) {
         if strangers.len() == STRANGERS_MAX {
             strangers.pop_front().inspect(|(_, task)| task.abort());
         }
-        let caller = Caller { has_shown_token: Arc::default(), strangers_turn: Arc::clone(&strangers_turn) };
-        let (has_shown_token, router) = (caller.has_shown_token.clone(), router.clone());
-        let answer = service_fn(move |mut request| {
-            request.extensions_mut().insert(caller.clone());
-            router.call(request)
+        let (has_shown_token, strangers_turn) = (Arc::<AtomicBool>::default(), Arc::clone(&strangers_turn));
+        let is_loopback = certificate.is_none();
+        let caller = Caller { is_loopback, has_shown_token: has_shown_token.clone(), strangers_turn };
+        let (tls, router) = (certificate.as_ref().map(Certificate::acceptor), router.clone());
+        let served = tokio::spawn(async move {
+            match tls {
+                Some(tls) => answer(tls.accept(socket).await.ok()?, caller, router).await,
+                None => answer(socket, caller, router).await,
+            }
         });
-        let served =
-            http1::Builder::new().max_buf_size(HEAD_BYTES_MAX).serve_connection(TokioIo::new(socket), answer);
-        strangers.push_back((has_shown_token, tokio::spawn(served).abort_handle()));
+        strangers.push_back((has_shown_token, served.abort_handle()));
     }
+}
+
+async fn answer(stream: impl AsyncRead + AsyncWrite + Unpin, caller: Caller, router: Router) -> Option<()> {
+    let router = TowerToHyperService::new(router);
+    let answer = service_fn(move |mut request| {
+        request.extensions_mut().insert(caller.clone());
+        router.call(request)
+    });
+    http1::Builder::new()
+        .max_buf_size(HEAD_BYTES_MAX)
+        .serve_connection(TokioIo::new(stream), answer)
+        .await
+        .ok()
 }

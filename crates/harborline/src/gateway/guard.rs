@@ -10,12 +10,13 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use client::Ending;
 use futures::StreamExt;
+use proofs::BadKey;
 use proofs::transaction::TRANSACTION_BYTES_MAX;
-use proofs::{BadKey, Hash};
 use serde::de::DeserializeOwned;
 
 use super::door::Caller;
 use super::shapes::Problem;
+use super::tokens::Scope;
 use super::{DOCUMENT, Shared, console};
 
 /// JSON may spell one byte with six, so this fits any transaction that is within the limits.
@@ -29,6 +30,11 @@ pub struct Refusal(pub StatusCode, pub String);
 impl Refusal {
     pub fn bad(why: impl ToString) -> Self {
         Self(StatusCode::BAD_REQUEST, why.to_string())
+    }
+
+    /// The gateway could not write one of its own files.
+    pub fn unsaved(why: anyhow::Error) -> Self {
+        Self(StatusCode::SERVICE_UNAVAILABLE, format!("nothing changed: {why:#}"))
     }
 }
 
@@ -46,6 +52,7 @@ impl From<client::Error> for Refusal {
                 Self(StatusCode::CONFLICT, error.to_string())
             }
             Ending::Invalid => Self::bad(error),
+            Ending::Denied => Self(StatusCode::FORBIDDEN, error.to_string()),
             _ => Self(StatusCode::SERVICE_UNAVAILABLE, error.to_string()),
         }
     }
@@ -61,39 +68,53 @@ impl IntoResponse for Refusal {
 pub async fn admit(
     State(gateway): Shared,
     Extension(caller): Extension<Caller>,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> Result<Response, Refusal> {
     let (headers, path) = (request.headers(), request.uri().path());
     let header = |name| headers.get(name).map(|value| value.to_str().unwrap_or_default());
     let forbid = |why: &str| Err(Refusal(StatusCode::FORBIDDEN, why.into()));
 
-    // Digests are compared, so that the time this takes says nothing about the token.
     let shown = header(AUTHORIZATION).and_then(|text| text.split_once(' '));
-    let token =
-        shown.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")).map(|(_, token)| digest(token));
-    let has_token = token == Some(gateway.token);
-    caller.let_in(has_token).await;
+    let secret = shown.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")).map(|(_, secret)| secret);
+    let grant = secret.and_then(|secret| gateway.tokens.find(secret, caller.is_loopback));
+    caller.let_in(grant.is_some()).await;
 
-    // Another site can point its own name at loopback, but its pages then send that name.
+    // Another site can point its own name at loopback, but its pages then send that name. Over TLS, a browser has
+    // already held the name to the certificate.
     let host = header(HOST).unwrap_or_default();
     let name =
         host.rsplit_once(':').filter(|(_, port)| port.parse::<u16>().is_ok()).map_or(host, |(name, _)| name);
-    if !["127.0.0.1", "localhost", "[::1]"].contains(&name) {
+    if caller.is_loopback && !["127.0.0.1", "localhost", "[::1]"].contains(&name) {
         return forbid("this gateway answers only to 127.0.0.1 and localhost: put one of those in the URL");
     }
-    if header(ORIGIN).is_some_and(|origin| origin.strip_prefix("http://") != Some(host)) {
+    let scheme = if caller.is_loopback { "http://" } else { "https://" };
+    if header(ORIGIN).is_some_and(|origin| origin.strip_prefix(scheme) != Some(host)) {
         return forbid("another site's page may not use this gateway: send the request from a program");
     }
-    if !has_token && path != DOCUMENT && !console::has(path) {
-        let advice = "send 'Authorization: Bearer TOKEN', with the token in this peer's secrets.toml";
-        return Err(Refusal(StatusCode::UNAUTHORIZED, advice.into()));
+    if path == DOCUMENT || console::has(path) {
+        return Ok(in_json(next.run(request).await).await);
     }
-    Ok(in_json(next.run(request).await).await)
-}
-
-pub fn digest(token: &str) -> Hash {
-    Hash::of("token", token)
+    let Some(grant) = grant else {
+        let advice = "send 'Authorization: Bearer TOKEN', with a token from `harborline token create`. The token in \
+            this peer's secrets.toml also works, but only on loopback";
+        return Err(Refusal(StatusCode::UNAUTHORIZED, advice.into()));
+    };
+    let (token, needed) = (&grant.token, Scope::needed_for(request.method(), path));
+    if token.scope < needed {
+        let (name, scope) = (&token.name, token.scope);
+        return forbid(&format!(
+            "nothing changed: token {name} has scope {scope}. Use one of scope {needed}"
+        ));
+    }
+    request.extensions_mut().insert(grant.clone());
+    let response = in_json(next.run(request).await).await;
+    if response.headers().get(CONTENT_TYPE).is_some_and(|kind| kind == "text/event-stream") {
+        let until_revoked =
+            |body: axum::body::Body| body.into_data_stream().take_until(grant.revoked.cancelled_owned());
+        return Ok(response.map(|body| axum::body::Body::from_stream(until_revoked(body))));
+    }
+    Ok(response)
 }
 
 /// The router refuses some requests by itself, in plain text or with no words at all.

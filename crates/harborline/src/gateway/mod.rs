@@ -1,4 +1,4 @@
-//! A peer's HTTP gateway, for its own broker's programs on its own machine.
+//! A peer's HTTP gateway, for its own broker's people and programs: on loopback, and over TLS if it is told to.
 //!
 //! It believes nothing that it serves: every row, block and outcome has been through the client library's
 //! checks, and that client's certified height is on disk. The client starts with the first request that needs
@@ -11,10 +11,13 @@ pub mod freight;
 mod guard;
 mod health;
 pub mod history;
+pub mod https;
+mod metrics;
 mod parameters;
 mod reads;
 mod rules;
 pub mod shapes;
+pub mod tokens;
 mod watch;
 mod writes;
 
@@ -27,7 +30,7 @@ use axum::routing::get;
 use axum::{Json, Router, middleware};
 use client::Client;
 use peer::Peer;
-use proofs::{BrokerId, Hash, Key, SecretKey};
+use proofs::{BrokerId, Key, SecretKey};
 use tokio::net::TcpListener;
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, timeout};
@@ -37,6 +40,9 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use self::guard::Refusal;
+use self::https::Certificate;
+use self::metrics::Metrics;
+use self::tokens::Tokens;
 
 const DOCUMENT: &str = "/openapi.json";
 
@@ -46,7 +52,9 @@ const DOCUMENT: &str = "/openapi.json";
         title = "Harborline",
         description = "Reads and bookings for one broker's programs, verified by that broker's own peer. A key goes \
             in a path as it is, slashes and all. A write that is well formed is answered with 200 whatever became \
-            of it, and its `result` says whether it was saved."
+            of it, and its `result` says whether it was saved. A token of scope `metrics` may ask for `/metrics`, \
+            `/v1/health`, `/v1/status` and `/v1/me`. `read` adds every other GET, `book` every write, and `admin` tokens \
+            and webhooks."
     ),
     security(("token" = [])),
     components(schemas(shapes::Problem, shapes::Changes, shapes::Displaced, ::freight::AppointmentChanges))
@@ -58,7 +66,8 @@ pub struct Gateway {
     name: String,
     broker: BrokerId,
     secret: SecretKey,
-    token: Hash,
+    tokens: Tokens,
+    metrics: Metrics,
     config: client::Config,
     client: OnceCell<Client>,
     /// All writes go through one, so that they can share signatures.
@@ -76,23 +85,29 @@ impl Gateway {
         peer: Peer,
         settings: &crate::home::Settings,
         secret: SecretKey,
-        token: &str,
+        tokens: Tokens,
         config: client::Config,
         sealing: ::freight::Secret,
     ) -> Self {
-        let (name, broker, token) = (settings.name.clone(), BrokerId(settings.broker), guard::digest(token));
-        let (client, writer, caught_up) = Default::default();
+        let (name, broker) = (settings.name.clone(), BrokerId(settings.broker));
+        let (metrics, client, writer, caught_up) = Default::default();
         let (started, freight) = (Instant::now(), freight::Lazy::new(sealing));
-        Self { peer, name, broker, secret, token, config, client, writer, started, caught_up, freight }
+        Self { peer, name, broker, secret, tokens, metrics, config, client, writer, started, caught_up, freight }
     }
 
-    pub async fn serve(self, listener: TcpListener) {
+    /// Answers on `loopback`, and on the office's listener if there is one.
+    pub async fn serve(self, loopback: TcpListener, office: Option<(TcpListener, Certificate)>) {
         let gateway = Arc::new(self);
-        let router = routes().0.route_layer(middleware::from_fn(parameters::check));
+        let router = (routes().0.route_layer(middleware::from_fn(parameters::check)))
+            .route_layer(middleware::from_fn_with_state(gateway.clone(), metrics::measure));
         let router = (router.route(DOCUMENT, get(async || Json(document()))).merge(console::routes()))
             .layer(middleware::from_fn_with_state(gateway.clone(), guard::admit))
-            .with_state(gateway);
-        door::serve(listener, router).await;
+            .with_state(gateway.clone());
+        if let Some((listener, certificate)) = office {
+            tokio::spawn(door::serve(listener, Some(certificate), router.clone()));
+        }
+        tokio::spawn(health::log_stalls(gateway));
+        door::serve(loopback, None, router).await;
     }
 
     /// The client, once it is past every height that this gateway can have shown before it started.
@@ -158,7 +173,10 @@ fn routes() -> (Router<Arc<Gateway>>, OpenApi) {
         .routes(routes!(history::proofs))
         .routes(routes!(history::history))
         .routes(routes!(history::receipt))
-        .routes(routes!(reads::metrics))
+        .routes(routes!(metrics::metrics))
+        .routes(routes!(tokens::me))
+        .routes(routes!(tokens::list_tokens, tokens::create_token))
+        .routes(routes!(tokens::revoke_token))
         .routes(routes!(writes::transact))
         .routes(routes!(writes::book))
         .routes(routes!(writes::move_booking))
@@ -187,7 +205,7 @@ fn document() -> serde_json::Value {
             for (status, meaning) in refusals {
                 let response =
                     ResponseBuilder::new().description(meaning).content("application/json", problem.clone());
-                operation.responses.responses.insert(status.into(), response.into());
+                operation.responses.responses.entry(status.into()).or_insert(response.into());
             }
         }
         // The star is how the router is told that a key has slashes in it.

@@ -5,8 +5,6 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
-use axum::http::header::CONTENT_TYPE;
-use axum::response::IntoResponse;
 use client::{At, Client};
 use proofs::committee::{QUORUM, SEATS};
 use proofs::transaction::WINDOW_BLOCKS;
@@ -21,7 +19,7 @@ use super::shapes::{self, Block, Listing, Reading, Status, Stuck};
 use super::{Gateway, Reply, Shared};
 
 /// Even an idle log, with a dead leader or two, has a newer block than this.
-const STUCK_AFTER: Duration = Duration::from_secs(5);
+pub const STUCK_AFTER: Duration = Duration::from_secs(5);
 /// How long peers get to show a height that a caller has seen elsewhere.
 const REACH_TIME_MAX: Duration = Duration::from_secs(2);
 
@@ -108,10 +106,15 @@ impl Gateway {
 /// How far this peer has got, and why the log is stuck if it is.
 #[utoipa::path(get, path = "/v1/status", responses((status = 200, description = "The status", body = Status)))]
 pub async fn status(State(gateway): Shared) -> Json<Status> {
+    Json(status_of(&gateway))
+}
+
+/// What `/v1/status` says now.
+pub fn status_of(gateway: &Gateway) -> Status {
     let peer::Status { node, serving, trouble, has_met_another, .. } = gateway.peer.status();
     let age = crate::now().since(node.tip.time);
     let attendance = node.pool.roster().attendance;
-    Json(Status {
+    Status {
         name: gateway.name.clone(),
         broker: gateway.broker_name(gateway.broker),
         federation: gateway.config.genesis.id().to_string(),
@@ -149,7 +152,7 @@ pub async fn status(State(gateway): Shared) -> Json<Status> {
             Stuck { why: if has_met_another { moved.to_owned() + &why } else { why }, waiting_for }
         }),
         trouble,
-    })
+    }
 }
 
 /// All that this peer can tell from the votes that have reached it.
@@ -274,10 +277,4 @@ pub async fn block(State(gateway): Shared, Path(height): Path<u64>) -> Reply<Blo
         seats,
         signed_seats: votes.seats.count(),
     }))
-}
-
-/// This peer's counters.
-#[utoipa::path(get, path = "/metrics", responses((status = 200, description = "Prometheus text", body = String)))]
-pub async fn metrics(State(gateway): Shared) -> impl IntoResponse {
-    ([(CONTENT_TYPE, "text/plain; version=0.0.4")], gateway.peer.metrics())
 }

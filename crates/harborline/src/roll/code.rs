@@ -83,9 +83,11 @@ pub fn write(value: &impl BorshSerialize) -> String {
     PREFIX.to_owned() + &BASE64_URL_SAFE_NO_PAD.encode([&bytes[..], &checksum(&bytes)].concat())
 }
 
+/// Ignores what email adds when it wraps or quotes a line: white space, `>` and `=`. No code has any of those.
 pub fn read<T: BorshDeserialize>(text: &str) -> Result<T> {
+    let text = text.replace(|each: char| each.is_whitespace() || ">=".contains(each), "");
     let decode = || {
-        let bytes = BASE64_URL_SAFE_NO_PAD.decode(text.trim().strip_prefix(PREFIX)?).ok()?;
+        let bytes = BASE64_URL_SAFE_NO_PAD.decode(text.strip_prefix(PREFIX)?).ok()?;
         let (bytes, sum) = bytes.split_last_chunk()?;
         codec::decode(bytes).ok().filter(|_| checksum(bytes) == *sum)
     };

@@ -109,6 +109,7 @@ impl Newcomer {
             upload_kb_per_s: None,
             patience_seconds: 30,
             archive_megabytes: Settings::archive_megabytes(),
+            answers_strangers: false,
         })
     }
 
@@ -147,6 +148,12 @@ impl Newcomer {
 
 pub async fn run(mut args: Args) -> Result<()> {
     let (code, home): (Code, _) = (code::read(&args.code)?, Home::at(&args.new.dir));
+    if let Some(pid) = home::lock_holder(home.dir()) {
+        bail!(
+            "nothing changed: process {pid} is running a peer from {}. Choose another --dir",
+            home.dir().display()
+        );
+    }
     if !home.exists() {
         args.new.settle_relays(code.federation, &code.contacts).await?;
     }

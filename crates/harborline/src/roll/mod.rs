@@ -17,7 +17,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use client::Client;
 use proofs::registry::{Card, Order, Topic};
-use proofs::{BrokerId, Contact, PeerId};
+use proofs::{BrokerId, Contact, PeerId, SecretKey};
 
 use self::code::Rights;
 use self::root::{Root, Signer};
@@ -156,7 +156,18 @@ pub fn connect(dir: &Path) -> Result<(Client, Vec<Contact>)> {
     let (home, genesis) = (Home::at(dir), Arc::new(home::read_front(dir)?));
     let (contacts, pin) =
         if home.exists() { (home.contacts()?, home.pin()?) } else { (load::bench::contacts(dir)?, None) };
-    let config = client::Config { contacts: contacts.clone(), pin, ..client::Config::new(genesis) };
+    let reader = if home.exists() {
+        home.secrets().map(|own| SecretKey::from_seed(own.identity))
+    } else {
+        crate::dev::writer(dir, 0)
+    };
+    // A folder that has only a genesis file is enough for all that the registry's commands ask.
+    let config = client::Config {
+        contacts: contacts.clone(),
+        pin,
+        reader: reader.ok(),
+        ..client::Config::new(genesis)
+    };
     Ok((Client::connect(config)?, contacts))
 }
 

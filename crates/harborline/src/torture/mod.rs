@@ -33,7 +33,7 @@ use client::{Client, Config};
 use futures::future::{join_all, try_join_all};
 use load::history::{Ending, Outcome, Record};
 use proofs::registry::{Health, Topic};
-use proofs::{Epoch, SecretKey, Shard};
+use proofs::{Epoch, Shard};
 use serde_json::json;
 use tokio::time::Instant;
 
@@ -44,7 +44,7 @@ use self::requests::Caller;
 use self::traffic::{Traffic, write_lines};
 use self::trespass::Neighbours;
 use self::watches::Followed;
-use crate::dev::{Claims, Grower};
+use crate::dev::{Claims, Grower, writer};
 use crate::home;
 use crate::past::audit;
 use crate::signals::Signals;
@@ -174,7 +174,8 @@ async fn torture(args: &Args, dir: &Path) -> Result<()> {
     }
 
     let genesis = Arc::new(home::read_genesis(&federation)?);
-    let client = Client::connect(Config::new(genesis.clone()))?;
+    let client =
+        Client::connect(Config { reader: Some(writer(&federation, 0)?), ..Config::new(genesis.clone()) })?;
     if args.keys.is_some() {
         let shards = genesis.federation().settings.shards.count();
         await_archive(&client, "the first rows", |health| usize::from(health.snapshots) == shards).await?;
@@ -332,12 +333,6 @@ fn saved_in_a_split(struck: &Struck, records: &[Record]) -> Option<String> {
         commits.any(|commit| commit.start_us > struck.began_us && commit.end_us < struck.ended_us)
     });
     saved.map(|record| format!("op {} was saved while no side had two-thirds", record.id))
-}
-
-fn writer(federation: &Path, broker: usize) -> Result<SecretKey> {
-    let writers = home::read(&federation.join("writers"))?;
-    let seed = hex::FromHex::from_hex(writers.split(u8::is_ascii_whitespace).nth(broker).unwrap_or_default());
-    Ok(SecretKey::from_seed(seed.context("the file of writers' keys is damaged")?))
 }
 
 fn now_us() -> u64 {

@@ -23,6 +23,7 @@ fn three_firms_book_only_once_all_have_signed_the_same_genesis() {
     }
     fs::write(path("rows"), r#"{"key": "@acme/loads/L0", "value": "old"}"#).unwrap();
     ran("peer --dir acme").says(1, "harborline accept");
+    ran("status --wait 10000 --dir acme").says(1, "harborline accept");
     ran("found west acme.card bolt.card cargo.card --import rows --out all").says(0, "acme alone holds 33%");
     ran("found west cargo.card acme.card bolt.card --import rows --out copy").says(0, "has not signed");
     ran("found west acme.card bolt.card cargo.card --stake cargo=9 --out greedy")

@@ -39,7 +39,10 @@ fn an_invited_peer_books_until_it_is_revoked_and_its_code_works_once() {
     let federation = Federation::start("--epoch-blocks 10");
     let code = federation.out("invite --broker b1");
     federation.run(&format!("join {} --dir cut", &code[..code.len() - 3])).says(1, "cut short");
-    let _ann = federation.serving(&format!("join {code} --dir ann --name ann"));
+    let wrapped = format!("> {}\r\n> {}=\n{}\n", &code[..70], &code[70..140], &code[140..]);
+    let ann = Running::start(federation.command("join --dir ann --name ann").arg(wrapped));
+    ann.line_with("serving");
+    federation.run(&format!("join {code} --dir ann")).says(1, "is running a peer");
     federation.run(&format!("join {code} --dir bob")).says(1, "has been used");
     let expired = federation.out("invite --hours 0");
     federation.run(&format!("join {expired} --dir cat")).says(1, "has expired");
@@ -151,6 +154,7 @@ fn every_founder_is_replaced_under_load_and_every_booking_reads_back() {
     federation.resume();
     has(&federation.peers.last().unwrap().read(SLOT, &booked), json!({"value": "load L1"}));
     federation.run("audit").says(0, "The audit passed: blocks 1 to");
-    federation.run(&format!("receipt {SLOT} receipt")).says(0, "Saved");
+    let saved = federation.out(&format!("receipt {SLOT} receipt"));
+    federation.run(saved.split('`').nth(1).unwrap().strip_prefix("harborline").unwrap()).says(0, "load L1");
     federation.run("verify receipt --genesis genesis").says(0, "load L1");
 }

@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 use proofs::bls::VotingSecret;
 use proofs::pool::Pool;
-use proofs::registry::Action;
+use proofs::registry::{Action, Registry};
 use proofs::{Address, CertifiedHeader, Contact, Epoch, Genesis, Hash, Height, PeerKey, SecretKey};
 
 pub(crate) use self::context::Context;
@@ -126,6 +126,8 @@ pub struct Status {
     /// Its entry in the registry, once that is known.
     pub enrolled: Option<Arc<Enrolled>>,
     pub seems_revoked: bool,
+    /// The whole registry, if this peer holds a recent one, as the pool's members do.
+    pub registry: Option<Arc<Registry>>,
     pub archive: archive::Status,
 }
 
@@ -222,6 +224,8 @@ impl Node {
                 filling: self.roles.archivist.filling(),
             },
             seems_revoked: self.roles.place.seems_revoked(),
+            registry: (self.roles.seat.fresh_state(self.chain.tip().height.minus(place::STALE_BLOCKS)))
+                .map(|state| state.registry.clone()),
         }
     }
 
@@ -308,6 +312,8 @@ impl Roles {
                 self.seat.hear_receipts(cx, advance.header, &outcomes)
             }
             Message::Answer { id, advance, answer } => self.hear_answer(cx, from, id, advance, answer),
+            // The peer that runs this node decides who may ask.
+            Message::Pass(_) => {}
             Message::Receipts { .. } | Message::TurnedBack(_) | Message::Filled(_) | Message::Restore(..) => {
             }
         }

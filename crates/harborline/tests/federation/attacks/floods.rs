@@ -173,7 +173,10 @@ fn strangers_who_ask_for_much_and_read_nothing_keep_no_one_waiting() {
     let siege = Siege::start("--keys 40000 --shards 2");
     let deaf = |_| {
         let config = links::Config::new(anyone(), siege.genesis.id());
-        siege.caller_with(config, mpsc::channel().1, |_| std::future::pending())
+        // A mere stranger would be refused the dearest answers.
+        siege
+            .caller_with(config, mpsc::channel().1, |_| std::future::pending())
+            .reading_as(&siege, &siege.writer(ROGUE))
     };
     // Small messages take none of the memory that strangers share.
     let write_and_read_much = |peer| {
@@ -183,7 +186,8 @@ fn strangers_who_ask_for_much_and_read_nothing_keep_no_one_waiting() {
             siege.verdict(peer, &siege.sign(&siege.writer(0), offer)),
             Ok(Verdict::Committed { choice: 0 })
         );
-        let (reader, keys) = (siege.stranger(), ["@b0/large/a".parse().unwrap()]);
+        let (reader, keys) =
+            (siege.stranger().reading_as(&siege, &siege.writer(0)), ["@b0/large/a".parse().unwrap()]);
         let read = keeper::Question::Read {
             keys: List::first_of(keys),
             at: At::AtLeast(Height(0)),

@@ -17,6 +17,7 @@ use parking_lot::{Mutex, MutexGuard};
 use proofs::bls::VotingSecret;
 use proofs::codec::{self, List};
 use proofs::outcome::Verdict;
+use proofs::pass::Pass;
 use proofs::registry::Action;
 use proofs::transaction::{Offer, Part, Transaction, Write};
 use proofs::{Genesis, Hash, Height, PeerId, PeerKey, SealedHeader, SecretKey};
@@ -214,6 +215,13 @@ impl Siege {
 }
 
 impl Caller {
+    /// Has each peer take this caller's questions as `reader`'s.
+    fn reading_as(self, siege: &Siege, reader: &SecretKey) -> Self {
+        let pass = Message::Pass(Pass::sign(siege.genesis.id(), reader, self.links.key()));
+        (0..HONEST).for_each(|peer| self.send(peer, &pass));
+        self
+    }
+
     fn send(&self, peer: usize, message: &Message) {
         self.links.send(&self.peers[peer], Lane::Urgent, codec::encode(message).into());
     }

@@ -1,0 +1,95 @@
+//! How long the gateway's requests take and how its writes end, beside the peer's own counters.
+
+use std::sync::atomic::AtomicU64;
+use std::time::Instant;
+
+use axum::body::to_bytes;
+use axum::extract::{MatchedPath, Request, State};
+use axum::http::header::CONTENT_TYPE;
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use prometheus_client::encoding::text::encode_registry;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::Histogram;
+use prometheus_client::registry::Registry;
+use serde::Deserialize;
+
+use super::Shared;
+
+/// In seconds. A read takes milliseconds, a booking a block or two, and a write that is undecided half a minute.
+const BUCKETS: [f64; 12] = [0.005, 0.025, 0.1, 0.2, 0.3, 0.5, 0.75, 1.0, 2.0, 5.0, 15.0, 60.0];
+
+type Labels = [(&'static str, String); 2];
+
+/// What a gateway counts. Labels come from its own routes and answers, so their number is bounded.
+pub struct Metrics {
+    registry: Registry,
+    latency: Family<Labels, Histogram, fn() -> Histogram>,
+    block_age: Gauge<f64, AtomicU64>,
+    healthy: Gauge,
+    writes: Family<[(&'static str, String); 1], Counter>,
+    /// Deliveries that a receiver took, and attempts that failed.
+    pub webhooks: Family<[(&'static str, &'static str); 1], Counter>,
+}
+
+/// The one field that every write's answer has.
+#[derive(Deserialize)]
+struct Ended {
+    result: String,
+}
+
+impl Default for Metrics {
+    fn default() -> Self {
+        let latency = Family::<_, _, fn() -> _>::new_with_constructor(|| Histogram::new(BUCKETS));
+        let (block_age, healthy, writes, webhooks) = Default::default();
+        let registry = Registry::with_prefix("harborline");
+        let mut all = Self { registry, latency, block_age, healthy, writes, webhooks };
+        let Self { registry, latency, block_age, healthy, writes, webhooks } = &mut all;
+        registry.register("block_age_seconds", "The age of this peer's newest block", block_age.clone());
+        registry.register("healthy", "1 if /v1/health succeeds", healthy.clone());
+        registry.register("request_seconds", "How long the gateway took to answer", latency.clone());
+        registry.register("writes", "The gateway's writes, by how they ended", writes.clone());
+        registry.register("webhook_attempts", "Calls to webhooks, by how they ended", webhooks.clone());
+        // A rate of a counter that appears with its first event would miss that event.
+        for result in ["booked", "done", "taken", "skipped", "denied", "failed", "unknown"] {
+            drop(writes.get_or_create(&[("result", result.into())]));
+        }
+        all
+    }
+}
+
+/// Times a request that has matched a route, and counts its `result` if it is a write.
+pub async fn measure(State(gateway): Shared, route: MatchedPath, request: Request, next: Next) -> Response {
+    let (began, method) = (Instant::now(), request.method().clone());
+    let mut response = next.run(request).await;
+    // A caller can make up any number of methods.
+    if response.status() == axum::http::StatusCode::METHOD_NOT_ALLOWED {
+        return response;
+    }
+    let mut result = response.status().as_str().to_owned();
+    if !method.is_safe() {
+        let (head, body) = response.into_parts();
+        let body = to_bytes(body, usize::MAX).await.unwrap_or_default();
+        if let Ok(ended) = serde_json::from_slice::<Ended>(&body) {
+            result = ended.result;
+            gateway.metrics.writes.get_or_create(&[("result", result.clone())]).inc();
+        }
+        response = (head, body).into_response();
+    }
+    let labels = [("route", format!("{method} {}", route.as_str().replace("{*", "{"))), ("result", result)];
+    gateway.metrics.latency.get_or_create(&labels).observe(began.elapsed().as_secs_f64());
+    response
+}
+
+/// This peer's counters.
+#[utoipa::path(get, path = "/metrics", responses((status = 200, description = "Prometheus text", body = String)))]
+pub async fn metrics(State(gateway): Shared) -> impl IntoResponse {
+    let (status, own, mut text) =
+        (super::reads::status_of(&gateway), &gateway.metrics, gateway.peer.metrics());
+    own.block_age.set(status.age_ms as f64 / 1000.0);
+    own.healthy.set(super::health::fault(&status).is_none().into());
+    encode_registry(&mut text, &own.registry).expect("a string takes any text");
+    ([(CONTENT_TYPE, "text/plain; version=0.0.4")], text)
+}

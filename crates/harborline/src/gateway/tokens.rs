@@ -1,0 +1,231 @@
+//! Named tokens, each with a scope, that can be revoked one at a time.
+//!
+//! Only digests are stored, so the file gives no one a token. A token is on disk before it is shown, and a revocation
+//! is on disk before it is confirmed.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use axum::Json;
+use axum::extract::{Extension, Path, State};
+use axum::http::{Method, StatusCode};
+use parking_lot::RwLock;
+use proofs::Hash;
+use serde::{Deserialize, Serialize};
+use tokio_util::sync::CancellationToken;
+use utoipa::ToSchema;
+
+use super::guard::{Body, Refusal};
+use super::{Reply, Shared};
+use crate::home;
+
+/// The name of the token in `secrets.toml`. No request can revoke that token, so it works only on loopback.
+const OWNER: &str = "owner";
+const TOKENS_MAX: usize = 1024;
+/// Lets a scanner of leaked secrets tell what it has found.
+const PREFIX: &str = "hlt_";
+
+/// What a token may do. Each scope includes those before it.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema, clap::ValueEnum,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Scope {
+    /// See the peer's metrics, health and status
+    Metrics,
+    /// Read all that the broker can
+    Read,
+    /// Write as the broker
+    Book,
+    /// Manage tokens and webhooks
+    Admin,
+}
+
+/// A token without its secret.
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+pub struct Token {
+    pub name: String,
+    pub scope: Scope,
+    /// In RFC 3339.
+    pub created: String,
+}
+
+/// What to make a token of.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct NewToken {
+    /// Whom or what the token is for.
+    #[schema(pattern = "^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$")]
+    pub name: String,
+    pub scope: Scope,
+}
+
+/// A new token with its secret, which is never shown again.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Issued {
+    pub name: String,
+    pub scope: Scope,
+    pub token: String,
+}
+
+/// Every named token, in order of name.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct TokenList {
+    pub tokens: Vec<Token>,
+}
+
+/// Who is asking, and what they may do.
+#[derive(Serialize, ToSchema)]
+pub struct Me {
+    /// The name of the token that was shown.
+    name: String,
+    scope: Scope,
+    broker: String,
+    /// Whether the token may write, and this peer too. A kiosk's peer may not.
+    may_write: bool,
+}
+
+/// The token that came with a request.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Grant {
+    #[serde(flatten)]
+    pub token: Token,
+    /// Ends the answers that are still being streamed under this token.
+    #[serde(skip)]
+    pub revoked: CancellationToken,
+}
+
+/// The tokens that a gateway accepts.
+pub struct Tokens {
+    file: PathBuf,
+    owner: String,
+    by_digest: RwLock<BTreeMap<String, Grant>>,
+}
+
+impl Scope {
+    /// The least scope that may make this request. A route that is not named here needs `Read` or `Book`.
+    pub fn needed_for(method: &Method, path: &str) -> Self {
+        match path {
+            "/metrics" | "/v1/health" | "/v1/status" | "/v1/me" => Self::Metrics,
+            _ if path.starts_with("/v1/tokens") || path.starts_with("/v1/webhooks") => Self::Admin,
+            _ if method.is_safe() => Self::Read,
+            _ => Self::Book,
+        }
+    }
+}
+
+impl std::fmt::Display for Scope {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&format!("{self:?}").to_lowercase())
+    }
+}
+
+/// Digests are compared, so that the time a look-up takes says nothing about a token.
+fn digest(secret: &str) -> String {
+    Hash::of("token", secret).to_string()
+}
+
+/// Refuses a name that would not do in a path, a log or a file.
+pub fn check_name(name: &str) -> Result<(), Refusal> {
+    let is_plain = name.len() <= 64
+        && name.starts_with(|first: char| first.is_ascii_alphanumeric())
+        && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte));
+    let advice = "a name has up to 64 letters, digits, '.', '_' and '-', and starts with a letter or a digit";
+    is_plain.then_some(()).ok_or_else(|| Refusal::bad(advice))
+}
+
+impl Tokens {
+    /// Reads `file` if it exists. `owner` is the token in `secrets.toml`.
+    pub fn open(file: PathBuf, owner: &str) -> anyhow::Result<Self> {
+        let stored = file.exists().then(|| home::read_toml(&file, |error| error.message().into()));
+        Ok(Self {
+            by_digest: RwLock::new(stored.transpose()?.unwrap_or_default()),
+            file,
+            owner: digest(owner),
+        })
+    }
+
+    /// What `secret` grants, if anything.
+    pub fn find(&self, secret: &str, is_loopback: bool) -> Option<Grant> {
+        let digest = digest(secret);
+        if is_loopback && digest == self.owner {
+            let token = Token { name: OWNER.into(), scope: Scope::Admin, created: String::new() };
+            return Some(Grant { token, revoked: CancellationToken::new() });
+        }
+        self.by_digest.read().get(&digest).cloned()
+    }
+
+    /// Changes nothing unless the change is on disk.
+    fn change<T>(
+        &self,
+        change: impl FnOnce(&mut BTreeMap<String, Grant>) -> Result<T, Refusal>,
+    ) -> Result<T, Refusal> {
+        tokio::task::block_in_place(|| {
+            let mut current = self.by_digest.write();
+            let mut changed = current.clone();
+            let result = change(&mut changed)?;
+            home::write_toml(&self.file, &changed).map_err(Refusal::unsaved)?;
+            *current = changed;
+            Ok(result)
+        })
+    }
+}
+
+/// Who is asking, and what they may do.
+#[utoipa::path(get, path = "/v1/me", responses((status = 200, description = "The caller", body = Me)))]
+pub async fn me(State(gateway): Shared, Extension(grant): Extension<Grant>) -> Json<Me> {
+    let (Token { name, scope, .. }, node) = (grant.token, gateway.peer.status().node);
+    let peer_may_write = !node.seems_revoked && node.enrolled.is_some_and(|own| own.entry.peer.may_write);
+    let may_write = peer_may_write && scope >= Scope::Book;
+    Json(Me { name, scope, broker: gateway.broker_name(gateway.broker), may_write })
+}
+
+/// List the named tokens.
+#[utoipa::path(get, path = "/v1/tokens", responses((status = 200, description = "The tokens", body = TokenList)))]
+pub async fn list_tokens(State(gateway): Shared) -> Json<TokenList> {
+    let mut tokens =
+        Vec::from_iter(gateway.tokens.by_digest.read().values().map(|grant| grant.token.clone()));
+    tokens.sort_by(|one, other| one.name.cmp(&other.name));
+    Json(TokenList { tokens })
+}
+
+/// Make a token.
+#[utoipa::path(post, path = "/v1/tokens", request_body = NewToken, responses((status = 200, description = "The token", body = Issued)))]
+pub async fn create_token(
+    State(gateway): Shared,
+    Extension(by): Extension<Grant>,
+    Body(NewToken { name, scope }): Body<NewToken>,
+) -> Reply<Issued> {
+    check_name(&name)?;
+    let secret = PREFIX.to_owned() + &hex::encode(rand::random::<[u8; 24]>());
+    gateway.tokens.change(|all| {
+        let refuse = |why| Err(Refusal(StatusCode::CONFLICT, why));
+        if name == OWNER || all.values().any(|grant| grant.token.name == name) {
+            return refuse(format!("there is a token named {name} already: choose another name"));
+        }
+        if all.len() >= TOKENS_MAX {
+            return refuse(format!("a gateway has at most {TOKENS_MAX} tokens: revoke one first"));
+        }
+        let token = Token { name: name.clone(), scope, created: crate::past::date(crate::now()) };
+        all.insert(digest(&secret), Grant { token, revoked: CancellationToken::new() });
+        Ok(())
+    })?;
+    tracing::info!(name, %scope, by = by.token.name, "made a token");
+    Ok(Json(Issued { name, scope, token: secret }))
+}
+
+/// Revoke a token. Its open watches end too.
+#[utoipa::path(delete, path = "/v1/tokens/{name}", responses((status = 200, description = "The token that was revoked", body = Token)))]
+pub async fn revoke_token(
+    State(gateway): Shared,
+    Extension(by): Extension<Grant>,
+    Path(name): Path<String>,
+) -> Reply<Token> {
+    let grant = gateway.tokens.change(|all| {
+        let found = all.extract_if(.., |_, grant| grant.token.name == name).next();
+        let advice = format!("there is no token named {name}: list them to see their names");
+        found.map(|(_, grant)| grant).ok_or(Refusal(StatusCode::NOT_FOUND, advice))
+    })?;
+    grant.revoked.cancel();
+    tracing::info!(name, by = by.token.name, "revoked a token");
+    Ok(Json(grant.token))
+}

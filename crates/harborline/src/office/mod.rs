@@ -1,0 +1,26 @@
+//! The commands that open a peer's gateway to an office: TLS, tokens and webhooks.
+
+mod https;
+mod tokens;
+
+use anyhow::Result;
+
+/// The commands for whoever runs an office's gateway.
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    Https(https::Args),
+    /// Make, list and revoke the tokens that people and programs show to a peer's gateway
+    #[command(
+        subcommand,
+        after_help = "Examples:\n  harborline token create ann --scope book\n  harborline token revoke ann"
+    )]
+    Token(tokens::Command),
+}
+
+/// Runs one command.
+pub fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Https(args) => https::run(args),
+        Command::Token(command) => tokens::run(command),
+    }
+}

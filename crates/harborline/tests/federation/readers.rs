@@ -1,0 +1,158 @@
+//! Who may read: only enrolled keys, whether or not the peer that is asked holds the registry.
+
+use std::fs;
+use std::sync::mpsc;
+use std::time::Duration;
+
+use links::{Event, Lane, Links};
+use proofs::bundle::Bundle;
+use proofs::codec::{self, List};
+use proofs::pass::Pass;
+use proofs::read::Watched;
+use proofs::{CertifiedHeader, Contact, Epoch, Genesis, Hash, Height, SecretKey, Shard};
+use protocol::keeper::{self, At};
+use protocol::message::{Answer, AskId, Cannot, Message, Question};
+use serde_json::json;
+use tokio::runtime::Runtime;
+
+use crate::harness::{DAY, Federation, PATIENCE, SLOT, eventually};
+
+const LOAD: &str = "26 pallets of saffron";
+
+/// A client that has been changed to ask one peer whatever it likes.
+struct Asker {
+    links: Links,
+    peer: Contact,
+    heard: mpsc::Receiver<bytes::Bytes>,
+}
+
+impl Asker {
+    fn new(genesis: &Genesis, peer: &Contact, own: SecretKey) -> Self {
+        let (told, heard) = mpsc::channel();
+        let links = Links::start(links::Config::new(own, genesis.id()), move |event| {
+            if let Event::Heard { messages, .. } = event {
+                messages.into_iter().for_each(|message| _ = told.send(message));
+            }
+            async {}
+        });
+        links.learn(peer.clone());
+        Self { links, peer: peer.clone(), heard }
+    }
+
+    fn send(&self, message: &Message) {
+        self.links.send(&self.peer.key, Lane::Urgent, codec::encode(message).into());
+    }
+
+    /// Whether the answer holds the load's text, or why the peer cannot answer. A busy peer is asked again.
+    fn ask(&self, question: &Question) -> Result<bool, Cannot> {
+        eventually("the peer is not busy", || {
+            self.send(&Message::Ask { id: AskId(0), known: Height(0), question: question.clone() });
+            let bytes = self.heard.recv_timeout(PATIENCE).unwrap();
+            match codec::decode(&bytes).unwrap() {
+                Message::Answer { answer: Answer::Cannot(why), .. } => {
+                    (why != Cannot::Busy).then_some(Err(why))
+                }
+                _ => Some(Ok(bytes.windows(LOAD.len()).any(|part| part == LOAD.as_bytes()))),
+            }
+        })
+    }
+}
+
+fn anyone() -> SecretKey {
+    SecretKey::from_seed(rand::random())
+}
+
+fn identity(federation: &Federation, name: &str) -> SecretKey {
+    let secrets = fs::read_to_string(federation.path(&format!("{name}/secrets.toml"))).unwrap();
+    let seed = hex::FromHex::from_hex(secrets.parse::<toml::Table>().unwrap()["identity"].as_str().unwrap());
+    SecretKey::from_seed(seed.unwrap())
+}
+
+fn contact(federation: &Federation, name: &str) -> Contact {
+    let settings = fs::read_to_string(federation.path(&format!("{name}/settings.toml"))).unwrap();
+    let address = settings.parse::<toml::Table>().unwrap()["address"].as_str().unwrap().parse().unwrap();
+    Contact { key: identity(federation, name).peer_key(), address }
+}
+
+/// Each way to ask for rows. The first reads the booking.
+fn questions(genesis: &Genesis, at: At) -> Vec<Question> {
+    let (key, shard) = (|| SLOT.parse().unwrap(), Shard(0));
+    let of_keepers = [
+        keeper::Question::Read { keys: List::first_of([key()]), at, known: Default::default() },
+        keeper::Question::List { folder: DAY.parse().unwrap(), after: None, limit: 10, at },
+        keeper::Question::History { key: key(), at },
+        keeper::Question::Changes { watched: Watched::Key(key()), from: Height(0) },
+        keeper::Question::Chunk { shard, tree: Hash::ZERO, after: None },
+        keeper::Question::Runs { shard, after: Height(0), last: Default::default() },
+    ];
+    let of_others = [
+        Question::Share(CertifiedHeader::genesis(genesis).id()),
+        Question::Feed { height: Height(1), shards: List::first_of([shard]) },
+        Question::Archive(protocol::archive::Question::Contents(Bundle::Epoch(Epoch(1)))),
+    ];
+    of_keepers.map(Question::Keeper).into_iter().chain(of_others).collect()
+}
+
+#[test]
+fn only_enrolled_keys_read_and_a_revoked_key_stops_in_the_pool_and_outside_it() {
+    let federation = Federation::start("--epoch-blocks 20 --shards 2");
+    // A kiosk has no vote, so it is never in the pool and never holds the registry.
+    let (_kiosk, _ann) = (federation.join("kiosk", "--kiosk"), federation.join("ann", "--kiosk"));
+    let booked = Height(federation.peers[0].book(SLOT, LOAD)["height"].as_u64().unwrap());
+    let genesis = Genesis::from_file(&fs::read(federation.path("genesis")).unwrap()).unwrap();
+    let (runtime, questions) = (Runtime::new().unwrap(), questions(&genesis, At::AtLeast(booked)));
+    let (_inside, read, ann) = (runtime.enter(), &questions[0], identity(&federation, "ann"));
+
+    let anns_links = ["p0", "kiosk"].map(|name| {
+        let link = || Asker::new(&genesis, &contact(&federation, name), anyone());
+        let (own, stranger, self_made, thief) = (link(), link(), link(), link());
+        let pass = Pass::sign(genesis.id(), &ann, own.links.key());
+        own.send(&Message::Pass(pass));
+        eventually("an enrolled key reads the load", || (own.ask(read) == Ok(true)).then_some(()));
+        self_made.send(&Message::Pass(Pass::sign(genesis.id(), &anyone(), self_made.links.key())));
+        thief.send(&Message::Pass(pass));
+        for (asker, question) in [&stranger, &self_made, &thief]
+            .iter()
+            .flat_map(|asker| questions.iter().map(move |each| (asker, each)))
+        {
+            assert_eq!(asker.ask(question), Err(Cannot::NotEnrolled), "{name}: {question:?}");
+        }
+        assert_eq!(stranger.ask(&Question::Tip), Ok(false));
+        own
+    });
+
+    let config = client::Config { patience: PATIENCE, ..client::Config::new(genesis.clone().into()) };
+    let stranger = client::Client::connect(config).unwrap();
+    let refused = runtime.block_on(stranger.get(&[SLOT.parse().unwrap()], booked)).err();
+    assert_eq!(refused, Some(client::Error::NotEnrolled));
+
+    federation.run(&format!("get {SLOT} --dir ann")).says(0, LOAD);
+    federation.out("revoke ann");
+    let revoked = federation.peers[0].height();
+    // The links that were let in before are still open.
+    for link in &anns_links {
+        eventually("the revoked key is refused", || {
+            let height = federation.peers[0].put(json!({"dock/busy": "yes"}))["height"].as_u64().unwrap();
+            let answer = link.ask(&self::questions(&genesis, At::AtLeast(Height(height)))[0]);
+            assert!(answer.is_err() || height <= revoked + 128 + 8, "it still reads at {height}");
+            (answer == Err(Cannot::NotEnrolled)).then_some(())
+        });
+    }
+    federation.run(&format!("get {SLOT} --dir ann")).says(1, "revoked");
+    federation.run(&format!("get {SLOT} --dir kiosk")).says(0, LOAD);
+}
+
+#[test]
+fn a_peer_answers_strangers_if_its_owner_says_so() {
+    let mut federation = Federation::start("--peers 1");
+    let booked = Height(federation.peers[0].book(SLOT, LOAD)["height"].as_u64().unwrap());
+    federation.stop(rustix::process::Signal::TERM);
+    let settings = federation.path("p0/settings.toml");
+    let text = fs::read_to_string(&settings).unwrap();
+    fs::write(settings, text.replace("answers_strangers = false", "answers_strangers = true")).unwrap();
+    federation.resume();
+    let genesis = Genesis::from_file(&fs::read(federation.path("genesis")).unwrap()).unwrap();
+    let config = client::Config { patience: Duration::from_secs(60), ..client::Config::new(genesis.into()) };
+    let read = async { client::Client::connect(config)?.get(&[SLOT.parse().unwrap()], booked).await };
+    assert_eq!(Runtime::new().unwrap().block_on(read).unwrap().rows[0].value(), LOAD.parse().ok().as_ref());
+}

@@ -1,0 +1,246 @@
+//! Access control for reads: rows, blocks and the archive go only to keys that the registry has.
+//!
+//! A link reads as its own key, or as the key whose [`Pass`] it has shown. That signature is checked once for the
+//! link. A member of the pool then looks the key up in its own registry. Any other peer holds no registry, so it gets
+//! a proof from a member and relies on that proof for a lease of some blocks. Only a block can revoke a key, so no
+//! lease runs out while the log is stuck.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use links::Links;
+use parking_lot::Mutex;
+use proofs::pass::Pass;
+use proofs::pool::Pool;
+use proofs::registry::{Registry, Topic};
+use proofs::{Height, PeerKey};
+use protocol::message::{Advance, Answer, AskId, Cannot, Message, Question};
+use protocol::{Stored, node};
+use tokio::sync::{oneshot, watch};
+use tokio::time::{Instant, timeout, timeout_at};
+
+use crate::post::Post;
+
+/// A revoked key is answered for at most this many more blocks.
+const LEASE_BLOCKS: u64 = 128;
+/// A lease that is used when it is this old is renewed, while the reader goes on reading.
+const RENEWAL_BLOCKS: u64 = LEASE_BLOCKS / 2;
+/// That a key is not enrolled cannot be proved, so this many members are asked before it is believed.
+const MEMBERS_ASKED: usize = 3;
+const ANSWER_TIME_MAX: Duration = Duration::from_secs(1);
+/// A link is not read while its question waits for a look-up. After this long it is told to ask elsewhere.
+const WAIT_MAX: Duration = Duration::from_millis(500);
+/// No key is looked up again this soon.
+const LOOKUP_GAP: Duration = Duration::from_millis(500);
+const LOOKUPS_MAX: usize = 64;
+/// Twice as many as there can be links to clients.
+const ENTRIES_MAX: usize = 8192;
+/// Tells these questions from those of the peer's roles.
+const LOOKUP_ASKS: std::ops::Range<u64> = 3 << 61..1 << 63;
+
+type Reply = (Option<Box<Advance>>, Answer);
+
+/// Who may read from this peer.
+pub struct Readers {
+    stored: Stored,
+    state: Mutex<State>,
+}
+
+/// What is to be done with a link's questions.
+pub enum Access {
+    Granted,
+    Refused(Cannot),
+    /// Ask again once this look-up has ended.
+    Pending(Lookup),
+}
+
+/// A look-up of one key among the pool's members.
+#[derive(Clone)]
+pub struct Lookup {
+    began: Instant,
+    ended: watch::Receiver<()>,
+}
+
+struct State {
+    tip: Height,
+    pool: Arc<Pool>,
+    registry: Option<Arc<Registry>>,
+    /// The key that each link reads as, if it has shown a pass. A link with a bad pass reads as itself.
+    passes: HashMap<PeerKey, PeerKey>,
+    leases: HashMap<PeerKey, Lease>,
+    lookups: HashMap<PeerKey, Lookup>,
+    awaited: HashMap<(PeerKey, AskId), oneshot::Sender<Reply>>,
+    asked: u64,
+    /// The place in the pool of the member to ask first. Keeping to one member keeps this peer's links few.
+    informant: usize,
+}
+
+/// What the last look-up of a key found.
+struct Lease {
+    proved_at: Result<Height, Cannot>,
+    looked_up: Instant,
+}
+
+impl Lookup {
+    /// Returns when the look-up has ended, or has taken too long.
+    pub async fn wait(mut self) {
+        _ = timeout_at(self.began + WAIT_MAX, self.ended.changed()).await;
+    }
+}
+
+impl Lease {
+    fn age(&self, tip: Height) -> Result<u64, Cannot> {
+        Some(tip.since(self.proved_at?)).filter(|age| *age < LEASE_BLOCKS).ok_or(Cannot::Busy)
+    }
+}
+
+impl Readers {
+    pub fn new(stored: Stored, status: &node::Status) -> Self {
+        let (passes, leases, lookups, awaited) = Default::default();
+        let (tip, pool, registry) = (status.tip.height, status.pool.clone(), status.registry.clone());
+        let informant = rand::random::<u16>().into();
+        let state = State { tip, pool, registry, passes, leases, lookups, awaited, asked: 0, informant };
+        Self { stored, state: Mutex::new(state) }
+    }
+
+    /// Takes in how far the node has got.
+    pub fn follow(&self, status: &node::Status) {
+        let state = &mut *self.state.lock();
+        (state.tip, state.pool, state.registry) =
+            (status.tip.height, status.pool.clone(), status.registry.clone());
+    }
+
+    /// Takes `message` if it is a pass or the answer to a look-up, and otherwise hands it back.
+    pub fn hear(&self, links: &Links, from: PeerKey, message: Message) -> Option<Message> {
+        match message {
+            Message::Pass(pass) => self.show(links, from, pass),
+            Message::Answer { id, advance, answer } if LOOKUP_ASKS.contains(&id.0) => {
+                let waiter = self.state.lock().awaited.remove(&(from, id));
+                _ = waiter?.send((advance, answer));
+            }
+            other => return Some(other),
+        }
+        None
+    }
+
+    /// Only a link's first pass is checked, so a flood of them costs nothing.
+    fn show(&self, links: &Links, link: PeerKey, pass: Pass) {
+        if self.state.lock().passes.contains_key(&link) {
+            return;
+        }
+        let reader = pass.verify(self.stored.federation.id, link).unwrap_or(link);
+        let passes = &mut self.state.lock().passes;
+        if passes.len() >= ENTRIES_MAX {
+            passes.retain(|link, _| links.is_up(link));
+        }
+        passes.insert(link, reader);
+    }
+
+    /// Whether `link` may read now. This starts a look-up if one is due.
+    pub fn access(self: &Arc<Self>, post: &Arc<Post>, link: PeerKey) -> Access {
+        let state = &mut *self.state.lock();
+        // A member sees every block anyway, and its link may be the one that brings a look-up's answer.
+        if state.pool.find(&link).is_some() {
+            return Access::Granted;
+        }
+        let reader = state.passes.get(&link).copied().unwrap_or(link);
+        if let Some(registry) = &state.registry {
+            return registry.find(&reader).map_or(Access::Refused(Cannot::NotEnrolled), |_| Access::Granted);
+        }
+        let lease = state.leases.get(&reader);
+        let age = lease.map_or(Err(Cannot::Busy), |lease| lease.age(state.tip));
+        let is_due = !age.is_ok_and(|age| age < RENEWAL_BLOCKS)
+            && lease.is_none_or(|lease| lease.looked_up.elapsed() >= LOOKUP_GAP);
+        if is_due && state.lookups.len() < LOOKUPS_MAX && !state.lookups.contains_key(&reader) {
+            let (end, ended) = watch::channel(());
+            state.lookups.insert(reader, Lookup { began: Instant::now(), ended });
+            let (readers, post) = (self.clone(), post.clone());
+            tokio::spawn(async move {
+                readers.settle(reader, readers.look_up(&post, reader).await);
+                drop(end);
+            });
+        }
+        match (age, state.lookups.get(&reader)) {
+            (Ok(_), _) => Access::Granted,
+            (Err(_), Some(lookup)) => Access::Pending(lookup.clone()),
+            (Err(why), None) => Access::Refused(why),
+        }
+    }
+
+    fn settle(&self, reader: PeerKey, found: Result<Height, Cannot>) {
+        let State { tip, leases, lookups, .. } = &mut *self.state.lock();
+        lookups.remove(&reader);
+        // A lease outlives a renewal that no one answered.
+        let old = leases.remove(&reader).map(|lease| lease.proved_at).filter(|_| found == Err(Cannot::Busy));
+        if leases.len() >= ENTRIES_MAX {
+            leases.retain(|_, lease| lease.age(*tip).is_ok_and(|age| age < RENEWAL_BLOCKS));
+        }
+        if leases.len() >= ENTRIES_MAX {
+            leases.clear();
+        }
+        let proved_at = old.filter(Result::is_ok).unwrap_or(found);
+        leases.insert(reader, Lease { proved_at, looked_up: Instant::now() });
+    }
+
+    /// A height at which `reader` is proved to be enrolled.
+    async fn look_up(&self, post: &Post, reader: PeerKey) -> Result<Height, Cannot> {
+        let (pool, first) = {
+            let state = self.state.lock();
+            (state.pool.clone(), state.informant)
+        };
+        let members = &pool.roster().members;
+        let places =
+            (first..first + members.len()).map(|place| (place, members[place % members.len()].contact.key));
+        let (mut verdict, mut silent) = (Cannot::Busy, None);
+        for (place, member) in places.filter(|(_, key)| *key != post.links.key()).take(MEMBERS_ASKED) {
+            match self.ask(post, &pool, member, reader).await {
+                Some(Some(height)) => {
+                    self.state.lock().informant = place;
+                    return Ok(height);
+                }
+                Some(None) => verdict = Cannot::NotEnrolled,
+                None => silent = Some(place),
+            }
+        }
+        // Otherwise three members that are down, or that lie, would shut every reader out of this peer.
+        self.state.lock().informant = silent.map_or(first + 1, |place| place + 1) % members.len();
+        Err(verdict)
+    }
+
+    /// What `member` shows: nothing sound, or a recent registry with `reader` in sight or not.
+    async fn ask(
+        &self,
+        post: &Post,
+        pool: &Arc<Pool>,
+        member: PeerKey,
+        reader: PeerKey,
+    ) -> Option<Option<Height>> {
+        let ((waiter, reply), topic) = (oneshot::channel(), Topic::Peer(reader));
+        let (id, tip) = {
+            let state = &mut *self.state.lock();
+            state.asked += 1;
+            let id = AskId(LOOKUP_ASKS.start + state.asked);
+            state.awaited.insert((member, id), waiter);
+            (id, state.tip)
+        };
+        post.send(&[member], Message::Ask { id, known: tip, question: Question::Registry(topic) });
+        let reply = timeout(ANSWER_TIME_MAX, reply).await;
+        self.state.lock().awaited.remove(&(member, id));
+        let (Some(advance), Answer::Registry(_, excerpt)) = reply.ok()?.ok()? else { return None };
+        let (stored, pool) = (self.stored.clone(), pool.clone());
+        let check = move || {
+            let claimed = &advance.header.leaf.header;
+            (tip.since(claimed.height) < RENEWAL_BLOCKS / 2).then_some(())?;
+            // A denial proves nothing, so its certificate is not worth a pairing.
+            if excerpt.check(claimed, topic).ok()?.find(&reader).is_none() {
+                return Some(None);
+            }
+            let pool = Some(pool)
+                .filter(|pool| pool.epoch() == claimed.epoch)
+                .or_else(|| stored.pool(claimed.epoch))?;
+            Some(Some(advance.header.verify(&pool).ok()?.height))
+        };
+        tokio::task::spawn_blocking(check).await.ok()?
+    }
+}
