@@ -25,6 +25,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [schemes](schemes.md), [simulated-load](simulated-load.md) | Liars that plan, a bound on every booking, and limited cores and links in the simulation |
 | [attacks](attacks.md) | What a stranger and a rogue broker could do, and the porch |
 | [rogue-brokers](rogue-brokers.md) | Four ways in which one small broker could harm the ledger, and why no test had tried them |
+| [office](office.md) | Tokens, TLS, webhooks that keep no queue, and knowing when the log is stuck |
 | [readers](readers.md) | Answering only enrolled keys, from peers that do not hold the registry |
 | [recovery](recovery.md) | Going on after a committee has died |
 | [memory](memory.md) | Who holds a busy peer's bytes, and what an idle one costs |

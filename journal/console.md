@@ -28,16 +28,29 @@ figures are shares of a core:
 | --- | --- |
 | a cookie | a browser sends it to every port on 127.0.0.1, so any other local server would get it |
 | the query, which `EventSource` needs | it is sent, and ends up in logs |
-| after the `#`, and then the tab's own storage | chosen; the page reads its events with `fetch` |
+| after the `#`, and then the tab's own storage | each new tab had to be given the token again |
+| after the `#`, and then the origin's local storage | chosen; an origin includes its port, and the page reads its events with `fetch` |
 
 A browser's history may still keep the link, in a profile that is as private as `secrets.toml`. `--open` does not put the
 link in a command's arguments, which other users can see, but in a private file that leads on to it. Rivals choose the text
 that the page shows, so the policy turns on trusted types and defines none: a slip with `innerHTML` would throw.
 
+## It shows only what is true
+
+The first console drew one folder of raw keys, and kept its own copy of the rows. "Booked" stayed on screen after a change of dock, and "is yours" could
+stand beside "Not confirmed yet". Now the page keeps no model. Each part names a request, and one loop (`live.js`) draws the answer and asks again when a stream
+says that something changed. A part that cannot be read puts up a banner and dims the page. A result goes when its user moves on, or when its
+appointment changes. A form whose chosen time is taken empties that field, and never picks another time for its user.
+
+Reading every view each second would have been simpler, but a facility's day takes several proved reads. So the day and the doors follow streams, and only forms, trailers and the
+list of facilities are polled, while they are open. A browser has six connections to a gateway for all of its windows, so the windows share four streams by a lock, and the rest poll.
+
+Screenshots at a phone's width showed a booking's length and cut off whose it was, so the holder now comes first.
+
 ## A lost answer
 
-If the peer stops answering in mid-booking, the page cannot know. It then says so, starts no other write, and offers to
-send the same request under the same `Idempotency-Key`, even after a reload. If that fails too, it is still "not confirmed":
+If the peer stops answering in mid-booking, the page cannot know. It then says so, starts no other write, and keeps
+sending the same request under the same `Idempotency-Key`, even after a reload. If that fails too, it is still "not confirmed":
 a second try's failure says nothing about the first. Python had the same trap. A mistyped ticket first raised `Invalid`,
 which is a `NotSaved`, on which a caller would book again. It is a plain `ValueError` now.
 

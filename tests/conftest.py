@@ -6,11 +6,13 @@ import signal
 import subprocess
 from contextlib import contextmanager
 from pathlib import Path
+from urllib.request import ProxyHandler, Request, build_opener
 
 import pytest
 
 PROGRAM = os.environ.get("HARBORLINE_TEST_PROGRAM", Path(__file__).parents[1] / "target/debug/harborline")
 ENVIRONMENT = {name: value for name, value in os.environ.items() if not name.startswith("HARBORLINE_")}
+fetch = build_opener(ProxyHandler({})).open
 
 
 @contextmanager
@@ -35,6 +37,22 @@ class Federation:
     def run(self, *words, **environment):
         environment = ENVIRONMENT | {"HARBORLINE_DIR": str(self.folder)} | environment
         return subprocess.check_output([PROGRAM, *words], text=True, env=environment).strip()
+
+    def ask(self, broker, request, body=None):
+        """The answer of that broker's gateway, which must have status 200."""
+        peer, (method, path) = next(peer for peer in self.peers if peer["broker"] == broker), request.split()
+        sent = Request(peer["http"] + path, json.dumps(body).encode(), {"Authorization": f"Bearer {peer['token']}"}, method=method)
+        return json.load(fetch(sent))
+
+    def add_facility(self, owner, facility, doors=("1", "2", "3"), name="Cross-dock", **more):
+        hours = {day: ["06:00", "18:00"] for day in "mon tue wed thu fri sat sun".split()}
+        plan = {"name": name, "time_zone": "America/Chicago", "slot_minutes": 30, "doors": doors, "hours": hours}
+        self.ask(owner, f"PUT /v1/facilities/{facility}", plan | more)
+
+    def book(self, broker, facility, start, load, minutes=60, **more):
+        """Returns the appointment's id."""
+        wish = {"facility": facility, "start": start, "minutes": minutes, "load": load}
+        return self.ask(broker, "POST /v1/appointments", wish | more)["appointment"]["id"]
 
     @contextmanager
     def pausing(self, *numbers):

@@ -34,6 +34,7 @@ def test_the_gateway_keeps_to_its_document(federation, tmp_path):
         return ran.returncode == 0
 
     # Each write waits for a block, so the paths go side by side. Its own threads trip a bug in Python 3.11's parser.
-    paths = json.load(urlopen(document))["paths"]
+    # A made-up webhook would have the peer call a made-up host, so test_office.py covers that path instead.
+    paths = [path for path in json.load(urlopen(document))["paths"] if path != "/v1/webhooks"]
     with ThreadPoolExecutor(len(paths)) as threads:
         assert not [path for path, passed in zip(paths, threads.map(check, paths)) if not passed]

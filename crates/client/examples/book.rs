@@ -19,6 +19,11 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
 
     let saved_at = done.position.map(|position| position.height).unwrap_or_default();
     let read = broker.client().get(&slots[choice..=choice], saved_at).await?;
-    println!("{} holds {:?}, as proved at height {}", slots[choice], read.rows[0].value(), read.header.height);
+    println!(
+        "{} holds {:?}, as proved at height {}",
+        slots[choice],
+        read.rows[0].value(),
+        read.header.height
+    );
     Ok(())
 }

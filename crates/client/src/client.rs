@@ -112,6 +112,11 @@ impl Client {
         Self::start(config, rand::random(), |inbox| Arc::new(wrap(Network::start(federation, inbox))))
     }
 
+    /// A second client like this one, with links of its own and no header file, that reads as `reader`.
+    pub fn twin_reading_as(&self, reader: SecretKey) -> Result<Self, Error> {
+        Self::connect(Config { reader: Some(reader), header_file: None, ..self.core.config.clone() })
+    }
+
     /// Runs over any transport. Nonces come from `seed`, so no two clients may ever share one.
     pub fn over(config: Config, transport: impl Transport, seed: [u8; 32]) -> Result<(Self, Inbox), Error> {
         let client = Self::start(config, seed, |_| Arc::new(transport))?;

@@ -5,6 +5,8 @@
 
 use std::collections::BTreeMap;
 
+use client::At;
+use futures::future::try_join_all;
 use jiff::civil::Date;
 use proofs::provenance::ReceiptFile;
 use proofs::row::Row;
@@ -142,11 +144,31 @@ impl Freight {
 
     /// This broker's appointments that start on `day`, at every facility.
     pub async fn appointments(&self, day: &str) -> Result<Appointments, Error> {
-        let listing =
-            self.client().list(&keys::day(self.broker_name(), parse_day(day)?), self.floor()).await?;
-        let mut placed: Vec<_> = listing.rows.iter().filter_map(Placed::parse).collect();
+        self.appointments_on(&[parse_day(day)?]).await
+    }
+
+    /// The same for several days. All are read at one height, so an appointment that is being moved appears once.
+    pub async fn appointments_on(&self, days: &[Date]) -> Result<Appointments, Error> {
+        const DAYS_AT_ONCE: usize = 16;
+        let list = |day: Date, mut at| async move {
+            let (folder, mut after, mut placed) = (keys::day(self.broker_name(), day), None, Vec::new());
+            loop {
+                let page = self.client().page(&folder, after.as_ref(), at, usize::MAX).await?;
+                placed.extend(page.rows.iter().filter_map(Placed::parse));
+                (after, at) = (page.next, At::Exactly(page.header.height));
+                if after.is_none() {
+                    return Ok::<_, Error>((placed, page.header.height));
+                }
+            }
+        };
+        let (first, later) =
+            days.split_first().ok_or_else(|| Error::Invalid("name at least one day".into()))?;
+        let (mut placed, height) = list(*first, At::AtLeast(self.floor())).await?;
+        for some in later.chunks(DAYS_AT_ONCE) {
+            let listed = try_join_all(some.iter().map(|day| list(*day, At::Exactly(height)))).await?;
+            placed.extend(listed.into_iter().flat_map(|(more, _)| more));
+        }
         placed.sort_by_key(|each| (each.span.start, each.cells().first().cloned()));
-        let height = listing.header.height;
         Ok(Appointments { height: height.0, appointments: self.check_and_open(&placed, height).await? })
     }
 

@@ -2,11 +2,12 @@
 
 use std::collections::HashMap;
 
-use client::At;
+use client::{At, Height, Watched};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::load::Load;
+use crate::name::{Id, Name};
 use crate::time::{DAY_MINUTES, Span, parse_day};
 use crate::{Error, Facility, Freight, Holding, keys};
 
@@ -76,9 +77,25 @@ impl Freight {
         Ok(FacilityDay { height: height.0, facility, day: day.to_owned(), slots, closed, holdings })
     }
 
+    /// Follows every change to the plan or the doors of `facility` after height `from`.
+    pub fn watch_facility(&self, facility: &str, from: Height) -> Result<client::Watch, Error> {
+        Ok(self.client().watch(Watched::Folder(keys::facility(&Name::new("facility", facility)?)), from))
+    }
+
     /// Where an appointment of `minutes`, or else of one slot, could start at `facility` on `day`.
     pub async fn free(&self, facility: &str, day: &str, minutes: Option<u32>) -> Result<FreeDoors, Error> {
-        let date = parse_day(day)?;
+        self.free_for(facility, day, minutes, None).await
+    }
+
+    /// The same, for this broker's appointment `moving`, whose own door and time count as free.
+    pub async fn free_for(
+        &self,
+        facility: &str,
+        day: &str,
+        minutes: Option<u32>,
+        moving: Option<&str>,
+    ) -> Result<FreeDoors, Error> {
+        let (date, moving) = (parse_day(day)?, moving.and_then(Id::parse));
         let (published, height) = self.look_up(facility).await?;
         let schedule = &published.schedule;
         let minutes = minutes.unwrap_or(schedule.plan.slot_minutes);
@@ -87,7 +104,9 @@ impl Freight {
         let reach = Span { end: whole.end.plus(minutes), ..whole };
         let mut held = HashMap::<_, Vec<_>>::new();
         for stretch in self.scan(schedule, reach, At::Exactly(height)).await?.0 {
-            held.entry(stretch.door.folded().to_owned()).or_default().push(stretch.span);
+            if moving.is_none() || stretch.id != moving || stretch.holder != self.broker_id() {
+                held.entry(stretch.door.folded().to_owned()).or_default().push(stretch.span);
+            }
         }
 
         let mut free = Vec::new();

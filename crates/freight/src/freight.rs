@@ -83,6 +83,10 @@ impl Freight {
         &self.shared.name
     }
 
+    pub(crate) fn broker_id(&self) -> BrokerId {
+        self.shared.id
+    }
+
     pub(crate) fn client(&self) -> &Client {
         self.shared.broker.client()
     }

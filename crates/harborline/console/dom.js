@@ -31,5 +31,26 @@ export const count = (value, noun) => `${number(value)} ${noun}${value === 1 ? "
 
 export const moment = (time) => new Date(time).toLocaleString([], { dateStyle: "medium", timeStyle: "medium" });
 
-/** A row's value, in words. */
-export const text = (value) => (typeof value === "string" ? value || "(empty)" : "(binary data)");
+export const field = (words, control) => h("label", words, control);
+
+export const facts = (pairs) => h("dl", pairs.map(([name, value]) => [h("dt", name), h("dd", value)]));
+
+/** A form that hands its fields to `submit`, and sends nothing itself. */
+export function form(submit, ...children) {
+  const onsubmit = (event) => {
+    event.preventDefault();
+    submit(event.target.elements);
+  };
+  return h("form", { onsubmit }, children);
+}
+
+/** Lets the up and down keys move among a list's buttons. */
+export function arrowKeys(list) {
+  list.addEventListener("keydown", (event) => {
+    const next = { ArrowUp: "previousElementSibling", ArrowDown: "nextElementSibling" }[event.key];
+    if (!next) return;
+    event.preventDefault();
+    event.target.closest("li")[next]?.querySelector("button").focus();
+  });
+  return list;
+}

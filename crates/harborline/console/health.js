@@ -1,6 +1,6 @@
 // What this peer holds and how it is doing: its joining, its shards, the archive and its votes.
 
-import { $, count, fill, h, number } from "./dom.js";
+import { $, count, facts, fill, h, number } from "./dom.js";
 
 const PIECES_NEEDED = 50;
 
@@ -15,8 +15,6 @@ export function drawHealth(status, health) {
   drawArchive(status.archive);
   drawPeer(status, health);
 }
-
-const facts = (pairs) => h("dl", pairs.map(([name, value]) => [h("dt", name), h("dd", value)]));
 
 function drawJoining(status, { present, shards }) {
   $("joining").hidden = status.serving || Boolean(status.trouble);

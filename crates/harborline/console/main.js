@@ -1,9 +1,19 @@
 // Signs in, and runs the view that the address names. A tab that cannot be seen asks the peer for nothing.
 
 import { showDay } from "./day.js";
-import { $, fill, h, number } from "./dom.js";
-import { explain, get, repeat, token } from "./gateway.js";
+import { $ } from "./dom.js";
+import { showDoors } from "./doors.js";
+import { showFacilities } from "./facilities.js";
+import { repeat, token } from "./gateway.js";
+import { followAppointments } from "./news.js";
 import { showOperator } from "./operator.js";
+import { closePanel, runPanel } from "./panel.js";
+import { address, place } from "./place.js";
+import { clearResult, resumeRequest } from "./request.js";
+import { forgetDoubts, pulse, session } from "./session.js";
+import { showTrailers } from "./trailers.js";
+
+const VIEWS = { day: showDay, doors: showDoors, trailers: showTrailers, facilities: showFacilities };
 
 let running = new AbortController();
 
@@ -11,62 +21,37 @@ function route() {
   running.abort();
   running = new AbortController();
   const { signal } = running;
-  const place = new URLSearchParams(location.hash.slice(1));
   // A browser sends no one what follows the `#`. From here on it is not in the address bar either.
-  if (place.has("token")) {
-    token.set(place.get("token"));
-    place.delete("token");
-    history.replaceState(null, "", `#${place}`);
+  const given = new URLSearchParams(location.hash.slice(1));
+  if (given.has("token")) {
+    token.set(given.get("token"));
+    given.delete("token");
+    history.replaceState(null, "", `#${given}`);
   }
-  const view = !token.get() ? "sign-in" : place.get("view") === "federation" ? "operator" : "day";
-  for (const main of document.querySelectorAll("main")) main.hidden = main.id !== view;
-  for (const link of document.querySelectorAll("nav a")) link.ariaCurrent = link.id === `to-${view}` ? "page" : null;
-  document.querySelector("nav").hidden = $("who").hidden = view === "sign-in";
-  if (view === "sign-in" || document.hidden) return;
+  const { view } = place();
+  const page = !token.get() ? "sign-in" : view === "federation" ? "operator" : "work";
+  for (const main of document.querySelectorAll("main")) main.hidden = main.id !== page;
+  for (const link of document.querySelectorAll("nav a")) {
+    link.href = address({ view: link.dataset.view });
+    link.ariaCurrent = link.dataset.view === view ? "page" : null;
+  }
+  document.querySelector("nav").hidden = $("who").hidden = $("sign-out").hidden = page === "sign-in";
+  if (page === "sign-in" || document.hidden) return;
 
+  forgetDoubts();
   let isStarted = false;
   repeat(signal, 1000, async () => {
     const status = await pulse(signal);
-    if (status && view === "operator") await showOperator(status, signal);
-    else if (status && !isStarted) showDay(status.broker, place, signal);
-    isStarted ||= Boolean(status);
+    if (!token.get()) return route();
+    if (!status || signal.aborted) return;
+    if (page === "operator") return showOperator(status, signal);
+    if (isStarted) return;
+    isStarted = true;
+    followAppointments(status.height, signal);
+    (VIEWS[view] ?? showDay)(signal);
+    runPanel(signal);
+    resumeRequest();
   });
-}
-
-/** Shows how the peer and the log are doing. */
-async function pulse(signal) {
-  try {
-    // A peer that is paused takes the request, and never answers it.
-    const status = await get("/v1/status", AbortSignal.any([signal, AbortSignal.timeout(10_000)]));
-    fill($("who"), h("b", status.broker), h("span.quiet", ` on ${status.name}`));
-    const block = `block ${number(status.height)}`;
-    if (status.trouble) say("bad", "Stopped", status.trouble);
-    else if (status.revoked) say("bad", "Not enrolled", "This peer cannot book: it has been revoked, or is not enrolled yet.");
-    else if (status.stuck) say("wary", `Stuck at ${block}`, stuck(status.stuck));
-    else if (status.serving) say("good", `Live, ${block}`);
-    else say("wary", `Catching up, ${block}`);
-    return status;
-  } catch (error) {
-    if (error.status === 401) {
-      token.forget();
-      say("bad", null, "That is not this peer's token.");
-      route();
-    } else if (!signal.aborted) {
-      say("bad", "No answer", `${explain(error)} What you see may be out of date. The console keeps trying.`);
-    }
-  }
-}
-
-function stuck({ why, waiting_for: names }) {
-  const waiting = names.length ? ` It is waiting for ${names.join(", ")}.` : "";
-  return `Nothing can be booked until the log moves again: ${why}.${waiting}`;
-}
-
-function say(tone, state, trouble = "") {
-  Object.assign($("pulse"), { className: `pulse ${tone}`, textContent: state, hidden: !state });
-  Object.assign($("trouble"), { className: `note ${tone}`, hidden: !trouble });
-  // A screen reader reads an alert out each time that it is set.
-  if ($("trouble").textContent !== trouble) $("trouble").textContent = trouble;
 }
 
 $("sign-in").addEventListener("submit", (event) => {
@@ -75,6 +60,26 @@ $("sign-in").addEventListener("submit", (event) => {
   event.target.reset();
   route();
 });
-addEventListener("hashchange", route);
+$("sign-out").addEventListener("click", () => {
+  token.forget();
+  sessionStorage.clear();
+  location.reload();
+});
+addEventListener("hashchange", () => {
+  // What was said of one day or facility must not be read as being about the next.
+  closePanel();
+  clearResult();
+  route();
+});
+// Another tab has signed in or out.
+addEventListener("storage", (event) => event.key === "token" && location.reload());
 document.addEventListener("visibilitychange", route);
+document.addEventListener("keydown", (event) => {
+  if (event.key === "Escape") return closePanel();
+  if (event.altKey || event.ctrlKey || event.metaKey || event.target.closest("input, select, textarea") || !session.broker) return;
+  const button = $("work").hidden ? null : $("tools").querySelector(`[aria-keyshortcuts="${CSS.escape(event.key.toUpperCase())}"]`);
+  if (!button) return;
+  event.preventDefault();
+  button.click();
+});
 route();

@@ -16,7 +16,8 @@ const blocks = new Map();
 const latencies = new Map();
 
 export async function showOperator(status, signal) {
-  const health = await get("/v1/health", signal).catch(() => null);
+  // A peer that is not healthy says so with its status code, and still gives its figures.
+  const health = await get("/v1/health", signal).catch((error) => error.body?.shards && error.body);
   if (!health) return;
   drawHealth(status, health);
   const now = Date.now();

@@ -1,66 +1,97 @@
 // Sees one write through, and says whether it was saved.
 //
-// While one is unconfirmed no other begins, since that could give one load two slots. It is remembered across a
-// reload, and is only ever sent again under its first name, so that it takes effect once.
+// While one is unconfirmed no other begins, since that could give one load two doors. It is remembered across a
+// reload, and is sent again under its first name until its result is known, so that it takes effect once.
 
 import { $, fill, h, number } from "./dom.js";
-import { Refusal, write } from "./gateway.js";
+import { Refusal, pause, write } from "./gateway.js";
+import { announce, onChange } from "./live.js";
+import { where } from "./time.js";
+
+const RETRY_MS = 2000;
 
 let isSending = false;
+/** The appointment or the trailer space that the result on screen speaks of, as it then was. */
+let subject = null;
 
 const pending = () => JSON.parse(sessionStorage.getItem("pending"));
 
-/** `words` has what to say while `doing` it, once it is `done`, and if it is `undone`. Returns whether it was saved. */
-export async function request(path, body, words) {
-  if (pending()) {
-    $("result").querySelector("button")?.focus();
-    return false;
-  }
-  sessionStorage.setItem("pending", JSON.stringify({ path, body, words, name: crypto.randomUUID() }));
+/**
+ * `words` has what to say while `doing` it, and once it is `done`. Returns the answer, with `isSaved`, or nothing if
+ * the result is not known.
+ */
+export async function request(method, path, body, words) {
+  if (pending()) return void $("result").querySelector("button")?.focus();
+  sessionStorage.setItem("pending", JSON.stringify({ method, path, body, words, name: crypto.randomUUID() }));
+  say("", [h("b", `${words.doing}…`), " Waiting for the federation to sign."]);
   return settle(true);
 }
 
-async function settle(isFirst) {
-  if (isSending) return false;
-  const [{ path, body, words, name }, began] = [pending(), performance.now()];
-  isSending = true;
-  say("", h("b", `${words.doing}…`), " Waiting for the federation to sign.");
-  const answer = await write(path, body, name).catch((error) => ({
-    result: error instanceof Refusal ? "failed" : "unknown",
-    message: error.message,
-  }));
-  isSending = false;
+/** Goes on with a write that was unconfirmed when the page was loaded. */
+export const resumeRequest = () => pending() && !isSending && settle(false);
 
-  // That a second try failed says nothing about the first.
-  if (answer.result === "unknown" || (!isFirst && ["failed", "denied"].includes(answer.result))) {
-    doubt();
-    return false;
+async function settle(isFirst) {
+  const sent = pending();
+  isSending = true;
+  for (; pending()?.name === sent.name; isFirst = false) {
+    if (!isFirst) sayUnconfirmed(sent.words);
+    const answer = await write(sent).then(
+      (answer) => ({ result: "done", ...answer }),
+      (error) => ({ result: error instanceof Refusal && error.status !== 504 ? "failed" : "unknown", message: error.message, status: error.status }),
+    );
+    if (pending()?.name !== sent.name) break;
+    // That a second try failed says nothing about the first.
+    if (answer.result !== "unknown" && (isFirst || !["failed", "denied"].includes(answer.result))) {
+      sessionStorage.removeItem("pending");
+      isSending = false;
+      return conclude(answer, sent.words);
+    }
+    sayUnconfirmed(sent.words);
+    // The write itself may be the next change, and must not be shown beside "not confirmed".
+    const waiting = new AbortController();
+    await Promise.race([pause(RETRY_MS), new Promise((resume) => onChange(resume, waiting.signal))]);
+    waiting.abort();
   }
-  sessionStorage.removeItem("pending");
-  const isSaved = ["booked", "done"].includes(answer.result);
-  if (isSaved) {
-    const wait = answer.repeat ? "" : `, after ${number((performance.now() - began) / 1000, 1)} s`;
-    say("good", h("b", `${words.done}.`), ` Certified in block ${number(answer.height)}${wait}.`);
-  } else if (answer.result === "taken") {
-    const holders = [...new Set(answer.holders.map((row) => row.writer))];
-    const who = `${holders.join(" and ") || "someone else"} ${holders.length > 1 ? "have" : "has"} that time`;
-    say("wary", h("b", `${words.undone}: ${who}.`), " Nothing changed. Choose another slot.");
-  } else {
-    say("bad", answer.message);
-  }
-  return isSaved;
 }
 
-function doubt() {
+function conclude(answer, words) {
+  const [{ result, height, appointment }, isSaved] = [answer, ["booked", "done"].includes(answer.result)];
+  if (isSaved) {
+    say("good", [h("b", words.done), appointment && ` ${appointment.sequence ? "to" : "for"} ${where(appointment)}`, ".", height && ` Certified in block ${number(height)}.`]);
+    subject = appointment ?? (answer.space && { ...answer.space, height });
+    announce(height ?? 0, appointment);
+  } else {
+    // A dispatcher needs neither the offsets of the gateway's times nor the names of its parameters.
+    const words = answer.message.replace(/(\d{4}-\d\d-\d\d)T(\d\d:\d\d):00[+-]\d\d:\d\d/g, "$2 on $1");
+    say(result === "taken" ? "wary" : "bad", words.replace("with `strand`", "all the same"));
+  }
+  return { ...answer, isSaved };
+}
+
+function sayUnconfirmed(words) {
+  if ($("result").querySelector(".unconfirmed")) return;
   const abandon = () => {
     sessionStorage.removeItem("pending");
-    say("wary", "That request may still be saved. Watch the calendar for it.");
+    isSending = false;
+    say("wary", "That request may still be saved. Look for it before you book elsewhere.");
   };
-  say("wary", h("b", `Not confirmed yet. ${pending().words.doing}`), " may still be saved. Check before you book elsewhere.");
-  const check = h("button.primary", { onclick: () => settle(false) }, "Check again");
-  $("result").firstChild.append(h("div.row", check, h("button", { onclick: abandon }, "Stop checking")));
+  const said = [h("b", `Not confirmed yet. ${words.doing}`), " may still be saved, so do not book elsewhere. The console keeps asking."];
+  say("wary.unconfirmed", said, h("button", { onclick: abandon }, "Stop asking"));
 }
 
-const say = (tone, ...words) => fill($("result"), h(`div.note.${tone}`, h("p", words)));
+function say(tone, words, button) {
+  subject = null;
+  const dismiss = !pending() && h("button.close", { onclick: clearResult, "aria-label": "Dismiss" }, "×");
+  fill($("result"), h(`div.note.${tone}`, h("p", words), button, dismiss));
+}
 
-if (pending()) doubt();
+/** A write that is not settled stays on screen. */
+export const clearResult = () => pending() || fill($("result"));
+
+/** "Booked" goes once a colleague has moved or cancelled that appointment. */
+export const outdate = (appointment) => subject && appointment?.id === subject.id && appointment.sequence > subject.sequence && clearResult();
+
+/** Likewise once a colleague has given that trailer space back. */
+export const outdateSpace = (run) => subject?.pallets && run.height >= subject.height && !run.bookings.some(({ id }) => id === subject.id) && clearResult();
+
+onChange(({ appointment }) => outdate(appointment));

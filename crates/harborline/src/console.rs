@@ -12,14 +12,14 @@ use crate::home::{self, Home};
 /// Print the link to a peer's console, or open it. Whoever has the link can book as that peer's broker
 #[derive(Debug, clap::Args)]
 #[command(after_help = "Examples:\n  harborline console --open\n  \
-    harborline console --broker b1 --dock ORD-17 --day 2027-01-04")]
+    harborline console --broker b1 --facility ORD-17 --day 2027-01-04")]
 pub struct Args {
     /// Open it in the default browser, and print no token
     #[arg(long)]
     open: bool,
-    /// The dock to show [default: the last one shown]
+    /// The facility whose doors to show [default: none, but the firm's own day]
     #[arg(long)]
-    dock: Option<String>,
+    facility: Option<String>,
     /// The day to show, as YYYY-MM-DD [default: today]
     #[arg(long)]
     day: Option<String>,
@@ -30,7 +30,7 @@ pub struct Args {
 pub fn run(args: &Args) -> Result<()> {
     let home = args.whose.home()?;
     let status: Status = Remote::to(&home)?.get("/v1/status", &[])?;
-    let link = link(&home, args.dock.as_deref(), args.day.as_deref())?;
+    let link = link(&home, args.facility.as_deref(), args.day.as_deref())?;
     if !args.open {
         say!("{link}");
         return Ok(());
@@ -52,9 +52,9 @@ pub fn run(args: &Args) -> Result<()> {
     Ok(())
 }
 
-pub fn link(home: &Home, dock: Option<&str>, day: Option<&str>) -> Result<String> {
+pub fn link(home: &Home, facility: Option<&str>, day: Option<&str>) -> Result<String> {
     let token = home.secrets()?.token;
-    let fields = [("dock", dock), ("day", day), ("token", Some(&token))];
+    let fields = [("facility", facility), ("day", day), ("token", Some(&token))];
     let field =
         |(name, value): (&str, Option<&str>)| Some(format!("{name}={}", utf8_percent_encode(value?, IN_URL)));
     let fields: Vec<_> = fields.into_iter().filter_map(field).collect();

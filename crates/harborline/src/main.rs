@@ -97,7 +97,7 @@ First steps:
   harborline appointment book ORD-17 'tomorrow 08:00' --minutes 90 --load L123
   harborline appointment book ORD-17 'tomorrow 08:30' --minutes 60 --load L999 --door 1 --broker b1
   harborline facility day ORD-17 tomorrow
-  harborline console --open --dock ORD-17 --day 2027-01-04";
+  harborline console --open";
 
 fn main() -> ExitCode {
     // A member of the pool has a link to every other, and most systems start a process with too few files for that.

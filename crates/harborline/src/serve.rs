@@ -18,6 +18,7 @@ use tracing_subscriber::prelude::*;
 use crate::gateway::Gateway;
 use crate::gateway::https::{Certificate, Https};
 use crate::gateway::tokens::Tokens;
+use crate::gateway::webhooks::Webhooks;
 use crate::home::{self, Home, Secrets, Settings};
 use crate::signals::Signals;
 
@@ -97,6 +98,7 @@ async fn serve(
         None => None,
     };
     let tokens = Tokens::open(home.dir().join("tokens.toml"), &secrets.token)?;
+    let webhooks = Webhooks::open(home.dir().join("webhooks.toml"))?;
     let peer = Peer::start(peer::Config {
         genesis: genesis.clone(),
         secret: secret.clone(),
@@ -124,7 +126,8 @@ async fn serve(
         reader: Some(secret.clone()),
         ..client::Config::new(genesis.clone())
     };
-    let gateway = Gateway::new(peer.clone(), settings, secret, tokens, config, secrets.for_freight());
+    let gateway =
+        Gateway::new(peer.clone(), settings, secret, (tokens, webhooks), config, secrets.for_freight());
     tokio::spawn(gateway.serve(http, office));
     tokio::spawn(crate::memory::spare_off_duty(peer.clone()));
     if args.progress {

@@ -147,11 +147,8 @@ impl Remote {
 
     /// Changes the gateway's own settings, and not the log.
     pub fn manage<T: DeserializeOwned>(&self, method: &str, path: &str, body: &impl Serialize) -> Result<T> {
-        let url = format!("{}{}", self.url, utf8_percent_encode(path, IN_URL));
-        let request = Request::builder().method(method).uri(url).header("authorization", &self.authorization);
-        let request = self.agent.configure_request(request.body(serde_json::to_vec(body)?)?);
-        let sent = self.agent.run(request.timeout_global(Some(self.wait)).build());
-        Ok(serde_json::from_reader(accepted(sent.map_err(|why| self.unreachable(why))?)?)?)
+        let answer = self.send(method, &utf8_percent_encode(path, IN_URL).to_string(), None, body)?;
+        answer.map_err(|why| anyhow!("{why}: list them to see whether the change was made"))
     }
 
     fn unreachable(&self, why: ureq::Error) -> anyhow::Error {

@@ -25,10 +25,10 @@ macro_rules! files {
 
 const FILES: &[(&str, &str, &str)] = files! {
     "image/svg+xml": "icon.svg";
-    "text/css; charset=utf-8": "page.css" "day.css" "operator.css";
+    "text/css; charset=utf-8": "page.css" "work.css" "operator.css";
     "text/javascript; charset=utf-8":
-        "main.js" "dom.js" "gateway.js" "seats.js"
-        "day.js" "sheet.js" "calendar.js" "slot.js" "request.js" "story.js" "news.js"
+        "main.js" "dom.js" "gateway.js" "session.js" "live.js" "place.js" "time.js" "panel.js" "request.js" "news.js"
+        "day.js" "doors.js" "booking.js" "appointment.js" "story.js" "facilities.js" "trailers.js" "seats.js"
         "operator.js" "chart.js" "health.js";
 };
 

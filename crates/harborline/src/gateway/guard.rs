@@ -3,7 +3,7 @@
 //! Every refusal is JSON that says what to change, whichever layer made it.
 
 use axum::body::to_bytes;
-use axum::extract::{Extension, FromRequest, Request, State};
+use axum::extract::{Extension, FromRequest, Query, Request, State};
 use axum::http::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, HOST, ORIGIN, WWW_AUTHENTICATE};
 use axum::http::{HeaderValue, StatusCode};
 use axum::middleware::Next;
@@ -14,6 +14,7 @@ use proofs::BadKey;
 use proofs::transaction::TRANSACTION_BYTES_MAX;
 use serde::de::DeserializeOwned;
 
+use super::calendar::{self, Subscriber};
 use super::door::Caller;
 use super::shapes::Problem;
 use super::tokens::Scope;
@@ -30,11 +31,6 @@ pub struct Refusal(pub StatusCode, pub String);
 impl Refusal {
     pub fn bad(why: impl ToString) -> Self {
         Self(StatusCode::BAD_REQUEST, why.to_string())
-    }
-
-    /// The gateway could not write one of its own files.
-    pub fn unsaved(why: anyhow::Error) -> Self {
-        Self(StatusCode::SERVICE_UNAVAILABLE, format!("nothing changed: {why:#}"))
     }
 }
 
@@ -71,13 +67,18 @@ pub async fn admit(
     mut request: Request,
     next: Next,
 ) -> Result<Response, Refusal> {
-    let (headers, path) = (request.headers(), request.uri().path());
+    let (headers, uri, path) = (request.headers(), request.uri(), request.uri().path());
     let header = |name| headers.get(name).map(|value| value.to_str().unwrap_or_default());
     let forbid = |why: &str| Err(Refusal(StatusCode::FORBIDDEN, why.into()));
 
     let shown = header(AUTHORIZATION).and_then(|text| text.split_once(' '));
     let secret = shown.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")).map(|(_, secret)| secret);
-    let grant = secret.and_then(|secret| gateway.tokens.find(secret, caller.is_loopback));
+    let find = |secret: &str| gateway.tokens.find(secret, caller.is_loopback);
+    let subscriber = || {
+        let Query(Subscriber { token, .. }) = Query::try_from_uri(uri).ok()?;
+        find(&token?).filter(|grant| grant.token.scope == Scope::Read)
+    };
+    let grant = secret.and_then(find).or_else(|| (path == calendar::PATH).then(subscriber)?);
     caller.let_in(grant.is_some()).await;
 
     // Another site can point its own name at loopback, but its pages then send that name. Over TLS, a browser has
@@ -97,7 +98,7 @@ pub async fn admit(
     }
     let Some(grant) = grant else {
         let advice = "send 'Authorization: Bearer TOKEN', with a token from `harborline token create`. The token in \
-            this peer's secrets.toml also works, but only on loopback";
+            this peer's secrets.toml also works, but only on loopback. A calendar's URL takes only a token of scope read";
         return Err(Refusal(StatusCode::UNAUTHORIZED, advice.into()));
     };
     let (token, needed) = (&grant.token, Scope::needed_for(request.method(), path));

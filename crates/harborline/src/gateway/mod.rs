@@ -5,6 +5,7 @@
 //! it, so a gateway that no one uses holds one socket and does no work. The disk may have been lost or rolled
 //! back, so after each start that client catches up with the log before anything is read through it.
 
+mod calendar;
 mod console;
 mod door;
 pub mod freight;
@@ -17,8 +18,10 @@ mod parameters;
 mod reads;
 mod rules;
 pub mod shapes;
+mod stored;
 pub mod tokens;
 mod watch;
+pub mod webhooks;
 mod writes;
 
 use std::collections::BTreeSet;
@@ -43,6 +46,7 @@ use self::guard::Refusal;
 use self::https::Certificate;
 use self::metrics::Metrics;
 use self::tokens::Tokens;
+use self::webhooks::Webhooks;
 
 const DOCUMENT: &str = "/openapi.json";
 
@@ -67,6 +71,7 @@ pub struct Gateway {
     broker: BrokerId,
     secret: SecretKey,
     tokens: Tokens,
+    webhooks: Webhooks,
     metrics: Metrics,
     config: client::Config,
     client: OnceCell<Client>,
@@ -85,14 +90,28 @@ impl Gateway {
         peer: Peer,
         settings: &crate::home::Settings,
         secret: SecretKey,
-        tokens: Tokens,
+        (tokens, webhooks): (Tokens, Webhooks),
         config: client::Config,
         sealing: ::freight::Secret,
     ) -> Self {
         let (name, broker) = (settings.name.clone(), BrokerId(settings.broker));
         let (metrics, client, writer, caught_up) = Default::default();
         let (started, freight) = (Instant::now(), freight::Lazy::new(sealing));
-        Self { peer, name, broker, secret, tokens, metrics, config, client, writer, started, caught_up, freight }
+        Self {
+            peer,
+            name,
+            broker,
+            secret,
+            tokens,
+            webhooks,
+            metrics,
+            config,
+            client,
+            writer,
+            started,
+            caught_up,
+            freight,
+        }
     }
 
     /// Answers on `loopback`, and on the office's listener if there is one.
@@ -106,6 +125,7 @@ impl Gateway {
         if let Some((listener, certificate)) = office {
             tokio::spawn(door::serve(listener, Some(certificate), router.clone()));
         }
+        webhooks::resume(&gateway);
         tokio::spawn(health::log_stalls(gateway));
         door::serve(loopback, None, router).await;
     }
@@ -177,6 +197,9 @@ fn routes() -> (Router<Arc<Gateway>>, OpenApi) {
         .routes(routes!(tokens::me))
         .routes(routes!(tokens::list_tokens, tokens::create_token))
         .routes(routes!(tokens::revoke_token))
+        .routes(routes!(webhooks::list_webhooks, webhooks::add_webhook))
+        .routes(routes!(webhooks::remove_webhook))
+        .routes(routes!(calendar::calendar))
         .routes(routes!(writes::transact))
         .routes(routes!(writes::book))
         .routes(routes!(writes::move_booking))

@@ -3,21 +3,19 @@
 //! Only digests are stored, so the file gives no one a token. A token is on disk before it is shown, and a revocation
 //! is on disk before it is confirmed.
 
-use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use axum::Json;
 use axum::extract::{Extension, Path, State};
 use axum::http::{Method, StatusCode};
-use parking_lot::RwLock;
 use proofs::Hash;
 use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
 use utoipa::ToSchema;
 
 use super::guard::{Body, Refusal};
+use super::stored::Stored;
 use super::{Reply, Shared};
-use crate::home;
 
 /// The name of the token in `secrets.toml`. No request can revoke that token, so it works only on loopback.
 const OWNER: &str = "owner";
@@ -96,9 +94,8 @@ pub struct Grant {
 
 /// The tokens that a gateway accepts.
 pub struct Tokens {
-    file: PathBuf,
     owner: String,
-    by_digest: RwLock<BTreeMap<String, Grant>>,
+    by_digest: Stored<Grant>,
 }
 
 impl Scope {
@@ -136,12 +133,7 @@ pub fn check_name(name: &str) -> Result<(), Refusal> {
 impl Tokens {
     /// Reads `file` if it exists. `owner` is the token in `secrets.toml`.
     pub fn open(file: PathBuf, owner: &str) -> anyhow::Result<Self> {
-        let stored = file.exists().then(|| home::read_toml(&file, |error| error.message().into()));
-        Ok(Self {
-            by_digest: RwLock::new(stored.transpose()?.unwrap_or_default()),
-            file,
-            owner: digest(owner),
-        })
+        Ok(Self { by_digest: Stored::open(file)?, owner: digest(owner) })
     }
 
     /// What `secret` grants, if anything.
@@ -151,22 +143,7 @@ impl Tokens {
             let token = Token { name: OWNER.into(), scope: Scope::Admin, created: String::new() };
             return Some(Grant { token, revoked: CancellationToken::new() });
         }
-        self.by_digest.read().get(&digest).cloned()
-    }
-
-    /// Changes nothing unless the change is on disk.
-    fn change<T>(
-        &self,
-        change: impl FnOnce(&mut BTreeMap<String, Grant>) -> Result<T, Refusal>,
-    ) -> Result<T, Refusal> {
-        tokio::task::block_in_place(|| {
-            let mut current = self.by_digest.write();
-            let mut changed = current.clone();
-            let result = change(&mut changed)?;
-            home::write_toml(&self.file, &changed).map_err(Refusal::unsaved)?;
-            *current = changed;
-            Ok(result)
-        })
+        self.by_digest.rows().get(&digest).cloned()
     }
 }
 
@@ -183,7 +160,7 @@ pub async fn me(State(gateway): Shared, Extension(grant): Extension<Grant>) -> J
 #[utoipa::path(get, path = "/v1/tokens", responses((status = 200, description = "The tokens", body = TokenList)))]
 pub async fn list_tokens(State(gateway): Shared) -> Json<TokenList> {
     let mut tokens =
-        Vec::from_iter(gateway.tokens.by_digest.read().values().map(|grant| grant.token.clone()));
+        Vec::from_iter(gateway.tokens.by_digest.rows().values().map(|grant| grant.token.clone()));
     tokens.sort_by(|one, other| one.name.cmp(&other.name));
     Json(TokenList { tokens })
 }
@@ -197,7 +174,7 @@ pub async fn create_token(
 ) -> Reply<Issued> {
     check_name(&name)?;
     let secret = PREFIX.to_owned() + &hex::encode(rand::random::<[u8; 24]>());
-    gateway.tokens.change(|all| {
+    gateway.tokens.by_digest.change(|all| {
         let refuse = |why| Err(Refusal(StatusCode::CONFLICT, why));
         if name == OWNER || all.values().any(|grant| grant.token.name == name) {
             return refuse(format!("there is a token named {name} already: choose another name"));
@@ -220,7 +197,7 @@ pub async fn revoke_token(
     Extension(by): Extension<Grant>,
     Path(name): Path<String>,
 ) -> Reply<Token> {
-    let grant = gateway.tokens.change(|all| {
+    let grant = gateway.tokens.by_digest.change(|all| {
         let found = all.extract_if(.., |_, grant| grant.token.name == name).next();
         let advice = format!("there is no token named {name}: list them to see their names");
         found.map(|(_, grant)| grant).ok_or(Refusal(StatusCode::NOT_FOUND, advice))

@@ -2,6 +2,7 @@
 
 mod https;
 mod tokens;
+mod webhooks;
 
 use anyhow::Result;
 
@@ -15,6 +16,12 @@ pub enum Command {
         after_help = "Examples:\n  harborline token create ann --scope book\n  harborline token revoke ann"
     )]
     Token(tokens::Command),
+    /// Have your own systems told of every change to your appointments
+    #[command(
+        subcommand,
+        after_help = "Examples:\n  harborline webhook add tms https://tms.acme.example/harborline\n  harborline webhook list"
+    )]
+    Webhook(webhooks::Command),
 }
 
 /// Runs one command.
@@ -22,5 +29,6 @@ pub fn run(command: Command) -> Result<()> {
     match command {
         Command::Https(args) => https::run(args),
         Command::Token(command) => tokens::run(command),
+        Command::Webhook(command) => webhooks::run(command),
     }
 }

@@ -80,7 +80,8 @@ fn two_thirds_of_the_stake_admit_a_broker_whose_peer_needs_only_genesis_and_one_
     let contact = contacts.lines().next().unwrap();
     let card =
         federation.out(&format!("apply acme --genesis genesis --contact {contact} --dir ann --name ann"));
-    federation.out(&format!("enrol {card} --root acme.root"));
+    // The broker has no enrolled key yet, so nothing in this folder may read.
+    federation.out(&format!("enrol {card} --root acme.root --dir ann"));
     let _ann = federation.serving("peer --dir ann --progress");
     let written = federation.run("put gate/1 open --dir ann --json").json(0);
     has(&federation.peers[0].read("gate/1", &written), json!({"value": "open", "writer": "acme"}));

@@ -1,15 +1,21 @@
 //! Facilities: their plans, their days and their free doors.
 
+use std::convert::Infallible;
+
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::HeaderMap;
+use axum::response::sse::{Event, KeepAlive, Sse};
 use freight::{Facilities, Facility, FacilityDay, FreeDoors, Plan, Stranding};
+use futures::{Stream, StreamExt, stream};
+use proofs::Height;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::OnDay;
-use crate::gateway::guard::Body;
+use crate::gateway::guard::{Body, Refusal};
 use crate::gateway::shapes::Problem;
+use crate::gateway::watch::{Start, event};
 use crate::gateway::writes::Once;
 use crate::gateway::{Reply, Shared};
 
@@ -29,6 +35,8 @@ pub struct Wanted {
     /// Without it, one slot.
     #[param(minimum = 1, maximum = 1440)]
     minutes: Option<u32>,
+    /// The id of an appointment that is to be moved. Its own door and time then count as free.
+    moving: Option<String>,
 }
 
 /// Every facility, whoever owns it.
@@ -75,7 +83,9 @@ pub async fn free_doors(
     Path(id): Path<String>,
     Query(wanted): Query<Wanted>,
 ) -> Reply<FreeDoors> {
-    Ok(Json(gateway.freight().await?.free(&id, &wanted.day, wanted.minutes).await?))
+    Ok(Json(
+        gateway.freight().await?.free_for(&id, &wanted.day, wanted.minutes, wanted.moving.as_deref()).await?,
+    ))
 }
 
 /// Who holds a facility's doors on one day.
@@ -86,4 +96,34 @@ pub async fn facility_day(
     Query(on): Query<OnDay>,
 ) -> Reply<FacilityDay> {
     Ok(Json(gateway.freight().await?.day(&id, &on.day).await?))
+}
+
+/// Hear whenever a facility's plan or doors change.
+///
+/// A `changes` event holds only `{"height"}`, which is also its id: read the day again. An `error` event holds a
+/// `Problem` and ends the stream.
+#[utoipa::path(
+    get,
+    path = "/v1/facilities/{id}/changes",
+    params(Start, ("Last-Event-ID" = Option<u64>, Header, description = "Takes the place of `from`")),
+    responses((status = 200, description = "Events", content_type = "text/event-stream", body = String))
+)]
+pub async fn facility_changes(
+    State(gateway): Shared,
+    Path(id): Path<String>,
+    Query(start): Query<Start>,
+    headers: HeaderMap,
+) -> Result<Sse<impl Stream<Item = Result<Event, Infallible>>>, Refusal> {
+    let from = start.height(&gateway, &headers).await?;
+    let show =
+        |height: Height| event("changes", serde_json::json!({"height": height.0})).id(height.to_string());
+    let later =
+        stream::unfold(Some(gateway.freight().await?.watch_facility(&id, from)?), move |watch| async move {
+            let mut watch = watch?;
+            Some(match watch.next().await {
+                Ok(changes) => (show(changes.to), Some(watch)),
+                Err(error) => (event("error", Problem { error: error.to_string() }), None),
+            })
+        });
+    Ok(Sse::new(stream::iter([show(from)]).chain(later).map(Ok)).keep_alive(KeepAlive::default()))
 }

@@ -77,6 +77,7 @@ pub fn routes() -> OpenApiRouter<Arc<Gateway>> {
         .routes(routes!(facilities::get_facility, facilities::put_facility))
         .routes(routes!(facilities::free_doors))
         .routes(routes!(facilities::facility_day))
+        .routes(routes!(facilities::facility_changes))
         .routes(routes!(appointments::list_appointments, appointments::book_appointment))
         .routes(routes!(appointments::get_appointment, appointments::cancel_appointment))
         .routes(routes!(appointments::move_appointment))

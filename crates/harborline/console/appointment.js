@@ -1,0 +1,72 @@
+// One of the firm's appointments as it stands now, and what may be done with it.
+
+import { openMove } from "./booking.js";
+import { facts, fill, form, h } from "./dom.js";
+import { get, url } from "./gateway.js";
+import { follow, onChange } from "./live.js";
+import { heading, openPanel } from "./panel.js";
+import { address } from "./place.js";
+import { outdate, request } from "./request.js";
+import { session, writeButton } from "./session.js";
+import { story } from "./story.js";
+import { clock, dayInWords, dayOf, length } from "./time.js";
+
+export function openAppointment(first, how) {
+  const box = h("div.stack");
+  let shown = null;
+  function show(appointment) {
+    // A read may be overtaken by news of a later change.
+    const isSame = shown && ["state", "start", "minutes", "door", "stranded"].every((name) => shown[name] === appointment[name]);
+    if (appointment.sequence < shown?.sequence) return;
+    shown = appointment;
+    if (isSame) return;
+    const hadFocus = box.contains(document.activeElement);
+    fill(box, describe(appointment), story(appointment));
+    if (hadFocus) box.parentElement.focus();
+  }
+  show(first);
+  const run = (signal) => {
+    onChange(({ appointment }) => appointment?.id === first.id && appointment.sequence > shown.sequence && show(appointment), signal);
+    const draw = (appointment) => {
+      show(appointment);
+      outdate(appointment);
+    };
+    follow(signal, { read: (signal) => get(url`/v1/appointments/${first.id}`, signal), draw, refused: (why) => fill(box, h("p", why)) });
+  };
+  openPanel(box, run, how);
+}
+
+function describe(appointment) {
+  const { load, state, facility, door, start, minutes, stranded, id } = appointment;
+  const isBooked = state === "booked";
+  const doors = h("a", { href: address({ view: "doors", facility, day: dayOf(start) }) }, facility);
+  return [
+    heading([load ?? "(sealed)", " ", h(`span.tag.${isBooked ? "good" : ""}`, isBooked ? "Booked" : "Cancelled")]),
+    facts([
+      [isBooked ? "When" : "Was", `${clock(start)} for ${length(minutes)}, ${dayInWords(dayOf(start))}`],
+      ["Where", [doors, `, door ${door}`]],
+      ...detailsIn(appointment),
+      ["Id", h("code", id)],
+    ]),
+    stranded && h("p.note.bad", `The facility's plan no longer allows this: ${stranded}. Move or cancel it.`),
+    isBooked && session.mayWrite && actions(appointment),
+  ];
+}
+
+const detailsIn = ({ details }) =>
+  Object.entries(details ?? {}).map(([name, value]) => [name.replace(/^./, (first) => first.toUpperCase()), typeof value === "string" ? value : JSON.stringify(value)]);
+
+export const detailsOf = (holding) => holding.details && facts(detailsIn(holding));
+
+function actions(appointment) {
+  const box = h("div");
+  const show = (content) => fill(box, content).querySelector("button").focus();
+  const buttons = () => h("div.row", h("button", { onclick: () => openMove(appointment) }, "Move…"), h("button", { onclick: confirm }, "Cancel appointment…"));
+  function confirm() {
+    const words = { doing: `Cancelling ${appointment.load}`, done: `Cancelled ${appointment.load}` };
+    const cancel = () => request("DELETE", url`/v1/appointments/${appointment.id}`, undefined, words);
+    const keep = h("button", { type: "button", onclick: () => show(buttons()) }, "Keep it");
+    show(form(cancel, h("p", "Any broker may then take the door."), h("div.row", keep, writeButton("Cancel it"))));
+  }
+  return fill(box, buttons());
+}

@@ -1,0 +1,134 @@
+// A facility's doors against time, on one day.
+
+import { detailsOf, openAppointment } from "./appointment.js";
+import { openBooking } from "./booking.js";
+import { fill, h } from "./dom.js";
+import { get, url } from "./gateway.js";
+import { beginView, drawView, follow } from "./live.js";
+import { heading, openPanel } from "./panel.js";
+import { address, dayTools, drawTools, go, newButton, place } from "./place.js";
+import { session } from "./session.js";
+import { clock, clocks, length, where } from "./time.js";
+
+const MINUTE_MS = 60_000;
+const STEPS = { ArrowUp: [-1, 0], ArrowDown: [1, 0], ArrowLeft: [0, -1], ArrowRight: [0, 1] };
+
+const chooser = h("select", { "aria-label": "Facility", onchange: () => go({ facility: chooser.value }) });
+/** Tells a rival's open panel of each newer day. */
+let onDay = null;
+
+export function showDoors(signal) {
+  const { day, facility } = place();
+  drawTools(dayTools, chooser, session.mayWrite && newButton("Find a door", () => openBooking({ facility, day })));
+  beginView();
+  follow(signal, { read: (signal) => get("/v1/facilities", signal), draw: ({ facilities }) => drawChooser(facilities, facility), everyMs: 60_000 });
+  if (!facility) return;
+  const read = async (signal) => {
+    const data = await get(url`/v1/facilities/${facility}/day?day=${day}`, signal);
+    return { ...data, past: data.slots.filter((start) => Date.parse(start) < Date.now()) };
+  };
+  const refused = (why) => drawView(h("p.empty", why.replace(/^Nothing changed: ./, (lead) => lead.at(-1).toUpperCase())));
+  follow(signal, { read, draw, refused, stream: url`/v1/facilities/${facility}/changes` });
+}
+
+function drawChooser(facilities, chosen) {
+  if (!chosen && facilities.length) return location.replace(address({ facility: facilities[0].id }));
+  if (!chosen) drawView(h("p.empty", "No one has added a facility yet. ", h("a", { href: address({ view: "facilities" }) }, "Facilities")));
+  const isChosen = ({ id }) => id.toLowerCase() === chosen.toLowerCase();
+  const option = (each) => h("option", { value: each.id, selected: isChosen(each) && "" }, `${each.id}: ${each.name}`);
+  fill(chooser, chosen && !facilities.some(isChosen) && h("option", chosen), facilities.map(option));
+}
+
+function draw(data) {
+  const { facility, slots, closed, holdings, past, day } = data;
+  localStorage.setItem("facility", facility.id);
+  onDay?.(data);
+  if (!slots.length && !holdings.length) return drawView(h("p.empty", `${facility.name} is closed on this day.`));
+
+  // A row lies between two instants at which something starts or ends, so whatever is held has its place.
+  const stretches = [...slots.map((start) => ({ start, minutes: facility.slot_minutes })), ...holdings];
+  const ends = ({ start, minutes }) => [Date.parse(start), Date.parse(start) + minutes * MINUTE_MS];
+  const edges = [...new Set(stretches.flatMap(ends))].sort((one, other) => one - other);
+  const doors = [...new Set([...facility.doors, ...holdings.map((each) => each.door)])];
+  const [cells, name] = [edges.map(() => []), clocks(slots)];
+  const rowsOf = (stretch) => ends(stretch).map((edge) => edges.indexOf(edge));
+  const area = (stretch, column) => ({ "grid-row": rowsOf(stretch).map((row) => row + 2).join(" / "), "grid-column": column + 2 });
+
+  /** Places `element`, unless something is there already. */
+  function put(element, stretch, door) {
+    const [[first, end], column] = [rowsOf(stretch), doors.indexOf(door)];
+    if (cells.slice(first, end).some((row) => row[column])) return null;
+    cells.slice(first, end).forEach((row) => (row[column] = element));
+    Object.entries(area(stretch, column)).forEach((rule) => element.style.setProperty(...rule));
+    element.dataset.key = edges.slice(first, end).map((edge) => `${column}@${edge}`).join(" ");
+    return element;
+  }
+  const held = holdings.map((holding) => put(holdingButton(facility, holding), holding, holding.door));
+  const shut = new Set(closed.map(({ door, start }) => `${door} ${start}`));
+  const open = slots.flatMap((start) =>
+    facility.doors.map((door) => {
+      const why = shut.has(`${door} ${start}`) ? "closed" : past.includes(start) ? "past" : null;
+      const onclick = () => openBooking({ facility: facility.id, day, door, start });
+      const cell =
+        why || !session.mayWrite
+          ? h(`div.${why ?? "free"}`, why === "closed" && "Closed")
+          : h("button.free", { onclick, tabindex: -1, "aria-label": `${name(start)}, door ${door}, free` }, `Book ${clock(start)}`);
+      return put(cell, { start, minutes: facility.slot_minutes }, door);
+    }),
+  );
+
+  const labels = new Map(stretches.map((each) => [rowsOf(each)[0], each.start]));
+  const board = h(
+    "div.board",
+    { role: "group", "aria-label": `The doors of ${facility.name}`, style: { "--doors": doors.length }, onkeydown: (event) => step(event, cells) },
+    h("span.corner", { title: facility.time_zone }, facility.time_zone.split("/").at(-1).replaceAll("_", " ")),
+    doors.map((door, column) => h("b.door", { style: { "grid-column": column + 2 } }, `Door ${door}`)),
+    [...labels].map(([row, start]) => h("time", { style: { "grid-row": row + 2 } }, name(start))),
+    held,
+    open,
+  );
+  // The board is one stop for Tab, and the arrow keys move within it.
+  board.addEventListener("focusin", ({ target }) => {
+    board.querySelector("[tabindex='0']").tabIndex = -1;
+    target.tabIndex = 0;
+  });
+  cells.flat().find((cell) => cell.matches("button"))?.setAttribute("tabindex", 0);
+  drawView(board);
+}
+
+function step(event, cells) {
+  const [down, across] = STEPS[event.key] ?? [];
+  if (down === undefined || event.altKey) return;
+  event.preventDefault();
+  let row = cells.findIndex((row) => row.includes(event.target));
+  for (let column = cells[row].indexOf(event.target); cells[row] && column >= 0 && column < cells[row].length + 1; row += down, column += across) {
+    const cell = cells[row][column];
+    if (cell !== event.target && cell?.matches("button")) return cell.focus();
+  }
+}
+
+function holdingButton(facility, holding) {
+  const isOwn = holding.holder === session.broker && holding.id;
+  const onclick = () => (isOwn ? openAppointment({ ...holding, facility: facility.id, state: "booked", sequence: -1 }) : openHolding(facility, holding));
+  const [title, whose] = [holding.load ?? holding.holder, isOwn ? "Yours" : holding.load ? holding.holder : ""];
+  const label = `${clock(holding.start)}, door ${holding.door}, ${[title, whose, holding.stranded && "stranded"].filter(Boolean).join(", ")}`;
+  const kind = `button.${isOwn ? "own" : "rival"}.${holding.stranded ? "stranded" : ""}`;
+  return h(kind, { onclick, tabindex: -1, "aria-label": label }, h("b", holding.stranded && "⚠ ", title), h("span", [whose, length(holding.minutes)].filter(Boolean).join(" · ")));
+}
+
+/** Another broker's hold on a door. Only the facility's owner can read its load. */
+function openHolding(facility, first) {
+  const box = h("div.stack");
+  const show = (holding) =>
+    holding
+      ? fill(
+          box,
+          heading(`Held by ${holding.holder}`, `${where({ ...holding, facility: facility.id })}, for ${length(holding.minutes)}`),
+          holding.load ? [h("p", h("b", holding.load)), detailsOf(holding)] : h("p.quiet", "Its load is sealed to its holder and the facility's owner."),
+          holding.stranded && h("p.note.bad", `The facility's plan no longer allows this: ${holding.stranded}.`),
+        )
+      : fill(box, heading("No longer held", `${first.holder} has moved or cancelled it.`));
+  const isSame = (each) => each.holder === first.holder && (first.id ? each.id === first.id : each.door === first.door && each.start === first.start);
+  show(first);
+  openPanel(box, () => (onDay = ({ holdings }) => show(holdings.find(isSame))));
+}

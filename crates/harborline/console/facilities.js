@@ -1,0 +1,111 @@
+// Every facility, and the editor for those that the firm owns.
+
+import { arrowKeys, facts, field, fill, form, h } from "./dom.js";
+import { explain, get, url } from "./gateway.js";
+import { POLLED_MS, beginView, drawView, follow } from "./live.js";
+import { closePanel, heading, openPanel } from "./panel.js";
+import { address, drawTools, newButton } from "./place.js";
+import { request } from "./request.js";
+import { session, writeButton } from "./session.js";
+import { length } from "./time.js";
+
+const DAYS = { mon: "Monday", tue: "Tuesday", wed: "Wednesday", thu: "Thursday", fri: "Friday", sat: "Saturday", sun: "Sunday" };
+
+export function showFacilities(signal) {
+  drawTools(h("h2.title", "Facilities"), session.mayWrite && newButton("Add a facility", () => openEditor()));
+  beginView();
+  follow(signal, { read: (signal) => get("/v1/facilities", signal), draw, everyMs: 3 * POLLED_MS });
+}
+
+function draw({ facilities }) {
+  const line = ({ id, name, owner, time_zone: zone }) =>
+    h(
+      "li",
+      h(
+        "button.line",
+        { "data-key": encodeURIComponent(id), onclick: () => openFacility(id) },
+        h("span.what", h("b", `${id}: ${name}`), " ", h("span.quiet", zone)),
+        h(`span.tag.${owner === session.broker ? "good" : ""}`, owner === session.broker ? "Yours" : owner),
+      ),
+    );
+  drawView(facilities.length ? arrowKeys(h("ul.lines", facilities.map(line))) : h("p.empty", "No one has added a facility yet."));
+}
+
+const hoursInWords = (times = []) => times.map((time, at) => (at % 2 ? "-" : at ? ", " : "") + time).join("");
+
+function openFacility(id, how) {
+  const box = h("div.stack", h("p.quiet", "Reading…"));
+  const closure = ({ start, end, door }) => ["Closed", `${start === end ? start : `${start} to ${end}`}${door ? `, door ${door}` : ""}`];
+  const draw = (facility) =>
+    fill(
+      box,
+      heading(facility.name, `${facility.id}, owned by ${facility.owner}`),
+      facts([
+        ["Doors", facility.doors.join(", ")],
+        ["Slots", `${length(facility.slot_minutes)}, by ${facility.time_zone} time`],
+        ...Object.entries(DAYS).map(([day, name]) => [name, hoursInWords(facility.hours[day]) || "Closed"]),
+        ...facility.closures.map(closure),
+      ]),
+      h("div.row", facility.owner === session.broker && session.mayWrite && h("button", { onclick: () => openEditor(facility) }, "Edit…"), h("a", { href: address({ view: "doors", facility: id }) }, "See its doors")),
+    );
+  const read = (signal) => get(url`/v1/facilities/${id}`, signal);
+  openPanel(box, (signal) => follow(signal, { read, draw, refused: (why) => fill(box, h("p", why)), everyMs: POLLED_MS }), how);
+}
+
+function closureRow({ start = "", end = "", door = "" } = {}) {
+  // A program may have closed only part of a day, which a date field could not hold.
+  const when = (name, value) => h("input", { name, value, required: "", type: value.length > 10 ? "text" : "date" });
+  const remove = h("button.link", { type: "button", onclick: () => row.remove() }, "Remove");
+  const row = h("div.pair.closure", field("First day closed", when("start", start)), field("Last day closed", when("end", end)), field("Only door", h("input", { name: "door", value: door })), remove);
+  return row;
+}
+
+function openEditor(old) {
+  const weekdays = Object.fromEntries(Object.keys(DAYS).slice(0, 5).map((day) => [day, ["06:00", "18:00"]]));
+  const plan = old ?? { name: "", time_zone: Intl.DateTimeFormat().resolvedOptions().timeZone, slot_minutes: 30, doors: [], hours: weekdays, closures: [] };
+  const input = (name, value, more) => h("input", { name, value, autocomplete: "off", required: "", ...more });
+  const [closures, asked] = [h("div.stack", plan.closures.map(closureRow)), h("div.stack")];
+  const addClosure = () => closures.appendChild(closureRow()).querySelector("input").focus();
+
+  async function save(fields, strands = false) {
+    const id = old?.id ?? fields.code.value;
+    // The same request edits a facility, so "add" must not be able to replace one that the firm has.
+    const clash = old ? null : await get(url`/v1/facilities/${id}`).then(() => `There is a facility ${id} already.`, (error) => error.status !== 404 && explain(error));
+    fill(asked, clash && h("p.note.bad", { role: "alert" }, clash));
+    if (clash) return;
+    const closure = (row) => Object.fromEntries([...row.querySelectorAll("input")].filter(({ value }) => value).map(({ name, value }) => [name, value]));
+    const body = {
+      name: fields.title.value,
+      time_zone: fields.zone.value,
+      slot_minutes: Number(fields.slot.value),
+      // A door's name may itself have a comma, if a program gave it.
+      doors: fields.doors.value === plan.doors.join(", ") ? plan.doors : fields.doors.value.split(",").filter((door) => door.trim()),
+      hours: Object.fromEntries(Object.keys(DAYS).map((day) => [day, fields[day].value.split(/[\s,–-]+/).filter(Boolean)])),
+      closures: [...closures.children].map(closure),
+    };
+    const answer = await request("PUT", url`/v1/facilities/${id}?strand=${strands}`, body, { doing: `Saving ${id}`, done: `Saved ${id}` });
+    if (answer?.isSaved && content.isConnected) openFacility(answer.id, { keepsResult: true });
+    if (answer?.status === 409 && answer.message.includes("would strand")) {
+      const anyway = h("button", { type: "button", onclick: () => save(fields, true) }, "Save, and strand them");
+      fill(asked, h("p", "Stranded appointments keep their doors, and their holders are shown that they must move."), h("div.row", anyway));
+      anyway.scrollIntoView({ block: "nearest" });
+    }
+  }
+
+  const content = form(
+    save,
+    heading(old ? `Edit ${old.id}` : "Add a facility"),
+    !old && field("Id", input("code", "", { placeholder: "such as ORD-17", autofocus: "" })),
+    field("Name", input("title", plan.name, { autofocus: old && "" })),
+    field("Doors, with commas between", input("doors", plan.doors.join(", "), { placeholder: "such as 1, 2, 3" })),
+    h("div.pair", field("Time zone", input("zone", plan.time_zone, { list: "zones" })), field("Slot, in minutes", input("slot", plan.slot_minutes, { type: "number", min: 5, max: 1440, step: 5 }))),
+    h("datalist", { id: "zones" }, Intl.supportedValuesOf("timeZone").map((value) => h("option", { value }))),
+    h("h3", "Opening hours"),
+    h("div.hours", Object.entries(DAYS).map(([day, name]) => field(name, input(day, hoursInWords(plan.hours[day]), { required: null, placeholder: "Closed" })))),
+    closures,
+    h("button.link", { type: "button", onclick: addClosure }, "Add a closure"),
+    h("div.row", writeButton("Save"), h("button", { type: "button", onclick: () => (old ? openFacility(old.id) : closePanel()) }, "Discard")),
+    asked,
+  );
+  openPanel(content);
+}

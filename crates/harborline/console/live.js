@@ -1,0 +1,113 @@
+// Keeps a part of the page up to date. The page draws only what the log has proved, and never what it hopes is so.
+
+import { $, fill, h } from "./dom.js";
+import { changes, explain, pause, repeat } from "./gateway.js";
+import { doubt, session } from "./session.js";
+
+/** A part that no stream covers is read this often. */
+export const POLLED_MS = 2000;
+/** Any other is still read this often, since slots pass and a facility's plan may strand an appointment. */
+const WATCHED_MS = 15_000;
+/** Keepers hold the last 64 blocks' changes. Older ones have to be rebuilt, and it is quicker to read afresh. */
+const RESUME_BLOCKS_MAX = 48;
+/** A browser opens six connections to a gateway, for all of its windows, and other requests need some. */
+const STREAMS_MAX = 4;
+
+const bus = new EventTarget();
+
+/** Says that block `height` changed something, and which of the firm's appointments if any. */
+export const announce = (height, appointment) => bus.dispatchEvent(new CustomEvent("changed", { detail: { height, appointment } }));
+
+export const onChange = (listener, signal) => bus.addEventListener("changed", ({ detail }) => listener(detail), { signal });
+
+/**
+ * Draws what `read` gives, and again whenever that changes. `stream` is a path whose events say when to read.
+ * `refused` is given a refusal that asking again will not mend. Without it, such a refusal is only a doubt.
+ */
+export function follow(signal, { read, draw, refused, stream, everyMs = WATCHED_MS }) {
+  let [height, wanted, drawn, isReading] = [null, 0, null, false];
+  async function refresh(least = 0) {
+    wanted = Math.max(wanted, least);
+    if (isReading) return;
+    isReading = true;
+    while (!signal.aborted) {
+      try {
+        const data = await read(signal);
+        const shown = JSON.stringify(data, (key, value) => (key === "height" ? 0 : value));
+        if (signal.aborted) break;
+        if (drawn !== shown) draw(data);
+        [height, drawn] = [data.height ?? wanted, shown];
+        doubt(refresh);
+        if (height >= wanted) break;
+        await pause(100);
+      } catch (error) {
+        if (signal.aborted) break;
+        drawn = null;
+        if (refused && [404, 409, 422].includes(error.status)) {
+          refused(error.message);
+          doubt(refresh);
+          break;
+        }
+        doubt(refresh, explain(error));
+        await pause(1000);
+      }
+    }
+    isReading = false;
+  }
+  signal.addEventListener("abort", () => doubt(refresh));
+  onChange((change) => refresh(change.height), signal);
+  repeat(signal, everyMs, refresh);
+  if (stream) listen(signal, stream, () => height, (event) => event.height > height && refresh(event.height), refresh);
+}
+
+/**
+ * Hands on a stream's events. After a break it starts again `from` a height. If that is long past, or if there is no
+ * stream to spare, it tells `missed` up to which height it cannot say what changed.
+ */
+export function listen(signal, path, from, heard, missed) {
+  async function stream() {
+    if (session.height - from() > RESUME_BLOCKS_MAX) missed(session.height);
+    for await (const event of changes(path, Math.max(from(), session.height - RESUME_BLOCKS_MAX), signal)) {
+      doubt(heard);
+      heard(event);
+    }
+  }
+  repeat(signal, 250, async () => {
+    if (from() === null) return;
+    try {
+      if (await withSpareConnection(stream)) return;
+      doubt(heard);
+      missed(session.height);
+    } catch (error) {
+      if (!signal.aborted) doubt(heard, explain(error));
+    }
+    await pause(POLLED_MS);
+  });
+}
+
+/** Runs `work` unless this browser's windows have all the streams that they may. Returns whether it did. */
+async function withSpareConnection(work) {
+  for (let nth = 0; nth < STREAMS_MAX; nth += 1) {
+    if (await navigator.locks.request(`stream ${nth}`, { ifAvailable: true }, (lock) => lock && work().then(() => true))) return true;
+  }
+  return false;
+}
+
+/** Empties the view if it was showing another place, and marks it as not read yet. */
+export function beginView() {
+  const view = $("view");
+  if (view.dataset.place !== location.hash) fill(view, h("p.empty", "Reading…"));
+  Object.assign(view.dataset, { place: location.hash });
+  view.ariaBusy = true;
+}
+
+/** Replaces the view, and keeps the keyboard's place and the scroll. */
+export function drawView(...content) {
+  const view = $("view");
+  const [key, { scrollTop, scrollLeft }] = [view.contains(document.activeElement) && document.activeElement.dataset.key, view];
+  Object.assign(fill(view, content), { ariaBusy: false, scrollTop, scrollLeft });
+  if (key) (keyed(key) ?? view.querySelector("[data-key]"))?.focus({ preventScroll: true });
+}
+
+/** The view's control with this key, or the one that covers the same place now. */
+export const keyed = (key) => $("view").querySelector(`[data-key~="${CSS.escape(key.split(" ")[0])}"]`);

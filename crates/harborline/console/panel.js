@@ -1,0 +1,36 @@
+// The panel beside the view, or over it on a phone. It holds one thing at a time.
+
+import { $, fill, h } from "./dom.js";
+import { keyed } from "./live.js";
+import { clearResult } from "./request.js";
+
+/** What keeps the open panel up to date, and the control that opened it. */
+let [run, opener] = [null, null];
+let [running, page] = [new AbortController(), AbortSignal.abort()];
+
+/** `follow` is given a signal, and is started again whenever the tab comes back into sight. */
+export function openPanel(content, follow, { keepsResult = false } = {}) {
+  if (!keepsResult) clearResult();
+  if (!$("panel").contains(document.activeElement) && document.activeElement !== document.body) opener = document.activeElement;
+  const close = h("button.close", { onclick: closePanel, "aria-label": "Close" }, "×");
+  fill($("panel"), content, close);
+  run = follow;
+  runPanel(page);
+  ($("panel").querySelector("[autofocus]") ?? $("panel")).focus();
+}
+
+export function runPanel(signal) {
+  running.abort();
+  [running, page] = [new AbortController(), signal];
+  run?.(AbortSignal.any([running.signal, page]));
+}
+
+export function closePanel() {
+  const isOpen = $("panel").hasChildNodes();
+  running.abort();
+  run = null;
+  fill($("panel"));
+  if (isOpen) (opener?.isConnected ? opener : opener?.dataset.key && keyed(opener.dataset.key))?.focus();
+}
+
+export const heading = (title, words) => h("div", h("h2.title", title), words && h("p.quiet", words));

@@ -1,0 +1,49 @@
+// What the address names: a view, a day and a facility. Also the tools that lead elsewhere.
+
+import { $, fill, h } from "./dom.js";
+import { isoDate, today } from "./time.js";
+
+export function place() {
+  const named = new URLSearchParams(location.hash.slice(1));
+  const day = /^2\d{3}-\d\d-\d\d$/.test(named.get("day")) && Date.parse(named.get("day")) ? named.get("day") : today();
+  const view = named.get("view") ?? (named.has("facility") ? "doors" : "day");
+  return { view, day, facility: named.get("facility") ?? localStorage.getItem("facility") };
+}
+
+/** The address of this place, with some of it changed. A day that was not chosen stays "today". */
+export function address(changed) {
+  const named = { ...Object.fromEntries(new URLSearchParams(location.hash.slice(1))), view: place().view, ...changed };
+  return `#${new URLSearchParams(Object.entries(named).filter(([, value]) => value))}`;
+}
+
+export const go = (changed) => (location.hash = address(changed));
+
+const dayField = h("input", { type: "date", min: "2000-01-01", max: "2999-12-31", required: "", "aria-label": "Day" });
+dayField.addEventListener("change", () => dayField.checkValidity() && go({ day: dayField.value }));
+
+const step = (days, words, key, sign) => {
+  const onclick = () => go({ day: isoDate(Date.parse(place().day) + days * 86_400_000) });
+  return h("button", { onclick, "aria-label": words, "aria-keyshortcuts": key }, sign);
+};
+
+export const dayTools = h(
+  "div.days",
+  step(-1, "The day before", "[", "‹"),
+  dayField,
+  step(1, "The day after", "]", "›"),
+  h("button", { onclick: () => go({ day: null }) }, "Today"),
+);
+
+/** The view's one button that makes something. */
+export const newButton = (words, onclick) => h("button.primary.new", { onclick, "aria-keyshortcuts": "N" }, words);
+
+/** Tools that stay are left in place, so that they keep the keyboard. */
+export function drawTools(...tools) {
+  const [bar, wanted] = [$("tools"), tools.filter(Boolean)];
+  // To set a date that is being typed would start the typing again.
+  if (dayField.value !== place().day) dayField.value = place().day;
+  if (bar.firstChild !== wanted[0]) return fill(bar, wanted);
+  const kept = wanted.findIndex((tool, at) => bar.children[at] !== tool);
+  [...bar.children].slice(kept < 0 ? wanted.length : kept).forEach((tool) => tool.remove());
+  if (kept >= 0) bar.append(...wanted.slice(kept));
+}

@@ -1,0 +1,70 @@
+// Who is signed in, what they may do, and whether what the page shows can be relied on.
+
+import { $, fill, h, number } from "./dom.js";
+import { explain, get, token } from "./gateway.js";
+
+export const session = { broker: null, mayWrite: false, isHalted: false, height: 0 };
+
+/** For each part of the page that could not be kept up to date, why not. */
+const doubts = new Map();
+/** The tone, the state and the trouble that the last status gave. */
+let standing = [];
+
+/** Asks how the peer and the log are doing, and shows that. Returns the status, if there is one. */
+export async function pulse(signal) {
+  try {
+    // A peer that is paused takes the request, and never answers it.
+    const soon = AbortSignal.any([signal, AbortSignal.timeout(5000)]);
+    const [status, me] = await Promise.all([get("/v1/status", soon), get("/v1/me", soon)]);
+    if (session.broker && session.mayWrite !== me.may_write) location.reload();
+    Object.assign(session, { broker: me.broker, mayWrite: me.may_write, height: status.height });
+    const whose = me.name === "owner" ? ` on ${status.name}` : `, as ${me.name}`;
+    fill($("who"), h("b", status.broker), h("span.quiet", whose, !me.may_write && " (read only)"));
+    const block = `block ${number(status.height)}`;
+    if (status.trouble) say("bad", "Stopped", status.trouble);
+    else if (status.revoked) say("bad", "Not enrolled", "This peer can neither read nor book: it has been revoked, or is not enrolled yet.");
+    else if (status.stuck) say("wary", `Stalled at ${block}`, stalled(status.stuck));
+    else if (status.serving) say("good", `Live, ${block}`);
+    else say("wary", `Catching up, ${block}`);
+    return status;
+  } catch (error) {
+    if (error.status === 401) {
+      token.forget();
+      // Nothing that a revoked token has read stays in the page.
+      if (session.broker) location.reload();
+      say("bad", null, "That is not this peer's token, or it has been revoked.");
+    } else if (!signal.aborted) {
+      say("bad", "No answer", `${explain(error)} What you see may be out of date. The console keeps trying.`);
+    }
+  }
+}
+
+function stalled({ why, waiting_for: names }) {
+  const waiting = names.length ? ` It is waiting for ${names.join(", ")}.` : "";
+  return `The federation is stalled, so nothing can be booked. No booking is lost. The cause: ${why}.${waiting}`;
+}
+
+/** Notes why `part` is out of date or, without `why`, that it is up to date again. */
+export function doubt(part, why) {
+  if (why) doubts.set(part, why);
+  else if (!doubts.delete(part)) return;
+  say(...standing);
+}
+
+export const forgetDoubts = () => doubts.clear();
+
+function say(tone, state, trouble = "") {
+  standing = [tone, state, trouble];
+  session.isHalted = Boolean(trouble);
+  const [why] = doubts.values();
+  if (why && !trouble) [tone, state, trouble] = ["wary", "Not live", `What you see may be out of date. ${why}`];
+  Object.assign($("pulse"), { className: `pulse ${tone}`, textContent: state, hidden: !state });
+  Object.assign($("trouble"), { className: `note ${tone}`, hidden: !trouble });
+  // A screen reader reads an alert out each time that it is set.
+  if ($("trouble").textContent !== trouble) $("trouble").textContent = trouble;
+  $("work").classList.toggle("stale", Boolean(trouble));
+  for (const button of document.querySelectorAll("button.writes")) button.disabled = session.isHalted;
+}
+
+/** The button that sends a form's write. It is off while nothing can be saved. */
+export const writeButton = (words) => h("button.primary.writes", { disabled: session.isHalted && "" }, words);

@@ -1,0 +1,92 @@
+// One day's trailer runs: the space that is left on each, and who has the rest.
+
+import { arrowKeys, count, field, fill, form, h } from "./dom.js";
+import { get, url } from "./gateway.js";
+import { POLLED_MS, beginView, drawView, follow } from "./live.js";
+import { heading, openPanel } from "./panel.js";
+import { dayTools, drawTools, newButton, place } from "./place.js";
+import { outdateSpace, request } from "./request.js";
+import { session, writeButton } from "./session.js";
+import { dayInWords } from "./time.js";
+
+/** The space that is left takes a read for each run, so the list shows it only for this many. */
+const RUNS_READ_MAX = 12;
+
+export function showTrailers(signal) {
+  const { day } = place();
+  drawTools(dayTools, session.mayWrite && newButton("Offer a trailer", () => openOffer(day)));
+  beginView();
+  async function read(signal) {
+    const { height, trailers } = await get(url`/v1/trailers?day=${day}`, signal);
+    const whole = (run, at) => (at < RUNS_READ_MAX ? get(url`/v1/trailers/${run.trailer}/${day}`, signal) : run);
+    return { height, runs: await Promise.all(trailers.map(whole)) };
+  }
+  follow(signal, { read, draw: ({ runs }) => draw(day, runs), refused: drawView, everyMs: POLLED_MS });
+}
+
+const gauge = ({ pallets, free }) => h("meter", { max: pallets, value: pallets - free, "aria-label": "Pallets sold" });
+
+function draw(day, runs) {
+  const line = (run) =>
+    h(
+      "li",
+      h(
+        "button.line",
+        { "data-key": encodeURIComponent(run.trailer), onclick: () => openRun(run.trailer, day) },
+        h("span.what", h("b", run.trailer), " ", h("span.quiet", run.owner === session.broker ? "Yours" : `Run by ${run.owner}`)),
+        " ",
+        h("span.room", run.bookings ? [`${run.free} of ${count(run.pallets, "pallet")} free`, gauge(run)] : count(run.pallets, "pallet")),
+      ),
+    );
+  const summary = runs.length ? count(runs.length, "trailer") : "No trailers are offered";
+  drawView(h("div.lead", h("h2.title", dayInWords(day)), h("p.quiet", summary)), arrowKeys(h("ul.lines", runs.map(line))));
+}
+
+const pallets = (name, value, min) => h("input", { name, value, min, max: 1000, type: "number", required: "" });
+
+function openOffer(day) {
+  async function offer({ trailer: { value: trailer }, size }) {
+    const words = { doing: `Offering ${trailer}`, done: `Offered ${trailer}` };
+    const answer = await request("PUT", url`/v1/trailers/${trailer}/${day}`, { pallets: Number(size.value) }, words);
+    if (answer?.isSaved && content.isConnected) openRun(answer.trailer, day, { keepsResult: true });
+  }
+  const name = h("input", { name: "trailer", required: "", autocomplete: "off", autofocus: "" });
+  const content = form(offer, heading("Offer a trailer", dayInWords(day)), h("div.pair", field("Trailer", name), field("Pallets in all", pallets("size", 26, 1))), h("div.row", writeButton("Offer it")));
+  openPanel(content);
+}
+
+function openRun(trailer, day, how) {
+  const path = url`/v1/trailers/${trailer}/${day}`;
+  const [standing, owners] = [h("div.stack", h("p.quiet", "Reading…")), h("div")];
+
+  async function book({ load, wanted }) {
+    const what = `${count(Number(wanted.value), "pallet")} for ${load.value}`;
+    const answer = await request("POST", `${path}/space`, { pallets: Number(wanted.value), load: load.value }, { doing: `Booking ${what}`, done: `Booked ${what}` });
+    if (answer?.isSaved) load.value = "";
+  }
+  const resize = ({ size }) => request("PUT", path, { pallets: Number(size.value) }, { doing: `Resizing ${trailer}`, done: `Resized ${trailer}` });
+
+  function booking({ id, holder, pallets, load }) {
+    const [what, isOwn] = [`${count(pallets, "pallet")}${load ? ` for ${load}` : ""}`, holder === session.broker];
+    const giveBack = () => request("DELETE", path + url`/space/${id}`, undefined, { doing: `Giving back ${what}`, done: `Gave back ${what}` });
+    const keep = h("button", { type: "button", onclick: () => fill(action, ask).firstChild.focus() }, "Keep them");
+    const ask = h("button.link", { onclick: () => fill(action, form(giveBack, h("div.row", keep, writeButton("Give them back")))).querySelector("button").focus() }, "Give back…");
+    const action = h("div", isOwn && id && session.mayWrite && ask);
+    return h("li.booking", h("span", h("b", isOwn ? "Yours" : holder), `: ${what}`), action);
+  }
+
+  function draw(run) {
+    outdateSpace(run);
+    const hadFocus = standing.contains(document.activeElement);
+    fill(standing, h("p.room", `${run.free} of ${count(run.pallets, "pallet")} free`, gauge(run)), h("ul.plain", run.bookings.map(booking)));
+    if (hadFocus) standing.closest("#panel").focus();
+    if (run.owner === session.broker && session.mayWrite && !owners.contains(document.activeElement)) {
+      fill(owners, form(resize, h("div.pair", field("Pallets in all", pallets("size", run.pallets, 0)), h("div.row", writeButton("Resize")))));
+    }
+  }
+
+  const load = h("input", { name: "load", required: "", autocomplete: "off", autofocus: "" });
+  const booker = session.mayWrite && form(book, h("h3", "Book space"), h("div.pair", field("Load", load), field("Pallets", pallets("wanted", 1, 1))), h("div.row", writeButton("Book space")));
+  const run = (signal) => follow(signal, { read: (signal) => get(path, signal), draw, refused: (why) => fill(standing, h("p", why)), everyMs: POLLED_MS });
+  openPanel(h("div.stack", heading(`Trailer ${trailer}`, dayInWords(day)), standing, booker, owners), run, how);
+}

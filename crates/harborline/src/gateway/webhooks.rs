@@ -1,0 +1,247 @@
+//! Webhooks: every change to the broker's appointments is posted to each receiver, in order and at least once.
+//!
+//! The log is the queue. Each webhook stores only the height up to which its receiver has taken everything, and stores
+//! that height only after the receiver has answered. Requests are signed as <https://www.standardwebhooks.com> says.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::{Extension, Path, State};
+use axum::http::{StatusCode, Uri};
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use freight::{AppointmentChange, ChangeKind};
+use hmac::{Hmac, KeyInit, Mac};
+use proofs::Height;
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+use utoipa::ToSchema;
+
+use super::guard::{Body, Refusal};
+use super::stored::Stored;
+use super::tokens::{Grant, check_name};
+use super::{Gateway, Reply, Shared};
+
+const WEBHOOKS_MAX: usize = 16;
+const URL_BYTES_MAX: usize = 2048;
+const ANSWER_TIME_MAX: Duration = Duration::from_secs(15);
+/// The pause after a failure doubles from the first of these to the second. No change is ever given up on.
+const PAUSE_MIN: Duration = Duration::from_millis(500);
+const PAUSE_MAX: Duration = Duration::from_secs(60);
+/// While nothing changes, the height is stored this often, so that a restart has little to look through.
+const QUIET_MAX: Duration = Duration::from_secs(60);
+
+/// What to make a webhook of.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct NewWebhook {
+    #[schema(pattern = "^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$")]
+    pub name: String,
+    /// Where to post, by `http` or `https`. Loads are in the clear there.
+    #[schema(example = "https://tms.acme.example/harborline")]
+    pub url: String,
+}
+
+/// A webhook, and how far it has got.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Webhook {
+    pub name: String,
+    pub url: String,
+    /// The receiver has taken every change up to this height.
+    pub delivered_through: u64,
+    /// Why the next change has not been delivered. Null while all is well.
+    pub error: Option<String>,
+    /// What the receiver checks signatures with. It is shown only when the webhook is made.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub secret: Option<String>,
+}
+
+/// Every webhook, in order of name.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct WebhookList {
+    pub webhooks: Vec<Webhook>,
+}
+
+/// A gateway's webhooks, by name.
+pub type Webhooks = Stored<Subscription>;
+
+/// Where one webhook posts, and how far it has got.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Subscription {
+    url: String,
+    #[serde(with = "hex")]
+    secret: [u8; 32],
+    delivered_through: u64,
+    #[serde(skip)]
+    error: Option<String>,
+    #[serde(skip)]
+    removed: CancellationToken,
+}
+
+/// The task that serves one webhook.
+struct Sender {
+    gateway: Arc<Gateway>,
+    name: String,
+    to: Subscription,
+    agent: ureq::Agent,
+    pause: Duration,
+}
+
+impl Subscription {
+    fn show(&self, name: &str) -> Webhook {
+        let Self { url, delivered_through, error, .. } = self.clone();
+        Webhook { name: name.into(), url, delivered_through, error, secret: None }
+    }
+}
+
+/// Goes on with the webhooks that were made before this start.
+pub fn resume(gateway: &Arc<Gateway>) {
+    for (name, to) in gateway.webhooks.rows().clone() {
+        Sender::start(gateway.clone(), name, to);
+    }
+}
+
+impl Sender {
+    fn start(gateway: Arc<Gateway>, name: String, to: Subscription) {
+        let config = ureq::Agent::config_builder().http_status_as_error(false).max_redirects(0).proxy(None);
+        let (agent, removed) =
+            (config.timeout_global(Some(ANSWER_TIME_MAX)).build().into(), to.removed.clone());
+        let mut sender = Self { gateway, name, to, agent, pause: PAUSE_MIN };
+        tokio::spawn(removed.run_until_cancelled_owned(async move {
+            loop {
+                let Err(why) = sender.follow().await;
+                sender.rest(format!("cannot read the log: {why}")).await;
+            }
+        }));
+    }
+
+    async fn follow(&mut self) -> Result<std::convert::Infallible, String> {
+        // A recovered log has no history from before its origin.
+        let origin = self.gateway.config.genesis.federation().settings.origin;
+        let freight = self.gateway.freight().await.map_err(|Refusal(_, why)| why)?;
+        let mut feed = freight.changes(Height(self.to.delivered_through).max(origin));
+        loop {
+            if let Ok(batch) = timeout(QUIET_MAX, feed.next()).await {
+                for change in batch.map_err(|why| why.to_string())?.changes {
+                    while let Err(why) = self.post(&change).await {
+                        self.gateway.metrics.webhooks.get_or_create(&[("result", "failed")]).inc();
+                        self.rest(why).await;
+                    }
+                    self.gateway.metrics.webhooks.get_or_create(&[("result", "delivered")]).inc();
+                    self.pause = PAUSE_MIN;
+                }
+            }
+            self.to.delivered_through = feed.height().0;
+            let stored = self.gateway.webhooks.change(|all| {
+                if let Some(own) = self.own(all) {
+                    (own.delivered_through, own.error) = (self.to.delivered_through, None);
+                }
+                Ok(())
+            });
+            // A full disk only means that more is sent again after a restart.
+            if let Err(Refusal(_, why)) = stored {
+                tracing::warn!(webhook = self.name, "{why}");
+            }
+        }
+    }
+
+    /// This webhook's entry, and not that of a newer one with the same name.
+    fn own<'a>(&self, all: &'a mut BTreeMap<String, Subscription>) -> Option<&'a mut Subscription> {
+        all.get_mut(&self.name).filter(|entry| entry.secret == self.to.secret)
+    }
+
+    async fn rest(&mut self, why: String) {
+        tracing::warn!(webhook = self.name, retry_in_ms = self.pause.as_millis() as u64, "{why}");
+        if let Some(own) = self.own(&mut self.gateway.webhooks.rows()) {
+            own.error = Some(why);
+        }
+        sleep(self.pause).await;
+        self.pause = (2 * self.pause).min(PAUSE_MAX);
+    }
+
+    async fn post(
+        &self,
+        AppointmentChange { kind, height, appointment }: &AppointmentChange,
+    ) -> Result<(), String> {
+        let kind = match kind {
+            ChangeKind::Booked => "appointment.booked",
+            ChangeKind::Moved => "appointment.moved",
+            ChangeKind::Cancelled => "appointment.cancelled",
+        };
+        let body = serde_json::json!({"type": kind, "data": {"height": height, "appointment": appointment}})
+            .to_string();
+        // The id is the same at each attempt, and from each of the broker's gateways.
+        let (id, seconds) = (format!("{}-{}", appointment.id, appointment.sequence), crate::now().0 / 1000);
+        let mut mac = Hmac::<sha2::Sha256>::new_from_slice(&self.to.secret).expect("HMAC takes any key");
+        mac.update(format!("{id}.{seconds}.{body}").as_bytes());
+        let request = (self.agent.post(&self.to.url).content_type("application/json"))
+            .header("webhook-id", id)
+            .header("webhook-timestamp", seconds)
+            .header(
+                "webhook-signature",
+                format!("v1,{}", BASE64_STANDARD.encode(mac.finalize().into_bytes())),
+            );
+        let sent =
+            tokio::task::spawn_blocking(move || request.send(body)).await.map_err(|why| why.to_string())?;
+        let status = sent.map_err(|why| format!("the receiver does not answer: {why}"))?.status();
+        status.is_success().then_some(()).ok_or_else(|| format!("the receiver answered {status}"))
+    }
+}
+
+/// List the webhooks.
+#[utoipa::path(get, path = "/v1/webhooks", responses((status = 200, description = "The webhooks", body = WebhookList)))]
+pub async fn list_webhooks(State(gateway): Shared) -> Json<WebhookList> {
+    let webhooks = gateway.webhooks.rows().iter().map(|(name, each)| each.show(name)).collect();
+    Json(WebhookList { webhooks })
+}
+
+/// Have every later change to this broker's appointments posted to a URL.
+#[utoipa::path(post, path = "/v1/webhooks", request_body = NewWebhook, responses((status = 200, description = "The webhook, with its secret", body = Webhook)))]
+pub async fn add_webhook(
+    State(gateway): Shared,
+    Extension(by): Extension<Grant>,
+    Body(NewWebhook { name, url }): Body<NewWebhook>,
+) -> Reply<Webhook> {
+    check_name(&name)?;
+    let is_web = |url: Uri| matches!(url.scheme_str(), Some("http" | "https")) && url.host().is_some();
+    if url.len() > URL_BYTES_MAX || !url.parse().is_ok_and(is_web) {
+        return Err(Refusal::bad("a webhook's URL starts with http:// or https://, and names a host"));
+    }
+    let (delivered_through, secret) = (gateway.client().await?.latest().await?.height.0, rand::random());
+    let to = Subscription { url, secret, delivered_through, error: None, removed: CancellationToken::new() };
+    gateway.webhooks.change(|all| {
+        if all.len() >= WEBHOOKS_MAX || all.insert(name.clone(), to.clone()).is_some() {
+            let why = format!(
+                "there is a webhook named {name} already, or {WEBHOOKS_MAX} in all: remove one first"
+            );
+            return Err(Refusal(StatusCode::CONFLICT, why));
+        }
+        Ok(())
+    })?;
+    tracing::info!(name, by = by.token.name, "added a webhook");
+    let made =
+        Webhook { secret: Some(format!("whsec_{}", BASE64_STANDARD.encode(secret))), ..to.show(&name) };
+    Sender::start(gateway, name, to);
+    Ok(Json(made))
+}
+
+/// Stop a webhook. What it had not delivered is not sent.
+#[utoipa::path(delete, path = "/v1/webhooks/{name}", responses((status = 200, description = "The webhook that was removed", body = Webhook)))]
+pub async fn remove_webhook(
+    State(gateway): Shared,
+    Extension(by): Extension<Grant>,
+    Path(name): Path<String>,
+) -> Reply<Webhook> {
+    let none = || {
+        Refusal(
+            StatusCode::NOT_FOUND,
+            format!("there is no webhook named {name}: list them to see their names"),
+        )
+    };
+    let removed = gateway.webhooks.change(|all| all.remove(&name).ok_or_else(none))?;
+    removed.removed.cancel();
+    tracing::info!(name, by = by.token.name, "removed a webhook");
+    Ok(Json(removed.show(&name)))
+}

@@ -1,0 +1,142 @@
+"""Webhooks and the calendar feed, as read by libraries that were written elsewhere."""
+
+import json
+import os
+import queue
+import signal
+import threading
+import time
+from contextlib import contextmanager
+from datetime import UTC, datetime, timedelta
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from urllib.error import HTTPError
+
+import pytest
+from conftest import Federation, fetch, running
+from icalendar import Calendar
+from standardwebhooks import Webhook, WebhookVerificationError
+
+PATIENCE_SECONDS = 120
+
+
+def at(days, hour):
+    """Some days from now, at an hour of UTC at which the tests' facilities are open all the year."""
+    return (datetime.now(UTC) + timedelta(days=days)).replace(hour=hour, minute=0, second=0, microsecond=0)
+
+
+class Receiver(BaseHTTPRequestHandler):
+    def do_POST(self):
+        body, status = self.rfile.read(int(self.headers["content-length"])), self.server.status
+        self.server.calls.put((status, dict(self.headers), body))
+        self.send_response(status)
+        self.end_headers()
+
+    def log_message(self, *_):
+        pass
+
+
+@contextmanager
+def receiving():
+    with ThreadingHTTPServer(("127.0.0.1", 0), Receiver) as server:
+        server.status, server.calls = 204, queue.Queue()
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            yield server
+        finally:
+            server.shutdown()
+
+
+def test_every_change_reaches_a_webhook_in_order_through_refusals_a_crash_and_a_lost_disk(tmp_path):
+    # The broker's other peer makes the changes, and the log goes on without either.
+    federation = Federation(tmp_path / "federation")
+    with running("dev", "--dir", federation.folder, "--peers", "5", "--brokers", "4") as dev, receiving() as receiver:
+        assert any(line.startswith("ready") for line in dev.stdout)
+        sender = federation.peers[4]
+        home = federation.folder / sender["name"]
+        federation.add_facility("b1", "ORD-17")
+        book = lambda broker, hour, load: federation.book(broker, "ORD-17", at(2, hour).isoformat(), load)
+        book("b0", 14, "before the webhook")
+        secret = federation.run("webhook", "add", "tms", f"http://127.0.0.1:{receiver.server_port}/in", "--dir", home)
+        taken = {}
+
+        def take(count):
+            """The first `count` changes that the receiver has accepted, without repeats."""
+            while len(taken) < count:
+                status, headers, body = receiver.calls.get(timeout=PATIENCE_SECONDS)
+                event = Webhook(secret).verify(body, headers)
+                with pytest.raises(WebhookVerificationError):
+                    Webhook(secret).verify(body.replace(b"ORD", b"MDW"), headers)
+                if status == 204:
+                    assert taken.setdefault(headers["webhook-id"], event) == event
+            return [(event["type"], event["data"]["appointment"]["load"]) for event in taken.values()]
+
+        first = book("b0", 15, "L1")
+        book("b2", 15, "a rival's")
+        assert take(1) == [("appointment.booked", "L1")]
+
+        receiver.status = 500
+        federation.ask("b0", f"POST /v1/appointments/{first}/move", {"start": at(2, 17).isoformat()})
+        refusals = 0
+        while refusals < 2:
+            refusals += receiver.calls.get(timeout=PATIENCE_SECONDS)[0] == 500
+        assert "answered 500" in federation.run("webhook", "list", "--dir", home)
+
+        os.kill(sender["pid"], signal.SIGKILL)
+        second = book("b0", 18, "L2")
+        height = federation.ask("b0", f"DELETE /v1/appointments/{second}")["height"]
+        # Those blocks leave the keepers' window, so they have to be rebuilt.
+        while federation.ask("b0", "POST /v1/transactions", {"writes": {"dock/busy": "yes"}})["height"] < height + 80:
+            pass
+        (home / "data").rename(tmp_path / "lost")
+        receiver.status = 204
+        with running("peer", "--dir", home):
+            book("b0", 19, "L3")
+            changes = [("booked", "L1"), ("moved", "L1"), ("booked", "L2"), ("cancelled", "L2"), ("booked", "L3")]
+            assert take(5) == [(f"appointment.{kind}", load) for kind, load in changes]
+            last = list(taken.values())[-1]["data"]["height"]
+            while int(federation.run("webhook", "list", "--dir", home).split("\t")[2]) < last:
+                time.sleep(0.1)
+
+        # What has been taken is not sent again, and nothing is sent once the webhook is removed.
+        with running("peer", "--dir", home):
+            book("b0", 20, "L4")
+            assert json.loads(receiver.calls.get(timeout=PATIENCE_SECONDS)[2])["data"]["appointment"]["load"] == "L4"
+            federation.run("webhook", "remove", "tms", "--dir", home)
+            federation.run("webhook", "add", "tms", f"http://127.0.0.1:{receiver.server_port}/in", "--dir", home)
+            for hour, load in [(21, "L5"), (22, "L6")]:
+                book("b0", hour, load)
+                _, headers, body = receiver.calls.get(timeout=PATIENCE_SECONDS)
+                assert load.encode() in body
+                with pytest.raises(WebhookVerificationError):
+                    Webhook(secret).verify(body, headers)
+
+
+def test_a_calendar_follows_bookings_moves_and_cancellations_with_a_token_that_can_only_read(federation):
+    def events(token, more=""):
+        feed = fetch(f"{federation.peers[0]['http']}/v1/calendar.ics?token={token}{more}").read()
+        assert max(map(len, feed.split(b"\r\n"))) <= 76
+        return {str(event["uid"]).split("@")[0]: event for event in Calendar.from_ical(feed).walk("VEVENT")}
+
+    reader, booker = (federation.run("token", "create", scope, "--scope", scope) for scope in ["read", "book"])
+    federation.add_facility("b1", "ORD-17")
+    federation.add_facility("b1", "MDW-2")
+    load = "L1; 22 pallets, \\ crème fraîche " + "é" * 40
+    first = federation.book("b0", "ORD-17", at(1, 15).isoformat(), load, 90, details={"notes": "one\r\nEND:VEVENT"})
+    second = federation.book("b0", "MDW-2", at(50, 16).isoformat(), "L2")
+    federation.book("b2", "ORD-17", at(1, 15).isoformat(), "a rival's")
+    before = events(reader)
+    assert list(before) == [first, second] and list(events(reader, "&facility=mdw-2")) == [second]
+    event = before[first]
+    assert (event.start, event.duration, event["sequence"]) == (at(1, 15), timedelta(minutes=90), 0)
+    assert (event["summary"], event["location"]) == (f"{load} at ORD-17", "ORD-17, door 1")
+
+    federation.ask("b0", f"POST /v1/appointments/{first}/move", {"start": at(3, 17).isoformat()})
+    federation.ask("b0", f"DELETE /v1/appointments/{second}")
+    assert [(id, event.start, event["sequence"]) for id, event in events(reader).items()] == [(first, at(3, 17), 1)]
+
+    with pytest.raises(HTTPError, match="401"):
+        fetch(f"{federation.peers[0]['http']}/v1/status?token={reader}")
+    federation.run("token", "revoke", "read")
+    for token in [reader, booker, federation.peers[0]["token"], ""]:
+        with pytest.raises(HTTPError, match="401"):
+            events(token)
