@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep};
 use crate::admission::Admission;
 use crate::archive::Archive;
 use crate::keepers::Keepers;
+use crate::reader::Reader;
 use crate::rebuild::Rebuilt;
 use crate::registry::Known;
 use crate::standing::{Remotes, Usual};
@@ -53,6 +54,7 @@ pub struct Client {
 pub struct Core {
     pub config: Config,
     pub transport: Arc<dyn Transport>,
+    pub reader: Arc<Reader>,
     pub trust: RwLock<Trust>,
     pub tip_moved: Notify,
     /// Something suggests that the log has moved on without this client.
@@ -100,7 +102,7 @@ impl Client {
     /// Starts on the current Tokio runtime. Peers are dialled when they are first needed.
     pub fn connect(config: Config) -> Result<Self, Error> {
         let federation = config.genesis.id();
-        Self::start(config, rand::random(), |inbox| Network::start(federation, inbox))
+        Self::start(config, rand::random(), |inbox, reader| Network::start(federation, inbox, reader))
     }
 
     /// Like [`Self::connect`], with what `wrap` makes of the real network, so that sending can be watched or slowed.
@@ -109,7 +111,9 @@ impl Client {
         wrap: impl FnOnce(Arc<dyn Transport>) -> T,
     ) -> Result<Self, Error> {
         let federation = config.genesis.id();
-        Self::start(config, rand::random(), |inbox| Arc::new(wrap(Network::start(federation, inbox))))
+        Self::start(config, rand::random(), |inbox, reader| {
+            Arc::new(wrap(Network::start(federation, inbox, reader)))
+        })
     }
 
     /// A second client like this one, with links of its own and no header file, that reads as `reader`.
@@ -119,7 +123,7 @@ impl Client {
 
     /// Runs over any transport. Nonces come from `seed`, so no two clients may ever share one.
     pub fn over(config: Config, transport: impl Transport, seed: [u8; 32]) -> Result<(Self, Inbox), Error> {
-        let client = Self::start(config, seed, |_| Arc::new(transport))?;
+        let client = Self::start(config, seed, |_, _| Arc::new(transport))?;
         let inbox = Inbox(Arc::downgrade(&client.core));
         Ok((client, inbox))
     }
@@ -127,14 +131,16 @@ impl Client {
     fn start(
         config: Config,
         seed: [u8; 32],
-        transport: impl FnOnce(Inbox) -> Arc<dyn Transport>,
+        transport: impl FnOnce(Inbox, Arc<Reader>) -> Arc<dyn Transport>,
     ) -> Result<Self, Error> {
         let open = |path| Stored::open(path, &config.genesis);
         let (stored, tip) = config.header_file.clone().map(open).transpose()?.unzip();
         let tip = config.pin.clone().into_iter().chain(tip.flatten()).max_by_key(|header| header.height);
         let mut random = ChaCha12Rng::from_seed(seed);
+        let reader = Arc::<Reader>::default();
         let core = Arc::new_cyclic(|core| Core {
-            transport: transport(Inbox(core.clone())),
+            transport: transport(Inbox(core.clone()), reader.clone()),
+            reader,
             trust: RwLock::new(Trust::new(&config.genesis, tip)),
             tip_moved: Notify::new(),
             tip_doubted: Notify::new(),
@@ -158,7 +164,7 @@ impl Client {
             config,
         });
         if let Some(reader) = &core.config.reader {
-            core.transport.read_as(reader);
+            core.reader.read_as(reader);
         }
         let mut chores = JoinSet::new();
         chores.spawn(core.clone().keep_sending());

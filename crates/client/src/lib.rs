@@ -42,6 +42,7 @@ mod offer;
 mod once;
 mod pen;
 mod read;
+mod reader;
 mod rebuild;
 mod registry;
 mod remote;

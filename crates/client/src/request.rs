@@ -57,7 +57,7 @@ type Prepared<T> = Result<(T, Option<(Offer, SignedTransaction)>), Error>;
 
 impl Client {
     pub fn broker(&self, secret: SecretKey) -> Broker {
-        self.core.transport.read_as(&secret);
+        self.core.reader.read_as(&secret);
         Broker { client: self.clone(), key: secret.peer_key(), pen: Arc::new(Pen::new(secret)) }
     }
 }

@@ -1,17 +1,15 @@
 //! The seam between a client and the world: messages out, messages in, and the time of day.
 
-use std::collections::BTreeSet;
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
 use links::{Event, Fault, Lane, Links};
-use parking_lot::Mutex;
-use proofs::pass::Pass;
 use proofs::{Contact, FederationId, PeerKey, SecretKey, Time, codec};
 use protocol::message::{Answer, Cannot, Message};
 
 use crate::Trouble;
 use crate::client::Core;
+use crate::reader::Reader;
 
 /// Questions that arrive together are answered together, which spares both ends most of their wake-ups.
 const LINK_REST: Duration = Duration::from_millis(3);
@@ -22,12 +20,6 @@ pub trait Transport: Send + Sync + 'static {
 
     /// The time of day, which tells a header's age.
     fn time(&self) -> Time;
-
-    /// Reads in this key's name from now on, unless an earlier call named another. Only real peers ask who reads.
-    fn read_as(&self, _reader: &SecretKey) {}
-
-    /// `peer` has not got this client's pass, or may not have.
-    fn forgotten_by(&self, _peer: &PeerKey) {}
 }
 
 /// Where a transport hands in what arrives. Call it from within the client's runtime.
@@ -39,7 +31,7 @@ impl Inbox {
         let Some(core) = self.0.upgrade() else { return };
         let Some(remote) = core.remotes.get(&from) else { return };
         if let Message::Answer { answer: Answer::Cannot(Cannot::NotEnrolled), .. } = message {
-            core.transport.forgotten_by(&from);
+            core.reader.forgotten_by(&from);
         }
         match message {
             Message::Answer { id, advance, answer } => remote.answered(id, advance, answer),
@@ -51,7 +43,7 @@ impl Inbox {
 
     pub fn link_down(&self, key: PeerKey, fault: Fault) {
         let Some(core) = self.0.upgrade() else { return };
-        core.transport.forgotten_by(&key);
+        core.reader.forgotten_by(&key);
         if let Some(remote) = core.remotes.get(&key) {
             remote.lost(Trouble::Link(fault));
         }
@@ -77,13 +69,11 @@ impl Inbox {
 pub struct Network {
     links: Links,
     federation: FederationId,
-    pass: OnceLock<Pass>,
-    /// The peers that have been sent the pass.
-    shown: Mutex<BTreeSet<PeerKey>>,
+    reader: Arc<Reader>,
 }
 
 impl Network {
-    pub fn start(federation: FederationId, inbox: Inbox) -> Arc<Self> {
+    pub fn start(federation: FederationId, inbox: Inbox, reader: Arc<Reader>) -> Arc<Self> {
         // One key is one process, and a signing key may be in use in several.
         let config = links::Config {
             rest: LINK_REST,
@@ -93,7 +83,7 @@ impl Network {
             inbox.take(event);
             std::future::ready(())
         });
-        Arc::new(Self { links, federation, pass: OnceLock::new(), shown: Mutex::default() })
+        Arc::new(Self { links, federation, reader })
     }
 }
 
@@ -102,25 +92,11 @@ impl Transport for Network {
         if !self.links.is_up(&to.key) {
             self.links.learn(to.clone());
         }
-        if let (Message::Ask { question, .. }, Some(pass)) = (&message, self.pass.get())
-            && question.needs_enrolment()
-        {
-            // The lock is held until the pass is queued, so that no other task's question can overtake the pass.
-            let shown = &mut *self.shown.lock();
-            if shown.insert(to.key) {
-                self.links.send(&to.key, Lane::Urgent, codec::encode(&Message::Pass(*pass)).into());
-            }
+        if matches!(&message, Message::Ask { question, .. } if question.needs_enrolment()) {
+            self.reader.show(&self.links, self.federation, to.key);
         }
         let lane = if matches!(message, Message::Submit { .. }) { Lane::Bulk } else { Lane::Urgent };
         self.links.send(&to.key, lane, codec::encode(&message).into());
-    }
-
-    fn read_as(&self, reader: &SecretKey) {
-        self.pass.get_or_init(|| Pass::sign(self.federation, reader, self.links.key()));
-    }
-
-    fn forgotten_by(&self, peer: &PeerKey) {
-        self.shown.lock().remove(peer);
     }
 
     fn time(&self) -> Time {

@@ -171,6 +171,10 @@ fn the_other_documents_work() {
         .unwrap()
         .map(|page| format!("docs/{}", page.unwrap().file_name().display()));
     for page in pages.filter(|page| page.ends_with(".md") && !GROUPS.concat().contains(&page.as_str())) {
+        if examples(&page).contains("curl ") && Command::new("curl").arg("--version").output().is_err() {
+            eprintln!("skipped: {page}, for lack of curl");
+            continue;
+        }
         follow(&[&page]).0.says(0, "");
     }
 }
