@@ -21,7 +21,8 @@ def ask(peer, path):
     try:
         link.request("GET", path, headers={"Authorization": "Bearer " + peer["token"]})
         answer = link.getresponse()
-        return answer.read().decode() if answer.status == 200 else None
+        # While the log is stuck, health comes with status 503 and all of its figures.
+        return answer.read().decode() if answer.status == 200 or (path, answer.status) == ("/v1/health", 503) else None
     except (OSError, http.client.HTTPException):
         return None
     finally:

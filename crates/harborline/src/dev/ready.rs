@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use client::{Client, Config};
-use proofs::Height;
+use proofs::{Height, SecretKey};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
@@ -32,9 +32,14 @@ pub async fn wait(config: Config, peers: &[Listed], live: Live) -> Result<Height
         until(peer, |status| status.serving || status.revoked, || live.lock().contains(&peer.pid)).await?;
     }
     let keys = config.genesis.federation().settings.shards.probes();
+    // Any one of these keys may have been revoked.
+    let identities =
+        peers.iter().filter_map(|peer| Some(SecretKey::from_seed(peer.home().secrets().ok()?.identity)));
+    let mut readers = config.reader.clone().into_iter().chain(identities).cycle();
     loop {
         // A client shuns peers that did not answer, and here that only means that they had not started.
-        let client = Client::connect(Config { patience: 50 * PAUSE, ..config.clone() })?;
+        let client =
+            Client::connect(Config { patience: 50 * PAUSE, reader: readers.next(), ..config.clone() })?;
         while let Ok(tip) = client.latest().await {
             // A resumed federation has old blocks to show before it can certify a new one.
             if tip.epoch.0 > 0 && tip.time >= began {

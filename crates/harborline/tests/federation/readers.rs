@@ -146,6 +146,10 @@ fn only_enrolled_keys_read_and_a_revoked_key_stops_in_the_pool_and_outside_it() 
 fn a_peer_answers_strangers_if_its_owner_says_so() {
     let mut federation = Federation::start("--peers 1");
     let booked = Height(federation.peers[0].book(SLOT, LOAD)["height"].as_u64().unwrap());
+    // `dev` reads as this key to see that it is ready, and must then find another.
+    federation.out("revoke b0-writer");
+    federation.stop(rustix::process::Signal::TERM);
+    federation.resume();
     federation.stop(rustix::process::Signal::TERM);
     let settings = federation.path("p0/settings.toml");
     let text = fs::read_to_string(&settings).unwrap();
