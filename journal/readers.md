@@ -37,7 +37,7 @@ believes that it is not enrolled only once most of the peers that it can ask hav
 ## What it costs
 
 The same program with `answers_strangers` on and off, in alternation, each on a fresh federation. The peers and the load shared
-four cores of a machine that was busy with other work, and the program was a development build. The workload is `bookings` with 500 brokers.
+four cores of a machine that was busy with other work, and the program was a development build from before payloads were coded. The workload is `bookings` with 500 brokers.
 
 | | answers anyone | answers only enrolled keys |
 | --- | --- | --- |
