@@ -153,6 +153,12 @@ impl Chain {
         self.pools.values().any(|pool| pool.find(peer).is_some())
     }
 
+    /// Whether `peer` sends receipts, or will in the next epoch.
+    pub fn is_batcher(&self, peer: &PeerKey) -> bool {
+        let mut pools = self.pools.range(self.tip().epoch..).map(|(_, pool)| pool);
+        pools.any(|pool| pool.find(peer).is_some_and(|member| pool.is_batcher(member)))
+    }
+
     pub fn has_forged(&self, member: &PeerKey) -> bool {
         self.forgers.contains(member)
     }

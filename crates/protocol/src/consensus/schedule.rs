@@ -19,6 +19,8 @@ pub struct Schedule {
     pub committee: Committee,
     /// Our seats in the present round.
     pub seats: Seats,
+    /// Whether we hold a seat in the present round or the next, or lead either.
+    pub is_needed_soon: bool,
     pub timing: Timing,
     /// The state after the block that the present round should extend, once we have that state.
     pub parent: Option<Arc<State>>,
@@ -30,8 +32,9 @@ impl Schedule {
     /// `tip` is the last certified state.
     pub fn new(committee: Committee, me: MemberId, tip: &State, timing: Timing) -> Self {
         let (pool, round) = (committee.pool(), committee.round());
-        let leaders = std::array::from_fn(|ahead| tip.leader(&pool.committee(round.plus(ahead as u32))));
-        Self { me, seats: committee.seats_of(me), committee, timing, parent: None, leaders }
+        let leaders: [_; _] = std::array::from_fn(|ahead| tip.leader(&pool.committee(round.plus(ahead as u32))));
+        let is_needed_soon = committee.has(me) || pool.committee(round.next()).has(me) || leaders[..2].contains(&me);
+        Self { me, seats: committee.seats_of(me), is_needed_soon, committee, timing, parent: None, leaders }
     }
 
     pub fn pool(&self) -> &Arc<Pool> {

@@ -23,7 +23,7 @@ use smallvec::SmallVec;
 use super::Payload;
 use super::marks::{BLOCK_MARKS_MAX, Mark, Marks};
 use super::room::{Cost, Room};
-use super::state::{Block, Changes, State};
+use super::state::{Block, Changes, Contents, State};
 
 /// One cap on a block that bounds its bytes, its transactions, its marks and the work of checking it.
 pub const BLOCK_WEIGHT_MAX: usize = 8 << 20;
@@ -124,7 +124,7 @@ impl State {
         let weighed = payload.transactions.iter().map(|each| weight(each)).sum::<usize>() as u32;
         let block = Block {
             runs: Some(Arc::new(runs)),
-            ..self.then(pool, opening, (coded.coding(), weighed), changes)
+            ..self.then(pool, opening, Contents { body: coded.coding(), weight: weighed, outcomes: None }, changes)
         };
         Ran { block, coded }
     }

@@ -38,6 +38,7 @@ pub struct State {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Changes {
     pub(super) marks: Marks,
+    /// Only batchers need these, so a step may leave them out. The header has their own root.
     pub outcomes: Outcomes,
     pub(super) runs: List<RunSummary, { Shards::COUNT_MAX }>,
     pub(super) folds: List<FoldResult, { Shards::COUNT_MAX }>,
@@ -46,8 +47,8 @@ pub struct Changes {
 
 impl Changes {
     fn digest(&self) -> Hash {
-        let Self { marks, outcomes, runs, folds, deeds } = self;
-        Hash::of("delta", &(marks.digest(), outcomes, runs, folds, deeds))
+        let Self { marks, outcomes: _, runs, folds, deeds } = self;
+        Hash::of("delta", &(marks.digest(), runs, folds, deeds))
     }
 }
 
@@ -56,6 +57,26 @@ impl Changes {
 pub struct Step {
     pub leaf: Leaf,
     pub changes: Changes,
+}
+
+impl Step {
+    /// Whether it has the block's outcomes.
+    pub fn has_outcomes(&self) -> bool {
+        self.leaf.header.transactions == 0 || !self.changes.outcomes.all().is_empty()
+    }
+
+    /// The same step for a member that sends no receipts. That saves two fifths of the bytes.
+    pub fn without_outcomes(&self) -> Self {
+        Self { leaf: self.leaf.clone(), changes: Changes { outcomes: Outcomes::default(), ..self.changes.clone() } }
+    }
+}
+
+/// What a header says of its block's transactions.
+pub(super) struct Contents {
+    pub body: Coding,
+    pub weight: u32,
+    /// The outcomes' root and their number, if the changes leave the outcomes out.
+    pub outcomes: Option<(Hash, u32)>,
 }
 
 /// A block that this peer decided or applied.
@@ -97,7 +118,7 @@ impl State {
         &self,
         pool: &Arc<Pool>,
         opening: &Opening,
-        (body, weight): (Coding, u32),
+        Contents { body, weight, outcomes: claimed }: Contents,
         changes: Changes,
     ) -> Block {
         let (parent, settings) = (self.header(), pool.federation().settings);
@@ -117,6 +138,7 @@ impl State {
         let window =
             self.window.with(Marked { height, table_before: parent.table, marks: changes.marks.clone() });
         let outcomes = Arc::new(changes.outcomes.tree());
+        let (outcomes_root, transactions) = claimed.unwrap_or((outcomes.root(), changes.outcomes.all().len() as u32));
 
         let header = Header {
             height,
@@ -125,7 +147,7 @@ impl State {
             time: opening.time,
             lot: opening.lot,
             table: table.root(),
-            outcomes: outcomes.root(),
+            outcomes: outcomes_root,
             window: window.digest(),
             delta: changes.digest(),
             registry: registry.root(),
@@ -133,10 +155,10 @@ impl State {
             draw: draw.digest(frozen.as_ref().map(|frozen| frozen.root())),
             next_pool: next_pool.as_ref().map(|pool| pool.digest()),
             body,
-            transactions: changes.outcomes.all().len() as u32,
+            transactions,
             load: (parent.load - parent.load / 8 + body.len / 8).max(body.len / 2),
             weight,
-            quiet: if changes.outcomes.all().len() > changes.deeds.len() {
+            quiet: if transactions as usize > changes.deeds.len() {
                 0
             } else {
                 parent.quiet.saturating_add(1)
@@ -152,10 +174,11 @@ impl State {
     ///
     /// The actions in a delta carry no signatures, so none is carried out unless the header commits to the delta.
     pub fn apply(&self, pool: &Arc<Pool>, step: &Step) -> Result<Block, BadProof> {
-        let Header { round, time, lot, body, weight, delta, .. } = step.leaf.header;
+        let Header { round, time, lot, body, weight, delta, outcomes, transactions, .. } = step.leaf.header;
         BadProof::unless(step.leaf.parent() == self.id, "that block has another parent")?;
         BadProof::unless(step.changes.digest() == delta, "the header names other changes")?;
-        let block = self.then(pool, &Opening { round, time, lot }, (body, weight), step.changes.clone());
+        let contents = Contents { body, weight, outcomes: (!step.has_outcomes()).then_some((outcomes, transactions)) };
+        let block = self.then(pool, &Opening { round, time, lot }, contents, step.changes.clone());
         BadProof::unless(block.state.leaf == step.leaf, "those changes give another header").map(|()| block)
     }
 }

@@ -45,6 +45,9 @@ pub struct RecentOutcomes {
 impl RecentOutcomes {
     pub fn push(&mut self, block: &Block) {
         let (height, outcomes) = (block.state.id.height, block.step.changes.outcomes.clone());
+        if !block.step.has_outcomes() {
+            return *self = Self::default();
+        }
         if self.blocks.back().is_some_and(|(last, _)| last.next() != height) {
             *self = Self::default();
         }

@@ -42,7 +42,8 @@ pub struct Blocks {
     failed: BTreeSet<PeerKey>,
     transfer: Transfer,
     sources: Sources,
-    gap_since: Option<Tick>,
+    /// The block that was first found to be missing, and when.
+    gap: Option<(BlockId, Tick)>,
     /// The last few members that were asked for steps, and when.
     asked: VecDeque<(PeerKey, Tick)>,
     tries: u32,
@@ -61,6 +62,15 @@ fn make_room<T>(offered: &mut BTreeMap<(BlockId, PeerKey), T>, asked: Option<&Pe
     }
 }
 
+/// Sends `step` to these members, with its outcomes to those that have a use for them.
+pub fn send_step(cx: &mut Context, to: Vec<PeerKey>, step: Arc<Step>) {
+    let (batchers, others): (Vec<_>, Vec<_>) = to.into_iter().partition(|key| cx.chain.is_batcher(key));
+    if !others.is_empty() {
+        cx.out.send_all(others, SeatMessage::Step(Arc::new(step.without_outcomes())));
+    }
+    cx.out.send_all(batchers, SeatMessage::Step(step));
+}
+
 impl Blocks {
     pub fn new(tip: Arc<State>) -> Self {
         Self {
@@ -74,7 +84,7 @@ impl Blocks {
             failed: BTreeSet::new(),
             transfer: Transfer::default(),
             sources: Sources::default(),
-            gap_since: None,
+            gap: None,
             asked: VecDeque::new(),
             tries: 0,
         }
@@ -187,8 +197,10 @@ impl Blocks {
         true
     }
 
-    pub fn hear_step(&mut self, from: PeerKey, step: Arc<Step>) {
-        if !step.leaf.is_well_formed() || step.leaf.header.height <= self.tip.id.height {
+    pub fn hear_step(&mut self, cx: &Context, from: PeerKey, step: Arc<Step>) {
+        // A batcher does without a block's outcomes only if whoever it has asked has none to give.
+        let will_do = step.has_outcomes() || !cx.chain.is_batcher(&cx.me.key) || self.has_asked(from);
+        if !will_do || !step.leaf.is_well_formed() || step.leaf.header.height <= self.tip.id.height {
             return;
         }
         self.offered.insert((step.leaf.id(), from), step);
@@ -207,15 +219,15 @@ impl Blocks {
         };
     }
 
-    /// Applies the next step towards `target`. Returns whether one is missing.
-    fn pursue(&mut self, cx: &mut Context, target: BlockId) -> bool {
+    /// Applies the next step towards `target`. Returns the newest block on the way whose step is missing.
+    fn pursue(&mut self, cx: &mut Context, target: BlockId) -> Option<BlockId> {
         let mut id = target;
         while id.height > self.tip.id.height && !self.open.contains_key(&id) && !self.applying.contains(&id) {
             let offered = self.offered.range((id, PeerKey([0; 32]))..=(id, PeerKey([u8::MAX; 32])));
             let offered = offered.min_by_key(|((_, from), _)| self.failed.contains(from));
             let own = self.recovered.get(&id).map(|step| (None, step));
             let Some((from, step)) = own.or(offered.map(|((_, from), step)| (Some(*from), step))) else {
-                return true;
+                return Some(id);
             };
             if let Some(parent) = self.state(step.leaf.parent()).cloned() {
                 let (step, stored) = (step.clone(), cx.chain.stored.clone());
@@ -229,15 +241,22 @@ impl Blocks {
                         block: pool.and_then(|pool| parent.apply(&pool, &step).ok()).map(Box::new),
                     }
                 });
-                return false;
+                return None;
             }
             id = step.leaf.parent();
         }
-        false
+        None
+    }
+
+    /// The highest block below `missing` that we have a step for. What others have offered is not trusted twice.
+    fn held_below(&self, missing: BlockId) -> Height {
+        let offered = self.offered.keys().map(|(id, _)| id).filter(|_| self.tries <= 1);
+        let heights = self.open.keys().chain(offered).map(|id| id.height);
+        heights.filter(|height| *height < missing.height).max().unwrap_or(self.tip.id.height)
     }
 
     /// Works towards each of `targets`. If steps are still missing after `grace`, it asks one of the members
-    /// that `holders` names for the last such target.
+    /// that `holders` names for the newest missing one.
     pub fn seek(
         &mut self,
         cx: &mut Context,
@@ -245,16 +264,20 @@ impl Blocks {
         grace: Duration,
         holders: impl FnOnce(&Context, BlockId) -> Vec<PeerKey>,
     ) {
-        let Some(to) = targets.iter().copied().filter(|target| self.pursue(cx, *target)).max() else {
-            (self.gap_since, self.tries) = (None, 0);
+        let Some(to) = targets.iter().copied().filter_map(|target| self.pursue(cx, target)).max() else {
+            (self.gap, self.tries) = (None, 0);
             return;
         };
+        // Each block has its own grace, or a member whose crewmates are always a little late would always be asking.
+        if self.gap.take_if(|(id, _)| id.height <= self.tip.id.height || self.open.contains_key(id)).is_some() {
+            self.tries = 0;
+        }
         // A part of a snapshot can be megabytes, so whoever may be sending one is given longer.
         let is_far =
             self.transfer.request().is_some() || to.height.since(self.tip.id.height) > STEPS_KEPT as u64;
         let wait = ASK_AGAIN * (self.tries.min(4) + if is_far { 3 } else { 0 });
         let again = self.asked.back().filter(|_| self.tries > 0).map(|(_, at)| *at + wait);
-        if cx.is_time(again.unwrap_or(*self.gap_since.get_or_insert(cx.now.tick) + grace)) {
+        if cx.is_time(again.unwrap_or(self.gap.get_or_insert((to, cx.now.tick)).1 + grace)) {
             let mut holders = holders(cx, to);
             holders.retain(|holder| *holder != cx.me.key);
             let Some(holder) = cx.pick(&holders).copied() else { return };
@@ -264,8 +287,9 @@ impl Blocks {
             self.tries += 1;
             self.asked.push_back((holder, cx.now.tick));
             self.asked.drain(..self.asked.len().saturating_sub(3));
-            let wanted =
-                self.transfer.request().unwrap_or(SeatMessage::WantSteps { after: self.tip.id.height, to });
+            // Asking for only what is missing keeps lateness from making work. Only the tip shows that a snapshot is due.
+            let after = if is_far || self.tries > 2 { self.tip.id.height } else { self.held_below(to) };
+            let wanted = self.transfer.request().unwrap_or(SeatMessage::WantSteps { after, to });
             cx.out.send(holder, wanted);
             cx.wake_by(cx.now.tick + ASK_AGAIN);
         }
@@ -281,7 +305,7 @@ impl Blocks {
             cx.out.send(asker, SeatMessage::Snapshot(Box::new(self.sources.first_part(&self.tip, after))));
             path.retain(|step| step.leaf.header.height > self.tip.id.height);
         }
-        path.into_iter().for_each(|step| cx.out.send(asker, SeatMessage::Step(step)));
+        path.into_iter().for_each(|step| send_step(cx, vec![asker], step));
     }
 
     pub fn serve_rows(&self, cx: &mut Context, asker: PeerKey, height: Height, gap: Gap) {

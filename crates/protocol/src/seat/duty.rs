@@ -12,6 +12,7 @@ use proofs::pool::{MemberId, Pool};
 use proofs::{PeerKey, Round};
 
 use super::Held;
+use super::blocks::send_step;
 use super::collector::{Collector, Counted};
 use super::proposal::{Content, Decided, Proposal, Proposed, Stage};
 use super::route::{self, COLLECTORS};
@@ -250,7 +251,7 @@ impl Duty {
         if let Some((block, share)) = decided.block {
             cx.out.disk(Disk::Shelve(Shelved::Share(Box::new(block.state.leaf.clone()), share)));
             let crewmates = route::step(&proposed.committee, self.me, &block.state, cx.chain);
-            cx.out.send_all(crewmates, SeatMessage::Step(block.step.clone()));
+            send_step(cx, crewmates, block.step.clone());
             held.blocks.add(cx, block);
         }
     }
@@ -508,9 +509,10 @@ impl Duty {
         [Some(self.agreement.certified()), latest, proposed].into_iter().flatten().map(|(_, block)| block)
     }
 
-    /// Whether we are still working on a block whose round has ended without waiting for us.
-    pub fn is_deciding_late(&self) -> bool {
+    /// Whether a round or a client will soon wait for our state, and we are not about to have it by our own work.
+    pub fn is_state_awaited(&self) -> bool {
         let mut ended = self.proposals.range(..self.schedule.round());
-        ended.any(|(_, proposed)| matches!(proposed.stage, Stage::Checking | Stage::Deciding))
+        let is_deciding = ended.any(|(_, proposed)| matches!(proposed.stage, Stage::Checking | Stage::Deciding));
+        !is_deciding && (self.schedule.is_needed_soon || self.pool.is_batcher(self.me))
     }
 }

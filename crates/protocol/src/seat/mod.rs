@@ -52,11 +52,15 @@ const CHECKPOINT_BLOCKS: u64 = 128;
 const EARLY_MESSAGES_MAX: usize = 8;
 /// A longer message is not kept for the next epoch. Parts are sent again, and shreds are asked for.
 const EARLY_BYTES_MAX: usize = 32 << 10;
-/// How long a step from a crewmate, or a block that we are still deciding, is waited for before asking.
-const STEP_GRACE: Duration = ms(40);
+/// How long a step from a crewmate, or a block that we are still deciding, is waited for before asking. A third of the
+/// seats are always later than the quorum, and were their crewmates all to ask, deltas would cost a third more.
+const STEP_GRACE: Duration = ms(600);
+/// The same, when others will wait for us. A crewmate that is on time has sent its step two messages' time ago.
+const AWAITED_GRACE: Duration = ms(15);
+/// How long a block may be known to be certified, and not yet sealed, before its header is asked for.
+const SEAL_GRACE: Duration = ms(160);
 /// No honest member asks for steps more often than this.
 const SERVE_GAP: Duration = ms(200);
-const LATE_GRACE: Duration = ms(600);
 
 /// The result of one of the seat's jobs.
 pub(crate) enum Done {
@@ -156,7 +160,7 @@ impl Seat {
                 .filter(|epoch| *epoch > self.epoch)
                 .into_iter()
                 .for_each(|_| cx.catch_up(from)),
-            SeatMessage::Step(step) if self.is_following => held.blocks.hear_step(from, step),
+            SeatMessage::Step(step) if self.is_following => held.blocks.hear_step(cx, from, step),
             SeatMessage::Snapshot(snapshot) => held.blocks.hear_snapshot(cx, from, snapshot),
             SeatMessage::Rows(rows) => held.blocks.hear_rows(from, &rows),
             SeatMessage::WantRows(height, gap) => held.blocks.serve_rows(cx, from, height, gap),
@@ -324,9 +328,9 @@ impl Seat {
         }
         if duty.agreement.certified().1.height <= cx.chain.tip().height {
             self.unsealed_since = None;
-        } else if cx.is_time(*self.unsealed_since.get_or_insert(cx.now.tick) + 4 * STEP_GRACE) {
+        } else if cx.is_time(*self.unsealed_since.get_or_insert(cx.now.tick) + SEAL_GRACE) {
             self.unsealed_since = Some(cx.now.tick);
-            cx.wake_by(cx.now.tick + 4 * STEP_GRACE);
+            cx.wake_by(cx.now.tick + SEAL_GRACE);
             let anyone = cx.pick(duty.schedule.committee.holders()).map(|id| duty.pool.key(*id));
             anyone.into_iter().for_each(|peer| cx.catch_up(peer));
         }
@@ -456,7 +460,7 @@ impl Seat {
     fn seek_state(&mut self, cx: &mut Context) {
         let duty = self.duty.as_ref();
         let targets: Vec<_> = duty.into_iter().flat_map(Duty::targets).chain([cx.chain.tip().id()]).collect();
-        let grace = if duty.is_some_and(Duty::is_deciding_late) { LATE_GRACE } else { STEP_GRACE };
+        let grace = if duty.is_some_and(Duty::is_state_awaited) { AWAITED_GRACE } else { STEP_GRACE };
         let journal = &self.held.journal;
         self.held.blocks.seek(cx, &targets, grace, |cx, block| {
             // Those who voted for a block are the ones most likely to hold it.
