@@ -45,14 +45,30 @@ pub enum Kind {
     Feeds,
     Rows,
     Archive,
+    Pieces,
+    Registry,
     Transactions,
     Log,
 }
 
 impl Kind {
-    const ALL: [Self; 11] = {
+    const ALL: [Self; 13] = {
         use Kind::*;
-        [Votes, Leading, Parts, Shreds, Folds, Steps, Feeds, Rows, Archive, Transactions, Log]
+        [
+            Votes,
+            Leading,
+            Parts,
+            Shreds,
+            Folds,
+            Steps,
+            Feeds,
+            Rows,
+            Archive,
+            Pieces,
+            Registry,
+            Transactions,
+            Log,
+        ]
     };
 
     pub fn of(message: &Message) -> Self {
@@ -66,7 +82,13 @@ impl Kind {
             Message::Seat(Part(_) | Taken(_)) => Self::Parts,
             Message::Seat(Shred { .. } | WantShreds { .. }) => Self::Shreds,
             Message::Seat(_) => Self::Steps,
-            Message::Feed { .. } => Self::Feeds,
+            Message::Feed { .. }
+            | Message::Ask { question: Question::Feed { .. }, .. }
+            | Message::Answer { answer: Answer::Feed { .. }, .. } => Self::Feeds,
+            Message::Ask { question: Question::Share(_), .. }
+            | Message::Answer { answer: Answer::Share(_), .. } => Self::Pieces,
+            Message::Ask { question: Question::Registry(_) | Question::Roster(_), .. }
+            | Message::Answer { answer: Answer::Registry(..) | Answer::Roster(_), .. } => Self::Registry,
             Message::Ask { question: Question::Keeper(_), .. }
             | Message::Answer { answer: Answer::Keeper(_), .. } => Self::Rows,
             Message::Parcel(_)

@@ -32,8 +32,10 @@ impl Schedule {
     /// `tip` is the last certified state.
     pub fn new(committee: Committee, me: MemberId, tip: &State, timing: Timing) -> Self {
         let (pool, round) = (committee.pool(), committee.round());
-        let leaders: [_; _] = std::array::from_fn(|ahead| tip.leader(&pool.committee(round.plus(ahead as u32))));
-        let is_needed_soon = committee.has(me) || pool.committee(round.next()).has(me) || leaders[..2].contains(&me);
+        let leaders: [_; _] =
+            std::array::from_fn(|ahead| tip.leader(&pool.committee(round.plus(ahead as u32))));
+        let is_needed_soon =
+            committee.has(me) || pool.committee(round.next()).has(me) || leaders[..2].contains(&me);
         Self { me, seats: committee.seats_of(me), is_needed_soon, committee, timing, parent: None, leaders }
     }
 

@@ -75,6 +75,8 @@ impl Holding {
         if let Some(last) = missing
             && has_start
             && rounds >= if gap > NEAR_BLOCKS { 3 } else { 2 }
+            // A block costs 75 seats a link and a piece each, and a few fellows lack a run whenever feeds are late.
+            && self.search.misses >= self.fellows.len()
             && self.chain.len() < 2 * REPLAY_RUNS + AHEAD_MAX
         {
             context.rebuild(self.chain.to_rebuild(last.height));

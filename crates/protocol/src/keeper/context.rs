@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use proofs::codec::List;
 use proofs::committee::SEATS;
 use proofs::pool::{MemberId, Pool};
 use proofs::succession::LAST_BLOCKS_MAX;
@@ -24,7 +25,11 @@ pub const CARRIER_CREWS: usize = 4;
 
 /// The crew that `keeper` turns to at its `nth` try. The first is the one that feeds it.
 pub fn crew_of(pool: &Pool, keeper: PeerId, nth: usize) -> impl ExactSizeIterator<Item = MemberId> {
-    pool.crew((keeper.0 as usize + nth * 67) % SEATS)
+    pool.crew(seat_of(keeper, nth))
+}
+
+fn seat_of(keeper: PeerId, nth: usize) -> usize {
+    (keeper.0 as usize + nth * 67) % SEATS
 }
 
 pub struct Context {
@@ -83,6 +88,19 @@ impl Context {
         });
         if let Some(member) = member {
             self.send(self.pool.member(member).contact.clone(), message);
+        }
+    }
+
+    /// Asks for the tip's feed. A seat that decided the block has its runs too, which saves asking a fellow for each
+    /// shard's. So the first try goes to the one who was on duty in our second crew.
+    pub fn ask_for_feed(&mut self, tries: usize, shards: List<Shard, { Shards::COUNT_MAX }>) {
+        let (tip, pool) = (self.recent.tip().clone(), self.pool.clone());
+        let (_, question) = self.question(message::Question::Feed { height: tip.height, shards });
+        if tries == 0 && tip.epoch == pool.epoch() {
+            let holder = pool.committee(tip.round).holders()[seat_of(self.id, 1)];
+            self.send(pool.member(holder).contact.clone(), question);
+        } else {
+            self.send_to_pool(tries.saturating_sub(1), question);
         }
     }
 

@@ -379,8 +379,7 @@ impl Keeper {
         }
         let (at, tries) = self.unfed.get_or_insert((context.now + FEED_PATIENCE, 0));
         if *at <= context.now {
-            let (_, question) = context.question(wire::Question::Feed { height, shards });
-            context.send_to_pool(*tries, question);
+            context.ask_for_feed(*tries, shards);
             (*at, *tries) = (context.now + FEED_PATIENCE * (1 + *tries as u32 / 8).min(10), *tries + 1);
         }
         context.wake_by(*at);

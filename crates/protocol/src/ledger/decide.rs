@@ -124,7 +124,12 @@ impl State {
         let weighed = payload.transactions.iter().map(|each| weight(each)).sum::<usize>() as u32;
         let block = Block {
             runs: Some(Arc::new(runs)),
-            ..self.then(pool, opening, Contents { body: coded.coding(), weight: weighed, outcomes: None }, changes)
+            ..self.then(
+                pool,
+                opening,
+                Contents { body: coded.coding(), weight: weighed, outcomes: None },
+                changes,
+            )
         };
         Ran { block, coded }
     }

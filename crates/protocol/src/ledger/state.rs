@@ -67,7 +67,10 @@ impl Step {
 
     /// The same step for a member that sends no receipts. That saves two fifths of the bytes.
     pub fn without_outcomes(&self) -> Self {
-        Self { leaf: self.leaf.clone(), changes: Changes { outcomes: Outcomes::default(), ..self.changes.clone() } }
+        Self {
+            leaf: self.leaf.clone(),
+            changes: Changes { outcomes: Outcomes::default(), ..self.changes.clone() },
+        }
     }
 }
 
@@ -138,7 +141,8 @@ impl State {
         let window =
             self.window.with(Marked { height, table_before: parent.table, marks: changes.marks.clone() });
         let outcomes = Arc::new(changes.outcomes.tree());
-        let (outcomes_root, transactions) = claimed.unwrap_or((outcomes.root(), changes.outcomes.all().len() as u32));
+        let (outcomes_root, transactions) =
+            claimed.unwrap_or((outcomes.root(), changes.outcomes.all().len() as u32));
 
         let header = Header {
             height,
@@ -177,7 +181,8 @@ impl State {
         let Header { round, time, lot, body, weight, delta, outcomes, transactions, .. } = step.leaf.header;
         BadProof::unless(step.leaf.parent() == self.id, "that block has another parent")?;
         BadProof::unless(step.changes.digest() == delta, "the header names other changes")?;
-        let contents = Contents { body, weight, outcomes: (!step.has_outcomes()).then_some((outcomes, transactions)) };
+        let contents =
+            Contents { body, weight, outcomes: (!step.has_outcomes()).then_some((outcomes, transactions)) };
         let block = self.then(pool, &Opening { round, time, lot }, contents, step.changes.clone());
         BadProof::unless(block.state.leaf == step.leaf, "those changes give another header").map(|()| block)
     }

@@ -8,8 +8,8 @@ use proofs::Epoch;
 use super::Context;
 use crate::effect::Effect;
 
-/// Members that are dealt with in one block, unless that would take over a quarter of an epoch.
-const MEMBERS_A_BLOCK: usize = 8;
+/// How many members are dealt with in each block, once their epoch is about to begin.
+const LATE_MEMBERS_A_BLOCK: usize = 16;
 
 #[derive(Default)]
 pub struct Warmer {
@@ -25,14 +25,20 @@ impl Warmer {
         if self.epoch != epoch {
             *self = Self { epoch, done: 0 };
         }
-        let blocks = cx.federation().settings.epoch_blocks.div_ceil(4) as usize;
-        let count = MEMBERS_A_BLOCK.max(pool.members().len().div_ceil(blocks));
+        // A pool of 1,000 has half a million links, so they are spread over the time that there is.
+        let settings = cx.federation().settings;
+        let ready_by = settings.closing(epoch.previous()).minus(settings.epoch_blocks / 16);
+        let count = match ready_by.since(cx.chain.tip().height) as usize {
+            0 => LATE_MEMBERS_A_BLOCK,
+            blocks => (pool.members().len() - self.done).div_ceil(blocks),
+        };
         // Each starts at its own place, or all would call the same member at once.
         let me = pool.find(&cx.me.key);
         let members = pool.members().cycle().skip(me.map_or(0, |me| me.0.into())).take(pool.members().len());
-        for (place, (_, member)) in members.enumerate().skip(self.done).take(count) {
+        for (id, member) in members.skip(self.done).take(count) {
             member.voting.decode_ahead();
-            if me.is_some() && (1..=pool.members().len() / 2).contains(&place) {
+            // Of each two members, one calls the other.
+            if me.is_some_and(|me| me != id && (me.0 + id.0).is_multiple_of(2) == (me < id)) {
                 cx.out.push(Effect::Dial(member.contact.key));
             }
         }

@@ -269,7 +269,8 @@ impl Blocks {
             return;
         };
         // Each block has its own grace, or a member whose crewmates are always a little late would always be asking.
-        if self.gap.take_if(|(id, _)| id.height <= self.tip.id.height || self.open.contains_key(id)).is_some() {
+        if self.gap.take_if(|(id, _)| id.height <= self.tip.id.height || self.open.contains_key(id)).is_some()
+        {
             self.tries = 0;
         }
         // A part of a snapshot can be megabytes, so whoever may be sending one is given longer.

@@ -512,7 +512,8 @@ impl Duty {
     /// Whether a round or a client will soon wait for our state, and we are not about to have it by our own work.
     pub fn is_state_awaited(&self) -> bool {
         let mut ended = self.proposals.range(..self.schedule.round());
-        let is_deciding = ended.any(|(_, proposed)| matches!(proposed.stage, Stage::Checking | Stage::Deciding));
+        let is_deciding =
+            ended.any(|(_, proposed)| matches!(proposed.stage, Stage::Checking | Stage::Deciding));
         !is_deciding && (self.schedule.is_needed_soon || self.pool.is_batcher(self.me))
     }
 }
