@@ -36,6 +36,10 @@ const JOBS_MAX_FOR_BULK: usize = 4096;
 const GROUP_MAX: usize = 256;
 /// The rest of each kind of worker are spares. With two, one long job holds up no other.
 const REGULAR_WORKERS: usize = 2;
+/// Folds and answers get a third of the time that the round's own work does, while both want a core. The archive gets
+/// a sixth.
+const BACKGROUND_NICENESS: i32 = 5;
+const ARCHIVE_NICENESS: i32 = 8;
 const STATUS_PERIOD: Duration = Duration::from_millis(50);
 
 /// What the threads share, from one opening of the disk to its closing.
@@ -49,6 +53,7 @@ pub struct Roles {
     writes: Inbox<Disk>,
     /// Ranked by their urgency.
     node_jobs: Inbox<Job>,
+    background_jobs: Inbox<Job>,
     archive_jobs: Inbox<Job>,
     keeper_jobs: Inbox<(usize, keeper::Job)>,
     started: Instant,
@@ -114,6 +119,7 @@ impl Roles {
             progress: (0..count).map(|_| Mutex::default()).collect(),
             writes: Inbox::default(),
             node_jobs: Inbox::default(),
+            background_jobs: Inbox::default(),
             archive_jobs: Inbox::default(),
             keeper_jobs: Inbox::default(),
             started,
@@ -138,7 +144,7 @@ impl Roles {
         thread::scope(|scope| {
             let _stop = OnExit(|| self.stop());
             self.spawn(scope, "journal", || written = self.write(store));
-            // One worker is kept for what this round is waiting for, since a batch can occupy any other for long.
+            // One worker is kept for what this round is waiting for, since the next payload can occupy any other for long.
             self.spawn(scope, "urgent worker", || {
                 self.work_for_node(|| self.node_jobs.take(Rank::Own, None))
             });
@@ -147,6 +153,10 @@ impl Roles {
             for nth in 0..workers {
                 self.spawn(scope, "node worker", move || {
                     self.work_for_node(|| next_job(&self.node_jobs, nth))
+                });
+                self.spawn(scope, "background", move || {
+                    yield_to_the_round(BACKGROUND_NICENESS);
+                    self.work_for_node(|| next_job(&self.background_jobs, nth))
                 });
             }
             for (lane, keeper) in keepers.into_iter().enumerate() {
@@ -164,6 +174,7 @@ impl Roles {
         self.post.node.close();
         self.post.keepers.iter().for_each(Inbox::close);
         self.node_jobs.close();
+        self.background_jobs.close();
         self.archive_jobs.close();
         self.keeper_jobs.close();
         self.writes.close();
@@ -220,7 +231,10 @@ impl Roles {
 
     /// The lowest rank that the node takes in, given the jobs that it has waiting.
     fn last_heard(&self) -> Rank {
-        match [Rank::Own, Rank::Votes, Rank::Bulk].map(|rank| self.node_jobs.len(rank)).iter().sum() {
+        match self.node_jobs.len(Rank::Own)
+            + self.node_jobs.len(Rank::Votes)
+            + self.background_jobs.len(Rank::Bulk)
+        {
             ..JOBS_MAX_FOR_CLIENTS => Rank::Clients,
             JOBS_MAX_FOR_CLIENTS..JOBS_MAX_FOR_BULK => Rank::Bulk,
             _ => Rank::Votes,
@@ -257,7 +271,7 @@ impl Roles {
             Effect::Work(job) => match job.urgency() {
                 Urgency::Now => self.node_jobs.put_below(2 * JOBS_MAX_FOR_BULK, Rank::Own, job),
                 Urgency::Soon => self.node_jobs.put_below(2 * JOBS_MAX_FOR_BULK, Rank::Votes, job),
-                Urgency::Later => self.node_jobs.put_below(2 * JOBS_MAX_FOR_BULK, Rank::Bulk, job),
+                Urgency::Later => self.background_jobs.put_below(2 * JOBS_MAX_FOR_BULK, Rank::Bulk, job),
                 Urgency::Archive => self.archive_jobs.put(Rank::Bulk, job),
             },
             Effect::Keeper(input) => {
@@ -326,9 +340,7 @@ impl Roles {
     }
 
     fn work_for_archivist(&self) {
-        // Nothing waits for the archive. Only on Linux has each thread its own priority.
-        #[cfg(target_os = "linux")]
-        let _ = rustix::process::nice(8);
+        yield_to_the_round(ARCHIVE_NICENESS);
         while let Taken::Item(job) = self.archive_jobs.take(Rank::Bulk, None) {
             let done = self.post.metrics.archive_job_time.time(|| job.run());
             self.post.node.put(Rank::Own, node::Input::Done(done));
@@ -336,11 +348,20 @@ impl Roles {
     }
 
     fn work_for_keepers(&self, nth: usize) {
+        yield_to_the_round(BACKGROUND_NICENESS);
         while let Taken::Item((lane, job)) = next_job(&self.keeper_jobs, nth) {
             let done = self.post.metrics.keeper_job_time.time(|| job.run());
             self.post.keepers[lane].put(Rank::Own, keeper::Input::Done(done));
         }
     }
+}
+
+/// Lowers this thread's priority. Only on Linux has each thread its own.
+fn yield_to_the_round(niceness: i32) {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::process::nice(niceness);
+    #[cfg(not(target_os = "linux"))]
+    let _ = niceness;
 }
 
 fn next_job<T>(jobs: &Inbox<T>, worker: usize) -> Taken<T> {

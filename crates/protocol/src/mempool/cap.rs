@@ -64,7 +64,7 @@ impl Cap {
         let is_light = median(self.blocks.iter().map(|(weight, _)| *weight)) <= 2 * WEIGHT_MIN;
         self.empty_round = if is_light { took } else { took.min(self.empty_round) };
         // Longer rounds than this would get little more done, and every booking waits for three or four.
-        let aim = 2 * self.empty_round + BLOCK_GAP / 2;
+        let aim = 2 * self.empty_round + BLOCK_GAP * 3 / 2;
         let scaled =
             |(weight, took): &(usize, Duration)| (*weight as f64 * aim.div_duration_f64(*took)) as usize;
         let estimate = median(self.blocks.iter().map(scaled));
@@ -105,7 +105,7 @@ mod tests {
     fn in_overload_rounds_settle_near_the_aim_however_fast_the_federation_is() {
         for weight_a_ms in [1 << 10, 4 << 10, 20 << 10] {
             let (_, took) = run(&mut Cap::default(), |cap, _| (cap, 150 + (cap / weight_a_ms) as u64));
-            assert!((400..650).contains(&took), "{took} ms at {weight_a_ms}");
+            assert!((600..850).contains(&took), "{took} ms at {weight_a_ms}");
         }
     }
 

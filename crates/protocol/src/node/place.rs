@@ -22,7 +22,7 @@ const ASK_AGAIN: Duration = ms(400);
 /// A registry this far behind the tip is not believed, since it might have us free a shard that is ours.
 pub const STALE_BLOCKS: u64 = 8;
 /// No one feeds a peer that counts as absent, so one that goes unfed for this long asks how it stands.
-const UNFED_BLOCKS: u64 = 2;
+const UNFED_BLOCKS: u64 = 4;
 /// A feed that is further than this from the tip is dropped.
 const FEED_BLOCKS: u64 = 32;
 
@@ -63,7 +63,8 @@ impl Place {
     }
 
     pub fn fed(&mut self, cx: &mut Context, from: PeerKey, height: Height, changed: Height) {
-        if height <= cx.chain.tip().height && cx.chain.is_member(&from) {
+        // After a feed that was missed, the next is ahead of the tip. It still shows that we are being fed.
+        if height <= cx.chain.tip().height.plus(FEED_BLOCKS) && cx.chain.is_member(&from) {
             cx.chain.feeder = Some(from);
             self.feeder = Some((from, height, changed.min(height)));
         }
