@@ -22,10 +22,10 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::post::Post;
 
-/// A revoked key is answered for at most this many more blocks.
-const LEASE_BLOCKS: u64 = 128;
-/// A lease that is used when it is this old is renewed, while the reader goes on reading.
-const RENEWAL_BLOCKS: u64 = LEASE_BLOCKS / 2;
+/// A lease lasts an epoch, or this many blocks if that is longer. A revoked key is answered for no more than that.
+const LEASE_BLOCKS_MIN: u64 = 128;
+/// A proof from further below the tip than this gives no lease.
+const PROOF_BLOCKS_MAX: u64 = 32;
 /// That a key is not enrolled cannot be proved, so this many members are asked before it is believed.
 const MEMBERS_ASKED: usize = 3;
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(1);
@@ -90,8 +90,10 @@ impl Lookup {
 }
 
 impl Lease {
-    fn age(&self, tip: Height) -> Result<u64, Cannot> {
-        Some(tip.since(self.proved_at?)).filter(|age| *age < LEASE_BLOCKS).ok_or(Cannot::Busy)
+    /// Whether it is due to be renewed, which is half way through its `blocks`, unless it has run out.
+    fn is_old(&self, tip: Height, blocks: u64) -> Result<bool, Cannot> {
+        let age = tip.since(self.proved_at?);
+        if age < blocks { Ok(age >= blocks / 2) } else { Err(Cannot::Busy) }
     }
 }
 
@@ -102,6 +104,10 @@ impl Readers {
         let informant = rand::random::<u16>().into();
         let state = State { tip, pool, registry, passes, leases, lookups, awaited, asked: 0, informant };
         Self { stored, state: Mutex::new(state) }
+    }
+
+    fn lease_blocks(&self) -> u64 {
+        self.stored.federation.settings.epoch_blocks.max(LEASE_BLOCKS_MIN)
     }
 
     /// Takes in how far the node has got.
@@ -149,9 +155,8 @@ impl Readers {
             return registry.find(&reader).map_or(Access::Refused(Cannot::NotEnrolled), |_| Access::Granted);
         }
         let lease = state.leases.get(&reader);
-        let age = lease.map_or(Err(Cannot::Busy), |lease| lease.age(state.tip));
-        let is_due = !age.is_ok_and(|age| age < RENEWAL_BLOCKS)
-            && lease.is_none_or(|lease| lease.looked_up.elapsed() >= LOOKUP_GAP);
+        let is_old = lease.map_or(Err(Cannot::Busy), |lease| lease.is_old(state.tip, self.lease_blocks()));
+        let is_due = is_old != Ok(false) && lease.is_none_or(|lease| lease.looked_up.elapsed() >= LOOKUP_GAP);
         if is_due && state.lookups.len() < LOOKUPS_MAX && !state.lookups.contains_key(&reader) {
             let (end, ended) = watch::channel(());
             state.lookups.insert(reader, Lookup { began: Instant::now(), ended });
@@ -161,7 +166,7 @@ impl Readers {
                 drop(end);
             });
         }
-        match (age, state.lookups.get(&reader)) {
+        match (is_old, state.lookups.get(&reader)) {
             (Ok(_), _) => Access::Granted,
             (Err(_), Some(lookup)) => Access::Pending(lookup.clone()),
             (Err(why), None) => Access::Refused(why),
@@ -174,7 +179,7 @@ impl Readers {
         // A lease outlives a renewal that no one answered.
         let old = leases.remove(&reader).map(|lease| lease.proved_at).filter(|_| found == Err(Cannot::Busy));
         if leases.len() >= ENTRIES_MAX {
-            leases.retain(|_, lease| lease.age(*tip).is_ok_and(|age| age < RENEWAL_BLOCKS));
+            leases.retain(|_, lease| lease.is_old(*tip, self.lease_blocks()) == Ok(false));
         }
         if leases.len() >= ENTRIES_MAX {
             leases.clear();
@@ -231,10 +236,13 @@ impl Readers {
         let (stored, pool) = (self.stored.clone(), pool.clone());
         let check = move || {
             let claimed = &advance.header.leaf.header;
-            (tip.since(claimed.height) < RENEWAL_BLOCKS / 2).then_some(())?;
+            (tip.since(claimed.height) < PROOF_BLOCKS_MAX).then_some(())?;
             // A denial proves nothing, so its certificate is not worth a pairing.
             if excerpt.check(claimed, topic).ok()?.find(&reader).is_none() {
                 return Some(None);
+            }
+            if stored.header(claimed.height).is_some_and(|own| *own.leaf() == advance.header.leaf) {
+                return Some(Some(claimed.height));
             }
             let pool = Some(pool)
                 .filter(|pool| pool.epoch() == claimed.epoch)
