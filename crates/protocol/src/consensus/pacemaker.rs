@@ -77,6 +77,8 @@ pub struct Lately {
     times: VecDeque<Duration>,
     /// What two in three took no longer than, so that liars who are late on purpose do not move it.
     usual: Duration,
+    /// The quickest of them, which most likely lost no message.
+    least: Duration,
 }
 
 impl Lately {
@@ -87,14 +89,14 @@ impl Lately {
         self.times.truncate(Self::ROUNDS);
         let mut sorted = Vec::from(self.times.clone());
         sorted.sort_unstable();
-        self.usual = sorted[(sorted.len() - 1) * 2 / 3];
+        (self.least, self.usual) = (sorted[0], sorted[(sorted.len() - 1) * 2 / 3]);
     }
 }
 
 impl Default for Pacemaker {
     fn default() -> Self {
         // Until it has measured anything, a member seals a round ahead.
-        let guess = || Lately { times: VecDeque::new(), usual: BLOCK_GAP / 2 };
+        let guess = || Lately { times: VecDeque::new(), usual: BLOCK_GAP / 2, least: BLOCK_GAP / 2 };
         Self {
             timeout: TIMEOUT_MIN,
             skips: 0,
@@ -111,9 +113,13 @@ impl Default for Pacemaker {
 impl Pacemaker {
     /// How long one step of a round may take.
     pub fn timeout(&self) -> Duration {
-        let doublings = (self.skips.saturating_sub(SKIPS_BY_CHANCE).div_ceil(2)).min(5);
         let needed = (2 * self.proposing.usual.max(self.voting.usual)).min(3 * TIMEOUT_MIN);
-        (self.timeout.max(needed) * (1 << doublings)).min(TIMEOUT_MAX)
+        (self.timeout.max(needed) * self.backoff()).min(TIMEOUT_MAX)
+    }
+
+    /// Doubles with every second skip in a row, once there are more than chance explains.
+    fn backoff(&self) -> u32 {
+        1 << self.skips.saturating_sub(SKIPS_BY_CHANCE).div_ceil(2).min(5)
     }
 
     /// About how long a message takes. Voting takes two.
@@ -186,7 +192,7 @@ impl Pacemaker {
 
     /// When a seat that heard the proposal at `heard_at` asks for the shreds that it lacks.
     pub fn fetch_at(&self, heard_at: Tick) -> Tick {
-        heard_at + (2 * self.lead()).clamp(BLOCK_GAP / 4, self.timeout())
+        heard_at + (2 * self.lead()).clamp(BLOCK_GAP / 4, self.resend_gap(1))
     }
 
     /// When a seat votes to skip, as things stand.
@@ -213,9 +219,10 @@ impl Pacemaker {
     }
 
     /// How long before what was said in a round is said for the `nth` time again. No wait will bring a lost message,
-    /// so a seat with a long timeout must say it again well before it gives up, or the timeout would only grow.
+    /// and rounds that wait for resends lengthen the timeout. So this follows the quickest rounds, and not the timeout.
     pub fn resend_gap(&self, nth: u32) -> Duration {
-        ((self.timeout() / 3).clamp(TIMEOUT_MIN, 3 * TIMEOUT_MIN) * nth).min(RESEND_MAX)
+        ((self.voting.least.max(TIMEOUT_MIN * self.backoff() / 3)).clamp(TIMEOUT_MIN, 3 * TIMEOUT_MIN) * nth)
+            .min(RESEND_MAX)
     }
 
     /// We gave up on a leader that turned out to be there. Liars can be late on purpose, so this never makes us
