@@ -26,11 +26,12 @@ use crate::node::Context;
 const CLIENTS_MAX: usize = 4;
 /// A broker is refused while its oldest queued transaction has missed this many payloads.
 const MISSES_MAX: u64 = 3;
-/// Once the queue weighs this much, it takes more only from brokers that have less than an equal share of that.
+/// Once the queue is more than the next two leaders will take, or weighs this much, it takes more only from brokers that
+/// have less than an equal share of that, or nothing.
 const QUEUE_WEIGHT: usize = 2 << 20;
 /// Keys that are not enrolled share this much of each payload, so that they can still get a certified denial.
 const STRANGERS_WEIGHT: usize = 128 << 10;
-/// However many share the queue or the strangers' room, each has enough for a few bookings.
+/// Enough for a few bookings.
 const SHARE_MIN: usize = 4 << 10;
 /// A leader that is too busy to check its parts has room to spare, and takes none. So a batcher that had something
 /// left over sends twice what was taken, or this much, and not its whole queue to one such leader after another.
@@ -195,7 +196,8 @@ impl Batcher {
         let is_heartbeat = broker.is_some()
             && transaction.action().is_some_and(|action| matches!(**action, Action::Present(_)));
         let misses = self.queue.front(&broker).map_or(0, |oldest| self.payloads - oldest.since);
-        if misses >= MISSES_MAX && !is_heartbeat || !self.has_room(broker, weight, batchers) {
+        let limit = if is_heartbeat { QUEUE_WEIGHT } else { QUEUE_WEIGHT.min(2 * self.room_a_payload()) };
+        if misses >= MISSES_MAX && !is_heartbeat || !self.has_room(broker, weight, limit, batchers) {
             return Err(busy(misses));
         }
         self.clients.insert(transaction.id(), vec![client]);
@@ -207,11 +209,16 @@ impl Batcher {
         Ok(())
     }
 
-    fn has_room(&self, broker: Option<BrokerId>, weight: usize, batchers: usize) -> bool {
-        let share = SHARE_MIN.max(QUEUE_WEIGHT / (self.queue.senders() + 1));
-        let has_room = self.queue.weight() < QUEUE_WEIGHT || self.queue.weight_of(&broker) + weight <= share;
+    fn has_room(&self, broker: Option<BrokerId>, weight: usize, limit: usize, batchers: usize) -> bool {
+        let own = self.queue.weight_of(&broker);
+        let share = (limit / (self.queue.senders() + 1)).max(if own == 0 { SHARE_MIN } else { 0 });
+        let has_room = self.queue.weight() < limit || own + weight <= share;
         has_room
             && (broker.is_some() || self.strangers + weight <= SHARE_MIN.max(STRANGERS_WEIGHT / batchers))
+    }
+
+    fn room_a_payload(&self) -> usize {
+        self.shares.into_iter().fold(SHARE_MIN, usize::max).min(BLOCK_WEIGHT_MAX)
     }
 
     /// Another payload has been sealed, or has been given up, and had room for `share` of ours.
@@ -310,9 +317,9 @@ impl Batcher {
     /// Sends a part's worth of the queue, unless no leader would have room for it.
     fn send(&mut self, cx: &mut Context, schedule: &Schedule, own: &mut Vec<OwnPart>) -> Option<()> {
         let (round, leader) = self.open_round(schedule)?;
-        let sent = self.sent.entry(round).or_insert(Sent::new(leader));
         // A little more than the last shares, so that they can grow. Much more would only be sent back.
-        let allowed = self.shares.into_iter().fold(SHARE_MIN, usize::max).min(BLOCK_WEIGHT_MAX) * 9 / 8;
+        let allowed = self.room_a_payload() * 9 / 8;
+        let sent = self.sent.entry(round).or_insert(Sent::new(leader));
         let room =
             allowed.checked_sub(sent.weights[0]).filter(|room| *room > 0 && sent.parts.len() < PARTS_MAX)?;
         let taken = self.queue.take(room.min(PART_WEIGHT)).into_iter();
@@ -446,6 +453,15 @@ mod tests {
         let (log, mut batcher) = (Log::default(), Batcher::default());
         while take(&mut batcher, &log, Some(0), heavy(&log)) {}
         assert!(take(&mut batcher, &log, Some(1), log.sign(1, "dock/a=1")));
+    }
+
+    #[test]
+    fn many_small_brokers_cannot_queue_much_more_than_the_next_leaders_will_take() {
+        let (log, mut batcher) = (Log::default(), Batcher::default());
+        (0..3).for_each(|_| batcher.count_payload(16 << 10));
+        let brokers = (0..100).cycle().take(3000);
+        let taken = brokers.filter(|broker| take(&mut batcher, &log, Some(*broker), log.sign(0, "dock/a=1")));
+        assert!((100..250).contains(&taken.count()));
     }
 
     #[test]
