@@ -198,3 +198,16 @@ fn a_recovery_needs_salvages_from_two_thirds_of_the_stake_that_it_keeps() {
     assert_eq!([recover(2, &[]), recover(1, &[2, 3])], [too_few(2, 4), too_few(1, 2)]);
     assert_eq!([recover(3, &[]), recover(2, &[3])], [Ok(()), Ok(())]);
 }
+
+#[test]
+fn false_votes_on_an_older_header_hide_no_block_that_a_later_one_proves() {
+    let old = Stopped::new();
+    // A peer outside the pool checks only the newest header's votes, so its feeder can choose the others'.
+    let mut headers = Vec::from_iter((1..=12).map(|height| old.log.sealed(height)));
+    headers[9].votes.signature = headers[0].votes.signature;
+    let disk = Disk { headers, rosters: vec![old.log.pool(9).roster().clone()], shares: Vec::new() };
+    let genesis = &old.log.genesis;
+    let outsider =
+        Salvage::gather(genesis, &secret("b1.0"), &Stored::new(genesis, Arc::new(disk)), Vec::new());
+    assert_eq!(heights(&old.remains(&[old.salvage(0, 9, 12, 0..50, &[]), outsider])), (12, 12, None));
+}

@@ -155,13 +155,18 @@ impl Heap<'_> {
         self.pools.get(&self.genesis.federation().settings.epoch_of(block.height.next()))
     }
 
+    /// The tip's child, if its own votes or a later header's prove it. A salvage's older votes may be false.
     fn next_header(&self) -> Option<CertifiedHeader> {
         let tip = self.tip().id();
         let (pool, headers) =
             (self.pool_after(tip)?, self.salvages.iter().flat_map(|salvage| &salvage.headers));
-        headers
-            .filter(|sealed| sealed.leaf.parent() == tip)
-            .find_map(|sealed| sealed.clone().verify(pool).ok())
+        let near = tip.height.next()..=tip.height.plus(LAST_BLOCKS_MAX as u64);
+        headers.filter(|sealed| near.contains(&sealed.leaf.header.height)).find_map(|sealed| {
+            let mut back = std::iter::successors(Some(&sealed.leaf), |leaf| self.leaf(leaf.parent()));
+            let child = back.find(|leaf| leaf.header.height == tip.height.next())?;
+            (child.parent() == tip && sealed.clone().verify(pool).is_ok()).then_some(())?;
+            CertifiedHeader::vouched(child.clone(), child.id()).ok()
+        })
     }
 
     fn leaf(&self, id: BlockId) -> Option<&Leaf> {
