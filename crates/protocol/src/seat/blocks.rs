@@ -44,8 +44,8 @@ pub struct Blocks {
     sources: Sources,
     /// The block that was first found to be missing, and when.
     gap: Option<(BlockId, Tick)>,
-    /// The last few members that were asked for steps, and when.
-    asked: VecDeque<(PeerKey, Tick)>,
+    /// The last few members that were asked for steps, when, and up to which height.
+    asked: VecDeque<(PeerKey, Tick, Height)>,
     tries: u32,
 }
 
@@ -168,7 +168,7 @@ impl Blocks {
     }
 
     fn has_asked(&self, member: PeerKey) -> bool {
-        self.asked.iter().any(|(asked, _)| *asked == member)
+        self.asked.iter().any(|(asked, ..)| *asked == member)
     }
 
     pub fn hear_rows(&mut self, from: PeerKey, part: &Patch) {
@@ -198,13 +198,15 @@ impl Blocks {
     }
 
     pub fn hear_step(&mut self, cx: &Context, from: PeerKey, step: Arc<Step>) {
-        // A batcher does without a block's outcomes only if whoever it has asked has none to give.
-        let will_do = step.has_outcomes() || !cx.chain.is_batcher(&cx.me.key) || self.has_asked(from);
-        if !will_do || !step.leaf.is_well_formed() || step.leaf.header.height <= self.tip.id.height {
+        // A batcher does without a block's outcomes only if whoever it has asked for that block has none to give.
+        let height = step.leaf.header.height;
+        let was_asked_for = self.asked.iter().any(|(asked, _, to)| *asked == from && height <= *to);
+        let will_do = step.has_outcomes() || !cx.chain.is_batcher(&cx.me.key) || was_asked_for;
+        if !will_do || !step.leaf.is_well_formed() || height <= self.tip.id.height {
             return;
         }
         self.offered.insert((step.leaf.id(), from), step);
-        make_room(&mut self.offered, self.asked.back().map(|(asked, _)| asked));
+        make_room(&mut self.offered, self.asked.back().map(|(asked, ..)| asked));
     }
 
     pub fn applied(&mut self, cx: &mut Context, id: BlockId, from: Option<PeerKey>, block: Option<Block>) {
@@ -241,7 +243,8 @@ impl Blocks {
                         block: pool.and_then(|pool| parent.apply(&pool, &step).ok()).map(Box::new),
                     }
                 });
-                return None;
+                // Or members who keep offering false steps would keep us from ever asking for the true one.
+                return from.is_some_and(|from| self.failed.contains(&from)).then_some(id);
             }
             id = step.leaf.parent();
         }
@@ -264,20 +267,24 @@ impl Blocks {
         grace: Duration,
         holders: impl FnOnce(&Context, BlockId) -> Vec<PeerKey>,
     ) {
-        let Some(to) = targets.iter().copied().filter_map(|target| self.pursue(cx, target)).max() else {
-            (self.gap, self.tries) = (None, 0);
-            return;
-        };
+        let missing = targets.iter().copied().filter_map(|target| self.pursue(cx, target)).max();
         // Each block has its own grace, or a member whose crewmates are always a little late would always be asking.
         if self.gap.take_if(|(id, _)| id.height <= self.tip.id.height || self.open.contains_key(id)).is_some()
         {
             self.tries = 0;
         }
+        let Some(to) = missing else {
+            // A step that is being applied may prove false, and must not start the grace again.
+            if self.applying.is_empty() {
+                (self.gap, self.tries) = (None, 0);
+            }
+            return;
+        };
         // A part of a snapshot can be megabytes, so whoever may be sending one is given longer.
         let is_far =
             self.transfer.request().is_some() || to.height.since(self.tip.id.height) > STEPS_KEPT as u64;
         let wait = ASK_AGAIN * (self.tries.min(4) + if is_far { 3 } else { 0 });
-        let again = self.asked.back().filter(|_| self.tries > 0).map(|(_, at)| *at + wait);
+        let again = self.asked.back().filter(|_| self.tries > 0).map(|(_, at, _)| *at + wait);
         if cx.is_time(again.unwrap_or(self.gap.get_or_insert((to, cx.now.tick)).1 + grace)) {
             let mut holders = holders(cx, to);
             holders.retain(|holder| *holder != cx.me.key);
@@ -286,7 +293,7 @@ impl Blocks {
                 self.transfer.give_up();
             }
             self.tries += 1;
-            self.asked.push_back((holder, cx.now.tick));
+            self.asked.push_back((holder, cx.now.tick, to.height));
             self.asked.drain(..self.asked.len().saturating_sub(3));
             // Asking for only what is missing keeps lateness from making work. Only the tip shows that a snapshot is due.
             let after = if is_far || self.tries > 2 { self.tip.id.height } else { self.held_below(to) };

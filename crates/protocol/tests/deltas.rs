@@ -1,0 +1,106 @@
+//! One lying member cannot keep a batcher from a block's delta, or from its outcomes.
+
+use std::sync::Arc;
+
+use fixtures::{Log, found, secret, settings, voting};
+use harborline_protocol::effect::Effect;
+use harborline_protocol::keeper::Feed;
+use harborline_protocol::ledger::Step;
+use harborline_protocol::message::{Answer, AskId, Message, Question, SeatMessage};
+use harborline_protocol::node::{Config, Input};
+use harborline_protocol::time::{Now, Tick, ms};
+use harborline_protocol::{Effects, Node};
+use proofs::body::Runs;
+use proofs::genesis::Settings;
+use proofs::{Height, PeerKey};
+use store::{Simulated, Store};
+
+/// A member of a pool of four, which has decided neither of the log's two blocks.
+struct Batcher {
+    log: Log,
+    node: Node,
+    at_ms: u64,
+    /// Whom it last asked for deltas.
+    asked: Option<PeerKey>,
+    answer: Option<Answer>,
+}
+
+impl Batcher {
+    fn start() -> Self {
+        let mut log = Log::new(found(&[(1, 1); 4], Settings { epoch_blocks: 100, ..settings() }));
+        for steps in ["dock/1=a", "dock/2=b"] {
+            log.submit(log.sign(0, steps));
+        }
+        let (store, journal) = Store::open(Arc::new(Simulated::default()), log.genesis.id()).unwrap();
+        let (genesis, secret, voting) = (log.genesis.clone(), secret("b1.0"), Some(voting("b1.0")));
+        let options = Default::default();
+        let config = Config { genesis, secret, voting, entropy: [0; 32], trust_disk: false, options };
+        let now = Now { tick: Tick::default(), wall: log.tip.header().time };
+        let node = Node::start(now, config, journal, store.shelf(), &mut Effects::default());
+        Self { log, node, at_ms: 0, asked: None, answer: None }
+    }
+
+    fn take(&mut self, input: Input) {
+        let now = Now { tick: Tick(ms(self.at_ms)), wall: self.log.tip.header().time };
+        let mut effects = Effects::default();
+        self.node.handle(now, input, &mut effects);
+        for effect in effects.drain() {
+            match effect {
+                Effect::Work(job) => self.take(Input::Done(job.run())),
+                Effect::Send(to, Message::Seat(SeatMessage::WantSteps { .. })) => {
+                    self.asked = to.first().copied()
+                }
+                Effect::Send(_, Message::Answer { answer, .. }) => self.answer = Some(answer),
+                _ => {}
+            }
+        }
+    }
+
+    fn certify(&mut self, height: u64) {
+        let (header, feed) =
+            (Box::new(self.log.sealed(height)), Feed::new(&self.log.tip.table, &Runs::new(), &[]));
+        self.take(Input::Heard(
+            secret("b0.0").peer_key(),
+            Message::Feed { header, feed, changed: Height(0) },
+        ));
+    }
+
+    fn delta(&self, height: u64) -> Step {
+        Step::clone(&self.log.block(height).step)
+    }
+
+    fn offer(&mut self, from: PeerKey, delta: Step) {
+        self.take(Input::Heard(from, SeatMessage::Step(Arc::new(delta)).into()));
+    }
+}
+
+#[test]
+fn a_member_that_was_once_asked_cannot_strip_later_blocks_of_their_outcomes() {
+    let mut batcher = Batcher::start();
+    batcher.certify(1);
+    batcher.at_ms = 1000;
+    batcher.take(Input::Woke);
+    let liar = batcher.asked.expect("it lacks a delta");
+    batcher.offer(liar, batcher.delta(1));
+
+    batcher.certify(2);
+    batcher.offer(liar, batcher.delta(2).without_outcomes());
+    let honest = ["b0.0", "b2.0"].map(|name| secret(name).peer_key()).into_iter().find(|key| *key != liar);
+    batcher.offer(honest.unwrap(), batcher.delta(2));
+
+    let question = Question::Outcome { id: batcher.delta(2).changes.outcomes.all()[0].id, after: Height(0) };
+    let ask = Message::Ask { id: AskId(9), known: Height(0), question };
+    batcher.take(Input::Heard(secret("a client").peer_key(), ask));
+    assert!(matches!(batcher.answer, Some(Answer::Outcome(_))), "{:?}", batcher.answer);
+}
+
+#[test]
+fn false_deltas_do_not_put_off_asking_for_the_true_one() {
+    let mut batcher = Batcher::start();
+    batcher.certify(1);
+    while batcher.at_ms < 1000 {
+        batcher.offer(secret("b2.0").peer_key(), Step { leaf: batcher.delta(1).leaf, ..batcher.delta(2) });
+        batcher.at_ms += 10;
+    }
+    assert!(batcher.asked.is_some());
+}
