@@ -29,12 +29,13 @@ def test_the_gateway_keeps_to_its_document(federation, tmp_path):
         (folder / "schemathesis.toml").write_text("max-stream-events = 1\n" + (FREIGHT_OPTIONS if is_freight(path) else ""))
         command = [sys.executable, "-m", "schemathesis.cli", "run", document, "--include-path", path, *OPTIONS.split()]
         command += ["--header", f"Authorization: Bearer {peer['token']}"]
+        # A made-up webhook would have the peer call a made-up host, so test_office.py covers adding one instead.
+        command += ["--exclude-method", "POST"] if path == "/v1/webhooks" else []
         ran = subprocess.run(command, cwd=folder, text=True, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
         print(ran.stdout)
         return ran.returncode == 0
 
     # Each write waits for a block, so the paths go side by side. Its own threads trip a bug in Python 3.11's parser.
-    # A made-up webhook would have the peer call a made-up host, so test_office.py covers that path instead.
-    paths = [path for path in json.load(urlopen(document))["paths"] if path != "/v1/webhooks"]
+    paths = json.load(urlopen(document))["paths"]
     with ThreadPoolExecutor(len(paths)) as threads:
         assert not [path for path, passed in zip(paths, threads.map(check, paths)) if not passed]
