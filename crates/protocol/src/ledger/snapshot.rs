@@ -127,9 +127,10 @@ impl Sources {
                 Some(Box::new(move || Patch::Rows(Box::new(registry.part(gap)))))
             }
             Gap::Frozen(gap) => {
-                let (registry, frozen) = self.registries.get(&height)?.clone();
-                let frozen = frozen?;
-                Some(Box::new(move || Patch::Rows(Box::new(frozen.without(&registry).part(gap)))))
+                // Rows that the newer registry has too are sent as well. Hidden beside a place that it has since filled,
+                // they would be under a hash that it does not have.
+                let frozen = self.registries.get(&height)?.1.clone()?;
+                Some(Box::new(move || Patch::Rows(Box::new(frozen.part(gap)))))
             }
         }
     }
