@@ -44,8 +44,6 @@ pub struct Admission(Mutex<State>);
 struct State {
     window: Window,
     running: usize,
-    /// How many of those are waiting out a refusal.
-    bounced: usize,
     lanes: [Queues; 2],
     queued: usize,
     called: usize,
@@ -78,23 +76,14 @@ pub struct Permit<'a> {
     call: Option<oneshot::Receiver<()>>,
 }
 
-/// See [`Admission::note_bounced`]. It is dropped before the write's permit, which then lets the next one in.
-pub struct Bounced<'a>(&'a Admission);
-
-impl Drop for Bounced<'_> {
-    fn drop(&mut self) {
-        self.0.0.lock().bounced -= 1;
-    }
-}
-
 impl Admission {
     pub fn new() -> Self {
         let period = (Instant::now(), Duration::ZERO, 0);
         let (late_rate, cut_at) = Default::default();
         let window = Window { size: WINDOW_START, period, late_rate, cut_at, quickest: 2 * AIM };
-        let (running, bounced, lanes, queued, called, refused_at) = Default::default();
+        let (running, lanes, queued, called, refused_at) = Default::default();
         let excess = (0.0, Instant::now());
-        Self(Mutex::new(State { window, running, bounced, lanes, queued, called, refused_at, excess }))
+        Self(Mutex::new(State { window, running, lanes, queued, called, refused_at, excess }))
     }
 
     pub async fn enter(&self, lane: Lane, broker: PeerKey) -> Result<Permit<'_>, Error> {
@@ -112,10 +101,9 @@ impl Admission {
         state.window.note(began, state.running, state.queued > 0);
     }
 
-    /// Counts one running write as turned back by two batchers, for as long as the result is kept.
-    pub fn note_bounced(&self) -> Bounced<'_> {
-        self.0.lock().bounced += 1;
-        Bounced(self)
+    /// Whether writes have lately taken much longer than they should. One batcher's "busy" is then believed.
+    pub fn is_late(&self) -> bool {
+        self.0.lock().window.late_rate.is_some()
     }
 
     /// Something that was sent at `sent` was turned back as one too many.
@@ -136,10 +124,8 @@ impl State {
         self.excess.0
     }
 
-    /// The window learns only from receipts, which is too late when thousands of small clients overload the log
-    /// together. But while the batchers are turning back a third of what runs, more would only be turned back too.
     fn has_room(&self) -> bool {
-        self.running < self.window.size && 3 * self.bounced <= self.running.max(WINDOW_MIN)
+        self.running < self.window.size
     }
 
     fn join(&mut self, lane: Lane, broker: PeerKey) -> Result<Option<oneshot::Receiver<()>>, Error> {
@@ -380,19 +366,6 @@ mod tests {
             all.join_all().await.into_iter().flatten().partition(|is_read| *is_read);
         let (reads, writes) = (reads.len(), writes.len());
         assert!(writes > 25_000 && reads > 1000, "{reads} reads and {writes} writes in the last 10 s");
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn nothing_begins_while_a_third_of_what_runs_has_been_turned_back() {
-        let admission = Admission::new();
-        let enter = || admission.enter(Lane::Write, PeerKey([0; 32]));
-        let running = futures::future::try_join_all((0..60).map(|_| enter())).await.unwrap();
-        let mut bounced = Vec::from_iter((0..20).map(|_| admission.note_bounced()));
-        drop(enter().await.unwrap());
-        bounced.push(admission.note_bounced());
-        assert!(enter().await.is_err());
-        drop((bounced, running));
-        assert!(enter().await.is_ok());
     }
 
     #[tokio::test(start_paused = true)]

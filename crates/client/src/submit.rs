@@ -17,7 +17,6 @@ use protocol::message::{Advance, Message, Submission, TurnedBack};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
-use crate::admission::Bounced;
 use crate::ask::next_by;
 use crate::client::{Core, RESPITE};
 use crate::fate::Doubt;
@@ -105,7 +104,6 @@ struct Chase<'a> {
     patience: Duration,
     insist: bool,
     said_busy: Option<PeerKey>,
-    bounced: Option<Bounced<'a>>,
     is_proving: bool,
     is_searching: bool,
     /// One from after its window, which is its fate only once that window is shown to lack it.
@@ -132,7 +130,6 @@ impl Core {
             patience: self.receipt_time.limit().clamp(RESEND_MIN, RESEND_MAX),
             insist,
             said_busy: None,
-            bounced: None,
             is_proving: false,
             is_searching: false,
             late_receipt: None,
@@ -310,15 +307,10 @@ impl Chase<'_> {
             }
             TurnedBack::Busy { retry_after_ms } => {
                 from.standing.note_busy();
-                if self.core.batchers().is_busy() {
+                if self.core.batchers().is_busy() || self.core.admission.is_late() {
                     self.core.admission.note_busy(sent);
                 }
-                let (core, pause) =
-                    (self.core, self.pause(from, Duration::from_millis(retry_after_ms.into())));
-                if !pause.is_zero() {
-                    self.bounced.get_or_insert_with(|| core.admission.note_bounced());
-                }
-                (Some(Blame::SLIGHT), pause)
+                (Some(Blame::SLIGHT), self.pause(from, Duration::from_millis(retry_after_ms.into())))
             }
             // Were the window cut for this, strangers could make a client refuse its own broker's bookings.
             TurnedBack::Crowded => (Some(Blame::SLIGHT), self.pause(from, BUSY_PAUSE_MAX / 2)),
