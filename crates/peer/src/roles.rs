@@ -222,7 +222,8 @@ impl Roles {
                     (*self.status.lock(), published) = (status, now.tick);
                 }
             });
-            match self.next(&self.post.node, self.last_heard(), Some(node.wake_at()), node::Input::Woke) {
+            let wake_at = self.liar.as_ref().map_or(node.wake_at(), |liar| liar.lock().wake_at(&node));
+            match self.next(&self.post.node, self.last_heard(), Some(wake_at), node::Input::Woke) {
                 Some(next) => input = next,
                 None => return,
             }

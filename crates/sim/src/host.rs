@@ -94,6 +94,12 @@ struct Process {
     alarm: u64,
 }
 
+impl Process {
+    fn node_wake_at(&self) -> Tick {
+        self.liar.as_ref().map_or(self.node.wake_at(), |liar| liar.wake_at(&self.node))
+    }
+}
+
 impl Disks {
     pub fn copy(&self) -> Self {
         let rows = RowDisk { rows: self.rows.rows.clone(), is_full: false.into() };
@@ -321,7 +327,7 @@ impl Host {
 
     fn set_alarm(&mut self, outside: &mut Outside) {
         let Some(process) = &mut self.process else { return };
-        let tick = process.keeper.wake_at().into_iter().fold(process.node.wake_at(), Tick::min);
+        let tick = process.keeper.wake_at().into_iter().fold(process.node_wake_at(), Tick::min);
         let at = (process.started + tick.0.as_nanos().div_ceil(1_000_000) as u64).max(outside.now);
         if at < process.alarm {
             process.alarm = at;
@@ -335,7 +341,7 @@ impl Host {
             let Some(process) = self.process.as_mut().filter(|process| process.alarm <= outside.now) else {
                 return;
             };
-            if process.node.wake_at() <= now {
+            if process.node_wake_at() <= now {
                 self.tell_node(outside, Input::Woke);
             } else if process.keeper.wake_at().is_some_and(|tick| tick <= now) {
                 self.tell_keeper(outside, keeper::Input::Woke);

@@ -107,7 +107,7 @@ fn expect_to_see(sights: &[String], plan: impl Fn(u64) -> Plan) {
 
 #[test]
 fn every_lie_is_told_and_does_no_harm() {
-    for lies in Habits::default().lies.chunks(4) {
+    for lies in Lie::OF_MEMBERS.chunks(4).chain(Lie::OF_KEEPERS.chunks(4)) {
         expect_to_see(&Vec::from_iter(lies.iter().map(|lie| format!("lie: {lie:?}"))), |seed| {
             // A keeper that restarts asks its fellows for what it missed.
             let mut plan = Plan { faults: vec![Fault::Crash, Fault::LostRow], ..with_liar(seed, lies) };

@@ -160,6 +160,7 @@ fn settings(args: &Args, peers: u32) -> Result<genesis::Settings> {
         crew: args.crew.unwrap_or(if is_large { 2 } else { usual.crew }),
         fold_period: args.fold_period.unwrap_or(usual.fold_period),
         fold_periods_max: args.fold_period.map_or(usual.fold_periods_max, |_| 1),
+        whole_payloads_kib: args.whole_payloads_kib.unwrap_or(usual.whole_payloads_kib),
         presence_epochs: 3,
         keepers_per_shard: args.keepers.unwrap_or(usual.keepers_per_shard),
         for_tests: true,
@@ -216,7 +217,7 @@ fn name(text: &str) -> Name {
 pub fn check_flags(args: &Args, dir: &Path, genesis: &Genesis) -> Result<()> {
     let (registry, settings) = (genesis.registry(), genesis.federation().settings);
     let peers = registry.peers().filter(|(_, peer)| peer.address.is_some()).count();
-    let flags: [(_, Option<u64>, u64); 7] = [
+    let flags: [(_, Option<u64>, u64); 8] = [
         ("peers", args.peers.map(u64::from), peers as u64),
         ("brokers", args.brokers.map(u64::from), registry.brokers().count() as u64),
         ("epoch-blocks", args.epoch_blocks, settings.epoch_blocks),
@@ -224,6 +225,7 @@ pub fn check_flags(args: &Args, dir: &Path, genesis: &Genesis) -> Result<()> {
         ("keepers", args.keepers.map(u64::from), settings.keepers_per_shard.into()),
         ("crew", args.crew.map(u64::from), settings.crew.into()),
         ("fold-period", args.fold_period, settings.fold_period),
+        ("whole-payloads-kib", args.whole_payloads_kib.map(u64::from), settings.whole_payloads_kib.into()),
     ];
     for (flag, given, founded) in flags {
         ensure!(

@@ -70,6 +70,9 @@ pub struct Args {
     /// Blocks between one fold of a shard and the next [default: 32 for a busy shard, and up to 512 for a quiet one]
     #[arg(long)]
     pub fold_period: Option<u64>,
+    /// A payload goes through relays if sending it whole to every seat would take more than this [default: 4096]
+    #[arg(long, value_name = "KIB")]
+    pub whole_payloads_kib: Option<u16>,
     /// Replace peers with empty, newly invited ones, oldest first, at this many percent an hour
     #[arg(long, value_name = "PERCENT", value_parser = value_parser!(u32).range(1..))]
     pub churn: Option<u32>,

@@ -29,7 +29,9 @@ pub struct Peer {
 pub async fn found(args: &Args, dir: PathBuf) -> Result<(Vec<Peer>, Option<Wires>)> {
     let (peers, brokers) = (Some(args.peers), Some(args.brokers()));
     let rows = Source { keys: args.keys, import: None };
-    let flags = dev::Args { dir, peers, brokers, rows, liars: args.liars, ..Default::default() };
+    // Liars can be relays only if payloads are coded, which at torture's rates few would be.
+    let (liars, whole_payloads_kib) = (args.liars, (args.liars > 0.0).then_some(8));
+    let flags = dev::Args { dir, peers, brokers, rows, liars, whole_payloads_kib, ..Default::default() };
     // The log must outlive all the keepers of a shard.
     let keepers =
         args.destroy.map(|_| (args.peers / 5).min(Settings::default().keepers_per_shard.into()) as u8);

@@ -10,7 +10,7 @@ use proofs::table::{EntryProof, UNFOLDED_RUNS_MAX};
 use proofs::trie::PartialTree;
 use proofs::{Height, Key, PeerKey};
 
-use super::{Liar, Lie, remember};
+use super::{Delayed, Liar, Lie, remember};
 use crate::keeper::{Answer, At, Input, Question};
 use crate::message::{self, Advance, Message, SeatMessage};
 use crate::time::{Tick, ms};
@@ -89,7 +89,7 @@ impl Liar {
         lie.into_iter().for_each(|lie| self.tally(lie));
         if lie == Some(Lie::Drip) {
             let at = now + ms(self.below(DRIP_MS_MAX) as u64);
-            remember(&mut self.delayed, (at, to, message));
+            remember(&mut self.delayed, (at, Delayed::Send(vec![to], message)));
             return None;
         }
         Some(message)

@@ -4,24 +4,26 @@ use bytes::Bytes;
 use proofs::codec::List;
 use proofs::committee::Committee;
 use proofs::fold::FoldResult;
-use proofs::transaction::{Admissible, Transaction};
-use proofs::{Hash, Shard};
+use proofs::transaction::{Admissible, Offer, Part, Transaction, Write};
+use proofs::{Hash, Key, Shard, Value};
 
 use super::{Liar, Lie};
 use crate::dissemination::Sealed;
 use crate::effect::Effects;
-use crate::ledger::{FoldCertificate, Payload};
+use crate::ledger::{BLOCK_WEIGHT_MAX, FoldCertificate, Payload, weight};
 use crate::message::SeatMessage;
 
 impl Liar {
-    /// Puts a false payload in place of `sealed`, or sends one beside it.
-    pub(super) fn reseal(&mut self, sealed: &mut Sealed, out: &mut Effects) -> Option<()> {
+    /// Puts a false payload in place of `sealed`, or sends one beside it. Returns the lie that was chosen.
+    pub(super) fn reseal(&mut self, sealed: &mut Sealed, out: &mut Effects) -> Option<Lie> {
         let lie = self.choose(&[
             Lie::Censor,
             Lie::TwoPayloads,
             Lie::BadCoding,
             Lie::ForgedPayload,
             Lie::FalseFold,
+            Lie::LateSeal,
+            Lie::FullPayload,
         ])?;
         let committee =
             Some(self.pool.committee(sealed.round())).filter(|_| self.pool.epoch() == sealed.epoch())?;
@@ -39,6 +41,8 @@ impl Liar {
             }
             Lie::ForgedPayload => *sealed = seal(self.forged_payload()?),
             Lie::FalseFold => *sealed = seal(self.false_fold(&committee)?),
+            Lie::LateSeal => {}
+            Lie::FullPayload => *sealed = seal(self.full_payload()?),
             _ => {
                 let (other, members) = (seal(self.replayed_payload()?), committee.members());
                 let (some, _) = self.halves(members.into_iter().map(|id| self.pool.key(id)).collect());
@@ -51,7 +55,27 @@ impl Liar {
             }
         }
         self.tally(lie);
-        Some(())
+        Some(lie)
+    }
+
+    /// A valid payload that is within one value of the hard limit, and does not compress.
+    fn full_payload(&mut self) -> Option<Vec<u8>> {
+        let (mut transactions, mut room) = (Vec::new(), BLOCK_WEIGHT_MAX);
+        loop {
+            let noise = (0..Value::BYTES_MAX / 32).flat_map(|_| self.draw().0);
+            let value = Some(Value::new(Vec::from_iter(noise)).ok()?);
+            let writes =
+                List::first_of([Write { key: Key::new("nowhere/full").ok()?, value, was_read: false }]);
+            let (common, (nonce, choices, holders)) =
+                (Part { writes, ..Part::default() }, Default::default());
+            let offer = Offer { nonce, read_height: self.height(), common, choices, holders, action: None };
+            let signed = offer.sign(self.federation, &self.secret).ok()?;
+            let Some(left) = room.checked_sub(weight(&signed)) else {
+                return Some(Payload::encode(self.federation, &transactions, Vec::new()));
+            };
+            room = left;
+            transactions.push(Admissible::clone(&signed));
+        }
     }
 
     /// A valid payload, of the last transaction that this peer saw.

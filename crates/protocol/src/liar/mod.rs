@@ -4,6 +4,7 @@
 //! their own code has no branch for it, and its lies are made of real proofs and real signatures.
 
 mod batcher;
+mod carrier;
 mod keeper;
 mod leader;
 mod seat;
@@ -18,17 +19,22 @@ use proofs::codec::{decode, encode};
 use proofs::pool::Pool;
 use proofs::table::Table;
 use proofs::transaction::Transaction;
-use proofs::{Descendant, FederationId, Genesis, Hash, Height, PeerKey, SealedHeader, SecretKey};
+use proofs::{
+    Descendant, Epoch, FederationId, Genesis, Hash, Height, PeerKey, Round, SealedHeader, SecretKey,
+};
 
+use crate::consensus::BLOCK_GAP;
 use crate::effect::{Effect, Effects};
 use crate::keeper::{Input as KeeperInput, Keeper};
 use crate::ledger::{State, Step};
 use crate::message::{Advance, Message, SeatMessage};
 use crate::node::{Done, Finished, Input, Node};
-use crate::time::{Now, Tick};
+use crate::time::{Now, Tick, ms};
 
 /// How many blocks, transactions and delayed answers it remembers.
 const MEMORY_MAX: usize = 64;
+/// A late seal is late by a block's gap, and by up to this much more.
+const LATE_SEAL_MS_MAX: usize = 500;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Lie {
@@ -53,10 +59,31 @@ pub enum Lie {
     BadCoding,
     ForgedPayload,
     FalseFold,
+    /// A leader seals as the seats are about to give up on it, or just after.
+    LateSeal,
+    /// A leader fills its payload to the hard limit, with writes of its own that will be denied.
+    FullPayload,
+    /// A leader tells the batchers that it took nothing and has no room, or that it has room without limit.
+    FalseTaken,
     /// A leader or a relay holds its shreds back until the seats are about to give up.
     LateShreds,
+    /// A leader sends no shreds, or sends them to only half of those that should have them.
     NoShreds,
     ShredsToSome,
+    /// A relay does the same with another leader's shred.
+    SilentRelay,
+    SelectiveRelay,
+    /// A carrier ignores a keeper's fold.
+    DropFold,
+    /// A carrier asks the seats to sign for a witness with a bit changed.
+    FalseWitness,
+    /// A carrier collects a fold's signatures, and then gives them to no leader.
+    NoFoldCertificate,
+    /// A carrier gives a leader true signatures for a false tree.
+    ForgedFoldCertificate,
+    NoAttestation,
+    /// A seat answers a carrier with its signature for something else.
+    FalseAttestation,
     /// A batcher sends the leader transactions with a bit changed.
     JunkPart,
     NoCertificate,
@@ -81,7 +108,7 @@ pub enum Lie {
 
 impl Lie {
     /// A peer that tells one of these counts towards the 66 faulty seats.
-    pub const OF_MEMBERS: [Self; 27] = {
+    pub const OF_MEMBERS: [Self; 38] = {
         use Lie::*;
         [
             TwoBlocks,
@@ -100,9 +127,20 @@ impl Lie {
             BadCoding,
             ForgedPayload,
             FalseFold,
+            LateSeal,
+            FullPayload,
+            FalseTaken,
             LateShreds,
             NoShreds,
             ShredsToSome,
+            SilentRelay,
+            SelectiveRelay,
+            DropFold,
+            FalseWitness,
+            NoFoldCertificate,
+            ForgedFoldCertificate,
+            NoAttestation,
+            FalseAttestation,
             JunkPart,
             NoCertificate,
             CertificateToSome,
@@ -144,6 +182,12 @@ struct Fork {
     notarized: Option<Aggregate>,
 }
 
+/// What a liar holds back for a while.
+enum Delayed {
+    Send(Vec<PeerKey>, Message),
+    Input(Input),
+}
+
 pub struct Liar {
     habits: Habits,
     told: BTreeMap<Lie, u64>,
@@ -158,7 +202,9 @@ pub struct Liar {
     table: Option<Table>,
     forks: VecDeque<Fork>,
     submitted: VecDeque<(PeerKey, Transaction)>,
-    delayed: VecDeque<(Tick, PeerKey, Message)>,
+    /// The rounds whose payloads this peer has lately sealed.
+    led: VecDeque<(Epoch, Round)>,
+    delayed: VecDeque<(Tick, Delayed)>,
 }
 
 impl Liar {
@@ -180,6 +226,7 @@ impl Liar {
             table: None,
             forks: VecDeque::new(),
             submitted: VecDeque::new(),
+            led: VecDeque::new(),
             delayed: VecDeque::new(),
         })
     }
@@ -187,6 +234,11 @@ impl Liar {
     /// How often it has told each lie.
     pub fn told(&self) -> &BTreeMap<Lie, u64> {
         &self.told
+    }
+
+    /// Stands in for [`Node::wake_at`].
+    pub fn wake_at(&self, node: &Node) -> Tick {
+        self.delayed.iter().map(|(at, _)| *at).fold(node.wake_at(), Tick::min)
     }
 
     /// Stands in for [`Node::handle`].
@@ -206,8 +258,16 @@ impl Liar {
                 }
             }
             Input::Done(Done(Finished::Seat(crate::seat::Done::Sealed(sealed)))) => {
-                _ = self.reseal(sealed, out)
+                remember(&mut self.led, (sealed.epoch(), sealed.round()));
+                if self.reseal(sealed, out) == Some(Lie::LateSeal) {
+                    let at = now.tick + BLOCK_GAP + ms(self.below(LATE_SEAL_MS_MAX) as u64);
+                    remember(
+                        &mut self.delayed,
+                        (at, Delayed::Input(std::mem::replace(&mut input, Input::Woke))),
+                    );
+                }
             }
+            Input::Heard(_, Message::Seat(SeatMessage::Fold(_))) if self.drops_fold() => input = Input::Woke,
             Input::Done(Done(Finished::Seat(crate::seat::Done::Decided(decided)))) => {
                 if let Some((block, _)) = &decided.block {
                     let fork = Fork { state: block.state.clone(), step: block.step.clone(), notarized: None };
@@ -219,6 +279,14 @@ impl Liar {
         }
         let mut honest = Effects::default();
         node.handle(now, input, &mut honest);
+        while let Some(due) = self.delayed.iter().position(|(at, _)| *at <= now.tick)
+            && let Some((_, delayed)) = self.delayed.remove(due)
+        {
+            match delayed {
+                Delayed::Send(to, message) => out.send_all(to, message),
+                Delayed::Input(input) => node.handle(now, input, &mut honest),
+            }
+        }
         for effect in honest.drain() {
             match &effect {
                 Effect::Keeper(KeeperInput::Pool(pool)) => self.pool = pool.clone(),
@@ -233,11 +301,6 @@ impl Liar {
                 Effect::Send(to, message) => self.say(now.tick, to, message, out),
                 effect => out.push(effect),
             }
-        }
-        while self.delayed.front().is_some_and(|(at, ..)| *at <= now.tick)
-            && let Some((_, to, message)) = self.delayed.pop_front()
-        {
-            out.send(to, message);
         }
     }
 
@@ -282,9 +345,13 @@ impl Liar {
         Some(Box::new(Advance { header, consistency: None }))
     }
 
-    fn below(&mut self, bound: usize) -> usize {
+    fn draw(&mut self) -> Hash {
         self.entropy = Hash::of("entropy", &self.entropy);
-        self.entropy.number() as usize % bound.max(1)
+        self.entropy
+    }
+
+    fn below(&mut self, bound: usize) -> usize {
+        self.draw().number() as usize % bound.max(1)
     }
 
     /// The lie to tell in this turn, if any, of those that the turn allows.
@@ -295,6 +362,7 @@ impl Liar {
     }
 
     fn tally(&mut self, lie: Lie) {
+        tracing::debug!(?lie, "told a lie");
         *self.told.entry(lie).or_default() += 1;
     }
 

@@ -9,11 +9,11 @@ use proofs::certificate::{BlockId, Motion, Statement, Vote};
 use proofs::codec::List;
 use proofs::{Hash, Leaf, PeerKey, Time};
 
-use super::{Liar, Lie, MEMORY_MAX};
+use super::{Delayed, Liar, Lie, remember};
 use crate::consensus::{BLOCK_GAP, CLOCK_SKEW_MAX};
 use crate::dissemination::PayloadId;
 use crate::effect::Effects;
-use crate::mempool::Part;
+use crate::mempool::{Part, Taken};
 use crate::message::{Answer, Message, SeatMessage};
 use crate::seat::{Content, Proposal};
 use crate::time::Tick;
@@ -31,14 +31,21 @@ impl Liar {
                 self.note_certificates(all, out);
                 &[NoCertificate, CertificateToSome, ForgedCertificate]
             }
-            Message::Seat(SeatMessage::Shred { .. }) => &[NoShreds, ShredsToSome, LateShreds, Garbled],
+            Message::Seat(SeatMessage::Shred { shred, .. })
+                if self.led.contains(&(shred.epoch(), shred.round())) =>
+            {
+                &[NoShreds, ShredsToSome, LateShreds, Garbled]
+            }
+            Message::Seat(SeatMessage::Shred { .. }) => &[SilentRelay, SelectiveRelay, LateShreds, Garbled],
+            Message::Seat(SeatMessage::Taken(_)) => &[FalseTaken, Garbled],
+            Message::Seat(SeatMessage::Witness { .. }) => &[FalseWitness, Garbled],
+            Message::Seat(SeatMessage::Attestation { .. }) => &[NoAttestation, FalseAttestation, Garbled],
+            Message::Seat(SeatMessage::FoldCertificate { .. }) => {
+                &[NoFoldCertificate, ForgedFoldCertificate, Garbled]
+            }
             Message::Seat(SeatMessage::Part(_)) => &[JunkPart],
             Message::Seat(SeatMessage::Step(_) | SeatMessage::Snapshot(_) | SeatMessage::Rows(_))
-            | Message::Seat(
-                SeatMessage::Recalled { .. } | SeatMessage::Taken(_) | SeatMessage::WantShreds { .. },
-            )
-            | Message::Seat(SeatMessage::Witness { .. } | SeatMessage::Attestation { .. })
-            | Message::Seat(SeatMessage::FoldCertificate { .. })
+            | Message::Seat(SeatMessage::Recalled { .. } | SeatMessage::WantShreds { .. })
             | Message::Feed { .. }
             | Message::Receipts { .. }
             | Message::Parcel(_)
@@ -61,14 +68,16 @@ impl Liar {
         out: &mut Effects,
     ) -> Option<()> {
         let untruth: Message = match (lie, message) {
-            (Lie::NoBlock | Lie::NoVote | Lie::NoCertificate | Lie::NoShreds, _) => return Some(()),
+            (Lie::NoBlock | Lie::NoVote | Lie::NoCertificate | Lie::NoShreds, _)
+            | (Lie::SilentRelay | Lie::NoAttestation | Lie::NoFoldCertificate, _) => return Some(()),
             (Lie::LateShreds, _) => {
-                let room = MEMORY_MAX.saturating_sub(self.delayed.len());
-                self.delayed
-                    .extend(to.iter().take(room).map(|to| (now + 2 * BLOCK_GAP, *to, message.clone())));
+                remember(
+                    &mut self.delayed,
+                    (now + 2 * BLOCK_GAP, Delayed::Send(to.to_vec(), message.clone())),
+                );
                 return Some(());
             }
-            (Lie::ShredsToSome | Lie::CertificateToSome, _) => {
+            (Lie::ShredsToSome | Lie::SelectiveRelay | Lie::CertificateToSome, _) => {
                 out.send_all(self.halves(to.to_vec()).0, message.clone());
                 return Some(());
             }
@@ -108,6 +117,14 @@ impl Liar {
                     List::first_of(part.transactions.iter().filter_map(|each| self.garble(each)));
                 SeatMessage::Part(Part { transactions, ..*part }).into()
             }
+            (Lie::FalseTaken, Message::Seat(SeatMessage::Taken(taken))) => {
+                let share = [0, u32::MAX][self.below(2)];
+                SeatMessage::Taken(Taken { counts: List::default(), share, ..*taken }).into()
+            }
+            (
+                Lie::FalseWitness | Lie::FalseAttestation | Lie::ForgedFoldCertificate,
+                Message::Seat(message),
+            ) => self.falsify_fold(message.clone())?.into(),
             (_, Message::Answer { id, advance, answer: Answer::Share(share) }) => Message::Answer {
                 id: *id,
                 advance: advance.clone(),
