@@ -136,3 +136,40 @@ impl FoldChecker {
         self.shunned.clear();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use fixtures::Log;
+
+    use super::*;
+
+    /// Offers a witness from `sender`, and says whether it was let in.
+    fn is_heard(checker: &mut FoldChecker, log: &Log, sender: u8) -> bool {
+        let (from, fold) = (PeerKey([sender; 32]), Arc::new(log.fold("dock/1", 7)));
+        checker.hear(&State::genesis(&log.genesis), from, Purpose::Carry, fold.clone());
+        checker.waiting.contains_key(&(from, fold.shard))
+    }
+
+    #[test]
+    fn senders_who_fill_the_queue_of_witnesses_keep_out_only_themselves() {
+        let (log, mut checker) = (Log::busy(7), FoldChecker::default());
+        for (sender, bytes) in [(1, SENDER_BYTES_MAX), (2, SENDER_BYTES_ASSURED), (3, BYTES_MAX)] {
+            let (fold, heard_at) = (Arc::new(log.fold("dock/1", 7)), Height(0));
+            let waiting = Waiting { purpose: Purpose::Carry, fold, bytes, heard_at };
+            checker.waiting.insert((PeerKey([sender; 32]), Shard(u16::MAX)), waiting);
+            assert!(!is_heard(&mut checker, &log, 1));
+        }
+        assert_eq!([2, 3, 4].map(|sender| is_heard(&mut checker, &log, sender)), [false, false, true]);
+    }
+
+    #[test]
+    fn a_false_witness_is_the_last_that_its_sender_has_checked_in_that_epoch() {
+        let (log, mut checker, from) = (Log::busy(7), FoldChecker::default(), PeerKey([1; 32]));
+        assert!(is_heard(&mut checker, &log, 1));
+        let fold = Arc::new(log.fold("dock/1", 7));
+        checker.checked(&CheckedFold { from, purpose: Purpose::Carry, fold, result: None });
+        assert_eq!([1, 2].map(|sender| is_heard(&mut checker, &log, sender)), [false, true]);
+        checker.enter_epoch(true);
+        assert!(is_heard(&mut checker, &log, 1));
+    }
+}

@@ -119,4 +119,14 @@ mod tests {
             );
         }
     }
+
+    #[test]
+    fn a_holder_of_several_seats_checks_all_that_any_of_them_must() {
+        for (one, other, nth) in
+            (0..SEATS).flat_map(|one| (0..SEATS).map(move |other| (one, other, one + other)))
+        {
+            let [first, second] = [one, other].map(|seat| checks(Seats::from_iter([seat]))(nth));
+            assert_eq!(checks(Seats::from_iter([one, other]))(nth), first || second);
+        }
+    }
 }

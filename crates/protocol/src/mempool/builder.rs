@@ -374,4 +374,38 @@ mod tests {
             assert!(taken.len() == 1 && winners.insert(*taken[0]));
         }
     }
+
+    #[test]
+    fn a_light_part_does_not_wait_for_all_that_another_batcher_sent_before_it() {
+        let (log, mut builder) = (Log::default(), Builder::default());
+        let (committee, tip) = (log.opening().0.committee(Round(1)), State::genesis(&log.genesis));
+        let (me, timing) = (tip.leader(&committee), Pacemaker::default().enter(Tick::default()));
+        let (schedule, booking) = (Schedule::new(committee, me, &tip, timing), log.sign(0, "dock/a=1"));
+        let mut hear = |batcher, number, count| {
+            let transactions = List::first_of(vec![booking.transaction().clone(); count]);
+            let part = Part { epoch: Epoch(1), round: Round(1), number, transactions };
+            builder.hear_part(&schedule, BLOCK_WEIGHT_MAX, MemberId(batcher), part);
+        };
+        // Empty parts cost their sender nothing, and full ones cost the leader most.
+        (0..=u8::MAX).for_each(|number| hear(0, number, usize::from(number % 2) * 200));
+        hear(1, 0, 1);
+        let first_job = builder.unchecked.take(JOB_WEIGHT);
+        assert!(first_job.iter().any(|((_, from, _), _)| *from == MemberId(1)));
+        assert!(
+            first_job.iter().all(|(_, part)| !part.is_empty()) && builder.unchecked.weight() > JOB_WEIGHT
+        );
+    }
+
+    #[test]
+    fn a_forgery_spoils_its_own_part_and_no_other() {
+        let log = Log::default();
+        let (federation, good) = (log.genesis.id(), log.sign(0, "dock/a=1").transaction().clone());
+        let offer = log.draft(0, "dock/a=2").offer;
+        let forged = Transaction::new(federation, good.signer(), &offer, good.signature()).unwrap();
+        let checked = check(federation, vec![vec![good.clone(); 2], vec![good.clone(), forged], vec![good]]);
+        assert_eq!(
+            Vec::from_iter(checked.iter().map(|part| part.as_ref().map(Vec::len))),
+            [Some(2), None, Some(1)]
+        );
+    }
 }
