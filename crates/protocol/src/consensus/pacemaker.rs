@@ -209,7 +209,8 @@ impl Pacemaker {
                 self.fetch_at(due) + timeout * 3 / 2
             }
             Progress::Working(heard_at) => heard_at + 6 * timeout,
-            Progress::Decided(at) => at + timeout,
+            // The others may still be fetching. With 66 faulty seats, one early vote to skip leaves the block uncertified.
+            Progress::Decided(at) => (at + timeout).max(self.skip_at(round, Progress::Waiting(at))),
         }
     }
 
@@ -292,6 +293,16 @@ mod tests {
         for (height, ahead) in [(1, 0), (2, 0), (5, 0), (6, 0), (7, 4000), (8, 4000)] {
             assert_eq!(wait(&mut pacemaker, height, ms(ahead)), ms(185), "after block {height}");
         }
+    }
+
+    #[test]
+    fn a_seat_that_had_the_payload_at_once_gives_up_no_sooner_than_one_that_must_fetch_it() {
+        let (pacemaker, at) = (Pacemaker::default(), Tick(ms(1000)));
+        let round = Timing { entered_at: at, due: at, is_busy: true };
+        assert!(
+            pacemaker.skip_at(round, Progress::Decided(at))
+                >= pacemaker.skip_at(round, Progress::Waiting(at))
+        );
     }
 
     #[test]
