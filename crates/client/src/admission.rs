@@ -9,15 +9,18 @@ use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use proofs::PeerKey;
+use proofs::{Height, PeerKey};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
 use crate::Error;
 
 const WINDOW_MIN: usize = 16;
-/// A client that asks for less than this is not why the federation is slow, so slowness alone cuts no further.
-const HARMLESS_A_SECOND: f64 = 820.0;
+/// So many operations at once, from all clients together, are not why a federation is slow. Slowness alone cuts no
+/// client's window below its share of these.
+const HARMLESS: f64 = 1024.0;
+/// What one booking adds to a block's weight.
+const BOOKING_WEIGHT: f64 = 340.0;
 /// What a federation is trusted to take before it has shown more.
 const WINDOW_START: usize = 4096;
 const WINDOW_MAX: usize = 1 << 16;
@@ -43,7 +46,10 @@ pub struct Admission(Mutex<State>);
 
 struct State {
     window: Window,
+    share: Share,
     running: usize,
+    /// How many of those are writes.
+    writing: usize,
     lanes: [Queues; 2],
     queued: usize,
     called: usize,
@@ -61,6 +67,9 @@ struct Queues {
 
 struct Window {
     size: usize,
+    /// How much of the window writes may take. Lateness shows only seconds after a surge begins, and by then thousands
+    /// of idle windows would have let in more than the federation can clear before their callers give up.
+    writes_max: usize,
     /// When the period began, the sum of its latencies, and how many there are.
     period: (Instant, Duration, u32),
     /// How many a second ended in the last period, if that one was late.
@@ -69,9 +78,20 @@ struct Window {
     quickest: Duration,
 }
 
+/// This client's part of the last few blocks that it had transactions in. An allowance that is harmless for one client
+/// is a flood when thousands each take it, so each takes only this share.
+#[derive(Default)]
+struct Share {
+    height: Height,
+    /// Our transactions, and the bookings that those blocks' weight amounts to. Each block counts for more than the last.
+    ours: f64,
+    all: f64,
+}
+
 /// Room for one operation.
 pub struct Permit<'a> {
     admission: &'a Admission,
+    lane: Lane,
     /// The place in the queue, until that has been called.
     call: Option<oneshot::Receiver<()>>,
 }
@@ -80,14 +100,21 @@ impl Admission {
     pub fn new() -> Self {
         let period = (Instant::now(), Duration::ZERO, 0);
         let (late_rate, cut_at) = Default::default();
-        let window = Window { size: WINDOW_START, period, late_rate, cut_at, quickest: 2 * AIM };
-        let (running, lanes, queued, called, refused_at) = Default::default();
+        let window = Window {
+            size: WINDOW_START,
+            writes_max: WINDOW_START,
+            period,
+            late_rate,
+            cut_at,
+            quickest: 2 * AIM,
+        };
+        let (share, running, writing, lanes, queued, called, refused_at) = Default::default();
         let excess = (0.0, Instant::now());
-        Self(Mutex::new(State { window, running, lanes, queued, called, refused_at, excess }))
+        Self(Mutex::new(State { window, share, running, writing, lanes, queued, called, refused_at, excess }))
     }
 
     pub async fn enter(&self, lane: Lane, broker: PeerKey) -> Result<Permit<'_>, Error> {
-        let mut permit = Permit { admission: self, call: self.0.lock().join(lane, broker)? };
+        let mut permit = Permit { admission: self, lane, call: self.0.lock().join(lane, broker)? };
         if let Some(call) = &mut permit.call {
             timeout(WAIT_MAX, call).await.ok().and_then(Result::ok).ok_or(OVERLOADED)?;
             permit.call = None;
@@ -98,7 +125,17 @@ impl Admission {
     /// A write that began at `began` took until now.
     pub fn note(&self, began: Instant) {
         let state = &mut *self.0.lock();
-        state.window.note(began, state.running, state.queued > 0);
+        state.window.note(began, state.running, state.queued > 0, state.share.get());
+    }
+
+    /// One of our transactions is in the certified block at `height`, which weighs `weight` in all.
+    pub fn note_block(&self, height: Height, weight: u32) {
+        self.0.lock().share.note(height, weight);
+    }
+
+    /// How much of the federation's load is ours, from 0 to 1.
+    pub fn share(&self) -> f64 {
+        self.0.lock().share.get()
     }
 
     /// Whether writes have lately taken much longer than they should. One batcher's "busy" is then believed.
@@ -124,13 +161,23 @@ impl State {
         self.excess.0
     }
 
-    fn has_room(&self) -> bool {
-        self.running < self.window.size
+    fn has_room(&self, lane: Lane) -> bool {
+        self.running < self.window.size && (lane == Lane::Read || self.writing < self.window.writes_max)
+    }
+
+    fn start(&mut self, lane: Lane) {
+        self.running += 1;
+        self.writing += usize::from(lane == Lane::Write);
     }
 
     fn join(&mut self, lane: Lane, broker: PeerKey) -> Result<Option<oneshot::Receiver<()>>, Error> {
-        if self.queued == 0 && self.has_room() {
-            self.running += 1;
+        // Only writes can widen the window again, so a cut must not outlast them.
+        if self.writing == 0 && lane == Lane::Read {
+            self.window.size = self.window.size.max(WINDOW_START);
+        }
+        self.call();
+        if self.has_room(lane) {
+            self.start(lane);
             return Ok(None);
         }
         // A stall's backlog cuts the window too, but more end than come while it drains.
@@ -150,19 +197,41 @@ impl State {
         Ok(Some(receiver))
     }
 
-    fn leave(&mut self) {
+    fn leave(&mut self, lane: Lane) {
         self.running -= 1;
+        self.writing -= usize::from(lane == Lane::Write);
         if self.queued > 0 {
             self.add_excess(-1.0);
         }
-        while self.has_room() {
-            let [writes, reads] = &mut self.lanes;
+        self.call();
+    }
+
+    /// Lets in as many of those that wait as there is room for.
+    fn call(&mut self) {
+        while self.queued > 0 {
             let is_reads_turn = self.called % (WRITES_A_READ + 1) == WRITES_A_READ;
-            let (first, second) = if is_reads_turn { (reads, writes) } else { (writes, reads) };
-            let Some(call) = first.pop().or_else(|| second.pop()) else { return };
-            self.running += usize::from(call.send(()).is_ok());
+            let order = if is_reads_turn { [Lane::Read, Lane::Write] } else { [Lane::Write, Lane::Read] };
+            let next = |lane| Some((lane, self.has_room(lane).then(|| self.lanes[lane as usize].pop())??));
+            let Some((lane, call)) = order.into_iter().find_map(next) else { return };
+            if call.send(()).is_ok() {
+                self.start(lane);
+            }
             (self.queued, self.called) = (self.queued - 1, self.called.wrapping_add(1));
         }
+    }
+}
+
+impl Share {
+    fn note(&mut self, height: Height, weight: u32) {
+        if height > self.height {
+            let (ours, all) = (self.ours * 0.75, self.all * 0.75 + f64::from(weight) / BOOKING_WEIGHT);
+            *self = Self { height, ours, all };
+        }
+        self.ours += 1.0;
+    }
+
+    fn get(&self) -> f64 {
+        if self.ours < self.all { self.ours / self.all } else { 1.0 }
     }
 }
 
@@ -189,13 +258,13 @@ impl Drop for Permit<'_> {
             call.try_recv().is_ok()
         });
         if has_room {
-            self.admission.0.lock().leave();
+            self.admission.0.lock().leave(self.lane);
         }
     }
 }
 
 impl Window {
-    fn note(&mut self, began: Instant, running: usize, is_full: bool) {
+    fn note(&mut self, began: Instant, running: usize, is_full: bool, share: f64) {
         let now = Instant::now();
         self.quickest = self.quickest.min(now - began);
         let aim = AIM.max(4 * self.quickest);
@@ -222,7 +291,7 @@ impl Window {
             if running <= self.size && self.cut_at.is_some() {
                 self.quickest = (self.quickest * 5 / 4).min(2 * AIM);
             }
-            self.cut((aim * rate.max(before)).max(AIM.as_secs_f64() * HARMLESS_A_SECOND));
+            self.cut((aim * rate.max(before)).max(HARMLESS * share));
         } else if latency < aim {
             let size = match self.size as f64 {
                 size if is_full => size * (aim / latency).sqrt(),
@@ -230,6 +299,7 @@ impl Window {
             };
             self.size = (size.ceil() as usize).min(WINDOW_MAX);
         }
+        self.writes_max = WINDOW_MIN.max((2.0 * aim * rate).max(WINDOW_START as f64 * share) as usize);
         self.late_rate = late_rate;
         self.period = (now, Duration::ZERO, 0);
     }
@@ -335,6 +405,47 @@ mod tests {
         let slowed = |due: Duration| if due.as_secs() < 10 { SLOW / 10 } else { SLOW };
         let lately = refused_last(offer_to(slowed, 2 * CAPACITY, &spells, 0..0).await);
         assert!(lately.is_some_and(|due| due.as_secs() < 135), "{lately:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn overload_of_a_quick_federation_keeps_goodput_and_bounds_the_wait() {
+        let all = offer_to(|_| UNLOADED / 4, 3 * CAPACITY, &[(30_000, 9 * CAPACITY)], 0..0).await;
+        let later = all.iter().filter(|each| each.ended.is_some_and(|at| (10..30).contains(&at.as_secs())));
+        assert!(later.clone().count() as u32 > 3 * CAPACITY * 20 * 95 / 100);
+        let slowest = later.filter_map(|each| Some(each.ended? - each.due)).max().unwrap();
+        assert!(slowest < AIM * 4 / 3 + 2 * BACKLOG, "{slowest:?}");
+        println!("{slowest:?}");
+        assert!(all.iter().all(|each| each.ended.is_some() || each.broker == 0 || each.due.as_secs() < 10));
+    }
+
+    /// How many of 5,000 operations in `lane` could begin at once.
+    fn room(admission: &Admission, lane: Lane) -> usize {
+        let state = &mut *admission.0.lock();
+        (0..5000).take_while(|_| matches!(state.join(lane, PeerKey([0; 32])), Ok(None))).count()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_small_part_of_a_busy_federation_lets_in_no_surge_of_writes_and_still_reads() {
+        for (bookings_a_block, writes) in [(1.0, WINDOW_START), (2000.0, WINDOW_MIN)] {
+            let admission = Admission::new();
+            for height in 1..=20 {
+                let began = Instant::now();
+                sleep(UNLOADED).await;
+                admission.note_block(Height(height), (bookings_a_block * BOOKING_WEIGHT) as u32);
+                admission.note(began);
+            }
+            assert_eq!(
+                [Lane::Write, Lane::Read].map(|lane| room(&admission, lane)),
+                [writes, WINDOW_START - writes]
+            );
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_cut_does_not_hold_back_reads_once_the_writes_have_ended() {
+        let admission = Admission::new();
+        admission.note_busy(Instant::now());
+        assert_eq!(room(&admission, Lane::Read), WINDOW_START);
     }
 
     /// Keepers answer 5,000 questions a second, and are offered as many reads, and as many writes that each ask one.

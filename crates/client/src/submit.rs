@@ -31,7 +31,8 @@ const MESSAGE_TRANSACTIONS_MAX: usize = 1024;
 /// A block's gap and a quick round.
 const RESEND_MIN: Duration = Duration::from_millis(350);
 const RESEND_MAX: Duration = Duration::from_secs(3);
-/// How often a late transaction is resent with nothing to show that it was lost.
+/// How often a late transaction is resent with nothing to show that it was lost, by a client that has the federation
+/// to itself. One with a share of it probes that much less often, down to once in [`RESEND_MIN`].
 const PROBE_GAP: Duration = Duration::from_millis(20);
 /// So many receipts pay for one more such resend. What can be saved up is, for most clients, all that a dead
 /// batcher had.
@@ -66,10 +67,11 @@ impl Resends {
 
     /// In a stall or an overload every transaction is late, and to resend them all would only add to it. So only
     /// a few are, and the rest once something that was sent well after them has got through.
-    fn allow(&mut self, sent: Instant) -> bool {
+    fn allow(&mut self, sent: Instant, share: f64) -> bool {
+        let probe_gap = PROBE_GAP.div_f64(share.max(PROBE_GAP.div_duration_f64(RESEND_MIN)));
         if self.overtaker > Some(sent + RESEND_MIN / 2) {
             true
-        } else if self.probed.is_none_or(|last| last.elapsed() >= PROBE_GAP) {
+        } else if self.probed.is_none_or(|last| last.elapsed() >= probe_gap) {
             self.probed = Some(Instant::now());
             true
         } else {
@@ -206,8 +208,9 @@ impl Chase<'_> {
     fn send(&mut self, deadline: Instant) {
         let Self { core, signed, insist, .. } = *self;
         let now = Instant::now();
-        if let Some((_, sent)) =
-            self.awaited.as_ref().filter(|(_, sent)| !core.outbox.resends.lock().allow(*sent))
+        if let Some((_, sent)) = &self.awaited
+            && let share = core.admission.share()
+            && !core.outbox.resends.lock().allow(*sent, share)
         {
             self.send_at = now + ((now - *sent) / 4).min(RESEND_MAX / 2);
             return;
@@ -267,6 +270,7 @@ impl Chase<'_> {
         let (blame, pause) = match word {
             Ok(Word::Receipt(receipt, arrived)) if self.doubt.is_settled_by(&receipt) => {
                 self.core.receipt_time.note(now - sent);
+                self.core.admission.note_block(receipt.header().height, receipt.header().weight);
                 self.core.outbox.resends.lock().note_receipt(sent);
                 return Some((Fate::Included(receipt), arrived));
             }
