@@ -70,8 +70,8 @@ and have not recovered 12 s after the load has dropped to 4,000. That size has n
 
 ## What it leaves out
 
-- **Refusals come late.** Limits that count requests, as the client's do, see one for every `--scale`, and a simulated inbox is never full. So where the real
-  federation refused, this one queued. A test of overload should use a small scale.
+- **Refusals come late.** Limits that count requests, as the client's do, see one for every `--scale`, and a simulated inbox is never full. So each simulated
+  client stands for `--scale` real ones that ask that much less, which is [the harder case](many-clients.md). A link that a peer would stop reading is still read.
 - Of a liar's flood of questions, only reads are multiplied. Nor is the window in a snapshot, so a change of epoch is too cheap.
 - A sync takes up to 4 ms however much was written, and a machine's memory has no limit.
 - A message crosses an uplink and then a downlink, so a large one takes up to twice as long as it would.

@@ -1,11 +1,12 @@
 //! Open-loop bookings on machines whose cores and links are limited.
 
 use harborline_sim::{Limits, Load, Measurement, Scheme};
+use protocol::liar::Lie;
 
 /// Sixteen members on four two-core machines, in four sites.
 fn small(rates: &[u64]) -> Load {
     let usual = Load::default();
-    let limits = Limits { machines: 4, scale: 100, ..usual.limits };
+    let limits = Limits { machines: 4, scale: 50, ..usual.limits };
     Load { rates: rates.into(), seconds: 5, pool: 16, limits, ..usual }
 }
 
@@ -44,4 +45,94 @@ fn a_flood_from_a_tenth_of_the_stake_does_not_keep_a_light_load_out() {
     let schemes = vec![Scheme::FloodTransactions, Scheme::FloodRequests];
     let flooded = measure(&Load { liars: 10, schemes, flood: 4000, ..small(&[2000, 2000]) }).remove(1);
     assert!(flooded.percentile_ms(99).is_some_and(|ms| ms < 5000), "{flooded}");
+}
+
+/// [`small`] refuses nothing for a minute at `CARRIED`, and a few bookings at `CAPACITY`. Its true capacity lies between,
+/// and each check uses the one that makes it stricter.
+const CARRIED: u64 = 10_000;
+const CAPACITY: u64 = 11_000;
+
+/// A rate for each spell of 5 s, after one in which the load builds up.
+fn spells(rates: &[(u64, usize)]) -> Load {
+    let rates = rates.iter().flat_map(|(rate, spells)| vec![*rate; *spells]);
+    small(&Vec::from_iter([CAPACITY * 2 / 3].into_iter().chain(rates)))
+}
+
+fn p99_ms(measurement: &Measurement) -> u64 {
+    measurement.percentile_ms(99).unwrap_or(u64::MAX)
+}
+
+/// The eight clients stand for 400, of which none asks for much.
+#[test]
+fn three_times_capacity_keeps_goodput_and_bytes_and_leaves_no_trace() {
+    let run = |rate| measure(&spells(&[(rate, 12), (CAPACITY / 2, 2)]));
+    let (full, over) = std::thread::scope(|scope| {
+        let full = scope.spawn(|| run(CARRIED));
+        let over = run(3 * CAPACITY);
+        (full.join().unwrap(), over)
+    });
+    assert!(full.iter().all(|each| each.refused + each.failed == 0), "that is over capacity");
+    let minute = |all: &[Measurement]| {
+        let confirmed: u64 = all[1..13].iter().map(|each| each.confirmed).sum();
+        let bytes: u64 = all[1..13].iter().map(|each| each.confirmed * each.bytes_per_commit()).sum();
+        (confirmed / 60, bytes / confirmed)
+    };
+    let ((_, usual_bytes), (goodput, bytes)) = (minute(&full), minute(&over));
+    println!("{goodput}/s at {bytes} bytes a commit, against {CARRIED}/s at {usual_bytes}");
+    assert!(goodput > CAPACITY * 85 / 100 && bytes < usual_bytes * 6 / 5);
+    assert!(p99_ms(&over[14]) < 1000, "{}", over[14]);
+}
+
+#[test]
+fn one_skipped_round_at_four_fifths_of_capacity_leaves_no_lasting_queue() {
+    let all = measure(&Load { skip_at: Some(2), ..spells(&[(CAPACITY * 4 / 5, 3)]) });
+    assert_eq!(Vec::from_iter(all.iter().map(|each| each.skipped_rounds)), [0, 0, 1, 0]);
+    assert!(all.iter().all(|each| each.refused + each.failed == 0));
+    assert!(p99_ms(&all[3]) < 1000, "{}", all[3]);
+}
+
+/// The p99 of each spell of 10 s. Each of 100 members has two seats in every round.
+fn with_66_faulty_seats(lies: Option<Vec<Lie>>, spells: usize) -> Vec<u64> {
+    let mut load =
+        Load { rates: vec![2000; spells], seconds: 10, pool: 100, liars: 33, lies, ..Load::default() };
+    load.limits.machines = 50;
+    measure(&load).iter().map(p99_ms).collect()
+}
+
+#[test]
+fn once_leaders_are_settled_bookings_commit_within_five_seconds_though_66_seats_tell_every_lie() {
+    assert!(with_66_faulty_seats(None, 3)[1..].iter().all(|ms| *ms <= 5000));
+}
+
+/// Every honest seat is then needed, and about half of the payloads must be fetched.
+#[test]
+fn once_leaders_are_settled_bookings_commit_within_five_seconds_though_66_seats_withhold_all() {
+    use Lie::*;
+    let lies = vec![NoShreds, SilentRelay, NoVote, NoCertificate, Swallow, DropFold, NoAttestation];
+    assert!(with_66_faulty_seats(Some(lies), 3)[1..].iter().all(|ms| *ms <= 5000));
+}
+
+#[test]
+#[ignore = "not met: every term is new, seven rounds are skipped in 10 s, and the p99 is 7.9 s"]
+fn as_an_epoch_begins_bookings_commit_within_five_seconds_though_66_seats_tell_every_lie() {
+    assert!(with_66_faulty_seats(None, 1)[0] <= 5000);
+}
+
+/// One broker offers three times the capacity, and gives each transaction to three batchers.
+fn beside_a_flood(load: Load) -> Vec<Measurement> {
+    let (schemes, lies) = (vec![Scheme::FloodTransactions], Some(Vec::new()));
+    let all = measure(&Load { liars: 7, schemes, lies, flood: 3 * CAPACITY, ..load });
+    assert!(all.iter().all(|each| each.refused + each.failed == 0), "the flood kept bookings out");
+    all
+}
+
+#[test]
+fn one_brokers_flood_keeps_out_none_of_the_others_quarter_of_capacity() {
+    beside_a_flood(small(&[CAPACITY / 4; 4]));
+}
+
+#[test]
+#[ignore = "not met: sixteen peers share eight cores, the flood takes those, and a quarter of the first bookings fail"]
+fn one_brokers_flood_neither_keeps_out_nor_long_delays_a_heavier_load() {
+    assert!(beside_a_flood(spells(&[(CAPACITY / 4, 3)]))[1..].iter().all(|each| p99_ms(each) <= 5000));
 }

@@ -47,8 +47,9 @@ pub struct Limits {
     /// How many sites the machines are dealt to. A round trip between two takes 20 to 70 ms.
     #[arg(long, default_value_t = 4)]
     pub sites: usize,
-    /// How many real bookings each simulated one stands for, in bytes and in time.
-    #[arg(long, default_value_t = 50, value_parser = clap::value_parser!(u64).range(1..=100))]
+    /// How many real bookings each simulated one stands for, in bytes and in time. Any more, and a batcher would
+    /// treat each as a heavy transaction.
+    #[arg(long, default_value_t = 50, value_parser = clap::value_parser!(u64).range(1..=90))]
     pub scale: u64,
 }
 

@@ -12,13 +12,14 @@ use client::{Booked, Booking, Error};
 use proofs::Shards;
 use proofs::committee::SEATS;
 use proofs::genesis::Settings;
-use protocol::liar::Habits;
+use protocol::liar::{Habits, Lie};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 pub use self::measurement::Measurement;
 use crate::brokers::Office;
 use crate::limits::{Limits, Usage};
+use crate::network::Partition;
 use crate::plan::text;
 use crate::world::Sim;
 use crate::{Character, Plan, Scheme, story};
@@ -44,7 +45,7 @@ pub struct Load {
     /// How many more peers have none. They keep rows, and their brokers book.
     #[arg(long, default_value_t = 0)]
     pub outsiders: usize,
-    /// How many clients the brokers share.
+    /// How many clients the brokers share. Each stands for --scale real ones, as each booking does.
     #[arg(long, default_value_t = 8)]
     pub clients: usize,
     #[arg(long, default_value_t = 1000)]
@@ -52,14 +53,25 @@ pub struct Load {
     /// The percentage of the pool that tells every lie.
     #[arg(long, default_value_t = 0)]
     pub liars: usize,
+    /// The liars tell only these lies, such as NoVote, and at every chance.
+    #[arg(long, value_delimiter = ',', num_args = 0.., value_parser = parse_lie)]
+    pub lies: Option<Vec<Lie>>,
     /// What the liars also do.
     #[arg(long, value_delimiter = ',')]
     pub schemes: Vec<Scheme>,
     /// Transactions a second in the liars' floods.
     #[arg(long, default_value_t = 1000)]
     pub flood: u64,
+    /// As the rate at this place in --rates begins, counting from 0, a leader is cut off until its round is skipped.
+    #[arg(long)]
+    pub skip_at: Option<usize>,
     #[command(flatten)]
     pub limits: Limits,
+}
+
+fn parse_lie(name: &str) -> Result<Lie, String> {
+    let all = Habits::default().lies;
+    all.iter().copied().find(|lie| format!("{lie:?}") == name).ok_or(format!("the lies are {all:?}"))
 }
 
 impl Default for Load {
@@ -77,7 +89,9 @@ impl Load {
             Character {
                 broker,
                 is_faulty,
-                habits: is_faulty.then(Habits::default),
+                habits: is_faulty.then(|| {
+                    self.lies.clone().map_or_else(Habits::default, |lies| Habits { lies, percent: 100 })
+                }),
                 schemes,
                 ..Character::default()
             }
@@ -124,6 +138,9 @@ impl Load {
             });
             let (began, count) = (sim.now_ms(), rate * self.seconds / self.limits.scale);
             let (height, skipped, _) = take_readings(sim);
+            if self.skip_at == Some(nth) {
+                bookings.spawn_local(skip_a_round(sim.clone()));
+            }
             let mut due = Vec::from_iter((0..count).map(|_| began + sim.within(0..1000 * self.seconds)));
             due.sort_unstable();
             for at in due {
@@ -152,6 +169,25 @@ fn take_readings(sim: &Sim) -> (u64, u64, Vec<Usage>) {
         let usage = machines.expect("a load has limits").usage.iter_mut().map(std::mem::take);
         (oracle.saved.0, oracle.skipped_rounds(), usage.collect())
     })
+}
+
+/// Cuts off the leader of the round after next, whose payload the batchers are about to fill, until a round is skipped.
+async fn skip_a_round(sim: Sim) {
+    let skipped = sim.oracle().skipped_rounds();
+    sim.with(|world| {
+        let (status, _) = world.hosts[0].status().expect("no peer is down");
+        let (pool, round) = (status.pool, status.seat.round.expect("it is in the pool").plus(2));
+        let rounds = world.outside.oracle.rounds_with_blocks(pool.epoch());
+        let leader = pool.key(pool.committee(round).leader(|round| rounds.contains(&round)));
+        let places = world.outside.places.values().flatten().max().map_or(0, |last| last + 1);
+        let mut sides = vec![0; places];
+        sides[world.outside.places[&leader][0]] = 1;
+        world.outside.network.partitions.insert(0, Partition { sides, is_one_way: false });
+    });
+    while sim.oracle().skipped_rounds() == skipped {
+        sleep(Duration::from_millis(10)).await;
+    }
+    sim.with(|world| world.outside.network.partitions.clear());
 }
 
 /// Books one of three free slots at some door. Its wait counts for the `nth` rate, and its commit for the present one.

@@ -1,0 +1,43 @@
+# Overload from many modest clients
+
+All figures are simulated, with seed 1 unless stated, in spells of 5 s: `harborline-sim 1 --load --pool 16 --machines 4`. That federation refuses nothing for a minute at 10,000 bookings a second.
+
+## The problem
+
+Offered 33,000 a second, it committed 2,070, then nothing, and still nothing ten seconds after the load had dropped to 5,000. Real processes had recovered.
+
+**Our wrong guess** was that the simulation was at fault, since its clients see one booking for every fifty. With `--scale 5 --clients 1` the same federation did commit 12,600 to 18,000.
+But eight clients at a scale of 50 behave as 400 real ones that each ask for 80 a second, and that is nearer to 3,000 brokers than one load generator is. It also collapsed with
+thin links and idle cores. The client had three allowances that are harmless once, and were taken 400 times:
+
+- Slowness never cut a window below 1,025 operations.
+- An idle window was 4,096. Lateness shows after about two seconds, and by then more was under way than could end before its callers gave up.
+- It resent 50 late transactions a second as probes.
+
+## What was tried
+
+Goodput in each spell at 33,000 a second, and in the second spell after it, at 5,000:
+
+| | in overload | after |
+| --- | --- | --- |
+| at first | 2,070, 0, 0 | 10 |
+| the floor and the probes scaled by the client's share | 2,070, 7,370, 1,270, 830 | 6,160, at a p99 of 1.15 s |
+| that, and a batcher's queue bounded by three payloads | 4,920, 9,810, 6,070, 12,600 | 4,930, at 0.51 s |
+| the idle window scaled too, for reads and writes | 10,670, 15,120, 13,930, 15,200 | 5,070, at 0.52 s |
+| **the same for writes only** | 10,190, 12,770, 13,420, 13,900 | 5,040, at 0.51 s |
+| that, and the bounded queue | 11,250, 12,340, 12,280, 13,790 | 5,000, at 0.53 s |
+| that, and longer pauses after "busy" | 11,250, 12,340, 12,270, 13,610 | 5,040, at 0.55 s |
+
+A client learns its share from its receipts: its own transactions against the certified weight of their blocks. No single peer can falsify that, and a client that has
+the federation to itself behaves as before. We did not simply drop the floor, since strangers who only slow a federation down could then make a client refuse its own broker.
+Reads are left out of the scaled window because only writes can widen it, and sixteen writes in a stall would have kept every read out. The last two changes gained nothing, and were left out.
+
+**The price.** A client that has been a small part of a busy federation starts a burst with sixteen writes at once. That grows about sixfold with each half second or so, by arithmetic.
+And modest clients now refuse near capacity: at 11,000 a second, one spell in twelve refused 2.5%.
+
+## Notarized and never certified
+
+With 66 seats that neither voted nor relayed (`--pool 100 --machines 50 --liars 33 --lies NoShreds,SilentRelay,NoVote,NoCertificate`), five blocks were saved in ten seconds though
+only one round was skipped. Seats fetched shreds for about 450 ms. The leader had its payload at once, and so reached its timeout of 330 ms first. A seat that has voted to skip may not certify, and
+all 134 honest seats were needed. A seat that has decided now waits as long as one that is fetching would. Those ten seconds then had 18 blocks and a p99 of 3.3 s, where half of the bookings had been refused.
+The price is that a leader who proposes two blocks now wastes as much time as one who withholds its payload.
