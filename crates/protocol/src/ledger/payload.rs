@@ -3,14 +3,15 @@
 //! Whether a payload is valid depends on nothing but its bytes, its pool and its round. A revoked signer, a repeat or a
 //! stale fold is dealt with when the block is decided, so no one but the leader can spoil a payload.
 //!
-//! Signatures are most of a seat's work. They fall into three slices, and each seat leaves one slice to the others. At
-//! most 67 seats leave any one slice, so a quorum has 67 seats that checked it, and one of those is honest.
+//! Signatures are most of a seat's work. They fall into three slices, and a member leaves one slice to the others. The
+//! members that leave any one slice hold at most 67 seats, so a quorum has 67 seats that checked it, and one of those
+//! is honest.
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use proofs::FederationId;
 use proofs::codec::{List, encode};
-use proofs::committee::{Committee, SEATS, Seats};
+use proofs::committee::{Committee, ONE_HONEST, QUORUM, Seats};
 use proofs::fold::FoldResult;
 use proofs::identity::all_signed;
 use proofs::transaction::{Admissible, Batch};
@@ -35,9 +36,19 @@ pub struct Payload {
 }
 
 /// Whether the holder of `seats` must check the `nth` signature, or the `nth` fold certificate.
-fn checks(seats: Seats) -> impl Fn(usize) -> bool {
-    let slices: [bool; SLICES] =
-        std::array::from_fn(|slice| seats.iter().any(|seat| seat * SLICES / SEATS != slice));
+///
+/// Each member in turn leaves the first slice that can still spare all of its seats. If none can, it checks them all.
+fn checks(committee: &Committee, seats: Seats) -> impl Fn(usize) -> bool + use<> {
+    let (mut spare, mut slices) = ([QUORUM - ONE_HONEST; SLICES], [false; SLICES]);
+    for held in committee.seats_by_member().into_values() {
+        let left = spare.iter().position(|spare| *spare >= held.count());
+        if let Some(slice) = left {
+            spare[slice] -= held.count();
+        }
+        if (held & seats).count() > 0 {
+            slices = std::array::from_fn(|slice| slices[slice] || left != Some(slice));
+        }
+    }
     move |nth| slices[nth % SLICES]
 }
 
@@ -65,7 +76,7 @@ impl Payload {
         if bytes.is_empty() {
             return Some(Self::default());
         }
-        let (pool, mut rest, is_ours) = (committee.pool(), &bytes[..], checks(seats));
+        let (pool, mut rest, is_ours) = (committee.pool(), &bytes[..], checks(committee, seats));
         let certificates = Certificates::deserialize(&mut rest).ok()?;
         let batch = Batch::decode(bytes.slice_ref(rest))?;
         // An action can be far dearer to check than to send, so the weight comes first.
@@ -89,10 +100,27 @@ impl Payload {
 
 #[cfg(test)]
 mod tests {
-    use proofs::committee::QUORUM;
+    use proofs::committee::SEATS;
     use proofs::transaction::Transaction;
 
     use super::*;
+
+    #[test]
+    fn however_seats_are_held_at_most_67_leave_a_slice_and_most_members_leave_one() {
+        let uneven = Vec::from_iter((1..=16).map(|stake| (stake * stake, 2)));
+        for brokers in [&[(1, 1)][..], &[(1, 1); 4], &[(1, 1); 16], &uneven, &[(1, 1); 100]] {
+            let pool = fixtures::found(brokers, fixtures::settings()).pool().clone();
+            for committee in (1..20).map(|round| pool.committee(proofs::Round(round))) {
+                let members = committee.seats_by_member();
+                let leaving = |slice| {
+                    Vec::from_iter(members.values().filter(|seats| !checks(&committee, **seats)(slice)))
+                };
+                let leaving = [0, 1, 2].map(leaving);
+                assert!(leaving.iter().all(|all| all.iter().map(|seats| seats.count()).sum::<usize>() <= 67));
+                assert!(leaving.concat().len() >= members.len() * 3 / 4);
+            }
+        }
+    }
 
     #[test]
     fn a_forged_transaction_gets_past_too_few_seats_wherever_it_is() {
