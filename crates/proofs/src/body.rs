@@ -72,8 +72,11 @@ impl Body {
         Coded::new(bytes)
     }
 
-    fn lent_rows(&self, height: Height) -> impl Iterator<Item = LentRow<'_>> {
-        let committed = (0..).zip(&self.transactions).filter_map(|(index, decided)| match decided.verdict {
+    fn lent_rows<'a>(
+        indexed: impl Iterator<Item = (u32, &'a Decided)>,
+        height: Height,
+    ) -> impl Iterator<Item = LentRow<'a>> {
+        let committed = indexed.filter_map(|(index, decided)| match decided.verdict {
             Verdict::Committed { choice } => Some((index, decided, choice)),
             _ => None,
         });
@@ -86,7 +89,7 @@ impl Body {
 
     /// Every write that committed, in order.
     pub fn rows(&self, height: Height) -> impl Iterator<Item = Row> {
-        self.lent_rows(height).filter_map(LentRow::to_row)
+        Self::lent_rows((0..).zip(&self.transactions), height).filter_map(LentRow::to_row)
     }
 
     /// Every action that committed, in order. [`crate::registry::Registry::next`] replays them.
@@ -97,7 +100,13 @@ impl Body {
     }
 
     pub fn runs(&self, height: Height, shards: Shards) -> Runs {
-        Run::all(shards, height, self.lent_rows(height)).into_iter().map(|run| (run.shard(), run)).collect()
+        // Transactions lie in memory in the batch's order, so that order has the fewest cache misses.
+        let mut indexed = Vec::from_iter((0..).zip(&self.transactions));
+        indexed.sort_by_cached_key(|(_, decided)| decided.place);
+        Run::all(shards, height, Self::lent_rows(indexed.into_iter(), height))
+            .into_iter()
+            .map(|run| (run.shard(), run))
+            .collect()
     }
 
     pub fn outcomes(&self, federation: FederationId) -> Outcomes {

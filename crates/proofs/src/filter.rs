@@ -48,7 +48,9 @@ impl Filter {
     }
 
     pub fn admits(&self, probe: Probe) -> bool {
-        self.0.is_empty() || probe.bits(self.0.len()).iter().all(|(byte, bit)| self.0[*byte] & bit != 0)
+        // With no branch for each bit, a reader's cache misses in one run's filter overlap with those in the next.
+        let lacking = |lacking, (byte, bit): (usize, u8)| lacking | !self.0[byte] & bit;
+        self.0.is_empty() || probe.bits(self.0.len()).into_iter().fold(0, lacking) == 0
     }
 }
 

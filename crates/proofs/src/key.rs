@@ -139,7 +139,12 @@ impl Shards {
     }
 
     pub fn of(self, folder_hash: &Hash) -> Shard {
-        Shard((folder_hash.number() >> 48 >> (16 - self.bits)) as u16)
+        self.of_start(folder_hash.number())
+    }
+
+    /// The same, from the first eight bytes of the folder's hash.
+    pub(crate) fn of_start(self, start: u64) -> Shard {
+        Shard((start >> 48 >> (16 - self.bits)) as u16)
     }
 }
 

@@ -20,6 +20,7 @@ mod header;
 pub mod identity;
 mod key;
 pub mod landmark;
+pub mod lanes;
 pub mod lent;
 pub mod log;
 pub mod memo;

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::codec::List;
+use crate::lanes::Digests;
 use crate::log::Frontier;
 use crate::registry::Refusal;
 use crate::transaction::{TransactionId, WINDOW_BLOCKS};
@@ -94,15 +95,17 @@ pub enum Searched {
 }
 
 impl Outcome {
+    const PURPOSE: &str = "outcome";
+
     fn digest(&self) -> Hash {
-        Hash::of("outcome", &(self.index, self.verdict))
+        Hash::of(Self::PURPOSE, &(self.index, self.verdict))
     }
 }
 
 impl Outcomes {
     /// No id may be there twice.
     pub fn new(mut outcomes: Vec<Outcome>) -> Self {
-        outcomes.sort_unstable_by_key(|outcome| outcome.id);
+        outcomes.sort_unstable_by_key(|outcome| (outcome.id.0.number(), outcome.id));
         Self(Arc::new(List::first_of(outcomes)))
     }
 
@@ -115,7 +118,13 @@ impl Outcomes {
     }
 
     pub fn tree(&self) -> OutcomeTree {
-        let trie = Sorted::new(self.0.iter().map(|outcome| (outcome.id.0.0, outcome.digest())));
+        let (mut digests, mut bytes) = (Digests::default(), Vec::new());
+        for Outcome { index, verdict, .. } in self.all() {
+            bytes.clear();
+            (index, verdict).serialize(&mut bytes).expect("a vector takes any bytes");
+            digests.push(Outcome::PURPOSE, &[&bytes]);
+        }
+        let trie = Sorted::new(self.0.iter().map(|outcome| outcome.id.0.0).zip(digests.finish()));
         OutcomeTree { outcomes: self.clone(), trie }
     }
 }

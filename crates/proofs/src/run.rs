@@ -6,10 +6,11 @@ use std::sync::{Arc, OnceLock};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::filter::{Filter, Probe};
+use crate::lanes::Digests;
 use crate::lent::LentRow;
-use crate::row::{Path, Row};
+use crate::row::Row;
 use crate::trie::{Builder, Hashed, Hasher, PartialTree, Prefix, Sorted, Span, start_of};
-use crate::{Folder, Hash, Height, Key, Shard, Shards};
+use crate::{Hash, Height, Key, Shard, Shards};
 
 /// The most bytes that a write to `key` can add to a fold, however the shard's other keys were chosen.
 pub fn weight(key: &[u8]) -> u32 {
@@ -72,12 +73,16 @@ pub struct Run {
 #[derive(Debug)]
 struct Inner {
     summary: RunSummary,
+    /// In the order of their paths.
     rows: Arc<Encoded>,
     /// Two thirds of a run's memory, which can be worked out again.
     index: OnceLock<(Filter, Sorted)>,
 }
 
-/// The rows' encodings in the order of their paths, and where each starts.
+/// The start of a row's path, and the row's index.
+type Ranked = (u64, usize);
+
+/// Some rows' encodings, or their paths, in one buffer, and where each starts.
 #[derive(Debug)]
 struct Encoded {
     bytes: Vec<u8>,
@@ -85,8 +90,77 @@ struct Encoded {
 }
 
 impl Encoded {
+    fn with_capacity(rows: usize, bytes: usize) -> Self {
+        Self { bytes: Vec::with_capacity(bytes), offsets: Vec::with_capacity(rows) }
+    }
+
+    fn of<'a>(rows: impl Iterator<Item = LentRow<'a>>) -> Self {
+        let mut encoded = Self::with_capacity(rows.size_hint().0, 0);
+        for row in rows {
+            encoded.offsets.push(encoded.bytes.len());
+            row.pack(&mut encoded.bytes);
+        }
+        encoded
+    }
+
+    fn len(&self) -> usize {
+        self.offsets.len()
+    }
+
     fn get(&self, index: usize) -> LentRow<'_> {
         LentRow::unpack(&mut &self.bytes[self.offsets[index]..])
+    }
+
+    fn encoding(&self, index: usize) -> &[u8] {
+        &self.bytes[self.offsets[index]..self.offsets.get(index + 1).copied().unwrap_or(self.bytes.len())]
+    }
+
+    /// A copy of the rows at some places.
+    fn pick(&self, order: &[Ranked]) -> Self {
+        let encodings = order.iter().map(|(_, index)| self.encoding(*index));
+        let mut picked = Self::with_capacity(order.len(), encodings.clone().map(<[u8]>::len).sum());
+        for encoding in encodings {
+            picked.offsets.push(picked.bytes.len());
+            picked.bytes.extend_from_slice(encoding);
+        }
+        picked
+    }
+
+    /// The rows' [paths](crate::row::Path), in the same order.
+    fn paths(&self) -> Self {
+        let keys = (0..self.len()).map(|index| Key::split_bytes(self.get(index).key));
+        let (mut folders, mut names) = (Digests::default(), Vec::with_capacity(self.len()));
+        for (folder, name) in keys {
+            folders.push_folder(folder);
+            names.push(name);
+        }
+        let bytes = names.iter().map(|name| size_of::<Hash>() + name.len() + 1).sum();
+        let mut paths = Self::with_capacity(self.len(), bytes);
+        for (folder, name) in folders.finish().iter().zip(names) {
+            paths.offsets.push(paths.bytes.len());
+            paths.bytes.extend_from_slice(&folder.0);
+            paths.bytes.extend_from_slice(name);
+            paths.bytes.push(0);
+        }
+        paths
+    }
+
+    /// The rows in the order of their `paths`. Of several with one key only one stays: the last of those with the
+    /// highest position.
+    fn order(&self, paths: &Self) -> Vec<Ranked> {
+        let mut order = Vec::from_iter((0..self.len()).map(|index| (start_of(paths.encoding(index)), index)));
+        order.sort_unstable_by_key(|(start, _)| *start);
+        for folder in order.chunk_by_mut(|a, b| a.0 == b.0) {
+            let age = |index| (self.get(index).position, index);
+            let by_path = |a: &Ranked, b: &Ranked| paths.encoding(a.1).cmp(paths.encoding(b.1));
+            folder.sort_unstable_by(|a, b| by_path(a, b).then_with(|| age(b.1).cmp(&age(a.1))));
+        }
+        order.dedup_by(|a, b| a.0 == b.0 && paths.encoding(a.1) == paths.encoding(b.1));
+        order
+    }
+
+    fn weight(&self) -> u32 {
+        (0..self.len()).map(|index| weight(self.get(index).key)).fold(0, u32::saturating_add)
     }
 
     fn index<'a>(&self, paths: impl ExactSizeIterator<Item = &'a [u8]> + Clone) -> (Filter, Sorted) {
@@ -101,63 +175,39 @@ impl Encoded {
 impl Run {
     /// The rows may come in any order. Of several with one key, the last position wins.
     pub fn new(shard: Shard, height: Height, rows: Vec<Row>) -> Self {
-        let paths: Vec<_> = rows.iter().map(|row| Path::of(&row.key)).collect();
-        let mut order: Vec<_> =
-            paths.iter().zip(&rows).map(|(path, row)| (start_of(path), path, row)).collect();
-        order.sort_by(|a, b| (a.0, a.1, a.2.position).cmp(&(b.0, b.1, b.2.position)));
-        order.reverse();
-        order.dedup_by_key(|(start, path, _)| (*start, *path));
-        order.reverse();
-
-        let mut bytes = Vec::with_capacity(order.iter().map(|(.., row)| row.bytes()).sum());
-        let pack = |(.., row): &(_, _, &Row)| {
-            row.lend().pack(&mut bytes);
-            bytes.len() - row.bytes()
-        };
-        let offsets = order.iter().map(pack).collect();
-        let rows = Arc::new(Encoded { bytes, offsets });
-        let (filter, trie) = rows.index(order.iter().map(|(_, path, _)| &path[..]));
-        let weight = order.iter().map(|(.., row)| weight(row.lend().key)).fold(0, u32::saturating_add);
-        let summary = RunSummary { shard, root: run_root(trie.root(), &filter), weight };
+        let rows = Encoded::of(rows.iter().map(Row::lend));
+        let paths = rows.paths();
+        let order = rows.order(&paths);
+        let rows = Arc::new(rows.pick(&order));
+        let (filter, trie) = rows.index(order.iter().map(|(_, index)| paths.encoding(*index)));
+        let summary = RunSummary { shard, root: run_root(trie.root(), &filter), weight: rows.weight() };
         Self { height, inner: Arc::new(Inner { summary, rows, index: (filter, trie).into() }) }
     }
 
-    /// Each shard's run, from all of a block's rows. They are shrunk, since a seat wants little more than their roots.
+    /// Each shard's run, from all of a block's rows in any order. They are shrunk, since a seat wants little more
+    /// than their roots.
     ///
     /// In a large store most runs have only a few rows, so they share one sort and one hasher.
     pub fn all<'a>(shards: Shards, height: Height, rows: impl Iterator<Item = LentRow<'a>>) -> Vec<Self> {
-        let mut paths = Vec::new();
-        let with_path = |row: LentRow<'a>| {
-            let (start, (folder, name)) = (paths.len(), Key::split_bytes(row.key));
-            let folder = Folder::hash_of(folder);
-            [&folder.0, name, &[0]].iter().for_each(|piece| paths.extend_from_slice(piece));
-            (shards.of(&folder), start..paths.len(), row)
-        };
-        let rows: Vec<_> = rows.map(with_path).collect();
-        let path = |index: usize| &paths[rows[index].1.clone()];
-        let mut order: Vec<_> = (0..rows.len()).map(|index| (start_of(path(index)), index)).collect();
-        // Of several with one key, the last comes first and stays.
-        order.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| (path(a.1), b.1).cmp(&(path(b.1), a.1))));
-        order.dedup_by_key(|(start, index)| (*start, path(*index)));
-
-        let mut hasher = Hasher::with_capacity(4 * order.len());
-        let unhashed = |run: &[(u64, usize)]| {
-            let (mut trie, mut weighed) = (Builder::default(), 0u32);
-            let bytes = Vec::with_capacity(run.iter().map(|(_, index)| rows[*index].2.bytes()).sum());
-            let mut encoded = Encoded { bytes, offsets: Vec::with_capacity(run.len()) };
-            for (row, path) in run.iter().map(|(_, index)| (rows[*index].2, Prefix::whole(path(*index)))) {
-                encoded.offsets.push(encoded.bytes.len());
-                row.pack(&mut encoded.bytes);
-                weighed = weighed.saturating_add(weight(row.key));
-                let digest = row.digest(&mut hasher);
+        let rows = Encoded::of(rows);
+        let paths = rows.paths();
+        let order = rows.order(&paths);
+        let mut hasher = Hasher::with_capacity(3 * order.len() + shards.count());
+        let unhashed = |run: &[Ranked]| {
+            let (mut trie, rows, paths) = (Builder::default(), rows.pick(run), paths.pick(run));
+            for index in 0..rows.len() {
+                let (digest, path) =
+                    (rows.get(index).digest(&mut hasher), Prefix::whole(paths.encoding(index)));
                 let leaf = hasher.later(Hashed::Leaf, &[digest], &path);
                 trie.add(&mut hasher, path, leaf);
             }
             let top = trie.finish(|prefix, left, right| hasher.branch(prefix, left, right));
-            let filter = Filter::of(run.iter().map(|(_, index)| path(*index)));
-            (rows[run[0].1].0, hasher.later(Hashed::Run, top.as_slice(), &filter), weighed, encoded)
+            let filter = Filter::of((0..rows.len()).map(|index| paths.encoding(index)));
+            let root = hasher.later(Hashed::Run, top.as_slice(), &filter);
+            (shards.of_start(run[0].0), root, rows.weight(), rows)
         };
-        let runs: Vec<_> = order.chunk_by(|a, b| rows[a.1].0 == rows[b.1].0).map(unhashed).collect();
+        let runs = order.chunk_by(|a, b| shards.of_start(a.0) == shards.of_start(b.0));
+        let runs: Vec<_> = runs.map(unhashed).collect();
         let hashed = |(shard, root, weight, rows)| {
             let summary = RunSummary { shard, root: hasher.get(root), weight };
             Self { height, inner: Arc::new(Inner { summary, rows: Arc::new(rows), index: OnceLock::new() }) }
@@ -173,9 +223,8 @@ impl Run {
 
     fn index(&self) -> &(Filter, Sorted) {
         self.inner.index.get_or_init(|| {
-            let path = |index| Path::of_bytes(self.inner.rows.get(index).key);
-            let paths: Vec<_> = (0..self.count()).map(path).collect();
-            self.inner.rows.index(paths.iter().map(|path| &path[..]))
+            let paths = self.inner.rows.paths();
+            self.inner.rows.index((0..paths.len()).map(|index| paths.encoding(index)))
         })
     }
 
@@ -218,6 +267,7 @@ impl Run {
         &self.index().1
     }
 
+    #[inline]
     pub(crate) fn may_hold(&self, probe: Probe) -> bool {
         self.index().0.admits(probe)
     }

@@ -1,14 +1,15 @@
 //! How long things took, to within 1%, in a fixed amount of memory. A wait that never ended counts too.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
+
+use foldhash::HashMap;
 
 /// Stands for a wait that never ended, since JSON has no infinity.
 pub const FOREVER_MS: f64 = 1e12;
 
 /// How many waits there were of each length in microseconds, rounded up to 8 significant bits.
 #[derive(Clone, Default)]
-pub struct Waits(BTreeMap<u64, u64>);
+pub struct Waits(HashMap<u64, u64>);
 
 fn ms(us: u64) -> f64 {
     if us == u64::MAX { FOREVER_MS } else { us as f64 / 1000.0 }
@@ -32,16 +33,18 @@ impl Waits {
     /// The least that `percent` of the waits were within, or 0 if there were none.
     pub fn percentile_ms(&self, percent: u64) -> f64 {
         let mut left = (self.count() * percent).div_ceil(100);
-        let reaches = |(_, count): &(&u64, &u64)| {
-            left = left.saturating_sub(**count);
+        let reaches = |(_, count): &(f64, u64)| {
+            left = left.saturating_sub(*count);
             left == 0
         };
-        self.0.iter().find(reaches).map_or(0.0, |(&us, _)| ms(us))
+        self.counts().into_iter().find(reaches).map_or(0.0, |(ms, _)| ms)
     }
 
     /// Each length in milliseconds with its count. Unlike percentiles, these add up across machines.
     pub fn counts(&self) -> Vec<(f64, u64)> {
-        self.0.iter().map(|(&us, &count)| (ms(us), count)).collect()
+        let mut counts = Vec::from_iter(&self.0);
+        counts.sort_unstable();
+        counts.into_iter().map(|(&us, &count)| (ms(us), count)).collect()
     }
 }
 

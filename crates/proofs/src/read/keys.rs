@@ -63,10 +63,15 @@ struct Search<'a> {
 
 impl Search<'_> {
     /// Looks in `run`, and returns its trie's proof unless its filter admits nothing that is sought.
+    #[inline]
     fn open(&mut self, run: &Run) -> Option<PartialTree> {
+        self.sought.iter().any(|(_, probe)| run.may_hold(*probe)).then(|| self.look_in(run))
+    }
+
+    fn look_in(&mut self, run: &Run) -> PartialTree {
         let admitted = self.sought.iter().filter(|(_, probe)| run.may_hold(*probe));
         let (admitted, mut written) = (Vec::from_iter(admitted.map(|(span, _)| *span)), Vec::new());
-        let shown = run.trie().prove_with(Some(&admitted).filter(|spans| !spans.is_empty())?, |index| {
+        let shown = run.trie().prove_with(&admitted, |index| {
             let path = run.trie().leaf(index).0;
             if admitted.binary_search_by_key(&path, |span| span.first).is_ok() {
                 written.push(path);
@@ -74,7 +79,7 @@ impl Search<'_> {
             }
         });
         self.sought.retain(|(span, _)| written.binary_search(&span.first).is_err());
-        Some(shown)
+        shown
     }
 }
 

@@ -10,11 +10,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use smallvec::SmallVec;
 
-use super::encoded::{id_of, tag};
+use super::encoded::{push_id, tag};
 use super::sheaf::{LEVELS_MAX, join};
 use super::{Admissible, Transaction, TransactionId};
 use crate::codec::{List, encode};
 use crate::identity::Signature;
+use crate::lanes::Digests;
 use crate::outcome::BLOCK_TRANSACTIONS_MAX;
 use crate::{FederationId, Hash, PeerKey};
 
@@ -102,30 +103,55 @@ struct Found<'a> {
     path: SmallVec<[Hash; LEVELS_MAX]>,
 }
 
-struct Reader<'a> {
-    federation: FederationId,
+/// Every offer with its id, in the order of the encoding. Ids cost a third as much when hashed together.
+fn offers_with_ids<'a>(
+    front: &Front,
+    mut shape: &[u8],
+    mut offers: &'a [u8],
+) -> Option<impl Iterator<Item = (&'a [u8], Hash)> + use<'a>> {
+    let (mut found, mut ids) = (Vec::new(), Digests::default());
+    while !shape.is_empty() {
+        let (number, _) = <(u16, Signature)>::deserialize(&mut shape).ok()?;
+        let (signer, mut unread) = (front.signers.get(usize::from(number))?, 1usize);
+        while unread > 0 {
+            unread -= 1;
+            match *shape.split_off_first()? {
+                OFFER if found.len() < BLOCK_TRANSACTIONS_MAX => {
+                    let mut len = [0; 4];
+                    len[..OFFER_LEN_BYTES].copy_from_slice(offers.split_off(..OFFER_LEN_BYTES)?);
+                    let offer = offers.split_off(..u32::from_le_bytes(len) as usize)?;
+                    push_id(&mut ids, front.federation, signer, offer);
+                    found.push(offer);
+                }
+                ABSENT => _ = shape.split_off(..size_of::<Hash>())?,
+                PAIR => unread += 2,
+                _ => return None,
+            }
+        }
+    }
+    offers.is_empty().then(|| found.into_iter().zip(ids.finish()))
+}
+
+struct Reader<'a, Offers> {
     shape: &'a [u8],
-    offers: &'a [u8],
+    offers: Offers,
     found: Vec<Found<'a>>,
 }
 
-impl Reader<'_> {
+impl<'a, Offers: Iterator<Item = (&'a [u8], Hash)>> Reader<'a, Offers> {
     /// Reads a subtree of at most `levels`, and returns its hash.
-    fn node(&mut self, signer: &PeerKey, levels: usize) -> Option<Hash> {
+    fn node(&mut self, levels: usize) -> Option<Hash> {
         match *self.shape.split_off_first()? {
             OFFER => {
-                let mut len = [0; 4];
-                len[..OFFER_LEN_BYTES].copy_from_slice(self.offers.split_off(..OFFER_LEN_BYTES)?);
-                let offer = self.offers.split_off(..u32::from_le_bytes(len) as usize)?;
-                let id = id_of(self.federation, signer, offer);
-                self.found.push(Found { id, offer, path: SmallVec::new() });
-                Some(id.0)
+                let (offer, id) = self.offers.next()?;
+                self.found.push(Found { id: TransactionId(id), offer, path: SmallVec::new() });
+                Some(id)
             }
             ABSENT => Hash::deserialize(&mut self.shape).ok(),
             PAIR => {
                 let (levels, first) = (levels.checked_sub(1)?, self.found.len());
-                let (left, middle) = (self.node(signer, levels)?, self.found.len());
-                let right = self.node(signer, levels)?;
+                let (left, middle) = (self.node(levels)?, self.found.len());
+                let right = self.node(levels)?;
                 for (place, found) in self.found.iter_mut().enumerate().skip(first) {
                     found.path.push(if place < middle { right } else { left });
                 }
@@ -188,8 +214,8 @@ impl Batch {
             return Some(Self::default());
         }
         let mut shape = &bytes[..];
-        let Front { federation, signers, offers_len, compressed_len } =
-            Front::deserialize(&mut shape).ok()?;
+        let front = Front::deserialize(&mut shape).ok()?;
+        let Front { federation, ref signers, offers_len, compressed_len } = front;
         let compressed = shape.split_off(..compressed_len as usize)?;
         // LZ4 shrinks nothing more than 255 times, so a short claim cannot have much memory set aside.
         let offers_len = Some(offers_len as usize)
@@ -197,14 +223,16 @@ impl Batch {
         let mut offers = vec![0; offers_len];
         lz4_flex::block::decompress_into(compressed, &mut offers).ok().filter(|len| *len == offers_len)?;
 
-        let mut reader = Reader { federation, shape, offers: &offers, found: Vec::new() };
-        let (mut transactions, mut signatures, mut whole) = (Vec::new(), Vec::new(), Vec::new());
+        let offers = offers_with_ids(&front, shape, &offers)?;
+        let mut transactions = Vec::with_capacity(offers.size_hint().0);
+        let mut reader = Reader { shape, offers, found: Vec::new() };
+        let (mut signatures, mut whole) = (Vec::new(), Vec::new());
         while !reader.shape.is_empty() {
             let (number, signature) = <(u16, Signature)>::deserialize(&mut reader.shape).ok()?;
             let signer = signers.get(usize::from(number))?;
-            signatures.push((*signer, reader.node(signer, LEVELS_MAX)?, signature));
+            signatures.push((*signer, reader.node(LEVELS_MAX)?, signature));
             // A signature with no transaction would have to be checked, and would weigh nothing.
-            if reader.found.is_empty() || transactions.len() + reader.found.len() > BLOCK_TRANSACTIONS_MAX {
+            if reader.found.is_empty() {
                 return None;
             }
             for Found { id, offer, path } in reader.found.drain(..) {
@@ -219,7 +247,7 @@ impl Batch {
                 transactions.push((id, transaction.filter(|each| each.offer_bytes().len() == offer.len())?));
             }
         }
-        (reader.offers.is_empty() && signers.len() <= signatures.len()).then(|| Self {
+        (signers.len() <= signatures.len()).then(|| Self {
             bytes: bytes.clone(),
             federation: Some(federation),
             transactions,

@@ -12,6 +12,7 @@ use super::sheaf::LEVELS_MAX;
 use super::{CHOICES_MAX, Holders, NAMES_MAX, Offer, Path, TRANSACTION_BYTES_MAX, TransactionId, WRITES_MAX};
 use crate::codec::{decode, encode, invalid};
 use crate::identity::Signature;
+use crate::lanes::Digests;
 use crate::registry::{Action, Deed};
 use crate::{FederationId, Folder, Hash, Height, Key, PeerKey, Value};
 
@@ -21,6 +22,7 @@ pub(super) const OFFER_AT: usize = SIGNER_AT + 32;
 const READ_HEIGHT_AT: usize = OFFER_AT + 16;
 const PARTS_AT: usize = READ_HEIGHT_AT + 8;
 const SIGNATURE_BYTES: usize = 64;
+const ID_PURPOSE: &str = "transaction";
 
 /// A claim that a signer signed an offer. Its bytes are known to decode as one. Cheap to clone.
 #[derive(Clone, Debug)]
@@ -128,7 +130,12 @@ pub(super) fn tag(federation: FederationId) -> [u8; 4] {
 }
 
 pub(super) fn id_of(federation: FederationId, signer: &PeerKey, offer: &[u8]) -> TransactionId {
-    TransactionId(Hash::of_bytes("transaction", &[&federation.0.0, &signer.0, offer]))
+    TransactionId(Hash::of_bytes(ID_PURPOSE, &[&federation.0.0, &signer.0, offer]))
+}
+
+/// Asks `ids` for what [`id_of`] would give.
+pub(super) fn push_id(ids: &mut Digests, federation: FederationId, signer: &PeerKey, offer: &[u8]) {
+    ids.push(ID_PURPOSE, &[&federation.0.0, &signer.0, offer]);
 }
 
 impl Transaction {

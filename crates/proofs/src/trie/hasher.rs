@@ -3,6 +3,8 @@
 //! What is hashed is a tag and an encoding, with zeros added up to 128 bytes. Each encoding shows where it ends,
 //! so the zeros make no two of them alike.
 
+use std::cell::Cell;
+
 use blake3::IncrementCounter;
 use blake3::platform::Platform;
 use borsh::BorshSerialize;
@@ -79,24 +81,43 @@ struct Waiting {
     previous: Option<u32>,
 }
 
+/// The messages that have not been hashed yet.
 #[derive(Default)]
-pub(crate) struct Hasher {
-    hashes: Vec<Hash>,
+struct Queue {
     bytes: Vec<u8>,
     waiting: Vec<Waiting>,
     /// The last that waits at each level.
     levels: Vec<Option<u32>>,
 }
 
+thread_local! {
+    /// The empty queue of the thread's last hasher. Each proof needs a hasher, and new memory is seldom in the cache.
+    static SPARE: Cell<Queue> = Cell::default();
+}
+
+pub(crate) struct Hasher {
+    hashes: Vec<Hash>,
+    queue: Queue,
+}
+
+impl Default for Hasher {
+    fn default() -> Self {
+        Self::with_capacity(0)
+    }
+}
+
+impl Drop for Hasher {
+    fn drop(&mut self) {
+        // One that large rows have stretched is not worth its memory.
+        if self.queue.waiting.is_empty() && self.queue.bytes.capacity() <= WAITING_MAX * PADDED_BYTES {
+            _ = SPARE.try_with(|spare| spare.set(std::mem::take(&mut self.queue)));
+        }
+    }
+}
+
 impl Hasher {
     pub fn with_capacity(hashes: usize) -> Self {
-        let waiting = hashes.min(WAITING_MAX);
-        Self {
-            hashes: Vec::with_capacity(hashes),
-            bytes: Vec::with_capacity(waiting * PADDED_BYTES),
-            waiting: Vec::with_capacity(waiting),
-            levels: Vec::with_capacity(32),
-        }
+        Self { hashes: Vec::with_capacity(hashes), queue: SPARE.try_with(Cell::take).unwrap_or_default() }
     }
 
     pub fn known(&mut self, hash: Hash) -> Later {
@@ -107,18 +128,18 @@ impl Hasher {
     /// The hash of at most two hashes, followed by `rest`.
     #[inline]
     pub fn later(&mut self, tag: Hashed, needs: &[Later], rest: &impl BorshSerialize) -> Later {
-        if self.waiting.len() == WAITING_MAX {
+        if self.queue.waiting.len() == WAITING_MAX {
             self.catch_up();
         }
-        let (level, start) = (needs.iter().map(|need| need.level).max().unwrap_or(0), self.bytes.len());
-        tag.write(needs.len(), rest, &mut self.bytes);
-        if self.levels.len() <= level as usize {
-            self.levels.resize(level as usize + 1, None);
+        let (level, start) = (needs.iter().map(|need| need.level).max().unwrap_or(0), self.queue.bytes.len());
+        tag.write(needs.len(), rest, &mut self.queue.bytes);
+        if self.queue.levels.len() <= level as usize {
+            self.queue.levels.resize(level as usize + 1, None);
         }
-        let previous = self.levels[level as usize].replace(self.waiting.len() as u32);
-        let (number, end) = (self.known(Hash::ZERO).number, self.bytes.len());
+        let previous = self.queue.levels[level as usize].replace(self.queue.waiting.len() as u32);
+        let (number, end) = (self.known(Hash::ZERO).number, self.queue.bytes.len());
         let needs = [0, 1].map(|hole| needs.get(hole).map(|need| need.number));
-        self.waiting.push(Waiting { number, start, end, needs, previous });
+        self.queue.waiting.push(Waiting { number, start, end, needs, previous });
         Later { number, level: level + 1 }
     }
 
@@ -132,7 +153,7 @@ impl Hasher {
 
     fn catch_up(&mut self) {
         const LANES: usize = 16;
-        let Self { hashes, bytes, waiting, levels } = self;
+        let Self { hashes, queue: Queue { bytes, waiting, levels } } = self;
         for last in levels.drain(..) {
             let at = |index: Option<u32>| index.map(|index| &waiting[index as usize]);
             let level = std::iter::successors(at(last), |each| at(each.previous));
@@ -166,7 +187,7 @@ impl Hasher {
     }
 
     pub fn get(&mut self, later: Later) -> Hash {
-        if !self.waiting.is_empty() {
+        if !self.queue.waiting.is_empty() {
             self.catch_up();
         }
         self.hashes[later.number as usize]
@@ -186,7 +207,7 @@ impl Hasher {
 
     pub fn finish(mut self) -> Vec<Hash> {
         self.catch_up();
-        self.hashes
+        std::mem::take(&mut self.hashes)
     }
 }
 

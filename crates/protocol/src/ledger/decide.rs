@@ -4,6 +4,7 @@
 //! written since its read height, earlier in this block included. That is what makes the log serializable.
 
 use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
 use std::sync::Arc;
 
 use foldhash::{HashSet, HashSetExt};
@@ -21,7 +22,7 @@ use siphasher::sip::SipHasher13;
 use smallvec::SmallVec;
 
 use super::Payload;
-use super::marks::{BLOCK_MARKS_MAX, Mark, Marks};
+use super::marks::{BLOCK_MARKS_MAX, Mark, Marker, Marks};
 use super::room::{Cost, Room};
 use super::state::{Block, Changes, Contents, State};
 
@@ -65,7 +66,10 @@ struct Draft<'a> {
     verdicts: Vec<Verdict>,
     /// The keys that it has written, and their folders.
     written: HashSet<&'a [u8]>,
-    room: Room,
+    /// Has been given each name in `written`.
+    marker: Marker,
+    /// Without it, every write fits.
+    room: Option<Room>,
 }
 
 /// Judges transactions as the block after `parent` would.
@@ -78,43 +82,55 @@ struct Judge<'a> {
     looked_up: &'a [Option<Height>],
 }
 
-/// A transaction with its place in the payload.
-type Placed<'a> = (u16, &'a Admissible);
+/// A transaction that gets an outcome, with what can be found out before its turn is known.
+struct Candidate<'a> {
+    transaction: &'a Admissible,
+    /// Its place in the payload.
+    place: u16,
+    writer: Option<Writer>,
+    /// Where the window's answers for its [`likely_parts`] are, among those of all the candidates.
+    answers: Range<usize>,
+}
 
 impl State {
     /// Decides the block after this one. `pool` is that block's.
     pub fn decide(&self, pool: &Arc<Pool>, opening: &Opening, payload: &Payload) -> Ran {
         let height = self.id.height.next();
-        let (places, included): (Vec<_>, Vec<_>) = self.includable(lottery(&opening.lot, payload)).unzip();
-        let writers = Vec::from_iter(included.iter().map(|each| self.registry.writer(&each.signer())));
+        let (candidates, answers) = self.candidates(payload);
+        let included = lottery(&opening.lot, &candidates);
         let enacted = self.enact(pool.federation(), opening, &included);
-        let mut draft = self.judge_all(&included, &writers, &enacted, Room::unshared(&self.table));
-        if draft.verdicts.contains(&Verdict::Full) {
-            draft = self.judge_all(&included, &writers, &enacted, self.share_room(&included, &writers));
-        }
-
-        let (mut transactions, mut outcomes) =
-            (Vec::with_capacity(included.len()), Vec::with_capacity(included.len()));
-        for (((transaction, writer), verdict), place) in
-            included.iter().zip(writers).zip(draft.verdicts).zip(places)
-        {
-            outcomes.push(Outcome { id: transaction.id(), index: outcomes.len() as u32, verdict });
-            let transaction = transaction.transaction().clone();
-            transactions.push(Decided { transaction, writer: writer.unwrap_or_default(), verdict, place });
-        }
-
         let mut folds = Vec::from_iter(payload.folds.iter().filter(|fold| self.table.accepts(fold)));
         // Of a shard's folds, the one that reaches furthest is kept, wherever the leader has put it.
         folds.sort_by_key(|fold| fold.to.height);
         let folds: BTreeMap<_, _> = folds.into_iter().map(|fold| (fold.shard, *fold)).collect();
-        let body =
-            Body { batch: payload.batch.clone(), transactions, folds: List::first_of(folds.into_values()) };
-        let runs = body.runs(height, self.table.shards());
+        let folds = List::first_of(folds.into_values());
+
+        let judge_all = |room| {
+            let Draft { verdicts, marker, .. } = self.judge_all(&included, &answers, &enacted, room);
+            let decided = included.iter().zip(verdicts).map(|(each, verdict)| Decided {
+                transaction: each.transaction.transaction().clone(),
+                writer: each.writer.unwrap_or_default(),
+                verdict,
+                place: each.place,
+            });
+            let body =
+                Body { batch: payload.batch.clone(), transactions: decided.collect(), folds: folds.clone() };
+            (body.runs(height, self.table.shards()), body, marker)
+        };
+        // Nearly every block fits, and its runs' weights show that with no key's shard worked out twice.
+        let (runs, body, marker) = Some(judge_all(None))
+            .filter(|(runs, ..)| Room::is_ample(&self.table, runs))
+            .unwrap_or_else(|| judge_all(Some(self.share_room(&included))));
+
+        let outcome = |((index, each), decided): ((u32, &&Candidate), &Decided)| Outcome {
+            id: each.transaction.id(),
+            index,
+            verdict: decided.verdict,
+        };
+        let outcomes = Vec::from_iter((0..).zip(&included).zip(&body.transactions).map(outcome));
         let ids = outcomes.iter().map(|outcome| &outcome.id.0);
         let changes = Changes {
-            marks: Marks::new(
-                ids.map(|id| Mark::of_id(&id.0)).chain(draft.written.into_iter().map(Mark::of)).collect(),
-            ),
+            marks: Marks::new(ids.map(|id| Mark::of_id(&id.0)).chain(marker.finish()).collect()),
             outcomes: Outcomes::new(outcomes),
             runs: List::first_of(runs.values().map(|run| run.summary())),
             folds: body.folds.clone(),
@@ -137,23 +153,20 @@ impl State {
     /// Judges `transactions` in order. `enacted` has the verdicts of the actions among them.
     fn judge_all<'a>(
         &self,
-        transactions: &[&'a Admissible],
-        writers: &[Option<Writer>],
+        transactions: &[&Candidate<'a>],
+        answers: &[Option<Height>],
         enacted: &[Verdict],
-        room: Room,
+        room: Option<Room>,
     ) -> Draft<'a> {
-        let (count, mut enacted) = (transactions.len(), enacted.iter());
-        let mut draft =
-            Draft { verdicts: Vec::with_capacity(count), written: HashSet::with_capacity(4 * count), room };
-        let looked_up = self.window.touched_all(transactions.iter().flat_map(|transaction| {
-            let names =
-                likely_parts(transaction).flat_map(|part| part.reads().chain(part.writes().map(|it| it.key)));
-            names.map(|name| (Mark::of(name), transaction.read_height()))
-        }));
-        let mut looked_up = &looked_up[..];
-        for (transaction, writer) in transactions.iter().zip(writers) {
-            let names: usize = likely_parts(transaction).map(|part| usize::from(part.name_count())).sum();
-            let own = looked_up.split_off(..names).expect("an answer for each name");
+        let (count, mut enacted, marker) = (transactions.len(), enacted.iter(), Marker::default());
+        let mut draft = Draft {
+            verdicts: Vec::with_capacity(count),
+            written: HashSet::with_capacity(4 * count),
+            marker,
+            room,
+        };
+        for Candidate { transaction, writer, answers: own, .. } in transactions {
+            let own = &answers[own.clone()];
             let verdict = match (self.judge(transaction, *writer, Some(&draft), own), writer) {
                 _ if transaction.action().is_some() => *enacted.next().expect("one for each action"),
                 (Verdict::Committed { choice }, Some(Writer { broker, .. }))
@@ -169,9 +182,8 @@ impl State {
     }
 
     /// Which choices will commit depends on who gets room, so each broker is taken to ask for all of its choices.
-    fn share_room(&self, transactions: &[&Admissible], writers: &[Option<Writer>]) -> Room {
-        let by_broker =
-            transactions.iter().zip(writers).filter_map(|(each, by)| Some((by.as_ref()?.broker, each)));
+    fn share_room(&self, transactions: &[&Candidate]) -> Room {
+        let by_broker = transactions.iter().filter_map(|each| Some((each.writer?.broker, each.transaction)));
         let asked = by_broker.flat_map(|(broker, transaction)| {
             let writes = transaction.parts().flat_map(LentPart::writes);
             writes.map(move |write| (broker, Cost::of(&self.table, write.key)))
@@ -180,8 +192,8 @@ impl State {
     }
 
     /// The verdict of each action among `transactions`. No action bears on any other kind of transaction in its block.
-    fn enact(&self, federation: Federation, opening: &Opening, transactions: &[&Admissible]) -> Vec<Verdict> {
-        let deeds: Vec<_> = transactions.iter().filter_map(|transaction| transaction.deed()).collect();
+    fn enact(&self, federation: Federation, opening: &Opening, transactions: &[&Candidate]) -> Vec<Verdict> {
+        let deeds: Vec<_> = transactions.iter().filter_map(|each| each.transaction.deed()).collect();
         if deeds.is_empty() {
             return Vec::new();
         }
@@ -208,11 +220,26 @@ impl State {
     }
 
     /// One that read at a height not yet reached gets no outcome, and nor does one that has had its outcome.
-    fn includable<'a>(&self, placed: Vec<Placed<'a>>) -> impl Iterator<Item = Placed<'a>> {
-        let ids = placed.iter().map(|(_, each)| (Mark::of_id(&each.id().0.0), each.read_height()));
-        let repeats = self.window.touched_all(ids);
-        let new = placed.into_iter().zip(repeats).filter(|(_, repeat)| repeat.is_none());
-        new.map(|(each, _)| each).filter(|(_, each)| each.read_height() <= self.id.height)
+    ///
+    /// Also returns the window's answers. All this is in the payload's order, in which transactions lie in memory.
+    fn candidates<'a>(&self, payload: &'a Payload) -> (Vec<Candidate<'a>>, Vec<Option<Height>>) {
+        let ids = payload.transactions.iter().map(|each| (Mark::of_id(&each.id().0.0), each.read_height()));
+        let placed = (0..).zip(&payload.transactions).zip(self.window.touched_all(ids));
+        let new =
+            placed.filter(|((_, each), repeat)| repeat.is_none() && each.read_height() <= self.id.height);
+        let (mut marker, mut read_heights) = (Marker::default(), Vec::new());
+        let candidate = |((place, transaction), _): ((u16, &'a Admissible), _)| {
+            let first = read_heights.len();
+            for part in likely_parts(transaction) {
+                for name in part.reads().chain(part.writes().map(|write| write.key)) {
+                    marker.push(name);
+                    read_heights.push(transaction.read_height());
+                }
+            }
+            let writer = self.registry.writer(&transaction.signer());
+            Candidate { transaction, place, writer, answers: first..read_heights.len() }
+        };
+        (new.map(candidate).collect(), self.window.touched_all(marker.finish().zip(read_heights)))
     }
 
     /// Whether a block in the window gave `transaction` an outcome.
@@ -250,14 +277,14 @@ fn likely_parts(transaction: &Transaction) -> impl Iterator<Item = LentPart<'_>>
 }
 
 /// Orders transactions by a lot that none of their signers could know, so that a faster link wins no race.
-fn lottery<'a>(lot: &BlsSignature, payload: &'a Payload) -> Vec<Placed<'a>> {
+fn lottery<'a, 'b>(lot: &BlsSignature, candidates: &'b [Candidate<'a>]) -> Vec<&'b Candidate<'a>> {
     let ticket = SipHasher13::new_with_key(Hash::of("order", lot).0.first_chunk().expect("a hash is longer"));
-    let transactions = (0..).zip(&payload.transactions);
-    let mut tickets: Vec<_> =
-        transactions.map(|(place, each)| (ticket.hash(&each.id().0.0), place, each)).collect();
-    tickets.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| (a.2.id(), a.1).cmp(&(b.2.id(), b.1))));
-    tickets.dedup_by_key(|(_, _, each)| each.id());
-    tickets.into_iter().map(|(_, place, each)| (place, each)).collect()
+    let mut tickets =
+        Vec::from_iter(candidates.iter().map(|each| (ticket.hash(&each.transaction.id().0.0), each)));
+    let tie_break = |each: &Candidate| (each.transaction.id(), each.place);
+    tickets.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| tie_break(a.1).cmp(&tie_break(b.1))));
+    tickets.dedup_by(|a, b| a.0 == b.0 && a.1.transaction.id() == b.1.transaction.id());
+    tickets.into_iter().map(|(_, each)| each).collect()
 }
 
 impl<'a> Draft<'a> {
@@ -271,14 +298,18 @@ impl<'a> Draft<'a> {
     ) -> bool {
         let new: SmallVec<[_; 4]> =
             writes.map(|write| write.key).filter(|key| self.written.insert(key)).collect();
-        let costs: SmallVec<[_; 4]> = new.iter().map(|key| Cost::of(table, key)).collect();
-        let fits = self.room.take(broker, &costs);
+        let costs = || SmallVec::<[_; 4]>::from_iter(new.iter().map(|key| Cost::of(table, key)));
+        let fits = self.room.as_mut().is_none_or(|room| room.take(broker, &costs()));
         for key in new {
+            let folder = Key::split_bytes(key).0;
             if fits {
-                self.written.insert(Key::split_bytes(key).0)
+                self.marker.push(key);
+                if self.written.insert(folder) {
+                    self.marker.push(folder);
+                }
             } else {
-                self.written.remove(key)
-            };
+                self.written.remove(key);
+            }
         }
         fits
     }

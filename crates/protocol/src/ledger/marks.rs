@@ -9,8 +9,10 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::Hash;
 use proofs::codec::List;
+use proofs::lanes::Digests;
 
 pub const BLOCK_MARKS_MAX: usize = 122_000;
+const PURPOSE: &str = "mark";
 /// How far a mark usually lies from the second guess at its place.
 const NEAR: usize = 20;
 
@@ -21,7 +23,7 @@ pub struct Mark(u64, u32);
 impl Mark {
     /// Of a key or a folder.
     pub fn of(name: &[u8]) -> Self {
-        Self::of_id(&Hash::of_bytes("mark", &[name]).0)
+        Self::of_id(&Hash::of_bytes(PURPOSE, &[name]).0)
     }
 
     /// An id is a hash already.
@@ -36,6 +38,21 @@ impl Mark {
     fn to_bytes(self) -> [u8; 12] {
         let [bytes @ .., _, _, _, _] = (u128::from(self.0) << 64 | u128::from(self.1) << 32).to_be_bytes();
         bytes
+    }
+}
+
+/// Works out [`Mark::of`] for many names, twice as fast as one at a time.
+#[derive(Default)]
+pub struct Marker(Digests);
+
+impl Marker {
+    pub fn push(&mut self, name: &[u8]) {
+        self.0.push(PURPOSE, &[name]);
+    }
+
+    /// In the order of the names.
+    pub fn finish(self) -> impl Iterator<Item = Mark> {
+        self.0.finish().into_iter().map(|hash| Mark::of_id(&hash.0))
     }
 }
 

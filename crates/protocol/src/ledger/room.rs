@@ -5,6 +5,7 @@
 //! share the rest in the block's order.
 
 use foldhash::HashMap;
+use proofs::body::Runs;
 use proofs::table::Table;
 use proofs::{BrokerId, Folder, Key, Shard};
 
@@ -36,10 +37,9 @@ struct Share {
 }
 
 impl Room {
-    /// Only as much as a single broker could have. If all of a block's writes fit in that, none needs a share.
-    pub fn unshared(table: &Table) -> Self {
-        let common = table.shards().all().map(|shard| table.room_for_one(shard)).collect();
-        Self { common, shares: HashMap::default() }
+    /// Whether every run is within what a single broker could have. If so, no broker needs a share.
+    pub fn is_ample(table: &Table, runs: &Runs) -> bool {
+        runs.values().all(|run| run.summary().weight <= table.room_for_one(run.shard()))
     }
 
     /// `asked` must hold every write that might be made.
@@ -79,12 +79,9 @@ impl Room {
 
     fn adjust(&mut self, broker: BrokerId, cost: Cost, by: fn(u32, u32) -> Option<u32>) -> Option<()> {
         let common = &mut self.common[usize::from(cost.shard.0)];
-        match self.shares.get_mut(&(cost.shard, broker)) {
-            None => *common = by(*common, cost.weight)?,
-            Some(Share { left, is_set_aside: true }) => *left = by(*left, cost.weight)?,
-            Some(Share { left, .. }) => {
-                (*left, *common) = (by(*left, cost.weight)?, by(*common, cost.weight)?)
-            }
+        match self.shares.get_mut(&(cost.shard, broker)).expect("every write was asked for") {
+            Share { left, is_set_aside: true } => *left = by(*left, cost.weight)?,
+            Share { left, .. } => (*left, *common) = (by(*left, cost.weight)?, by(*common, cost.weight)?),
         }
         Some(())
     }

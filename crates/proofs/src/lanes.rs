@@ -1,0 +1,202 @@
+//! BLAKE3 of many short messages at once, one in each lane of the processor's vectors.
+//!
+//! The library hashes many at once only if they are of one length, in whole blocks. That suits the trie's nodes, which
+//! are padded, but not ids, keys and folders. The digests here are the library's, and a test holds them to that.
+
+use multiversion::multiversion;
+
+use crate::Hash;
+
+const LANES: usize = 16;
+const BLOCK_BYTES: usize = blake3::BLOCK_LEN;
+/// A longer message is a tree of chunks, which is left to the library.
+const BLOCKS_MAX: usize = blake3::CHUNK_LEN / BLOCK_BYTES;
+
+// The constants of the BLAKE3 specification, section 2.2.
+const IV: [u32; 8] =
+    [0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19];
+const PERMUTATION: [usize; 16] = [2, 6, 3, 10, 7, 0, 4, 13, 1, 11, 12, 5, 9, 14, 15, 8];
+const CHUNK_START: u32 = 1;
+const CHUNK_END_AND_ROOT: u32 = 2 | 8;
+
+/// The same word of every lane.
+type Words = [u32; LANES];
+
+/// Takes messages one by one, and gives all of their digests at the end.
+#[derive(Default)]
+pub struct Digests {
+    hashes: Vec<Hash>,
+    /// Messages wait with others that have as many blocks.
+    groups: [Group; BLOCKS_MAX],
+    message: Vec<u8>,
+}
+
+#[derive(Default)]
+struct Group {
+    blocks: Vec<[Words; 16]>,
+    /// How many bytes each message has in its last block.
+    last_lens: Words,
+    /// Where each message's digest goes.
+    places: [u32; LANES],
+    count: usize,
+}
+
+impl Digests {
+    /// Asks for what [`Hash::of_bytes`] would give.
+    #[inline]
+    pub fn push(&mut self, purpose: &'static str, pieces: &[&[u8]]) {
+        self.message.push(purpose.len() as u8);
+        self.message.extend_from_slice(purpose.as_bytes());
+        for piece in pieces {
+            self.message.extend_from_slice(piece);
+        }
+        self.take_message();
+    }
+
+    /// Asks for what [`crate::Folder::hash_of`] would give.
+    pub fn push_folder(&mut self, folder: &[u8]) {
+        self.message.extend_from_slice(folder);
+        self.take_message();
+    }
+
+    fn take_message(&mut self) {
+        let Self { hashes, groups, message } = self;
+        let earlier = message.len().saturating_sub(1) / BLOCK_BYTES;
+        if let Some(group) = groups.get_mut(earlier) {
+            let lane = group.count % LANES;
+            group.last_lens[lane] = (message.len() - earlier * BLOCK_BYTES) as u32;
+            group.places[lane] = hashes.len() as u32;
+            group.blocks.resize(earlier + 1, Default::default());
+            message.extend_from_slice(&[0; BLOCK_BYTES]);
+            for (block, bytes) in group.blocks.iter_mut().zip(message.as_chunks::<BLOCK_BYTES>().0) {
+                for (words, word) in block.iter_mut().zip(bytes.as_chunks().0) {
+                    words[lane] = u32::from_le_bytes(*word);
+                }
+            }
+            hashes.push(Hash::ZERO);
+            group.count += 1;
+            if group.count == LANES {
+                group.empty_into(hashes);
+            }
+        } else {
+            hashes.push(Hash::of_bulk(message));
+        }
+        message.clear();
+    }
+
+    /// The digests, in the order that they were asked for.
+    pub fn finish(mut self) -> Vec<Hash> {
+        for group in self.groups.iter_mut().filter(|group| group.count > 0) {
+            group.empty_into(&mut self.hashes);
+        }
+        self.hashes
+    }
+}
+
+impl Group {
+    fn empty_into(&mut self, hashes: &mut [Hash]) {
+        let digests = hash_widely(&self.blocks, &self.last_lens);
+        for (lane, place) in self.places.iter().enumerate().take(std::mem::take(&mut self.count)) {
+            for (bytes, words) in hashes[*place as usize].0.as_chunks_mut().0.iter_mut().zip(&digests) {
+                *bytes = words[lane].to_le_bytes();
+            }
+        }
+    }
+}
+
+/// [`hash`], compiled for the widest vectors that the processor turns out to have.
+#[multiversion(targets("x86_64+avx2+avx512f+avx512vl", "x86_64+avx2"))]
+fn hash_widely(blocks: &[[Words; 16]], last_lens: &Words) -> [Words; 8] {
+    hash(blocks, last_lens)
+}
+
+/// The loop over lanes has no branch, so the compiler turns each of its operations into one on a vector.
+#[inline(always)]
+fn hash(blocks: &[[Words; 16]], last_lens: &Words) -> [Words; 8] {
+    let mut chains = IV.map(|word| [word; LANES]);
+    for (index, block) in blocks.iter().enumerate() {
+        let (lens, flags) = match index + 1 == blocks.len() {
+            true => (*last_lens, CHUNK_END_AND_ROOT),
+            false => ([BLOCK_BYTES as u32; LANES], 0),
+        };
+        let flags = if index == 0 { flags | CHUNK_START } else { flags };
+        for lane in 0..LANES {
+            let mut state = [0, 0, 0, 0, 0, 0, 0, 0, IV[0], IV[1], IV[2], IV[3], 0, 0, lens[lane], flags];
+            let mut message = [0; 16];
+            for word in 0..8 {
+                state[word] = chains[word][lane];
+                (message[word], message[word + 8]) = (block[word][lane], block[word + 8][lane]);
+            }
+            // Seven rounds, written out because the compiler would leave them a loop and the lanes apart.
+            round(&mut state, &mut message);
+            round(&mut state, &mut message);
+            round(&mut state, &mut message);
+            round(&mut state, &mut message);
+            round(&mut state, &mut message);
+            round(&mut state, &mut message);
+            round(&mut state, &mut message);
+            for word in 0..8 {
+                chains[word][lane] = state[word] ^ state[word + 8];
+            }
+        }
+    }
+    chains
+}
+
+#[inline(always)]
+fn round(state: &mut [u32; 16], message: &mut [u32; 16]) {
+    let words = *message;
+    mix(state, [0, 4, 8, 12], [words[0], words[1]]);
+    mix(state, [1, 5, 9, 13], [words[2], words[3]]);
+    mix(state, [2, 6, 10, 14], [words[4], words[5]]);
+    mix(state, [3, 7, 11, 15], [words[6], words[7]]);
+    mix(state, [0, 5, 10, 15], [words[8], words[9]]);
+    mix(state, [1, 6, 11, 12], [words[10], words[11]]);
+    mix(state, [2, 7, 8, 13], [words[12], words[13]]);
+    mix(state, [3, 4, 9, 14], [words[14], words[15]]);
+    for word in 0..16 {
+        message[word] = words[PERMUTATION[word]];
+    }
+}
+
+#[inline(always)]
+fn mix(state: &mut [u32; 16], [a, b, c, d]: [usize; 4], words: [u32; 2]) {
+    for (word, first, second) in [(words[0], 16, 12), (words[1], 8, 7)] {
+        state[a] = state[a].wrapping_add(word).wrapping_add(state[b]);
+        state[d] = (state[d] ^ state[a]).rotate_right(first);
+        state[c] = state[c].wrapping_add(state[d]);
+        state[b] = (state[b] ^ state[c]).rotate_right(second);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Folder;
+
+    #[test]
+    fn every_length_gets_the_librarys_digest_in_any_company() {
+        let bytes = Vec::from_iter((0..2200u32).map(|place| Hash::of("byte", &place).0[0]));
+        for (count, stride) in [(0, 1), (1, 1), (17, 1), (1100, 1), (1100, 37)] {
+            let (mut digests, mut expected) = (Digests::default(), Vec::new());
+            for number in 0..count {
+                let message = &bytes[number..][..number * stride % 1100];
+                let (first, second) = message.split_at(message.len() / 3);
+                digests.push("test", &[first, second]);
+                digests.push_folder(message);
+                expected.extend([Hash::of_bytes("test", &[message]), Folder::hash_of(message)]);
+            }
+            assert_eq!(digests.finish(), expected);
+        }
+    }
+
+    #[test]
+    fn the_portable_code_agrees_with_the_widest() {
+        let words = |seed: usize| std::array::from_fn(|lane| Hash::of("word", &(seed, lane)).number() as u32);
+        let block = |block: usize| std::array::from_fn(|word| words(block * 16 + word));
+        let (blocks, lens) = (Vec::from_iter((0..BLOCKS_MAX).map(block)), words(0).map(|word| word % 65));
+        for count in 1..=BLOCKS_MAX {
+            assert_eq!(hash(&blocks[..count], &lens), hash_widely(&blocks[..count], &lens));
+        }
+    }
+}
