@@ -2,7 +2,7 @@
 
 use proofs::outcome::{Receipt, Verdict};
 use proofs::row::Row;
-use proofs::transaction::{Offer, Read};
+use proofs::transaction::{Basis, Offer, Read};
 use proofs::{Folder, Height, Key, Time, Value};
 use tokio::time::Instant;
 
@@ -64,7 +64,9 @@ impl Attempt {
             let writes = part.writes.iter().filter(|_| counts);
             self.writes.extend(writes.clone().map(|write| (write.key.clone(), write.value.clone())));
             if counts && chosen.is_some() {
-                let written = writes.filter(|write| write.was_read).map(|write| Read::Key(write.key.clone()));
+                let written = writes
+                    .filter(|write| write.basis == Basis::Read)
+                    .map(|write| Read::Key(write.key.clone()));
                 self.checked.extend(part.reads.iter().cloned().chain(written));
             }
         }

@@ -193,11 +193,12 @@ impl Request<'_> {
         self.once(&("add", deltas), keys, add).await
     }
 
-    /// Writes without reading. `None` deletes.
+    /// Writes without reading. `None` deletes. Any number of brokers can put to one open key in the same block.
     pub async fn put(self, writes: &[(Key, Option<Value>)]) -> Result<Done<()>, Error> {
         need(!writes.is_empty(), "there is nothing to write: name at least one key")?;
         let put = |tx: Tx| async move {
             write_all(&tx, writes);
+            tx.overwrite();
             Ok(vec![()])
         };
         self.once(&("put", writes), &[], put).await

@@ -192,7 +192,7 @@ impl Core {
     fn keys_read<'a>(&self, part: &'a Part) -> impl Iterator<Item = &'a Key> {
         let reads =
             part.reads.iter().filter_map(|read| if let Read::Key(key) = read { Some(key) } else { None });
-        let writes = part.writes.iter().filter(|write| write.was_read || self.sharing(&write.key).is_some());
+        let writes = part.writes.iter().filter(|write| write.basis.counts_as_read(self.sharing(&write.key)));
         reads.chain(writes.map(|write| &write.key))
     }
 }

@@ -12,7 +12,7 @@ use proofs::codec::List;
 use proofs::read::ProvenRow;
 use proofs::registry::Sharing;
 use proofs::row::Row;
-use proofs::transaction::{BadTransaction, Offer, Part, Read, WINDOW_BLOCKS, Write};
+use proofs::transaction::{BadTransaction, Basis, Offer, Part, Read, WINDOW_BLOCKS, Write};
 use proofs::{CertifiedHeader, Folder, Height, Key, Value};
 use tokio::time::Instant;
 
@@ -44,6 +44,8 @@ struct Draft {
     checked: BTreeSet<Read>,
     writes: BTreeMap<Key, Option<Value>>,
     choices: Vec<Vec<Write>>,
+    /// Whether those of `writes` whose keys were not read are wanted whatever the keys hold.
+    overwrites: bool,
     /// Whether to send it even if it writes nothing.
     needs_certifying: bool,
 }
@@ -130,7 +132,7 @@ impl Tx {
         if let Some(row) = occupied.and_then(|key| self.row(key)) {
             return Err(row.into());
         }
-        let write = |key: &Key| Write { key: key.clone(), value: Some(value.clone()), was_read: true };
+        let write = |key: &Key| Write { key: key.clone(), value: Some(value.clone()), basis: Basis::Read };
         self.0.draft.lock().choices.push(keys.iter().map(write).collect());
         Ok(())
     }
@@ -143,9 +145,14 @@ impl Tx {
     pub(crate) fn write_with(&self, choice: usize, key: Key, value: Option<Value>) {
         let draft = &mut *self.0.draft.lock();
         match draft.choices.get_mut(choice) {
-            Some(writes) => writes.push(Write { key, value, was_read: false }),
+            Some(writes) => writes.push(Write { key, value, basis: Basis::Unread }),
             None => _ = draft.writes.insert(key, value),
         }
+    }
+
+    /// Lets writes to open keys that were not read commit even if those keys have changed.
+    pub(crate) fn overwrite(&self) {
+        self.0.draft.lock().overwrites = true;
     }
 
     pub(crate) fn name_height(&self, height: Height) {
@@ -187,12 +194,14 @@ impl Tx {
     pub(crate) async fn offer(&self) -> Result<Option<Offer>, Error> {
         let Shared { core, deadline, draft, .. } = &*self.0;
         let (named_height, common, choices) = {
-            let Draft { named_height, checked, writes, choices, needs_certifying, .. } = &mut *draft.lock();
+            let Draft { named_height, checked, writes, choices, overwrites, needs_certifying, .. } =
+                &mut *draft.lock();
             if writes.is_empty() && choices.is_empty() && !*needs_certifying {
                 return Ok(None);
             }
+            let unread = if *overwrites { Basis::Overwrite } else { Basis::Unread };
             let write = |(key, value): (Key, _)| Write {
-                was_read: checked.remove(&Read::Key(key.clone())),
+                basis: if checked.remove(&Read::Key(key.clone())) { Basis::Read } else { unread },
                 key,
                 value,
             };

@@ -39,6 +39,8 @@ pub enum Work {
     Dawdle,
     /// Now and then, more than a block and a gatherer's queue can hold.
     Overload,
+    /// Several puts at once to a slot that others book. Only plans that name it have it.
+    Overwrite,
 }
 
 impl Work {
@@ -90,6 +92,14 @@ impl Work {
                 let key = text(sim.one_of(&[&*theirs, "nowhere/0", "held/0/0", "held/0/1"]));
                 let writes = [(office.slot(), None), (key, Some(office.fresh_value()))];
                 office.request("put", None, async |request: Request| request.put(&writes).await).await?;
+            }
+            (Self::Overwrite, ..) => {
+                let slot = office.slot();
+                let put = async |_| {
+                    let writes = [(slot.clone(), sim.chance(0.5).then(|| office.fresh_value()))];
+                    office.request("put", None, async |request: Request| request.put(&writes).await).await
+                };
+                join_all((0..4).map(put)).await;
             }
             (Self::Read, ..) => office.get(&[office.slot(), office.slot(), office.slot()]).await?,
             (Self::List, ..) => office.list(&office.folder()).await?,

@@ -181,6 +181,14 @@ fn the_window_is_exactly_64_blocks() {
     expect_to_see(&sights.map(String::from), plan);
 }
 
+#[test]
+fn reads_watches_and_histories_stay_true_while_keys_are_overwritten_many_times_a_block() {
+    let sights = ["overwrites of a key in one block", "displacements heard of", "old write: done"];
+    let work = [Work::Overwrite, Work::Book, Work::Read, Work::Census, Work::Watch, Work::LookUp];
+    let plan = |seed| Plan { work: work.into(), blocks: 100, ..with_liar(seed, &[Lie::Garbled]) };
+    expect_to_see(&sights.map(String::from), plan);
+}
+
 /// Some seats give up on a round that others notarize. It is then not certified, and a leader can try to undo it.
 /// Links this slow also showed that a client could take over a minute to look up an old transaction.
 #[test]

@@ -97,6 +97,25 @@ async fn sixteen_brokers_add_to_one_counter() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn sixteen_brokers_put_to_one_key_at_their_first_attempt_and_its_history_has_them_all() {
+    let (federation, gate) = (Federation::start().await, key("dock/a/gate"));
+    let put = async |number: u32| {
+        let (writes, mut attempts) = ([(gate.clone(), Some(value(&number.to_string())))], Vec::new());
+        let done = federation.broker(number).0.request().record(&mut attempts).put(&writes).await;
+        assert_eq!(attempts.len(), 1);
+        (done.unwrap().position.unwrap(), writes[0].1.clone())
+    };
+    let mut puts = join_all((0..16).map(put)).await;
+    puts.sort_by_key(|(position, _)| *position);
+    let (client, _) = federation.client();
+    let history = client.history(&gate, puts[15].0.height).await.unwrap();
+    assert!(history.heights().len() < 8, "{:?}", history.heights());
+    let writes = client.writes(&gate, history.heights().to_vec()).await.unwrap();
+    assert_eq!(Vec::from_iter(writes.into_iter().map(|each| (each.row.position, each.row.value))), puts);
+    assert_eq!(get(&client, "dock/a/gate").await, puts[15].1.as_ref().map(ToString::to_string));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_listing_in_a_transaction_has_no_phantoms() {
     let federation = Federation::start().await;
     let claim_if_empty = async |number: u32| {

@@ -174,8 +174,11 @@ async fn a_forged_or_foreign_transaction_is_turned_back() {
     let writer = SecretKey::from_seed(hex::FromHex::from_hex(writers.lines().next().unwrap()).unwrap());
     let known = Height(federation.peers[0].height());
     let sign = |federation: FederationId| {
-        let write =
-            transaction::Write { key: SLOT.parse().unwrap(), value: "x".parse().ok(), was_read: true };
+        let write = transaction::Write {
+            key: SLOT.parse().unwrap(),
+            value: "x".parse().ok(),
+            basis: transaction::Basis::Read,
+        };
         let common = Part { reads: List::default(), writes: List::first_of([write]) };
         let (choices, holders) = Default::default();
         let offer = Offer { nonce: [7; 16], read_height: known, common, choices, holders, action: None };

@@ -49,6 +49,7 @@ pub enum What {
         at: Place,
         value: u64,
         takes: bool,
+        is_shared: bool,
         holder: Option<u16>,
     },
     /// The key or folder was not written between the read and the commit.
@@ -157,6 +158,15 @@ impl Gatherer<'_> {
         matches!(&self.op.ask, Ask::Book(book) if book.also.contains_key(key))
     }
 
+    /// A write to a shared key counts as a read of it too, except for a `put` to an open key.
+    fn counts_as_read(&self, key: &str) -> bool {
+        if matches!(self.op.ask, Ask::Put { .. }) {
+            self.rules.is_held(key)
+        } else {
+            self.rules.is_shared(key)
+        }
+    }
+
     fn reads(&mut self, attempt: &Attempt, height: u32) {
         for (key, read) in &attempt.reads {
             self.add(key, What::Read { height, value: value(read.as_ref()), in_listing: false });
@@ -173,10 +183,9 @@ impl Gatherer<'_> {
         let mut checked: Vec<_> = attempt.checked.iter().collect();
         for (key, written) in &attempt.writes {
             let takes = matches!(self.op.ask, Ask::Book(_)) && written.is_some() && !self.is_also(key);
-            let holder = self.rules.holder(self.op.broker, key);
-            self.add(key, What::Wrote { at, value: value(written.as_ref()), takes, holder });
-            // A write to a shared key counts as a read of it too.
-            checked.extend(self.rules.is_shared(key).then_some(key));
+            let (is_shared, holder) = (self.rules.is_shared(key), self.rules.holder(self.op.broker, key));
+            self.add(key, What::Wrote { at, value: value(written.as_ref()), takes, is_shared, holder });
+            checked.extend(self.counts_as_read(key).then_some(key));
         }
         checked.sort_unstable();
         checked.dedup();
@@ -200,7 +209,7 @@ impl Gatherer<'_> {
             let chosen = ways_where(&|choice| choice.contains(key));
             let blind = self.is_also(key) || matches!(self.op.ask, Ask::Put { .. });
             let ways = if chosen == 0 || blind || written.is_none() { ALL_WAYS } else { chosen };
-            let checked = !blind || self.rules.is_shared(key);
+            let checked = !blind || self.counts_as_read(key);
             (key, What::Might { attempt: number, ways, value: value(written.as_ref()), checked })
         });
         for (key, what) in mights.collect::<Vec<_>>() {

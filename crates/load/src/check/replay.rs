@@ -13,6 +13,7 @@ struct Write {
     at: Place,
     value: u64,
     takes: bool,
+    is_shared: bool,
     holder: Option<u16>,
 }
 
@@ -51,8 +52,8 @@ pub fn lives<'a>(folder: &'a [Fact], doubts: &'a [Doubt]) -> impl Iterator<Item 
         for &fact in facts {
             let op = fact.op;
             match fact.what {
-                What::Wrote { at, value, takes, holder } => {
-                    life.writes.push(Write { op, at, value, takes, holder })
+                What::Wrote { at, value, takes, is_shared, holder } => {
+                    life.writes.push(Write { op, at, value, takes, is_shared, holder })
                 }
                 What::Might { attempt, ways, value, checked } => {
                     let doubt = doubts.partition_point(|doubt| doubt.id() < (op, attempt));
@@ -225,6 +226,10 @@ impl Life {
     }
 
     fn check_write(&self, last: &Write, write: &Write, doubts: &[Doubt], violations: &Violations) {
+        if last.takes && last.is_shared && last.at.height == write.at.height && !write.takes {
+            let words = format!("wrote over {{key}} in the block where op {} booked it", last.op);
+            violations.add_at(Kind::MissedConflict, write.op, self.path, words);
+        }
         let mut unknown = self.possible(doubts, last.at.height..=write.at.height);
         if last.value == NOTHING || unknown.any(|might| might.0.value == NOTHING) {
             return;

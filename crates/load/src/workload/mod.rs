@@ -3,6 +3,7 @@
 
 mod bookings;
 mod contests;
+mod hot_key;
 mod mixed;
 mod read_back;
 
@@ -71,6 +72,8 @@ pub enum Name {
     Mixed,
     /// Reads every key that some histories wrote or might have written
     ReadBack,
+    /// Every broker puts to the same key, and some read it
+    HotKey,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -132,6 +135,7 @@ pub fn ops(args: &Args) -> Result<impl Iterator<Item = Op>> {
         Name::Bookings => Box::new(bookings::ops(args, rate)),
         Name::Race | Name::Counter => Box::new(merge(bookings::ops(args, rate), contests::ops(args))),
         Name::Mixed => Box::new(mixed::ops(args, rate)),
+        Name::HotKey => Box::new(hot_key::ops(args, rate)),
         Name::ReadBack => Box::new(read_back(&args.history, rate, args.by_shard)?.into_iter()),
     };
     Ok(ops.filter(|op| args.part.holds(op.broker)))

@@ -152,8 +152,21 @@ fn missed_conflicts() {
         checking(12, path).shows(&[]);
         checking(11, path).shows(&[MissedConflict]);
     }
-    story().put(11, 13, json!({A: "blind"})).shows(&[MissedConflict]);
+    let held = "held/d/0800";
+    story().book(held, "mine", 10, 12).put(11, 13, json!({held: "blind"})).shows(&[MissedConflict]);
+    let also = json!({"op": "book", "any_of": [[B]], "value": "b", "also": {A: "blind"}});
+    let blind = commit(11, json!({B: null}), 13, json!({A: "blind", B: "b"}));
+    story().then(also, "booked", blind).shows(&[MissedConflict]);
     story().put(1, 2, json!({"@b0/a": "1"})).put(1, 3, json!({"@b0/a": "2"})).shows(&[]);
+}
+
+#[test]
+fn puts_to_an_open_key_apply_in_order_and_hide_no_booking() {
+    let twice = || story().put(11, 13, json!({A: "one"})).put(11, 13, json!({A: "two"})).by(1);
+    twice().get(13, json!({A: "two"})).shows(&[]);
+    twice().get(13, json!({A: "one"})).shows(&[WrongRead]);
+    story().put(11, 12, json!({A: "one"})).shows(&[MissedConflict]);
+    story().put(11, 13, json!({B: null})).book(B, "late", 12, 14).shows(&[MissedConflict]);
 }
 
 #[test]

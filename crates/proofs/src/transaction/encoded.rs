@@ -9,7 +9,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::sheaf::LEVELS_MAX;
-use super::{CHOICES_MAX, Holders, NAMES_MAX, Offer, Path, TRANSACTION_BYTES_MAX, TransactionId, WRITES_MAX};
+use super::{
+    Basis, CHOICES_MAX, Holders, NAMES_MAX, Offer, Path, TRANSACTION_BYTES_MAX, TransactionId, WRITES_MAX,
+};
 use crate::codec::{decode, encode, invalid};
 use crate::identity::Signature;
 use crate::lanes::Digests;
@@ -50,7 +52,7 @@ pub struct LentWrite<'a> {
     pub key: &'a [u8],
     /// `None` deletes the key.
     pub value: Option<&'a [u8]>,
-    pub was_read: bool,
+    pub basis: Basis,
 }
 
 fn take_flag(bytes: &mut &[u8]) -> Option<bool> {
@@ -77,7 +79,9 @@ fn take_write<'a>(bytes: &mut &'a [u8]) -> Option<LentWrite<'a>> {
         true => Some(take_count(bytes).and_then(|len| bytes.split_off(..usize::from(len)))?),
         false => None,
     };
-    Some(LentWrite { key, value, was_read: take_flag(bytes)? })
+    let basis =
+        *[Basis::Unread, Basis::Read, Basis::Overwrite].get(usize::from(*bytes.split_off_first()?))?;
+    Some(LentWrite { key, value, basis })
 }
 
 /// A count, and the bytes of that many items.

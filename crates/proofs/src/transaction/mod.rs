@@ -18,7 +18,7 @@ pub use self::sheaf::{Path, SHEAF_MAX, Unsigned};
 pub use self::signed::{Admissible, BadTransaction, Rejected, SignedTransaction};
 use crate::codec::List;
 use crate::read::ReadProof;
-use crate::registry::Action;
+use crate::registry::{Action, Sharing};
 use crate::{Folder, Hash, Height, Key, Value};
 
 /// A transaction commits only if it read at most this many blocks behind its block's parent.
@@ -45,8 +45,29 @@ pub struct Write {
     pub key: Key,
     /// `None` deletes the key.
     pub value: Option<Value>,
-    /// Whether the key was read too. A shared key always counts as read.
-    pub was_read: bool,
+    pub basis: Basis,
+}
+
+/// What a write rests on, which decides whether it conflicts with other writes to its key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Basis {
+    /// The key was not read. A shared key counts as read all the same.
+    Unread,
+    /// The key was read, and must not have been written since.
+    Read,
+    /// The write is wanted whatever the key holds. A key in a held namespace counts as read all the same.
+    Overwrite,
+}
+
+impl Basis {
+    /// Whether the write conflicts with any other since its read height. A broker's own key has no `sharing`.
+    pub fn counts_as_read(self, sharing: Option<Sharing>) -> bool {
+        match sharing {
+            None => self == Self::Read,
+            Some(Sharing::Open) => self != Self::Overwrite,
+            Some(Sharing::Held { .. }) => true,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -86,9 +86,9 @@ fn a_transaction_decodes_exactly_when_its_offer_does_and_reads_the_same() {
             transaction.parts().flat_map(|part| part.reads().chain(part.writes().map(|write| write.key)));
         assert!(names.eq(offer.names().map(str::as_bytes)));
         for choice in 0..4 {
-            let lent = transaction.writes(choice).map(|write| (write.value, write.was_read));
+            let lent = transaction.writes(choice).map(|write| (write.value, write.basis));
             assert!(lent.eq(
-                offer.writes(choice).map(|write| (write.value.as_ref().map(Value::as_bytes), write.was_read))
+                offer.writes(choice).map(|write| (write.value.as_ref().map(Value::as_bytes), write.basis))
             ));
         }
     }

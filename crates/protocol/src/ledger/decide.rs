@@ -16,7 +16,7 @@ use proofs::pieces::Coded;
 use proofs::pool::Pool;
 use proofs::registry::{Action, Deed, Refusal, Right, Sharing};
 use proofs::table::Table;
-use proofs::transaction::{Admissible, LentPart, LentWrite, Transaction};
+use proofs::transaction::{Admissible, Basis, LentPart, LentWrite, Transaction};
 use proofs::{BrokerId, Federation, Hash, Height, Key, Round, Time, Writer};
 use siphasher::sip::SipHasher13;
 use smallvec::SmallVec;
@@ -66,6 +66,8 @@ struct Draft<'a> {
     verdicts: Vec<Verdict>,
     /// The keys that it has written, and their folders.
     written: HashSet<&'a [u8]>,
+    /// The keys that a write in it has asked to overwrite.
+    overwritten: HashSet<&'a [u8]>,
     /// Has been given each name in `written`.
     marker: Marker,
     /// Without it, every write fits.
@@ -162,6 +164,7 @@ impl State {
         let mut draft = Draft {
             verdicts: Vec::with_capacity(count),
             written: HashSet::with_capacity(4 * count),
+            overwritten: HashSet::new(),
             marker,
             room,
         };
@@ -294,10 +297,10 @@ impl<'a> Draft<'a> {
         &mut self,
         table: &Table,
         broker: BrokerId,
-        writes: impl Iterator<Item = LentWrite<'a>>,
+        writes: impl Iterator<Item = LentWrite<'a>> + Clone,
     ) -> bool {
         let new: SmallVec<[_; 4]> =
-            writes.map(|write| write.key).filter(|key| self.written.insert(key)).collect();
+            writes.clone().map(|write| write.key).filter(|key| self.written.insert(key)).collect();
         let costs = || SmallVec::<[_; 4]>::from_iter(new.iter().map(|key| Cost::of(table, key)));
         let fits = self.room.as_mut().is_none_or(|room| room.take(broker, &costs()));
         for key in new {
@@ -311,7 +314,15 @@ impl<'a> Draft<'a> {
                 self.written.remove(key);
             }
         }
+        if fits {
+            self.overwritten.extend(writes.filter(|write| write.basis == Basis::Overwrite).map(|it| it.key));
+        }
         fits
+    }
+
+    /// Whether it has written `key` by a write that did not ask to overwrite, such as a booking.
+    fn has_guarded(&self, key: &[u8]) -> bool {
+        self.written.contains(key) && !self.overwritten.contains(key)
     }
 }
 
@@ -346,7 +357,7 @@ impl Judge<'_> {
     }
 
     /// Who held each key that the offer proves, at its read height. If one has changed hands since, the
-    /// offer conflicts anyway, because a shared key that is written counts as read.
+    /// offer conflicts anyway, because a held key that is written counts as read.
     fn holders(&self) -> HashMap<&[u8], Option<BrokerId>> {
         let table = match self.transaction.read_height() {
             height if height == self.parent.id.height => Some(self.parent.header().table),
@@ -378,12 +389,25 @@ impl Judge<'_> {
     }
 
     fn conflict(&self, first: u16, part: LentPart) -> Option<Verdict> {
-        let counts_as_read = |write: LentWrite| write.was_read || self.right(write.key) != Right::Own;
-        let reads = part.reads().map(Some);
-        let writes = part.writes().map(|write| counts_as_read(write).then_some(write.key));
-        (first..).zip(reads.chain(writes)).find_map(|(name, read)| {
-            self.changed_at(name, read?).map(|changed_at| Verdict::Conflict { name, changed_at })
-        })
+        let conflict =
+            |name, changed_at: Option<_>| Some(Verdict::Conflict { name, changed_at: changed_at? });
+        let mut reads = (first..).zip(part.reads());
+        let mut writes = (first + part.read_count()..).zip(part.writes());
+        reads
+            .find_map(|(name, read)| conflict(name, self.changed_at(name, read)))
+            .or_else(|| writes.find_map(|(name, write)| conflict(name, self.spoiled_at(name, write))))
+    }
+
+    /// The height of another write to the key that stops `write` from committing.
+    fn spoiled_at(&self, place: u16, write: LentWrite) -> Option<Height> {
+        let sharing = if let Right::Shared(sharing) = self.right(write.key) { Some(sharing) } else { None };
+        if write.basis.counts_as_read(sharing) {
+            return self.changed_at(place, write.key);
+        }
+        // A run keeps only a key's last write. A booking that was overwritten in its own block would be in no run,
+        // so no watch would tell its broker that it had been displaced.
+        let would_hide = sharing.is_some() && self.draft.is_some_and(|draft| draft.has_guarded(write.key));
+        would_hide.then(|| self.parent.id.height.next())
     }
 
     fn changed_at(&self, place: u16, name: &[u8]) -> Option<Height> {

@@ -54,6 +54,41 @@ fn two_blind_writers_of_a_shared_key_cannot_both_win() {
 }
 
 #[test]
+fn overwrites_of_an_open_key_all_commit_and_the_last_in_the_blocks_order_stands() {
+    let mut log = Log::default();
+    let puts = Vec::from_iter((0..40).map(|nth| log.sign(nth % 4, &format!("dock/gate!={nth}"))));
+    log.submit(log.sign(0, "dock/gate:=booked"));
+    for (height, first) in [(2, 0), (3, 20)] {
+        assert_eq!(log.add(&puts[first..first + 20]), [COMMITTED; 20]);
+        let index =
+            |nth: &usize| log.block(height).step.changes.outcomes.get(&puts[*nth].id()).unwrap().index;
+        assert_eq!(log.get("dock/gate"), (first..first + 20).max_by_key(index).map(|nth| nth.to_string()));
+    }
+}
+
+#[test]
+fn an_overwrite_spoils_every_read_of_its_key_or_folder_and_excuses_none_of_its_own() {
+    let mut log = Log::default();
+    let stale =
+        ["dock/a @b0/n=1", "dock/ @b0/n=1", "dock/a:=1", "dock/a=1", "dock/a dock/a!=1", "dock/ dock/b!=1"];
+    let stale = stale.map(|steps| log.sign(0, steps));
+    assert_eq!(log.submit(log.sign(1, "dock/a!=theirs")), COMMITTED);
+    assert_eq!(log.add(&stale), [conflict(0, 1); 6]);
+}
+
+#[test]
+fn a_booking_is_never_overwritten_in_its_own_block() {
+    let (mut log, mut won) = (Log::default(), [0; 2]);
+    for slot in 0..20 {
+        let rivals = [log.sign(0, &format!("dock/{slot}:=0")), log.sign(1, &format!("dock/{slot}!=1"))];
+        let [winner] = winners(&log.add(&rivals))[..] else { panic!("one of the two commits") };
+        assert_eq!(log.get(&format!("dock/{slot}")), Some(winner.to_string()));
+        won[winner] += 1;
+    }
+    assert!(won.iter().all(|count| *count > 0), "{won:?}");
+}
+
+#[test]
 fn a_brokers_own_key_conflicts_only_if_it_was_read() {
     let mut log = Log::default();
     let writes = ["@b0/note=1", "@b0/note=2", "@b0/note:=3"].map(|steps| log.sign(0, steps));

@@ -78,6 +78,15 @@ fn a_missing_stale_or_misplaced_proof_takes_no_held_row() {
 }
 
 #[test]
+fn asking_to_overwrite_takes_no_held_row() {
+    let (was_free, mut log) = (Log::default().prove("held/a"), taken());
+    assert_eq!(log.submit(proved(&log, 1, "held/a!=stolen").sign()), HELD);
+    let stale = log.draft(1, "held/a!=stolen").read_at(0).showing("held/a", was_free);
+    let unseen = log.draft(STEWARD, "held/a!=").read_at(0);
+    assert_eq!(log.add(&[stale, unseen].map(Draft::sign)), [conflict(0, 1); 2]);
+}
+
+#[test]
 fn a_forged_proof_takes_no_held_row() {
     let mut log = taken();
     let steal = |proof| log.draft(1, "held/a=stolen").showing("held/a", proof).sign();

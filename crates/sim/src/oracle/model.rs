@@ -8,7 +8,7 @@ use proofs::codec::decode;
 use proofs::outcome::Verdict;
 use proofs::read::Watched;
 use proofs::row::Row;
-use proofs::transaction::{Offer, Part, Path, Read, TransactionId};
+use proofs::transaction::{Basis, Offer, Part, Path, Read, TransactionId, Write};
 use proofs::{BrokerId, Folder, Genesis, Hash, Header, Height, Key, Position, Value, Writer};
 
 use super::roll::Roll;
@@ -22,6 +22,8 @@ pub struct Model {
     /// Each key's writes, oldest first.
     writes: BTreeMap<Key, Vec<Row>>,
     folders: BTreeMap<Folder, Height>,
+    /// Each key's last block with a write that asked to overwrite it.
+    overwritten: BTreeMap<Key, Height>,
     /// Each id's first outcome.
     outcomes: BTreeMap<TransactionId, (Position, Verdict)>,
     /// What clients were told has not committed, and never will.
@@ -42,8 +44,18 @@ enum Expected {
 impl Model {
     pub fn new(genesis: Arc<Genesis>, imported: Vec<Row>) -> Self {
         let writes = imported.into_iter().map(|row| (row.key.clone(), vec![row])).collect();
-        let (folders, outcomes, ruled_out, requests, counts) = Default::default();
-        Self { roll: Roll::new(&genesis), genesis, writes, folders, outcomes, ruled_out, requests, counts }
+        let (folders, overwritten, outcomes, ruled_out, requests, counts) = Default::default();
+        Self {
+            roll: Roll::new(&genesis),
+            genesis,
+            writes,
+            folders,
+            overwritten,
+            outcomes,
+            ruled_out,
+            requests,
+            counts,
+        }
     }
 
     pub fn replay(&mut self, header: &Header, body: &Body) {
@@ -85,7 +97,7 @@ impl Model {
             return;
         }
         let writer = self.roll.writer(&transaction.signer());
-        let expected = self.judge(offer, writer, age);
+        let expected = self.judge(offer, writer, position.height, age);
         let (found, name) = match *verdict {
             Verdict::Committed { choice } => (Expected::Committed(choice), "verdict: committed"),
             Verdict::Conflict { .. } => (Expected::Conflict, "verdict: conflict"),
@@ -119,13 +131,18 @@ impl Model {
                 let first = self.requests.entry(value.as_bytes().into()).or_insert(Some(position));
                 assert_eq!(*first, Some(position), "{value} took effect twice, or after it had failed");
             }
+            if write.basis == Basis::Overwrite
+                && self.overwritten.insert(write.key.clone(), position.height) == Some(position.height)
+            {
+                self.count("overwrites of a key in one block");
+            }
             let row = Row { key: write.key.clone(), value: write.value.clone(), writer, position };
             self.folders.insert(write.key.folder(), position.height);
             self.writes.entry(write.key.clone()).or_default().push(row);
         }
     }
 
-    fn judge(&self, offer: &Offer, writer: Option<Writer>, age: u64) -> Expected {
+    fn judge(&self, offer: &Offer, writer: Option<Writer>, height: Height, age: u64) -> Expected {
         let Some(Writer { broker, .. }) = writer else { return Expected::Denied };
         if age > WINDOW {
             return Expected::TooOld;
@@ -144,6 +161,14 @@ impl Model {
         }
         let is_unchanged =
             |key: &Key| self.newest(key).is_none_or(|row| row.position.height <= offer.read_height);
+        let may_stand = |Write { key, basis, .. }: &Write| match (key.namespace(), basis) {
+            ("dock", Basis::Overwrite) => {
+                self.newest(key).is_none_or(|row| row.position.height < height)
+                    || self.overwritten.get(key) == Some(&height)
+            }
+            (namespace, Basis::Unread | Basis::Overwrite) if namespace == own => true,
+            _ => is_unchanged(key),
+        };
         let holds = |part: &Part| {
             let read = part.reads.iter().all(|read| match read {
                 Read::Key(key) => is_unchanged(key),
@@ -151,9 +176,7 @@ impl Model {
                     self.folders.get(folder).is_none_or(|height| *height <= offer.read_height)
                 }
             });
-            let mut written =
-                part.writes.iter().filter(|write| write.was_read || write.key.namespace() != own);
-            read && written.all(|write| is_unchanged(&write.key))
+            read && part.writes.iter().all(may_stand)
         };
         let choice = if offer.choices.is_empty() { Some(0) } else { offer.choices.iter().position(holds) };
         choice

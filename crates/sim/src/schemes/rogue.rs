@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use proofs::codec::List;
 use proofs::pool::Pool;
-use proofs::transaction::{Offer, Part, Transaction, Write};
+use proofs::transaction::{Basis, Offer, Part, Transaction, Write};
 use proofs::{CertifiedHeader, FederationId, Key, PeerKey, SecretKey};
 use protocol::message::{AskId, Message, Question, Submission};
 
@@ -42,7 +42,7 @@ impl<'a> Rogue<'a> {
 
     /// An offer to write or delete one key, as of the tip.
     pub fn write(&self, key: Key, value: Option<&str>) -> Offer {
-        let writes = List::first_of([Write { key, value: value.map(text), was_read: false }]);
+        let writes = List::first_of([Write { key, value: value.map(text), basis: Basis::Unread }]);
         let (common, (choices, holders)) = (Part { writes, ..Part::default() }, Default::default());
         Offer { nonce: self.nonce(), read_height: self.tip.height, common, choices, holders, action: None }
     }

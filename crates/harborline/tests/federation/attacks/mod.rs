@@ -19,7 +19,7 @@ use proofs::codec::{self, List};
 use proofs::outcome::Verdict;
 use proofs::pass::Pass;
 use proofs::registry::Action;
-use proofs::transaction::{Offer, Part, Transaction, Write};
+use proofs::transaction::{Basis, Offer, Part, Transaction, Write};
 use proofs::{Genesis, Hash, Height, PeerId, PeerKey, SealedHeader, SecretKey};
 use protocol::message::{AskId, Message, Question, Submission, TurnedBack};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -171,7 +171,7 @@ impl Siege {
 
     fn offer(read_height: Height, key: &str, value: Option<&str>) -> Offer {
         let value = value.map(|value| value.parse().unwrap());
-        let writes = List::first_of([Write { key: key.parse().unwrap(), value, was_read: false }]);
+        let writes = List::first_of([Write { key: key.parse().unwrap(), value, basis: Basis::Unread }]);
         let (common, choices, holders) =
             (Part { writes, ..Part::default() }, List::default(), List::default());
         Offer { nonce: rand::random(), read_height, common, choices, holders, action: None }
