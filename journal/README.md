@@ -30,7 +30,8 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [readers](readers.md) | Answering only enrolled keys, from peers that do not hold the registry |
 | [recovery](recovery.md) | Going on after a committee has died |
 | [memory](memory.md) | Who holds a busy peer's bytes, and what an idle one costs |
-| [races](races.md), [held](held.md) | Offers, fairness and overload; namespaces whose rows have holders |
+| [races](races.md), [held](held.md) | Offers, fairness and overload; namespaces whose rows have holders, and the size of their proofs |
+| [hot-key](hot-key.md) | Many writes to one key in a block |
 | [registry](registry.md), [presence](presence.md), [keepers](keepers.md), [landmarks](landmarks.md) | Peers that come and go |
 | [archive](archive.md), [bulk-data](bulk-data.md) | History, imports and snapshots |
 | [speed](speed.md), [speed-of-rows](speed-of-rows.md), [speed-of-clients](speed-of-clients.md), [many-machines](many-machines.md), [thin-blocks](thin-blocks.md), [budgets](budgets.md) | Each bottleneck, in the order found |

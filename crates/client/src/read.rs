@@ -110,10 +110,22 @@ impl Core {
     }
 
     pub async fn read(&self, keys: &[Key], at: At, deadline: Instant) -> Result<Rows, Error> {
+        self.read_showing(keys, at, deadline, |_, _| {}).await
+    }
+
+    /// Also gives `show` each shard's proof, with the rows that it proves. The proof may leave out known runs.
+    pub async fn read_showing(
+        &self,
+        keys: &[Key],
+        at: At,
+        deadline: Instant,
+        mut show: impl FnMut(&[ProvenRow], Box<ReadProof>),
+    ) -> Result<Rows, Error> {
         let groups = self.by_shard(keys);
         if let [(shard, _)] = groups[..] {
-            let ShardRead { header, rows, .. } =
+            let ShardRead { header, rows, proof } =
                 self.read_knowing(shard, keys, at, deadline, self.keepers.runs(shard)).await?;
+            show(&rows, proof);
             return Ok(Rows { header, rows });
         }
         let read = async |(shard, places): &(Shard, Vec<usize>), at| {
@@ -128,7 +140,10 @@ impl Core {
         let again = At::Exactly(header.height);
         try_join_all(lagging.map(async |(old, group)| read(group, again).await.map(|new| *old = new)))
             .await?;
-        let placed = groups.iter().zip(reads).flat_map(|((_, places), read)| places.iter().zip(read.rows));
+        let placed = groups.iter().zip(reads).flat_map(|((_, places), read)| {
+            show(&read.rows, read.proof);
+            places.iter().zip(read.rows)
+        });
         let mut rows: Vec<_> = placed.collect();
         rows.sort_unstable_by_key(|(place, _)| **place);
         Ok(Rows { header, rows: rows.into_iter().map(|(_, row)| row).collect() })

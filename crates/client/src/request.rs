@@ -128,9 +128,12 @@ impl<'a> Request<'a> {
     {
         let core = &self.broker.client.core;
         let _permit = core.admission.enter(Lane::Write, self.broker.key).await?;
-        let (deadline, mut losses) = (core.deadline() + self.think, 0);
+        let (deadline, mut losses, mut was_late) = (core.deadline() + self.think, 0, false);
         loop {
             let tx = Tx::new(core.clone(), self.min_height, deadline);
+            if was_late {
+                tx.prove_whole();
+            }
             let began = Instant::now();
             // Reading takes far more memory than the wait that follows, so that is given back at once.
             let prepared = Box::pin(Self::prepare(self.broker, &tx, &mut body)).await;
@@ -154,6 +157,7 @@ impl<'a> Request<'a> {
                 sleep(pause).await;
             }
             losses += 1;
+            was_late |= matches!(error, Error::TooOld { .. });
         }
     }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use proofs::codec::List;
-use proofs::read::ProvenRow;
+use proofs::read::{HolderProof, ProvenRow, ReadProof};
 use proofs::registry::Sharing;
 use proofs::row::Row;
 use proofs::transaction::{BadTransaction, Basis, Offer, Part, Read, WINDOW_BLOCKS, Write};
@@ -18,6 +18,9 @@ use tokio::time::Instant;
 
 use crate::client::Core;
 use crate::{At, Attempt, Error};
+
+/// A proof without runs is sent only if the window will cover its fold for this many more blocks.
+const FOLD_MARGIN_BLOCKS: u64 = 12;
 
 /// A transaction being put together. It commits only if nothing that it has read has changed by then.
 #[derive(Clone)]
@@ -40,6 +43,10 @@ struct Draft {
     named_height: Option<Height>,
     read_at: Option<Instant>,
     rows: BTreeMap<Key, ProvenRow>,
+    /// The proofs that held keys were read with, each with its keys in order.
+    proofs: Vec<(Vec<Key>, Box<ReadProof>)>,
+    /// Whether to use none of `proofs`, and fetch whole ones instead.
+    proves_whole: bool,
     lists: BTreeMap<Folder, Vec<Row>>,
     checked: BTreeSet<Read>,
     writes: BTreeMap<Key, Option<Value>>,
@@ -110,8 +117,17 @@ impl Tx {
             if keys.is_empty() {
                 return Ok(());
             }
-            let read = self.0.core.read(&keys, self.at(), self.0.deadline).await?;
-            self.keep(read.header, |draft| draft.rows.extend(keys.iter().cloned().zip(read.rows)));
+            let mut proofs = Vec::new();
+            let show = |rows: &[ProvenRow], proof| {
+                if rows.iter().any(|row| self.is_held(row.key())) {
+                    proofs.push((rows.iter().map(|row| row.key().clone()).collect(), proof));
+                }
+            };
+            let read = self.0.core.read_showing(&keys, self.at(), self.0.deadline, show).await?;
+            self.keep(read.header, |draft| {
+                draft.rows.extend(keys.iter().cloned().zip(read.rows));
+                draft.proofs.extend(proofs);
+            });
         }
     }
 
@@ -153,6 +169,31 @@ impl Tx {
     /// Lets writes to open keys that were not read commit even if those keys have changed.
     pub(crate) fn overwrite(&self) {
         self.0.draft.lock().overwrites = true;
+    }
+
+    /// Has held keys proved as of the read height, which takes more bytes and lasts longer in the window.
+    pub(crate) fn prove_whole(&self) {
+        self.0.draft.lock().proves_whole = true;
+    }
+
+    fn is_held(&self, key: &Key) -> bool {
+        matches!(self.0.core.sharing(key), Some(Sharing::Held { .. }))
+    }
+
+    /// The proof that `keys` were read with, less its runs, if the window is likely to cover those.
+    fn folded_proof(&self, keys: &[Key]) -> Option<HolderProof> {
+        let (core, draft) = (&self.0.core, self.0.draft.lock());
+        if draft.proves_whole || draft.named_height.is_some() {
+            return None;
+        }
+        // A proof's tree shows every key that was read, so one that is mostly about other keys would save nothing.
+        let mut proofs = draft.proofs.iter().filter(|(read, _)| read.len() <= 2 * keys.len());
+        let proof = proofs.find_map(|(read, proof)| {
+            let places: Option<Vec<_>> = keys.iter().map(|key| read.binary_search(key).ok()).collect();
+            proof.without_runs(places?)
+        })?;
+        let oldest = core.height().minus(WINDOW_BLOCKS - FOLD_MARGIN_BLOCKS).max(core.settings().origin);
+        (proof.as_of() >= oldest).then_some(proof)
     }
 
     pub(crate) fn name_height(&self, height: Height) {
@@ -228,19 +269,23 @@ impl Tx {
             action: None,
         };
         core.learn_namespaces(&offer, *deadline).await?;
-        let is_held = |key: &&Key| matches!(core.sharing(key), Some(Sharing::Held { .. }));
+        let is_held = |key: &&Key| self.is_held(key);
         let written = offer.parts().flat_map(|part| &part.writes).map(|write| &write.key);
         let held: Vec<_> = written.filter(is_held).cloned().collect::<BTreeSet<_>>().into_iter().collect();
         // One that is too old already is aborted before the seats look for proofs.
         if !held.is_empty() && core.height().since(read_height) <= WINDOW_BLOCKS {
             let prove = async |(shard, places): (_, Vec<usize>)| {
                 let keys = List::first_of(places.into_iter().map(|place| held[place].clone()));
+                if let Some(proof) = self.folded_proof(&keys) {
+                    return Ok((keys, proof));
+                }
                 let read = core.read_shard(shard, &keys, At::Exactly(read_height), *deadline).await?;
-                Ok::<_, Error>((keys, *read.proof))
+                Ok::<_, Error>((keys, HolderProof::Whole(*read.proof)))
             };
             let holders = try_join_all(core.by_shard(&held).into_iter().map(prove)).await?;
             offer.holders = List::new(holders).map_err(|_| BadTransaction::TooManyKeys)?;
         }
+        draft.lock().proofs = Vec::new();
         Ok(Some(offer))
     }
 

@@ -189,6 +189,13 @@ fn reads_watches_and_histories_stay_true_while_keys_are_overwritten_many_times_a
     expect_to_see(&sights.map(String::from), plan);
 }
 
+#[test]
+fn held_rows_stay_their_holders_when_proofs_leave_out_the_runs() {
+    let work = vec![Work::Book, Work::Move, Work::Release, Work::Trespass];
+    let plan = |seed| Plan { work: work.clone(), blocks: 100, ..with_liar(seed, &[Lie::Garbled]) };
+    expect_to_see(&["commits with a proof from before their read".into()], plan);
+}
+
 /// Some seats give up on a round that others notarize. It is then not certified, and a leader can try to undo it.
 /// Links this slow also showed that a client could take over a minute to look up an old transaction.
 #[test]

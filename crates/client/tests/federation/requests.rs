@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use harborline_client::{Booked, Booking, Ending, Error, Outcome, Won};
 use proofs::Height;
+use proofs::read::HolderProof;
 use proofs::transaction::Read;
 use tokio::time::Instant;
 
@@ -163,6 +164,24 @@ async fn a_held_slot_is_its_holders_alone() {
     let theft = rival.request().put(&[(key("held/a/0800"), Some(value("L2")))]).await.unwrap_err();
     assert_eq!((theft.ending(), theft), (Ending::Denied, Error::Held { key: "held/a/0800".into() }));
     put(&broker, "held/a/0800", "L3").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_held_booking_carries_no_runs_unless_it_has_been_too_late_once() {
+    let federation = Federation::start().await;
+    let (broker, _) = federation.broker(0);
+    for (door, think_s, is_whole) in [("a", 0, false), ("b", 150, true)] {
+        let slots = [format!("held/{door}/0800"), format!("held/{door}/0830")];
+        put(&broker, &slots[0], "earlier").await;
+        let mut attempts = Vec::new();
+        let request = broker.request().record(&mut attempts).think(Duration::from_secs(think_s));
+        let done = request.book(&booking(&[&slots[0], &slots[1]], "L1")).await.unwrap();
+        assert_eq!(attempts[0].outcome() != Outcome::Committed, is_whole, "{attempts:?}");
+        let at = done.position.unwrap();
+        let (_, body) = broker.client().block(at.height).await.unwrap();
+        let (keys, proof) = &body.transactions[at.index as usize].transaction.offer().holders[0];
+        assert_eq!((&keys[..], matches!(proof, HolderProof::Whole(_))), (&[key(&slots[1])][..], is_whole));
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::known::KnownRun;
-use super::{Chain, CheckedRun, KnownRuns, Stretch, View};
+use super::{Chain, CheckedRun, HolderProof, KnownRuns, Stretch, View};
 use crate::codec::List;
 use crate::filter::{Filter, Probe};
 use crate::row::{Leaf, Path, Row};
@@ -150,6 +150,15 @@ impl ReadProof {
     /// What it claims of its shard, which is true if [`Self::check`] passes.
     pub fn entry(&self) -> &crate::table::EntryProof {
         &self.chain.entry
+    }
+
+    /// A proof with no runs, for the keys that were asked at `places`. There is none if a run has one of those keys.
+    pub fn without_runs(&self, places: impl IntoIterator<Item = usize>) -> Option<HolderProof> {
+        let (entry, rows) =
+            (self.entry().clone(), places.into_iter().map(|place| self.rows.get(place).cloned()));
+        let rows = List::new(rows.collect::<Option<_>>()?).ok()?;
+        let is_folded = rows.iter().flatten().all(|row| row.position.height <= entry.entry.folded.height);
+        Some(HolderProof::Folded { entry, tree: self.tree.clone().filter(|_| is_folded)?, rows })
     }
 
     /// One row for each of `keys`, which must be in the order that they were asked.

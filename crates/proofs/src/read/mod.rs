@@ -6,6 +6,7 @@
 
 mod changes;
 mod history;
+mod holder;
 mod keys;
 mod known;
 mod list;
@@ -14,6 +15,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 pub use changes::{ChangesProof, ProvenChanges, Watched};
 pub use history::{HistoryProof, ProvenHistory};
+pub use holder::HolderProof;
 pub use keys::{ProvenRow, ReadProof};
 pub use known::{KnownRuns, Stretch};
 pub use list::{ListProof, ProvenPage};

@@ -249,7 +249,7 @@ impl Transaction {
         self.writes_max as usize
     }
 
-    pub fn holders(&self) -> impl Iterator<Item = (&[Key], &crate::read::ReadProof)> {
+    pub fn holders(&self) -> impl Iterator<Item = (&[Key], &crate::read::HolderProof)> {
         self.rare.iter().flat_map(|rare| &rare.0).map(|(keys, proof)| (&keys[..], proof))
     }
 

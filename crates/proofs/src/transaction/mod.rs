@@ -17,7 +17,7 @@ pub use self::encoded::{LentPart, LentWrite, Transaction};
 pub use self::sheaf::{Path, SHEAF_MAX, Unsigned};
 pub use self::signed::{Admissible, BadTransaction, Rejected, SignedTransaction};
 use crate::codec::List;
-use crate::read::ReadProof;
+use crate::read::HolderProof;
 use crate::registry::{Action, Sharing};
 use crate::{Folder, Hash, Height, Key, Value};
 
@@ -83,13 +83,13 @@ pub struct Offer {
     pub read_height: Height,
     pub common: Part,
     pub choices: List<Part, CHOICES_MAX>,
-    /// Who held, at the read height, each key that this writes in a held namespace: one proof for each shard.
+    /// Who holds each key that this writes in a held namespace: one proof for each shard.
     pub holders: Holders,
     /// What it asks of the registry. An offer that has one names no keys.
     pub action: Option<Arc<Action>>,
 }
 
-type Holders = List<(List<Key, NAMES_MAX>, ReadProof), 255>;
+type Holders = List<(List<Key, NAMES_MAX>, HolderProof), 255>;
 
 impl Read {
     pub fn as_str(&self) -> &str {

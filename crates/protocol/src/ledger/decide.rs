@@ -14,6 +14,7 @@ use proofs::codec::List;
 use proofs::outcome::{BLOCK_TRANSACTIONS_MAX, Denial, Outcome, Outcomes, Verdict};
 use proofs::pieces::Coded;
 use proofs::pool::Pool;
+use proofs::read::HolderProof;
 use proofs::registry::{Action, Deed, Refusal, Right, Sharing};
 use proofs::table::Table;
 use proofs::transaction::{Admissible, Basis, LentPart, LentWrite, Transaction};
@@ -29,17 +30,16 @@ use super::state::{Block, Changes, Contents, State};
 /// One cap on a block that bounds its bytes, its transactions, its marks and the work of checking it.
 pub const BLOCK_WEIGHT_MAX: usize = 8 << 20;
 const MARK_WEIGHT: usize = BLOCK_WEIGHT_MAX.div_ceil(BLOCK_MARKS_MAX);
-/// A holder's key is looked for in each of its shard's unfolded runs.
+/// A key with a whole proof of its holder is looked for in each of its shard's unfolded runs.
 const HOLDER_WEIGHT: usize = 1024;
 
 pub fn weight(transaction: &Transaction) -> usize {
     // It marks its id, and a key and a folder for each write. Looking a name up counts as much as marking one.
     let marks = 1 + transaction.writes_max() + transaction.name_count();
-    let holders: usize = transaction.holders().map(|(keys, _)| keys.len()).sum();
-    transaction
-        .encoded_len()
-        .max(marks * MARK_WEIGHT + holders * HOLDER_WEIGHT)
-        .max(checking_weight(transaction))
+    let key_weight =
+        |proof: &_| if matches!(proof, HolderProof::Whole(_)) { HOLDER_WEIGHT } else { MARK_WEIGHT };
+    let holders: usize = transaction.holders().map(|(keys, proof)| keys.len() * key_weight(proof)).sum();
+    transaction.encoded_len().max(marks * MARK_WEIGHT + holders).max(checking_weight(transaction))
 }
 
 /// What it takes to check a transaction's signatures, and to carry out its action.
@@ -266,7 +266,8 @@ impl State {
         looked_up: &[Option<Height>],
     ) -> Verdict {
         let Some(Writer { broker, .. }) = writer else { return Verdict::Denied(Denial::Signer) };
-        if !self.is_in_window(transaction.read_height()) {
+        let proved_at = transaction.holders().map(|(_, proof)| proof.as_of());
+        if !self.is_in_window(proved_at.fold(transaction.read_height(), Height::min)) {
             return Verdict::TooOld;
         }
         let judge = Judge { parent: self, draft, transaction, broker, looked_up };
@@ -365,13 +366,13 @@ impl Judge<'_> {
         };
         let mut holders = HashMap::new();
         for (keys, proof) in self.transaction.holders() {
-            let rows = table.and_then(|table| proof.check(table, keys).ok()).unwrap_or_default();
-            let live = rows.iter().map(|proven| proven.row().filter(|row| row.value.is_some()));
-            holders.extend(
-                keys.iter()
-                    .map(|key| key.as_str().as_bytes())
-                    .zip(live.map(|row| row.map(|row| row.writer.broker))),
-            );
+            let shown = table.and_then(|table| proof.check(table, keys).ok()).unwrap_or_default();
+            // A proof from before the read height says nothing of a key that was written between the two.
+            let still_holds = |(key, _): &(&[u8], _)| {
+                let written = self.parent.window.touched(Mark::of(key), proof.as_of());
+                written.is_none_or(|height| height > self.transaction.read_height())
+            };
+            holders.extend(keys.iter().map(|key| key.as_str().as_bytes()).zip(shown).filter(still_holds));
         }
         holders
     }

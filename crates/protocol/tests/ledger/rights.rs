@@ -2,6 +2,7 @@
 
 use fixtures::{Draft, Log, STEWARD, damaged, secret};
 use proofs::outcome::{Denial, Verdict};
+use proofs::read::HolderProof;
 
 use crate::{COMMITTED, conflict};
 
@@ -92,4 +93,58 @@ fn a_forged_proof_takes_no_held_row() {
     let steal = |proof| log.draft(1, "held/a=stolen").showing("held/a", proof).sign();
     let attempts: Vec<_> = damaged(&log.prove("held/a")).map(steal).collect();
     assert!(log.add(&attempts).iter().all(|verdict| *verdict == HELD));
+}
+
+/// Broker 0 holds `held/a` in a tree that is as of height 1, and a later run has `held/b`, which is broker 0's too.
+fn folded() -> Log {
+    let mut log = taken();
+    log.idle(2);
+    log.push(log.decide(&[log.folding(log.fold("held/a", 1))]).block);
+    assert_eq!(
+        log.submit(log.draft(0, "held/b=mine").showing("held/b", log.prove("held/b")).sign()),
+        COMMITTED
+    );
+    log
+}
+
+fn without_runs(log: &Log, broker: u32, key: &str) -> Draft {
+    log.draft(broker, &format!("{key}:={broker}")).proving(key, log.prove(key).without_runs([0]).unwrap())
+}
+
+#[test]
+fn a_proof_without_runs_takes_a_free_row_or_ones_own_and_no_other() {
+    let mut log = folded();
+    let [theft, first, second] = [(1, "held/a"), (1, "held/c"), (2, "held/c")]
+        .map(|(broker, key)| without_runs(&log, broker, key).sign());
+    assert_eq!(log.add(&[theft, first]), [HELD, COMMITTED]);
+    assert_eq!(log.submit(second), conflict(0, 6));
+    assert_eq!(log.submit(without_runs(&log, 0, "held/a").sign()), COMMITTED);
+}
+
+/// The tree truly lacks `held/b`. Only the window knows that it has been booked, until that too has forgotten.
+#[test]
+fn a_proof_without_runs_takes_no_row_that_a_run_has() {
+    let mut log = folded();
+    assert_eq!(log.prove("held/b").without_runs([0]), None);
+    for height in 5..80 {
+        let was_free = log.prove("held/c").without_runs([0]).unwrap();
+        assert_eq!(was_free.check(log.tip.header().table, &["held/b".parse().unwrap()]), Ok(vec![None]));
+        let theft = log.draft(1, "held/b:=stolen").proving("held/b", was_free).sign();
+        assert_eq!(
+            log.submit(theft),
+            if height <= 1 + 64 { HELD } else { Some(Verdict::TooOld) },
+            "{height}"
+        );
+    }
+}
+
+#[test]
+fn a_forged_or_misplaced_proof_without_runs_takes_no_held_row() {
+    let mut log = folded();
+    let elsewhere = (0..).map(|n| format!("held/{n}/a")).find(|key| log.shard(key) != log.shard("held/a"));
+    let [true_one, neighbours, misplaced] =
+        ["held/a", "held/c", &elsewhere.unwrap()].map(|key| log.prove(key).without_runs([0]).unwrap());
+    let steal = |proof: HolderProof| log.draft(1, "held/a=stolen").proving("held/a", proof).sign();
+    let attempts: Vec<_> = damaged(&true_one).chain([neighbours, misplaced]).map(steal).collect();
+    assert!(log.add(&attempts).iter().all(|verdict| [HELD, Some(Verdict::TooOld)].contains(verdict)));
 }

@@ -124,6 +124,9 @@ impl Model {
             !self.ruled_out.contains(&id),
             "{id} committed after its client was told that it never would"
         );
+        if offer.holders.iter().any(|(_, proof)| proof.as_of() < offer.read_height) {
+            self.count("commits with a proof from before their read");
+        }
         let parts = [Some(&offer.common), offer.choices.get(usize::from(choice))];
         for write in parts.into_iter().flatten().flat_map(|part| &part.writes) {
             if let Some(value) = write.value.as_ref().filter(|value| value.as_bytes().starts_with(b"request"))
@@ -144,7 +147,7 @@ impl Model {
 
     fn judge(&self, offer: &Offer, writer: Option<Writer>, height: Height, age: u64) -> Expected {
         let Some(Writer { broker, .. }) = writer else { return Expected::Denied };
-        if age > WINDOW {
+        if age > WINDOW || offer.holders.iter().any(|(_, proof)| height.0 - 1 > proof.as_of().0 + WINDOW) {
             return Expected::TooOld;
         }
         let own = format!("@b{broker}");
