@@ -138,11 +138,6 @@ impl Admission {
         self.0.lock().share.get()
     }
 
-    /// Whether writes have lately taken much longer than they should. One batcher's "busy" is then believed.
-    pub fn is_late(&self) -> bool {
-        self.0.lock().window.late_rate.is_some()
-    }
-
     /// Something that was sent at `sent` was turned back as one too many.
     pub fn note_busy(&self, sent: Instant) {
         let State { window, running, .. } = &mut *self.0.lock();

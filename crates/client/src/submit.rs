@@ -311,7 +311,7 @@ impl Chase<'_> {
             }
             TurnedBack::Busy { retry_after_ms } => {
                 from.standing.note_busy();
-                if self.core.batchers().is_busy() || self.core.admission.is_late() {
+                if self.core.batchers().is_busy() {
                     self.core.admission.note_busy(sent);
                 }
                 (Some(Blame::SLIGHT), self.pause(from, Duration::from_millis(retry_after_ms.into())))

@@ -150,6 +150,9 @@ mod tests {
 
     #[test]
     fn a_holder_of_several_seats_checks_all_that_any_of_them_must() {
+        let committee =
+            fixtures::found(&[(1, 1); 16], fixtures::settings()).pool().committee(proofs::Round(1));
+        let checks = |seats| checks(&committee, seats);
         for (one, other, nth) in
             (0..SEATS).flat_map(|one| (0..SEATS).map(move |other| (one, other, one + other)))
         {

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use proofs::codec::List;
 use proofs::committee::Committee;
 use proofs::fold::FoldResult;
-use proofs::transaction::{Admissible, Offer, Part, Transaction, Write};
+use proofs::transaction::{Admissible, Basis, Offer, Part, Transaction, Write};
 use proofs::{Hash, Key, Shard, Value};
 
 use super::{Liar, Lie};
@@ -65,7 +65,7 @@ impl Liar {
             let noise = (0..Value::BYTES_MAX / 32).flat_map(|_| self.draw().0);
             let value = Some(Value::new(Vec::from_iter(noise)).ok()?);
             let writes =
-                List::first_of([Write { key: Key::new("nowhere/full").ok()?, value, was_read: false }]);
+                List::first_of([Write { key: Key::new("nowhere/full").ok()?, value, basis: Basis::Unread }]);
             let (common, (nonce, choices, holders)) =
                 (Part { writes, ..Part::default() }, Default::default());
             let offer = Offer { nonce, read_height: self.height(), common, choices, holders, action: None };
