@@ -131,7 +131,8 @@ impl<'a> Request<'a> {
         let (deadline, mut losses, mut was_late) = (core.deadline() + self.think, 0, false);
         loop {
             let tx = Tx::new(core.clone(), self.min_height, deadline);
-            if was_late {
+            // A short proof may have only a few blocks left, which is no use without a retry or after a long think.
+            if was_late || !self.retries || !self.think.is_zero() {
                 tx.prove_whole();
             }
             let began = Instant::now();

@@ -18,7 +18,7 @@ use proofs::fold::{Fold, FoldResult};
 use proofs::genesis::Settings;
 use proofs::row::{Kept, Past, Row};
 use proofs::run::{Link, Run};
-use proofs::transaction::{Offer, Part, SHEAF_MAX, SignedTransaction, Unsigned, WINDOW_BLOCKS, Write};
+use proofs::transaction::{Basis, Offer, Part, SHEAF_MAX, SignedTransaction, Unsigned, WINDOW_BLOCKS, Write};
 use proofs::tree::Tree;
 use proofs::{Folder, Height, SecretKey, Shard, Shards};
 use protocol::ledger::{Block, Payload, Step};
@@ -61,8 +61,11 @@ impl Samples {
 /// What a client would offer for `op` if it found every choice free. Moves count as plain bookings.
 fn offer(op: &Op, read_height: Height) -> Option<Offer> {
     let Ask::Book(book) = &op.ask else { return None };
-    let take =
-        |key: &String| Write { key: key.parse().unwrap(), value: book.value.parse().ok(), was_read: true };
+    let take = |key: &String| Write {
+        key: key.parse().unwrap(),
+        value: book.value.parse().ok(),
+        basis: Basis::Read,
+    };
     let choice =
         |keys: &Vec<_>| Part { reads: List::default(), writes: List::first_of(keys.iter().map(take)) };
     Some(Offer {

@@ -107,9 +107,18 @@ fn once_leaders_are_settled_bookings_commit_within_five_seconds_though_66_seats_
 /// Every honest seat is then needed, and about half of the payloads must be fetched.
 #[test]
 fn once_leaders_are_settled_bookings_commit_within_five_seconds_though_66_seats_withhold_all() {
+    assert!(with_66_faulty_seats(Some(withholding()), 3)[1..].iter().all(|ms| *ms <= 5000));
+}
+
+fn withholding() -> Vec<Lie> {
     use Lie::*;
-    let lies = vec![NoShreds, SilentRelay, NoVote, NoCertificate, Swallow, DropFold, NoAttestation];
-    assert!(with_66_faulty_seats(Some(lies), 3)[1..].iter().all(|ms| *ms <= 5000));
+    vec![NoShreds, SilentRelay, NoVote, NoCertificate, Swallow, DropFold, NoAttestation]
+}
+
+#[test]
+#[ignore = "not met: the p99 is 8.6 s"]
+fn as_an_epoch_begins_bookings_commit_within_five_seconds_though_66_seats_withhold_all() {
+    assert!(with_66_faulty_seats(Some(withholding()), 1)[0] <= 5000);
 }
 
 #[test]

@@ -369,8 +369,10 @@ impl Judge<'_> {
             let shown = table.and_then(|table| proof.check(table, keys).ok()).unwrap_or_default();
             // A proof from before the read height says nothing of a key that was written between the two.
             let still_holds = |(key, _): &(&[u8], _)| {
-                let written = self.parent.window.touched(Mark::of(key), proof.as_of());
-                written.is_none_or(|height| height > self.transaction.read_height())
+                self.parent
+                    .window
+                    .touched_by(Mark::of(key), proof.as_of(), self.transaction.read_height())
+                    .is_none()
             };
             holders.extend(keys.iter().map(|key| key.as_str().as_bytes()).zip(shown).filter(still_holds));
         }

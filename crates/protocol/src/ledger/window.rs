@@ -81,8 +81,13 @@ impl Window {
 
     /// The last block after `since` that has `mark`.
     pub(super) fn touched(&self, mark: Mark, since: Height) -> Option<Height> {
+        self.touched_by(mark, since, Height(u64::MAX))
+    }
+
+    /// The same, among the blocks up to `until`.
+    pub(super) fn touched_by(&self, mark: Mark, since: Height, until: Height) -> Option<Height> {
         let mut last = None;
-        self.index.as_ref()?.bounds(&[mark], |_, bound| last = self.search(mark, since, bound));
+        self.index.as_ref()?.bounds(&[mark], |_, bound| last = self.search(mark, since, bound.min(until)));
         last
     }
 

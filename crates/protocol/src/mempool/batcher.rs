@@ -211,7 +211,7 @@ impl Batcher {
 
     fn has_room(&self, broker: Option<BrokerId>, weight: usize, limit: usize, batchers: usize) -> bool {
         let own = self.queue.weight_of(&broker);
-        let share = (limit / (self.queue.senders() + 1)).max(if own == 0 { SHARE_MIN } else { 0 });
+        let share = (limit / (self.queue.senders() + 1)).max(if own == 0 { LIGHT_WEIGHT_MAX } else { 0 });
         let has_room = self.queue.weight() < limit || own + weight <= share;
         has_room
             && (broker.is_some() || self.strangers + weight <= SHARE_MIN.max(STRANGERS_WEIGHT / batchers))

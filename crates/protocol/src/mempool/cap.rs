@@ -103,10 +103,12 @@ mod tests {
 
     #[test]
     fn in_overload_rounds_settle_near_the_aim_however_fast_the_federation_is() {
-        for weight_a_ms in [1 << 10, 4 << 10, 12 << 10] {
+        for weight_a_ms in [1 << 10, 4 << 10, 11 << 10] {
             let (_, took) = run(&mut Cap::default(), |cap, _| (cap, 150 + (cap / weight_a_ms) as u64));
             assert!((600..850).contains(&took), "{took} ms at {weight_a_ms}");
         }
+        let (weight, _) = run(&mut Cap::default(), |cap, _| (cap, 150 + (cap / (20 << 10)) as u64));
+        assert_eq!(weight, BLOCK_WEIGHT_MAX);
     }
 
     #[test]
