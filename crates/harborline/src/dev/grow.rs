@@ -80,6 +80,11 @@ pub async fn churn(dir: &Path, percent: f64) -> Result<()> {
     }
 }
 
+/// A file that is there until the log has enrolled a newcomer, whose folder is complete some time before that.
+pub fn joining(home: &Home) -> PathBuf {
+    home.dir().with_extension("joining")
+}
+
 impl Grower {
     pub fn new(dir: &Path) -> Result<Self> {
         Ok(Self { dir: dir.into(), share: Share::read(dir)?, client: roll::connect(dir)?.0 })
@@ -135,7 +140,10 @@ impl Grower {
                 }
             }
         };
-        enrol.await.inspect_err(|_| _ = fs::remove_dir_all(home.dir()))?;
+        fs::write(joining(&home), "")?;
+        let enrolled = enrol.await.inspect_err(|_| _ = fs::remove_dir_all(home.dir()));
+        fs::remove_file(joining(&home))?;
+        enrolled?;
 
         // Those who lie are a share of the stake, and so are whole brokers.
         let lies =

@@ -159,9 +159,9 @@ impl Federation {
         found::check_flags(args, &dir, &genesis)?;
 
         let (mut local, files) = (homes(&dir)?, [genesis.to_file(), genesis.to_front()]);
-        // A founder's folder that lacks its settings is damaged. A newcomer's was never finished.
+        // A founder's folder that lacks its settings is damaged. A newcomer's was never finished, or its key never enrolled.
         let founders = found::Share::read(&dir)?.founders;
-        local.retain(|(number, home)| *number < founders || home.exists());
+        local.retain(|(number, home)| *number < founders || home.exists() && !grow::joining(home).exists());
         let (liars, mut peers) = (lying_brokers(&genesis, args.liars)?, Vec::new());
         for (_, home) in &local {
             home.check_genesis(&files)?;
