@@ -41,6 +41,8 @@ pub enum Work {
     Overload,
     /// Several puts at once to a slot that others book. Only plans that name it have it.
     Overwrite,
+    /// Books, and waits to hear how it loses that slot. Only plans that name it have it.
+    Guard,
 }
 
 impl Work {
@@ -100,6 +102,13 @@ impl Work {
                     office.request("put", None, async |request: Request| request.put(&writes).await).await
                 };
                 join_all((0..4).map(put)).await;
+            }
+            (Self::Guard, ..) => {
+                office.book(&office.booking(), false).await?;
+                let won = books.won.borrow().last().and_then(|won| won.keys.first().cloned());
+                if let Some(slot) = won {
+                    office.guard(slot).await?;
+                }
             }
             (Self::Read, ..) => office.get(&[office.slot(), office.slot(), office.slot()]).await?,
             (Self::List, ..) => office.list(&office.folder()).await?,

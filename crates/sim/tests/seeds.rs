@@ -449,14 +449,22 @@ fn every_kind_of_work_is_done_and_checked_amid_faults_and_a_liar() {
     });
 }
 
+/// A watcher of a slot chosen at random has lost that slot in only one run of seven. So each seed is also run with
+/// brokers who watch what they have just booked and write over what others have. Half of those runs have a loss.
 #[test]
 fn a_broker_hears_who_displaced_its_booking_though_keepers_lie() {
-    expect_to_see(&["displacements heard of".into()], |seed| Plan {
+    let plan = |seed, more: &[Work]| Plan {
         faults: vec![Fault::Crash, Fault::Storm],
-        work: vec![Work::Book, Work::Trespass, Work::Watch],
+        work: [&[Work::Book, Work::Trespass, Work::Watch], more].concat(),
         blocks: 100,
         ..with_liar(seed, &Lie::OF_KEEPERS)
+    };
+    let heard = (1..=20).map(|seed| {
+        pass(plan(seed, &[]));
+        pass(plan(seed, &[Work::Guard, Work::Overwrite])).count("displacements heard of")
     });
+    let heard = Vec::from_iter(heard);
+    assert!(heard.iter().filter(|count| **count > 0).count() >= 4, "{heard:?}");
 }
 
 #[test]
