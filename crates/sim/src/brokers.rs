@@ -186,14 +186,19 @@ impl Office {
         let Some(booked_at) = writes().iter().find(is_booking).map(|row| row.position.height) else {
             return Ok(());
         };
+        let ends_it = |row: &Row| row.position.height > booked_at && !is_booking(&row);
+        let when = if writes().iter().any(ends_it) { "afterwards" } else { "live" };
         let displaced = self.broker.displaced(key.clone(), booked_at);
         let Ok(result) = tokio::time::timeout(Duration::from_secs(6), displaced).await else { return Ok(()) };
         self.note("guard", &result);
         let (told, writes) = (result?.map(|write| write.row), writes());
-        let end = writes.iter().find(|row| row.position.height > booked_at && !is_booking(row));
+        let end = writes.iter().find(|row| ends_it(row));
         let truth = end.map(|end| Some(end).filter(|end| !is_own(end)));
         assert_eq!(Some(told.as_ref()), truth, "a broker was misinformed of how it lost {key}");
-        told.inspect(|_| self.sim.count("displacements heard of"));
+        if told.is_some() {
+            self.sim.count("displacements heard of");
+            self.sim.count(format!("displacements heard of {when}"));
+        }
         Ok(())
     }
 

@@ -450,7 +450,8 @@ fn every_kind_of_work_is_done_and_checked_amid_faults_and_a_liar() {
 }
 
 /// A watcher of a slot chosen at random has lost that slot in only one run of seven. So each seed is also run with
-/// brokers who watch what they have just booked and write over what others have. Half of those runs have a loss.
+/// brokers who watch what they have just booked and write over what others have. They must hear both of losses that came
+/// before they asked, and of losses that came while they waited.
 #[test]
 fn a_broker_hears_who_displaced_its_booking_though_keepers_lie() {
     let plan = |seed, more: &[Work]| Plan {
@@ -459,12 +460,12 @@ fn a_broker_hears_who_displaced_its_booking_though_keepers_lie() {
         blocks: 100,
         ..with_liar(seed, &Lie::OF_KEEPERS)
     };
-    let heard = (1..=20).map(|seed| {
-        pass(plan(seed, &[]));
-        pass(plan(seed, &[Work::Guard, Work::Overwrite])).count("displacements heard of")
-    });
-    let heard = Vec::from_iter(heard);
-    assert!(heard.iter().filter(|count| **count > 0).count() >= 4, "{heard:?}");
+    (1..=20).for_each(|seed| _ = pass(plan(seed, &[])));
+    let reports = Vec::from_iter((1..=20).map(|seed| pass(plan(seed, &[Work::Guard, Work::Overwrite]))));
+    for sight in ["displacements heard of live", "displacements heard of afterwards"] {
+        let runs = reports.iter().filter(|report| report.count(sight) > 0).count();
+        assert!(runs >= 2, "{sight}: in {runs} runs");
+    }
 }
 
 #[test]
