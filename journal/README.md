@@ -8,7 +8,8 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [the-main-job](the-main-job.md) | What is measured, how, and against what |
 | [agreement](agreement.md) | Simplex, with leaders that propose only inputs |
 | [sortition](sortition.md) | A pool for the epoch and a committee for the round |
-| [batches](batches.md) | Getting transactions to 200 seats |
+| [batches](batches.md), [payload](payload.md) | Getting transactions to 200 seats: the first way, and the coded payload that replaced it |
+| [large-pools](large-pools.md) | What a pool of 1,000 costs on real machines, and how lateness made work there |
 | [window](window.md) | Conflicts in 20 bytes a name, at any age of read |
 | [restart](restart.md) | Coming back after every peer loses power |
 | [state-proofs](state-proofs.md) | One trie, runs and folds |

@@ -1,5 +1,7 @@
 # Getting transactions to the seats
 
+This path is gone. [payload](payload.md) has the one that replaced it.
+
 ## The problem
 
 At the peak a block is about 2 MB, and 200 seats need it. Through a leader that is 400 MB from one laptop, five times a

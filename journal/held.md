@@ -55,7 +55,7 @@ of 10 s, and every shard was folded every 32 blocks. Bytes and CPU are for each 
 | sent: archive | 165 | 436 | 363 |
 | sent: folds | 73 | 74 | 75 |
 | a peer's CPU at the highest rate, or at 12,000 for open and 4,000 for whole | 49 µs | 138 µs | 80 µs |
-| `examples/seat.rs`, 1,400 a block: bytes and time | 118, 9.1 µs | 1,552, 36.2 µs | 759, 19.3 µs |
+| one seat alone, 1,400 a block: bytes and time | 118, 9.1 µs | 1,552, 36.2 µs | 759, 19.3 µs |
 
 Two limits remain. A quiet shard waits up to 16 periods for its fold, so most of its bookings carry whole proofs, with more runs than above.
 And a block's 8 MiB of weight counts each transaction uncompressed, so by arithmetic it holds fewer than 7,000 held bookings at 500 million keys.

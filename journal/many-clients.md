@@ -30,7 +30,8 @@ Goodput in each spell at 33,000 a second, and in the second spell after it, at 5
 
 A client learns its share from its receipts: its own transactions against the certified weight of their blocks. No single peer can falsify that, and a client that has
 the federation to itself behaves as before. We did not simply drop the floor, since strangers who only slow a federation down could then make a client refuse its own broker.
-Reads are left out of the scaled window because only writes can widen it, and sixteen writes in a stall would have kept every read out. The last two changes gained nothing, and were left out.
+Reads are left out of the scaled window because only writes can widen it, and sixteen writes in a stall would have kept every read out. The last two changes gained nothing here. The longer pauses were left out, and the bounded queue
+was kept for what it did [on real machines](large-pools.md#overload).
 
 **The price.** A client that has been a small part of a busy federation starts a burst with sixteen writes at once. That grows about sixfold with each half second or so, by arithmetic.
 And modest clients now refuse near capacity: at 11,000 a second, one spell in twelve refused 2.5%.

@@ -231,3 +231,11 @@ would wait for that time.
 A peer sent a vote for a block of which it had no pieces. It had restarted, and a collector reminded it of its vote in a skipped round. It said that again, as it does any recalled vote,
 though a rival block had been certified since and it had rightly dropped its pieces. That block could no longer be saved, so no promise was at risk. But a vote says that its pieces are held,
 so one for a block that has lost is no longer repeated (29e9fa5). All 10,000 seeds then passed.
+
+## A test that rested on luck
+
+`a_broker_hears_who_displaced_its_booking_though_keepers_lie` ran up to twenty seeds until one had a broker hear of a displacement. On dd11f19 none did, and no check of an answer failed.
+Its brokers watched slots at random, so only 9 of 60 seeds had one. The twenty had two displacements of a watched slot: one watcher was cancelled, and the other heard nothing for 6 s.
+
+Our first replacement added brokers who watch what they have just booked, and asked for four runs with a hearing. A separate review made the client hang whenever the loss came before the question, and that replacement still passed.
+So the test now keeps the twenty old runs, and needs both kinds of hearing from twenty more.
