@@ -22,7 +22,6 @@ mod dev;
 mod found;
 mod gateway;
 mod home;
-mod memory;
 mod office;
 mod past;
 mod recover;
@@ -40,6 +39,10 @@ use proofs::registry::Registry;
 use proofs::{BrokerId, Time};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Runtime;
+
+/// Most of what a peer allocates is freed by another thread, which the system's allocator does slowly.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A transactional key-value store that its users' peers run together, though some of them may lie
 #[derive(Debug, Parser)]

@@ -26,6 +26,7 @@ use crate::signals::Signals;
 const LOG_BYTES_MAX: u64 = 16 << 20;
 /// For the links and the gateway. They carry 30,000 bookings a second, and each more would hold memory off duty.
 const RUNTIME_THREADS_MAX: usize = 3;
+const PURGE_DELAY_MS: std::ffi::c_long = 5000;
 
 /// Run one peer, and an HTTP gateway for its broker's programs
 #[derive(Debug, clap::Args)]
@@ -61,10 +62,11 @@ pub fn run(args: &Args) -> Result<()> {
     let genesis = home.fit_genesis(&secrets)?;
     settings.free_ports()?;
     start_log(&home, args.log_level)?;
+    // A member is on duty every second or so, and would otherwise fault its memory in again each time.
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
     settings.threads = settings.threads.min(std::thread::available_parallelism()?);
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(settings.threads.get().min(RUNTIME_THREADS_MAX))
-        .on_thread_park(|| _ = peer::tidy::before_waiting())
         .enable_all()
         .build()?;
     let served = runtime.block_on(serve(args, &home, &settings, secrets, genesis.into()));
@@ -129,7 +131,6 @@ async fn serve(
     let gateway =
         Gateway::new(peer.clone(), settings, secret, (tokens, webhooks), config, secrets.for_freight());
     tokio::spawn(gateway.serve(http, office));
-    tokio::spawn(crate::memory::spare_off_duty(peer.clone()));
     if args.progress {
         tokio::spawn(show_progress(peer.clone(), settings.gateway_url()));
     }

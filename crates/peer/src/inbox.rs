@@ -10,8 +10,6 @@ use std::time::{Duration, Instant};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use proofs::PeerKey;
 
-use crate::tidy;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Rank {
     /// From this peer's other threads. These are never dropped.
@@ -33,8 +31,6 @@ const OVERHEAD_BYTES: usize = 512;
 const PASSES_MAX: usize = 64;
 /// Likewise for a sender that is giving way. One dear answer takes about as long as this many cheap ones.
 const OVERTAKINGS_MAX: usize = 1024;
-/// Outside the pool, a spare taker is called only once this many items wait.
-const BACKLOG_FOR_SPARES: usize = 16;
 /// Stands for this peer's own threads.
 const NO_SENDER: PeerKey = PeerKey([0; 32]);
 
@@ -48,7 +44,6 @@ pub struct Inbox<T> {
     state: Mutex<State<T>>,
     /// Takers wait by the last rank that they accept.
     filled: [Condvar; RANKS],
-    spares: Condvar,
     drained: Condvar,
 }
 
@@ -122,7 +117,7 @@ impl<T> Default for Line<T> {
 impl<T> Default for Inbox<T> {
     fn default() -> Self {
         let state = Mutex::new(State { ranks: Default::default(), is_closed: false });
-        Self { state, filled: Default::default(), spares: Condvar::new(), drained: Condvar::new() }
+        Self { state, filled: Default::default(), drained: Condvar::new() }
     }
 }
 
@@ -181,32 +176,13 @@ impl<T> Inbox<T> {
     }
 
     fn wake(&self, state: MutexGuard<State<T>>, rank: Rank) {
-        let wants_spares = !tidy::is_wanted() || state.ranks[rank as usize].len >= BACKLOG_FOR_SPARES;
         drop(state);
-        let spares = wants_spares.then_some(&self.spares);
-        let _woke_one = self.filled[rank as usize..].iter().chain(spares).any(Condvar::notify_one);
+        let _woke_one = self.filled[rank as usize..].iter().any(Condvar::notify_one);
     }
 
     /// The next item of any rank up to `last`.
     pub fn take(&self, last: Rank, deadline: Option<Instant>) -> Taken<T> {
-        self.take_from(&self.filled[last as usize], last, deadline)
-    }
-
-    /// The same, for a taker that is left asleep while the others can cope, since each that works holds memory of
-    /// its own. It takes any rank, and so must one of them.
-    pub fn take_as_spare(&self) -> Taken<T> {
-        loop {
-            // Or it would not notice that it has memory to give back.
-            let look_at = (!tidy::is_wanted()).then(|| Instant::now() + tidy::EVERY);
-            match self.take_from(&self.spares, Rank::Clients, look_at) {
-                Taken::TimedOut => {}
-                taken => return taken,
-            }
-        }
-    }
-
-    fn take_from(&self, filled: &Condvar, last: Rank, deadline: Option<Instant>) -> Taken<T> {
-        let (mut state, mut tidy_at) = (self.state.lock(), None);
+        let (mut state, filled) = (self.state.lock(), &self.filled[last as usize]);
         loop {
             let lines = &mut state.ranks[..=last as usize];
             lines.iter_mut().for_each(|line| line.passes += usize::from(line.len > 0));
@@ -215,20 +191,11 @@ impl<T> Inbox<T> {
                 self.drained.notify_all();
                 return Taken::Item(item);
             }
-            match (deadline, tidy_at) {
+            match deadline {
                 _ if state.is_closed => return Taken::Closed,
-                (Some(deadline), _) if deadline <= Instant::now() => return Taken::TimedOut,
-                (_, None) if tidy::is_wanted() => {
-                    tidy_at = Some(MutexGuard::unlocked(&mut state, tidy::before_waiting))
-                }
-                (_, Some(Some(at))) if at <= Instant::now() => {
-                    MutexGuard::unlocked(&mut state, tidy::now);
-                    tidy_at = Some(None);
-                }
-                _ => match deadline.into_iter().chain(tidy_at.flatten()).min() {
-                    Some(until) => drop(filled.wait_until(&mut state, until)),
-                    None => filled.wait(&mut state),
-                },
+                Some(deadline) if deadline <= Instant::now() => return Taken::TimedOut,
+                Some(deadline) => drop(filled.wait_until(&mut state, deadline)),
+                None => filled.wait(&mut state),
             }
         }
     }
@@ -250,7 +217,7 @@ impl<T> Inbox<T> {
         let mut state = self.state.lock();
         state.is_closed = true;
         state.ranks[1..].fill_with(Line::default);
-        for waiters in self.filled.iter().chain([&self.spares, &self.drained]) {
+        for waiters in self.filled.iter().chain([&self.drained]) {
             waiters.notify_all();
         }
     }
@@ -309,16 +276,6 @@ mod tests {
         }
         let served = Vec::from_iter(inbox.waiting(Rank::Clients));
         assert_eq!(served[OVERTAKINGS_MAX - 1..], [OTHER, FLOODER, OTHER, FLOODER]);
-    }
-
-    #[test]
-    fn a_spare_takes_what_no_one_else_is_free_for_and_ends_at_the_close() {
-        let inbox = Inbox::default();
-        std::thread::scope(|scope| {
-            scope.spawn(|| while let Taken::Item(()) = inbox.take_as_spare() {});
-            (0..1000).for_each(|_| inbox.put_below(1, Rank::Bulk, ()));
-            inbox.close();
-        });
     }
 
     #[test]

@@ -17,7 +17,6 @@ mod peer;
 mod post;
 mod readers;
 mod roles;
-pub mod tidy;
 
 pub use data::{CannotStart, found, inherit, rows_file, salvage};
 pub use peer::{Config, Peer, Status};

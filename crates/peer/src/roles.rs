@@ -34,8 +34,6 @@ const JOBS_MAX_FOR_CLIENTS: usize = 256;
 const JOBS_MAX_FOR_BULK: usize = 4096;
 /// A sync that has been asked for does not wait for more writes than this.
 const GROUP_MAX: usize = 256;
-/// The rest of each kind of worker are spares. With two, one long job holds up no other.
-const REGULAR_WORKERS: usize = 2;
 /// Folds and answers get a third of the time that the round's own work does, while both want a core. The archive gets
 /// a sixth.
 const BACKGROUND_NICENESS: i32 = 5;
@@ -150,18 +148,18 @@ impl Roles {
             });
             // Each thread that has had a stripe keeps the memory, so only one ever does.
             self.spawn(scope, "archivist", || self.work_for_archivist());
-            for nth in 0..workers {
+            for _ in 0..workers {
                 self.spawn(scope, "node worker", move || {
-                    self.work_for_node(|| next_job(&self.node_jobs, nth))
+                    self.work_for_node(|| self.node_jobs.take(Rank::Bulk, None))
                 });
                 self.spawn(scope, "background", move || {
                     yield_to_the_round(BACKGROUND_NICENESS);
-                    self.work_for_node(|| next_job(&self.background_jobs, nth))
+                    self.work_for_node(|| self.background_jobs.take(Rank::Bulk, None))
                 });
             }
             for (lane, keeper) in keepers.into_iter().enumerate() {
                 self.spawn(scope, "keeper", move || self.keep(lane, keeper));
-                self.spawn(scope, "keeper worker", move || self.work_for_keepers(lane));
+                self.spawn(scope, "keeper worker", || self.work_for_keepers());
             }
             self.agree(node, effects);
         });
@@ -348,9 +346,9 @@ impl Roles {
         }
     }
 
-    fn work_for_keepers(&self, nth: usize) {
+    fn work_for_keepers(&self) {
         yield_to_the_round(BACKGROUND_NICENESS);
-        while let Taken::Item((lane, job)) = next_job(&self.keeper_jobs, nth) {
+        while let Taken::Item((lane, job)) = self.keeper_jobs.take(Rank::Bulk, None) {
             let done = self.post.metrics.keeper_job_time.time(|| job.run());
             self.post.keepers[lane].put(Rank::Own, keeper::Input::Done(done));
         }
@@ -363,10 +361,6 @@ fn yield_to_the_round(niceness: i32) {
     let _ = rustix::process::nice(niceness);
     #[cfg(not(target_os = "linux"))]
     let _ = niceness;
-}
-
-fn next_job<T>(jobs: &Inbox<T>, worker: usize) -> Taken<T> {
-    if worker < REGULAR_WORKERS { jobs.take(Rank::Bulk, None) } else { jobs.take_as_spare() }
 }
 
 struct OnExit<F: Fn()>(F);
