@@ -1,4 +1,4 @@
-//! Shreds: a payload, erasure-coded so that any two-thirds of the shreds rebuild it, under the leader's signature.
+//! Shreds: a payload, erasure-coded so that most of the shreds, or a few of a small one's, rebuild it, under the leader's signature.
 //!
 //! Shreds are only transport. They are not the pieces that make a block durable, and every relay may be faulty.
 
@@ -14,10 +14,10 @@ use proofs::{Epoch, Hash, Round, SecretKey};
 
 use crate::ledger::PAYLOAD_BYTES_MAX;
 
-/// With a tenth of the relays faulty, too few of this many are left once in 5,000 rounds.
-const SHREDS_MIN: usize = 32;
+/// The most shreds that a payload can need, if there is to be a seat to relay each of its shreds.
+const NEEDED_MAX: usize = 141;
 /// A message costs about as much as this many bytes do, so smaller shreds would be mostly overhead.
-const SHRED_BYTES: usize = 16 << 10;
+const SHRED_BYTES: usize = 24 << 10;
 /// Each shred has this many relays, who are used in turn if the earlier ones fail.
 pub const WAVES: usize = 4;
 
@@ -68,9 +68,17 @@ pub fn code(committee: &Committee, len: usize) -> Code {
     if len * (committee.members().len() - 1) <= whole_bytes_max {
         return Code { needed: 1, count: 1 };
     }
-    let count = (len * 3 / 2).div_ceil(SHRED_BYTES).clamp(SHREDS_MIN, SEATS);
-    Code { needed: (2 * count).div_ceil(3), count }
+    let needed = len.div_ceil(SHRED_BYTES).clamp(1, NEEDED_MAX);
+    Code { needed, count: needed + spare(needed) }
 }
+
+/// With a tenth of the relays faulty, more than this many fail at most about once in 2,000 rounds. Each shred costs 200
+/// messages, so a small payload is better sent three times over in a few shreds than cut into many.
+const fn spare(needed: usize) -> usize {
+    3 + needed * 2 / 5
+}
+
+const _: () = assert!(NEEDED_MAX + spare(NEEDED_MAX) <= SEATS);
 
 /// The relay of shred `index` of `count`, in each wave.
 pub fn relays(committee: &Committee, index: usize, count: usize) -> impl Iterator<Item = MemberId> + use<> {
