@@ -19,7 +19,7 @@ pub const ONE_HONEST: usize = SEATS - QUORUM + 1;
 
 /// A leader whose blocks are saved leads this many rounds, and one that fails leads no more. So a liar gets to spoil
 /// a round only when a term begins, however it behaves.
-const TERM: u32 = 40;
+const TERM: u32 = 100;
 /// The rounds of a term are this far apart: enough for all to know how the last one ended, and for a leader that
 /// leaves a booking out to delay it by only one block. It shares no factor with [`TERM`].
 const TERM_GAP: u32 = 9;

@@ -21,8 +21,11 @@ pub const CUTS_MAX: usize = 8;
 /// While a shard's folds keep up, it has no more cuts than this.
 const CUTS_USUAL: usize = 2;
 pub const UNFOLDED_RUNS_MAX: usize = 255;
-/// A shard that gains this weight in each block, about 16 rows, is cut at every turn.
-const BUSY_WEIGHT: u64 = 96 << 10;
+/// A shard that gains this weight in each block, times the number of shards, is cut at every turn. That is about 64
+/// rows among 1,024 shards. Each fold costs 160 messages and a certificate, so more shards must each fold less often.
+const BUSY_WEIGHT: u64 = 384;
+/// Likewise for runs. No shard gains so many, but one with a run in every block is cut at every fourth turn.
+const BUSY_RUNS: u64 = 8;
 /// No cut has more runs. The rest of the shard's room is for the blocks that its fold takes.
 const CUT_RUNS_MAX: u64 = 144;
 /// How many blocks apart neighbouring shards' turns are. A prime spreads even a few shards over all turns.
@@ -85,10 +88,11 @@ impl Entry {
     ///
     /// Every second turn asks for half of the weight, every fourth for a quarter, and so on. So a shard with a
     /// quarter of the writes is folded half as often, and shards that fill together are still cut at different blocks.
-    fn has_enough(&self, turn: u64, Cadence { period, turns_max }: Cadence) -> bool {
+    fn has_enough(&self, turn: u64, Cadence { period, turns_max }: Cadence, shards: Shards) -> bool {
         let turns = 1 << (turn | u64::from(turns_max.max(1))).trailing_zeros();
         turns >= u64::from(turns_max)
-            || u64::from(self.uncut_weight) * turns >= BUSY_WEIGHT * period
+            || u64::from(self.uncut_weight) * turns >= BUSY_WEIGHT * shards.count() as u64 * period
+            || u64::from(self.uncut_runs) * turns > BUSY_RUNS * period
             || u64::from(self.uncut_runs) + period > CUT_RUNS_MAX
     }
 
@@ -215,7 +219,10 @@ impl Table {
         let mut leaves = self.tree.leaves().to_vec();
         for (shard, entry) in entries.iter_mut().enumerate() {
             let clock = height.0.wrapping_add(shard as u64 * STAGGER);
-            if clock.is_multiple_of(period) && entry.can_cut() && entry.has_enough(clock / period, cadence) {
+            if clock.is_multiple_of(period)
+                && entry.can_cut()
+                && entry.has_enough(clock / period, cadence, self.shards)
+            {
                 Arc::make_mut(entry).cut();
             }
             if !Arc::ptr_eq(entry, &self.entries[shard]) {

@@ -74,7 +74,7 @@ fn cuts_by_block(rows: u32, every: u64) -> Vec<usize> {
 
 #[test]
 fn quieter_shards_are_folded_less_often_and_never_all_together() {
-    for (rows, every, cuts) in [(32, 1, 32), (8, 1, 16), (2, 1, 8), (1, 2, 4), (1, 100, 2)] {
+    for (rows, every, cuts) in [(128, 1, 32), (32, 1, 16), (8, 1, 8), (2, 1, 8), (1, 2, 4), (1, 100, 2)] {
         let counts = cuts_by_block(rows, every);
         assert!(
             counts[600..].iter().all(|count| *count == cuts),

@@ -132,10 +132,10 @@ fn one_who_fails_leads_only_when_a_term_begins_and_no_one_leads_for_long() {
     }
     // Were each round's leader drawn afresh, 400 would fail.
     let failures = leaders.iter().filter(|leader| fails(leader)).count();
-    assert!((5..32).contains(&failures), "{failures}");
+    assert!((3..16).contains(&failures), "{failures}");
     let most = |rounds: &[MemberId]| rounds.iter().filter(|leader| **leader == rounds[0]).count();
     assert!(leaders.windows(4).all(|rounds| most(rounds) <= 2));
     assert!(leaders.windows(1000).all(|rounds| most(rounds) <= 120));
     let term = |at: usize| leaders[at..].iter().step_by(9).take_while(|each| **each == leaders[at]).count();
-    assert_eq!((0..leaders.len()).map(term).max(), Some(40));
+    assert_eq!((0..leaders.len()).map(term).max(), Some(100));
 }
