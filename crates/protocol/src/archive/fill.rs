@@ -21,17 +21,20 @@ use proofs::{Hash, Key, PeerId, PeerKey};
 use super::disk::{Disk, Page, Volume};
 use super::snapshot::inspect;
 use super::view::View;
-use super::{Parcel, Pieces, Tools, fetch, time_for};
+use super::{BYTES_A_SECOND, Parcel, Pieces, Tools, fetch, time_for};
+use crate::consensus::BLOCK_GAP;
 use crate::message::Message;
 use crate::node::Context;
 use crate::time::{Tick, ms};
 
 const COURIER_TURNS: u8 = 3;
-/// A bundle has a courier for each this many bytes, since each costs a link to every archivist.
+/// A courier has at least this many bytes to itself, since each costs a link to every archivist.
 const COURIER_BYTES: u64 = 4 << 20;
 /// A new snapshot all comes from one keeper.
 const SNAPSHOT_COURIERS_MAX: usize = 4;
 const QUIET_MAX: Duration = ms(1500);
+// A chore that is stuck starts again from the first turn, so all the turns must fit before that.
+const _: () = assert!(3 * QUIET_MAX.as_millis() * (COURIER_TURNS as u128) < super::STUCK.as_millis());
 const QUIET_MS_A_BLOCK: u64 = 20;
 /// A bundle as small as this costs less to rebuild than to wait for.
 const SMALL_BYTES: u64 = 256 << 10;
@@ -128,6 +131,15 @@ impl Filling {
 
     fn is_safe(&self) -> bool {
         self.view.is_safe(self.bundle())
+    }
+
+    /// How long the couriers may take. A new epoch is on its seats' disks meanwhile, and to move it all at once would
+    /// hold up the new pool's first rounds, so that takes a quarter of an epoch. Anything else may be scarce.
+    fn leisure(&self, settings: Settings) -> Duration {
+        match self.bundle() {
+            Bundle::Epoch(_) if !self.is_safe() => BLOCK_GAP.mul_f64(settings.epoch_blocks as f64 / 4.0),
+            _ => Duration::ZERO,
+        }
     }
 
     fn volume(&self, post: &Post) -> Volume {
@@ -248,13 +260,15 @@ impl Filling {
     }
 
     /// A stripe that this peer lacks, and is to rebuild in `turn`.
-    fn next_own(&self, turn: u8) -> Option<Range<u32>> {
+    fn next_own(&self, turn: u8, leisure: Duration) -> Option<Range<u32>> {
         let (me, stripes) = (self.own[0].peer, self.catalog.stripes());
         let peers =
             Vec::from_iter(BTreeSet::<PeerId>::from_iter(self.others().map(|post| post.peer).chain([me])));
         let most =
             if self.view.maker(self.bundle()).is_some() { SNAPSHOT_COURIERS_MAX } else { stripes.len() };
-        let couriers = (1 + (self.catalog.bytes() / COURIER_BYTES) as usize).min(most).min(peers.len());
+        // A courier fetches each byte once, and sends it four times over.
+        let each = COURIER_BYTES.max(BYTES_A_SECOND * leisure.as_secs() / 5);
+        let couriers = (1 + (self.catalog.bytes() / each) as usize).min(most).min(peers.len());
         let first = Hash::of("couriers", &(self.bundle(), turn)).number() as usize % peers.len();
         let is_own =
             |nth: usize| turn == COURIER_TURNS || peers[(first + nth % couriers) % peers.len()] == me;
@@ -273,10 +287,12 @@ impl Filling {
             self.own.iter().any(|post| self.lacking.contains(&(items.start, self.volume(post))))
         };
         let mut rebuilding = rebuilding.clone().filter(lacks);
+        let leisure = self.leisure(cx.federation().settings);
         while rebuilding.is_none() {
-            let Some(items) = self.next_own(turn) else {
+            let Some(items) = self.next_own(turn, leisure) else {
                 let usual = catalog.bytes() as usize / catalog.stripes().len();
-                let quiet = quiet(cx.federation().settings) + time_for(10 * usual);
+                let quiet =
+                    quiet(cx.federation().settings) + time_for(10 * usual) + (leisure / 16).min(QUIET_MAX);
                 if turn == COURIER_TURNS || !cx.is_time(quiet_since + quiet) {
                     break;
                 }
