@@ -60,7 +60,7 @@ impl Core {
         let mut running = FuturesUnordered::new();
         // The upper bound is all the delay that a peer can cause by answering ever more slowly.
         let (mut gap, parked) = match pace {
-            Pace::Prompt => ((4 * self.answer_time.get()).clamp(GAP_MAX / 20, GAP_MAX / 3), Duration::ZERO),
+            Pace::Prompt => (self.answer_time.limit().clamp(GAP_MAX / 20, GAP_MAX / 3), Duration::ZERO),
             Pace::Slow => (GAP_MAX / 2, Duration::ZERO),
             Pace::Parked(longest) => (GAP_MAX, longest),
         };

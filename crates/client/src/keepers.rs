@@ -28,7 +28,7 @@ const REFRESH_TIME_MAX: Duration = Duration::from_secs(5);
 const REFRESHES_MAX: usize = 32;
 /// Clients spread over this many of a shard's keepers, and turn to the others only when those fail them. A keeper
 /// that is asked checks a certificate for each block, which is most of what a peer outside the pool ever does.
-const FRONT: usize = 4;
+const FRONT: usize = 2;
 
 pub struct Keepers {
     shards: Vec<Listed>,

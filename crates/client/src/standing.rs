@@ -235,10 +235,6 @@ impl Usual {
         }))
     }
 
-    pub fn get(&self) -> Duration {
-        Duration::from_secs_f64(self.0.lock().mean)
-    }
-
     /// What it seldom takes longer than.
     pub fn limit(&self) -> Duration {
         let Lately { mean, spread, .. } = *self.0.lock();

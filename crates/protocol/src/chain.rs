@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use proofs::certificate::{Certificate, Motion};
 use proofs::pool::{Pool, Roster};
 use proofs::{CertifiedHeader, Contact, Epoch, Federation, Genesis, Height, PeerKey, SealedHeader};
 
@@ -95,6 +96,8 @@ pub struct Chain {
     ask_stranger_at: Tick,
     /// Members that have sent a false header since the last pool was drawn. Each costs a pairing to find out.
     forgers: BTreeSet<PeerKey>,
+    /// The certificate that our seat checked last, which spares a pairing if its header comes from elsewhere.
+    pub checked: Option<Certificate>,
 }
 
 impl Chain {
@@ -118,6 +121,7 @@ impl Chain {
             extended_at: None,
             ask_stranger_at: now,
             forgers: BTreeSet::new(),
+            checked: None,
             stored,
         };
         let pools = [tip.epoch, tip.epoch.next()].map(|epoch| chain.stored.pool(epoch));
@@ -161,6 +165,11 @@ impl Chain {
 
     pub fn has_forged(&self, member: &PeerKey) -> bool {
         self.forgers.contains(member)
+    }
+
+    /// `member` has sent a false header.
+    pub fn note_forger(&mut self, member: PeerKey) {
+        self.forgers.insert(member);
     }
 
     pub fn take_fresh(&mut self) -> Vec<CertifiedHeader> {
@@ -269,10 +278,18 @@ impl Chain {
         let (height, next) = (sealed.leaf.header.height, self.tip().height.next());
         match self.pool(self.epoch()) {
             _ if height < next || self.has_forged(&from) => {}
-            Some(pool) if height == next && self.is_member(&from) => match sealed.verify(pool) {
-                Ok(header) => self.extend(now, header, out),
-                Err(_) => _ = self.forgers.insert(from),
-            },
+            Some(pool) if height == next && self.is_member(&from) => {
+                let is_its =
+                    |votes: &Certificate| votes.statement.motion == Motion::Certify(sealed.leaf.id());
+                let header = match self.checked.filter(is_its) {
+                    Some(votes) => CertifiedHeader::seal(sealed.leaf, votes, None),
+                    None => sealed.verify(pool),
+                };
+                match header {
+                    Ok(header) => self.extend(now, header, out),
+                    Err(_) => self.note_forger(from),
+                }
+            }
             _ => self.catch_up(now, from, out),
         }
     }
@@ -327,8 +344,8 @@ impl Chain {
         self.is_verifying = true;
         // Those of a later epoch are asked for again once its pool is known.
         headers.retain(|sealed| sealed.leaf.header.epoch == pool.epoch());
-        // Others turn to members for headers, so a member checks the votes of all.
-        let is_member = self.is_member(&self.me);
+        // Others turn to members for headers, and receipts carry them, so those peers check the votes of all.
+        let is_member = pool.find(&self.me).is_some() || self.is_batcher(&self.me);
         out.work(Urgency::Now, move || {
             let at_once = (!is_member).then(|| SealedHeader::verify_newest(headers.clone(), &pool).ok());
             let each = || headers.into_iter().map_while(|sealed| sealed.verify(&pool).ok()).collect();

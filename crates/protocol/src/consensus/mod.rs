@@ -6,4 +6,4 @@ mod pacemaker;
 mod schedule;
 
 pub use pacemaker::{BLOCK_GAP, CLOCK_SKEW_MAX, Pacemaker, Progress, Timing};
-pub use schedule::{ROUNDS_AHEAD, Schedule};
+pub use schedule::{LEADER_WARNING_ROUNDS, ROUNDS_AHEAD, Schedule};

@@ -113,7 +113,8 @@ impl Default for Pacemaker {
 impl Pacemaker {
     /// How long one step of a round may take.
     pub fn timeout(&self) -> Duration {
-        let needed = (2 * self.proposing.usual.max(self.voting.usual)).min(3 * TIMEOUT_MIN);
+        // A skip sends a whole payload round again, so a leader on a busy machine is better waited for.
+        let needed = (3 * self.proposing.usual.max(self.voting.usual)).min(3 * TIMEOUT_MIN);
         (self.timeout.max(needed) * self.backoff()).min(TIMEOUT_MAX)
     }
 
@@ -125,6 +126,11 @@ impl Pacemaker {
     /// About how long a message takes. Voting takes two.
     fn hop(&self) -> Duration {
         self.voting.usual / 2
+    }
+
+    /// How long a member that is on time takes to answer a question.
+    pub fn round_trip(&self) -> Duration {
+        (2 * self.hop()).clamp(BLOCK_GAP / 8, TIMEOUT_MIN)
     }
 
     /// About how long it takes from sealing a payload until the seats have checked it.

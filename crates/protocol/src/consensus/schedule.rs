@@ -12,6 +12,9 @@ use crate::ledger::State;
 /// Messages for rounds further ahead than this are dropped. A term's rounds are further apart, so whoever leads each
 /// of these rounds is settled already.
 pub const ROUNDS_AHEAD: u32 = 6;
+/// A whole round waits for its leader. So for this many rounds before its own, a leader is sent every certificate and
+/// delta three times over, and asks at once for any that it still lacks.
+pub const LEADER_WARNING_ROUNDS: u32 = 3;
 
 /// Made afresh as each round begins.
 pub struct Schedule {
@@ -19,7 +22,7 @@ pub struct Schedule {
     pub committee: Committee,
     /// Our seats in the present round.
     pub seats: Seats,
-    /// Whether we hold a seat in the present round or the next, or lead either.
+    /// Whether we hold a seat in the present round or the next, or are about to lead.
     pub is_needed_soon: bool,
     pub timing: Timing,
     /// The state after the block that the present round should extend, once we have that state.
@@ -34,8 +37,8 @@ impl Schedule {
         let (pool, round) = (committee.pool(), committee.round());
         let leaders: [_; _] =
             std::array::from_fn(|ahead| tip.leader(&pool.committee(round.plus(ahead as u32))));
-        let is_needed_soon =
-            committee.has(me) || pool.committee(round.next()).has(me) || leaders[..2].contains(&me);
+        let leads_soon = leaders[..=LEADER_WARNING_ROUNDS as usize].contains(&me);
+        let is_needed_soon = committee.has(me) || pool.committee(round.next()).has(me) || leads_soon;
         Self { me, seats: committee.seats_of(me), is_needed_soon, committee, timing, parent: None, leaders }
     }
 

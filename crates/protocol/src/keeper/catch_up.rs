@@ -1,6 +1,6 @@
 //! Getting what a shard lacks, by the cheapest way that works.
 //!
-//! First the missing runs, from fellow keepers. If they no longer have them, a copy of the tree, chunk by chunk.
+//! First the missed feeds from the seats, then the missing runs from fellow keepers. If they no longer have them, a copy of the tree, chunk by chunk.
 //! If no keeper answers at all, the archive's snapshot and the blocks since. A copy only overwrites rows with newer ones,
 //! so a liar who starts one and falls silent destroys nothing.
 
@@ -71,6 +71,12 @@ impl Holding {
         let gap = missing.map_or(0, |last| last.height.since(self.chain.through()));
         if self.restore(rounds >= 3, gap, context) {
             return self.search.asked = None;
+        }
+        // One feed mends all of a peer's shards, and wakes no fellow that nobody else is asking.
+        if let Some(last) = missing.filter(|_| has_start && self.chain.through() >= context.oldest_fed())
+            && self.unfed(last.height).filter(|height| context.awaits_feed(*height)).count() > 0
+        {
+            return;
         }
         if let Some(last) = missing
             && has_start

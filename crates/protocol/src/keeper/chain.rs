@@ -132,6 +132,11 @@ impl Chain {
         Ok(())
     }
 
+    /// Whether the run of that height is waiting beyond a gap.
+    pub fn is_ahead(&self, height: Height) -> bool {
+        self.ahead.contains_key(&height)
+    }
+
     /// The newest run that is missing on the way back from `link`.
     pub fn missing(&self, mut link: Link) -> Option<Link> {
         while link.height > self.through {

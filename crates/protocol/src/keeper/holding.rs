@@ -66,6 +66,8 @@ pub struct Holding {
     /// Certified, and only for the heights that are served.
     pub entries: BTreeMap<Height, EntryProof>,
     pub chain: Chain,
+    /// Runs whose feeds came before the feed of the block before. That one has the link to check them by.
+    unlinked: BTreeMap<Height, Run>,
     /// The disk's, as it will be once all that is waiting has been written.
     pub mark: Mark,
     pub search: Search,
@@ -89,6 +91,7 @@ impl Holding {
             place: 0,
             entries: BTreeMap::new(),
             chain: Chain::default(),
+            unlinked: BTreeMap::new(),
             mark: Mark::default(),
             search: Search::default(),
             turn: None,
@@ -130,10 +133,35 @@ impl Holding {
     }
 
     /// Takes a certified entry, and anyone's word for the run at its height.
-    pub fn fed(&mut self, proof: EntryProof, run: Option<Run>) {
-        let previous = self.entries.get(&proof.height.previous()).map(|previous| previous.entry.head);
-        self.chain.offer(previous.unwrap_or(self.chain.head()), run.as_slice(), proof.entry.head);
-        self.entries.insert(proof.height, proof);
+    /// Only a run that a member `has_fed` is kept unchecked, if the link before it has not come.
+    pub fn fed(&mut self, proof: EntryProof, run: Option<Run>, has_fed: bool) {
+        let height = proof.height;
+        self.entries.insert(height, proof);
+        self.link(height, run, has_fed);
+        let next = self.unlinked.remove(&height.next());
+        self.link(height.next(), next, false);
+    }
+
+    fn link(&mut self, height: Height, run: Option<Run>, may_wait: bool) -> Option<()> {
+        let (run, head) = (run?, self.entries.get(&height)?.entry.head);
+        let previous = self.entries.get(&height.previous()).map(|previous| previous.entry.head);
+        let is_taken =
+            self.chain.offer(previous.unwrap_or(self.chain.head()), std::slice::from_ref(&run), head);
+        if !is_taken && previous.is_none() && may_wait {
+            self.unlinked.entry(height).or_insert(run);
+        }
+        Some(())
+    }
+
+    /// The heights up to `last` whose feeds would fill the gaps in the chain.
+    pub fn unfed(&self, last: Height) -> impl Iterator<Item = Height> {
+        let lacks_run = |EntryProof { height, entry, .. }: &EntryProof| {
+            entry.head.height == *height
+                && !self.chain.is_ahead(*height)
+                && !self.unlinked.contains_key(height)
+        };
+        let heights = self.chain.through().next().through(last);
+        heights.filter(move |height| self.entries.get(height).is_none_or(lacks_run))
     }
 
     pub fn found(&mut self, finding: Finding, context: &mut Context) -> Result<(), Damaged> {
@@ -169,6 +197,7 @@ impl Holding {
         while self.entries.len() > 1 && self.entries.keys().next().is_some_and(|height| *height < oldest) {
             self.entries.pop_first();
         }
+        self.unlinked.retain(|height, _| *height > oldest.max(self.chain.through()));
         if self.follow(context).is_err() {
             self.damaged(context);
         }

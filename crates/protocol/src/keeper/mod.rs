@@ -54,6 +54,8 @@ const FLUSH_PERIOD: Duration = ms(5000);
 const DISK_PAUSE: Duration = ms(10_000);
 /// How long after a header its feed is asked for, and then asked for again.
 const FEED_PATIENCE: Duration = ms(200);
+/// A peer that no one asks leaves this many feeds unopened, and only then finds out which ones it missed.
+pub(crate) const FEED_BLOCKS: u64 = 16;
 /// How many feeds may wait for their headers. A sender gets one place at each height.
 const EARLY_FEEDS_MAX: usize = 32;
 const PUT_OFF_MAX: usize = 256;
@@ -150,6 +152,8 @@ impl Keeper {
             pool: genesis.pool().clone(),
             origin: table.height(),
             rebuilding: BTreeSet::new(),
+            missed_feeds: BTreeMap::new(),
+            hurried: Default::default(),
             serial: 0,
             now: Tick::default(),
             wake_at: None,
@@ -189,6 +193,7 @@ impl Keeper {
             input
         {
             self.hear(Request { from, id, known, question });
+            self.context.hurry(self.holdings.iter().flatten().map(|(shard, _)| *shard));
         } else {
             // A header without checked votes is always followed by a later one, so nothing is done at its height.
             let is_passing = matches!(&input, Input::Certified(header) if header.unchecked().is_some());
@@ -211,7 +216,7 @@ impl Keeper {
     }
 
     fn has_early_feed(&self) -> bool {
-        self.early_feeds.keys().next().is_some_and(|(height, _)| *height == self.context.tip().next())
+        !self.early_feeds.is_empty()
     }
 
     fn asked(&mut self, request: Request) {
@@ -224,6 +229,7 @@ impl Keeper {
 
     fn take(&mut self, input: Input) {
         let (context, mut holdings) = (&mut self.context, self.holdings.iter_mut().flatten());
+        let is_fed = matches!(input, Input::Fed { .. });
         match input {
             Input::Certified(header) => self.certified(header),
             Input::Opened => {
@@ -238,7 +244,7 @@ impl Keeper {
                     table
                         .prove(*shard)
                         .into_iter()
-                        .for_each(|proof| holding.fed(proof, runs.get(shard).cloned()));
+                        .for_each(|proof| holding.fed(proof, runs.get(shard).cloned(), true));
                 }
             }
             // Only a feed whose header is here is ever asked for, so strangers' answers cannot crowd out an early one.
@@ -247,7 +253,9 @@ impl Keeper {
             Input::Fed { from, height, feed }
             | Input::Heard(from, Message::Answer { answer: wire::Answer::Feed { height, feed }, .. }) => {
                 let is_awaited = holdings.any(|(_, holding)| !holding.waiting.is_empty());
-                self.fed(from, height, feed);
+                // If this feed lacks a run, there is no point in waiting for another.
+                context.missed_feeds.entry(height).and_modify(|until| *until = Some(context.now));
+                self.fed(from, height, feed, is_fed);
                 if self.has_early_feed() && (is_awaited || !self.is_serving()) {
                     self.context.effects.push(Effect::Open);
                 }
@@ -310,12 +318,12 @@ impl Keeper {
         if header.height > self.context.tip() {
             self.context.recent.push(header);
             for ((height, from), feed) in std::mem::take(&mut self.early_feeds) {
-                self.fed(from, height, feed);
+                self.fed(from, height, feed, true);
             }
         }
     }
 
-    fn fed(&mut self, from: PeerKey, height: Height, feed: Feed) {
+    fn fed(&mut self, from: PeerKey, height: Height, feed: Feed, is_fed: bool) {
         if height > self.context.tip() {
             self.early_feeds.insert((height, from), feed);
             if self.early_feeds.len() > EARLY_FEEDS_MAX {
@@ -326,7 +334,7 @@ impl Keeper {
                 if let Some(holding) = holdings.get_mut(&proof.shard)
                     && proof.check(header.table).is_ok()
                 {
-                    holding.fed(proof, run);
+                    holding.fed(proof, run, is_fed);
                 }
             }
         }
@@ -363,6 +371,8 @@ impl Keeper {
     fn settle(&mut self) {
         self.context.wake_at = None;
         self.holdings.iter_mut().flatten().for_each(|(_, holding)| holding.settle(&mut self.context));
+        let shards = self.holdings.iter().flatten().map(|(shard, _)| *shard);
+        self.context.ask_for_missed_feeds(shards);
         self.ask_for_feed();
         if !self.is_storing {
             self.store();
@@ -379,7 +389,7 @@ impl Keeper {
         }
         let (at, tries) = self.unfed.get_or_insert((context.now + FEED_PATIENCE, 0));
         if *at <= context.now {
-            context.ask_for_feed(*tries, shards);
+            context.ask_for_feed(height, *tries, shards);
             (*at, *tries) = (context.now + FEED_PATIENCE * (1 + *tries as u32 / 8).min(10), *tries + 1);
         }
         context.wake_by(*at);

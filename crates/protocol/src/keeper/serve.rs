@@ -120,6 +120,12 @@ impl Holding {
         {
             Ok((answer, height)) => context.answer(&request, answer, height),
             Err(Unanswered::NotYet) if may_wait => {
+                if let Question::Read { at, .. } | Question::List { at, .. } = request.question
+                    && let At::AtLeast(height) | At::Exactly(height) = at
+                    && !self.entries.contains_key(&height)
+                {
+                    context.is_awaited(height);
+                }
                 self.waiting.keys += keys;
                 self.waiting.until = Some(self.waiting.until.map_or(until, |first| first.min(until)));
                 self.waiting.requests.push((until, request));

@@ -41,6 +41,10 @@ pub fn answer(cx: &mut Context, seat: &Seat, asker: Client, id: AskId, question:
         Question::Feed { .. } if seat.state().registry.find(&asker.key).is_none() => {
             Some(Err(Cannot::NotHeld))
         }
+        // An answer would go to the asker's keeper, which can do nothing with it until its node has the header.
+        Question::Feed { height, .. } if height > asker.known => {
+            seat.feed(cx, asker.key, height).is_none().then_some(Err(Cannot::Behind(tip)))
+        }
         question => from_memory(cx, seat, asker.known, &question).or_else(|| {
             let pool = cx.chain.latest_pool().clone();
             let log = Log {

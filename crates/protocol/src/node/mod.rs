@@ -135,6 +135,7 @@ pub struct Node {
     me: Me,
     chain: Chain,
     roles: Roles,
+    handled_at: Tick,
     wake_at: Tick,
 }
 
@@ -193,6 +194,7 @@ impl Node {
                 pruned: Height(0),
                 keeper_epoch: Epoch(0),
             },
+            handled_at: now.tick,
             wake_at: now.tick,
         };
         let (me, chain) = (&mut node.me, &mut node.chain);
@@ -216,7 +218,7 @@ impl Node {
                 .archivist
                 .is_mending()
                 .then_some(self.roles.pruned)),
-            seat: self.roles.seat.status(),
+            seat: self.roles.seat.status(self.handled_at.since(self.chain.moved_at) >= ms(1000)),
             enrolled: self.roles.place.enrolled.clone(),
             archive: archive::Status {
                 health: self.roles.place.archive,
@@ -243,7 +245,7 @@ impl Node {
         if is_awaited {
             cx.out.push(Effect::Keeper(keeper::Input::Opened));
         }
-        self.wake_at = cx.wake_at;
+        (self.handled_at, self.wake_at) = (now.tick, cx.wake_at);
     }
 }
 
@@ -297,11 +299,11 @@ impl Roles {
                 self.unopened.open(cx, &mut self.place);
                 answer::answer(cx, &self.seat, Client { key: from, known }, id, question)
             }
-            Message::Feed { header, feed, changed } => self.unopened.hear(
-                cx,
-                &mut self.place,
-                Fed { from, header: *header, feed: Some(feed), changed },
-            ),
+            Message::Feed { header, feed, changed } => {
+                let is_urgent = self.seat.follows_at(cx, header.leaf.header.height);
+                let fed = Fed { from, header: *header, feed: Some(feed), changed };
+                self.unopened.hear(cx, &mut self.place, fed, is_urgent)
+            }
             Message::Relay(transaction) => herald::relay(cx, &self.seat.state().registry, from, transaction),
             Message::Filled(shards) if from == cx.me.key => self.herald.filled(&shards),
             Message::Restore(shard, bookmark) if from == cx.me.key => {
@@ -363,7 +365,7 @@ impl Roles {
         self.joiner.advance(cx);
         self.seat.seal(cx);
         let fresh = cx.chain.take_fresh();
-        let has_moved = !fresh.is_empty();
+        let (has_moved, blocks) = (!fresh.is_empty(), fresh.len());
         fresh.into_iter().for_each(|header| cx.out.push(Effect::Keeper(keeper::Input::Certified(header))));
         self.seat.advance(cx, has_moved);
 
@@ -374,6 +376,9 @@ impl Roles {
         let state = self.seat.fresh_state(cx.chain.tip().height.minus(place::STALE_BLOCKS));
         self.place.advance(cx, state);
         self.herald.advance(cx, &self.place);
+        if has_moved {
+            self.warmer.advance(cx, blocks, state);
+        }
         let archived = cx.federation().settings.closing(self.place.archive.archived);
         self.pruned = prune(cx, self.pruned, archived);
         self.rebuilder.hand_over(cx, archived).into_iter().for_each(|height| self.archivist.rebuild(height));
@@ -391,9 +396,6 @@ impl Roles {
             }
         }
         self.rebuilder.advance(cx);
-        if has_moved {
-            self.warmer.advance(cx);
-        }
         if self.unopened.is_empty() {
             let poll_at = cx.chain.poll(cx.now.tick, cx.out);
             cx.wake_by(poll_at);

@@ -65,8 +65,11 @@ impl Place {
     pub fn fed(&mut self, cx: &mut Context, from: PeerKey, height: Height, changed: Height) {
         // After a feed that was missed, the next is ahead of the tip. It still shows that we are being fed.
         if height <= cx.chain.tip().height.plus(FEED_BLOCKS) && cx.chain.is_member(&from) {
-            cx.chain.feeder = Some(from);
-            self.feeder = Some((from, height, changed.min(height)));
+            let is_overtaken = |(_, newest, _)| height < newest && newest <= cx.chain.tip().height;
+            if !self.feeder.is_some_and(is_overtaken) {
+                cx.chain.feeder = Some(from);
+                self.feeder = Some((from, height, changed.min(height)));
+            }
         }
     }
 

@@ -3,7 +3,10 @@
 //! Checking a certificate, and waking the keeper and the disk, are nearly all that a block costs such a peer. So the
 //! feeds wait until someone asks the peer something, or for about three seconds. Then only the newest header's
 //! certificate is checked, since the log chains the older headers. Nothing is believed of a feed before that.
+//!
+//! Each block is fed by another seat, so feeds come out of order. A gap is not asked about until the feeds are opened.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use proofs::{Height, PeerKey, SealedHeader};
@@ -11,10 +14,9 @@ use proofs::{Height, PeerKey, SealedHeader};
 use super::Context;
 use super::place::Place;
 use crate::effect::Effect;
-use crate::keeper::{self, Feed};
-use crate::time::{Tick, ms};
+use crate::keeper::{self, FEED_BLOCKS, Feed};
+use crate::time::ms;
 
-const BLOCKS_MAX: u64 = 16;
 /// Feeds wait until the tip has stood still for between three quarters of this and all of it, so that peers which
 /// share a machine do not check together. Much longer, and the peer's status would call the log stuck.
 const WAIT_MAX: Duration = ms(3200);
@@ -31,8 +33,8 @@ pub struct Fed {
 
 #[derive(Default)]
 pub struct Unopened {
-    fed: Vec<Fed>,
-    open_at: Tick,
+    fed: BTreeMap<Height, Fed>,
+    wait: Duration,
 }
 
 impl Unopened {
@@ -40,63 +42,91 @@ impl Unopened {
         self.fed.is_empty()
     }
 
-    pub fn hear(&mut self, cx: &mut Context, place: &mut Place, mut fed: Fed) {
+    /// `is_urgent` says that our seat has a use for the header.
+    pub fn hear(&mut self, cx: &mut Context, place: &mut Place, fed: Fed, is_urgent: bool) {
         let (header, tip) = (&fed.header.leaf.header, cx.chain.tip());
-        let is_next = header.height == tip.height.next().plus(self.fed.len() as u64);
-        let is_routine = is_next
-            && header.height < cx.federation().settings.closing(tip.epoch)
+        let (height, ahead) = (header.height, header.height.since(tip.height));
+        if ahead == 0 || cx.chain.has_forged(&fed.from) {
+            return fed.pass_on(cx, place);
+        }
+        let is_routine = ahead <= FEED_BLOCKS
+            && !self.fed.contains_key(&height)
+            && height < cx.federation().settings.closing(tip.epoch)
             && header.next_pool == tip.next_pool
-            && !cx.chain.is_time_for_pool(header.height)
-            && !cx.chain.has_forged(&fed.from)
+            && !cx.chain.is_time_for_pool(height)
             && place.knows_of(fed.changed);
-        let may_wait = is_routine && cx.chain.is_member(&fed.from) && !cx.chain.is_member(&cx.me.key);
-        if !may_wait {
+        if !is_routine || !cx.chain.is_member(&fed.from) || is_urgent {
             self.open(cx, place);
-            return fed.open(cx, place);
+            cx.chain.hear_header(cx.now.tick, fed.from, fed.header.clone(), cx.out);
+            return fed.pass_on(cx, place);
         }
         if self.fed.is_empty() {
-            self.open_at = cx.chain.moved_at + WAIT_MAX * (768 + cx.random() % 256) as u32 / 1024;
-            // By this one the keeper knows that it is behind, and can call for the rest when it is asked something.
-            fed.pass_to_keeper(cx, place);
+            self.wait = WAIT_MAX * (768 + cx.random() % 256) as u32 / 1024;
         }
-        self.fed.push(fed);
+        self.fed.insert(height, fed);
     }
 
     pub fn advance(&mut self, cx: &mut Context, place: &mut Place) {
+        let tip = cx.chain.tip().height;
+        for (_, fed) in self.fed.extract_if(..=tip, |_, _| true) {
+            fed.pass_on(cx, place);
+        }
+        let Some(newest) = self.fed.keys().next_back() else { return };
         // A heartbeat must not lapse because its sender was late to see that it is due.
-        let blocks_max = BLOCKS_MAX.min(cx.federation().settings.presence_blocks() / 8);
-        if self.fed.len() as u64 >= blocks_max || !self.fed.is_empty() && cx.is_time(self.open_at) {
+        let blocks_max = FEED_BLOCKS.min(cx.federation().settings.presence_blocks() / 8);
+        if newest.since(tip) >= blocks_max || cx.is_time(cx.chain.moved_at + self.wait) {
             self.open(cx, place);
+        } else if let Some(oldest) = self.fed.values_mut().next() {
+            // By this one the keeper knows that it is behind, and can call for the rest when it is asked something.
+            oldest.pass_to_keeper(cx, place);
         }
     }
 
+    /// Extends the chain as far as the feeds follow on from it, and asks one member for the headers after that.
     pub fn open(&mut self, cx: &mut Context, place: &mut Place) {
         let fed = std::mem::take(&mut self.fed);
-        let sealed = fed.iter().map(|fed| fed.header.clone()).collect();
-        let pool = cx.chain.pool(cx.chain.epoch()).filter(|_| fed.len() > 1);
-        for header in pool.and_then(|pool| SealedHeader::verify_newest(sealed, pool).ok()).unwrap_or_default()
-        {
-            cx.chain.extend(cx.now.tick, header, cx.out);
+        let (mut parent, mut chained) = (cx.chain.tip().id(), Vec::new());
+        for Fed { header, .. } in fed.values().filter(|fed| fed.height() > cx.chain.tip().height) {
+            if !header.leaf.is_well_formed() || header.leaf.parent() != parent {
+                break;
+            }
+            parent = header.leaf.id();
+            chained.push(header.clone());
         }
-        // If any was bad, this finds the good ones.
-        for fed in fed {
-            fed.open(cx, place);
+        let verify = |pool| SealedHeader::verify_newest(chained, pool);
+        match cx.chain.pool(cx.chain.epoch()).map(verify) {
+            Some(Ok(headers)) => {
+                headers.into_iter().for_each(|each| cx.chain.extend(cx.now.tick, each, cx.out))
+            }
+            // The older headers are as the newest names them, so only the newest can be to blame.
+            Some(Err(_)) => cx.chain.note_forger(fed[&parent.height].from),
+            None => {}
         }
+        let ahead = fed.values().filter(|fed| fed.height() > cx.chain.tip().height);
+        let senders = Vec::from_iter(ahead.map(|fed| fed.from).filter(|from| !cx.chain.has_forged(from)));
+        // By lot, since a liar can claim whichever height would otherwise be chosen.
+        if let Some(source) = cx.pick(&senders) {
+            cx.catch_up(*source);
+        }
+        fed.into_values().for_each(|fed| fed.pass_on(cx, place));
     }
 }
 
 impl Fed {
+    fn height(&self) -> Height {
+        self.header.leaf.header.height
+    }
+
     fn pass_to_keeper(&mut self, cx: &mut Context, place: &mut Place) {
-        let (from, height) = (self.from, self.header.leaf.header.height);
+        let (from, height) = (self.from, self.height());
         if let Some(feed) = self.feed.take().filter(|_| place.is_news(cx, from, height)) {
             cx.out.push(Effect::Keeper(keeper::Input::Fed { from, height, feed }));
         }
     }
 
-    fn open(mut self, cx: &mut Context, place: &mut Place) {
-        let height = self.header.leaf.header.height;
+    /// Hands over all but the header.
+    fn pass_on(mut self, cx: &mut Context, place: &mut Place) {
         self.pass_to_keeper(cx, place);
-        cx.chain.hear_header(cx.now.tick, self.from, self.header, cx.out);
-        place.fed(cx, self.from, height, self.changed);
+        place.fed(cx, self.from, self.height(), self.changed);
     }
 }

@@ -7,6 +7,7 @@ use proofs::Epoch;
 
 use super::Context;
 use crate::effect::Effect;
+use crate::ledger::State;
 
 /// How many members are dealt with in each block, once their epoch is about to begin.
 const LATE_MEMBERS_A_BLOCK: usize = 16;
@@ -15,22 +16,45 @@ const LATE_MEMBERS_A_BLOCK: usize = 16;
 pub struct Warmer {
     epoch: Epoch,
     done: usize,
+    /// The last epoch for which we have called the peers that our seats feed.
+    feeding: Epoch,
 }
 
 impl Warmer {
-    /// Call this once for each block.
-    pub fn advance(&mut self, cx: &mut Context) {
+    /// Call this when the tip has moved by so many `blocks`. `state` is the seat's, if it has one that is fresh.
+    pub fn advance(&mut self, cx: &mut Context, blocks: usize, state: Option<&State>) {
+        self.call_members(cx, blocks);
+        state.and_then(|state| self.call_fed_peers(cx, state));
+    }
+
+    /// Otherwise a new pool's first feeds would each wait for a handshake, and so would the reads that need them.
+    fn call_fed_peers(&mut self, cx: &mut Context, state: &State) -> Option<()> {
+        let pool = state.next_pool.as_ref().filter(|pool| pool.epoch() > self.feeding)?;
+        self.feeding = pool.epoch();
+        let seats = pool.seats_open_to(pool.find(&cx.me.key)?);
+        let fed = seats.iter().flat_map(|seat| state.registry.fed_by(seat));
+        // Members call each other by their own rule.
+        let outsiders = fed.filter(|(_, entry)| pool.find(&entry.peer.key).is_none());
+        for contact in outsiders.filter_map(|(_, entry)| entry.peer.contact()) {
+            let dial = Effect::Dial(contact.key);
+            cx.out.push(Effect::Learn(contact));
+            cx.out.push(dial);
+        }
+        Some(())
+    }
+
+    fn call_members(&mut self, cx: &mut Context, blocks: usize) {
         let epoch = self.epoch.max(cx.chain.epoch());
         let Some(pool) = cx.chain.pool(epoch).cloned() else { return };
         if self.epoch != epoch {
-            *self = Self { epoch, done: 0 };
+            (self.epoch, self.done) = (epoch, 0);
         }
         // A pool of 1,000 has half a million links, so they are spread over the time that there is.
         let settings = cx.federation().settings;
         let ready_by = settings.closing(epoch.previous()).minus(settings.epoch_blocks / 16);
         let count = match ready_by.since(cx.chain.tip().height) as usize {
-            0 => LATE_MEMBERS_A_BLOCK,
-            blocks => (pool.members().len() - self.done).div_ceil(blocks),
+            0 => LATE_MEMBERS_A_BLOCK * blocks,
+            left => ((pool.members().len() - self.done) * blocks).div_ceil(left),
         };
         // Each starts at its own place, or all would call the same member at once.
         let me = pool.find(&cx.me.key);
@@ -44,7 +68,7 @@ impl Warmer {
         }
         self.done += count;
         if self.done >= pool.members().len() {
-            *self = Self { epoch: epoch.next(), done: 0 };
+            (self.epoch, self.done) = (epoch.next(), 0);
         }
     }
 }

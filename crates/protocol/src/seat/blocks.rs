@@ -12,21 +12,43 @@ use proofs::{Height, PeerKey};
 
 use super::Done;
 use super::transfer::Transfer;
+use crate::consensus::Pacemaker;
 use crate::effect::{Disk, Urgency};
+use crate::keeper;
 use crate::ledger::{Block, Gap, Patch, Snapshot, Sources, State, Step};
 use crate::message::SeatMessage;
 use crate::node::Context;
 use crate::record::Record;
 use crate::time::{Tick, ms};
 
-/// Certified blocks that are kept whole, for keepers that missed their feed.
-const WHOLE_BLOCKS: usize = 12;
+/// Certified blocks that are kept whole, for keepers that missed their feed. One that no one asks finds out late.
+const WHOLE_BLOCKS: usize = keeper::FEED_BLOCKS as usize * 3 / 2;
 /// A member that is further behind than this is sent a snapshot.
 const STEPS_KEPT: usize = 48;
 /// A snapshot is given up once this many members running have sent no more of it.
 const PART_TRIES_MAX: u32 = 6;
 const OFFERED_MAX: usize = 128;
 const ASK_AGAIN: Duration = ms(300);
+
+/// How hard a member tries to get the state that it lacks.
+#[derive(Clone, Copy)]
+pub struct Haste {
+    /// How long a step from a crewmate, or a block that we are still deciding, is waited for before asking.
+    grace: Duration,
+    /// How long the first member that is asked gets to answer.
+    patience: Duration,
+}
+
+impl Haste {
+    /// A third of the seats are always later than the quorum. Were their crewmates all to ask, deltas would cost a
+    /// third more.
+    pub const NONE: Self = Self { grace: ms(600), patience: ASK_AGAIN };
+
+    /// Others will wait for us. A crewmate that is on time has sent its step two messages' time ago.
+    pub fn awaited(pacemaker: &Pacemaker) -> Self {
+        Self { grace: ms(15), patience: pacemaker.round_trip() }
+    }
+}
 
 pub struct Blocks {
     /// The state after the last certified block that we have. The chain of headers may be ahead of it.
@@ -258,13 +280,13 @@ impl Blocks {
         heights.filter(|height| *height < missing.height).max().unwrap_or(self.tip.id.height)
     }
 
-    /// Works towards each of `targets`. If steps are still missing after `grace`, it asks one of the members
+    /// Works towards each of `targets`. If steps are still missing after their grace, it asks one of the members
     /// that `holders` names for the newest missing one.
     pub fn seek(
         &mut self,
         cx: &mut Context,
         targets: &[BlockId],
-        grace: Duration,
+        Haste { grace, patience }: Haste,
         holders: impl FnOnce(&Context, BlockId) -> Vec<PeerKey>,
     ) {
         let missing = targets.iter().copied().filter_map(|target| self.pursue(cx, target)).max();
@@ -283,12 +305,19 @@ impl Blocks {
         // A part of a snapshot can be megabytes, so whoever may be sending one is given longer.
         let is_far =
             self.transfer.request().is_some() || to.height.since(self.tip.id.height) > STEPS_KEPT as u64;
-        let wait = ASK_AGAIN * (self.tries.min(4) + if is_far { 3 } else { 0 });
+        // A step or two are worth a quick second try. A member that lacks more would only add to what makes it late.
+        let is_quick = self.tries == 1 && to.height.since(self.held_below(to)) <= 2;
+        let wait = match is_far {
+            false if is_quick => patience,
+            _ => ASK_AGAIN * (self.tries.min(4) + if is_far { 3 } else { 0 }),
+        };
         let again = self.asked.back().filter(|_| self.tries > 0).map(|(_, at, _)| *at + wait);
         if cx.is_time(again.unwrap_or(self.gap.get_or_insert((to, cx.now.tick)).1 + grace)) {
             let mut holders = holders(cx, to);
-            holders.retain(|holder| *holder != cx.me.key);
-            let Some(holder) = cx.pick(&holders).copied() else { return };
+            // Whoever has just been asked would not answer again so soon.
+            let last = self.asked.back().map(|(asked, ..)| *asked).filter(|_| is_quick);
+            holders.retain(|holder| *holder != cx.me.key && Some(*holder) != last);
+            let Some(holder) = cx.pick(&holders).copied().or(last) else { return };
             if self.tries >= PART_TRIES_MAX {
                 self.transfer.give_up();
             }
@@ -299,7 +328,7 @@ impl Blocks {
             let after = if is_far || self.tries > 2 { self.tip.id.height } else { self.held_below(to) };
             let wanted = self.transfer.request().unwrap_or(SeatMessage::WantSteps { after, to });
             cx.out.send(holder, wanted);
-            cx.wake_by(cx.now.tick + ASK_AGAIN);
+            cx.wake_by(cx.now.tick + patience);
         }
     }
 

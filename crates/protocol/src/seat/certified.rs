@@ -1,14 +1,16 @@
 //! What follows when a round is certified: its headers are sealed, and keepers are fed.
 
 use proofs::CertifiedHeader;
+use proofs::body::Runs;
 use proofs::certificate::Motion;
 use proofs::log::{ConsistencyProof, Subtree};
+use proofs::registry::Entry;
 
 use super::Held;
 use super::duty::Duty;
 use crate::effect::Effect;
 use crate::keeper::{self, Feed};
-use crate::ledger::Block;
+use crate::ledger::{Block, State};
 use crate::message::Message;
 use crate::node::Context;
 
@@ -51,7 +53,7 @@ pub fn feed(cx: &mut Context, header: &CertifiedHeader, block: &Block) -> Option
         runs: runs.clone(),
     }));
 
-    let pool = cx.chain.pool(header.epoch)?;
+    let pool = cx.chain.pool(header.epoch)?.clone();
     let committee = pool.committee(header.round);
     for seat in committee.seats_of(pool.find(&cx.me.key)?).iter() {
         for (_, entry) in state.registry.fed_by(seat) {
@@ -59,16 +61,23 @@ pub fn feed(cx: &mut Context, header: &CertifiedHeader, block: &Block) -> Option
             // Members get their headers from the collectors, and those on duty have the rows too.
             let needs_nothing =
                 pool.find(&peer.key).is_some_and(|member| shards.is_empty() || committee.has(member));
-            if let Some(contact) = peer.contact().filter(|_| !needs_nothing) {
-                let feed = Feed::new(&state.table, runs, shards);
-                let changed = state.registry.place_changed(entry);
-                cx.out.push(Effect::Learn(contact));
-                cx.out.send(
-                    peer.key,
-                    Message::Feed { header: Box::new(header.sealed().clone()), feed, changed },
-                );
+            if !needs_nothing {
+                feed_one(cx, header, (state, runs), entry);
             }
         }
     }
+    Some(())
+}
+
+/// Sends the peer of `entry` a block's header, and its shards' runs.
+pub fn feed_one(
+    cx: &mut Context,
+    header: &CertifiedHeader,
+    (state, runs): (&State, &Runs),
+    entry: &Entry,
+) -> Option<()> {
+    cx.out.push(Effect::Learn(entry.peer.contact()?));
+    let (feed, changed) = (Feed::new(&state.table, runs, &entry.shards), state.registry.place_changed(entry));
+    cx.out.send(entry.peer.key, Message::Feed { header: Box::new(header.sealed().clone()), feed, changed });
     Some(())
 }

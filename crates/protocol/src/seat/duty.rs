@@ -198,6 +198,9 @@ impl Duty {
 
     fn learn(&mut self, cx: &mut Context, held: &mut Held, certificate: Certificate) {
         held.journal.keep(certificate, cx.out);
+        if matches!(certificate.statement.motion, Motion::Certify(_)) {
+            cx.chain.checked = Some(certificate);
+        }
         self.agreement.learn(certificate.statement.round, certificate.statement.motion);
     }
 
@@ -380,6 +383,15 @@ impl Duty {
     fn log_end(&self, cx: &Context, was_skipped: bool) {
         let (schedule, proposed) = (&self.schedule, self.proposals.get(&self.schedule.round()));
         let after = |tick: Tick| tick.since(schedule.timing.entered_at).as_millis();
+        if was_skipped && schedule.leader() == self.me {
+            tracing::info!(
+                round = schedule.round().0,
+                parent_ms = self.turn.parent.map(|(_, held_at)| after(held_at)),
+                proposed_ms = proposed.map(|proposed| after(proposed.heard_at)),
+                ended_ms = after(cx.now.tick),
+                "a round that this peer led was skipped, so its machine or its link may be too slow"
+            );
+        }
         tracing::debug!(
             round = schedule.round().0,
             was_skipped,

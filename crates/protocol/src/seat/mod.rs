@@ -31,7 +31,7 @@ pub use proposal::{Content, Proposal};
 pub use status::SeatStatus;
 pub use work::Work;
 
-use self::blocks::Blocks;
+use self::blocks::{Blocks, Haste};
 use self::duty::Duty;
 use self::folds::Folds;
 use self::journal::Journal;
@@ -52,11 +52,6 @@ const CHECKPOINT_BLOCKS: u64 = 128;
 const EARLY_MESSAGES_MAX: usize = 8;
 /// A longer message is not kept for the next epoch. Parts are sent again, and shreds are asked for.
 const EARLY_BYTES_MAX: usize = 32 << 10;
-/// How long a step from a crewmate, or a block that we are still deciding, is waited for before asking. A third of the
-/// seats are always later than the quorum, and were their crewmates all to ask, deltas would cost a third more.
-const STEP_GRACE: Duration = ms(600);
-/// The same, when others will wait for us. A crewmate that is on time has sent its step two messages' time ago.
-const AWAITED_GRACE: Duration = ms(15);
 /// How long a block may be known to be certified, and not yet sealed, before its header is asked for.
 const SEAL_GRACE: Duration = ms(160);
 /// No honest member asks for steps more often than this.
@@ -259,6 +254,13 @@ impl Seat {
         self.held.blocks.certified(height).map(Arc::as_ref)
     }
 
+    /// Feeds `peer` a block that another seat should have, if we decided that block.
+    pub fn feed(&self, cx: &mut Context, peer: PeerKey, height: Height) -> Option<()> {
+        let (block, header) = (self.certified_block(height)?, cx.chain.recent.get(height)?.clone());
+        let (registry, runs) = (&block.state.registry, block.runs.as_ref().filter(|_| header.is_sealed())?);
+        certified::feed_one(cx, &header, (&block.state, runs), registry.entry(registry.find(&peer)?.0)?)
+    }
+
     /// The latest certified state that we hold, which is genesis unless we are in the pool.
     pub fn state(&self) -> &State {
         &self.held.blocks.tip
@@ -418,13 +420,17 @@ impl Seat {
     }
 
     /// A member follows the state from shortly before its epoch until the next pool has certified a block, and
-    /// so has shown that it holds the state too.
-    fn join_or_leave(&mut self, cx: &mut Context) {
-        let tip = cx.chain.tip();
+    /// so has shown that it holds the state too. `height` is the tip's, or later in the same epoch.
+    pub fn follows_at(&self, cx: &Context, height: Height) -> bool {
+        let epoch = cx.chain.tip().epoch;
         let member_of = |epoch| cx.chain.pool(epoch).and_then(|pool| Some((pool, pool.find(&cx.me.key)?)));
         let is_warming =
-            member_of(tip.epoch.next()).is_some_and(|(pool, me)| tip.height >= route::warm_from(pool, me));
-        let should_follow = is_warming || member_of(tip.epoch).is_some();
+            member_of(epoch.next()).is_some_and(|(pool, me)| height >= route::warm_from(pool, me));
+        is_warming || member_of(epoch).is_some()
+    }
+
+    fn join_or_leave(&mut self, cx: &mut Context) {
+        let should_follow = self.follows_at(cx, cx.chain.tip().height);
         if !should_follow && self.is_following {
             (self.held.blocks, self.held.outcomes) =
                 (Blocks::new(self.genesis.clone()), RecentOutcomes::default());
@@ -460,9 +466,12 @@ impl Seat {
     fn seek_state(&mut self, cx: &mut Context) {
         let duty = self.duty.as_ref();
         let targets: Vec<_> = duty.into_iter().flat_map(Duty::targets).chain([cx.chain.tip().id()]).collect();
-        let grace = if duty.is_some_and(Duty::is_state_awaited) { AWAITED_GRACE } else { STEP_GRACE };
+        let haste = match duty.is_some_and(Duty::is_state_awaited) {
+            true => Haste::awaited(&self.held.pacemaker),
+            false => Haste::NONE,
+        };
         let journal = &self.held.journal;
-        self.held.blocks.seek(cx, &targets, grace, |cx, block| {
+        self.held.blocks.seek(cx, &targets, haste, |cx, block| {
             // Those who voted for a block are the ones most likely to hold it.
             let tip = cx.chain.tip();
             let mut certificates = journal.certificates(self.epoch, Round(0));

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use proofs::certificate::{Motion, Statement};
 use proofs::committee::{Committee, SEATS};
 use proofs::pool::{MemberId, Pool};
-use proofs::{Height, PeerKey};
+use proofs::{Height, PeerKey, Round};
 
 use crate::chain::Chain;
+use crate::consensus::LEADER_WARNING_ROUNDS;
 use crate::ledger::State;
 
 /// With a tenth of them silent, all three are once in a thousand rounds.
@@ -39,7 +40,7 @@ pub fn certificate(pool: &Arc<Pool>, me: MemberId, statement: &Statement, tip: &
     let is_awaited_by_all = matches!(statement.motion, Motion::Certify(block) if block.height == closing);
     if !matches!(statement.motion, Motion::Certify(_)) {
         // The next few leaders time their payloads by the round that this begins.
-        let leaders = (1..=3).map(|ahead| tip.leader(&pool.committee(statement.round.plus(ahead))));
+        let leaders = next_leaders(pool, statement.round, tip);
         waiting.extend(pool.committee(statement.round.next()).members().into_iter().chain(leaders));
         waiting.sort_unstable();
     }
@@ -59,6 +60,10 @@ pub fn certificate(pool: &Arc<Pool>, me: MemberId, statement: &Statement, tip: &
     to.into_iter().map(|id| pool.key(id)).collect()
 }
 
+fn next_leaders(pool: &Arc<Pool>, round: Round, state: &State) -> Vec<MemberId> {
+    (1..=LEADER_WARNING_ROUNDS).map(|ahead| state.leader(&pool.committee(round.plus(ahead)))).collect()
+}
+
 /// The first seat whose crew each member of `pool` is in.
 fn home_seats(pool: &Pool) -> Vec<usize> {
     let mut homes = vec![0; pool.members().len()];
@@ -72,16 +77,18 @@ pub fn warm_from(next: &Pool, member: MemberId) -> Height {
     next.federation().settings.closing(next.epoch().previous()).minus(12 + u64::from(member.0 % 32))
 }
 
-/// Who a seat on duty passes a block's changes to: its crewmates, and those who will soon be. The next leader
-/// gets them from two more seats, since a whole round would wait if its own crewmate were slow or lying.
+/// Who a seat on duty passes a block's changes to: its crewmates, and those who will soon be. The next leaders
+/// get them from two more seats, since a whole round would wait if its leader's crewmate were slow or lying.
 pub fn step(committee: &Committee, me: MemberId, state: &State, chain: &Chain) -> Vec<PeerKey> {
     let pool = committee.pool();
     let is_ours = |homes: &[usize], id: MemberId| committee.holders()[homes[usize::from(id.0)]] == me;
     let (homes, on_duty) = (home_seats(pool), committee.members());
-    let leader = state.leader(&pool.committee(committee.round().next()));
-    let helps = |step: usize| committee.holders()[(homes[usize::from(leader.0)] + step) % SEATS] == me;
-    let helps_leader = helps(SEATS / 3) || helps(2 * SEATS / 3);
-    let wants = |id: MemberId| is_ours(&homes, id) || id == leader && helps_leader;
+    let mut helped = next_leaders(pool, committee.round(), state);
+    helped.retain(|leader| {
+        let helps = |step: usize| committee.holders()[(homes[usize::from(leader.0)] + step) % SEATS] == me;
+        helps(SEATS / 3) || helps(2 * SEATS / 3)
+    });
+    let wants = |id: MemberId| is_ours(&homes, id) || helped.contains(&id);
     let off_duty = pool.members().filter(|(id, _)| wants(*id) && on_duty.binary_search(id).is_err());
     let mut to: Vec<_> = off_duty.map(|(_, member)| member.contact.key).collect();
     if let Some(next) = chain.pool(pool.epoch().next()) {

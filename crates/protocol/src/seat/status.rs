@@ -18,7 +18,7 @@ pub struct SeatStatus {
     pub has_journal: bool,
     /// Only then is it sent the round's votes.
     pub is_on_duty: bool,
-    /// The seats of the present round that this peer knows to be up.
+    /// The seats of the present round that this peer knows to be up, once the log has stood still for a second.
     pub seats_heard: usize,
     /// The round's other members, each with the number of seats that it holds.
     pub unheard: Vec<(Name, usize)>,
@@ -27,7 +27,8 @@ pub struct SeatStatus {
 }
 
 impl Seat {
-    pub fn status(&self) -> SeatStatus {
+    /// Who has been heard is worked out only if the round `is_slow`, since no one asks otherwise.
+    pub fn status(&self, is_slow: bool) -> SeatStatus {
         let mut status = SeatStatus {
             may_vote: matches!(self.standing, Standing::Sure(..)),
             has_journal: self.held.journal.is_complete,
@@ -38,7 +39,8 @@ impl Seat {
         if let Some(duty) = &self.duty {
             let (committee, mut heard) = (&duty.schedule.committee, Seats::default());
             (status.round, status.is_on_duty) = (Some(committee.round()), duty.schedule.is_on_duty());
-            for (member, seats) in committee.seats_by_member() {
+            let holders = if is_slow { committee.seats_by_member() } else { Default::default() };
+            for (member, seats) in holders {
                 let key = duty.pool.key(member);
                 let has_voted =
                     duty.collector.votes_of(member).any(|vote| vote.statement.round == committee.round());
