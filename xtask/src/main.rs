@@ -6,6 +6,7 @@ mod outside;
 use std::env;
 use std::path::Path;
 use std::process::Command;
+use std::thread::available_parallelism;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
@@ -33,8 +34,11 @@ const STEPS: [(&str, &str); 3] = [
     ("tests", "test --locked --no-fail-fast"),
 ];
 
-/// What is checked, and the command that checks it.
-type Step = (&'static str, Command);
+/// What is checked, and the commands that check it. They may run at the same time.
+type Step = (&'static str, Vec<Command>);
+
+/// About what one test's federation keeps busy.
+const CORES_A_COMMAND: usize = 4;
 
 fn main() -> Result<()> {
     match Task::parse() {
@@ -50,7 +54,7 @@ fn test(skip_nothing: bool) -> Result<()> {
         skipped.push("the federation behind NAT, for lack of root, iproute2 or nftables".into());
     }
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("..").canonicalize()?;
-    let mut steps = Vec::from(STEPS.map(|(name, arguments)| (name, cargo(arguments))));
+    let mut steps = Vec::from(STEPS.map(|(name, arguments)| (name, vec![cargo(arguments)])));
     steps.extend(outside::steps(&root, &mut skipped));
     steps.extend(outside::checkers(&root, &mut skipped));
     if !skip_nothing {
@@ -59,14 +63,23 @@ fn test(skip_nothing: bool) -> Result<()> {
     ensure!(!skip_nothing || skipped.is_empty(), "this would skip {}", skipped.join("; and "));
 
     let mut report = Vec::new();
-    for (name, mut command) in steps {
+    for (name, mut commands) in steps {
         eprintln!("==> {name}");
         let start = Instant::now();
-        command.current_dir(&root);
-        command.envs(skip_nothing.then_some(("HARBORLINE_TEST_SLOW_EXAMPLES", "1")));
-        command.env_remove(NETWORKS).envs(has_networks.then_some((NETWORKS, "1")));
-        let status = command.status().with_context(|| format!("cannot run {command:?}"))?;
-        ensure!(status.success(), "failed: {name} ({command:?})");
+        for together in commands.chunks_mut(available_parallelism()?.get().div_ceil(CORES_A_COMMAND)) {
+            let mut running = Vec::new();
+            for command in together {
+                command.current_dir(&root);
+                command.envs(skip_nothing.then_some(("HARBORLINE_TEST_SLOW_EXAMPLES", "1")));
+                command.env_remove(NETWORKS).envs(has_networks.then_some((NETWORKS, "1")));
+                running.push((command.spawn().with_context(|| format!("cannot run {command:?}"))?, command));
+            }
+            // All are waited for first, so that none outlives a failure.
+            for (status, command) in Vec::from_iter(running.iter_mut().map(|(child, of)| (child.wait(), of)))
+            {
+                ensure!(status?.success(), "failed: {name} ({command:?})");
+            }
+        }
         report.push(format!("passed: {name}, in {} s", start.elapsed().as_secs()));
     }
     report.extend(skipped.iter().map(|what| format!("SKIPPED: {what}")));

@@ -36,20 +36,25 @@ pub fn steps(root: &Path, skipped: &mut Vec<String>) -> Vec<Step> {
     let mut install =
         module("pip install --quiet --disable-pip-version-check -r tests/requirements.txt ./clients/python");
     install.env("MATURIN_PEP517_ARGS", "--profile dev --locked");
-    let mut tests = module("pytest tests");
-    tests.env("HARBORLINE_TEST_PROGRAM", target.join("debug/harborline"));
-    match env::var_os(BROWSER).map(PathBuf::from).or_else(|| BROWSERS.into_iter().find_map(on_path)) {
-        Some(browser) => _ = tests.env(BROWSER, browser),
-        None => {
-            skipped.push(format!("the console's tests, since there is no Chromium on PATH or in {BROWSER}"));
-            tests.arg("--ignore=tests/test_console.py");
-        }
+    let browser = env::var_os(BROWSER).map(PathBuf::from).or_else(|| BROWSERS.into_iter().find_map(on_path));
+    let names = std::fs::read_dir(root.join("tests")).expect("the source has tests").flatten();
+    let mut files = Vec::from_iter(names.map(|file| file.file_name().to_string_lossy().into_owned()));
+    files.retain(|name| name.starts_with("test_"));
+    if browser.is_none() {
+        skipped.push(format!("the console's tests, since there is no Chromium on PATH or in {BROWSER}"));
+        files.retain(|name| name != "test_console.py");
     }
+    let test = |file| {
+        let mut tests = module(&format!("pytest tests/{file}"));
+        tests.env("HARBORLINE_TEST_PROGRAM", target.join("debug/harborline"));
+        tests.envs(browser.as_ref().map(|browser| (BROWSER, browser)));
+        tests
+    };
     vec![
-        ("a virtual environment", make),
-        ("lints of the Python package", lints),
-        ("installing the Python package", install),
-        ("tests from outside", tests),
+        ("a virtual environment", vec![make]),
+        ("lints of the Python package", vec![lints]),
+        ("installing the Python package", vec![install]),
+        ("tests from outside", files.iter().map(test).collect()),
     ]
 }
 
@@ -63,7 +68,7 @@ pub fn checkers(root: &Path, skipped: &mut Vec<String>) -> Option<Step> {
     let mut tests = Command::new("sh");
     tests.args(["-c", "cd checkers && exec \"$0\" test -count=1 ."]).arg(go);
     tests.env("HARBORLINE_TEST_PROGRAM", target(root).join("debug/harborline"));
-    Some(("checkers that were written elsewhere", tests))
+    Some(("checkers that were written elsewhere", vec![tests]))
 }
 
 fn target(root: &Path) -> PathBuf {
