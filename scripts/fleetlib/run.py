@@ -1,6 +1,7 @@
 """One machine's part in a run. The first host also sets the start, and gathers and prints the results.
 
-A machine that fails or goes away is left out and named. The figures of the rest still come, but the run does not pass.
+A machine that fails or goes away is left out and named. The figures of the rest still come, but the run passes only
+if that machine had no load to offer.
 """
 
 import concurrent.futures
@@ -44,7 +45,7 @@ class Run:
         self.spans = list(phases.spans(args.phases))
         self.began, self.troubles, self.blocks = time.time(), [], []
         # The lowest parts have the busiest brokers, and the first hosts the most peers.
-        self.loaders = list(reversed(range(len(args.hosts))))[: args.load_only or None]
+        self.loaders = list(reversed(range(len(args.hosts))))[: args.load_only or args.loaders]
         self.part = f"{self.loaders.index(args.place)}/{len(self.loaders)}" if args.place in self.loaders else None
 
     def take_part(self):
@@ -135,7 +136,9 @@ class Run:
         self.exchange.gather(finished, "farewell", [])
         splits = [split for each in checked for split in each["splits"]]
         verdict = check.conclude(self.folder, splits, [each["replay"] for each in checked])
-        verdict |= {"troubles": self.troubles, "ok": verdict["ok"] and verdict["committed"] > 0 and not self.troubles}
+        is_whole = set(self.loaders) <= set(finished) and len(checked) == len(finished)
+        is_excused = not self.troubles or bool(self.args.loaders) and is_whole
+        verdict |= {"troubles": self.troubles, "ok": verdict["ok"] and verdict["committed"] > 0 and is_excused}
         words = f"{summary.verdict_text(verdict)}\n{self.name} took {time.time() - self.began:.0f} s"
         self.report(result | {"check": verdict}, words)
         return verdict["ok"]

@@ -11,7 +11,7 @@ from . import latency, phases
 FOREVER_MS = 1e12
 # A member's rates count only if it was in the pool for this share of the phase.
 MEMBER_SHARE_MIN = 0.25
-PURPOSE = re.compile(r'offered_bytes_total\{.*kind="([^"]+)"')
+PURPOSE = re.compile(r'offered_(\w+)_total\{.*kind="([^"]+)"')
 
 
 def of_run(args, start, tallies, blocks):
@@ -83,11 +83,11 @@ def spread(values):
     return [statistics.median(values), max(values)] if values else [0, 0]
 
 
-def by_purpose(counters, seconds):
+def by_purpose(counters, seconds, unit="bytes"):
     purposes = collections.Counter()
     for name, count in counters.items():
-        if match := PURPOSE.match(name):
-            purposes[match[1]] += count / seconds
+        if (match := PURPOSE.match(name)) and match[1] == unit:
+            purposes[match[2]] += count / seconds
     return dict(purposes.most_common())
 
 
@@ -107,6 +107,7 @@ def costs(spent, seconds):
     return {
         "sent_bytes_per_s": both["sent_bytes_total"] / seconds,
         "bytes_per_s_by_purpose": by_purpose(both, seconds),
+        "messages_per_s_by_purpose": by_purpose(both, seconds, "messages"),
         "member_sent_bytes_per_s": spread(list(sent.values())),
         "member_received_bytes_per_s": spread(list(rates("received_bytes_total").values())),
         "largest_sender": largest and [largest, by_purpose(members[largest], members[largest]["seconds"])],
@@ -167,7 +168,8 @@ def phase_lines(phase):
         )
     yield (
         f"links     a second: {rate('handshakes_total')} handshakes, {rate('sent_messages_total')} messages sent, "
-        f"{rate('unsent_messages_total')} unsent, {rate('refused_messages_total')} refused"
+        f"{rate('unsent_messages_total')} unsent, {rate('refused_messages_total')} refused. By purpose: "
+        f"{listing((name, f'{count:,.0f}') for name, count in phase['messages_per_s_by_purpose'].items() if count >= 1)}"
     )
     cores = ((f"{phase['processes'][role]} {role}", f"{cores:.1f}") for role, cores in phase["cores"].items())
     yield (
