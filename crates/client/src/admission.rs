@@ -1,247 +1,213 @@
-//! The client's one limiter: how many operations, reads and writes alike, may run at once. Those that would only
-//! lengthen a queue are refused before they begin, which is the one time that "no" is certain without a proof.
+//! The client's limiter: how many operations may run at once. One that would only lengthen a queue is refused before
+//! it has read anything, which is also the one time that "no" is certain without a proof.
 //!
-//! The window follows what the federation has lately got done. A burst or a short stall waits in front of it,
-//! where it costs the seats nothing, and brokers that wait take turns. Only a lasting excess is refused.
+//! The limiter never looks at latency, which says little: a healthy federation may take a quarter of a second or
+//! ten times that. The window stays open until the batchers say that they are full, and is then what they took.
+//! A burst or a stall waits in front of the window, where brokers take turns. Only a lasting excess is refused.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use proofs::{Height, PeerKey};
-use tokio::sync::oneshot;
-use tokio::time::{Instant, timeout};
+use proofs::PeerKey;
+use tokio::sync::{Notify, oneshot};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Error;
 
-const WINDOW_MIN: usize = 16;
-/// So many operations at once, from all clients together, are not why a federation is slow. Slowness alone cuts no
-/// client's window below its share of these.
-const HARMLESS: f64 = 1024.0;
-/// What one booking adds to a block's weight.
-const BOOKING_WEIGHT: f64 = 340.0;
-/// What a federation is trusted to take before it has shown more.
-const WINDOW_START: usize = 4096;
-const WINDOW_MAX: usize = 1 << 16;
-const PERIOD: Duration = Duration::from_millis(500);
-/// The window aims for this latency, or four times the quickest that it sees, so that the federation never idles.
-const AIM: Duration = Duration::from_millis(1250);
-/// In overload, a broker whose queue is this old has more than it can use.
-const BACKLOG: Duration = Duration::from_millis(500);
-const WAIT_MAX: Duration = Duration::from_secs(3);
+const WINDOW_MIN: f64 = 4.0;
+/// Bounds the operations that run, and likewise those that wait.
+const OPERATIONS_MAX: usize = 1 << 16;
+/// Batchers say nothing when it is the keepers or our own cores that cannot keep up, so reading has a fixed bound.
+const READING_MAX: usize = 2048;
+/// Plain reads have a lower one, since a write ends a booking and a read only begins one.
+const PLAIN_READS_MAX: usize = READING_MAX / 2;
+/// While the batchers are busy, each operation that ends widens the window by this much. So about this share of
+/// transactions is turned back in a steady overload.
+const GROWTH: f64 = 0.125;
+/// With no cut for this long, the window doubles with each turn. With no refusal, queues may grow long again.
+const CALM: Duration = Duration::from_secs(3);
+/// A wait this long is no longer a burst or a stall. It is an overload.
+const WAIT_MAX: Duration = Duration::from_millis(4250);
 
 pub const OVERLOADED: Error = Error::Overloaded { retry_after: Duration::from_secs(1) };
 
-/// A write ends a booking and a read only begins one, so this many waiting writes go before each waiting read.
-const WRITES_A_READ: usize = 3;
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Lane {
-    Write,
-    Read,
+/// A client has one for requests that write and one for plain reads, so that neither kind keeps the other waiting.
+pub struct Admission {
+    state: Mutex<State>,
+    /// Wakes one of the transactions that were turned back.
+    room: Notify,
 }
 
-pub struct Admission(Mutex<State>);
-
+#[derive(Default)]
 struct State {
-    window: Window,
-    share: Share,
+    /// How many may run at once, and when that was last cut. There is none until the batchers are busy.
+    window: Option<(f64, Instant)>,
+    reading_max: usize,
     running: usize,
-    /// How many of those are writes.
-    writing: usize,
-    lanes: [Queues; 2],
+    /// How many of those have yet to finish their first read.
+    reading: usize,
+    /// And how many were turned back, and have not been sent again.
+    aside: usize,
+    queues: BTreeMap<PeerKey, VecDeque<oneshot::Sender<()>>>,
     queued: usize,
-    called: usize,
-    refused_at: Option<Instant>,
-    /// How many more have come than have ended lately, while there was a queue, and as of when.
-    excess: (f64, Instant),
-}
-
-/// One lane's queues, one for each broker.
-#[derive(Default)]
-struct Queues {
-    by_broker: BTreeMap<PeerKey, VecDeque<(Instant, oneshot::Sender<()>)>>,
     served_last: Option<PeerKey>,
-}
-
-struct Window {
-    size: usize,
-    /// How much of the window writes may take. Lateness shows only seconds after a surge begins, and by then thousands
-    /// of idle windows would have let in more than the federation can clear before their callers give up.
-    writes_max: usize,
-    /// When the period began, the sum of its latencies, and how many there are.
-    period: (Instant, Duration, u32),
-    /// How many a second ended in the last period, if that one was late.
-    late_rate: Option<f64>,
-    cut_at: Option<Instant>,
-    quickest: Duration,
-}
-
-/// This client's part of the last few blocks that it had transactions in. An allowance that is harmless for one client
-/// is a flood when thousands each take it, so each takes only this share.
-#[derive(Default)]
-struct Share {
-    height: Height,
-    /// Our transactions, and the bookings that those blocks' weight amounts to. Each block counts for more than the last.
-    ours: f64,
-    all: f64,
+    refused_at: Option<Instant>,
 }
 
 /// Room for one operation.
 pub struct Permit<'a> {
     admission: &'a Admission,
-    lane: Lane,
     /// The place in the queue, until that has been called.
     call: Option<oneshot::Receiver<()>>,
+    is_reading: bool,
+}
+
+/// Cuts the window to what the federation has taken, and counts one transaction as turned back for as long as it lives.
+struct Aside<'a>(&'a Admission);
+
+impl<'a> Aside<'a> {
+    fn new(admission: &'a Admission) -> Self {
+        let state = &mut *admission.state.lock();
+        state.aside += 1;
+        let taken = state.size().min(state.under_way() as f64);
+        state.window = Some((taken.max(WINDOW_MIN), Instant::now()));
+        Self(admission)
+    }
+}
+
+impl Drop for Aside<'_> {
+    fn drop(&mut self) {
+        let state = &mut *self.0.state.lock();
+        state.aside -= 1;
+        if state.aside > 0 && state.has_room_again() {
+            self.0.room.notify_one();
+        }
+    }
 }
 
 impl Admission {
-    pub fn new() -> Self {
-        let period = (Instant::now(), Duration::ZERO, 0);
-        let (late_rate, cut_at) = Default::default();
-        let window = Window {
-            size: WINDOW_START,
-            writes_max: WINDOW_START,
-            period,
-            late_rate,
-            cut_at,
-            quickest: 2 * AIM,
-        };
-        let (share, running, writing, lanes, queued, called, refused_at) = Default::default();
-        let excess = (0.0, Instant::now());
-        Self(Mutex::new(State { window, share, running, writing, lanes, queued, called, refused_at, excess }))
+    /// For requests that may write.
+    pub fn of_writes() -> Self {
+        Self::new(READING_MAX)
     }
 
-    pub async fn enter(&self, lane: Lane, broker: PeerKey) -> Result<Permit<'_>, Error> {
-        let mut permit = Permit { admission: self, lane, call: self.0.lock().join(lane, broker)? };
-        if let Some(call) = &mut permit.call {
-            timeout(WAIT_MAX, call).await.ok().and_then(Result::ok).ok_or(OVERLOADED)?;
-            permit.call = None;
+    /// For plain reads.
+    pub fn of_reads() -> Self {
+        Self::new(PLAIN_READS_MAX)
+    }
+
+    fn new(reading_max: usize) -> Self {
+        Self { state: Mutex::new(State { reading_max, ..State::default() }), room: Notify::new() }
+    }
+
+    /// Waits for room, in turn with other brokers.
+    pub async fn enter(&self, broker: PeerKey) -> Result<Permit<'_>, Error> {
+        let mut permit = Permit { admission: self, call: self.state.lock().join(broker), is_reading: true };
+        if let Some(call) = &mut permit.call
+            && !matches!(timeout(WAIT_MAX, call).await, Ok(Ok(())))
+        {
+            self.state.lock().refused_at = Some(Instant::now());
+            return Err(OVERLOADED);
         }
+        permit.call = None;
         Ok(permit)
     }
 
-    /// A write that began at `began` took until now.
-    pub fn note(&self, began: Instant) {
-        let state = &mut *self.0.lock();
-        state.window.note(began, state.running, state.queued > 0, state.share.get());
-    }
-
-    /// One of our transactions is in the certified block at `height`, which weighs `weight` in all.
-    pub fn note_block(&self, height: Height, weight: u32) {
-        self.0.lock().share.note(height, weight);
-    }
-
-    /// How much of the federation's load is ours, from 0 to 1.
-    pub fn share(&self) -> f64 {
-        self.0.lock().share.get()
-    }
-
-    /// Something that was sent at `sent` was turned back as one too many.
-    pub fn note_busy(&self, sent: Instant) {
-        let State { window, running, .. } = &mut *self.0.lock();
-        // Until the last cut has taken effect, which in a stall it cannot, another would be made blind.
-        if *running <= window.size && window.cut_at.is_none_or(|cut| cut + PERIOD < sent) {
-            window.cut(*running as f64 * 0.8);
+    /// A running transaction was turned back as one too many, by batchers that cannot all be lying. Returns once
+    /// it may be sent again: after `pause`, when another has ended, and before any new operation begins.
+    pub async fn step_back(&self, pause: Duration) {
+        let _aside = Aside::new(self);
+        sleep(pause).await;
+        loop {
+            let room = self.room.notified();
+            if self.state.lock().has_room_again() {
+                return;
+            }
+            room.await;
         }
     }
 }
 
 impl State {
-    /// What came or ended a period ago counts for about a third.
-    fn add_excess(&mut self, count: f64) -> f64 {
-        let ((excess, at), now) = (self.excess, Instant::now());
-        self.excess = (excess * (-(now - at).div_duration_f64(PERIOD)).exp() + count, now);
-        self.excess.0
+    fn size(&self) -> f64 {
+        self.window.map_or(OPERATIONS_MAX as f64, |(size, _)| size)
     }
 
-    fn has_room(&self, lane: Lane) -> bool {
-        self.running < self.window.size && (lane == Lane::Read || self.writing < self.window.writes_max)
+    fn has_room(&self) -> bool {
+        self.running < self.size() as usize && self.reading < self.reading_max
     }
 
-    fn start(&mut self, lane: Lane) {
-        self.running += 1;
-        self.writing += usize::from(lane == Lane::Write);
+    /// How many the federation has in hand. An action on the registry can be turned back too, and has no permit.
+    fn under_way(&self) -> usize {
+        self.running.saturating_sub(self.aside)
     }
 
-    fn join(&mut self, lane: Lane, broker: PeerKey) -> Result<Option<oneshot::Receiver<()>>, Error> {
-        // Only writes can widen the window again, so a cut must not outlast them.
-        if self.writing == 0 && lane == Lane::Read {
-            self.window.size = self.window.size.max(WINDOW_START);
-        }
-        self.call();
-        if self.has_room(lane) {
-            self.start(lane);
-            return Ok(None);
-        }
-        // A stall's backlog cuts the window too, but more end than come while it drains.
-        let is_growing = self.add_excess(1.0) > 0.0;
-        let oldest = self.lanes[lane as usize].by_broker.get(&broker).and_then(VecDeque::front);
-        let is_overloaded =
-            is_growing && self.refused_at.max(self.window.cut_at).is_some_and(|at| at.elapsed() < 2 * PERIOD);
-        let backlog = if is_overloaded { BACKLOG } else { WAIT_MAX };
-        let is_late = oldest.is_some_and(|(joined, _)| joined.elapsed() > backlog);
-        if self.queued == WINDOW_MAX || is_late {
-            self.refused_at = Some(Instant::now());
-            return Err(OVERLOADED);
+    fn has_room_again(&self) -> bool {
+        self.under_way() < self.size() as usize
+    }
+
+    fn start(&mut self) {
+        (self.running, self.reading) = (self.running + 1, self.reading + 1);
+    }
+
+    /// Returns a place in the queue, unless there is room at once.
+    fn join(&mut self, broker: PeerKey) -> Option<oneshot::Receiver<()>> {
+        if self.has_room() {
+            self.start();
+            return None;
         }
         let (sender, receiver) = oneshot::channel();
-        self.lanes[lane as usize].by_broker.entry(broker).or_default().push_back((Instant::now(), sender));
+        self.queues.entry(broker).or_default().push_back(sender);
         self.queued += 1;
-        Ok(Some(receiver))
+        // In an overload a queue is only delay. Brokers share a short one equally, and each keeps its newest.
+        if self.refused_at.is_some_and(|at| at.elapsed() < CALM) || self.queued > OPERATIONS_MAX {
+            let share = (self.running / 2 / self.queues.len()).max(1);
+            let queue = self.queues.entry(broker).or_default();
+            self.queued -= queue.drain(..queue.len().saturating_sub(share)).count();
+        }
+        Some(receiver)
     }
 
-    fn leave(&mut self, lane: Lane) {
+    fn leave(&mut self) {
         self.running -= 1;
-        self.writing -= usize::from(lane == Lane::Write);
-        if self.queued > 0 {
-            self.add_excess(-1.0);
+        if let Some((size, cut_at)) = &mut self.window {
+            *size = (*size + if cut_at.elapsed() < CALM { GROWTH } else { 1.0 }).min(OPERATIONS_MAX as f64);
         }
-        self.call();
+        // A cut must not outlast the load that it was made for.
+        if self.running + self.queued == 0 {
+            self.window = None;
+        }
     }
 
-    /// Lets in as many of those that wait as there is room for.
+    /// Lets in as many of those that wait as there is room for, one from each broker in turn.
     fn call(&mut self) {
-        while self.queued > 0 {
-            let is_reads_turn = self.called % (WRITES_A_READ + 1) == WRITES_A_READ;
-            let order = if is_reads_turn { [Lane::Read, Lane::Write] } else { [Lane::Write, Lane::Read] };
-            let next = |lane| Some((lane, self.has_room(lane).then(|| self.lanes[lane as usize].pop())??));
-            let Some((lane, call)) = order.into_iter().find_map(next) else { return };
-            if call.send(()).is_ok() {
-                self.start(lane);
+        while self.has_room()
+            && let after = (self.served_last.map_or(Unbounded, Excluded), Unbounded)
+            && let Some((&broker, _)) = self.queues.range(after).chain(&self.queues).next()
+        {
+            let queue = self.queues.entry(broker).or_default();
+            let call = queue.pop_front().expect("no queue is kept empty");
+            if queue.is_empty() {
+                self.queues.remove(&broker);
             }
-            (self.queued, self.called) = (self.queued - 1, self.called.wrapping_add(1));
+            (self.queued, self.served_last) = (self.queued - 1, Some(broker));
+            if call.send(()).is_ok() {
+                self.start();
+            }
         }
     }
 }
 
-impl Share {
-    fn note(&mut self, height: Height, weight: u32) {
-        if height > self.height {
-            let (ours, all) = (self.ours * 0.75, self.all * 0.75 + f64::from(weight) / BOOKING_WEIGHT);
-            *self = Self { height, ours, all };
+impl Permit<'_> {
+    /// The operation has read what it needs, so another may begin to.
+    pub fn has_read(&mut self) {
+        if std::mem::take(&mut self.is_reading) {
+            let state = &mut *self.admission.state.lock();
+            state.reading -= 1;
+            state.call();
         }
-        self.ours += 1.0;
-    }
-
-    fn get(&self) -> f64 {
-        if self.ours < self.all { self.ours / self.all } else { 1.0 }
-    }
-}
-
-impl Queues {
-    /// The oldest of the broker whose turn it is.
-    fn pop(&mut self) -> Option<oneshot::Sender<()>> {
-        let after = self.served_last.map_or(Unbounded, Excluded);
-        let (&broker, _) = self.by_broker.range((after, Unbounded)).chain(&self.by_broker).next()?;
-        let mut queue = self.by_broker.remove(&broker)?;
-        let (_, call) = queue.pop_front()?;
-        self.served_last = Some(broker);
-        if !queue.is_empty() {
-            self.by_broker.insert(broker, queue);
-        }
-        Some(call)
     }
 }
 
@@ -253,55 +219,14 @@ impl Drop for Permit<'_> {
             call.try_recv().is_ok()
         });
         if has_room {
-            self.admission.0.lock().leave(self.lane);
-        }
-    }
-}
-
-impl Window {
-    fn note(&mut self, began: Instant, running: usize, is_full: bool, share: f64) {
-        let now = Instant::now();
-        self.quickest = self.quickest.min(now - began);
-        let aim = AIM.max(4 * self.quickest);
-        if is_full && now - began < aim / 2 {
-            self.size = (self.size + 1).min(WINDOW_MAX);
-        }
-        let (opened, sum, count) = &mut self.period;
-        if *count == 0 {
-            *opened = now;
-        }
-        (*sum, *count) = (*sum + (now - began), *count + 1);
-        // Receipts come a block at a time, so a period must span a few.
-        if now - *opened < PERIOD.max(2 * self.quickest) {
-            return;
-        }
-        let aim = aim.as_secs_f64();
-        let (rate, mean) = (f64::from(*count) / (now - *opened).as_secs_f64(), (*sum / *count).as_secs_f64());
-        // What begins now will wait for all that is running, and that shows long before it has ended.
-        let latency = if mean > aim / 2.0 { mean.max(running as f64 / rate) } else { mean };
-        // The end of a stall makes one late period. Overload makes one after another.
-        let late_rate = (latency > aim * 4.0 / 3.0).then_some(rate);
-        if let Some((before, rate)) = self.late_rate.zip(late_rate) {
-            // Late even inside the window: the federation may have become slower, whatever its load.
-            if running <= self.size && self.cut_at.is_some() {
-                self.quickest = (self.quickest * 5 / 4).min(2 * AIM);
+            let state = &mut *self.admission.state.lock();
+            state.reading -= usize::from(self.is_reading);
+            state.leave();
+            if state.aside > 0 {
+                self.admission.room.notify_one();
             }
-            self.cut((aim * rate.max(before)).max(HARMLESS * share));
-        } else if latency < aim {
-            let size = match self.size as f64 {
-                size if is_full => size * (aim / latency).sqrt(),
-                size => (2.0 * size).min((2.0 * aim * rate).max(WINDOW_START as f64)),
-            };
-            self.size = (size.ceil() as usize).min(WINDOW_MAX);
+            state.call();
         }
-        self.writes_max = WINDOW_MIN.max((2.0 * aim * rate).max(WINDOW_START as f64 * share) as usize);
-        self.late_rate = late_rate;
-        self.period = (now, Duration::ZERO, 0);
-    }
-
-    fn cut(&mut self, size: f64) {
-        self.size = (size as usize).clamp(WINDOW_MIN, self.size);
-        self.cut_at = Some(Instant::now());
     }
 }
 
@@ -310,8 +235,9 @@ mod tests {
     use std::ops::Range;
     use std::sync::Arc;
 
+    use futures::FutureExt;
     use tokio::task::JoinSet;
-    use tokio::time::{sleep, sleep_until};
+    use tokio::time::sleep_until;
 
     use super::*;
 
@@ -322,45 +248,95 @@ mod tests {
         broker: u8,
         due: Duration,
         ended: Option<Duration>,
+        turned_back: u32,
     }
 
     async fn offer(capacity: u32, spells: &[(u32, u32)], stall: Range<u64>) -> Vec<Served> {
         offer_to(|_| UNLOADED, capacity, spells, stall).await
     }
 
-    /// Offers load in spells of so many milliseconds at so many a second, to a server that takes `capacity` a
-    /// second and does nothing during `stall`. One operation in 20 is broker 1's, and the rest are broker 0's.
-    /// Each takes `unloaded` of when it was due, besides its wait for the server.
     async fn offer_to(
-        unloaded: fn(Duration) -> Duration,
+        unloaded: impl Fn(Duration) -> Duration,
         capacity: u32,
         spells: &[(u32, u32)],
         stall: Range<u64>,
     ) -> Vec<Served> {
-        let (admission, start) = (Arc::new(Admission::new()), Instant::now());
+        offer_from(1, unloaded, capacity, spells, stall).await
+    }
+
+    /// Offers load in spells of so many milliseconds at so many a second, to a server that takes `capacity` a
+    /// second and does nothing during `stall`. One operation in 20 is broker 1's, and the rest are broker 0's.
+    /// Each takes `unloaded` of when it was due, besides its wait for the server.
+    ///
+    /// Like a batcher, the server turns back what two payloads would not clear. A payload takes as long as the cap
+    /// aims for, if an empty round is a third of `unloaded`.
+    async fn offer_from(
+        clients: usize,
+        unloaded: impl Fn(Duration) -> Duration,
+        capacity: u32,
+        spells: &[(u32, u32)],
+        stall: Range<u64>,
+    ) -> Vec<Served> {
+        let (clients, start) =
+            (Vec::from_iter((0..clients).map(|_| Arc::new(Admission::of_writes()))), Instant::now());
         let stall = start + Duration::from_secs(stall.start)..start + Duration::from_secs(stall.end);
         let (free_at, mut all, mut due) = (Arc::new(Mutex::new(start)), JoinSet::new(), Duration::ZERO);
         for &(ms, rate) in spells {
             for number in 0..ms * rate / 1000 {
                 due += Duration::from_secs(1) / rate;
                 sleep_until(start + due).await;
-                let (admission, free_at, stall) = (admission.clone(), free_at.clone(), stall.clone());
-                let broker = u8::from(number % 20 == 0);
+                let admission = clients[(number + number / 100) as usize % clients.len()].clone();
+                let (free_at, stall, unloaded) = (free_at.clone(), stall.clone(), unloaded(due));
+                let (broker, mut turned_back) = (u8::from(number % 20 == 0), 0);
                 all.spawn(async move {
-                    let Ok(_permit) = admission.enter(Lane::Write, PeerKey([broker; 32])).await else {
-                        return Served { broker, due, ended: None };
+                    let Ok(mut permit) = admission.enter(PeerKey([broker; 32])).await else {
+                        return Served { broker, due, ended: None, turned_back };
                     };
-                    let began = Instant::now();
-                    let turn = began.max(*free_at.lock());
-                    let turn = if stall.contains(&turn) { stall.end } else { turn };
+                    permit.has_read();
+                    let working = |at| if stall.contains(&at) { stall.end } else { at };
+                    let payload = unloaded * 2 / 3 + Duration::from_millis(300);
+                    while *free_at.lock() > working(Instant::now()) + 2 * payload {
+                        turned_back += 1;
+                        admission.step_back(Duration::from_millis(200)).await;
+                    }
+                    let turn = working(Instant::now().max(*free_at.lock()));
                     *free_at.lock() = turn + Duration::from_secs(1) / capacity;
-                    sleep(turn - began + unloaded(due)).await;
-                    admission.note(began);
-                    Served { broker, due, ended: Some(start.elapsed()) }
+                    sleep_until(turn + unloaded).await;
+                    Served { broker, due, ended: Some(start.elapsed()), turned_back }
                 });
             }
         }
         all.join_all().await
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn below_capacity_nothing_is_refused_through_a_stall_however_slow_the_federation() {
+        for (clients, ms) in
+            [1, 100].into_iter().flat_map(|clients| [250, 1300, 2500].map(|ms| (clients, ms)))
+        {
+            let spells = [(30_000, CAPACITY * 4 / 5)];
+            let all = offer_from(clients, |_| Duration::from_millis(ms), CAPACITY, &spells, 8..11).await;
+            assert!(all.iter().all(|each| each.ended.is_some()), "{clients} clients at {ms} ms");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn overload_from_one_client_or_a_hundred_wastes_little_and_does_not_pile_up() {
+        for clients in [1, 100] {
+            let spells = [(60_000, 3 * CAPACITY), (10_000, CAPACITY / 2)];
+            let all = offer_from(clients, |_| UNLOADED, CAPACITY, &spells, 0..0).await;
+            let due_in =
+                |seconds: Range<u64>| all.iter().filter(move |each| seconds.contains(&each.due.as_secs()));
+            let slowest = |seconds| due_in(seconds).filter_map(|each| Some(each.ended? - each.due)).max();
+            let done =
+                all.iter().filter(|each| each.ended.is_some_and(|at| at.as_secs() < 60)).count() as u32;
+            let turned_back: u32 = all.iter().map(|each| each.turned_back).sum();
+            assert!(done > CAPACITY * 60 * 95 / 100 && turned_back < done / 5, "{done} and {turned_back}");
+            assert!(slowest(15..60) < Some(Duration::from_secs(6)), "{:?}", slowest(15..60));
+            assert!(
+                due_in(65..70).all(|each| each.ended.is_some()) && slowest(65..70) < Some(UNLOADED * 11 / 10)
+            );
+        }
     }
 
     #[tokio::test(start_paused = true)]
@@ -417,62 +393,46 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    #[ignore = "not met: the slowest takes 2.9 s"]
     async fn overload_of_a_quick_federation_holds_nothing_for_long() {
         assert!(overload_a_quick_federation().await < Duration::from_millis(1600));
     }
 
-    /// How many of 5,000 operations in `lane` could begin at once.
-    fn room(admission: &Admission, lane: Lane) -> usize {
-        let state = &mut *admission.0.lock();
-        (0..5000).take_while(|_| matches!(state.join(lane, PeerKey([0; 32])), Ok(None))).count()
+    /// How many of 5,000 operations could begin at once, and then how many if each finished reading at once.
+    fn room(admission: &Admission) -> [usize; 2] {
+        let enter = |_| admission.enter(PeerKey([0; 32])).now_or_never()?.ok();
+        let reading = Vec::from_iter((0..5000).map_while(enter)).len();
+        let permits = (0..5000).map_while(enter).map(|mut permit| (permit.has_read(), permit));
+        [reading, Vec::from_iter(permits).len()]
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_small_part_of_a_busy_federation_lets_in_no_surge_of_writes_and_still_reads() {
-        for (bookings_a_block, writes) in [(1.0, WINDOW_START), (2000.0, WINDOW_MIN)] {
-            let admission = Admission::new();
-            for height in 1..=20 {
-                let began = Instant::now();
-                sleep(UNLOADED).await;
-                admission.note_block(Height(height), (bookings_a_block * BOOKING_WEIGHT) as u32);
-                admission.note(began);
-            }
-            assert_eq!(
-                [Lane::Write, Lane::Read].map(|lane| room(&admission, lane)),
-                [writes, WINDOW_START - writes]
-            );
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_cut_does_not_hold_back_reads_once_the_writes_have_ended() {
-        let admission = Admission::new();
-        admission.note_busy(Instant::now());
-        assert_eq!(room(&admission, Lane::Read), WINDOW_START);
+    async fn a_cut_lets_in_no_surge_of_writes_and_does_not_outlast_them() {
+        let admission = Admission::of_writes();
+        let running = admission.enter(PeerKey([0; 32])).await.unwrap();
+        admission.step_back(Duration::ZERO).await;
+        assert!(room(&admission).iter().all(|room| *room <= WINDOW_MIN as usize));
+        drop(running);
+        assert_eq!(room(&admission), [READING_MAX, 5000]);
     }
 
     /// Keepers answer 5,000 questions a second, and are offered as many reads, and as many writes that each ask one.
     #[tokio::test(start_paused = true)]
     async fn reads_do_not_squeeze_out_writes() {
         let (start, gap) = (Instant::now(), Duration::from_micros(200));
-        let admission = Arc::new(Admission::new());
-        let kinds = [(admission.clone(), Duration::ZERO), (admission, UNLOADED)];
+        let kinds =
+            [(Arc::new(Admission::of_reads()), Duration::ZERO), (Arc::new(Admission::of_writes()), UNLOADED)];
         let (free_at, mut all) = (Arc::new(Mutex::new(start)), JoinSet::new());
         for number in 0..100_000 {
             sleep_until(start + gap * number).await;
             for (admission, agreeing) in kinds.clone() {
                 let free_at = free_at.clone();
                 all.spawn(async move {
-                    let lane = if agreeing.is_zero() { Lane::Read } else { Lane::Write };
-                    let _permit = admission.enter(lane, PeerKey([0; 32])).await.ok()?;
-                    let began = Instant::now();
-                    let answered = began.max(*free_at.lock()) + gap;
+                    let mut permit = admission.enter(PeerKey([0; 32])).await.ok()?;
+                    let answered = Instant::now().max(*free_at.lock()) + gap;
                     *free_at.lock() = answered;
-                    sleep_until(answered + agreeing).await;
-                    if !agreeing.is_zero() {
-                        admission.note(began);
-                    }
+                    sleep_until(answered).await;
+                    permit.has_read();
+                    sleep(agreeing).await;
                     (10..20).contains(&start.elapsed().as_secs()).then_some(agreeing.is_zero())
                 });
             }
@@ -498,7 +458,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_burst_larger_than_the_window_waits_and_is_not_refused() {
         let all = offer(CAPACITY, &[(50, 100_000)], 0..0).await;
-        assert!(all.len() > WINDOW_START && all.iter().all(|each| each.ended.is_some()));
+        assert!(all.len() > 4096 && all.iter().all(|each| each.ended.is_some()));
     }
 
     #[tokio::test(start_paused = true)]

@@ -79,7 +79,8 @@ pub struct Core {
     pub hedges: Semaphore,
     pub answer_time: Usual,
     pub receipt_time: Usual,
-    pub admission: Admission,
+    pub writes: Admission,
+    pub reads: Admission,
     random: Mutex<ChaCha12Rng>,
 }
 
@@ -159,7 +160,8 @@ impl Client {
             hedges: Semaphore::new(128),
             answer_time: Usual::new(Duration::from_millis(50)),
             receipt_time: Usual::new(Duration::from_millis(500)),
-            admission: Admission::new(),
+            writes: Admission::of_writes(),
+            reads: Admission::of_reads(),
             random: Mutex::new(random),
             config,
         });

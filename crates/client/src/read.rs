@@ -13,7 +13,6 @@ use protocol::keeper::{Answer, Question};
 use protocol::message::{self, Cannot};
 use tokio::time::Instant;
 
-use crate::admission::Lane;
 use crate::ask::Pace;
 use crate::client::{Core, persist};
 use crate::remote::Remote;
@@ -86,7 +85,7 @@ impl Client {
         F: Future<Output = Result<T, Error>>,
     {
         // Reads are no broker's, so they share one queue.
-        let _permit = self.core.admission.enter(Lane::Read, PeerKey([0; 32])).await?;
+        let _permit = self.core.reads.enter(PeerKey([0; 32])).await?;
         let deadline = self.core.deadline();
         Box::pin(persist(deadline, || read(deadline))).await
     }

@@ -9,7 +9,6 @@ use proofs::transaction::{Offer, SignedTransaction};
 use proofs::{Height, PeerKey, Position, SecretKey};
 use tokio::time::{Instant, sleep};
 
-use crate::admission::Lane;
 use crate::admission::OVERLOADED;
 use crate::client::RESPITE;
 use crate::fate::Doubt;
@@ -127,7 +126,7 @@ impl<'a> Request<'a> {
         F: Future<Output = Result<T, Error>>,
     {
         let core = &self.broker.client.core;
-        let _permit = core.admission.enter(Lane::Write, self.broker.key).await?;
+        let mut permit = core.writes.enter(self.broker.key).await?;
         let (deadline, mut losses, mut was_late) = (core.deadline() + self.think, 0, false);
         loop {
             let tx = Tx::new(core.clone(), self.min_height, deadline);
@@ -135,10 +134,10 @@ impl<'a> Request<'a> {
             if was_late || !self.retries || !self.think.is_zero() {
                 tx.prove_whole();
             }
-            let began = Instant::now();
             // Reading takes far more memory than the wait that follows, so that is given back at once.
             let prepared = Box::pin(Self::prepare(self.broker, &tx, &mut body)).await;
-            let error = match self.attempt(&tx, prepared, began, deadline).await {
+            permit.has_read();
+            let error = match self.attempt(&tx, prepared, deadline).await {
                 Ok(done) => return Ok(done),
                 Err(error) => error,
             };
@@ -166,7 +165,6 @@ impl<'a> Request<'a> {
         &mut self,
         tx: &Tx,
         prepared: Prepared<T>,
-        began: Instant,
         deadline: Instant,
     ) -> Result<Done<T>, Error> {
         let core = &self.broker.client.core;
@@ -192,10 +190,6 @@ impl<'a> Request<'a> {
         let (fate, answered) = core
             .see_through(&signed, doubt, !self.retries, deadline.max(sent + core.config.patience / 4))
             .await;
-        // One that is doomed ends before it has cost a block, and says nothing of how long that takes.
-        if !matches!(fate, Fate::Doomed { .. }) {
-            core.admission.note(began + think);
-        }
         if let Fate::Included(receipt) = &fate
             && let Err(error) = core.report(receipt.header().clone()).await
         {

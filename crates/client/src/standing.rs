@@ -17,7 +17,10 @@ use crate::client::Core;
 use crate::remote::Remote;
 
 /// How long a batcher that has said that it is busy counts as that.
-const BUSY_MS: u64 = 1000;
+const BUSY_SPELL: Duration = Duration::from_secs(5);
+/// A peer with this many of our questions in hand, or these bytes of our transactions, shares the work with the next.
+const QUESTIONS_IN_HAND: usize = 32;
+const BYTES_IN_HAND: usize = 24 << 10;
 
 /// How many seconds a failing is remembered for.
 #[derive(Clone, Copy)]
@@ -81,7 +84,11 @@ impl Standing {
     }
 
     pub fn note_busy(&self) {
-        self.busy_until.store(self.ms(Instant::now()) + BUSY_MS, Relaxed);
+        self.busy_until.store(self.ms(Instant::now() + BUSY_SPELL), Relaxed);
+    }
+
+    fn is_busy(&self, now: Instant) -> bool {
+        self.busy_until.load(Relaxed) > self.ms(now)
     }
 
     /// It has said nothing of `id`. That is forgiven if it still delivers: the log may only have stalled.
@@ -107,10 +114,12 @@ pub struct Order {
     remotes: Vec<Arc<Remote>>,
 }
 
-/// A peer with this much in hand shares the work with the next.
+/// What a peer is wanted for.
+#[derive(Clone, Copy)]
 pub enum Load {
-    Questions = 32,
-    Transactions = 64,
+    Questions,
+    /// A transaction of this many bytes, which those that it has in hand are taken to be like.
+    Transaction(usize),
 }
 
 impl Order {
@@ -121,20 +130,21 @@ impl Order {
     /// Whether more say that they are busy than could be lying. Among hundreds of batchers, a few always do.
     pub fn is_busy(&self) -> bool {
         let now = Instant::now();
-        let says_so =
-            |remote: &&Arc<Remote>| remote.standing.busy_until.load(Relaxed) > remote.standing.ms(now);
-        3 * self.remotes.iter().filter(says_so).count() > self.remotes.len()
+        3 * self.remotes.iter().filter(|remote| remote.standing.is_busy(now)).count() > self.remotes.len()
     }
 
-    /// The least blamed of those not in `passed`.
+    /// The least blamed of those not in `passed`, and of those one that has room.
     pub fn pick(&self, load: Load, passed: &[PeerKey]) -> Option<Arc<Remote>> {
         let now = Instant::now();
         let rank = |&(place, remote): &(usize, &Arc<Remote>)| {
             let blame = remote.standing.left_ms(now).div_ceil(Blame::STEP.0 * 1000);
             let busy = match load {
                 // More connections mean more and smaller messages, so a busy client still keeps to a few.
-                Load::Questions => (place / 4, remote.questions.count() / Load::Questions as usize),
-                Load::Transactions => (0, remote.transactions.count() / Load::Transactions as usize),
+                Load::Questions => (place / 4, remote.questions.count() / QUESTIONS_IN_HAND),
+                Load::Transaction(bytes) => (
+                    usize::from(remote.standing.is_busy(now)),
+                    remote.transactions.count() * bytes / BYTES_IN_HAND,
+                ),
             };
             (blame, busy)
         };
@@ -263,7 +273,7 @@ mod tests {
         assert!(!batchers.is_busy());
         batchers.all()[21].standing.note_busy();
         assert!(batchers.is_busy());
-        tokio::time::advance(Duration::from_millis(BUSY_MS)).await;
+        tokio::time::advance(BUSY_SPELL).await;
         assert!(!batchers.is_busy());
     }
 }

@@ -31,9 +31,8 @@ const MESSAGE_TRANSACTIONS_MAX: usize = 1024;
 /// A block's gap and a quick round.
 const RESEND_MIN: Duration = Duration::from_millis(350);
 const RESEND_MAX: Duration = Duration::from_secs(3);
-/// How often a late transaction is resent with nothing to show that it was lost, by a client that has the federation
-/// to itself. One with a share of it probes that much less often, down to once in [`RESEND_MIN`].
-const PROBE_GAP: Duration = Duration::from_millis(20);
+/// How often a client resends a late transaction with nothing to show that it was lost.
+const PROBE_GAP: Duration = RESEND_MIN;
 /// So many receipts pay for one more such resend. What can be saved up is, for most clients, all that a dead
 /// batcher had.
 const RECEIPTS_A_RESEND: u32 = 8;
@@ -66,12 +65,13 @@ impl Resends {
     }
 
     /// In a stall or an overload every transaction is late, and to resend them all would only add to it. So only
-    /// a few are, and the rest once something that was sent well after them has got through.
-    fn allow(&mut self, sent: Instant, share: f64) -> bool {
-        let probe_gap = PROBE_GAP.div_f64(share.max(PROBE_GAP.div_duration_f64(RESEND_MIN)));
-        if self.overtaker > Some(sent + RESEND_MIN / 2) {
+    /// a few are, or none if the batchers are busy, and the rest once something sent well after them has got through.
+    fn allow(&mut self, sent: Instant, patience: Duration, is_busy: bool) -> bool {
+        if self.overtaker > Some(sent + 2 * patience) {
             true
-        } else if self.probed.is_none_or(|last| last.elapsed() >= probe_gap) {
+        } else if is_busy {
+            false
+        } else if self.probed.is_none_or(|last| last.elapsed() >= PROBE_GAP) {
             self.probed = Some(Instant::now());
             true
         } else {
@@ -91,6 +91,8 @@ enum News {
     Word(Arc<Remote>, Instant, Result<Word, Trouble>),
     Searched(Option<Fate>),
     Proved(Option<Fate>),
+    /// It was turned back as one too many, and the limiter has room for it again.
+    Room,
 }
 
 /// One transaction on its way.
@@ -106,6 +108,8 @@ struct Chase<'a> {
     patience: Duration,
     insist: bool,
     said_busy: Option<PeerKey>,
+    /// Whether it is waiting for room in the limiter's window.
+    is_aside: bool,
     is_proving: bool,
     is_searching: bool,
     /// One from after its window, which is its fate only once that window is shown to lack it.
@@ -132,6 +136,7 @@ impl Core {
             patience: self.receipt_time.limit().clamp(RESEND_MIN, RESEND_MAX),
             insist,
             said_busy: None,
+            is_aside: false,
             is_proving: false,
             is_searching: false,
             late_receipt: None,
@@ -207,10 +212,9 @@ impl Core {
 impl Chase<'_> {
     fn send(&mut self, deadline: Instant) {
         let Self { core, signed, insist, .. } = *self;
-        let now = Instant::now();
+        let (now, batchers) = (Instant::now(), core.batchers());
         if let Some((_, sent)) = &self.awaited
-            && let share = core.admission.share()
-            && !core.outbox.resends.lock().allow(*sent, share)
+            && !core.outbox.resends.lock().allow(*sent, self.patience, batchers.is_busy())
         {
             self.send_at = now + ((now - *sent) / 4).min(RESEND_MAX / 2);
             return;
@@ -223,8 +227,7 @@ impl Chase<'_> {
                 self.search(deadline);
             }
         }
-        let batchers = core.batchers();
-        let Some(to) = batchers.pick(Load::Transactions, &self.tried) else {
+        let Some(to) = batchers.pick(Load::Transaction(signed.encoded_len()), &self.tried) else {
             self.tried.clear();
             self.send_at = now + RESPITE;
             return;
@@ -262,6 +265,11 @@ impl Chase<'_> {
                 self.is_searching = false;
                 return None;
             }
+            News::Room => {
+                self.is_aside = false;
+                self.send_at = if self.awaited.is_none() { now } else { self.send_at };
+                return None;
+            }
             News::Proved(None) => {
                 (self.insist, self.send_at) = (true, now);
                 return None;
@@ -270,7 +278,6 @@ impl Chase<'_> {
         let (blame, pause) = match word {
             Ok(Word::Receipt(receipt, arrived)) if self.doubt.is_settled_by(&receipt) => {
                 self.core.receipt_time.note(now - sent);
-                self.core.admission.note_block(receipt.header().height, receipt.header().weight);
                 self.core.outbox.resends.lock().note_receipt(sent);
                 return Some((Fate::Included(receipt), arrived));
             }
@@ -281,7 +288,7 @@ impl Chase<'_> {
             }
             Ok(Word::TurnedBack(why)) => {
                 from.standing.delivered(|id| *id == self.signed.id());
-                self.turned_back(&from, sent, why)
+                self.turned_back(&from, why)
             }
             // It was handed to the same batcher again.
             Err(Trouble::Silent) => (None, Duration::ZERO),
@@ -295,7 +302,7 @@ impl Chase<'_> {
     }
 
     /// Returns what the batcher is to be blamed for, and how long to wait before trying the next.
-    fn turned_back(&mut self, from: &Remote, sent: Instant, why: TurnedBack) -> (Option<Blame>, Duration) {
+    fn turned_back(&mut self, from: &Remote, why: TurnedBack) -> (Option<Blame>, Duration) {
         match why {
             // It was checked when it was signed.
             TurnedBack::Invalid(_) => (Some(Blame::LIED), Duration::ZERO),
@@ -311,10 +318,14 @@ impl Chase<'_> {
             }
             TurnedBack::Busy { retry_after_ms } => {
                 from.standing.note_busy();
-                if self.core.batchers().is_busy() {
-                    self.core.admission.note_busy(sent);
+                let pause = self.pause(from, Duration::from_millis(retry_after_ms.into()));
+                if !self.core.batchers().is_busy() {
+                    return (None, pause);
                 }
-                (Some(Blame::SLIGHT), self.pause(from, Duration::from_millis(retry_after_ms.into())))
+                if !std::mem::replace(&mut self.is_aside, true) {
+                    self.news.push(self.core.writes.step_back(pause).map(|()| News::Room).boxed());
+                }
+                (None, self.core.config.patience)
             }
             // Were the window cut for this, strangers could make a client refuse its own broker's bookings.
             TurnedBack::Crowded => (Some(Blame::SLIGHT), self.pause(from, BUSY_PAUSE_MAX / 2)),

@@ -91,6 +91,14 @@ fn one_skipped_round_at_four_fifths_of_capacity_leaves_no_lasting_queue() {
     assert!(p99_ms(&all[3]) < 1000, "{}", all[3]);
 }
 
+#[test]
+fn below_capacity_nothing_is_refused_across_epochs_ends_though_batchers_say_busy_and_swallow() {
+    let lies = Some(vec![Lie::FalseRefusal, Lie::Swallow]);
+    let all = measure(&Load { liars: 13, lies, epoch_blocks: 30, ..spells(&[(CAPACITY * 2 / 3, 2)]) });
+    assert!(all.iter().map(|each| each.blocks).sum::<u64>() > 60);
+    assert!(all.iter().all(|each| each.refused + each.failed == 0));
+}
+
 /// The p99 of each spell of 10 s. Each of 100 members has two seats in every round.
 fn with_66_faulty_seats(lies: Option<Vec<Lie>>, spells: usize) -> Vec<u64> {
     let mut load =
@@ -143,13 +151,11 @@ fn one_brokers_flood_keeps_out_no_other_where_each_peer_has_a_machine() {
 }
 
 #[test]
-#[ignore = "not met: sixteen peers share eight cores, the flood takes those, and up to 2.5% of a spell's bookings are not made"]
 fn one_brokers_flood_keeps_out_none_of_the_others_quarter_of_capacity() {
     beside_a_flood(small(&[CAPACITY / 4; 4]));
 }
 
 #[test]
-#[ignore = "not met: not even the lighter load above is all carried"]
 fn one_brokers_flood_neither_keeps_out_nor_long_delays_a_heavier_load() {
     assert!(beside_a_flood(spells(&[(CAPACITY / 4, 3)]))[1..].iter().all(|each| p99_ms(each) <= 5000));
 }

@@ -33,8 +33,8 @@ const QUEUE_WEIGHT: usize = 2 << 20;
 const STRANGERS_WEIGHT: usize = 128 << 10;
 /// Enough for a few bookings.
 const SHARE_MIN: usize = 4 << 10;
-/// A leader that is too busy to check its parts has room to spare, and takes none. So a batcher that had something
-/// left over sends twice what was taken, or this much, and not its whole queue to one such leader after another.
+/// A leader that is too busy to check its parts has room to spare, and takes none. So a batcher that has a queue,
+/// or whose rounds are late, sends twice what was taken, or this much, and not its whole queue to one such leader after another.
 const RESTART_WEIGHT: usize = 32 << 10;
 /// A client that has read this far past our tip is better served by a batcher that is not behind.
 const BEHIND_BLOCKS_MAX: u64 = 8;
@@ -211,8 +211,9 @@ impl Batcher {
 
     fn has_room(&self, broker: Option<BrokerId>, weight: usize, limit: usize, batchers: usize) -> bool {
         let own = self.queue.weight_of(&broker);
-        let share = (limit / (self.queue.senders() + 1)).max(if own == 0 { LIGHT_WEIGHT_MAX } else { 0 });
-        let has_room = self.queue.weight() < limit || own + weight <= share;
+        let share = limit / (self.queue.senders() + usize::from(own == 0));
+        let has_room =
+            self.queue.weight() < limit || own + weight.saturating_sub(LIGHT_WEIGHT_MAX) < share.max(1);
         has_room
             && (broker.is_some() || self.strangers + weight <= SHARE_MIN.max(STRANGERS_WEIGHT / batchers))
     }
@@ -256,10 +257,15 @@ impl Batcher {
         // To offer a heavy transaction to one leader after another would cost them far more than it cost its client.
         let has_had_its_tries = |each: &Pending| each.weight > LIGHT_WEIGHT_MAX && self.payloads > each.since;
         let (refused, left): (Vec<_>, Vec<_>) = left.partition(has_had_its_tries);
-        let weight_taken: usize = sent.parts.iter().flatten().map(|each| each.weight).sum();
+        let mut weights = BTreeMap::<_, usize>::new();
+        sent.parts.iter().flatten().for_each(|each| *weights.entry(each.broker).or_default() += each.weight);
+        // Rounds that are running late are not made longer still for any one broker's sake.
+        let is_late = schedule.timing.due <= schedule.timing.entered_at;
+        let heaviest = weights.values().max().filter(|_| is_late).unwrap_or(&0);
+        let earned = RESTART_WEIGHT.max(2 * (weights.values().sum::<usize>() - heaviest));
         self.give_back(cx, refused.iter().map(|each| each.transaction.id()), busy(MISSES_MAX));
-        let share = if left.is_empty() { usize::MAX } else { RESTART_WEIGHT.max(2 * weight_taken) };
         self.requeue(left.into_iter());
+        let share = if is_late || self.queue.weight() > 0 { earned } else { usize::MAX };
         self.count_payload(share.min(taken.share as usize));
     }
 

@@ -1,7 +1,7 @@
 //! Building a payload, as its leader: checking the batchers' parts as they come, and sealing a fair share of each.
 //!
-//! The leader checks all that could spoil its payload, and waits for no one. What has not been checked when the time
-//! comes is left to the next leader.
+//! The leader checks all that could spoil its payload, and waits for no one. What has not been checked soon after the
+//! time comes is left to the next leader.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -25,6 +25,9 @@ use crate::time::Tick;
 const JOB_WEIGHT: usize = 512 << 10;
 /// How many fold certificates one job checks, so that no part waits for many.
 const JOB_FOLDS: usize = 16;
+/// A payload that is sealed ahead of its round waits for this many jobs: the one under way, and one for what has come
+/// since. Otherwise a leader with busy cores would take only its first part, and every batcher would send the rest again.
+const LAST_JOBS: u64 = 2;
 
 /// A round, a batcher, and the number of its part.
 type PartId = (Round, MemberId, u8);
@@ -50,6 +53,8 @@ struct Open {
     /// A part is empty until it has been checked.
     parts: BTreeMap<MemberId, BTreeMap<u8, Vec<SignedTransaction>>>,
     first_part_at: Option<Tick>,
+    /// How many jobs had ended when the time came to seal it.
+    due_at_job: Option<u64>,
 }
 
 /// One epoch's.
@@ -62,6 +67,7 @@ pub struct Builder {
     unchecked_folds: BTreeMap<(MemberId, Shard), FoldCertificate>,
     /// There is one job at a time, so the busier the leader is, the less each signature costs.
     is_checking: bool,
+    jobs_ended: u64,
     folds: BTreeMap<Shard, FoldCertificate>,
     /// Members that have sent a forgery. An honest one checks first.
     shunned: BTreeSet<MemberId>,
@@ -228,7 +234,7 @@ impl Builder {
     }
 
     pub fn checked(&mut self, now: Tick, checked: CheckedParts) {
-        self.is_checking = false;
+        (self.is_checking, self.jobs_ended) = (false, self.jobs_ended + 1);
         for ((round, batcher, number), part) in checked.parts {
             match (part, self.open.get_mut(&round)) {
                 (Some(part), Some(open)) => open.fill(now, (batcher, number), part),
@@ -255,10 +261,12 @@ impl Builder {
         let present = schedule.round();
         self.open.retain(|round, _| *round >= present);
         self.sealed.retain(|round| *round >= present);
+        let (has_unchecked, jobs) = (self.is_checking || self.unchecked.weight() > 0, self.jobs_ended);
         let timing = Timing { is_busy: schedule.timing.is_busy || is_awaited, ..schedule.timing };
         for (ahead, round) in (0..=ROUNDS_AHEAD).map(|ahead| (ahead, present.plus(ahead))) {
             if let Some(open) = self.open(schedule, round).filter(|_| !schedule.is_past_closing(round))
                 && pacemaker.seal_at(timing, ahead, open.first_part_at).is_some_and(|at| cx.is_time(at))
+                && (ahead == 0 || !has_unchecked || *open.due_at_job.get_or_insert(jobs) + LAST_JOBS <= jobs)
             {
                 self.seal(cx, schedule, round, schedule.parent.as_deref().unwrap_or(tip), cap);
             }

@@ -2,33 +2,46 @@
 //!
 //! Every member times the blocks as they are certified, by its own clock. Each block gives an estimate: its weight,
 //! scaled to the time that a round should take. The cap follows the median of the last nine, which have nine
-//! different terms' leaders, so liars who pad or dawdle cannot drive it. Slow rounds can only lower the cap, and
-//! quick ones only raise it, so a light load leaves room for a burst.
+//! different terms' leaders, so liars who pad or dawdle cannot drive it. It is never much over what payloads have
+//! lately weighed, so a surge waits at the batchers, who can turn it back, and not in one long round.
 
 use std::collections::VecDeque;
+use std::iter::repeat;
 use std::time::Duration;
 
-use proofs::{Header, Height};
+use proofs::{Header, Height, Round};
 
 use crate::consensus::BLOCK_GAP;
 use crate::ledger::BLOCK_WEIGHT_MAX;
 use crate::time::Tick;
 
 const BLOCKS: usize = 9;
+/// This many blocks in a row are enough to raise the cap, so that it keeps up with a load that there is room for.
+const BLOCKS_TO_RISE: usize = 3;
 /// About 300 bookings. A round of twice this takes hardly longer than an empty one.
 const WEIGHT_MIN: usize = 128 << 10;
 /// What a federation is trusted to take until it shows otherwise. Quick rounds bring the cap back up to this by steps.
-const WEIGHT_START: usize = BLOCK_WEIGHT_MAX / 2;
+const WEIGHT_START: usize = BLOCK_WEIGHT_MAX / 8;
 const STEP: usize = WEIGHT_MIN / 8;
 
 pub struct Cap {
     weight: usize,
     /// The last block that was timed, and when it came, unless the log was idle.
     last: Option<(Height, Tick)>,
-    /// The weight of each recent block, and how long after its parent it came.
-    blocks: VecDeque<(usize, Duration)>,
+    /// That block's round and weight.
+    parent: (Round, usize),
+    /// The newest first.
+    blocks: VecDeque<Timed>,
     /// How long a round takes with nothing in it.
     empty_round: Duration,
+}
+
+struct Timed {
+    weight: usize,
+    /// How long after its parent it came.
+    took: Duration,
+    /// Whether it followed a skip, or a payload far over the cap. A liar can slow the next leader's block with either.
+    is_excused: bool,
 }
 
 fn median<T: Ord>(all: impl Iterator<Item = T>) -> T {
@@ -39,7 +52,8 @@ fn median<T: Ord>(all: impl Iterator<Item = T>) -> T {
 
 impl Default for Cap {
     fn default() -> Self {
-        Self { weight: WEIGHT_START, last: None, blocks: VecDeque::new(), empty_round: BLOCK_GAP }
+        let (last, parent, blocks) = (None, (Round(0), 0), VecDeque::new());
+        Self { weight: WEIGHT_START, last, parent, blocks, empty_round: BLOCK_GAP }
     }
 }
 
@@ -51,30 +65,40 @@ impl Cap {
     /// Takes in that the certified log has just reached `tip`.
     pub fn note(&mut self, now: Tick, tip: &Header) {
         let last = std::mem::replace(&mut self.last, (tip.quiet == 0).then_some((tip.height, now)));
+        let (round, parent_weight) = std::mem::replace(&mut self.parent, (tip.round, tip.weight as usize));
         let Some((height, at)) = last.filter(|(height, _)| *height < tip.height && tip.quiet == 0) else {
             return;
         };
-        let took = now.since(at).div_f64(tip.height.since(height) as f64);
-        self.blocks.push_front((tip.weight as usize, took.max(BLOCK_GAP)));
+        let count = tip.height.since(height);
+        let is_excused =
+            u64::from(tip.round.0.saturating_sub(round.0)) > count || parent_weight > 2 * self.weight;
+        let took = now.since(at).div_f64(count as f64).max(BLOCK_GAP);
+        self.blocks.push_front(Timed { weight: tip.weight as usize, took, is_excused });
         self.blocks.truncate(BLOCKS);
-        if self.blocks.len() < BLOCKS {
-            return;
+
+        let mut weight = self.weight;
+        if self.blocks.len() == BLOCKS {
+            let took = median(self.blocks.iter().map(|block| block.took));
+            let is_light = median(self.blocks.iter().map(|block| block.weight)) <= 2 * WEIGHT_MIN;
+            self.empty_round = if is_light { took } else { took.min(self.empty_round) };
+            weight = median(self.estimates()).max(weight * 7 / 8);
         }
-        let took = median(self.blocks.iter().map(|(_, took)| *took));
-        let is_light = median(self.blocks.iter().map(|(weight, _)| *weight)) <= 2 * WEIGHT_MIN;
-        self.empty_round = if is_light { took } else { took.min(self.empty_round) };
+        let agreed = self.estimates().chain(repeat(0)).take(BLOCKS_TO_RISE).min();
+        self.weight = weight.max(agreed.unwrap_or(0)).clamp(WEIGHT_MIN, BLOCK_WEIGHT_MAX);
+    }
+
+    /// What each block says that the cap should be. One that was slow for some other reason says to leave it.
+    fn estimates(&self) -> impl Iterator<Item = usize> {
         // Longer rounds than this would get little more done, and every booking waits for three or four.
         let aim = 2 * self.empty_round + BLOCK_GAP * 3 / 2;
-        let scaled =
-            |(weight, took): &(usize, Duration)| (*weight as f64 * aim.div_duration_f64(*took)) as usize;
-        let estimate = median(self.blocks.iter().map(scaled));
-        let weight = match took > aim {
-            true => self.weight.min(estimate),
-            false => {
-                estimate.clamp(self.weight, self.weight * 9 / 8).max(WEIGHT_START.min(self.weight + STEP))
+        self.blocks.iter().map(move |&Timed { weight, took, is_excused }| {
+            let scaled = (weight as f64 * aim.div_duration_f64(took).min(2.0)) as usize;
+            match took > aim {
+                true if is_excused || weight < self.weight / 2 => self.weight,
+                true => scaled.min(self.weight),
+                false => scaled.max(WEIGHT_START.min(self.weight + STEP)),
             }
-        };
-        self.weight = weight.clamp(WEIGHT_MIN, BLOCK_WEIGHT_MAX);
+        })
     }
 
     /// Rounds are being skipped, perhaps because their payloads are too heavy for any block to come and be timed.
@@ -126,5 +150,35 @@ mod tests {
             run(&mut cap, |_, height| if height % 9 < 4 { lie } else { (400 << 10, 200) });
             assert_eq!(cap.weight(), WEIGHT_START);
         }
+    }
+
+    /// Three of the nine leaders lie. Each makes the honest block after its turn late too, so six in nine are.
+    #[test]
+    fn honest_blocks_that_liars_make_late_do_not_lower_the_cap() {
+        let mut padded = Cap::default();
+        run(&mut padded, |cap, height| match height % 3 {
+            0 => (BLOCK_WEIGHT_MAX, 9000),
+            1 => (cap.min(WEIGHT_START), 2000),
+            _ => (cap.min(WEIGHT_START), 650),
+        });
+        assert!(padded.weight() >= WEIGHT_START, "{}", padded.weight());
+
+        let (mut skipped, header) = (Cap::default(), fixtures::Log::busy(1).certified(1).header().clone());
+        for turn in 1..60 {
+            let (height, round, weight) = (Height(turn), Round(2 * turn as u32), skipped.weight() as u32);
+            skipped.note(Tick(ms(2000 * turn)), &Header { height, round, weight, ..header.clone() });
+        }
+        assert_eq!(skipped.weight(), WEIGHT_START);
+    }
+
+    #[test]
+    fn the_cap_keeps_up_with_a_load_that_there_is_room_for_and_comes_back_after_it() {
+        let mut cap = Cap::default();
+        run(&mut cap, |cap, height| {
+            assert!(height < 8 || cap >= 4 << 20, "{cap} at {height}");
+            (cap.min(4 << 20), 200)
+        });
+        run(&mut cap, |_, _| (400 << 10, 200));
+        assert_eq!(cap.weight(), WEIGHT_START);
     }
 }

@@ -147,7 +147,8 @@ impl Ingress {
 
 fn check(cx: &mut Context, waiting: Vec<(Option<BrokerId>, Unchecked)>) {
     let federation = cx.federation().id;
-    cx.out.work(Urgency::Now, move || {
+    // Work on the present round comes first, however much clients send.
+    cx.out.work(Urgency::Soon, move || {
         let transactions = waiting.iter().map(|(_, (_, each, _))| each.transaction.clone()).collect();
         let checked = waiting.into_iter().zip(SignedTransaction::sift(federation, transactions));
         let arrivals = checked.map(|((host, (client, each, weight)), transaction)| Arrival {
