@@ -1,8 +1,8 @@
 //! The client's limiter: how many operations may run at once. One that would only lengthen a queue is refused before
 //! it has read anything, which is also the one time that "no" is certain without a proof.
 //!
-//! The limiter never looks at latency, which says little: a healthy federation may take a quarter of a second or
-//! ten times that. The window stays open until the batchers say that they are full, and is then what they took.
+//! How long a write takes says little, since a healthy federation may need a quarter of a second or ten times that.
+//! So the window stays open until the batchers say that they are full, and is then what they took.
 //! A burst or a stall waits in front of the window, where brokers take turns. Only a lasting excess is refused.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -19,10 +19,11 @@ use crate::Error;
 const WINDOW_MIN: f64 = 4.0;
 /// Bounds the operations that run, and likewise those that wait.
 const OPERATIONS_MAX: usize = 1 << 16;
-/// Batchers say nothing when it is the keepers or our own cores that cannot keep up, so reading has a fixed bound.
-const READING_MAX: usize = 2048;
-/// Plain reads have a lower one, since a write ends a booking and a read only begins one.
-const PLAIN_READS_MAX: usize = READING_MAX / 2;
+/// Batchers say nothing when it is the keepers or our own cores that cannot keep up, so reading has its own window.
+const READING_MIN: f64 = 8.0;
+const READING_MAX: f64 = 2048.0;
+/// An answer takes one round trip and no agreement, so one that takes this long has been in a queue.
+const ANSWER_LATE: Duration = Duration::from_millis(500);
 /// While the batchers are busy, each operation that ends widens the window by this much. So about this share of
 /// transactions is turned back in a steady overload.
 const GROWTH: f64 = 0.125;
@@ -35,6 +36,8 @@ pub const OVERLOADED: Error = Error::Overloaded { retry_after: Duration::from_se
 
 /// A client has one for requests that write and one for plain reads, so that neither kind keeps the other waiting.
 pub struct Admission {
+    /// How far and how fast its reading window opens, from 0 to 1.
+    rank: f64,
     state: Mutex<State>,
     /// Wakes one of the transactions that were turned back.
     room: Notify,
@@ -44,7 +47,8 @@ pub struct Admission {
 struct State {
     /// How many may run at once, and when that was last cut. There is none until the batchers are busy.
     window: Option<(f64, Instant)>,
-    reading_max: usize,
+    /// How many may be reading at once.
+    reading_window: f64,
     running: usize,
     /// How many of those have yet to finish their first read.
     reading: usize,
@@ -90,16 +94,29 @@ impl Drop for Aside<'_> {
 impl Admission {
     /// For requests that may write.
     pub fn of_writes() -> Self {
-        Self::new(READING_MAX)
+        Self::new(1.0)
     }
 
-    /// For plain reads.
+    /// For plain reads. They give way, since a write ends a booking and a read only begins one.
     pub fn of_reads() -> Self {
-        Self::new(PLAIN_READS_MAX)
+        Self::new(0.5)
     }
 
-    fn new(reading_max: usize) -> Self {
-        Self { state: Mutex::new(State { reading_max, ..State::default() }), room: Notify::new() }
+    fn new(rank: f64) -> Self {
+        let state = State { reading_window: rank * READING_MAX, ..State::default() };
+        Self { rank, state: Mutex::new(state), room: Notify::new() }
+    }
+
+    /// A peer took this long to answer. Reading is held back only for as long as most answers are late.
+    pub fn note_answer(&self, took: Duration) {
+        let State { reading_window: window, reading, .. } = &mut *self.state.lock();
+        let wanted = if took > ANSWER_LATE { window.min(*reading as f64) - 1.0 } else { *window + self.rank };
+        *window = wanted.clamp(READING_MIN, self.rank * READING_MAX);
+    }
+
+    /// Whether any operation is waiting to begin.
+    pub fn is_full(&self) -> bool {
+        self.state.lock().queued > 0
     }
 
     /// Waits for room, in turn with other brokers.
@@ -136,7 +153,7 @@ impl State {
     }
 
     fn has_room(&self) -> bool {
-        self.running < self.size() as usize && self.reading < self.reading_max
+        self.running < self.size() as usize && self.reading < self.reading_window as usize
     }
 
     /// How many the federation has in hand. An action on the registry can be turned back too, and has no permit.
@@ -412,7 +429,29 @@ mod tests {
         admission.step_back(Duration::ZERO).await;
         assert!(room(&admission).iter().all(|room| *room <= WINDOW_MIN as usize));
         drop(running);
-        assert_eq!(room(&admission), [READING_MAX, 5000]);
+        assert_eq!(room(&admission), [READING_MAX as usize, 5000]);
+    }
+
+    /// Keepers answer 2,000 questions a second, and are asked three times that. Batchers are never busy.
+    #[tokio::test(start_paused = true)]
+    async fn a_hundred_clients_do_not_bury_the_keepers() {
+        let (start, gap) = (Instant::now(), Duration::from_micros(500));
+        let clients = Vec::from_iter((0..100).map(|_| Arc::new(Admission::of_writes())));
+        let (free_at, mut all) = (Arc::new(Mutex::new(start)), JoinSet::new());
+        for (number, admission) in (0..120_000).zip(clients.into_iter().cycle()) {
+            sleep_until(start + gap * number / 3).await;
+            let free_at = free_at.clone();
+            all.spawn(async move {
+                let (_permit, asked) = (admission.enter(PeerKey([0; 32])).await.ok()?, Instant::now());
+                let answered = asked.max(*free_at.lock()) + gap;
+                *free_at.lock() = answered;
+                sleep_until(answered).await;
+                admission.note_answer(asked.elapsed());
+                Some(asked.elapsed())
+            });
+        }
+        let waits = Vec::from_iter(all.join_all().await.into_iter().flatten());
+        assert!(waits.len() > 38_000 && waits.iter().all(|wait| *wait < 4 * ANSWER_LATE), "{}", waits.len());
     }
 
     /// Keepers answer 5,000 questions a second, and are offered as many reads, and as many writes that each ask one.
@@ -425,12 +464,14 @@ mod tests {
         for number in 0..100_000 {
             sleep_until(start + gap * number).await;
             for (admission, agreeing) in kinds.clone() {
-                let free_at = free_at.clone();
+                let (free_at, both) = (free_at.clone(), kinds.clone());
                 all.spawn(async move {
                     let mut permit = admission.enter(PeerKey([0; 32])).await.ok()?;
-                    let answered = Instant::now().max(*free_at.lock()) + gap;
+                    let asked = Instant::now();
+                    let answered = asked.max(*free_at.lock()) + gap;
                     *free_at.lock() = answered;
                     sleep_until(answered).await;
+                    both.iter().for_each(|(each, _)| each.note_answer(asked.elapsed()));
                     permit.has_read();
                     sleep(agreeing).await;
                     (10..20).contains(&start.elapsed().as_secs()).then_some(agreeing.is_zero())

@@ -87,7 +87,12 @@ impl Core {
             };
             let mut done = next_by(&mut running, deadline.min(now + wait)).await;
             if done.is_none() && !running.is_empty() && hedge.is_none() {
-                hedge = self.hedges.try_acquire().ok();
+                // A client that is holding operations back has no room for asking twice.
+                hedge = self
+                    .hedges
+                    .try_acquire()
+                    .ok()
+                    .filter(|_| !self.writes.is_full() && !self.reads.is_full());
                 if hedge.is_none() {
                     done = next_by(&mut running, deadline.min(now + SILENCE)).await;
                 }
@@ -95,7 +100,9 @@ impl Core {
             match done {
                 Some((_, asked, Ok(answer))) => {
                     if pace == Pace::Prompt {
-                        self.answer_time.note(asked.elapsed());
+                        let took = asked.elapsed();
+                        self.answer_time.note(took);
+                        [&self.writes, &self.reads].into_iter().for_each(|each| each.note_answer(took));
                     }
                     for (outrun, earlier) in survey.waiting.iter().filter(|(_, earlier)| *earlier < asked) {
                         outrun.standing.blame(Blame::SLOW, *earlier);
