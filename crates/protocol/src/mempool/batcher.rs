@@ -26,7 +26,7 @@ use crate::node::Context;
 const CLIENTS_MAX: usize = 4;
 /// A broker is refused while its oldest queued transaction has missed this many payloads.
 const MISSES_MAX: u64 = 3;
-/// Once the queue is more than the next two leaders will take, or weighs this much, it takes more only from brokers that
+/// Once the queue is more than the next three leaders will take, or weighs this much, it takes more only from brokers that
 /// have less than an equal share of that, or nothing.
 const QUEUE_WEIGHT: usize = 2 << 20;
 /// Keys that are not enrolled share this much of each payload, so that they can still get a certified denial.
@@ -34,7 +34,7 @@ const STRANGERS_WEIGHT: usize = 128 << 10;
 /// Enough for a few bookings.
 const SHARE_MIN: usize = 4 << 10;
 /// A leader that is too busy to check its parts has room to spare, and takes none. So a batcher that has a queue,
-/// or whose rounds are late, sends twice what was taken, or this much, and not its whole queue to one such leader after another.
+/// or whose rounds are late, sends half as much again as was taken, or this much, and not its whole queue to one such leader after another.
 const RESTART_WEIGHT: usize = 32 << 10;
 /// A client that has read this far past our tip is better served by a batcher that is not behind.
 const BEHIND_BLOCKS_MAX: u64 = 8;
@@ -196,7 +196,11 @@ impl Batcher {
         let is_heartbeat = broker.is_some()
             && transaction.action().is_some_and(|action| matches!(**action, Action::Present(_)));
         let misses = self.queue.front(&broker).map_or(0, |oldest| self.payloads - oldest.since);
-        let limit = if is_heartbeat { QUEUE_WEIGHT } else { QUEUE_WEIGHT.min(2 * self.room_a_payload()) };
+        let limit = if is_heartbeat {
+            QUEUE_WEIGHT
+        } else {
+            QUEUE_WEIGHT.min(MISSES_MAX as usize * self.room_a_payload())
+        };
         if misses >= MISSES_MAX && !is_heartbeat || !self.has_room(broker, weight, limit, batchers) {
             return Err(busy(misses));
         }
@@ -262,7 +266,7 @@ impl Batcher {
         // Rounds that are running late are not made longer still for any one broker's sake.
         let is_late = schedule.timing.due <= schedule.timing.entered_at;
         let heaviest = weights.values().max().filter(|_| is_late).unwrap_or(&0);
-        let earned = RESTART_WEIGHT.max(2 * (weights.values().sum::<usize>() - heaviest));
+        let earned = RESTART_WEIGHT.max((weights.values().sum::<usize>() - heaviest) * 3 / 2);
         self.give_back(cx, refused.iter().map(|each| each.transaction.id()), busy(MISSES_MAX));
         self.requeue(left.into_iter());
         let share = if is_late || self.queue.weight() > 0 { earned } else { usize::MAX };
