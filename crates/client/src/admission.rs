@@ -26,7 +26,7 @@ const READING_MAX: f64 = 2048.0;
 const ANSWER_LATE: Duration = Duration::from_millis(500);
 /// While the batchers are busy, each operation that ends widens the window by this much. So about this share of
 /// transactions is turned back in a steady overload.
-const GROWTH: f64 = 0.125;
+const GROWTH: f64 = 0.25;
 /// With no cut for this long, the window doubles with each turn. With no refusal, queues may grow long again.
 const CALM: Duration = Duration::from_secs(3);
 /// A wait this long is no longer a burst or a stall. It is an overload.
@@ -348,7 +348,7 @@ mod tests {
             let done =
                 all.iter().filter(|each| each.ended.is_some_and(|at| at.as_secs() < 60)).count() as u32;
             let turned_back: u32 = all.iter().map(|each| each.turned_back).sum();
-            assert!(done > CAPACITY * 60 * 95 / 100 && turned_back < done / 5, "{done} and {turned_back}");
+            assert!(done > CAPACITY * 60 * 95 / 100 && turned_back < done / 3, "{done} and {turned_back}");
             assert!(slowest(15..60) < Some(Duration::from_secs(6)), "{:?}", slowest(15..60));
             assert!(
                 due_in(65..70).all(|each| each.ended.is_some()) && slowest(65..70) < Some(UNLOADED * 11 / 10)
