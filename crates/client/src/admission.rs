@@ -36,8 +36,6 @@ pub const OVERLOADED: Error = Error::Overloaded { retry_after: Duration::from_se
 
 /// A client has one for requests that write and one for plain reads, so that neither kind keeps the other waiting.
 pub struct Admission {
-    /// How far and how fast its reading window opens, from 0 to 1.
-    rank: f64,
     state: Mutex<State>,
     /// Wakes one of the transactions that were turned back.
     room: Notify,
@@ -47,8 +45,10 @@ pub struct Admission {
 struct State {
     /// How many may run at once, and when that was last cut. There is none until the batchers are busy.
     window: Option<(f64, Instant)>,
-    /// How many may be reading at once.
-    reading_window: f64,
+    /// How many may be reading at once, and when an answer was last late. It lapses once none has been for a while.
+    reading_window: Option<(f64, Instant)>,
+    /// How far and how fast that window opens, from 0 to 1.
+    rank: f64,
     running: usize,
     /// How many of those have yet to finish their first read.
     reading: usize,
@@ -103,15 +103,18 @@ impl Admission {
     }
 
     fn new(rank: f64) -> Self {
-        let state = State { reading_window: rank * READING_MAX, ..State::default() };
-        Self { rank, state: Mutex::new(state), room: Notify::new() }
+        Self { state: Mutex::new(State { rank, ..State::default() }), room: Notify::new() }
     }
 
     /// A peer took this long to answer. Reading is held back only for as long as most answers are late.
     pub fn note_answer(&self, took: Duration) {
-        let State { reading_window: window, reading, .. } = &mut *self.state.lock();
-        let wanted = if took > ANSWER_LATE { window.min(*reading as f64) - 1.0 } else { *window + self.rank };
-        *window = wanted.clamp(READING_MIN, self.rank * READING_MAX);
+        let state = &mut *self.state.lock();
+        if took > ANSWER_LATE {
+            let size = state.reading_size().min(state.reading as f64) - 1.0;
+            state.reading_window = Some((size.max(READING_MIN), Instant::now()));
+        } else if let Some((size, _)) = &mut state.reading_window {
+            *size += state.rank;
+        }
     }
 
     /// Whether any operation is waiting to begin.
@@ -152,8 +155,13 @@ impl State {
         self.window.map_or(OPERATIONS_MAX as f64, |(size, _)| size)
     }
 
+    fn reading_size(&self) -> f64 {
+        let window = self.reading_window.filter(|(_, late_at)| late_at.elapsed() < CALM);
+        window.map_or(READING_MAX, |(size, _)| size).min(self.rank * READING_MAX)
+    }
+
     fn has_room(&self) -> bool {
-        self.running < self.size() as usize && self.reading < self.reading_window as usize
+        self.running < self.size() as usize && self.reading < self.reading_size() as usize
     }
 
     /// How many the federation has in hand. An action on the registry can be turned back too, and has no permit.
@@ -171,6 +179,7 @@ impl State {
 
     /// Returns a place in the queue, unless there is room at once.
     fn join(&mut self, broker: PeerKey) -> Option<oneshot::Receiver<()>> {
+        self.call();
         if self.has_room() {
             self.start();
             return None;
@@ -429,6 +438,9 @@ mod tests {
         admission.step_back(Duration::ZERO).await;
         assert!(room(&admission).iter().all(|room| *room <= WINDOW_MIN as usize));
         drop(running);
+        admission.note_answer(2 * ANSWER_LATE);
+        assert_eq!(room(&admission), [READING_MIN as usize, 5000]);
+        sleep(CALM).await;
         assert_eq!(room(&admission), [READING_MAX as usize, 5000]);
     }
 
