@@ -2,6 +2,8 @@
 
 All figures are simulated, with seed 1 unless stated, in spells of 5 s: `harborline-sim 1 --load --pool 16 --machines 4`. That federation refuses nothing for a minute at 10,000 bookings a second.
 
+The limiter here has since been [replaced](limiter.md).
+
 ## The problem
 
 Offered 33,000 a second, it committed 2,070, then nothing, and still nothing ten seconds after the load had dropped to 5,000. Real processes had recovered.

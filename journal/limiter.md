@@ -1,0 +1,47 @@
+# A limiter that listens to batchers
+
+Simulated figures are of `harborline-sim 1 --load --pool 16 --machines 4`, in spells of 5 s. Each figure is of one run.
+
+## The problem
+
+The client's window followed its bookings' latency. [On 88 machines](large-pools.md#overload) latency rises several times over below capacity, so the client refused 0.9% at 3,000 a second, and 10% across an
+epoch's end. Latency could not tell a slow federation from a full one. The window now stays open until over a third of the batchers say that they are busy, and is then what they took.
+
+## What that uncovered
+
+Offered 33,000 a second, the old limiter committed about 14,000. The new one at first did far worse, since the old had been hiding these:
+
+| what showed | cause | change |
+| --- | --- | --- |
+| 3,600 to 14,700 a second, and 30% of one spell given up | A cap of 4 MiB took the whole surge, so no batcher said busy for seconds | The cap starts at 1 MiB, and is at most twice what payloads weigh |
+| Ten refusals for each commit | What was turned back was sent again on a timer | It is sent again as others end |
+| As many resends as commits | Being overtaken by 175 ms counted as being lost | It takes twice the client's patience, and nothing else is resent while batchers are busy |
+| One booking went to ten leaders that each had room | A busy leader sealed before it had checked its parts. One payload in three held nearly everything, and the median round looked quick | A leader finishes two jobs first, and a batcher's checks give way to the round's work |
+| One broker's flood held others' bookings for 4 to 5 s at the median | Every batcher offered the leader a whole cap of it | Late rounds do not grow for a batcher's heaviest broker, and clients spread by bytes |
+
+The minute now commits 13,645 a second at 5,824 bytes each, against 5,559 at 10,000 a second. That last figure was about 4,900 before clients spread by bytes, which makes the simulation's padded bookings
+use more batchers. Beside the flood, the p99 after the first spell is 2.4 to 3.5 s, and up to 4.3 s with seeds 2 and 3.
+
+Also tried, and dropped:
+
+- Cutting only once five batchers in six were busy: 2,950 to 11,500 a second.
+- Cutting only at a transaction's second refusal: the p99 was still 4.9 s, 5 s after the overload.
+- Widening by an eighth and not a quarter: the p99 beside the flood was 5.4 s.
+- Aiming at rounds of 400 ms and not 700: the p99 beside the flood was mostly 2.2 to 3.9 s. By arithmetic it would cost capacity where an empty round is slow.
+
+## Real processes
+
+**Our wrong guess** was that a fixed bound on reading would do. A hundred clients each took it, reads took 50 s, and 16 peers were still committing 200 a second ten seconds after the overload. No batcher sees
+that queue. So reading has its own window, which follows how long single answers take, and a client that is holding operations back does not hedge.
+
+With 16 peers, 3,000 brokers and the load all on five cores, and every history checked:
+
+| clients | carried for 10 s | three times that, for a minute, committed | KB a commit | the load's memory | from 5 to 10 s later |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 8,000/s, p99 0.4 s | 7,309, 6,966 and 7,268 | 4, then 8 to 9 | 466, 317, 295 MB | p99 0.31 s |
+| 100 | 5,000/s, p99 2.6 s | 3,884, 3,344 and 3,175 | 6, then 14 to 16 | 939, 924, 903 MB | median 0.74 s, 7% refused |
+
+**The second row misses the aims**, and both miss the aim for bytes as measured. The first ten seconds have no archive and few folds, so they flatter capacity and bytes, and we did not run a whole minute at capacity.
+The hundred clients took nearly half of the cores. Nearly all of their plain reads were still served, and they fetched 5 to 9 MB/s of the registry. We would next make plain reads give way while writes are refused.
+
+A client whose every answer takes over half a second, as by satellite, reads for only eight operations at once.
