@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use links::Fault;
 use parking_lot::{Mutex, RwLock};
-use proofs::pool::PRESENT_BATCHERS_MAX;
+use proofs::pool::{HANDOVER_BLOCKS, PRESENT_BATCHERS_MAX, Pool};
 use proofs::transaction::TransactionId;
 use proofs::{Contact, Epoch, Hash, PeerKey};
 use tokio::time::Instant;
@@ -158,7 +158,7 @@ pub struct Remotes {
     /// Gives each client its own order, so that clients spread over peers.
     salt: Hash,
     by_key: RwLock<BTreeMap<PeerKey, Arc<Remote>>>,
-    batchers: RwLock<Option<(Epoch, Arc<Order>)>>,
+    batchers: RwLock<BTreeMap<Epoch, Arc<Order>>>,
 }
 
 impl Remotes {
@@ -209,14 +209,27 @@ impl Core {
     pub fn batchers(&self) -> Arc<Order> {
         let open = self.settings().epoch_of(self.height().next());
         let pool = self.trust.read().pool_by(open).unwrap_or(self.config.genesis.pool()).clone();
-        if let Some((epoch, order)) = &*self.remotes.batchers.read()
-            && *epoch == pool.epoch()
-        {
+        self.batchers_of(&pool)
+    }
+
+    /// The next pool's, once the epoch is so near its end that a new transaction may be too late for it.
+    pub fn next_batchers(&self) -> Option<Arc<Order>> {
+        let (settings, height) = (self.settings(), self.height());
+        let open = settings.epoch_of(height.next());
+        let is_ending = settings.closing(open).since(height) <= HANDOVER_BLOCKS;
+        let pool = is_ending.then(|| self.trust.read().pool(open.next()).cloned())??;
+        Some(self.batchers_of(&pool))
+    }
+
+    fn batchers_of(&self, pool: &Pool) -> Arc<Order> {
+        if let Some(order) = self.remotes.batchers.read().get(&pool.epoch()) {
             return order.clone();
         }
         let batchers = pool.batchers().iter().map(|batcher| pool.member(*batcher).contact.clone());
         let order = Arc::new(self.remotes.order(batchers, pool.present().len().min(PRESENT_BATCHERS_MAX)));
-        *self.remotes.batchers.write() = Some((pool.epoch(), order.clone()));
+        let known = &mut *self.remotes.batchers.write();
+        known.retain(|epoch, _| epoch.next() >= pool.epoch());
+        known.insert(pool.epoch(), order.clone());
         order
     }
 }

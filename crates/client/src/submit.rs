@@ -104,6 +104,8 @@ struct Chase<'a> {
     tried: Vec<PeerKey>,
     /// The batcher that had it last and when, until that says something.
     awaited: Option<(Arc<Remote>, Instant)>,
+    /// One of the next pool's batchers that has a copy, and since when, until that says something.
+    standby: Option<(Arc<Remote>, Instant)>,
     send_at: Instant,
     patience: Duration,
     insist: bool,
@@ -132,6 +134,7 @@ impl Core {
             news: FuturesUnordered::new(),
             tried: Vec::new(),
             awaited: None,
+            standby: None,
             send_at: Instant::now(),
             patience: self.receipt_time.limit().clamp(RESEND_MIN, RESEND_MAX),
             insist,
@@ -211,7 +214,7 @@ impl Core {
 
 impl Chase<'_> {
     fn send(&mut self, deadline: Instant) {
-        let Self { core, signed, insist, .. } = *self;
+        let Self { core, signed, .. } = *self;
         let (now, batchers) = (Instant::now(), core.batchers());
         if let Some((_, sent)) = &self.awaited
             && !core.outbox.resends.lock().allow(*sent, self.patience, batchers.is_busy())
@@ -227,13 +230,27 @@ impl Chase<'_> {
                 self.search(deadline);
             }
         }
-        let Some(to) = batchers.pick(Load::Transaction(signed.encoded_len()), &self.tried) else {
+        let load = Load::Transaction(signed.encoded_len());
+        let Some(to) = batchers.pick(load, &self.tried) else {
             self.tried.clear();
             self.send_at = now + RESPITE;
             return;
         };
         self.tried.push(to.key);
         (self.awaited, self.send_at) = (Some((to.clone(), now)), now + self.patience);
+        // A batcher that stays on keeps what it has.
+        if let Some(next) = core.next_batchers().filter(|_| self.standby.is_none())
+            && next.all().iter().all(|batcher| batcher.key != to.key)
+            && let Some(standby) = next.pick(load, &self.tried)
+        {
+            self.standby = Some((standby.clone(), now));
+            self.hand(standby, now);
+        }
+        self.hand(to, now);
+    }
+
+    fn hand(&mut self, to: Arc<Remote>, now: Instant) {
+        let Self { core, signed, insist, .. } = *self;
         let handed = async move {
             let word = to.transactions.wait(signed.id(), || core.post(&to, signed, insist)).await;
             News::Word(to, now, word)
@@ -275,6 +292,9 @@ impl Chase<'_> {
                 return None;
             }
         };
+        let is_this = |(to, at): &mut (Arc<Remote>, Instant)| Arc::ptr_eq(to, &from) && *at == sent;
+        self.standby.take_if(is_this);
+        let has_closed = matches!(word, Ok(Word::TurnedBack(TurnedBack::NotGathering)));
         let (blame, pause) = match word {
             Ok(Word::Receipt(receipt, arrived)) if self.doubt.is_settled_by(&receipt) => {
                 self.core.receipt_time.note(now - sent);
@@ -295,8 +315,10 @@ impl Chase<'_> {
             Err(trouble) => (Some(Blame::of(&trouble)), Duration::ZERO),
         };
         blame.map(|blame| from.standing.blame(blame, sent));
-        if self.awaited.take_if(|(awaited, at)| Arc::ptr_eq(awaited, &from) && *at == sent).is_some() {
-            self.send_at = now + pause;
+        if self.awaited.take_if(is_this).is_some() {
+            self.awaited = self.standby.take_if(|_| has_closed);
+            self.tried.extend(self.awaited.iter().map(|(standby, _)| standby.key));
+            self.send_at = now + if self.awaited.is_some() { self.patience } else { pause };
         }
         None
     }

@@ -21,6 +21,10 @@ pub const PRESENT_BATCHERS_MAX: usize = 64;
 /// If only the present took transactions, censors who had made everyone else absent could keep them so.
 const ABSENT_BATCHERS_MAX: usize = 16;
 
+/// A transaction that is sent within this many blocks of an epoch's end may miss the last payload. So the next pool's
+/// batchers get a copy, and have it ready for their first.
+pub const HANDOVER_BLOCKS: u64 = 3;
+
 /// A peer's place in a roster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct MemberId(pub u16);

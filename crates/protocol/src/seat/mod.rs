@@ -24,7 +24,7 @@ use std::time::Duration;
 use proofs::certificate::BlockId;
 use proofs::codec::{List, encoded_len};
 use proofs::outcome::OutcomeProof;
-use proofs::pool::Pool;
+use proofs::pool::{HANDOVER_BLOCKS, Pool};
 use proofs::transaction::TransactionId;
 use proofs::{Epoch, Genesis, Height, PeerKey, Round, SealedHeader};
 pub use proposal::{Content, Proposal};
@@ -214,9 +214,10 @@ impl Seat {
         mempool::turn_back(cx, ids.map(|id| (client.key, id, TurnedBack::NotGathering)));
     }
 
-    /// A client may see an epoch close a moment before we do, so the next pool's batchers take transactions just before.
+    /// The next pool's batchers take transactions as the epoch ends. A client may be a block or two ahead of us.
     fn is_batching(&self, cx: &Context) -> bool {
-        let is_closing = cx.federation().settings.closing(self.epoch).since(cx.chain.tip().height) <= 2;
+        let is_closing =
+            cx.federation().settings.closing(self.epoch).since(cx.chain.tip().height) <= HANDOVER_BLOCKS + 2;
         let has_us = |pool: &Arc<Pool>| pool.find(&cx.me.key).is_some_and(|me| pool.is_batcher(me));
         let is_in = |epoch| cx.chain.pool(epoch).is_some_and(has_us);
         is_in(cx.chain.epoch()) || (is_closing && is_in(cx.chain.epoch().next()))
