@@ -410,6 +410,7 @@ impl Batcher {
             let ids = BTreeSet::from_iter(self.clients.keys().copied());
             self.give_back(cx, ids, TurnedBack::NotGathering);
             (self.queue, self.sent) = Default::default();
+            self.shares = Self::default().shares;
         }
     }
 }
