@@ -189,7 +189,7 @@ impl State {
         self.queued += 1;
         // In an overload a queue is only delay. Brokers share a short one equally, and each keeps its newest.
         if self.refused_at.is_some_and(|at| at.elapsed() < CALM) || self.queued > OPERATIONS_MAX {
-            let share = (self.running / 2 / self.queues.len()).max(1);
+            let share = (self.running / 4 / self.queues.len()).max(1);
             let queue = self.queues.entry(broker).or_default();
             self.queued -= queue.drain(..queue.len().saturating_sub(share)).count();
         }

@@ -16,6 +16,8 @@ use crate::{Error, Trouble};
 
 /// The longest wait between one peer and the next, or between two turns round them all.
 const GAP_MAX: Duration = Duration::from_secs(1);
+/// How many questions may be with a second peer at once.
+pub const HEDGES_MAX: usize = 128;
 /// After this, a question is taken to be lost.
 const SILENCE: Duration = Duration::from_secs(2);
 /// A liar can say "busy" for ever. After this long, the caller is told that others do not hold what it wants.
@@ -87,12 +89,11 @@ impl Core {
             };
             let mut done = next_by(&mut running, deadline.min(now + wait)).await;
             if done.is_none() && !running.is_empty() && hedge.is_none() {
-                // A client that is holding operations back has no room for asking twice.
-                hedge = self
-                    .hedges
-                    .try_acquire()
-                    .ok()
-                    .filter(|_| !self.writes.is_full() && !self.reads.is_full());
+                // A client that is holding operations back asks twice for only one at a time. That is enough to find out
+                // a peer that is slow on purpose, and would otherwise keep the client's windows shut.
+                let is_full = self.writes.is_full() || self.reads.is_full();
+                let has_room = !is_full || self.hedges.available_permits() == HEDGES_MAX;
+                hedge = self.hedges.try_acquire().ok().filter(|_| has_room);
                 if hedge.is_none() {
                     done = next_by(&mut running, deadline.min(now + SILENCE)).await;
                 }

@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::admission::Admission;
 use crate::archive::Archive;
+use crate::ask::HEDGES_MAX;
 use crate::keepers::Keepers;
 use crate::reader::Reader;
 use crate::rebuild::Rebuilt;
@@ -157,7 +158,7 @@ impl Client {
             outbox: Outbox::default(),
             searches: Semaphore::new(32),
             rebuilt: Rebuilt::default(),
-            hedges: Semaphore::new(128),
+            hedges: Semaphore::new(HEDGES_MAX),
             answer_time: Usual::new(Duration::from_millis(50)),
             receipt_time: Usual::new(Duration::from_millis(500)),
             writes: Admission::of_writes(),

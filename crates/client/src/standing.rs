@@ -141,10 +141,11 @@ impl Order {
             let busy = match load {
                 // More connections mean more and smaller messages, so a busy client still keeps to a few.
                 Load::Questions => (place / 4, remote.questions.count() / QUESTIONS_IN_HAND),
-                Load::Transaction(bytes) => (
-                    usize::from(remote.standing.is_busy(now)),
-                    remote.transactions.count() * bytes / BYTES_IN_HAND,
-                ),
+                // Saying "busy" counts for only so much, or one that swallows in silence would be handed everything.
+                Load::Transaction(bytes) => {
+                    let in_hand = remote.transactions.count() * bytes / BYTES_IN_HAND;
+                    (0, in_hand + 2 * usize::from(remote.standing.is_busy(now)))
+                }
             };
             (blame, busy)
         };

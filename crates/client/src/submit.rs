@@ -65,15 +65,15 @@ impl Resends {
     }
 
     /// In a stall or an overload every transaction is late, and to resend them all would only add to it. So only
-    /// a few are, or none if the batchers are busy, and the rest once something sent well after them has got through.
+    /// a few are, fewer still if the batchers are busy, and the rest once something sent well after them has got through.
     fn allow(&mut self, sent: Instant, patience: Duration, is_busy: bool) -> bool {
         if self.overtaker > Some(sent + 2 * patience) {
             true
-        } else if is_busy {
-            false
         } else if self.probed.is_none_or(|last| last.elapsed() >= PROBE_GAP) {
             self.probed = Some(Instant::now());
             true
+        } else if is_busy {
+            false
         } else {
             self.receipts.checked_sub(RECEIPTS_A_RESEND).map(|left| self.receipts = left).is_some()
         }
@@ -293,7 +293,10 @@ impl Chase<'_> {
             }
         };
         let is_this = |(to, at): &mut (Arc<Remote>, Instant)| Arc::ptr_eq(to, &from) && *at == sent;
-        self.standby.take_if(is_this);
+        // A standby has no leader to send to yet, so its refusal says nothing of the load.
+        if self.standby.take_if(is_this).is_some() && matches!(word, Ok(Word::TurnedBack(_))) {
+            return None;
+        }
         let has_closed = matches!(word, Ok(Word::TurnedBack(TurnedBack::NotGathering)));
         let (blame, pause) = match word {
             Ok(Word::Receipt(receipt, arrived)) if self.doubt.is_settled_by(&receipt) => {

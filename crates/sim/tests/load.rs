@@ -83,6 +83,16 @@ fn three_times_capacity_keeps_goodput_and_bytes_and_leaves_no_trace() {
     assert!(p99_ms(&over[14]) < 1000, "{}", over[14]);
 }
 
+/// A batcher that swallows never says that it is busy, so it looks like the one with room.
+#[test]
+fn batchers_that_swallow_do_not_stall_clients_in_an_overload() {
+    let load = spells(&[(3 * CAPACITY, 4), (CAPACITY / 2, 2)]);
+    let all = measure(&Load { liars: 13, lies: Some(vec![Lie::Swallow]), ..load });
+    let confirmed: u64 = all[1..5].iter().map(|each| each.confirmed).sum();
+    assert!(confirmed / 20 > CAPACITY * 85 / 100, "{confirmed} in 20 s");
+    assert!(p99_ms(&all[6]) <= 5000, "{}", all[6]);
+}
+
 #[test]
 fn one_skipped_round_at_four_fifths_of_capacity_leaves_no_lasting_queue() {
     let all = measure(&Load { skip_at: Some(2), ..spells(&[(CAPACITY * 4 / 5, 3)]) });
@@ -124,13 +134,11 @@ fn withholding() -> Vec<Lie> {
 }
 
 #[test]
-#[ignore = "not met: the p99 is 8.6 s"]
 fn as_an_epoch_begins_bookings_commit_within_five_seconds_though_66_seats_withhold_all() {
     assert!(with_66_faulty_seats(Some(withholding()), 1)[0] <= 5000);
 }
 
 #[test]
-#[ignore = "not met: every term is new, four rounds are skipped in 10 s, and the p99 is 5.9 s"]
 fn as_an_epoch_begins_bookings_commit_within_five_seconds_though_66_seats_tell_every_lie() {
     assert!(with_66_faulty_seats(None, 1)[0] <= 5000);
 }

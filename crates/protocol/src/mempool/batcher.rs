@@ -10,9 +10,10 @@ use proofs::codec::List;
 use proofs::committee::TERM_SPAN;
 use proofs::pool::MemberId;
 use proofs::registry::Action;
-use proofs::transaction::{SignedTransaction, TransactionId};
+use proofs::transaction::{SignedTransaction, Transaction, TransactionId};
 use proofs::{BrokerId, CertifiedHeader, PeerKey, Round};
 
+use super::cap::Cap;
 use super::fair_queue::FairQueue;
 use super::ingress::{Arrival, Client, Ingress, sponsor};
 use super::{LIGHT_WEIGHT_MAX, PART_WEIGHT, PARTS_MAX, Part, RecentOutcomes, Taken};
@@ -34,7 +35,8 @@ const STRANGERS_WEIGHT: usize = 128 << 10;
 /// Enough for a few bookings.
 const SHARE_MIN: usize = 4 << 10;
 /// A leader that is too busy to check its parts has room to spare, and takes none. So a batcher that has a queue,
-/// or whose rounds are late, sends half as much again as was taken, or this much, and not its whole queue to one such leader after another.
+/// or whose rounds are long, sends half as much again as was taken, or this much, and not its whole queue to one
+/// such leader after another.
 const RESTART_WEIGHT: usize = 32 << 10;
 /// A client that has read this far past our tip is better served by a batcher that is not behind.
 const BEHIND_BLOCKS_MAX: u64 = 8;
@@ -98,6 +100,11 @@ fn busy(misses: u64) -> TurnedBack {
     TurnedBack::Busy { retry_after_ms: (BLOCK_GAP.as_millis() as u64 * misses.clamp(1, 10)) as u32 }
 }
 
+/// A peer that is not heard from loses its stake's seats, so its broker's bookings must not keep its heartbeat out.
+fn is_heartbeat(transaction: &Transaction, broker: Option<BrokerId>) -> bool {
+    broker.is_some() && transaction.action().is_some_and(|action| matches!(**action, Action::Present(_)))
+}
+
 impl Default for Batcher {
     fn default() -> Self {
         let (ingress, queue, clients, sent, suspects) = Default::default();
@@ -121,9 +128,29 @@ impl Sent {
 }
 
 impl Batcher {
-    pub fn hear_submit(&mut self, cx: &mut Context, client: Client, submissions: Vec<Submission>) {
+    pub fn hear_submit(
+        &mut self,
+        cx: &mut Context,
+        tip: &State,
+        client: Client,
+        mut submissions: Vec<Submission>,
+    ) {
         let federation = cx.federation().id;
-        let why = if self.ingress.is_vouched_for(&client.key) { busy(1) } else { TurnedBack::Crowded };
+        let is_vouched_for = self.ingress.is_vouched_for(&client.key);
+        // What its broker's queue has no room for is not worth a signature check. A forger only gets its own turned back.
+        if is_vouched_for && self.queue.weight() > 0 {
+            let mut refused = Vec::new();
+            submissions.retain(|Submission { transaction, .. }| {
+                let broker = sponsor(tip, transaction);
+                let Err(why) = self.check_room(transaction, broker, 0) else { return true };
+                let id = transaction.id(federation);
+                let is_held = self.clients.contains_key(&id);
+                refused.extend((!is_held).then_some((client.key, id, why)));
+                is_held
+            });
+            turn_back(cx, refused);
+        }
+        let why = if is_vouched_for { busy(1) } else { TurnedBack::Crowded };
         let refused = submissions.into_iter().filter_map(|each| self.ingress.admit(client, each).err());
         let refused: Vec<_> =
             refused.map(|each| (client.key, each.transaction.id(federation), why)).collect();
@@ -156,7 +183,7 @@ impl Batcher {
                 decided.push((height, client, id));
                 continue;
             }
-            let broker = sponsor(tip, &transaction);
+            let broker = sponsor(tip, transaction.transaction());
             if let Some(broker) = broker.filter(|_| host.is_none()) {
                 self.ingress.vouch(cx.now.tick, client.key, broker);
             }
@@ -192,34 +219,36 @@ impl Batcher {
             return Err(TurnedBack::Doomed { by: tip.id.height });
         }
         let (broker, weight) = (*broker, pending.weight);
-        // A peer that is not heard from loses its stake's seats, so its broker's bookings must not keep it out.
-        let is_heartbeat = broker.is_some()
-            && transaction.action().is_some_and(|action| matches!(**action, Action::Present(_)));
-        let misses = self.queue.front(&broker).map_or(0, |oldest| self.payloads - oldest.since);
-        let limit = if is_heartbeat {
-            QUEUE_WEIGHT
-        } else {
-            QUEUE_WEIGHT.min(MISSES_MAX as usize * self.room_a_payload())
-        };
-        if misses >= MISSES_MAX && !is_heartbeat || !self.has_room(broker, weight, limit, batchers) {
-            return Err(busy(misses));
+        self.check_room(transaction.transaction(), broker, weight)?;
+        if broker.is_none() && self.strangers + weight > SHARE_MIN.max(STRANGERS_WEIGHT / batchers) {
+            return Err(busy(1));
         }
         self.clients.insert(transaction.id(), vec![client]);
         self.strangers += if broker.is_none() { weight } else { 0 };
-        match is_heartbeat {
+        match is_heartbeat(transaction.transaction(), broker) {
             true => self.queue.push_front(broker, pending, weight),
             false => self.queue.push(broker, pending, weight),
         }
         Ok(())
     }
 
-    fn has_room(&self, broker: Option<BrokerId>, weight: usize, limit: usize, batchers: usize) -> bool {
+    fn check_room(
+        &self,
+        transaction: &Transaction,
+        broker: Option<BrokerId>,
+        weight: usize,
+    ) -> Result<(), TurnedBack> {
+        let misses = self.queue.front(&broker).map_or(0, |oldest| self.payloads - oldest.since);
+        let limit = match is_heartbeat(transaction, broker) {
+            true => QUEUE_WEIGHT,
+            false if misses >= MISSES_MAX => return Err(busy(misses)),
+            false => QUEUE_WEIGHT.min(MISSES_MAX as usize * self.room_a_payload()),
+        };
         let own = self.queue.weight_of(&broker);
         let share = limit / (self.queue.senders() + usize::from(own == 0));
         let has_room =
             self.queue.weight() < limit || own + weight.saturating_sub(LIGHT_WEIGHT_MAX) < share.max(1);
-        has_room
-            && (broker.is_some() || self.strangers + weight <= SHARE_MIN.max(STRANGERS_WEIGHT / batchers))
+        has_room.then_some(()).ok_or(busy(misses))
     }
 
     fn room_a_payload(&self) -> usize {
@@ -247,7 +276,14 @@ impl Batcher {
         }
     }
 
-    pub fn hear_taken(&mut self, cx: &mut Context, schedule: &Schedule, from: MemberId, taken: &Taken) {
+    pub fn hear_taken(
+        &mut self,
+        cx: &mut Context,
+        schedule: &Schedule,
+        cap: &Cap,
+        from: MemberId,
+        taken: &Taken,
+    ) {
         if schedule.leader_of(taken.round) != Some(from) {
             return;
         }
@@ -263,13 +299,12 @@ impl Batcher {
         let (refused, left): (Vec<_>, Vec<_>) = left.partition(has_had_its_tries);
         let mut weights = BTreeMap::<_, usize>::new();
         sent.parts.iter().flatten().for_each(|each| *weights.entry(each.broker).or_default() += each.weight);
-        // Rounds that are running late are not made longer still for any one broker's sake.
-        let is_late = schedule.timing.due <= schedule.timing.entered_at;
-        let heaviest = weights.values().max().filter(|_| is_late).unwrap_or(&0);
+        // Every broker waits for long rounds, so they are not kept long for any one broker's sake.
+        let heaviest = weights.values().max().filter(|_| cap.is_strained()).unwrap_or(&0);
         let earned = RESTART_WEIGHT.max((weights.values().sum::<usize>() - heaviest) * 3 / 2);
         self.give_back(cx, refused.iter().map(|each| each.transaction.id()), busy(MISSES_MAX));
         self.requeue(left.into_iter());
-        let share = if is_late || self.queue.weight() > 0 { earned } else { usize::MAX };
+        let share = if cap.is_strained() || self.queue.weight() > 0 { earned } else { usize::MAX };
         self.count_payload(share.min(taken.share as usize));
     }
 

@@ -62,6 +62,11 @@ impl Cap {
         self.weight
     }
 
+    /// Whether the last round took over half as long again as an empty one.
+    pub fn is_strained(&self) -> bool {
+        self.blocks.front().is_some_and(|block| block.took > self.empty_round * 3 / 2)
+    }
+
     /// Takes in that the certified log has just reached `tip`.
     pub fn note(&mut self, now: Tick, tip: &Header) {
         let last = std::mem::replace(&mut self.last, (tip.quiet == 0).then_some((tip.height, now)));

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use proofs::transaction::{BadTransaction, Rejected, SignedTransaction, WINDOW_BLOCKS};
+use proofs::transaction::{BadTransaction, Rejected, SignedTransaction, Transaction, WINDOW_BLOCKS};
 use proofs::{BrokerId, Height, PeerKey};
 
 use super::fair_queue::FairQueue;
@@ -163,7 +163,7 @@ fn check(cx: &mut Context, waiting: Vec<(Option<BrokerId>, Unchecked)>) {
 }
 
 /// The broker whose share a transaction takes. One that is too old takes no broker's, since the log is full of those.
-pub fn sponsor(tip: &State, transaction: &SignedTransaction) -> Option<BrokerId> {
+pub fn sponsor(tip: &State, transaction: &Transaction) -> Option<BrokerId> {
     let broker = tip.registry.sponsor(
         &transaction.signer(),
         transaction.action().map(AsRef::as_ref),

@@ -194,7 +194,9 @@ impl Seat {
                     unsure.hear_recalled(cx, &mut self.held, duty, from, nonce, &yours);
                 }
             }
-            SeatMessage::Taken(taken) => self.batcher.hear_taken(cx, &duty.schedule, from, &taken),
+            SeatMessage::Taken(taken) => {
+                self.batcher.hear_taken(cx, &duty.schedule, &self.held.cap, from, &taken)
+            }
             SeatMessage::Witness { round, fold, .. } => {
                 self.folds.hear_witness(&duty.schedule, &self.held.blocks.tip, key, round, fold)
             }
@@ -207,7 +209,7 @@ impl Seat {
 
     pub fn hear_submit(&mut self, cx: &mut Context, client: Client, submissions: Vec<Submission>) {
         if self.is_batching(cx) {
-            return self.batcher.hear_submit(cx, client, submissions);
+            return self.batcher.hear_submit(cx, &self.held.blocks.tip, client, submissions);
         }
         let federation = cx.federation().id;
         let ids = submissions.iter().map(|each| each.transaction.id(federation));
