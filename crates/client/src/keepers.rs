@@ -1,6 +1,6 @@
 //! Who keeps each shard, as far as this client knows.
 //!
-//! It goes on with the keepers that it has until one of them is gone, has given the shard up, or is slow. It then
+//! It goes on with the keepers that it has until one of them is gone, has given the shard up, or is slow, or all fail. It then
 //! fetches the list again, proved, and those who are still waiting turn to the new one.
 
 use std::collections::BTreeSet;
@@ -130,7 +130,10 @@ impl Core {
             }
             tokio::select! {
                 biased;
-                answer = self.ask_any(&keepers, pace, deadline, ask) => return Ok((answer?, keepers.clone())),
+                answer = self.ask_any(&keepers, pace, deadline, ask) => {
+                    // Keepers that lie never say that they have been replaced.
+                    return Ok((answer.inspect_err(|_| self.keepers.doubt(shard))?, keepers.clone()));
+                }
                 () = replaced => {}
             }
         }

@@ -10,6 +10,7 @@ use peer::Peer;
 use proofs::bls::VotingSecret;
 use proofs::{Genesis, SecretKey};
 use protocol::keeper::Progress;
+use protocol::liar::{Habits, Lie};
 use tokio::net::TcpListener;
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::filter::Targets;
@@ -38,9 +39,9 @@ pub struct Args {
     /// Let a peer whose data was lost vote in a log that is stuck without it. It counts as faulty while it does
     #[arg(long)]
     trust_disk: bool,
-    /// Misbehave in every role. Only a federation that was founded for tests allows it
-    #[arg(long)]
-    lie: bool,
+    /// Misbehave, in every role unless one is named. Only a federation that was founded for tests allows it
+    #[arg(long, value_name = "HOW", num_args = 0..=1, require_equals = true, default_missing_value = "every-role")]
+    lie: Option<Misbehaviour>,
     /// How much to write to peer.log, as JSON Lines: off, error, warn, info, debug or trace
     #[arg(long, env = "HARBORLINE_LOG_LEVEL", default_value = "info")]
     log_level: LevelFilter,
@@ -49,9 +50,26 @@ pub struct Args {
     progress: bool,
 }
 
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+enum Misbehaviour {
+    EveryRole,
+    SilentKeeper,
+    LyingKeeper,
+}
+
+impl Misbehaviour {
+    fn habits(self) -> Habits {
+        match self {
+            Self::EveryRole => Habits::default(),
+            Self::SilentKeeper => Habits::always(&[Lie::Silence]),
+            Self::LyingKeeper => Habits::always(&[Lie::FalseAbsence, Lie::WrongCopy, Lie::WrongFold]),
+        }
+    }
+}
+
 impl Args {
     pub fn showing_progress(dir: PathBuf) -> Self {
-        Self { dir, trust_disk: false, lie: false, log_level: LevelFilter::INFO, progress: true }
+        Self { dir, trust_disk: false, lie: None, log_level: LevelFilter::INFO, progress: true }
     }
 }
 
@@ -113,7 +131,7 @@ async fn serve(
             .upload_kb_per_s
             .and_then(|kb| (u64::from(kb.get()) * 1000).try_into().ok()),
         trust_disk: args.trust_disk,
-        lies: args.lie,
+        lies: args.lie.map(Misbehaviour::habits),
         answers_strangers: settings.answers_strangers,
         options: options.clone(),
     })?;

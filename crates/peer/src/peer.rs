@@ -50,7 +50,7 @@ pub struct Config {
     /// The operator's word that a peer with no journal may vote again while the log is stuck.
     pub trust_disk: bool,
     /// Whether to misbehave in every role. It refuses to start so unless the federation is for tests.
-    pub lies: bool,
+    pub lies: Option<protocol::liar::Habits>,
     /// Whether keys that are not enrolled may read from it too.
     pub answers_strangers: bool,
     pub options: node::Options,

@@ -14,7 +14,7 @@ use proofs::{Genesis, Time};
 use protocol::Stored;
 use protocol::effect::{Disk, Effect, Effects, Job, Urgency};
 use protocol::keeper::{self, Keeper};
-use protocol::liar::{Habits, Liar};
+use protocol::liar::Liar;
 use protocol::message::Message;
 use protocol::node::{self, Node};
 use protocol::time::{Now, Tick};
@@ -92,7 +92,7 @@ impl Roles {
             trust_disk: config.trust_disk,
             options: config.options.clone(),
         };
-        let liar = config.lies.then(|| Liar::new(&node, Habits::default())).transpose()?.map(Mutex::new);
+        let liar = config.lies.clone().map(|habits| Liar::new(&node, habits)).transpose()?.map(Mutex::new);
         let node = Node::start(now(started), node, journal, store.shelf(), &mut effects);
 
         let shards = genesis.federation().settings.shards;

@@ -81,7 +81,7 @@ impl Federation {
             threads: 1 + number,
             sent_bytes_per_s: None,
             trust_disk: false,
-            lies: false,
+            lies: None,
             answers_strangers: false,
             options: Default::default(),
         }
@@ -119,7 +119,10 @@ async fn stop(peers: &[Peer]) {
 #[tokio::test]
 async fn a_peer_cannot_be_told_to_lie_unless_the_federation_is_for_tests() {
     let federation = Federation::found();
-    assert!(matches!(Peer::start(Config { lies: true, ..federation.config(0) }), Err(CannotStart::Lies(_))));
+    assert!(matches!(
+        Peer::start(Config { lies: Some(Default::default()), ..federation.config(0) }),
+        Err(CannotStart::Lies(_))
+    ));
 }
 
 #[tokio::test]

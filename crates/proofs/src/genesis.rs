@@ -29,6 +29,8 @@ pub struct Settings {
     /// A quiet shard's runs wait for up to this many periods.
     pub fold_periods_max: u8,
     pub keepers_per_shard: u8,
+    /// Each shard draws a keeper by stake once in about this many blocks, at the price of one copy of its rows.
+    pub keeper_term_blocks: u32,
     /// A heartbeat lasts this many epochs beyond the one that it names.
     pub presence_epochs: u8,
     /// Brokers cosign the closing root of one epoch in this many.
@@ -109,6 +111,7 @@ impl Default for Settings {
             fold_period: 32,
             fold_periods_max: 16,
             keepers_per_shard: 20,
+            keeper_term_blocks: 16_384,
             presence_epochs: 6,
             landmark_epochs: 2,
             whole_payloads_kib: 4096,
@@ -143,6 +146,11 @@ impl Settings {
         (u64::from(self.presence_epochs) * self.epoch_blocks).max(60)
     }
 
+    /// The blocks from one shard's draw of a keeper to the next shard's.
+    pub fn keeper_draw_blocks(&self) -> u64 {
+        u64::from(self.keeper_term_blocks).div_ceil(self.shards.count() as u64)
+    }
+
     /// How far apart landmarks are. However short the epochs are, brokers have the time to sign.
     pub fn landmark_blocks(&self) -> u64 {
         (u64::from(self.landmark_epochs) * self.epoch_blocks).max(24).next_multiple_of(self.epoch_blocks)
@@ -172,6 +180,7 @@ impl Settings {
             "a quiet shard waits for 1, 2, 4, ... or 128 fold periods",
         )?;
         need(self.presence_epochs >= 2, "a heartbeat lasts at least 2 epochs")?;
+        need(self.keeper_term_blocks >= 16, "a keeper's term has at least 16 blocks")?;
         need((1..=100).contains(&self.keepers_per_shard), "a shard has 1 to 100 keepers")
     }
 }

@@ -1,10 +1,11 @@
 //! Ordeals: troubles that take several steps, and so would seldom come about by chance. A plan may have one, and
 //! its faults and work go on until that is over.
 
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use client::{Client, Error};
+use client::{Booked, Booking, Client, Error};
 use proofs::bls::VotingSecret;
 use proofs::bundle::Bundle;
 use proofs::codec::List;
@@ -13,10 +14,12 @@ use proofs::registry::{
     Action, Card, Decree, Order, Orders, Refusal, Registry, Report, Resolution, Topic, Voter,
 };
 use proofs::transaction::Offer;
-use proofs::{BrokerId, Epoch, Hash, Height, PeerId, SecretKey, Shard};
+use proofs::{BrokerId, Epoch, Hash, Height, Key, PeerId, SecretKey, Shard};
+use protocol::liar::{Habits, Lie};
 use protocol::message::{Answer, AskId, Message, Submission};
 use store::Store;
 
+use crate::brokers::Office;
 use crate::host::Disks;
 use crate::plan::{WRITERS, text};
 use crate::world::{Sim, World};
@@ -56,6 +59,9 @@ pub enum Ordeal {
     Desertion,
     /// Half of the brokers try to change a stake, all of them do, and a peer is given new keys.
     Government,
+    /// Every keeper of the first shard starts to tell these lies whenever it can, and stays present. Clients that
+    /// it failed must come to read and write the shard again, and drawn keepers must take all of its places.
+    BadKeepers(&'static [Lie]),
 }
 
 impl Ordeal {
@@ -79,6 +85,7 @@ impl Ordeal {
             }
             Self::Desertion => desert(sim).await,
             Self::Government => govern(sim, client).await,
+            Self::BadKeepers(lies) => outlast_keepers(sim, lies).await,
         }
     }
 }
@@ -193,6 +200,52 @@ async fn report_late(sim: &Sim) {
     sim.wait_until("100 more", |world| is_at(world, 150)).await;
     assert!(sim.with(post).is_some_and(|post| post.epochs.has(0)), "the report was not saved");
     restart(None, None);
+}
+
+/// The plan needs one shard.
+async fn outlast_keepers(sim: &Sim, lies: &[Lie]) {
+    let office = Office::open(sim, WRITERS, Rc::default(), Duration::from_secs(5)).share(sim.plan.writer(0));
+    let key: Key = text("dock/outlast/before");
+    let book = async |key: Key| {
+        let booking = Booking::new(vec![vec![key]], text("a load"));
+        office.book(&booking, false).await == Ok(Booked::Choice(0))
+    };
+    let (term, keepers) = (u64::from(sim.plan.settings.keeper_term_blocks), || {
+        Vec::from_iter(sim.oracle().registry().keepers(Shard(0)).map(|keeper| keeper.key))
+    });
+    sim.wait_until("a block", |world| world.outside.oracle.saved > Height(0)).await;
+    assert!(book(key.clone()).await, "a booking failed while the keepers were honest");
+    // Just after a draw has been settled, so that the outage lasts for most of a term.
+    let is_settled = |world: &mut World| {
+        let (oracle, places) = (&world.outside.oracle, usize::from(sim.plan.settings.keepers_per_shard));
+        oracle.saved.0 > term && oracle.registry().keepers(Shard(0)).count() == places
+    };
+    sim.wait_until("a term", is_settled).await;
+    let (bad, began) = (keepers(), sim.oracle().saved);
+    sim.with(|World { hosts, outside, .. }| {
+        for host in hosts.iter_mut().filter(|host| bad.contains(&host.key)) {
+            host.kill(outside, false);
+            host.habits = Some(Habits::always(lies));
+            host.release(outside, 0);
+        }
+    });
+    let within = |terms| sim.oracle().saved.since(began) <= terms * term;
+    while office.get(std::slice::from_ref(&key)).await.is_err() {
+        assert!(within(5), "the shard stayed unreadable");
+        sim.count("reads that bad keepers failed");
+        sim.rest_ms(1000..=1000).await;
+    }
+    sim.with(|world| world.outside.report.add("blocks unreadable", world.outside.oracle.saved.since(began)));
+    for number in 0.. {
+        if book(text(format!("dock/outlast/{number}"))).await {
+            break;
+        }
+        assert!(within(6), "the shard stayed unwritable");
+    }
+    while keepers().iter().any(|keeper| bad.contains(keeper)) {
+        assert!(within(12), "bad keepers kept their places");
+        sim.rest_ms(1000..=1000).await;
+    }
 }
 
 async fn desert(sim: &Sim) {

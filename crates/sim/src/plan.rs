@@ -108,6 +108,7 @@ impl Plan {
             fold_period: one_of(&[1, 4, 8, 16, 32], rng),
             fold_periods_max: if seed % 3 == 2 { 16 } else { 1 },
             keepers_per_shard: one_of(&[1, 2, 3, 5, 20], rng),
+            keeper_term_blocks: Settings::default().keeper_term_blocks,
             // The liars' seats are counted from the stakes, which holds only while no honest broker lapses.
             presence_epochs: u8::MAX,
             landmark_epochs: 1,

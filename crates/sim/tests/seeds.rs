@@ -138,6 +138,31 @@ fn a_shard_that_every_keeper_loses_comes_back_from_the_archive() {
     assert!(report.count("fault: LostShard") > 0 && report.count("snapshots") == 2, "{report:?}");
 }
 
+/// Twelve equal peers, of which three keep the only shard until they go bad. Its 255 unfolded runs take under a term.
+fn with_bad_keepers(seed: u64, lies: &'static [Lie]) -> Plan {
+    let work = vec![Work::Book, Work::Read, Work::Overwrite];
+    let mut plan = Plan { ordeal: Some(Ordeal::BadKeepers(lies)), work, ..calm(seed) };
+    plan.stakes = vec![1000; 12];
+    plan.peers = (0..12).map(|broker| Character { broker, ..Character::default() }).collect();
+    (plan.settings.shards, plan.settings.epoch_blocks) = (proofs::Shards::new(1).unwrap(), 40);
+    (plan.settings.keepers_per_shard, plan.settings.keeper_term_blocks) = (3, 200);
+    plan.with_rows(300)
+}
+
+#[test]
+fn a_shard_whose_keepers_all_fall_silent_gets_new_ones() {
+    let report = pass(with_bad_keepers(1, &[Lie::Silence]));
+    println!("{report:?}");
+    assert!(report.count("reads that bad keepers failed") > 0, "{report:?}");
+}
+
+#[test]
+fn a_shard_whose_keepers_all_fold_but_lie_to_readers_gets_new_ones() {
+    let report = pass(with_bad_keepers(1, &[Lie::FalseAbsence, Lie::WrongCopy]));
+    println!("{report:?}");
+    assert!(report.count("reads that bad keepers failed") > 0, "{report:?}");
+}
+
 #[test]
 fn the_first_blocks_can_be_read_after_every_shelf_has_dropped_them() {
     let mut plan = Plan { work: vec![Work::Book], blocks: 3200, rest_ms: 20_000, ..calm(1) };

@@ -163,6 +163,7 @@ fn settings(args: &Args, peers: u32) -> Result<genesis::Settings> {
         whole_payloads_kib: args.whole_payloads_kib.unwrap_or(usual.whole_payloads_kib),
         presence_epochs: 3,
         keepers_per_shard: args.keepers.unwrap_or(usual.keepers_per_shard),
+        keeper_term_blocks: args.keeper_term_blocks.unwrap_or(usual.keeper_term_blocks),
         for_tests: true,
         ..usual
     })
@@ -224,6 +225,7 @@ pub fn check_flags(args: &Args, dir: &Path, genesis: &Genesis) -> Result<()> {
         ("shards", args.shards.map(|count| count as u64), settings.shards.count() as u64),
         ("keepers", args.keepers.map(u64::from), settings.keepers_per_shard.into()),
         ("crew", args.crew.map(u64::from), settings.crew.into()),
+        ("keeper-term-blocks", args.keeper_term_blocks.map(u64::from), settings.keeper_term_blocks.into()),
         ("fold-period", args.fold_period, settings.fold_period),
         ("whole-payloads-kib", args.whole_payloads_kib.map(u64::from), settings.whole_payloads_kib.into()),
     ];

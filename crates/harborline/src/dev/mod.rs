@@ -64,6 +64,9 @@ pub struct Args {
     /// Keepers for each shard [default: 20]
     #[arg(long)]
     pub keepers: Option<u8>,
+    /// Blocks from one of a shard's draws of a new keeper to the next [default: 16384]
+    #[arg(long)]
+    pub keeper_term_blocks: Option<u32>,
     /// Candidates for each seat in an epoch [default: 5, or 2 with over 300 peers]
     #[arg(long)]
     pub crew: Option<u8>,

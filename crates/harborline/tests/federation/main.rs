@@ -11,6 +11,7 @@ mod founding;
 mod freight;
 mod harness;
 mod http;
+mod keepers;
 mod laptops;
 mod office;
 mod promises;

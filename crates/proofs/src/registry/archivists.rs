@@ -363,7 +363,7 @@ impl Draft<'_> {
     }
 
     /// The brokers on a line, each with where its stake ends.
-    fn stakes(&self, only_present: bool) -> Vec<(u64, BrokerId)> {
+    pub(super) fn stakes(&self, only_present: bool) -> Vec<(u64, BrokerId)> {
         let counts = |id| !only_present || self.registry.present_of(id).next().is_some();
         let brokers = self.registry.brokers().filter(|(id, broker)| broker.stake > 0 && counts(*id));
         let lay = |end: &mut u64, (id, broker): (_, &super::Broker)| {

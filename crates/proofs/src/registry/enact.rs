@@ -68,6 +68,7 @@ impl Registry {
         draft.expire();
         draft.reassign();
         draft.tend_archive(last);
+        draft.rotate(&last.header);
         draft.registry
     }
 

@@ -2,14 +2,17 @@
 //!
 //! Each block looks at the shards whose keepers it has touched, and at a few others in turn. One that is short of present keepers gets more at once. Otherwise
 //! a keeper is added if it would spread the shard over more brokers, or take work from a busier peer, and the
-//! keeper that it replaces is let go only once it has said that it holds the shard.
+//! keeper that it replaces is let go only once it has said that it holds the shard. A keeper that was
+//! [drawn by stake](super::rotation) is not let go during its tenure, except for another of its own broker's.
 
+use std::cell::OnceCell;
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use super::index::ANYONE;
 use super::{Draft, Entry, Keepers, Peer, Refusal};
 use crate::codec::List;
-use crate::{BrokerId, Hash, PeerId, Shard, Shards};
+use crate::{BrokerId, Hash, Height, PeerId, Shard, Shards};
 
 /// Every seat does this while a round waits, so a block looks at only this many shards in turn. After a peer has
 /// arrived or many shards have been touched, it looks at more until it has been round them all.
@@ -20,6 +23,8 @@ const BROKERS_A_BLOCK: usize = 64;
 /// Bounds on the moves that only even the load out: in a block, and to one peer at a time.
 const MOVES_A_BLOCK: usize = 16;
 const FILLING_MAX: usize = 8;
+/// A broker may take other brokers' places, to even the load out, in this many times its stake's share of them.
+const SHARES_MAX: u64 = 2;
 
 /// A keeper, or a peer that could be one.
 #[derive(Clone, Copy)]
@@ -28,6 +33,8 @@ struct Hand {
     broker: BrokerId,
     load: u32,
     filling: usize,
+    /// When its tenure in the shard at hand ends, or zero.
+    tenure: Height,
 }
 
 impl Entry {
@@ -37,18 +44,29 @@ impl Entry {
     }
 
     fn hand(&self, id: PeerId) -> Hand {
-        Hand { id, broker: self.peer.broker, load: self.load(), filling: self.filling.len() }
+        Hand {
+            id,
+            broker: self.peer.broker,
+            load: self.load(),
+            filling: self.filling.len(),
+            tenure: Height(0),
+        }
     }
 }
 
-/// How ill a keeper suits a shard: by how many places its broker has there, and then by how much it keeps.
-fn strain(hand: &Hand, keepers: &[Hand]) -> (usize, u32) {
-    (keepers.iter().filter(|other| other.broker == hand.broker).count(), hand.load)
+/// How ill a keeper suits a shard: by how many places its broker has there, then by how little tenure it has,
+/// and then by how much it keeps. One that has tenure, and its broker's only place, cannot be spared at all.
+fn strain(hand: &Hand, keepers: &[Hand]) -> Option<(usize, Reverse<Height>, u32)> {
+    let places = keepers.iter().filter(|other| other.broker == hand.broker).count();
+    (places > 1 || hand.tenure == Height(0)).then_some((places, Reverse(hand.tenure), hand.load))
 }
 
 impl Draft<'_> {
     fn set_keepers(&mut self, shard: Shard, peers: impl IntoIterator<Item = PeerId>) {
-        let keepers = Keepers { peers: List::first_of(peers), changed: self.height };
+        let peers = List::first_of(peers);
+        let tenures = self.registry.rows.keepers.get(shard.0.into()).into_iter().flat_map(|row| &row.tenures);
+        let tenures = List::first_of(tenures.copied().filter(|(id, _)| peers.contains(id)));
+        let keepers = Keepers { peers, tenures, changed: self.height };
         self.registry.rows.keepers.set(shard.0.into(), Some(keepers));
         self.touched.push(shard);
     }
@@ -60,7 +78,7 @@ impl Draft<'_> {
         }
     }
 
-    fn appoint(&mut self, id: PeerId, shard: Shard) {
+    pub(super) fn appoint(&mut self, id: PeerId, shard: Shard) {
         let height = self.height;
         self.set_keepers(shard, [self.registry.keeper_ids(shard), &[id]].concat());
         _ = self.edit(id, |entry| {
@@ -82,23 +100,26 @@ impl Draft<'_> {
 
     pub(super) fn filled(&mut self, id: PeerId, shards: &[Shard]) -> Result<(), Refusal> {
         let (named, entry) = (BTreeSet::from_iter(shards), self.registry.entry(id).ok_or(Refusal::NoSuch)?);
-        let (filled, left): (Vec<_>, Vec<_>) =
+        let (filled, left): (Vec<(Shard, _)>, Vec<_>) =
             entry.filling.iter().partition(|(shard, _)| named.contains(shard));
         if filled.is_empty() {
             return Err(Refusal::Needless);
         }
         // Touched shards are looked at first, so a peer must not be able to name any that it likes.
-        self.touched.extend(filled.iter().map(|(shard, _): &(Shard, _)| *shard));
+        for (shard, _) in filled {
+            self.touched.push(shard);
+            self.begin_tenure(id, shard);
+        }
         self.edit(id, |entry| (entry.filling, entry.lapses) = (List::first_of(left), 0))
     }
 
     pub(super) fn reassign(&mut self) {
-        let (mut hands, mut moves) = (self.candidates(), MOVES_A_BLOCK);
+        let (mut hands, mut moves, total_stake) = (self.candidates(), MOVES_A_BLOCK, OnceCell::new());
         for shard in self.shards_to_look_at() {
             let mut keepers = self.thin_out(shard);
             let places = usize::from(self.settings.keepers_per_shard);
             while let Some((best, hand)) =
-                self.best_for(shard, &keepers, &hands, moves > 0 && keepers.len() == places)
+                self.best_for(shard, &keepers, &hands, moves > 0 && keepers.len() == places, &total_stake)
             {
                 moves -= usize::from(keepers.len() == places);
                 self.appoint(hand.id, shard);
@@ -157,13 +178,14 @@ impl Draft<'_> {
         for (id, entry) in
             self.registry.keeper_ids(shard).iter().filter_map(|id| Some((*id, self.registry.entry(*id)?)))
         {
+            let hand = Hand { tenure: self.registry.tenure(id, shard, self.height), ..entry.hand(id) };
             match entry.filling.iter().find(|(other, _)| *other == shard) {
                 _ if !entry.presence.is_present() => absent.push((entry.presence, id)),
                 Some((_, since)) if self.height.since(*since) > self.settings.presence_blocks() => {
-                    overdue.push(id)
+                    overdue.push(hand)
                 }
-                Some(_) => filling.push(entry.hand(id)),
-                None => full.push(entry.hand(id)),
+                Some(_) => filling.push(hand),
+                None => full.push(hand),
             }
         }
         let places = usize::from(self.settings.keepers_per_shard);
@@ -173,14 +195,16 @@ impl Draft<'_> {
         absent.into_iter().for_each(|(_, id)| self.dismiss(id, shard));
         // With no one to copy from, a shard comes from the archive, which takes as long as it takes.
         if full.is_empty() {
-            filling.extend(overdue.drain(..).filter_map(|id| Some(self.registry.entry(id)?.hand(id))));
+            filling.append(&mut overdue);
         }
-        for id in overdue {
+        // So it does if those who claim to hold it all refuse. A drawn keeper may go on trying, but takes up no place.
+        for Hand { id, .. } in overdue.into_iter().filter(|hand| hand.tenure == Height(0)) {
             self.dismiss(id, shard);
             _ = self.edit(id, |entry| entry.lapses = entry.lapses.saturating_add(1));
         }
         while full.len() > places
-            && let Some(worst) = (0..full.len()).rev().max_by_key(|place| strain(&full[*place], &full))
+            && let Some((_, Reverse(worst))) =
+                (0..full.len()).filter_map(|place| Some((strain(&full[place], &full)?, Reverse(place)))).max()
         {
             self.dismiss(full.remove(worst).id, shard);
         }
@@ -194,26 +218,44 @@ impl Draft<'_> {
         keepers: &[Hand],
         hands: &[Hand],
         may_move: bool,
+        total_stake: &OnceCell<u64>,
     ) -> Option<(usize, Hand)> {
         let (listed, is_short) =
             (self.registry.keeper_ids(shard), keepers.len() < self.settings.keepers_per_shard.into());
         if !(is_short || may_move) || listed.len() == usize::from(u8::MAX) {
             return None;
         }
-        // Each broker's places here, and the load of its busiest keeper.
+        // Each broker's places here, and the load of its busiest keeper that has no tenure.
         let mut brokers = BTreeMap::<BrokerId, (usize, u32)>::new();
         for keeper in keepers {
             let (places, load) = brokers.entry(keeper.broker).or_default();
-            (*places, *load) = (*places + 1, keeper.load.max(*load));
+            (*places, *load) =
+                (*places + 1, if keeper.tenure > Height(0) { *load } else { keeper.load.max(*load) });
         }
         let worst = brokers.values().copied().max().unwrap_or_default();
         let suited = hands.iter().enumerate().filter_map(|(place, hand)| {
             let (places, load) = brokers.get(&hand.broker).copied().unwrap_or_default();
             let strain = (places + 1, hand.load + 1);
             let is_better = hand.filling < FILLING_MAX && strain < worst.max((places + 1, load));
-            ((is_short || is_better) && !listed.contains(&hand.id)).then_some((strain, place))
+            // Spreading the shard, or relieving a peer of one's own, takes no broker's last place.
+            let is_allowed = || {
+                worst.0 > 1
+                    || strain < (places + 1, load)
+                    || self.is_eligible(hand.broker, shard, total_stake)
+            };
+            ((is_short || is_better && is_allowed()) && !listed.contains(&hand.id)).then_some((strain, place))
         });
         suited.min().map(|(_, place)| (place, hands[place]))
+    }
+
+    /// Whether `broker` may take another's last place in `shard` just by having an idler peer. Idle peers cost
+    /// nothing to enrol, so that goes by stake, and by a hash in which the broker has no say.
+    fn is_eligible(&self, broker: BrokerId, shard: Shard, total_stake: &OnceCell<u64>) -> bool {
+        let total =
+            total_stake.get_or_init(|| self.registry.brokers().map(|(_, each)| u64::from(each.stake)).sum());
+        let stake = self.registry.broker(broker).map_or(0, |broker| u64::from(broker.stake));
+        let point = Hash::of("eligible", &(broker, shard)).number().checked_rem(*total);
+        point.is_some_and(|point| point < SHARES_MAX * u64::from(self.settings.keepers_per_shard) * stake)
     }
 }
 

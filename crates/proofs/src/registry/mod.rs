@@ -15,10 +15,11 @@ mod orders;
 mod parts;
 mod presence;
 mod recover;
+mod rotation;
 mod rows;
 mod vault;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -125,7 +126,7 @@ impl Registry {
             head: Head { namespaces, ..Head::default() },
             accounts: brokers.iter().map(|_| Account::default()).collect(),
             brokers: brokers.into_iter().collect(),
-            keepers: keepers.into_iter().map(|peers| Keepers { peers, changed: Height(0) }).collect(),
+            keepers: keepers.into_iter().map(|peers| Keepers { peers, ..Keepers::default() }).collect(),
             ..Rows::default()
         };
         let mut registry = Self { rows, index: Index::default() };
@@ -227,15 +228,22 @@ impl Registry {
 
     /// The keepers of `shard` that are present or, if none is, all of them.
     ///
-    /// They come in an order that is the same for every shard, so a peer that is late in one list is late in all
-    /// of its lists. Clients ask the first few, and most peers are then asked by no one.
+    /// Brokers take turns, in an order that is the same for every shard, so a peer that is late in one list is late
+    /// in the others. Clients ask the first few, and most peers are then asked by no one. The order goes by the
+    /// broker's number, which enrolling more peers cannot change.
     pub fn keepers(&self, shard: Shard) -> impl Iterator<Item = Contact> {
-        let mut ids = self.keeper_ids(shard).to_vec();
-        ids.sort_by_cached_key(|id| Hash::of("rank", id));
-        let all = ids.into_iter().filter_map(|id| self.entry(id));
-        let is_deserted = !all.clone().any(|entry| entry.presence.is_present());
-        all.filter(move |entry| is_deserted || entry.presence.is_present())
-            .filter_map(|entry| entry.peer.contact())
+        let mut all =
+            Vec::from_iter(self.keeper_ids(shard).iter().filter_map(|id| Some((id, self.entry(*id)?))));
+        if all.iter().any(|(_, entry)| entry.presence.is_present()) {
+            all.retain(|(_, entry)| entry.presence.is_present());
+        }
+        all.sort_unstable_by_key(|(id, _)| *id);
+        let mut turns = BTreeMap::<BrokerId, usize>::new();
+        let rank = |(_, Entry { peer, .. }): (_, &Entry)| {
+            let turn = turns.entry(peer.broker).and_modify(|turn| *turn += 1).or_default();
+            Some(((*turn, Hash::of("rank", &peer.broker)), peer.contact()?))
+        };
+        BTreeMap::from_iter(all.into_iter().filter_map(rank)).into_values()
     }
 
     /// The keepers of every shard whose keepers have changed at `height` or since, each once.

@@ -102,6 +102,8 @@ pub struct Entry {
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Keepers {
     pub peers: List<PeerId, 255>,
+    /// Those of them that were drawn by stake, each with the height at which its tenure ends.
+    pub tenures: List<(PeerId, Height), 255>,
     pub changed: Height,
 }
 

@@ -2,13 +2,15 @@
 //!
 //! First the missed feeds from the seats, then the missing runs from fellow keepers. If they no longer have them, a copy of the tree, chunk by chunk.
 //! If no keeper answers at all, the archive's snapshot and the blocks since. A copy only overwrites rows with newer ones,
-//! so a liar who starts one and falls silent destroys nothing.
+//! so a liar who starts one and falls silent destroys nothing. Nor can fellows keep it from the archive by giving a little
+//! now and then: a meagre answer counts as a miss, and copies that never end count against them all.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use proofs::chunk::ProvenChunk;
-use proofs::run::Link;
+use proofs::row::Kept;
+use proofs::run::{Link, Run};
 use proofs::{Hash, Key, PeerKey};
 
 use super::Context;
@@ -16,6 +18,7 @@ use super::chain::AHEAD_MAX;
 use super::holding::{Holding, REPLAY_RUNS, Stage};
 use super::message::{Answer, Question};
 use super::restore::Restoring;
+use super::serve::BULK_BYTES;
 use crate::message::AskId;
 use crate::time::{Tick, ms};
 
@@ -25,7 +28,9 @@ const ROUND_MAX: usize = 4;
 const NEAR_BLOCKS: u64 = 32;
 /// After this many fruitless rounds a copy is given up, if the blocks can fill the shard instead.
 const COPY_ROUNDS_MAX: usize = 6;
-/// How long the blocks then get, before anyone is asked again.
+/// The fellows are given up likewise if one search has begun more copies than this.
+const COPIES_MAX: usize = 3;
+/// How long the blocks then get, before anyone is asked again. It doubles each time, up to an hour.
 const REST: Duration = Duration::from_secs(60);
 /// The next fellow takes over after this many chunks, to spread the load.
 const CHUNKS_IN_A_ROW: usize = 8;
@@ -40,6 +45,9 @@ pub struct Search {
     /// Since the last good answer.
     misses: usize,
     quiet_until: Tick,
+    /// How many copies have been begun since the last rest, and how many rests there have been.
+    copies: usize,
+    rests: u32,
     pub restoring: Restoring,
 }
 
@@ -64,6 +72,9 @@ impl Holding {
     pub fn catch_up(&mut self, context: &mut Context) {
         if self.search.asked.take_if(|asked| asked.until <= context.now).is_some() {
             self.missed(context);
+        }
+        if self.search.copies > COPIES_MAX {
+            self.rest(self.search.rests, context);
         }
         let Some(entry) = self.newest().map(|newest| newest.entry.clone()) else { return };
         let (missing, rounds) = (self.chain.missing(entry.head), self.failed_rounds());
@@ -92,7 +103,7 @@ impl Holding {
             && self.mark.copied.take().is_some()
         {
             self.start_at(whole);
-            self.search.quiet_until = context.now + REST;
+            self.rest(self.search.rests, context);
         }
 
         let chunk = |after| Sought::Chunk { folded: entry.folded, tree: entry.tree, after };
@@ -111,6 +122,25 @@ impl Holding {
             }
         };
         self.ask(sought, context);
+    }
+
+    /// Counts every fellow as having failed, and asks none for a while, so that the archive and the blocks get their turn.
+    fn rest(&mut self, rests: u32, context: &Context) {
+        self.search = Search {
+            fellow: self.search.fellow,
+            misses: self.fellows.len().max(COPY_ROUNDS_MAX * ROUND_MAX),
+            quiet_until: context.now + REST * (1 << rests.min(6)),
+            rests: rests.saturating_add(1),
+            restoring: std::mem::take(&mut self.search.restoring),
+            ..Search::default()
+        };
+    }
+
+    /// Drops what the fellows gave, to start again from the archive's snapshot.
+    pub fn start_afresh(&mut self, context: &mut Context) {
+        let rests = self.search.rests;
+        self.close(true, Duration::ZERO, context);
+        self.rest(rests, context);
     }
 
     fn ask(&mut self, sought: Sought, context: &mut Context) {
@@ -170,11 +200,23 @@ impl Holding {
     pub fn answered(&mut self, answer: Option<Answer>, context: &mut Context) {
         let is_good = match (self.search.asked.take().map(|asked| asked.sought), answer) {
             (Some(Sought::Runs { last }), Some(Answer::Runs { before, runs })) => {
-                self.chain.offer(before, &runs, last)
+                let through = self.chain.through();
+                let is_full =
+                    runs.len() == u8::MAX.into() || runs.iter().map(Run::bytes).sum::<usize>() >= BULK_BYTES;
+                // The chain keeps only so many runs beyond a gap, so the same ones could be given for ever.
+                let is_ample =
+                    before.height <= through || is_full && last.height.since(through) <= AHEAD_MAX as u64;
+                self.chain.offer(before, &runs, last) && is_ample
             }
-            (Some(Sought::Chunk { folded, tree, after }), Some(Answer::Chunk(chunk))) => chunk
-                .check(tree, after.as_ref())
-                .is_ok_and(|chunk| self.copy(folded, after.is_none(), chunk, context)),
+            (Some(Sought::Chunk { folded, tree, after }), Some(Answer::Chunk(chunk))) => {
+                let is_ample = |chunk: &ProvenChunk| {
+                    chunk.next.is_none() || chunk.rows.iter().map(Kept::bytes).sum::<usize>() >= BULK_BYTES
+                };
+                let chunk = chunk.check(tree, after.as_ref()).ok().filter(is_ample);
+                let is_taken = chunk.is_some_and(|chunk| self.copy(folded, after.is_none(), chunk, context));
+                self.search.copies += usize::from(is_taken && after.is_none());
+                is_taken
+            }
             _ => false,
         };
         if is_good { self.search.misses = 0 } else { self.missed(context) }

@@ -71,9 +71,9 @@ impl Holding {
         if restoring.tries == 0 || restoring.next != *asked || is_no_help {
             return;
         }
-        if self.mark.whole.is_none() && folded.height < self.mark.newest {
+        if folded.height < self.mark.newest {
             // The keepers went in the middle of a copy, and what they gave is newer than the snapshot.
-            return self.close(true, Duration::ZERO, context);
+            return self.start_afresh(context);
         }
         if self.copy(*folded, is_first, chunk.clone(), context) {
             self.search.restoring = match chunk.next {

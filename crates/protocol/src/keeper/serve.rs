@@ -24,7 +24,7 @@ const READ_PATIENCE: Duration = ms(1000);
 /// How many keys the questions that wait on one shard may name.
 const WAITING_KEYS_MAX: usize = 8192;
 /// About how large an answer to another keeper grows.
-const BULK_BYTES: usize = 2 << 20;
+pub const BULK_BYTES: usize = 2 << 20;
 
 pub struct Request {
     pub from: PeerKey,

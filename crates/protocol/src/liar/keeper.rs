@@ -67,6 +67,12 @@ impl Liar {
 
     /// What to send in place of `message`, if anything.
     pub(super) fn misanswer(&mut self, now: Tick, to: PeerKey, mut message: Message) -> Option<Message> {
+        if matches!(message, Message::Answer { .. } | Message::Seat(_))
+            && self.choose(&[Lie::Silence]).is_some()
+        {
+            self.tally(Lie::Silence);
+            return None;
+        }
         let lie = match &mut message {
             Message::Seat(SeatMessage::Fold(fold)) => self
                 .choose(&[Lie::WrongFold])

@@ -104,6 +104,8 @@ pub enum Lie {
     Drip,
     /// A read from a block that was notarized, and is not certified.
     StaleFork,
+    /// A keeper gives no answer, or sends no fold. No habit has this unless a test asks for it.
+    Silence,
 }
 
 impl Lie {
@@ -168,6 +170,13 @@ pub struct Habits {
 impl Default for Habits {
     fn default() -> Self {
         Self { lies: [&Lie::OF_MEMBERS[..], &Lie::OF_KEEPERS].concat(), percent: 80 }
+    }
+}
+
+impl Habits {
+    /// Tells only these lies, and whenever it can.
+    pub fn always(lies: &[Lie]) -> Self {
+        Self { lies: lies.into(), percent: 100 }
     }
 }
 

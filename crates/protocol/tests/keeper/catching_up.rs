@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 
 use harborline_protocol::keeper::{self, At, Progress};
 use harborline_protocol::message::{Answer, Cannot, Message};
-use proofs::codec::{decode, encode};
+use proofs::codec::{List, decode, encode};
 use proofs::{Height, Shard, Value};
 
 use crate::world::{Lie, TestDisk, World, key, row};
@@ -151,6 +151,27 @@ fn a_liar_who_starts_a_copy_and_stops_destroys_nothing() {
     }
     world.chunk_budget = 0;
     world.traffic_until_serving(0);
+}
+
+/// The fellow sends no folds, and gives one run at a time. It could take a second over each.
+#[test]
+fn a_fellow_that_gives_a_little_now_and_then_cannot_keep_a_keeper_from_the_blocks() {
+    let mut world = World::new(2, Vec::new());
+    world.stop(0);
+    world.machines[1].lie = Some(Box::new(|message| match message {
+        Message::Answer { id, advance, answer: Answer::Keeper(keeper::Answer::Runs { before, runs }) } => {
+            let (newest, older) = runs.split_last()?;
+            let before = older.iter().fold(before, |link, run| run.link(link));
+            let runs = keeper::Answer::Runs { before, runs: List::first_of([newest.clone()]) };
+            Some(Message::Answer { id, advance, answer: Answer::Keeper(runs) })
+        }
+        Message::Answer { .. } => Some(message),
+        _ => None,
+    }));
+    world.traffic(200);
+    world.start(0);
+    world.traffic_until_serving(0);
+    assert!(world.counts.runs < 20, "{:?}", world.counts);
 }
 
 #[test]

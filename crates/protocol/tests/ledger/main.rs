@@ -8,6 +8,7 @@ mod presence;
 mod registry;
 mod rights;
 mod room;
+mod rotation;
 mod window;
 
 use proofs::Height;

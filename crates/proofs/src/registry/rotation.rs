@@ -1,0 +1,86 @@
+//! Rotation: once a term, each shard draws a keeper by stake, so no set of keepers can hold a shard for good.
+//!
+//! The log cannot see whether a keeper answers its readers, and a keeper can tell an auditor from a reader. So no
+//! one is accused. A drawn keeper has a tenure in which no other broker's peer can displace it, and once it has
+//! filled, a keeper without tenure makes way.
+
+use super::{Draft, Registry};
+use crate::codec::List;
+use crate::{BrokerId, Hash, Header, Height, PeerId, Shard};
+
+/// If this many brokers running have no peer present, the shard waits for its next term.
+const TRIES_MAX: u8 = 16;
+/// A drawn keeper has this many terms to fill. If the others all refuse it, the archive can take hours.
+const FILLING_TERMS: u64 = 32;
+
+impl Registry {
+    /// The height until which `id` has tenure in `shard`, or zero if it has none at `height`.
+    pub(super) fn tenure(&self, id: PeerId, shard: Shard, height: Height) -> Height {
+        let mut tenures = self.rows.keepers.get(shard.0.into()).into_iter().flat_map(|row| &row.tenures);
+        tenures.find(|(other, until)| *other == id && height < *until).map_or(Height(0), |(_, until)| *until)
+    }
+}
+
+impl Draft<'_> {
+    /// Makes the draw of the shard whose turn it is, if any.
+    pub(super) fn rotate(&mut self, last: &Header) -> Option<()> {
+        let (gap, age) = (self.settings.keeper_draw_blocks(), self.height.since(self.settings.origin));
+        let turn = age.is_multiple_of(gap).then_some(age / gap)?;
+        let shard = Shard((turn % self.settings.shards.count() as u64) as u16);
+        // An heir can claim to have filled, so no keeper makes way while keepers hold the only copies of some rows.
+        if self.registry.archive().began_with_rows && self.registry.vault(shard)?.snapshot.is_none() {
+            return None;
+        }
+        let (broker, listed) = (self.draw_broker(shard, last)?, self.registry.keeper_ids(shard));
+        let idlest = self.registry.present_of(broker).find(|id| !listed.contains(id));
+        match idlest.filter(|_| listed.len() < u8::MAX.into()) {
+            Some(heir) => {
+                self.appoint(heir, shard);
+                self.set_tenure(heir, shard, self.after_terms(FILLING_TERMS))
+            }
+            // Every present peer of the broker keeps the shard already, so nothing is copied.
+            None => {
+                let keeper = self.registry.present_of(broker).find(|id| listed.contains(id))?;
+                let until = self.registry.tenure(keeper, shard, self.height).max(self.end_of_tenure());
+                self.set_tenure(keeper, shard, until)
+            }
+        }
+    }
+
+    /// The line has every broker, present or not, or liars could shift it under a lot that they know.
+    fn draw_broker(&self, shard: Shard, last: &Header) -> Option<BrokerId> {
+        let line = self.stakes(false);
+        let total = line.last()?.0;
+        let draw = |turn: u8| {
+            let point = Hash::of("keeper's stake", &(last.lot, shard, turn)).number() % total;
+            line[line.partition_point(|(end, _)| *end <= point)].1
+        };
+        (0..TRIES_MAX).map(draw).find(|broker| self.registry.present_of(*broker).next().is_some())
+    }
+
+    /// `id` has filled `shard`. If it was drawn, its tenure counts from now.
+    pub(super) fn begin_tenure(&mut self, id: PeerId, shard: Shard) {
+        if self.registry.tenure(id, shard, self.height) > Height(0) {
+            self.set_tenure(id, shard, self.end_of_tenure());
+        }
+    }
+
+    /// A tenure has as many terms as a shard has places, so that the draws can fill them all.
+    fn end_of_tenure(&self) -> Height {
+        self.after_terms(self.settings.keepers_per_shard.into())
+    }
+
+    fn after_terms(&self, terms: u64) -> Height {
+        self.height.plus(terms * self.settings.keeper_draw_blocks() * self.settings.shards.count() as u64)
+    }
+
+    /// The shard's keepers need not hear of this, so the row does not count as changed.
+    fn set_tenure(&mut self, id: PeerId, shard: Shard, until: Height) -> Option<()> {
+        let mut row = self.registry.rows.keepers.get(shard.0.into())?.clone();
+        let others =
+            row.tenures.iter().copied().filter(|(other, until)| *other != id && self.height < *until);
+        row.tenures = List::first_of(others.chain([(id, until)]));
+        self.registry.rows.keepers.set(shard.0.into(), Some(row));
+        Some(())
+    }
+}
