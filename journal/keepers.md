@@ -37,3 +37,4 @@ A client keeps a shard's list until a keeper is gone, refuses or is slow, and th
 
 - "Filled" is a peer's own word. A liar that says it falsely takes one place, as it could by filling and then lying.
 - A broker whose peers are all idle is preferred to one whose peers are busy, so many peers win it one place in more shards.
+  That is now [bounded by its stake](rotation.md).

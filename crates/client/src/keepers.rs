@@ -3,6 +3,7 @@
 //! It goes on with the keepers that it has until one of them is gone, has given the shard up, or is slow, or all fail. It then
 //! fetches the list again, proved, and those who are still waiting turn to the new one.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -140,8 +141,14 @@ impl Core {
     }
 
     async fn refresh_keepers(&self, shard: Shard, deadline: Instant) -> Result<(), Error> {
-        let contacts: Vec<Contact> =
-            self.registry(Topic::Keepers(shard), deadline).await?.keepers(shard).collect();
+        let registry = self.registry(Topic::Keepers(shard), deadline).await?;
+        let mut contacts: Vec<Contact> = registry.keepers(shard).collect();
+        // If the front fails, the last to be drawn are the least likely to be in league with it.
+        let tenure =
+            |keeper: &Contact| Some(registry.tenure(registry.find(&keeper.key)?.0, shard, self.height()));
+        if let Some(rest) = contacts.get_mut(FRONT..) {
+            rest.sort_by_cached_key(|keeper| Reverse(tenure(keeper)));
+        }
         let (listed, old) = (self.keepers.listed(shard), self.keepers_of(shard));
         let is_same = old.all().len() == contacts.len()
             && old.all().iter().all(|old| contacts.contains(&old.contact()));

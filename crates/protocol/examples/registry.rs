@@ -69,6 +69,13 @@ fn holding(peers: u32) {
     time("decoding and hashing", 3, &mut || _ = decode::<Registry>(&bytes).unwrap().root());
     time("laying out the stake", 3, &mut || drop(registry.line()));
     log.idle(1);
+    let draw = log.tip.id.height.0.next_multiple_of(settings.keeper_draw_blocks());
+    log.idle(draw - 1 - log.tip.id.height.0);
+    let tip = log.tip.clone();
+    time("a block that draws a keeper", 50, &mut || {
+        _ = tip.registry.next(settings, &tip.leaf, Time(0), &[]).root()
+    });
+    log.idle(1);
     for count in [0, 100] {
         let beat = |number| {
             log.act(&format!("p{}", brokers + number), Action::Present(proofs::Epoch(1))).deed().unwrap()

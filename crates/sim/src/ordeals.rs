@@ -5,7 +5,8 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use client::{Booked, Booking, Client, Error};
+use client::{Client, Error, Request};
+use futures::future::select;
 use proofs::bls::VotingSecret;
 use proofs::bundle::Bundle;
 use proofs::codec::List;
@@ -14,7 +15,7 @@ use proofs::registry::{
     Action, Card, Decree, Order, Orders, Refusal, Registry, Report, Resolution, Topic, Voter,
 };
 use proofs::transaction::Offer;
-use proofs::{BrokerId, Epoch, Hash, Height, Key, PeerId, SecretKey, Shard};
+use proofs::{BrokerId, Epoch, Hash, Height, PeerId, SecretKey, Shard};
 use protocol::liar::{Habits, Lie};
 use protocol::message::{Answer, AskId, Message, Submission};
 use store::Store;
@@ -60,7 +61,7 @@ pub enum Ordeal {
     /// Half of the brokers try to change a stake, all of them do, and a peer is given new keys.
     Government,
     /// Every keeper of the first shard starts to tell these lies whenever it can, and stays present. Clients that
-    /// it failed must come to read and write the shard again, and drawn keepers must take all of its places.
+    /// it failed must come to read and write the shard again, and a bad keeper must make way.
     BadKeepers(&'static [Lie]),
 }
 
@@ -202,25 +203,13 @@ async fn report_late(sim: &Sim) {
     restart(None, None);
 }
 
-/// The plan needs one shard.
+/// The plan needs one shard, and imported rows.
 async fn outlast_keepers(sim: &Sim, lies: &[Lie]) {
     let office = Office::open(sim, WRITERS, Rc::default(), Duration::from_secs(5)).share(sim.plan.writer(0));
-    let key: Key = text("dock/outlast/before");
-    let book = async |key: Key| {
-        let booking = Booking::new(vec![vec![key]], text("a load"));
-        office.book(&booking, false).await == Ok(Booked::Choice(0))
-    };
-    let (term, keepers) = (u64::from(sim.plan.settings.keeper_term_blocks), || {
-        Vec::from_iter(sim.oracle().registry().keepers(Shard(0)).map(|keeper| keeper.key))
-    });
-    sim.wait_until("a block", |world| world.outside.oracle.saved > Height(0)).await;
-    assert!(book(key.clone()).await, "a booking failed while the keepers were honest");
-    // Just after a draw has been settled, so that the outage lasts for most of a term.
-    let is_settled = |world: &mut World| {
-        let (oracle, places) = (&world.outside.oracle, usize::from(sim.plan.settings.keepers_per_shard));
-        oracle.saved.0 > term && oracle.registry().keepers(Shard(0)).count() == places
-    };
-    sim.wait_until("a term", is_settled).await;
+    let (settings, old) = (sim.plan.settings, [sim.plan.rows().pop().expect("it has rows").key]);
+    let keepers = || Vec::from_iter(sim.oracle().registry().keepers(Shard(0)).map(|keeper| keeper.key));
+    await_snapshot(sim, &office.client, Height(0)).await;
+    office.get(&old).await.expect("a read failed while the keepers were honest");
     let (bad, began) = (keepers(), sim.oracle().saved);
     sim.with(|World { hosts, outside, .. }| {
         for host in hosts.iter_mut().filter(|host| bad.contains(&host.key)) {
@@ -229,21 +218,32 @@ async fn outlast_keepers(sim: &Sim, lies: &[Lie]) {
             host.release(outside, 0);
         }
     });
-    let within = |terms| sim.oracle().saved.since(began) <= terms * term;
-    while office.get(std::slice::from_ref(&key)).await.is_err() {
-        assert!(within(5), "the shard stayed unreadable");
-        sim.count("reads that bad keepers failed");
-        sim.rest_ms(1000..=1000).await;
-    }
-    sim.with(|world| world.outside.report.add("blocks unreadable", world.outside.oracle.saved.since(began)));
-    for number in 0.. {
-        if book(text(format!("dock/outlast/{number}"))).await {
-            break;
+    let within = |terms| sim.oracle().saved.since(began) <= terms * u64::from(settings.keeper_term_blocks);
+    // A put needs no keeper, until the shard is full of unfolded runs.
+    let put = async || {
+        let writes = [(text("dock/meanwhile"), Some(text("a load")))];
+        office.request("put", None, async |request: Request| request.put(&writes).await).await.is_ok()
+    };
+    let writing = async {
+        loop {
+            sim.rest_ms(50..=50).await;
+            put().await;
         }
+    };
+    let reading = async {
+        while office.get(&old).await.is_err() {
+            assert!(within(5), "the shard stayed unreadable");
+            sim.count("reads that bad keepers failed");
+            sim.rest_ms(1000..=1000).await;
+        }
+    };
+    select(Box::pin(reading), Box::pin(writing)).await;
+    sim.with(|world| world.outside.report.add("blocks unreadable", world.outside.oracle.saved.since(began)));
+    while !put().await {
         assert!(within(6), "the shard stayed unwritable");
     }
-    while keepers().iter().any(|keeper| bad.contains(keeper)) {
-        assert!(within(12), "bad keepers kept their places");
+    while bad.iter().all(|keeper| keepers().contains(keeper)) {
+        assert!(within(6), "no bad keeper made way");
         sim.rest_ms(1000..=1000).await;
     }
 }

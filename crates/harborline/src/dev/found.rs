@@ -218,7 +218,7 @@ fn name(text: &str) -> Name {
 pub fn check_flags(args: &Args, dir: &Path, genesis: &Genesis) -> Result<()> {
     let (registry, settings) = (genesis.registry(), genesis.federation().settings);
     let peers = registry.peers().filter(|(_, peer)| peer.address.is_some()).count();
-    let flags: [(_, Option<u64>, u64); 8] = [
+    let flags: [(_, Option<u64>, u64); 9] = [
         ("peers", args.peers.map(u64::from), peers as u64),
         ("brokers", args.brokers.map(u64::from), registry.brokers().count() as u64),
         ("epoch-blocks", args.epoch_blocks, settings.epoch_blocks),

@@ -28,6 +28,14 @@ const RENEWAL_EPOCHS_MIN: u64 = 32;
 /// While blocks are larger than this, only one snapshot is under way at a time.
 const LIGHT_LOAD_BYTES: u32 = 16 << 10;
 
+/// The brokers on a line, each with where its stake ends.
+pub(super) type Line = Vec<(u64, BrokerId)>;
+
+/// The broker whose stake covers `point`, which must be on the line.
+pub(super) fn owner_of(line: &Line, point: u64) -> BrokerId {
+    line[line.partition_point(|(end, _)| *end <= point)].1
+}
+
 fn places<'a>(posts: impl IntoIterator<Item = &'a Post>) -> Seats {
     let mut places = Seats::default();
     posts.into_iter().for_each(|post| places |= post.places);
@@ -362,8 +370,7 @@ impl Draft<'_> {
         }
     }
 
-    /// The brokers on a line, each with where its stake ends.
-    pub(super) fn stakes(&self, only_present: bool) -> Vec<(u64, BrokerId)> {
+    pub(super) fn stakes(&self, only_present: bool) -> Line {
         let counts = |id| !only_present || self.registry.present_of(id).next().is_some();
         let brokers = self.registry.brokers().filter(|(id, broker)| broker.stake > 0 && counts(*id));
         let lay = |end: &mut u64, (id, broker): (_, &super::Broker)| {
@@ -386,14 +393,14 @@ impl Draft<'_> {
         let (whole, present, mut heirs) =
             (self.stakes(false), self.stakes(true), BTreeMap::<_, Seats>::new());
         let (total, total_present) = (whole.last()?.0, present.last()?.0);
-        let at = |line: &[(u64, BrokerId)], point| line[line.partition_point(|(end, _)| *end <= point)].1;
         for &place in vacant {
             let lot = |what, turn: u8| Hash::of(what, &(last.lot, vault, place as u8, turn)).number();
             let part = ((place + usize::from(vault.0)) % SEATS) as u64;
             let own =
                 (part * total + Hash::of("place", &(vault, place as u8)).number() % total) / SEATS as u64;
-            let others = (0..TRIES_MAX).map(|turn| at(&present, lot("archive stake", turn) % total_present));
-            let heir = [at(&whole, own)].into_iter().chain(others).find_map(|broker| {
+            let others =
+                (0..TRIES_MAX).map(|turn| owner_of(&present, lot("archive stake", turn) % total_present));
+            let heir = [owner_of(&whole, own)].into_iter().chain(others).find_map(|broker| {
                 let peers: Vec<_> =
                     self.registry.present_of(broker).filter(|id| !shunned.contains(id)).collect();
                 Some(peers[(lot("archive peer", 0) as usize).checked_rem(peers.len())?])

@@ -3,12 +3,13 @@
 //! Each block looks at the shards whose keepers it has touched, and at a few others in turn. One that is short of present keepers gets more at once. Otherwise
 //! a keeper is added if it would spread the shard over more brokers, or take work from a busier peer, and the
 //! keeper that it replaces is let go only once it has said that it holds the shard. A keeper that was
-//! [drawn by stake](super::rotation) is not let go during its tenure, except for another of its own broker's.
+//! drawn by stake is not let go during its tenure, except for another of its own broker's.
 
-use std::cell::OnceCell;
+use std::cell::{LazyCell, OnceCell};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
+use super::archivists::{Line, owner_of};
 use super::index::ANYONE;
 use super::{Draft, Entry, Keepers, Peer, Refusal};
 use crate::codec::List;
@@ -23,8 +24,8 @@ const BROKERS_A_BLOCK: usize = 64;
 /// Bounds on the moves that only even the load out: in a block, and to one peer at a time.
 const MOVES_A_BLOCK: usize = 16;
 const FILLING_MAX: usize = 8;
-/// A broker may take other brokers' places, to even the load out, in this many times its stake's share of them.
-const SHARES_MAX: u64 = 2;
+/// How many points on the line of stake a shard has for each of its places. Their owners are eligible for it.
+const POINTS_A_PLACE: u64 = 2;
 
 /// A keeper, or a peer that could be one.
 #[derive(Clone, Copy)]
@@ -114,17 +115,20 @@ impl Draft<'_> {
     }
 
     pub(super) fn reassign(&mut self) {
-        let (mut hands, mut moves, total_stake) = (self.candidates(), MOVES_A_BLOCK, OnceCell::new());
+        let (mut hands, mut moves, line) = (self.candidates(), MOVES_A_BLOCK, OnceCell::new());
         for shard in self.shards_to_look_at() {
             let mut keepers = self.thin_out(shard);
             let places = usize::from(self.settings.keepers_per_shard);
-            while let Some((best, hand)) =
-                self.best_for(shard, &keepers, &hands, moves > 0 && keepers.len() == places, &total_stake)
+            while let Some(hand) =
+                self.best_for(shard, &keepers, &hands, moves > 0 && keepers.len() == places, &line)
             {
                 moves -= usize::from(keepers.len() == places);
                 self.appoint(hand.id, shard);
-                hands[best] = Hand { load: hand.load + 1, filling: hand.filling + 1, ..hand };
-                keepers.push(hands[best]);
+                let hand = Hand { load: hand.load + 1, filling: hand.filling + 1, ..hand };
+                if let Some(listed) = hands.iter_mut().find(|other| other.id == hand.id) {
+                    *listed = hand;
+                }
+                keepers.push(hand);
             }
         }
     }
@@ -218,8 +222,8 @@ impl Draft<'_> {
         keepers: &[Hand],
         hands: &[Hand],
         may_move: bool,
-        total_stake: &OnceCell<u64>,
-    ) -> Option<(usize, Hand)> {
+        line: &OnceCell<Line>,
+    ) -> Option<Hand> {
         let (listed, is_short) =
             (self.registry.keeper_ids(shard), keepers.len() < self.settings.keepers_per_shard.into());
         if !(is_short || may_move) || listed.len() == usize::from(u8::MAX) {
@@ -233,29 +237,37 @@ impl Draft<'_> {
                 (*places + 1, if keeper.tenure > Height(0) { *load } else { keeper.load.max(*load) });
         }
         let worst = brokers.values().copied().max().unwrap_or_default();
-        let suited = hands.iter().enumerate().filter_map(|(place, hand)| {
+        // A place that is empty, or is some broker's second, can be had without taking any broker's last.
+        let is_open = is_short || worst.0 > 1;
+        let eligible = LazyCell::new(|| self.eligible(shard, line.get_or_init(|| self.stakes(false))));
+        let idlest = |broker: &BrokerId| {
+            let id = self.registry.present_of(*broker).find(|id| !listed.contains(id))?;
+            Some(self.registry.entry(id)?.hand(id))
+        };
+        let invited = is_open.then(|| eligible.iter().filter_map(idlest)).into_iter().flatten();
+        let suited = hands.iter().copied().chain(invited).filter_map(|hand| {
             let (places, load) = brokers.get(&hand.broker).copied().unwrap_or_default();
             let strain = (places + 1, hand.load + 1);
             let is_better = hand.filling < FILLING_MAX && strain < worst.max((places + 1, load));
-            // Spreading the shard, or relieving a peer of one's own, takes no broker's last place.
-            let is_allowed = || {
-                worst.0 > 1
-                    || strain < (places + 1, load)
-                    || self.is_eligible(hand.broker, shard, total_stake)
-            };
-            ((is_short || is_better && is_allowed()) && !listed.contains(&hand.id)).then_some((strain, place))
+            if !(is_short || is_better) || listed.contains(&hand.id) {
+                return None;
+            }
+            let is_eligible = places > 0 || eligible.contains(&hand.broker);
+            (is_open || is_eligible).then_some(((places, !is_eligible, hand.load), hand))
         });
-        suited.min().map(|(_, place)| (place, hands[place]))
+        suited.min_by_key(|(rank, _)| *rank).map(|(_, hand)| hand)
     }
 
-    /// Whether `broker` may take another's last place in `shard` just by having an idler peer. Idle peers cost
-    /// nothing to enrol, so that goes by stake, and by a hash in which the broker has no say.
-    fn is_eligible(&self, broker: BrokerId, shard: Shard, total_stake: &OnceCell<u64>) -> bool {
-        let total =
-            total_stake.get_or_init(|| self.registry.brokers().map(|(_, each)| u64::from(each.stake)).sum());
-        let stake = self.registry.broker(broker).map_or(0, |broker| u64::from(broker.stake));
-        let point = Hash::of("eligible", &(broker, shard)).number().checked_rem(*total);
-        point.is_some_and(|point| point < SHARES_MAX * u64::from(self.settings.keepers_per_shard) * stake)
+    /// The brokers that come first for `shard`'s places, and alone may take another broker's last place by having an
+    /// idler peer. Idle peers cost nothing to enrol, so these are the owners of fixed points on the line of stake.
+    fn eligible(&self, shard: Shard, line: &Line) -> BTreeSet<BrokerId> {
+        let points = POINTS_A_PLACE * u64::from(self.settings.keepers_per_shard);
+        let owner = |part: u64| {
+            let total = line.last()?.0;
+            let within = Hash::of("eligible", &(shard, part)).number() % total;
+            Some(owner_of(line, (part * total + within) / points))
+        };
+        (0..points).filter_map(owner).collect()
     }
 }
 

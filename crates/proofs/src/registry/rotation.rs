@@ -4,6 +4,7 @@
 //! one is accused. A drawn keeper has a tenure in which no other broker's peer can displace it, and once it has
 //! filled, a keeper without tenure makes way.
 
+use super::archivists::owner_of;
 use super::{Draft, Registry};
 use crate::codec::List;
 use crate::{BrokerId, Hash, Header, Height, PeerId, Shard};
@@ -15,7 +16,7 @@ const FILLING_TERMS: u64 = 32;
 
 impl Registry {
     /// The height until which `id` has tenure in `shard`, or zero if it has none at `height`.
-    pub(super) fn tenure(&self, id: PeerId, shard: Shard, height: Height) -> Height {
+    pub fn tenure(&self, id: PeerId, shard: Shard, height: Height) -> Height {
         let mut tenures = self.rows.keepers.get(shard.0.into()).into_iter().flat_map(|row| &row.tenures);
         tenures.find(|(other, until)| *other == id && height < *until).map_or(Height(0), |(_, until)| *until)
     }
@@ -51,10 +52,8 @@ impl Draft<'_> {
     fn draw_broker(&self, shard: Shard, last: &Header) -> Option<BrokerId> {
         let line = self.stakes(false);
         let total = line.last()?.0;
-        let draw = |turn: u8| {
-            let point = Hash::of("keeper's stake", &(last.lot, shard, turn)).number() % total;
-            line[line.partition_point(|(end, _)| *end <= point)].1
-        };
+        let draw =
+            |turn: u8| owner_of(&line, Hash::of("keeper's stake", &(last.lot, shard, turn)).number() % total);
         (0..TRIES_MAX).map(draw).find(|broker| self.registry.present_of(*broker).next().is_some())
     }
 

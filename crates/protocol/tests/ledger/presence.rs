@@ -152,7 +152,9 @@ fn as_a_federation_grows_each_keeps_less_and_no_shard_ever_runs_short() {
         );
     }
     let loads: Vec<_> = registry.peers().map(|(id, _)| registry.shards_kept_by(id).len()).collect();
-    assert!(loads.iter().all(|load| (1..=14).contains(load)), "{loads:?}");
+    // Broker 2 may have about twice its stake's share of the 512 places, and the other 30 peers share the rest evenly.
+    let of_broker_2: usize = registry.peers_of(BrokerId(2)).map(|(_, entry)| entry.shards.len()).sum();
+    assert!(loads.iter().all(|load| (1..=15).contains(load)) && of_broker_2 <= 72, "{loads:?}");
 }
 
 #[test]

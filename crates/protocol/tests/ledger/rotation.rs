@@ -1,12 +1,13 @@
 //! Who keeps a shard in the long run, when some brokers enrol many peers and claim to hold whatever they are given.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use fixtures::{Log, card, found, settings};
 use proofs::codec::List;
 use proofs::genesis::{Founding, Settings};
 use proofs::registry::{Action, Order, Registry};
-use proofs::{Epoch, Genesis, Hash, PeerId, Shard, Shards};
+use proofs::{BrokerId, Epoch, Genesis, Hash, PeerId, Shard, Shards};
 
 const TERM: u64 = 16;
 
@@ -40,9 +41,9 @@ fn brokers(registry: &Registry, shard: Shard) -> Vec<u32> {
     registry.keepers(shard).map(|keeper| registry.find(&keeper.key).unwrap().1.broker.0).collect()
 }
 
-/// Each of the last ten brokers enrols `count` more peers, which arrive idle.
-fn enrol_idlers(log: &mut Log, count: u32) {
-    for number in 0..count {
+/// Each of the last ten brokers enrols more peers, which arrive idle.
+fn enrol_idlers(log: &mut Log, numbers: Range<u32>) {
+    for number in numbers {
         let names = (9..19).map(|broker| (broker, format!("idle{broker}.{number}")));
         let enrol = |(broker, name): (u32, String)| {
             log.order(broker, Order::Enrol { card: card(&log.genesis, broker, &name), may_write: false })
@@ -57,15 +58,23 @@ fn with_ten_small_brokers(peers_of_the_small: u32, settings: Settings) -> Log {
     Log::new(found(&[&[(10, 2); 9][..], &[(1, peers_of_the_small); 10]].concat(), settings))
 }
 
+/// They also give places up on purpose, so that their fellows can take those while they take others.
 #[test]
 fn idle_peers_buy_a_tenth_of_the_stake_no_shard() {
     let mut log = with_ten_small_brokers(0, Settings { keeper_term_blocks: u32::MAX, ..rotating(32, 5) });
-    enrol_idlers(&mut log, 6);
-    (0..80).for_each(|_| fill(&mut log));
+    for wave in 0..4 {
+        let registry = log.tip.registry.clone();
+        for (id, _) in registry.peers_of(BrokerId(9 + wave)) {
+            log.submit(log.order(9 + wave, Order::Revoke(id)));
+        }
+        enrol_idlers(&mut log, 3 * wave..3 * wave + 3);
+        (0..40).for_each(|_| fill(&mut log));
+    }
     let small = |shard| brokers(&log.tip.registry, shard).into_iter().filter(|broker| *broker >= 9).count();
     let places = Vec::from_iter(Shards::new(32).unwrap().all().map(small));
+    // Twice their share of the 160 places.
     assert!(
-        places.iter().all(|count| *count < 5) && (16..48).contains(&places.iter().sum::<usize>()),
+        places.iter().all(|count| *count < 3) && (16..=32).contains(&places.iter().sum::<usize>()),
         "{places:?}"
     );
 }
