@@ -138,30 +138,35 @@ fn a_shard_that_every_keeper_loses_comes_back_from_the_archive() {
     assert!(report.count("fault: LostShard") > 0 && report.count("snapshots") == 2, "{report:?}");
 }
 
-/// Equal peers, of which some keep the only shard until they go bad.
-fn with_bad_keepers(seed: u64, (keepers, peers): (u8, usize), lies: &'static [Lie]) -> Plan {
+/// Eight equal peers, of which two keep the only shard until they go bad.
+fn with_bad_keepers(seed: u64, lies: &'static [Lie]) -> Plan {
     let work = vec![Work::Book, Work::Read, Work::Overwrite];
     let mut plan = Plan { ordeal: Some(Ordeal::BadKeepers(lies)), work, rest_ms: 1000, ..calm(seed) };
-    plan.stakes = vec![1000; peers];
-    plan.peers = (0..peers).map(|broker| Character { broker, ..Character::default() }).collect();
+    plan.stakes = vec![1000; 8];
+    plan.peers = (0..8).map(|broker| Character { broker, ..Character::default() }).collect();
     (plan.settings.shards, plan.settings.epoch_blocks) = (proofs::Shards::new(1).unwrap(), 20);
-    (plan.settings.keepers_per_shard, plan.settings.keeper_term_blocks) = (keepers, 300);
+    (plan.settings.keepers_per_shard, plan.settings.keeper_term_blocks) = (2, 300);
     plan.with_rows(300)
 }
 
 #[test]
 fn a_shard_whose_keepers_all_fall_silent_fills_up_and_then_gets_new_ones() {
-    let report = pass(with_bad_keepers(1, (2, 8), &[Lie::Silence]));
-    println!("{report:?}");
+    let report = pass(with_bad_keepers(1, &[Lie::Silence]));
     assert!(report.count("reads that bad keepers failed") > 0, "{report:?}");
     assert!(report.count("verdict: full") > 0, "{report:?}");
 }
 
 #[test]
 fn a_shard_whose_keepers_all_fold_but_lie_to_readers_gets_new_ones() {
-    let report = pass(with_bad_keepers(1, (2, 8), &[Lie::FalseAbsence, Lie::WrongCopy]));
-    println!("{report:?}");
+    let report = pass(with_bad_keepers(1, &[Lie::FalseAbsence, Lie::WrongCopy]));
     assert!(report.count("reads that bad keepers failed") > 0, "{report:?}");
+}
+
+/// The shard is two chunks long, and the first that the old keepers give is newer than the snapshot.
+#[test]
+fn keepers_that_begin_a_copy_and_never_end_it_cannot_keep_their_heir_from_the_archive() {
+    let report = pass(with_bad_keepers(1, &[Lie::FalseAbsence, Lie::FirstChunkOnly]).with_rows(5000));
+    assert!(report.count("lie: FirstChunkOnly") > 0, "{report:?}");
 }
 
 /// A seed's own faults, liars and work, with a draw every few blocks. Only faulty peers lie as keepers.
@@ -176,21 +181,6 @@ fn rotating(seed: u64) -> Plan {
 fn keepers_rotate_amid_faults_and_liars() {
     let (sum, failures) = run_plans((1..=6).map(rotating).collect(), 2, |_, _, _| ());
     assert!(failures.is_empty() && sum.count("action: filled") > 20, "{failures:#?} {sum:?}");
-}
-
-#[test]
-fn tmp_wide() {
-    let plans = (1..=99).map(rotating).filter(|plan| plan.peers.len() <= 20).collect();
-    let (sum, failures) = run_plans(plans, 3, |_, _, _| ());
-    println!("{failures:#?} {sum:?}");
-}
-
-#[test]
-fn tmp_twenty() {
-    let mut plan = with_bad_keepers(1, (20, 50), &[Lie::Silence]);
-    plan.settings.epoch_blocks = 50;
-    plan.rest_ms = 4000;
-    println!("{:?}", pass(plan));
 }
 
 #[test]

@@ -42,6 +42,12 @@ impl Liar {
         else {
             return input;
         };
+        if matches!(question, Question::Chunk { after: Some(_), .. })
+            && self.choose(&[Lie::FirstChunkOnly]).is_some()
+        {
+            self.tally(Lie::FirstChunkOnly);
+            return Input::Woke;
+        }
         let among: &[Lie] = match question {
             Question::Read { .. } => &[Lie::OldValue, Lie::FalseAbsence],
             Question::List { .. } => &[Lie::OldValue, Lie::MissingRows],
