@@ -60,8 +60,8 @@ pub enum Ordeal {
     Desertion,
     /// Half of the brokers try to change a stake, all of them do, and a peer is given new keys.
     Government,
-    /// Every keeper of the first shard starts to tell these lies whenever it can, and stays present. Clients that
-    /// it failed must come to read and write the shard again, and a bad keeper must make way.
+    /// Every keeper of the first shard starts to tell these lies whenever it can, and makes no snapshot, but stays present.
+    /// Clients that it failed must come to read and write the shard again, and a bad keeper must make way.
     BadKeepers(&'static [Lie]),
 }
 
@@ -214,7 +214,7 @@ async fn outlast_keepers(sim: &Sim, lies: &[Lie]) {
     sim.with(|World { hosts, outside, .. }| {
         for host in hosts.iter_mut().filter(|host| bad.contains(&host.key)) {
             host.kill(outside, false);
-            host.habits = Some(Habits::always(lies));
+            (host.habits, host.hides_snapshots) = (Some(Habits::always(lies)), true);
             host.release(outside, 0);
         }
     });

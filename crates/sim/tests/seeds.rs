@@ -158,7 +158,7 @@ fn a_shard_whose_keepers_all_fall_silent_fills_up_and_then_gets_new_ones() {
 
 #[test]
 fn a_shard_whose_keepers_all_fold_but_lie_to_readers_gets_new_ones() {
-    let report = pass(with_bad_keepers(1, &[Lie::FalseAbsence, Lie::WrongCopy]));
+    let report = pass(with_bad_keepers(1, &[Lie::FalseAbsence, Lie::WrongCopy, Lie::NoRefusal]));
     assert!(report.count("reads that bad keepers failed") > 0, "{report:?}");
 }
 

@@ -83,6 +83,9 @@ impl Liar {
             Message::Seat(SeatMessage::Fold(fold)) => self
                 .choose(&[Lie::WrongFold])
                 .filter(|_| self.garble(fold).map(|wrong| *fold = wrong).is_some()),
+            Message::Answer { answer: answer @ message::Answer::Cannot(_), .. } => {
+                self.choose(&[Lie::NoRefusal]).inspect(|_| *answer = message::Answer::Header)
+            }
             Message::Answer { advance, answer: message::Answer::Keeper(answer), .. } => {
                 let mut lies = match answer {
                     Answer::Read(_) => vec![Lie::OldValue, Lie::FalseAbsence, Lie::StaleFork, Lie::Drip],

@@ -104,10 +104,12 @@ pub enum Lie {
     Drip,
     /// A read from a block that was notarized, and is not certified.
     StaleFork,
-    /// A keeper gives no answer, or sends no fold. No habit has this or the next unless a test asks for it.
+    /// A keeper gives no answer, or sends no fold. No habit has this or the next two unless a test asks for it.
     Silence,
     /// A keeper gives the first chunk of a copy, and no more.
     FirstChunkOnly,
+    /// A keeper answers nonsense where it should refuse, so it never admits that it has been replaced.
+    NoRefusal,
 }
 
 impl Lie {
