@@ -41,7 +41,7 @@ In simulations with a term of 300 blocks, where both keepers went bad, a shard w
 ## What else was in the way
 
 - A client whose keepers all lied at once never fetched their list again, since only silence or a refusal made it doubt the list.
-- A client asks the keepers one after another, up to a second apart, so it might give up before it reached the heir. The lately drawn now follow the first four.
+- A client asks the keepers one after another, up to a second apart, so it might give up before it reached the heir. The lately drawn now follow the first few.
 - Old keepers could keep an heir from the archive. One chunk made its rows newer than the snapshot, so it dropped them and asked the same keepers again.
   One run at a time reset its count of failures.
 
