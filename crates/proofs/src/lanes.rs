@@ -28,12 +28,14 @@ pub struct Digests {
     hashes: Vec<Hash>,
     /// Messages wait with others that have as many blocks.
     groups: [Group; BLOCKS_MAX],
-    message: Vec<u8>,
+    /// Room for one group's blocks, word by word.
+    words: Vec<[Words; 16]>,
 }
 
 #[derive(Default)]
 struct Group {
-    blocks: Vec<[Words; 16]>,
+    /// The messages, one after another, each padded to whole blocks.
+    bytes: Vec<u8>,
     /// How many bytes each message has in its last block.
     last_lens: Words,
     /// Where each message's digest goes.
@@ -43,59 +45,59 @@ struct Group {
 
 impl Digests {
     /// Asks for what [`Hash::of_bytes`] would give.
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, purpose: &'static str, pieces: &[&[u8]]) {
-        self.message.push(purpose.len() as u8);
-        self.message.extend_from_slice(purpose.as_bytes());
-        for piece in pieces {
-            self.message.extend_from_slice(piece);
-        }
-        self.take_message();
+        self.push_message(&[&[purpose.len() as u8], purpose.as_bytes()], pieces);
     }
 
     /// Asks for what [`crate::Folder::hash_of`] would give.
     pub fn push_folder(&mut self, folder: &[u8]) {
-        self.message.extend_from_slice(folder);
-        self.take_message();
+        self.push_message(&[], &[folder]);
     }
 
-    fn take_message(&mut self) {
-        let Self { hashes, groups, message } = self;
-        let earlier = message.len().saturating_sub(1) / BLOCK_BYTES;
-        if let Some(group) = groups.get_mut(earlier) {
-            let lane = group.count % LANES;
-            group.last_lens[lane] = (message.len() - earlier * BLOCK_BYTES) as u32;
-            group.places[lane] = hashes.len() as u32;
-            group.blocks.resize(earlier + 1, Default::default());
-            message.extend_from_slice(&[0; BLOCK_BYTES]);
-            for (block, bytes) in group.blocks.iter_mut().zip(message.as_chunks::<BLOCK_BYTES>().0) {
-                for (words, word) in block.iter_mut().zip(bytes.as_chunks().0) {
-                    words[lane] = u32::from_le_bytes(*word);
-                }
-            }
-            hashes.push(Hash::ZERO);
-            group.count += 1;
-            if group.count == LANES {
-                group.empty_into(hashes);
-            }
-        } else {
-            hashes.push(Hash::of_bulk(message));
+    #[inline(always)]
+    fn push_message(&mut self, front: &[&[u8]], pieces: &[&[u8]]) {
+        let len: usize = front.iter().chain(pieces).map(|piece| piece.len()).sum();
+        let earlier = len.saturating_sub(1) / BLOCK_BYTES;
+        let Some(group) = self.groups.get_mut(earlier) else {
+            return self.hashes.push(Hash::of_bulk(&[front, pieces].concat().concat()));
+        };
+        let lane = group.count % LANES;
+        group.last_lens[lane] = (len - earlier * BLOCK_BYTES) as u32;
+        group.places[lane] = self.hashes.len() as u32;
+        front.iter().chain(pieces).for_each(|piece| group.bytes.extend_from_slice(piece));
+        group.bytes.extend_from_slice(&[0; BLOCK_BYTES]);
+        group.count += 1;
+        group.bytes.truncate(group.count * (earlier + 1) * BLOCK_BYTES);
+        self.hashes.push(Hash::ZERO);
+        if group.count == LANES {
+            group.empty_into(&mut self.words, &mut self.hashes);
         }
-        message.clear();
     }
 
     /// The digests, in the order that they were asked for.
     pub fn finish(mut self) -> Vec<Hash> {
         for group in self.groups.iter_mut().filter(|group| group.count > 0) {
-            group.empty_into(&mut self.hashes);
+            group.empty_into(&mut self.words, &mut self.hashes);
         }
         self.hashes
     }
 }
 
 impl Group {
-    fn empty_into(&mut self, hashes: &mut [Hash]) {
-        let digests = hash_widely(&self.blocks, &self.last_lens);
+    /// Messages are spread over the lanes only now. To read a word that has just been copied would stall the processor.
+    fn empty_into(&mut self, words: &mut Vec<[Words; 16]>, hashes: &mut [Hash]) {
+        let blocks = self.bytes.len() / BLOCK_BYTES / self.count;
+        words.resize(blocks.max(words.len()), Default::default());
+        for (lane, message) in (0..LANES).zip(self.bytes.as_chunks::<BLOCK_BYTES>().0.chunks(blocks)) {
+            for (block, bytes) in words.iter_mut().zip(message) {
+                for (words, word) in block.iter_mut().zip(bytes.as_chunks().0) {
+                    words[lane] = u32::from_le_bytes(*word);
+                }
+            }
+        }
+        self.bytes.clear();
+        let digests = hash_widely(&words[..blocks], &self.last_lens);
         for (lane, place) in self.places.iter().enumerate().take(std::mem::take(&mut self.count)) {
             for (bytes, words) in hashes[*place as usize].0.as_chunks_mut().0.iter_mut().zip(&digests) {
                 *bytes = words[lane].to_le_bytes();

@@ -29,16 +29,18 @@ pub(crate) enum Hashed {
 
 impl Hashed {
     /// Leaves room for `holes` hashes before `value`.
-    #[inline]
+    ///
+    /// The value goes to the vector and not to a slice of it. A slice takes only what fits, so each field of a few
+    /// bytes would cost a call to copy an unknown number of them.
+    #[inline(always)]
     fn write(self, holes: usize, value: &impl BorshSerialize, bytes: &mut Vec<u8>) {
         let start = bytes.len();
+        bytes.push(self as u8);
+        bytes.extend_from_slice(&[0; PADDED_BYTES][..holes * size_of::<Hash>()]);
+        value.serialize(bytes).expect("a vector takes any bytes");
+        let end = bytes.len().max(start + PADDED_BYTES);
         bytes.extend_from_slice(&[0; PADDED_BYTES]);
-        bytes[start] = self as u8;
-        let rest = start + 1 + 32 * holes;
-        if value.serialize(&mut &mut bytes[rest..]).is_err() {
-            bytes.truncate(rest);
-            value.serialize(bytes).expect("a vector takes any bytes");
-        }
+        bytes.truncate(end);
     }
 
     pub(crate) fn hash(self, value: &impl BorshSerialize) -> Hash {
@@ -126,7 +128,7 @@ impl Hasher {
     }
 
     /// The hash of at most two hashes, followed by `rest`.
-    #[inline]
+    #[inline(always)]
     pub fn later(&mut self, tag: Hashed, needs: &[Later], rest: &impl BorshSerialize) -> Later {
         if self.queue.waiting.len() == WAITING_MAX {
             self.catch_up();
