@@ -5,6 +5,7 @@
 //! LZ4, which removes the prefixes that keys share. Decoding gives back every transaction exactly as it was signed.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -21,6 +22,9 @@ use crate::{FederationId, Hash, PeerKey};
 
 /// A bound on a batch's offers once they are decompressed.
 pub const BATCH_OFFER_BYTES_MAX: usize = 8 << 20;
+
+/// Decoded transactions share buffers of about this size, each of which is filled and checked within a core's cache.
+const BUFFER_BYTES: usize = 16 << 10;
 
 const OFFER: u8 = 0;
 const ABSENT: u8 = 1;
@@ -226,7 +230,7 @@ impl Batch {
         let offers = offers_with_ids(&front, shape, &offers)?;
         let mut transactions = Vec::with_capacity(offers.size_hint().0);
         let mut reader = Reader { shape, offers, found: Vec::new() };
-        let (mut signatures, mut whole) = (Vec::new(), Vec::new());
+        let (mut signatures, mut buffer, mut buffered) = (Vec::new(), Vec::new(), Vec::new());
         while !reader.shape.is_empty() {
             let (number, signature) = <(u16, Signature)>::deserialize(&mut reader.shape).ok()?;
             let signer = signers.get(usize::from(number))?;
@@ -236,15 +240,23 @@ impl Batch {
                 return None;
             }
             for Found { id, offer, path } in reader.found.drain(..) {
-                whole.clear();
-                for piece in [&tag(federation)[..], &signer.0, offer, &[path.len() as u8]] {
-                    whole.extend_from_slice(piece);
+                let start = buffer.len();
+                buffer.extend_from_slice(&tag(federation));
+                buffer.extend_from_slice(&signer.0);
+                buffer.extend_from_slice(offer);
+                buffer.push(path.len() as u8);
+                path.iter().for_each(|hash| buffer.extend_from_slice(&hash.0));
+                buffer.extend_from_slice(&signature.0);
+                buffered.push((id, offer.len(), start..buffer.len()));
+            }
+            if buffer.len() >= BUFFER_BYTES || reader.shape.is_empty() {
+                let shared = Arc::<[u8]>::from(&buffer[..]);
+                buffer.clear();
+                for (id, offer_len, range) in buffered.drain(..) {
+                    // The id was taken of the offer, so the transaction's own offer must end just there.
+                    let transaction = Transaction::within(shared.clone(), range);
+                    transactions.push((id, transaction.filter(|each| each.offer_bytes().len() == offer_len)?));
                 }
-                whole.extend(path.iter().flat_map(|hash| hash.0));
-                whole.extend_from_slice(&signature.0);
-                // The id was taken of `offer`, so the transaction's own offer must end just there.
-                let transaction = Transaction::of(whole[..].into());
-                transactions.push((id, transaction.filter(|each| each.offer_bytes().len() == offer.len())?));
             }
         }
         (signers.len() <= signatures.len()).then(|| Self {

@@ -4,6 +4,7 @@
 //! encode them again for the id and for the block, cost a seat more than judging it did.
 
 use std::io::{self, Read, Write};
+use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -29,7 +30,9 @@ const ID_PURPOSE: &str = "transaction";
 /// A claim that a signer signed an offer. Its bytes are known to decode as one. Cheap to clone.
 #[derive(Clone, Debug)]
 pub struct Transaction {
-    bytes: Arc<[u8]>,
+    /// A batch's transactions share a few buffers, so that they lie in memory in the batch's order.
+    buffer: Arc<[u8]>,
+    range: Range<u32>,
     name_count: u32,
     writes_max: u32,
     /// Where the offer ends, and its path begins.
@@ -55,24 +58,29 @@ pub struct LentWrite<'a> {
     pub basis: Basis,
 }
 
+#[inline]
 fn take_flag(bytes: &mut &[u8]) -> Option<bool> {
     bytes.split_off_first().filter(|flag| **flag <= 1).map(|flag| *flag == 1)
 }
 
+#[inline]
 fn take_count(bytes: &mut &[u8]) -> Option<u16> {
     bytes.split_off(..2)?.try_into().ok().map(u16::from_le_bytes)
 }
 
+#[inline]
 fn take_name<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
     let len = *bytes.split_off_first()?;
     bytes.split_off(..usize::from(len))
 }
 
 /// Whether it is a folder, and its name.
+#[inline]
 fn take_read<'a>(bytes: &mut &'a [u8]) -> Option<(bool, &'a [u8])> {
     take_flag(bytes).zip(take_name(bytes))
 }
 
+#[inline]
 fn take_write<'a>(bytes: &mut &'a [u8]) -> Option<LentWrite<'a>> {
     let key = take_name(bytes)?;
     let value = match take_flag(bytes)? {
@@ -85,13 +93,15 @@ fn take_write<'a>(bytes: &mut &'a [u8]) -> Option<LentWrite<'a>> {
 }
 
 /// A count, and the bytes of that many items.
-fn take_list<'a, T>(bytes: &mut &'a [u8], take: fn(&mut &'a [u8]) -> Option<T>) -> Option<(u16, &'a [u8])> {
+#[inline]
+fn take_list<'a, T>(bytes: &mut &'a [u8], take: impl Fn(&mut &'a [u8]) -> Option<T>) -> Option<(u16, &'a [u8])> {
     let (count, start) = (take_count(bytes)?, *bytes);
     (0..count).try_for_each(|_| take(bytes).map(drop))?;
     Some((count, &start[..start.len() - bytes.len()]))
 }
 
 impl<'a> LentPart<'a> {
+    #[inline]
     fn take(bytes: &mut &'a [u8]) -> Option<Self> {
         Some(Self { reads: take_list(bytes, take_read)?, writes: take_list(bytes, take_write)? })
     }
@@ -127,6 +137,11 @@ impl<'a> LentPart<'a> {
         let mut bytes = self.writes.1;
         std::iter::from_fn(move || take_write(&mut bytes))
     }
+
+    /// What it read, and then the keys that it writes.
+    pub fn names(self) -> impl Iterator<Item = &'a [u8]> {
+        self.reads().chain(self.writes().map(|write| write.key))
+    }
 }
 
 pub(super) fn tag(federation: FederationId) -> [u8; 4] {
@@ -154,6 +169,13 @@ impl Transaction {
     }
 
     pub(super) fn of(bytes: Arc<[u8]>) -> Option<Self> {
+        let all = 0..bytes.len();
+        Self::within(bytes, all)
+    }
+
+    /// The transaction that fills `range` of `buffer`.
+    pub(super) fn within(buffer: Arc<[u8]>, range: Range<usize>) -> Option<Self> {
+        let bytes = &buffer[range.clone()];
         let end =
             bytes.len().checked_sub(SIGNATURE_BYTES).filter(|_| bytes.len() <= TRANSACTION_BYTES_MAX)?;
         let rest = &mut bytes.get(PARTS_AT..end)?;
@@ -178,11 +200,17 @@ impl Transaction {
             return None;
         }
         let writes_max = u32::from(common.writes.0 + chosen_max);
-        Some(Self { bytes, name_count, writes_max, path_at, rare })
+        let range = range.start as u32..range.end as u32;
+        Some(Self { buffer, range, name_count, writes_max, path_at, rare })
+    }
+
+    #[inline]
+    fn bytes(&self) -> &[u8] {
+        &self.buffer[self.range.start as usize..self.range.end as usize]
     }
 
     fn field<const LEN: usize>(&self, at: usize) -> [u8; LEN] {
-        *self.bytes[at..].first_chunk().expect("it was decoded")
+        *self.bytes()[at..].first_chunk().expect("it was decoded")
     }
 
     /// Whether it starts as `federation`'s id does, so that a stray one gets a clear error. Its id covers all of that.
@@ -194,26 +222,27 @@ impl Transaction {
         PeerKey(self.field(SIGNER_AT))
     }
 
+    #[inline]
     pub fn read_height(&self) -> Height {
         Height(u64::from_le_bytes(self.field(READ_HEIGHT_AT)))
     }
 
     pub fn signature(&self) -> Signature {
-        Signature(self.field(self.bytes.len() - SIGNATURE_BYTES))
+        Signature(self.field(self.bytes().len() - SIGNATURE_BYTES))
     }
 
     /// Its path and its signature, which are all that its id does not cover.
     pub fn seal(&self) -> &[u8] {
-        &self.bytes[self.path_at as usize..]
+        &self.bytes()[self.path_at as usize..]
     }
 
     pub(super) fn path(&self) -> impl Iterator<Item = Hash> {
-        let path = &self.bytes[self.path_at as usize + 1..self.bytes.len() - SIGNATURE_BYTES];
+        let path = &self.bytes()[self.path_at as usize + 1..self.bytes().len() - SIGNATURE_BYTES];
         path.as_chunks().0.iter().copied().map(Hash)
     }
 
     pub(super) fn offer_bytes(&self) -> &[u8] {
-        &self.bytes[OFFER_AT..self.path_at as usize]
+        &self.bytes()[OFFER_AT..self.path_at as usize]
     }
 
     pub fn id(&self, federation: FederationId) -> TransactionId {
@@ -227,7 +256,7 @@ impl Transaction {
 
     /// The common part, and then each choice.
     pub fn parts(&self) -> impl Iterator<Item = LentPart<'_>> + Clone {
-        let mut rest = &self.bytes[PARTS_AT..];
+        let mut rest = &self.bytes()[PARTS_AT..];
         let common = LentPart::take(&mut rest);
         let choices = rest.split_off_first().map_or(0, |count| *count);
         common.into_iter().chain((0..choices).map_while(move |_| LentPart::take(&mut rest)))
@@ -263,7 +292,7 @@ impl Transaction {
     }
 
     pub fn encoded_len(&self) -> usize {
-        LEN_BYTES + self.bytes.len()
+        LEN_BYTES + self.range.len()
     }
 }
 
@@ -271,8 +300,8 @@ const LEN_BYTES: usize = 3;
 
 impl BorshSerialize for Transaction {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        writer.write_all(&(self.bytes.len() as u32).to_le_bytes()[..LEN_BYTES])?;
-        writer.write_all(&self.bytes)
+        writer.write_all(&(self.bytes().len() as u32).to_le_bytes()[..LEN_BYTES])?;
+        writer.write_all(self.bytes())
     }
 }
 
