@@ -44,7 +44,7 @@ fn take_bytes<'a>(bytes: &mut &'a [u8], len: usize) -> &'a [u8] {
 }
 
 #[inline]
-fn take_short<'a>(bytes: &mut &'a [u8]) -> &'a [u8] {
+pub(crate) fn take_short<'a>(bytes: &mut &'a [u8]) -> &'a [u8] {
     let len = take_bytes(bytes, 1)[0];
     take_bytes(bytes, len.into())
 }

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::filter::{Filter, Probe};
 use crate::lanes::Digests;
-use crate::lent::LentRow;
+use crate::lent::{LentRow, take_short};
 use crate::row::Row;
 use crate::trie::{Builder, Hashed, Hasher, PartialTree, Prefix, Sorted, Span, start_of};
 use crate::{Hash, Height, Key, Shard, Shards};
@@ -107,8 +107,14 @@ impl Encoded {
         self.offsets.len()
     }
 
+    #[inline]
     fn get(&self, index: usize) -> LentRow<'_> {
         LentRow::unpack(&mut &self.bytes[self.offsets[index]..])
+    }
+
+    #[inline]
+    fn key(&self, index: usize) -> &[u8] {
+        take_short(&mut &self.bytes[self.offsets[index]..])
     }
 
     fn encoding(&self, index: usize) -> &[u8] {
@@ -128,7 +134,7 @@ impl Encoded {
 
     /// The rows' [paths](crate::row::Path), in the same order.
     fn paths(&self) -> Self {
-        let keys = (0..self.len()).map(|index| Key::split_bytes(self.get(index).key));
+        let keys = (0..self.len()).map(|index| Key::split_bytes(self.key(index)));
         let (mut folders, mut names) = (Digests::default(), Vec::with_capacity(self.len()));
         for (folder, name) in keys {
             folders.push_folder(folder);
@@ -160,7 +166,7 @@ impl Encoded {
     }
 
     fn weight(&self) -> u32 {
-        (0..self.len()).map(|index| weight(self.get(index).key)).fold(0, u32::saturating_add)
+        (0..self.len()).map(|index| weight(self.key(index))).fold(0, u32::saturating_add)
     }
 
     fn index<'a>(&self, paths: impl ExactSizeIterator<Item = &'a [u8]> + Clone) -> (Filter, Sorted) {
@@ -256,6 +262,11 @@ impl Run {
 
     pub fn rows(&self) -> impl Iterator<Item = Row> {
         (0..self.count()).map(|index| self.row(index))
+    }
+
+    /// The keys that it writes. Those of one folder come together.
+    pub fn keys(&self) -> impl Iterator<Item = &[u8]> {
+        (0..self.count()).map(|index| self.inner.rows.key(index))
     }
 
     /// This run's link, given the one before it.

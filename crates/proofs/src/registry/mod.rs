@@ -96,6 +96,11 @@ pub struct Registry {
     index: Index,
 }
 
+/// Whether all that precedes the first `/` of `key` is `namespace`.
+fn is_in(key: &[u8], namespace: &[u8]) -> bool {
+    key.iter().take_while(|byte| **byte != b'/').eq(namespace)
+}
+
 impl Registry {
     /// Makes a first registry, in which every peer that can be reached is present, and every shard has its keepers.
     pub fn found(
@@ -216,14 +221,18 @@ impl Registry {
     }
 
     pub fn right(&self, broker: BrokerId, key: &[u8]) -> Right {
-        let namespace = key.split(|byte| *byte == b'/').next().unwrap_or_default();
-        let is_own = |owner| self.broker(broker).is_some_and(|broker| broker.name.as_bytes() == owner);
-        match namespace.strip_prefix(b"@") {
+        let is_own = |owner| self.broker(broker).is_some_and(|broker| is_in(owner, broker.name.as_bytes()));
+        match key.strip_prefix(b"@") {
             Some(owner) if is_own(owner) => Right::Own,
             Some(_) => Right::None,
-            None => (self.namespaces().iter().find(|shared| shared.name.as_bytes() == namespace))
-                .map_or(Right::None, |shared| Right::Shared(shared.sharing)),
+            None => self.sharing(key).map_or(Right::None, Right::Shared),
         }
+    }
+
+    /// How `key` is shared, unless it is a broker's own or in no namespace.
+    pub fn sharing(&self, key: &[u8]) -> Option<Sharing> {
+        let mut namespaces = self.namespaces().iter().filter(|_| !key.starts_with(b"@"));
+        namespaces.find(|shared| is_in(key, shared.name.as_bytes())).map(|shared| shared.sharing)
     }
 
     /// The keepers of `shard` that are present or, if none is, all of them.

@@ -2,6 +2,9 @@
 //!
 //! A transaction commits only if its signer may write every key that it names, and nothing that it read has been
 //! written since its read height, earlier in this block included. That is what makes the log serializable.
+//!
+//! Each transaction is first judged as if it were alone in its block. That is done in the payload's order, in which
+//! transactions lie in memory. Only those that [contend](super::contention) are judged again, in the block's order.
 
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
@@ -9,13 +12,14 @@ use std::sync::Arc;
 
 use foldhash::{HashSet, HashSetExt};
 use proofs::bls::BlsSignature;
-use proofs::body::{Body, Decided};
+use proofs::body::{Body, Decided, Runs};
 use proofs::codec::List;
 use proofs::outcome::{BLOCK_TRANSACTIONS_MAX, Denial, Outcome, Outcomes, Verdict};
 use proofs::pieces::Coded;
 use proofs::pool::Pool;
 use proofs::read::HolderProof;
 use proofs::registry::{Action, Deed, Refusal, Right, Sharing};
+use proofs::run::Run;
 use proofs::table::Table;
 use proofs::transaction::{Admissible, Basis, LentPart, LentWrite, Transaction};
 use proofs::{BrokerId, Federation, Hash, Height, Key, Round, Time, Writer};
@@ -23,6 +27,7 @@ use siphasher::sip::SipHasher13;
 use smallvec::SmallVec;
 
 use super::Payload;
+use super::contention::Contention;
 use super::marks::{BLOCK_MARKS_MAX, Mark, Marker, Marks};
 use super::room::{Cost, Room};
 use super::state::{Block, Changes, Contents, State};
@@ -32,6 +37,8 @@ pub const BLOCK_WEIGHT_MAX: usize = 8 << 20;
 const MARK_WEIGHT: usize = BLOCK_WEIGHT_MAX.div_ceil(BLOCK_MARKS_MAX);
 /// A key with a whole proof of its holder is looked for in each of its shard's unfolded runs.
 const HOLDER_WEIGHT: usize = 1024;
+/// So many transactions stay in a core's cache from one step of judging them alone to the next.
+const JUDGED_TOGETHER: usize = 128;
 
 pub fn weight(transaction: &Transaction) -> usize {
     // It marks its id, and a key and a folder for each write. Looking a name up counts as much as marking one.
@@ -61,15 +68,12 @@ pub struct Ran {
     pub coded: Coded,
 }
 
-/// What the block being decided has done so far.
+/// What the contended transactions of the block being decided have done so far.
 struct Draft<'a> {
-    verdicts: Vec<Verdict>,
     /// The keys that it has written, and their folders.
     written: HashSet<&'a [u8]>,
     /// The keys that a write in it has asked to overwrite.
     overwritten: HashSet<&'a [u8]>,
-    /// Has been given each name in `written`.
-    marker: Marker,
     /// Without it, every write fits.
     room: Option<Room>,
 }
@@ -92,6 +96,9 @@ struct Candidate<'a> {
     writer: Option<Writer>,
     /// Where the window's answers for its [`likely_parts`] are, among those of all the candidates.
     answers: Range<usize>,
+    /// Its verdict if no other transaction in the block bears on it.
+    alone: Verdict,
+    is_contended: bool,
 }
 
 impl State {
@@ -108,7 +115,7 @@ impl State {
         let folds = List::first_of(folds.into_values());
 
         let judge_all = |room| {
-            let Draft { verdicts, marker, .. } = self.judge_all(&included, &answers, &enacted, room);
+            let verdicts = self.judge_all(&included, &answers, &enacted, room);
             let decided = included.iter().zip(verdicts).map(|(each, verdict)| Decided {
                 transaction: each.transaction.transaction().clone(),
                 writer: each.writer.unwrap_or_default(),
@@ -117,10 +124,10 @@ impl State {
             });
             let body =
                 Body { batch: payload.batch.clone(), transactions: decided.collect(), folds: folds.clone() };
-            (body.runs(height, self.table.shards()), body, marker)
+            (body.runs(height, self.table.shards()), body)
         };
         // Nearly every block fits, and its runs' weights show that with no key's shard worked out twice.
-        let (runs, body, marker) = Some(judge_all(None))
+        let (runs, body) = Some(judge_all(None))
             .filter(|(runs, ..)| Room::is_ample(&self.table, runs))
             .unwrap_or_else(|| judge_all(Some(self.share_room(&included))));
 
@@ -132,7 +139,7 @@ impl State {
         let outcomes = Vec::from_iter((0..).zip(&included).zip(&body.transactions).map(outcome));
         let ids = outcomes.iter().map(|outcome| &outcome.id.0);
         let changes = Changes {
-            marks: Marks::new(ids.map(|id| Mark::of_id(&id.0)).chain(marker.finish()).collect()),
+            marks: Marks::new(ids.map(|id| Mark::of_id(&id.0)).chain(written_marks(&runs)).collect()),
             outcomes: Outcomes::new(outcomes),
             runs: List::first_of(runs.values().map(|run| run.summary())),
             folds: body.folds.clone(),
@@ -159,29 +166,28 @@ impl State {
         answers: &[Option<Height>],
         enacted: &[Verdict],
         room: Option<Room>,
-    ) -> Draft<'a> {
-        let (count, mut enacted, marker) = (transactions.len(), enacted.iter(), Marker::default());
-        let mut draft = Draft {
-            verdicts: Vec::with_capacity(count),
-            written: HashSet::with_capacity(4 * count),
-            overwritten: HashSet::new(),
-            marker,
-            room,
-        };
-        for Candidate { transaction, writer, answers: own, .. } in transactions {
-            let own = &answers[own.clone()];
-            let verdict = match (self.judge(transaction, *writer, Some(&draft), own), writer) {
-                _ if transaction.action().is_some() => *enacted.next().expect("one for each action"),
-                (Verdict::Committed { choice }, Some(Writer { broker, .. }))
-                    if !draft.write(&self.table, *broker, transaction.writes(choice)) =>
-                {
-                    Verdict::Full
+    ) -> Vec<Verdict> {
+        let mut enacted = enacted.iter();
+        let mut draft = Draft { written: HashSet::new(), overwritten: HashSet::new(), room };
+        let judge = |each: &&Candidate<'a>| match (each.alone, each.writer) {
+            _ if each.transaction.action().is_some() => *enacted.next().expect("one for each action"),
+            // Where room is short, all contend for that.
+            (Verdict::Committed { .. } | Verdict::Conflict { .. }, Some(Writer { broker, .. }))
+                if each.is_contended || draft.room.is_some() =>
+            {
+                let (transaction, looked_up) = (each.transaction, &answers[each.answers.clone()]);
+                match (Judge { parent: self, draft: Some(&draft), transaction, broker, looked_up }).choose() {
+                    Verdict::Committed { choice }
+                        if !draft.write(&self.table, broker, transaction.writes(choice)) =>
+                    {
+                        Verdict::Full
+                    }
+                    verdict => verdict,
                 }
-                (verdict, _) => verdict,
-            };
-            draft.verdicts.push(verdict);
-        }
-        draft
+            }
+            (verdict, _) => verdict,
+        };
+        transactions.iter().map(judge).collect()
     }
 
     /// Which choices will commit depends on who gets room, so each broker is taken to ask for all of its choices.
@@ -224,25 +230,38 @@ impl State {
 
     /// One that read at a height not yet reached gets no outcome, and nor does one that has had its outcome.
     ///
-    /// Also returns the window's answers. All this is in the payload's order, in which transactions lie in memory.
+    /// Also returns the window's answers.
     fn candidates<'a>(&self, payload: &'a Payload) -> (Vec<Candidate<'a>>, Vec<Option<Height>>) {
-        let ids = payload.transactions.iter().map(|each| (Mark::of_id(&each.id().0.0), each.read_height()));
-        let placed = (0..).zip(&payload.transactions).zip(self.window.touched_all(ids));
-        let new =
-            placed.filter(|((_, each), repeat)| repeat.is_none() && each.read_height() <= self.id.height);
-        let (mut marker, mut read_heights) = (Marker::default(), Vec::new());
-        let candidate = |((place, transaction), _): ((u16, &'a Admissible), _)| {
-            let first = read_heights.len();
-            for part in likely_parts(transaction) {
-                for name in part.reads().chain(part.writes().map(|write| write.key)) {
+        let count = payload.transactions.len();
+        let (mut candidates, mut answers) = (Vec::with_capacity(count), Vec::with_capacity(3 * count));
+        let (mut places, mut contention) = (0.., Contention::new(count));
+        for some in payload.transactions.chunks(JUDGED_TOGETHER) {
+            let ids = some.iter().map(|each| (Mark::of_id(&each.id().0.0), each.read_height()));
+            let placed = some.iter().zip(self.window.touched_all(ids)).zip(places.by_ref());
+            let new =
+                placed.filter(|((each, repeat), _)| repeat.is_none() && each.read_height() <= self.id.height);
+            let (mut marker, mut read_heights) = (Marker::default(), Vec::with_capacity(4 * some.len()));
+            let ask = |((transaction, _), place): ((&'a Admissible, _), u16)| {
+                let first = answers.len() + read_heights.len();
+                for name in likely_parts(transaction).flat_map(LentPart::names) {
                     marker.push(name);
                     read_heights.push(transaction.read_height());
                 }
+                (transaction, place, first..answers.len() + read_heights.len())
+            };
+            let asked = Vec::from_iter(new.map(ask));
+            answers.extend(self.window.touched_all(marker.finish().zip(read_heights)));
+            for (transaction, place, own) in asked {
+                contention.add(place, transaction);
+                let writer = self.registry.writer(&transaction.signer());
+                let alone = self.judge_alone(transaction, writer, &answers[own.clone()]);
+                candidates.push(Candidate { transaction, place, writer, answers: own, alone, is_contended: false });
             }
-            let writer = self.registry.writer(&transaction.signer());
-            Candidate { transaction, place, writer, answers: first..read_heights.len() }
-        };
-        (new.map(candidate).collect(), self.window.touched_all(marker.finish().zip(read_heights)))
+        }
+        for each in &mut candidates {
+            each.is_contended = contention.has(each.place, each.transaction);
+        }
+        (candidates, answers)
     }
 
     /// Whether a block in the window gave `transaction` an outcome.
@@ -253,16 +272,15 @@ impl State {
     /// Whether each of the transaction's choices has read something that has changed already, or it is a spare
     /// cosignature.
     pub fn dooms(&self, transaction: &Admissible) -> bool {
-        let verdict = self.judge(transaction, self.registry.writer(&transaction.signer()), None, &[]);
+        let verdict = self.judge_alone(transaction, self.registry.writer(&transaction.signer()), &[]);
         let is_spare = |action: &Arc<Action>| self.registry.has_heard(&transaction.signer(), action);
         matches!(verdict, Verdict::Conflict { .. }) || transaction.action().is_some_and(is_spare)
     }
 
-    fn judge(
+    fn judge_alone(
         &self,
         transaction: &Transaction,
         writer: Option<Writer>,
-        draft: Option<&Draft>,
         looked_up: &[Option<Height>],
     ) -> Verdict {
         let Some(Writer { broker, .. }) = writer else { return Verdict::Denied(Denial::Signer) };
@@ -270,7 +288,7 @@ impl State {
         if !self.is_in_window(proved_at.fold(transaction.read_height(), Height::min)) {
             return Verdict::TooOld;
         }
-        let judge = Judge { parent: self, draft, transaction, broker, looked_up };
+        let judge = Judge { parent: self, draft: None, transaction, broker, looked_up };
         judge.denial().map_or_else(|| judge.choose(), Verdict::Denied)
     }
 }
@@ -278,6 +296,19 @@ impl State {
 /// The common part and the first choice. Only a transaction that loses a race needs its other choices looked at.
 fn likely_parts(transaction: &Transaction) -> impl Iterator<Item = LentPart<'_>> {
     transaction.parts().take(2)
+}
+
+/// The mark of each key that `runs` write, and of each such key's folder.
+fn written_marks(runs: &Runs) -> impl Iterator<Item = Mark> {
+    let (mut marker, mut last_folder) = (Marker::default(), None);
+    for key in runs.values().flat_map(Run::keys) {
+        let folder = Key::split_bytes(key).0;
+        marker.push(key);
+        if last_folder.replace(folder) != Some(folder) {
+            marker.push(folder);
+        }
+    }
+    marker.finish()
 }
 
 /// Orders transactions by a lot that none of their signers could know, so that a faster link wins no race.
@@ -305,12 +336,8 @@ impl<'a> Draft<'a> {
         let costs = || SmallVec::<[_; 4]>::from_iter(new.iter().map(|key| Cost::of(table, key)));
         let fits = self.room.as_mut().is_none_or(|room| room.take(broker, &costs()));
         for key in new {
-            let folder = Key::split_bytes(key).0;
             if fits {
-                self.marker.push(key);
-                if self.written.insert(folder) {
-                    self.marker.push(folder);
-                }
+                self.written.insert(Key::split_bytes(key).0);
             } else {
                 self.written.remove(key);
             }
@@ -336,16 +363,12 @@ impl Judge<'_> {
         })
     }
 
-    fn right(&self, key: &[u8]) -> Right {
-        self.parent.registry.right(self.broker, key)
-    }
-
     /// One forbidden key, in any choice, denies the whole offer.
     fn denial(&self) -> Option<Denial> {
         let mut holders = None;
         let mut writes =
             self.parts().flat_map(|(first, part)| (first + part.read_count()..).zip(part.writes()));
-        writes.find_map(|(name, write)| match self.right(write.key) {
+        writes.find_map(|(name, write)| match self.parent.registry.right(self.broker, write.key) {
             Right::None => Some(Denial::Key { name }),
             Right::Shared(Sharing::Held { steward }) if steward != Some(self.broker) => {
                 let holder = holders.get_or_insert_with(|| self.holders()).get(write.key);
@@ -403,7 +426,7 @@ impl Judge<'_> {
 
     /// The height of another write to the key that stops `write` from committing.
     fn spoiled_at(&self, place: u16, write: LentWrite) -> Option<Height> {
-        let sharing = if let Right::Shared(sharing) = self.right(write.key) { Some(sharing) } else { None };
+        let sharing = self.parent.registry.sharing(write.key);
         if write.basis.counts_as_read(sharing) {
             return self.changed_at(place, write.key);
         }

@@ -3,6 +3,7 @@
 //! A seat on duty *decides* a block from its payload. Other members of the pool only *apply* the changes that
 //! came of it. Both derive the header in the same way, so a certified root vouches for the whole state.
 
+mod contention;
 mod decide;
 mod draw;
 mod fold_certificate;

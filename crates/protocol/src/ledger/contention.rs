@@ -1,0 +1,62 @@
+//! Finding the transactions of a block whose verdicts may depend on its order.
+//!
+//! An earlier transaction bears on a later one only by writing a key that the later one names, or into a folder that
+//! the later one read. Few of a block's transactions meet in that way. To take too many for contended costs only time,
+//! so names are compared by a short hash, under a key that only this process knows.
+
+use std::collections::hash_map::Entry;
+use std::hash::BuildHasher;
+
+use foldhash::quality::RandomState;
+use foldhash::{HashMap, HashMapExt, HashSet};
+use proofs::Key;
+use proofs::transaction::{LentPart, Transaction};
+
+/// Takes in a payload's transactions, each with its place there.
+pub struct Contention<'a> {
+    key: RandomState,
+    /// The place of the first transaction that names each key.
+    firsts: HashMap<u32, u16>,
+    /// The folders that were read.
+    listed: HashSet<&'a [u8]>,
+    /// By place.
+    contended: Vec<bool>,
+}
+
+impl<'a> Contention<'a> {
+    /// For a payload of `count` transactions.
+    pub fn new(count: usize) -> Self {
+        Self {
+            key: RandomState::default(),
+            firsts: HashMap::with_capacity(3 * count),
+            listed: HashSet::default(),
+            contended: vec![false; count],
+        }
+    }
+
+    /// Every choice counts, since a transaction that loses a race goes on to its next.
+    pub fn add(&mut self, place: u16, transaction: &'a Transaction) {
+        for name in transaction.parts().flat_map(LentPart::names) {
+            if name.ends_with(b"/") {
+                self.listed.insert(name);
+                self.contended[usize::from(place)] = true;
+                continue;
+            }
+            match self.firsts.entry(self.key.hash_one(name) as u32) {
+                Entry::Occupied(first) if *first.get() != place => {
+                    self.contended[usize::from(*first.get())] = true;
+                    self.contended[usize::from(place)] = true;
+                }
+                first => _ = first.or_insert(place),
+            }
+        }
+    }
+
+    /// Whether the transaction at `place` may bear on another, or another on it. All must have been added.
+    pub fn has(&self, place: u16, transaction: &Transaction) -> bool {
+        let is_listed = |key| self.listed.contains(Key::split_bytes(key).0);
+        self.contended[usize::from(place)]
+            || !self.listed.is_empty()
+                && transaction.parts().flat_map(LentPart::writes).any(|write| is_listed(write.key))
+    }
+}
