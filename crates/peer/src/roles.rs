@@ -38,6 +38,9 @@ const GROUP_MAX: usize = 256;
 /// a sixth.
 const BACKGROUND_NICENESS: i32 = 5;
 const ARCHIVE_NICENESS: i32 = 8;
+/// While more reads wait, a keeper holds its answers for up to this long. Answers that are sent together share their
+/// wake-ups and their write, which cost more than a proof does.
+const ANSWERS_HELD_MAX: Duration = Duration::from_micros(500);
 const STATUS_PERIOD: Duration = Duration::from_millis(50);
 
 /// What the threads share, from one opening of the disk to its closing.
@@ -307,6 +310,7 @@ impl Roles {
 
     fn keep(&self, lane: usize, mut keeper: Keeper) {
         let (inbox, mut effects) = (&self.post.keepers[lane], Vec::new());
+        let mut held_since = None;
         while let Some(input) = self.next(inbox, Rank::Clients, keeper.wake_at(), keeper::Input::Woke) {
             self.post.metrics.keeper_time.time(|| {
                 let now = now(self.started);
@@ -317,6 +321,11 @@ impl Roles {
                     self.tell_keeper(&mut keeper, now, keeper::Input::Woke, &mut effects);
                     has_news = true;
                 }
+                let held = self.since(*held_since.get_or_insert(now.tick));
+                if !has_news && held < ANSWERS_HELD_MAX && inbox.len(Rank::Clients) > 0 {
+                    return;
+                }
+                held_since = None;
                 for effect in effects.drain(..) {
                     match effect {
                         keeper::Effect::Send(to, message) => self.post.send(&[to], message),
