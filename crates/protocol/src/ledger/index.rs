@@ -75,10 +75,11 @@ impl Index {
         self.count * size_of::<Bucket>()
     }
 
-    /// Whether it can take the block at `height`, and is still of a good size for a window of this many marks.
-    pub fn suits(&self, height: Height, marks: usize) -> bool {
-        let wanted = Self::bytes_for(marks);
-        height.since(self.base) <= u16::MAX.into() && (wanted..=8 * wanted).contains(&self.bytes())
+    /// Whether it can take the block at `height`, and is still of a good size for a window that has `marks` and may
+    /// grow to `expected`.
+    pub fn suits(&self, height: Height, marks: usize, expected: usize) -> bool {
+        let sizes = Self::bytes_for(marks)..=8 * Self::bytes_for(expected);
+        height.since(self.base) <= u16::MAX.into() && sizes.contains(&self.bytes())
     }
 
     pub fn insert(&self, height: Height, marks: &[Mark]) {

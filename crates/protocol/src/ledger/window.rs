@@ -61,12 +61,21 @@ fn count_marks(blocks: &VecDeque<Marked>) -> usize {
     blocks.iter().map(|block| block.marks.all().len()).sum()
 }
 
+/// How many marks the window will have if the load of its last few blocks goes on.
+///
+/// A round waits while a new index is filled. So one is made for the whole of a rise in load as that begins, while there
+/// is little to fill it with. The least of the blocks counts, so that one leader's padding sets no memory aside.
+fn expected_marks(blocks: &VecDeque<Marked>) -> usize {
+    let lately = blocks.iter().rev().take(3).map(|block| block.marks.all().len()).min().unwrap_or(0);
+    count_marks(blocks).max(WINDOW_BLOCKS as usize * BLOCK_MARKS_MAX.min(lately * 5 / 4))
+}
+
 impl Window {
     pub(super) fn with(&self, block: Marked) -> Self {
         let dropped = (self.blocks.len() + 1).saturating_sub(WINDOW_BLOCKS as usize);
         let blocks = VecDeque::from_iter(self.blocks.iter().skip(dropped).chain([&block]).cloned());
         match &self.index {
-            Some(index) if index.suits(block.height, count_marks(&blocks)) => {
+            Some(index) if index.suits(block.height, count_marks(&blocks), expected_marks(&blocks)) => {
                 index.insert(block.height, block.marks.all());
                 Self { blocks, index: Some(index.clone()) }
             }
@@ -148,7 +157,7 @@ impl FromIterator<Marked> for Window {
     fn from_iter<I: IntoIterator<Item = Marked>>(blocks: I) -> Self {
         let blocks = VecDeque::from_iter(blocks);
         let Some(oldest) = blocks.front() else { return Self::default() };
-        let index = Index::new(count_marks(&blocks), oldest.height.previous());
+        let index = Index::new(expected_marks(&blocks), oldest.height.previous());
         blocks.iter().for_each(|block| index.insert(block.height, block.marks.all()));
         Self { blocks, index: Some(Arc::new(index)) }
     }
