@@ -4,15 +4,15 @@
 //! is either an offer or the hash of something that is not in this batch. The offers themselves are compressed with
 //! LZ4, which removes the prefixes that keys share. Decoding gives back every transaction exactly as it was signed.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use foldhash::{HashMap, HashMapExt};
 use smallvec::SmallVec;
 
 use super::encoded::{push_id, tag};
-use super::sheaf::{LEVELS_MAX, join};
+use super::sheaf::{LEVELS_MAX, climb, join};
 use super::{Admissible, Transaction, TransactionId};
 use crate::codec::{List, encode};
 use crate::identity::Signature;
@@ -172,13 +172,10 @@ impl Batch {
         federation: FederationId,
         transactions: impl IntoIterator<Item = &'a Admissible>,
     ) -> Bytes {
-        let (mut trees, mut places) = (Vec::new(), HashMap::new());
-        for transaction in transactions {
-            let (mut root, mut steps) = (transaction.id().0, SmallVec::<[_; LEVELS_MAX]>::new());
-            for sibling in transaction.path() {
-                steps.push((root, sibling));
-                root = join(root, sibling);
-            }
+        let transactions = Vec::from_iter(transactions);
+        let (mut trees, mut places) = (Vec::new(), HashMap::with_capacity(transactions.len()));
+        for (transaction, nodes @ [.., root]) in transactions.iter().zip(climb(&transactions)) {
+            let steps = SmallVec::<[_; LEVELS_MAX]>::from_iter(nodes.into_iter().zip(transaction.path()));
             let (signer, signature) = (transaction.signer(), transaction.signature());
             let place = *places.entry((signer, root, signature.0)).or_insert_with(|| {
                 trees.push((signer, signature, Node::Absent(root)));
@@ -255,7 +252,8 @@ impl Batch {
                 for (id, offer_len, range) in buffered.drain(..) {
                     // The id was taken of the offer, so the transaction's own offer must end just there.
                     let transaction = Transaction::within(shared.clone(), range);
-                    transactions.push((id, transaction.filter(|each| each.offer_bytes().len() == offer_len)?));
+                    transactions
+                        .push((id, transaction.filter(|each| each.offer_bytes().len() == offer_len)?));
                 }
             }
         }

@@ -94,7 +94,10 @@ fn take_write<'a>(bytes: &mut &'a [u8]) -> Option<LentWrite<'a>> {
 
 /// A count, and the bytes of that many items.
 #[inline]
-fn take_list<'a, T>(bytes: &mut &'a [u8], take: impl Fn(&mut &'a [u8]) -> Option<T>) -> Option<(u16, &'a [u8])> {
+fn take_list<'a, T>(
+    bytes: &mut &'a [u8],
+    take: impl Fn(&mut &'a [u8]) -> Option<T>,
+) -> Option<(u16, &'a [u8])> {
     let (count, start) = (take_count(bytes)?, *bytes);
     (0..count).try_for_each(|_| take(bytes).map(drop))?;
     Some((count, &start[..start.len() - bytes.len()]))

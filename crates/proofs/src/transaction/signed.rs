@@ -4,6 +4,7 @@ use std::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::sheaf::climb;
 use super::{NAMES_MAX, TRANSACTION_BYTES_MAX, Transaction, TransactionId, WRITES_MAX};
 use crate::FederationId;
 use crate::identity::all_signed;
@@ -48,17 +49,18 @@ impl Admissible {
 
     /// Checks everything but the signature.
     pub fn check(federation: FederationId, transaction: Transaction) -> Result<Self, Rejected> {
-        Self::with_id(federation, transaction.id(federation), transaction)
+        match transaction.id(federation) {
+            id if transaction.is_for(federation) => Self::with_id(federation, id, transaction),
+            id => Err((id, BadTransaction::OtherFederation)),
+        }
     }
 
+    /// The same for a transaction that is known to name `federation`.
     pub(super) fn with_id(
         federation: FederationId,
         id: TransactionId,
         transaction: Transaction,
     ) -> Result<Self, Rejected> {
-        if !transaction.is_for(federation) {
-            return Err((id, BadTransaction::OtherFederation));
-        }
         let limited = Self::limited(id, transaction).map_err(|why| (id, why))?;
         match limited.action() {
             Some(action) if limited.name_count() > 0 || !action.is_sound(federation) => {
@@ -70,8 +72,10 @@ impl Admissible {
 
     /// The more there are, the less each costs. Those of one sheaf cost as one.
     pub fn are_signed<'a>(all: impl Iterator<Item = &'a Self>) -> bool {
-        let mut claims =
-            Vec::from_iter(all.map(|each| (each.signer(), each.signed_digest(each.id), each.signature())));
+        let all = Vec::from_iter(all);
+        let claims =
+            all.iter().zip(climb(&all)).map(|(each, [.., root])| (each.signer(), root, each.signature()));
+        let mut claims = Vec::from_iter(claims);
         claims.sort_unstable_by_key(|(_, digest, _)| digest.number());
         claims.dedup();
         all_signed(&claims)
