@@ -157,24 +157,22 @@ impl Hasher {
         const LANES: usize = 16;
         let Self { hashes, queue: Queue { bytes, waiting, levels } } = self;
         for last in levels.drain(..) {
-            let at = |index: Option<u32>| index.map(|index| &waiting[index as usize]);
-            let level = std::iter::successors(at(last), |each| at(each.previous));
-            for each in level.clone() {
-                for (hole, need) in bytes[each.start + 1..].as_chunks_mut().0.iter_mut().zip(each.needs) {
+            let (mut starts, mut numbers, mut count, mut next) = ([0; LANES], [0; LANES], 0, last);
+            while let Some(each) = next.map(|index| &waiting[index as usize]) {
+                next = each.previous;
+                let message = &mut bytes[each.start..each.end];
+                for (hole, need) in message[1..].as_chunks_mut().0.iter_mut().zip(each.needs) {
                     need.into_iter().for_each(|need| *hole = hashes[need as usize].0);
                 }
-            }
-            let (mut messages, mut numbers, mut count) = ([&[0; PADDED_BYTES]; LANES], [0; LANES], 0);
-            for each in level {
-                let message = &bytes[each.start..each.end];
-                if let Ok(message) = message.try_into() {
-                    (messages[count], numbers[count]) = (message, each.number);
+                if message.len() == PADDED_BYTES {
+                    (starts[count], numbers[count]) = (each.start, each.number);
                     count += 1;
                 } else {
                     hashes[each.number as usize] = hash_one(message);
                 }
-                if count == LANES || each.previous.is_none() {
+                if count == LANES || next.is_none() {
                     let (mut lanes, count) = ([[0; 32]; LANES], std::mem::take(&mut count));
+                    let messages = starts.map(|start| bytes[start..].first_chunk().expect("it was padded"));
                     // Four take no longer than two.
                     hash_many(
                         &messages[..if count > 1 { count.next_multiple_of(4) } else { count }],

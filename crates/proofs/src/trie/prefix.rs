@@ -45,12 +45,20 @@ impl<'a> Prefix<'a> {
         &self.bytes[..self.bits.div_ceil(8)]
     }
 
+    #[inline]
     pub fn shared_bits(self, other: Prefix) -> usize {
         let bits = self.bits.min(other.bits);
         let (ours, theirs) = (self.first(bits).used_bytes(), other.first(bits).used_bytes());
-        let words = ours.chunks(8).zip(theirs.chunks(8)).map(|(a, b)| start_of(a) ^ start_of(b));
-        let split = words.enumerate().find(|(_, differing)| *differing != 0);
-        split.map_or(bits, |(index, differing)| bits.min(index * 64 + differing.leading_zeros() as usize))
+        let ((our_words, our_rest), (their_words, their_rest)) = (ours.as_chunks(), theirs.as_chunks());
+        let mut shared = 0;
+        for (ours, theirs) in our_words.iter().zip(their_words) {
+            let differing = u64::from_be_bytes(*ours) ^ u64::from_be_bytes(*theirs);
+            if differing != 0 {
+                return bits.min(shared + differing.leading_zeros() as usize);
+            }
+            shared += 64;
+        }
+        bits.min(shared + (start_of(our_rest) ^ start_of(their_rest)).leading_zeros() as usize)
     }
 
     /// Whether all that starts with this prefix sorts before `path` or after it. `Equal` if `path` starts with it.
@@ -62,14 +70,20 @@ impl<'a> Prefix<'a> {
         (byte_at(self.bytes, index) & mask).cmp(&(byte_at(path, index) & mask))
     }
 
-    /// Those of `spans`, which are in order and apart, that reach into each side of the branch with this prefix.
+    /// Where `path` lies as to the branch with this prefix: before it (-1), on its left (0) or right (1), or after it (2).
     #[inline]
-    pub fn sides<'s, 'p>(self, spans: &'s [Span<'p>]) -> [&'s [Span<'p>]; 2] {
-        let side_of = |path| match self.compare(path) {
+    pub fn side_of(self, path: &[u8]) -> i32 {
+        match self.compare(path) {
             Ordering::Greater => -1,
             Ordering::Equal => i32::from(byte_at(path, self.bits / 8) >> (7 - self.bits % 8) & 1),
             Ordering::Less => 2,
-        };
+        }
+    }
+
+    /// Those of `spans`, which are in order and apart, that reach into each side of the branch with this prefix.
+    #[inline]
+    pub fn sides<'s, 'p>(self, spans: &'s [Span<'p>]) -> [&'s [Span<'p>]; 2] {
+        let side_of = |path| self.side_of(path);
         if let [span] = spans {
             let reach = side_of(span.first)..=side_of(span.last);
             return [0, 1].map(|side| if reach.contains(&side) { spans } else { &[] });
@@ -125,8 +139,8 @@ impl Trail {
 
     /// Goes back to the branch after `bits` bits, and takes its left side (0) or its right (1).
     pub fn turn(&mut self, bits: usize, side: u8) {
-        self.bits = bits;
-        self.extend(bits + 1, &[side << (7 - bits % 8)]);
+        self.bytes[bits / 8] = self.bytes[bits / 8] & mask(bits) | side << (7 - bits % 8);
+        self.bits = bits + 1;
     }
 
     /// Calls `with` on the span from the first path that starts with this prefix to the last that starts with `end`.

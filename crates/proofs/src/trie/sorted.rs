@@ -11,7 +11,7 @@ use crate::Hash;
 struct Branch {
     bits: u16,
     sides: [u32; 2],
-    /// Any leaf below, whose path spells the prefix.
+    /// The first leaf below, whose path spells the prefix.
     leaf: u32,
     /// The start of that path. Most prefixes end within it, which saves a read two cache misses a level.
     start: [u8; 6],
@@ -87,9 +87,35 @@ impl<Leaf: BorshSerialize> Sorted<Leaf> {
         (self.path(range), leaf)
     }
 
+    fn prefix<'a>(&'a self, Branch { bits, leaf, start, .. }: &'a Branch) -> Prefix<'a> {
+        let bits = usize::from(*bits);
+        Prefix { bytes: if bits <= start.len() * 8 { start } else { self.leaf(*leaf as usize).0 }, bits }
+    }
+
+    /// How many leaves sort before `path`. This goes down the branches that a proof of `path` will need anyway, where
+    /// a binary search would miss the cache twice at each step.
+    fn count_before(&self, path: &[u8]) -> usize {
+        let branch = |node: usize| node.checked_sub(self.len()).map(|index| &self.branches[index]);
+        let first_leaf = |node: usize| branch(node).map_or(node, |branch| branch.leaf as usize);
+        let (Some(mut node), mut later) = (self.hashes.len().checked_sub(1), None) else { return 0 };
+        // All that is before `node` sorts before the path, and `later` is the subtree that follows `node`.
+        loop {
+            let Some(branch) = branch(node) else {
+                return node + usize::from(self.leaf(node).0 < path);
+            };
+            let [left, right] = branch.sides.map(|side| side as usize);
+            match self.prefix(branch).side_of(path) {
+                ..0 => return first_leaf(node),
+                0 => (node, later) = (left, Some(right)),
+                1 => node = right,
+                _ => return later.map_or(self.len(), first_leaf),
+            }
+        }
+    }
+
     /// The indexes of the leaves in `span`.
     pub fn find(&self, span: Span) -> Range<usize> {
-        let start = self.leaves.partition_point(|(range, _)| self.path(range) < span.first);
+        let start = self.count_before(span.first);
         let within = |(range, _): &(Range<u32>, Leaf)| self.path(range) <= span.last;
         match self.leaves.get(start) {
             Some(leaf) if within(leaf) => start..start + self.leaves[start..].partition_point(within),
@@ -134,10 +160,7 @@ impl<Leaf: BorshSerialize> Sorted<Leaf> {
             if spans.is_empty() {
                 prover.hidden(&self.hashes[node]);
             } else if let Some(index) = node.checked_sub(self.len()) {
-                let Branch { bits, sides, leaf, start } = &self.branches[index];
-                let bits = usize::from(*bits);
-                let bytes = if bits <= start.len() * 8 { start } else { self.leaf(*leaf as usize).0 };
-                let prefix = Prefix { bytes, bits };
+                let (prefix, sides) = (self.prefix(&self.branches[index]), self.branches[index].sides);
                 prover.branch(known, prefix);
                 let spans = prefix.sides(spans);
                 stack.extend([1, 0].map(|side| (sides[side] as usize, prefix.bits + 1, spans[side])));

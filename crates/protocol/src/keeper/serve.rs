@@ -80,7 +80,7 @@ impl Holding {
 
     /// The newest height that the shard can be read at, unless it has not caught up.
     pub fn served(&self, tip: Height) -> Option<Height> {
-        let mut recent = self.entries.range(tip.minus(LAG_MAX)..).rev();
+        let mut recent = self.entries.iter().rev().take_while(|(height, _)| **height >= tip.minus(LAG_MAX));
         recent.find(|(_, entry)| self.snapshot(entry).is_some()).map(|(height, _)| *height)
     }
 
