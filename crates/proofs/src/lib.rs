@@ -34,6 +34,7 @@ pub mod read;
 pub mod registry;
 pub mod row;
 pub mod run;
+pub mod sort;
 pub mod succession;
 pub mod table;
 pub mod transaction;

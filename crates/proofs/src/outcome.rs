@@ -12,7 +12,7 @@ use crate::log::Frontier;
 use crate::registry::Refusal;
 use crate::transaction::{TransactionId, WINDOW_BLOCKS};
 use crate::trie::{PartialTree, Sorted};
-use crate::{BadProof, CertifiedHeader, Hash, Header, Height, Position};
+use crate::{BadProof, CertifiedHeader, Hash, Header, Height, Position, sort};
 
 pub const BLOCK_TRANSACTIONS_MAX: usize = 32_768;
 
@@ -104,8 +104,8 @@ impl Outcome {
 
 impl Outcomes {
     /// No id may be there twice.
-    pub fn new(mut outcomes: Vec<Outcome>) -> Self {
-        outcomes.sort_unstable_by_key(|outcome| (outcome.id.0.number(), outcome.id));
+    pub fn new(outcomes: Vec<Outcome>) -> Self {
+        let outcomes = sort::by_hash(&outcomes, |outcome| outcome.id.0.number(), |a, b| a.id.cmp(&b.id));
         Self(Arc::new(List::first_of(outcomes)))
     }
 

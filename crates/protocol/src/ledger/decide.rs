@@ -22,7 +22,7 @@ use proofs::registry::{Action, Deed, Refusal, Right, Sharing};
 use proofs::run::Run;
 use proofs::table::Table;
 use proofs::transaction::{Admissible, Basis, LentPart, LentWrite, Transaction};
-use proofs::{BrokerId, Federation, Hash, Height, Key, Round, Time, Writer};
+use proofs::{BrokerId, Federation, Hash, Height, Key, Round, Time, Writer, sort};
 use siphasher::sip::SipHasher13;
 use smallvec::SmallVec;
 
@@ -255,7 +255,14 @@ impl State {
                 contention.add(place, transaction);
                 let writer = self.registry.writer(&transaction.signer());
                 let alone = self.judge_alone(transaction, writer, &answers[own.clone()]);
-                candidates.push(Candidate { transaction, place, writer, answers: own, alone, is_contended: false });
+                candidates.push(Candidate {
+                    transaction,
+                    place,
+                    writer,
+                    answers: own,
+                    alone,
+                    is_contended: false,
+                });
             }
         }
         for each in &mut candidates {
@@ -314,10 +321,10 @@ fn written_marks(runs: &Runs) -> impl Iterator<Item = Mark> {
 /// Orders transactions by a lot that none of their signers could know, so that a faster link wins no race.
 fn lottery<'a, 'b>(lot: &BlsSignature, candidates: &'b [Candidate<'a>]) -> Vec<&'b Candidate<'a>> {
     let ticket = SipHasher13::new_with_key(Hash::of("order", lot).0.first_chunk().expect("a hash is longer"));
-    let mut tickets =
+    let tickets =
         Vec::from_iter(candidates.iter().map(|each| (ticket.hash(&each.transaction.id().0.0), each)));
     let tie_break = |each: &Candidate| (each.transaction.id(), each.place);
-    tickets.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| tie_break(a.1).cmp(&tie_break(b.1))));
+    let mut tickets = sort::by_hash(&tickets, |each| each.0, |a, b| tie_break(a.1).cmp(&tie_break(b.1)));
     tickets.dedup_by(|a, b| a.0 == b.0 && a.1.transaction.id() == b.1.transaction.id());
     tickets.into_iter().map(|(_, each)| each).collect()
 }

@@ -7,9 +7,9 @@ use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofs::Hash;
 use proofs::codec::List;
 use proofs::lanes::Digests;
+use proofs::{Hash, sort};
 
 pub const BLOCK_MARKS_MAX: usize = 122_000;
 const PURPOSE: &str = "mark";
@@ -65,7 +65,9 @@ pub struct Marks {
 
 impl Marks {
     pub fn new(mut marks: Vec<Mark>) -> Self {
-        marks.sort_unstable();
+        if !marks.is_sorted() {
+            marks = sort::by_hash(&marks, |mark| mark.0, Mark::cmp);
+        }
         marks.dedup();
         let bytes = Vec::from_iter(marks.iter().map(|mark| mark.to_bytes()));
         Self { digest: Hash::of_bytes("marks", &[bytes.as_flattened()]), sorted: marks.into() }
