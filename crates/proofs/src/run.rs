@@ -10,7 +10,7 @@ use crate::lanes::Digests;
 use crate::lent::{LentRow, take_short};
 use crate::row::Row;
 use crate::trie::{Builder, Hashed, Hasher, PartialTree, Prefix, Sorted, Span, start_of};
-use crate::{Hash, Height, Key, Shard, Shards};
+use crate::{Hash, Height, Key, Shard, Shards, sort};
 
 /// The most bytes that a write to `key` can add to a fold, however the shard's other keys were chosen.
 pub fn weight(key: &[u8]) -> u32 {
@@ -77,6 +77,15 @@ struct Inner {
     rows: Arc<Encoded>,
     /// Two thirds of a run's memory, which can be worked out again.
     index: OnceLock<(Filter, Sorted)>,
+    /// All that a fold needs of a run that no one has read, and far less hashing than its index.
+    paths: OnceLock<Encoded>,
+}
+
+impl Inner {
+    fn new(summary: RunSummary, rows: Arc<Encoded>, index: Option<(Filter, Sorted)>) -> Arc<Self> {
+        let index = index.map_or_else(OnceLock::new, OnceLock::from);
+        Arc::new(Self { summary, rows, index, paths: OnceLock::new() })
+    }
 }
 
 /// The start of a row's path, and the row's index.
@@ -154,13 +163,12 @@ impl Encoded {
     /// The rows in the order of their `paths`. Of several with one key only one stays: the last of those with the
     /// highest position.
     fn order(&self, paths: &Self) -> Vec<Ranked> {
-        let mut order = Vec::from_iter((0..self.len()).map(|index| (start_of(paths.encoding(index)), index)));
-        order.sort_unstable_by_key(|(start, _)| *start);
-        for folder in order.chunk_by_mut(|a, b| a.0 == b.0) {
-            let age = |index| (self.get(index).position, index);
-            let by_path = |a: &Ranked, b: &Ranked| paths.encoding(a.1).cmp(paths.encoding(b.1));
-            folder.sort_unstable_by(|a, b| by_path(a, b).then_with(|| age(b.1).cmp(&age(a.1))));
-        }
+        let ranked = Vec::from_iter((0..self.len()).map(|index| (start_of(paths.encoding(index)), index)));
+        let age = |index| (self.get(index).position, index);
+        let tie_break = |a: &Ranked, b: &Ranked| {
+            paths.encoding(a.1).cmp(paths.encoding(b.1)).then_with(|| age(b.1).cmp(&age(a.1)))
+        };
+        let mut order = sort::by_hash(&ranked, |(start, _)| *start, tie_break);
         order.dedup_by(|a, b| a.0 == b.0 && paths.encoding(a.1) == paths.encoding(b.1));
         order
     }
@@ -187,7 +195,7 @@ impl Run {
         let rows = Arc::new(rows.pick(&order));
         let (filter, trie) = rows.index(order.iter().map(|(_, index)| paths.encoding(*index)));
         let summary = RunSummary { shard, root: run_root(trie.root(), &filter), weight: rows.weight() };
-        Self { height, inner: Arc::new(Inner { summary, rows, index: (filter, trie).into() }) }
+        Self { height, inner: Inner::new(summary, rows, Some((filter, trie))) }
     }
 
     /// Each shard's run, from all of a block's rows in any order. They are shrunk, since a seat wants little more
@@ -216,15 +224,14 @@ impl Run {
         let runs: Vec<_> = runs.map(unhashed).collect();
         let hashed = |(shard, root, weight, rows)| {
             let summary = RunSummary { shard, root: hasher.get(root), weight };
-            Self { height, inner: Arc::new(Inner { summary, rows: Arc::new(rows), index: OnceLock::new() }) }
+            Self { height, inner: Inner::new(summary, Arc::new(rows), None) }
         };
         runs.into_iter().map(hashed).collect()
     }
 
     /// The same run in a third of the memory, until something is looked for in it.
     pub fn shrunk(&self) -> Self {
-        let inner = Inner { summary: self.summary(), rows: self.inner.rows.clone(), index: OnceLock::new() };
-        Self { height: self.height, inner: Arc::new(inner) }
+        Self { height: self.height, inner: Inner::new(self.summary(), self.inner.rows.clone(), None) }
     }
 
     fn index(&self) -> &(Filter, Sorted) {
@@ -290,6 +297,16 @@ impl Run {
 
     pub(crate) fn proof_with(&self, trie: PartialTree) -> RunProof {
         RunProof { height: self.height, filter: self.index().0.clone(), trie }
+    }
+
+    /// Every row, in order, with its path.
+    pub(crate) fn writes(&self) -> impl Iterator<Item = (&[u8], LentRow<'_>)> {
+        let Inner { rows, index, paths, .. } = &*self.inner;
+        let path = move |row| match index.get() {
+            Some((_, trie)) => trie.leaf(row).0,
+            None => paths.get_or_init(|| rows.paths()).encoding(row),
+        };
+        (0..rows.len()).map(move |row| (path(row), rows.get(row)))
     }
 
     /// The rows in `span`, in order, with their paths.

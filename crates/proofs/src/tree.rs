@@ -9,7 +9,6 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;
 
-use crate::Hash;
 use crate::lent::{Lent, LentRow, Packed};
 use crate::row::{Kept, Leaf, Past, Path};
 use crate::run::Run;
@@ -17,6 +16,7 @@ use crate::trie::{
     Builder, EMPTY, Hasher, Later, PartialTree, Prefix, Prover, Sorted, Span, Trail, start_of,
 };
 use crate::twig::{self, Twig};
+use crate::{Hash, sort};
 
 /// Larger pages save memory, and cost hashing on every read and write.
 const PAGE_ROWS_MAX: usize = 16;
@@ -264,9 +264,11 @@ pub type Write<'a> = (&'a [u8], LentRow<'a>);
 /// Every write in `runs`, by key and then oldest first.
 pub fn writes(runs: &[Run]) -> Vec<Write<'_>> {
     let mut writes = Vec::with_capacity(runs.iter().map(Run::count).sum());
-    runs.iter().for_each(|run| writes.extend(run.within(Span::ALL)));
-    writes.sort_by_cached_key(|(path, _)| (start_of(path), *path));
-    writes
+    runs.iter().for_each(|run| writes.extend(run.writes()));
+    let ranked = Vec::from_iter(writes.iter().map(|(path, _)| start_of(path)).zip(0..));
+    let order = |(_, index): &(u64, usize)| (writes[*index].0, *index);
+    let sorted = sort::by_hash(&ranked, |(start, _)| *start, |a, b| order(a).cmp(&order(b)));
+    sorted.into_iter().map(|(_, index)| writes[index]).collect()
 }
 
 /// Shows `with` what a key holds after `writes`, which are all to it. Any that it already has change nothing, so
