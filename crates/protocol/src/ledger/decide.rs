@@ -243,9 +243,11 @@ impl State {
             let (mut marker, mut read_heights) = (Marker::default(), Vec::with_capacity(4 * some.len()));
             let ask = |((transaction, _), place): ((&'a Admissible, _), u16)| {
                 let first = answers.len() + read_heights.len();
-                for name in likely_parts(transaction).flat_map(LentPart::names) {
-                    marker.push(name);
-                    read_heights.push(transaction.read_height());
+                if self.window.has_blocks_after(transaction.read_height()) {
+                    likely_parts(transaction).flat_map(LentPart::names).for_each(|name| {
+                        marker.push(name);
+                        read_heights.push(transaction.read_height());
+                    });
                 }
                 (transaction, place, first..answers.len() + read_heights.len())
             };
@@ -448,7 +450,8 @@ impl Judge<'_> {
         if in_this_block {
             return Some(self.parent.id.height.next());
         }
-        let look_up = || self.parent.window.touched(Mark::of(name), self.transaction.read_height());
+        let (window, since) = (&self.parent.window, self.transaction.read_height());
+        let look_up = || window.has_blocks_after(since).then(|| window.touched(Mark::of(name), since))?;
         self.looked_up.get(usize::from(place)).copied().unwrap_or_else(look_up)
     }
 }

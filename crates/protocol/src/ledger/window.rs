@@ -83,6 +83,11 @@ impl Window {
         }
     }
 
+    /// If not, nothing that was read at `height` need be looked up. Where rounds are quick, that is most reads.
+    pub(super) fn has_blocks_after(&self, height: Height) -> bool {
+        self.blocks.back().is_some_and(|newest| newest.height > height)
+    }
+
     /// The last block after `since` that had the transaction with this id.
     pub fn marked(&self, id: &[u8; 32], since: Height) -> Option<Height> {
         self.touched(Mark::of_id(id), since)
@@ -95,17 +100,28 @@ impl Window {
 
     /// The same, among the blocks up to `until`.
     pub(super) fn touched_by(&self, mark: Mark, since: Height, until: Height) -> Option<Height> {
-        let mut last = None;
-        self.index.as_ref()?.bounds(&[mark], |_, bound| last = self.search(mark, since, bound.min(until)));
+        let (mut last, index) = (None, self.index.as_ref().filter(|_| self.has_blocks_after(since))?);
+        index.bounds(&[mark], |_, bound| last = self.search(mark, since, bound.min(until)));
         last
     }
 
     /// The same for many marks, each with its own height, and several times faster than one at a time.
     pub(super) fn touched_all(&self, asked: impl Iterator<Item = (Mark, Height)>) -> Vec<Option<Height>> {
-        let (marks, sinces): (Vec<_>, Vec<_>) = asked.unzip();
-        let Some(index) = &self.index else { return vec![None; marks.len()] };
-        let mut lasts = Vec::with_capacity(marks.len());
-        index.bounds(&marks, |mark, bound| lasts.push(self.search(mark, sinces[lasts.len()], bound)));
+        let count = asked.size_hint().0;
+        let (mut lasts, mut marks, mut wanted) =
+            (Vec::with_capacity(count), Vec::with_capacity(count), Vec::with_capacity(count));
+        for (place, (mark, since)) in asked.enumerate() {
+            lasts.push(None);
+            if self.has_blocks_after(since) {
+                marks.push(mark);
+                wanted.push((place, since));
+            }
+        }
+        let (Some(index), mut wanted) = (&self.index, wanted.into_iter()) else { return lasts };
+        index.bounds(&marks, |mark, bound| {
+            let (place, since) = wanted.next().expect("one for each mark");
+            lasts[place] = self.search(mark, since, bound);
+        });
         lasts
     }
 
