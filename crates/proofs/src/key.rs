@@ -44,18 +44,31 @@ fn check_path(text: &str) -> Result<(), BadKey> {
     if has_control { Err(BadKey::ControlCharacter) } else { Ok(()) }
 }
 
+/// Whether `bytes` are text that passes [`check_path`]. Nearly all paths are ASCII, and those take one look.
+#[inline]
+fn is_path(bytes: &[u8]) -> bool {
+    let is_plain = bytes.iter().fold(true, |all, byte| all & (b' '..=b'~').contains(byte));
+    is_plain && bytes.len() <= Key::BYTES_MAX
+        || str::from_utf8(bytes).is_ok_and(|text| check_path(text).is_ok())
+}
+
 impl Key {
     pub const BYTES_MAX: usize = 200;
 
     pub fn new(text: &str) -> Result<Self, BadKey> {
-        if Self::admits(text) { Ok(Self(text.into())) } else { check_path(text).and(Err(BadKey::NotAKey)) }
+        if Self::admits(text.as_bytes()) {
+            Ok(Self(text.into()))
+        } else {
+            check_path(text).and(Err(BadKey::NotAKey))
+        }
     }
 
-    pub(crate) fn admits(text: &str) -> bool {
-        check_path(text).is_ok() && text.bytes().any(|byte| byte == b'/') && !text.ends_with('/')
+    pub(crate) fn admits(bytes: &[u8]) -> bool {
+        is_path(bytes) && bytes.contains(&b'/') && !bytes.ends_with(b"/")
     }
 
     /// [`Self::split`], for a key that lies in other bytes.
+    #[inline]
     pub fn split_bytes(key: &[u8]) -> (&[u8], &[u8]) {
         key.split_at(key.iter().rposition(|byte| *byte == b'/').map_or(0, |slash| slash + 1))
     }
@@ -86,11 +99,15 @@ impl Key {
 
 impl Folder {
     pub fn new(text: &str) -> Result<Self, BadKey> {
-        if Self::admits(text) { Ok(Self(text.into())) } else { check_path(text).and(Err(BadKey::NotAFolder)) }
+        if Self::admits(text.as_bytes()) {
+            Ok(Self(text.into()))
+        } else {
+            check_path(text).and(Err(BadKey::NotAFolder))
+        }
     }
 
-    pub(crate) fn admits(text: &str) -> bool {
-        check_path(text).is_ok() && text.ends_with('/')
+    pub(crate) fn admits(bytes: &[u8]) -> bool {
+        is_path(bytes) && bytes.ends_with(b"/")
     }
 
     pub fn hash(&self) -> Hash {

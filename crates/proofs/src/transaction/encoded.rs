@@ -58,29 +58,29 @@ pub struct LentWrite<'a> {
     pub basis: Basis,
 }
 
-#[inline]
+#[inline(always)]
 fn take_flag(bytes: &mut &[u8]) -> Option<bool> {
     bytes.split_off_first().filter(|flag| **flag <= 1).map(|flag| *flag == 1)
 }
 
-#[inline]
+#[inline(always)]
 fn take_count(bytes: &mut &[u8]) -> Option<u16> {
     bytes.split_off(..2)?.try_into().ok().map(u16::from_le_bytes)
 }
 
-#[inline]
+#[inline(always)]
 fn take_name<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
     let len = *bytes.split_off_first()?;
     bytes.split_off(..usize::from(len))
 }
 
 /// Whether it is a folder, and its name.
-#[inline]
+#[inline(always)]
 fn take_read<'a>(bytes: &mut &'a [u8]) -> Option<(bool, &'a [u8])> {
     take_flag(bytes).zip(take_name(bytes))
 }
 
-#[inline]
+#[inline(always)]
 fn take_write<'a>(bytes: &mut &'a [u8]) -> Option<LentWrite<'a>> {
     let key = take_name(bytes)?;
     let value = match take_flag(bytes)? {
@@ -93,7 +93,7 @@ fn take_write<'a>(bytes: &mut &'a [u8]) -> Option<LentWrite<'a>> {
 }
 
 /// A count, and the bytes of that many items.
-#[inline]
+#[inline(always)]
 fn take_list<'a, T>(
     bytes: &mut &'a [u8],
     take: impl Fn(&mut &'a [u8]) -> Option<T>,
@@ -104,15 +104,15 @@ fn take_list<'a, T>(
 }
 
 impl<'a> LentPart<'a> {
-    #[inline]
+    #[inline(always)]
     fn take(bytes: &mut &'a [u8]) -> Option<Self> {
         Some(Self { reads: take_list(bytes, take_read)?, writes: take_list(bytes, take_write)? })
     }
 
     fn is_within_limits(self) -> bool {
-        let (mut reads, is_key) = (self.reads.1, |name| str::from_utf8(name).is_ok_and(Key::admits));
+        let (mut reads, is_key) = (self.reads.1, Key::admits);
         let is_name = |(is_folder, name)| match is_folder {
-            true => str::from_utf8(name).is_ok_and(Folder::admits),
+            true => Folder::admits(name),
             false => is_key(name),
         };
         let fits = |write: LentWrite| write.value.is_none_or(|value| value.len() <= Value::BYTES_MAX);
@@ -131,19 +131,46 @@ impl<'a> LentPart<'a> {
     }
 
     /// The keys and folders that it read.
+    #[inline]
     pub fn reads(self) -> impl Iterator<Item = &'a [u8]> {
         let mut bytes = self.reads.1;
         std::iter::from_fn(move || take_read(&mut bytes).map(|(_, name)| name))
     }
 
+    #[inline]
     pub fn writes(self) -> impl Iterator<Item = LentWrite<'a>> + Clone {
         let mut bytes = self.writes.1;
         std::iter::from_fn(move || take_write(&mut bytes))
     }
 
     /// What it read, and then the keys that it writes.
+    #[inline]
     pub fn names(self) -> impl Iterator<Item = &'a [u8]> {
         self.reads().chain(self.writes().map(|write| write.key))
+    }
+}
+
+/// The parts of an offer that has been decoded.
+#[derive(Clone)]
+struct Parts<'a> {
+    rest: &'a [u8],
+    /// How many are left, once the common part has been taken.
+    choices: Option<u8>,
+}
+
+impl<'a> Iterator for Parts<'a> {
+    type Item = LentPart<'a>;
+
+    /// A part that came back through memory would stall the processor for longer than it takes to read one.
+    #[inline(always)]
+    fn next(&mut self) -> Option<LentPart<'a>> {
+        let left = match self.choices {
+            Some(choices) => Some(choices.checked_sub(1)?),
+            None => None,
+        };
+        let part = LentPart::take(&mut self.rest)?;
+        self.choices = left.or_else(|| self.rest.split_off_first().copied());
+        Some(part)
     }
 }
 
@@ -221,6 +248,7 @@ impl Transaction {
         self.field(0) == tag(federation)
     }
 
+    #[inline]
     pub fn signer(&self) -> PeerKey {
         PeerKey(self.field(SIGNER_AT))
     }
@@ -258,14 +286,13 @@ impl Transaction {
     }
 
     /// The common part, and then each choice.
+    #[inline]
     pub fn parts(&self) -> impl Iterator<Item = LentPart<'_>> + Clone {
-        let mut rest = &self.bytes()[PARTS_AT..];
-        let common = LentPart::take(&mut rest);
-        let choices = rest.split_off_first().map_or(0, |count| *count);
-        common.into_iter().chain((0..choices).map_while(move |_| LentPart::take(&mut rest)))
+        Parts { rest: &self.bytes()[PARTS_AT..], choices: None }
     }
 
     /// What is written if `choice` commits.
+    #[inline]
     pub fn writes(&self, choice: u8) -> impl Iterator<Item = LentWrite<'_>> + Clone {
         let mut parts = self.parts();
         let (common, chosen) = (parts.next(), parts.nth(choice.into()));

@@ -4,7 +4,6 @@
 //! the later one read. Few of a block's transactions meet in that way. To take too many for contended costs only time,
 //! so names are compared by a short hash, under a key that only this process knows.
 
-use std::collections::hash_map::Entry;
 use std::hash::BuildHasher;
 
 use foldhash::quality::RandomState;
@@ -36,19 +35,20 @@ impl<'a> Contention<'a> {
 
     /// Every choice counts, since a transaction that loses a race goes on to its next.
     pub fn add(&mut self, place: u16, transaction: &'a Transaction) {
-        for name in transaction.parts().flat_map(LentPart::names) {
-            if name.ends_with(b"/") {
-                self.listed.insert(name);
-                self.contended[usize::from(place)] = true;
-                continue;
-            }
-            match self.firsts.entry(self.key.hash_one(name) as u32) {
-                Entry::Occupied(first) if *first.get() != place => {
-                    self.contended[usize::from(*first.get())] = true;
-                    self.contended[usize::from(place)] = true;
-                }
-                first => _ = first.or_insert(place),
-            }
+        for part in transaction.parts() {
+            part.names().for_each(|name| self.add_name(place, name));
+        }
+    }
+
+    fn add_name(&mut self, place: u16, name: &'a [u8]) {
+        if name.ends_with(b"/") {
+            self.listed.insert(name);
+            return self.contended[usize::from(place)] = true;
+        }
+        let first = *self.firsts.entry(self.key.hash_one(name) as u32).or_insert(place);
+        if first != place {
+            self.contended[usize::from(first)] = true;
+            self.contended[usize::from(place)] = true;
         }
     }
 
