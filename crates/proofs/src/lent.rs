@@ -49,12 +49,14 @@ pub(crate) fn take_short<'a>(bytes: &mut &'a [u8]) -> &'a [u8] {
     take_bytes(bytes, len.into())
 }
 
+#[inline]
 fn pack_short(short: &[u8], bytes: &mut Vec<u8>) {
     bytes.push(short.len() as u8);
     bytes.extend_from_slice(short);
 }
 
 impl<'a> LentRow<'a> {
+    #[inline]
     pub(crate) fn pack(self, bytes: &mut Vec<u8>) {
         pack_short(self.key, bytes);
         Contents(self).serialize(bytes).expect("a vector takes any bytes");

@@ -12,6 +12,9 @@ use crate::row::Row;
 use crate::trie::{Builder, Hashed, Hasher, PartialTree, Prefix, Sorted, Span, start_of};
 use crate::{Hash, Height, Key, Shard, Shards, sort};
 
+/// Hashing many runs starts afresh after this many hashes, so that its memory stays in the cache.
+const HASHES_KEPT_MAX: u32 = 2048;
+
 /// The most bytes that a write to `key` can add to a fold, however the shard's other keys were chosen.
 pub fn weight(key: &[u8]) -> u32 {
     // To put a branch at each of a folder hash's first n bits takes 2^n hashes, but a name is anyone's to choose.
@@ -105,10 +108,10 @@ impl Encoded {
 
     fn of<'a>(rows: impl Iterator<Item = LentRow<'a>>) -> Self {
         let mut encoded = Self::with_capacity(rows.size_hint().0, 0);
-        for row in rows {
+        rows.for_each(|row| {
             encoded.offsets.push(encoded.bytes.len());
             row.pack(&mut encoded.bytes);
-        }
+        });
         encoded
     }
 
@@ -206,14 +209,13 @@ impl Run {
         let rows = Encoded::of(rows);
         let paths = rows.paths();
         let order = rows.order(&paths);
-        let mut hasher = Hasher::with_capacity(3 * order.len() + shards.count());
-        let unhashed = |run: &[Ranked]| {
+        let mut hasher = Hasher::default();
+        let unhashed = |hasher: &mut Hasher, run: &[Ranked]| {
             let (mut trie, rows, paths) = (Builder::default(), rows.pick(run), paths.pick(run));
             for index in 0..rows.len() {
-                let (digest, path) =
-                    (rows.get(index).digest(&mut hasher), Prefix::whole(paths.encoding(index)));
+                let (digest, path) = (rows.get(index).digest(hasher), Prefix::whole(paths.encoding(index)));
                 let leaf = hasher.later(Hashed::Leaf, &[digest], &path);
-                trie.add(&mut hasher, path, leaf);
+                trie.add(hasher, path, leaf);
             }
             let top = trie.finish(|prefix, left, right| hasher.branch(prefix, left, right));
             let filter = Filter::of((0..rows.len()).map(|index| paths.encoding(index)));
@@ -221,12 +223,19 @@ impl Run {
             (shards.of_start(run[0].0), root, rows.weight(), rows)
         };
         let runs = order.chunk_by(|a, b| shards.of_start(a.0) == shards.of_start(b.0));
-        let runs: Vec<_> = runs.map(unhashed).collect();
-        let hashed = |(shard, root, weight, rows)| {
-            let summary = RunSummary { shard, root: hasher.get(root), weight };
-            Self { height, inner: Inner::new(summary, Arc::new(rows), None) }
-        };
-        runs.into_iter().map(hashed).collect()
+        let (mut runs, mut waiting, mut done) = (runs.peekable(), Vec::new(), Vec::new());
+        while let Some(run) = runs.next() {
+            let (shard, root, weight, rows) = unhashed(&mut hasher, run);
+            waiting.push((shard, root, weight, rows));
+            if root.number >= HASHES_KEPT_MAX || runs.peek().is_none() {
+                for (shard, root, weight, rows) in waiting.drain(..) {
+                    let summary = RunSummary { shard, root: hasher.get(root), weight };
+                    done.push(Self { height, inner: Inner::new(summary, Arc::new(rows), None) });
+                }
+                hasher.clear();
+            }
+        }
+        done
     }
 
     /// The same run in a third of the memory, until something is looked for in it.
