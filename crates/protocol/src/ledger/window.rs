@@ -67,7 +67,7 @@ fn count_marks(blocks: &VecDeque<Marked>) -> usize {
 /// is little to fill it with. The least of the blocks counts, so that one leader's padding sets no memory aside.
 fn expected_marks(blocks: &VecDeque<Marked>) -> usize {
     let lately = blocks.iter().rev().take(3).map(|block| block.marks.all().len()).min().unwrap_or(0);
-    count_marks(blocks).max(WINDOW_BLOCKS as usize * BLOCK_MARKS_MAX.min(lately * 5 / 4))
+    count_marks(blocks).max(WINDOW_BLOCKS as usize * lately)
 }
 
 impl Window {
@@ -248,6 +248,20 @@ mod tests {
                 assert_eq!(compare(&state, &asked), 64);
             }
         }
+    }
+
+    #[test]
+    fn a_rise_in_load_makes_one_index_as_it_begins_and_one_heavy_block_no_large_one() {
+        let grow = |state, height: u64, count| {
+            extend(&state, (0..count).map(|nth| name(height << 16 | nth)).collect())
+        };
+        let index = |state: &(Window, Plain)| state.0.index.clone().unwrap();
+        let quiet = (1..=64).fold(Default::default(), |state, height| grow(state, height, 0));
+        let padded = grow(quiet, 65, 1000);
+        assert_eq!(index(&padded).bytes(), Index::bytes_for(1000));
+        let begun = (66..=68).fold(padded, |state, height| grow(state, height, 1000));
+        let full = (69..=140).fold(begun.clone(), |state, height| grow(state, height, 1000));
+        assert!(Arc::ptr_eq(&index(&begun), &index(&full)));
     }
 
     #[test]
