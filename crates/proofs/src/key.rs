@@ -289,6 +289,8 @@ mod tests {
         assert_eq!(Key::new(&format!("a/{}", "x".repeat(199))), Err(BadKey::TooLong(201)));
         assert_eq!(Key::new("dock/"), Err(BadKey::NotAKey));
         assert_eq!(Key::new("dock/a\0"), Err(BadKey::ControlCharacter));
+        assert_eq!(Key::new("dock/a\x7f"), Err(BadKey::ControlCharacter));
+        assert!(Key::admits("kai/Málaga".as_bytes()) && !Key::admits(b"kai/M\xe1laga"));
         assert!(Value::new(vec![0; 16384]).is_ok());
         assert_eq!(Value::new(vec![0; 16385]), Err(BadKey::ValueTooLong(16385)));
     }

@@ -172,3 +172,28 @@ impl<Leaf: BorshSerialize> Sorted<Leaf> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_span_has_the_leaves_that_a_scan_would_find() {
+        // Few values and a long shared middle, so that bounds leave the trie at every depth.
+        let path = |number: u32| {
+            let [a, b, c, ..] = Hash::of("path", &number).0.map(|byte| byte & 0xc5);
+            [&[a & 0xc1][..], &[7; 9], &[b, c, 0]].concat()
+        };
+        for count in [0, 1, 2, 40, 400] {
+            let paths = Vec::from_iter(std::collections::BTreeSet::from_iter((0..count).map(path)));
+            let trie = Sorted::new(paths.iter().map(|path| (path, Hash::ZERO)));
+            for number in 0..2000 {
+                let (first, last) = (path(number % 500), path(number / 3));
+                let span = Span { first: &first[..number as usize % 14], last: &last };
+                let start = paths.iter().filter(|path| &path[..] < span.first).count();
+                let end = paths.iter().filter(|path| &path[..] <= span.last).count();
+                assert_eq!(trie.find(span), start..end.max(start));
+            }
+        }
+    }
+}

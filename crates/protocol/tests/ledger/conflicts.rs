@@ -1,6 +1,9 @@
 //! A transaction commits only if nothing that it read has changed.
 
+use std::collections::BTreeMap;
+
 use fixtures::Log;
+use proofs::Hash;
 use proofs::outcome::Verdict;
 
 use crate::{COMMITTED, conflict, winners};
@@ -14,6 +17,44 @@ fn a_race_has_one_winner() {
     assert_eq!(verdicts.iter().filter(|verdict| **verdict == conflict(0, 1)).count(), 2);
     assert_eq!(log.add(&rivals[3..]), [conflict(0, 1)]);
     assert_eq!(log.get("dock/0800"), Some(winner.to_string()));
+}
+
+/// Some of these meet no other, some meet only in a later choice or by way of a folder, and some read a block behind.
+#[test]
+fn verdicts_are_those_of_judging_one_at_a_time_in_the_blocks_order() {
+    let (mut log, mut rolls) = (Log::default(), 0u32..);
+    let mut below = |bound| Hash::of("roll", &rolls.next()).number() % bound;
+    let (mut changed, mut seen) = (BTreeMap::<String, u64>::new(), [0; 3]);
+    for height in 1..=4u64 {
+        let mut draw = |broker: u32| {
+            let mut key = || format!("dock/{}/{}", below(300), below(4));
+            let (read, keys) = (key(), [key(), key(), key()]);
+            let reads = [&read[..read.len() - 1], &read[..], "", ""][below(4) as usize].to_owned();
+            let (keys, read_height) =
+                (keys[..=below(3) as usize].to_vec(), height.saturating_sub(1 + below(2)));
+            let choices = keys.iter().map(|key| format!("{key}:=1"));
+            (log.draft(broker % 4, &reads).choosing(choices).read_at(read_height).sign(), reads, keys)
+        };
+        let mut drawn = Vec::from_iter((0..300).map(&mut draw));
+        log.add(&Vec::from_iter(drawn.iter().map(|(signed, ..)| signed.clone())));
+        let outcomes = &log.block(height).step.changes.outcomes;
+        drawn.sort_by_key(|(signed, ..)| outcomes.get(&signed.id()).unwrap().index);
+        for (signed, read, keys) in drawn {
+            let since = |name: &String| changed.get(name).copied().filter(|at| *at > signed.read_height().0);
+            let (expected, kind) = match (since(&read), keys.iter().position(|key| since(key).is_none())) {
+                (Some(at), _) => (conflict(0, at), 2),
+                (None, None) => (conflict(u16::from(!read.is_empty()), since(&keys[0]).unwrap()), 2),
+                (None, Some(choice)) => {
+                    let key = &keys[choice];
+                    changed.extend([(key.clone(), height), (key[..key.len() - 1].to_owned(), height)]);
+                    (Some(Verdict::Committed { choice: choice as u8 }), choice.min(1))
+                }
+            };
+            assert_eq!(outcomes.get(&signed.id()).map(|outcome| outcome.verdict), expected);
+            seen[kind] += 1;
+        }
+    }
+    assert!(seen.iter().all(|count| *count > 50), "{seen:?}");
 }
 
 #[test]
