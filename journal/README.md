@@ -36,7 +36,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [hot-key](hot-key.md) | Many writes to one key in a block |
 | [registry](registry.md), [presence](presence.md), [keepers](keepers.md), [rotation](rotation.md), [landmarks](landmarks.md) | Peers that come and go |
 | [archive](archive.md), [bulk-data](bulk-data.md) | History, imports and snapshots |
-| [speed](speed.md), [speed-of-rows](speed-of-rows.md), [speed-of-clients](speed-of-clients.md), [many-machines](many-machines.md), [thin-blocks](thin-blocks.md), [budgets](budgets.md) | Each bottleneck, in the order found |
+| [speed](speed.md), [speed-of-rows](speed-of-rows.md), [speed-of-clients](speed-of-clients.md), [many-machines](many-machines.md), [thin-blocks](thin-blocks.md), [budgets](budgets.md), [one-machine](one-machine.md) | Each bottleneck, in the order found |
 | [stalls](stalls.md), [patience](patience.md) | What held a block or two up, and how long to wait for a leader or a gatherer |
 | [leaders](leaders.md) | Liars set the p99: terms for leaders, and less patience |
 | [stragglers](stragglers.md) | What sets the p99 among ten thousand peers, and what did not help |
