@@ -207,12 +207,8 @@ pub async fn redeem(code: &Code, home: &Home, settings: &Settings) -> Result<()>
     let card = card(home, code.invitation.terms.may_vote)?;
     let own = Topic::Peer(card.key);
     match client.broker(SecretKey::from_seed(code.seed)).act(Action::Join(code.invitation, card)).await {
-        // An earlier try may have got this far.
-        Err(Error::Refused(Refusal::Spent | Refusal::Taken | Refusal::Expired))
-            if client.registry(own).await.is_ok() =>
-        {
-            Ok(())
-        }
+        // An earlier try may have got this far. Its code is then a stranger's, which a flood can keep from being refused.
+        Err(_) if client.registry(own).await.is_ok() => Ok(()),
         done => Ok(done.map(drop)?),
     }
 }

@@ -48,6 +48,8 @@ pub struct Search {
     /// How many copies have been begun since the last rest, and how many rests there have been.
     copies: usize,
     rests: u32,
+    /// When the first of those copies began.
+    copying_since: Option<Tick>,
     pub restoring: Restoring,
 }
 
@@ -126,10 +128,12 @@ impl Holding {
 
     /// Counts every fellow as having failed, and asks none for a while, so that the archive and the blocks get their turn.
     fn rest(&mut self, rests: u32, context: &Context) {
+        // Fellows can draw out a copy for hours, and must not have most of the time.
+        let wasted = self.search.copying_since.map_or(Duration::ZERO, |since| context.now.since(since));
         self.search = Search {
             fellow: self.search.fellow,
             misses: self.fellows.len().max(COPY_ROUNDS_MAX * ROUND_MAX),
-            quiet_until: context.now + REST * (1 << rests.min(6)),
+            quiet_until: context.now + (REST * (1 << rests.min(6))).max(3 * wasted),
             rests: rests.saturating_add(1),
             restoring: std::mem::take(&mut self.search.restoring),
             ..Search::default()
@@ -214,7 +218,10 @@ impl Holding {
                 };
                 let chunk = chunk.check(tree, after.as_ref()).ok().filter(is_ample);
                 let is_taken = chunk.is_some_and(|chunk| self.copy(folded, after.is_none(), chunk, context));
-                self.search.copies += usize::from(is_taken && after.is_none());
+                if is_taken && after.is_none() {
+                    self.search.copies += 1;
+                    self.search.copying_since.get_or_insert(context.now);
+                }
                 is_taken
             }
             _ => false,
