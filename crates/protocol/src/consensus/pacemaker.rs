@@ -114,7 +114,9 @@ impl Pacemaker {
     /// How long one step of a round may take.
     pub fn timeout(&self) -> Duration {
         // A skip sends a whole payload round again, so a leader on a busy machine is better waited for.
-        let needed = (3 * self.proposing.usual.max(self.voting.usual)).min(3 * TIMEOUT_MIN);
+        // It must first decide the parent, and the period is the first thing to show that payloads have grown.
+        let usual = self.proposing.usual.max(self.voting.usual).max(self.period / 2);
+        let needed = (3 * usual).min(3 * TIMEOUT_MIN);
         (self.timeout.max(needed) * self.backoff()).min(TIMEOUT_MAX)
     }
 
