@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::RwLock;
 use proofs::outcome::Receipt;
-use proofs::registry::{Action, Name, Namespace, Order, Refusal, Registry, Sharing, Topic};
+use proofs::registry::{Action, Card, Invitation, Name, Namespace, Order, Refusal, Registry, Sharing, Topic};
 use proofs::transaction::Offer;
 use proofs::{BrokerId, CertifiedHeader, Genesis, Key, PeerId, PeerKey, Writer};
 use protocol::message::{Answer, Cannot, Question};
@@ -75,6 +75,20 @@ impl Broker {
         let doubt = Doubt { ticket: Ticket { id: signed.id(), read_height }, absent_through: core.height() };
         let (fate, _) = core.see_through(&signed, doubt, true, deadline).await;
         committed(fate, &offer, doubt.ticket)
+    }
+
+    /// Enrols the peer that `card` names. This must be the invitation's key. It may safely be tried again.
+    pub async fn join(&self, invitation: Invitation, card: Card) -> Result<(), Error> {
+        let key = card.key;
+        match self.act(Action::Join(invitation, card)).await {
+            // If an earlier try was saved, this one is a stranger's, which a flood can keep even from being refused.
+            Err(_)
+                if self.client.registry(Topic::Peer(key)).await.is_ok_and(|own| own.find(&key).is_some()) =>
+            {
+                Ok(())
+            }
+            done => done.map(drop),
+        }
     }
 
     /// Gives `broker`'s next order. This must be its root key.

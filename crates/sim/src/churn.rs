@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use client::Error;
-use proofs::registry::{Action, Card, Order, Refusal, Registry, Terms, Topic, Voter};
+use proofs::registry::{Card, Order, Refusal, Registry, Terms, Topic, Voter};
 use proofs::{BrokerId, Contact, Hash, PeerId, SecretKey, Time};
 
 use crate::ordeals::await_registry;
@@ -85,13 +85,7 @@ async fn enrol(sim: &Sim, peer: usize, broker: usize) -> Result<(), Error> {
         Terms { broker: id, key: code.peer_key(), expires: Time(u64::MAX), may_write: true, may_vote: true };
     let (name, address) = (text(format!("p{peer}")), text(format!("p{peer}:1")));
     let card = Card::sign((federation.id, id), &secret, name, Some(address), Some(Voter::of(&voting)));
-    match client.broker(code).act(Action::Join(terms.sign(federation.id, &sim.plan.root(broker)), card)).await
-    {
-        Err(Error::Refused(Refusal::Spent)) => {
-            client.registry(Topic::Peer(secret.peer_key())).await.map(drop)
-        }
-        done => done.map(drop),
-    }?;
+    client.broker(code).join(terms.sign(federation.id, &sim.plan.root(broker)), card).await?;
     let closing = federation.settings.closing(client.tip().epoch.previous());
     let pin = client.header(closing).await.ok().filter(|pin| pin.height.0 > 0 && sim.chance(0.5));
     sim.with(|world| {

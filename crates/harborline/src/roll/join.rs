@@ -8,10 +8,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use client::{Client, Error};
+use client::Client;
 use links::{Event, Lane, Links};
 use proofs::bls::VotingSecret;
-use proofs::registry::{Action, Card, Name, Refusal, Topic, Voter};
+use proofs::registry::{Card, Name, Voter};
 use proofs::{Address, BrokerId, CertifiedHeader, Contact, FederationId, Genesis, Height, SecretKey, codec};
 use protocol::message::{Advance, Answer, AskId, Message, Question};
 use tokio::sync::mpsc;
@@ -205,12 +205,7 @@ pub async fn redeem(code: &Code, home: &Home, settings: &Settings) -> Result<()>
         home.dir().display()
     );
     let card = card(home, code.invitation.terms.may_vote)?;
-    let own = Topic::Peer(card.key);
-    match client.broker(SecretKey::from_seed(code.seed)).act(Action::Join(code.invitation, card)).await {
-        // An earlier try may have got this far. Its code is then a stranger's, which a flood can keep from being refused.
-        Err(_) if client.registry(own).await.is_ok() => Ok(()),
-        done => Ok(done.map(drop)?),
-    }
+    Ok(client.broker(SecretKey::from_seed(code.seed)).join(code.invitation, card).await?)
 }
 
 fn create(home: &Home, genesis: &Genesis, settings: &Settings, code: Option<&Code>) -> Result<()> {

@@ -46,7 +46,8 @@ pub struct Timing {
 pub enum Progress {
     /// No proposal has come from this leader.
     Unproposed(PeerKey),
-    /// The proposal came then, and the payload or the parent is still missing.
+    /// The proposal came then, and the payload or the parent is still missing. Or the payload has come, and the proposal
+    /// was due then.
     Waiting(Tick),
     /// The proposal came then, and our own cores are at work on it.
     Working(Tick),
@@ -113,10 +114,7 @@ impl Default for Pacemaker {
 impl Pacemaker {
     /// How long one step of a round may take.
     pub fn timeout(&self) -> Duration {
-        // A skip sends a whole payload round again, so a leader on a busy machine is better waited for.
-        // It must first decide the parent, and the period is the first thing to show that payloads have grown.
-        let usual = self.proposing.usual.max(self.voting.usual).max(self.period / 2);
-        let needed = (3 * usual).min(3 * TIMEOUT_MIN);
+        let needed = (2 * self.proposing.usual.max(self.voting.usual)).min(3 * TIMEOUT_MIN);
         (self.timeout.max(needed) * self.backoff()).min(TIMEOUT_MAX)
     }
 

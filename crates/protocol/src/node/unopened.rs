@@ -93,14 +93,14 @@ impl Unopened {
             parent = header.leaf.id();
             chained.push(header.clone());
         }
-        let verify = |pool| SealedHeader::verify_newest(chained, pool);
-        match cx.chain.pool(cx.chain.epoch()).map(verify) {
-            Some(Ok(headers)) => {
-                headers.into_iter().for_each(|each| cx.chain.extend(cx.now.tick, each, cx.out))
+        while let (Some(newest), Some(pool)) = (chained.last(), cx.chain.pool(cx.chain.epoch())) {
+            if let Ok(headers) = SealedHeader::verify_newest(chained.clone(), pool) {
+                headers.into_iter().for_each(|each| cx.chain.extend(cx.now.tick, each, cx.out));
+                break;
             }
             // The older headers are as the newest names them, so only the newest can be to blame.
-            Some(Err(_)) => cx.chain.note_forger(fed[&parent.height].from),
-            None => {}
+            cx.chain.note_forger(fed[&newest.leaf.header.height].from);
+            chained.pop();
         }
         let ahead = fed.values().filter(|fed| fed.height() > cx.chain.tip().height);
         let senders = Vec::from_iter(ahead.map(|fed| fed.from).filter(|from| !cx.chain.has_forged(from)));

@@ -18,7 +18,7 @@ use super::proposal::{Content, Decided, Proposal, Proposed, Stage};
 use super::route::{self, COLLECTORS};
 use crate::agreement::{Agreement, Notarized};
 use crate::consensus::{BLOCK_GAP, Pacemaker, Progress, Schedule};
-use crate::dissemination::Payloads;
+use crate::dissemination::{Payloads, Supply};
 use crate::effect::Disk;
 use crate::mempool::Builder;
 use crate::message::SeatMessage;
@@ -451,7 +451,14 @@ impl Duty {
     fn vote(&mut self, cx: &mut Context, held: &mut Held) {
         let (round, timing) = (self.schedule.round(), self.schedule.timing);
         let proposed = self.proposals.get(&round);
-        let unproposed = Progress::Unproposed(self.pool.key(self.schedule.leader()));
+        let leader = self.pool.key(self.schedule.leader());
+        // A leader whose payload has come is most likely still deciding the parent, and a skip would send that
+        // payload round again. It gets as long as one who has proposed and whose payload is missing.
+        let has_sealed = timing.is_busy
+            && !matches!(self.payloads.supply(round), Supply::Short)
+            && !held.pacemaker.silent.contains(&leader);
+        let unproposed =
+            if has_sealed { Progress::Waiting(timing.due) } else { Progress::Unproposed(leader) };
         let progress = proposed.map_or(Some(unproposed), |proposed| proposed.progress(timing));
         if let Some(Progress::Decided(at)) = progress
             && let Some(Proposed { proposal, stage: Stage::Valid(block), .. }) = proposed
