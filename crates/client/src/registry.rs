@@ -79,14 +79,13 @@ impl Broker {
 
     /// Enrols the peer that `card` names. This must be the invitation's key. It may safely be tried again.
     pub async fn join(&self, invitation: Invitation, card: Card) -> Result<(), Error> {
-        let key = card.key;
+        let (key, broker, voter) = (card.key, invitation.terms.broker, card.voter.clone());
+        let is_enrolled = |registry: Registry| {
+            registry.find(&key).is_some_and(|(_, peer)| peer.broker == broker && peer.voter == voter)
+        };
         match self.act(Action::Join(invitation, card)).await {
             // If an earlier try was saved, this one is a stranger's, which a flood can keep even from being refused.
-            Err(_)
-                if self.client.registry(Topic::Peer(key)).await.is_ok_and(|own| own.find(&key).is_some()) =>
-            {
-                Ok(())
-            }
+            Err(_) if self.client.registry(Topic::Peer(key)).await.is_ok_and(is_enrolled) => Ok(()),
             done => done.map(drop),
         }
     }

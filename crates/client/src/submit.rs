@@ -294,7 +294,11 @@ impl Chase<'_> {
         };
         let is_this = |(to, at): &mut (Arc<Remote>, Instant)| Arc::ptr_eq(to, &from) && *at == sent;
         // A standby has no leader to send to yet, so its refusal says nothing of the load.
-        if self.standby.take_if(is_this).is_some() && matches!(word, Ok(Word::TurnedBack(_))) {
+        let has_no_room = matches!(
+            word,
+            Ok(Word::TurnedBack(TurnedBack::Busy { .. } | TurnedBack::Crowded | TurnedBack::NotGathering))
+        );
+        if self.standby.take_if(is_this).is_some() && has_no_room {
             return None;
         }
         let has_closed = matches!(word, Ok(Word::TurnedBack(TurnedBack::NotGathering)));

@@ -30,7 +30,7 @@ const NEAR_BLOCKS: u64 = 32;
 const COPY_ROUNDS_MAX: usize = 6;
 /// The fellows are given up likewise if one search has begun more copies than this.
 const COPIES_MAX: usize = 3;
-/// How long the blocks then get, before anyone is asked again. It doubles each time, up to an hour.
+/// How long the blocks then get at least, before anyone is asked again. It doubles each time, up to an hour.
 const REST: Duration = Duration::from_secs(60);
 /// The next fellow takes over after this many chunks, to spread the load.
 const CHUNKS_IN_A_ROW: usize = 8;
@@ -76,7 +76,7 @@ impl Holding {
             self.missed(context);
         }
         if self.search.copies > COPIES_MAX {
-            self.rest(self.search.rests, context);
+            self.rest(context);
         }
         let Some(entry) = self.newest().map(|newest| newest.entry.clone()) else { return };
         let (missing, rounds) = (self.chain.missing(entry.head), self.failed_rounds());
@@ -105,7 +105,7 @@ impl Holding {
             && self.mark.copied.take().is_some()
         {
             self.start_at(whole);
-            self.rest(self.search.rests, context);
+            self.rest(context);
         }
 
         let chunk = |after| Sought::Chunk { folded: entry.folded, tree: entry.tree, after };
@@ -127,13 +127,17 @@ impl Holding {
     }
 
     /// Counts every fellow as having failed, and asks none for a while, so that the archive and the blocks get their turn.
-    fn rest(&mut self, rests: u32, context: &Context) {
+    fn rest(&mut self, context: &Context) {
+        let rests = self.search.rests;
         // Fellows can draw out a copy for hours, and must not have most of the time.
         let wasted = self.search.copying_since.map_or(Duration::ZERO, |since| context.now.since(since));
         self.search = Search {
             fellow: self.search.fellow,
             misses: self.fellows.len().max(COPY_ROUNDS_MAX * ROUND_MAX),
-            quiet_until: context.now + (REST * (1 << rests.min(6))).max(3 * wasted),
+            quiet_until: self
+                .search
+                .quiet_until
+                .max(context.now + (REST * (1 << rests.min(6))).max(3 * wasted)),
             rests: rests.saturating_add(1),
             restoring: std::mem::take(&mut self.search.restoring),
             ..Search::default()
@@ -142,9 +146,10 @@ impl Holding {
 
     /// Drops what the fellows gave, to start again from the archive's snapshot.
     pub fn start_afresh(&mut self, context: &mut Context) {
-        let rests = self.search.rests;
+        let Search { rests, copying_since, quiet_until, .. } = self.search;
         self.close(true, Duration::ZERO, context);
-        self.rest(rests, context);
+        self.search = Search { rests, copying_since, quiet_until, ..Search::default() };
+        self.rest(context);
     }
 
     fn ask(&mut self, sought: Sought, context: &mut Context) {

@@ -82,6 +82,8 @@ pub struct Batcher {
     /// How many payloads have been sealed, and the weight that strangers have brought since the last.
     payloads: u64,
     strangers: usize,
+    /// The weight that each link has had turned back unchecked since the last payload.
+    unwanted: BTreeMap<PeerKey, usize>,
 }
 
 /// Sends each client the answers that are its own.
@@ -117,6 +119,7 @@ impl Default for Batcher {
             shares: [BLOCK_WEIGHT_MAX; 3],
             payloads: 0,
             strangers: 0,
+            unwanted: BTreeMap::new(),
         }
     }
 }
@@ -132,6 +135,7 @@ impl Batcher {
         &mut self,
         cx: &mut Context,
         tip: &State,
+        outcomes: &RecentOutcomes,
         client: Client,
         mut submissions: Vec<Submission>,
     ) {
@@ -144,10 +148,17 @@ impl Batcher {
                 let broker = sponsor(tip, transaction);
                 let Err(why) = self.check_room(transaction, broker, 0) else { return true };
                 let id = transaction.id(federation);
-                let is_held = self.clients.contains_key(&id);
-                refused.extend((!is_held).then_some((client.key, id, why)));
-                is_held
+                let is_known =
+                    self.clients.contains_key(&id) || outcomes.find(&id, transaction.read_height()).is_some();
+                if !is_known {
+                    *self.unwanted.entry(client.key).or_default() += weight(transaction);
+                    refused.push((client.key, id, why));
+                }
+                is_known
             });
+            if self.unwanted.get(&client.key).is_some_and(|weight| *weight > QUEUE_WEIGHT) {
+                cx.out.push(Effect::HoldBack(client.key));
+            }
             turn_back(cx, refused);
         }
         let why = if is_vouched_for { busy(1) } else { TurnedBack::Crowded };
@@ -259,6 +270,7 @@ impl Batcher {
     fn count_payload(&mut self, share: usize) {
         self.shares = [self.shares[1], self.shares[2], share];
         (self.payloads, self.strangers) = (self.payloads + 1, 0);
+        self.unwanted.clear();
     }
 
     /// Lets go of transactions, and tells their clients why.

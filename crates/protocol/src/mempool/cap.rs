@@ -21,7 +21,7 @@ const BLOCKS_TO_RISE: usize = 3;
 /// About 300 bookings. A round of twice this takes hardly longer than an empty one.
 const WEIGHT_MIN: usize = 128 << 10;
 /// What a federation is trusted to take until it shows otherwise. Quick rounds bring the cap back up to this by steps.
-const WEIGHT_START: usize = BLOCK_WEIGHT_MAX / 8;
+const WEIGHT_START: usize = BLOCK_WEIGHT_MAX / 4;
 const STEP: usize = WEIGHT_MIN / 8;
 
 pub struct Cap {
@@ -62,9 +62,12 @@ impl Cap {
         self.weight
     }
 
-    /// Whether the last round took over half as long again as an empty one.
+    /// Whether the last round that had no excuse took over half as long again as an empty one.
     pub fn is_strained(&self) -> bool {
-        self.blocks.front().is_some_and(|block| block.took > self.empty_round * 3 / 2)
+        self.blocks
+            .iter()
+            .find(|block| !block.is_excused)
+            .is_some_and(|block| block.took > self.empty_round * 3 / 2)
     }
 
     /// Takes in that the certified log has just reached `tip`.

@@ -455,7 +455,7 @@ impl Duty {
         // A leader whose payload has come is most likely still deciding the parent, and a skip would send that
         // payload round again. It gets as long as one who has proposed and whose payload is missing.
         let has_sealed = timing.is_busy
-            && !matches!(self.payloads.supply(round), Supply::Short)
+            && matches!(self.payloads.supply(round), Supply::Checking | Supply::Ready(_))
             && !held.pacemaker.silent.contains(&leader);
         let unproposed =
             if has_sealed { Progress::Waiting(timing.due) } else { Progress::Unproposed(leader) };

@@ -209,7 +209,13 @@ impl Seat {
 
     pub fn hear_submit(&mut self, cx: &mut Context, client: Client, submissions: Vec<Submission>) {
         if self.is_batching(cx) {
-            return self.batcher.hear_submit(cx, &self.held.blocks.tip, client, submissions);
+            return self.batcher.hear_submit(
+                cx,
+                &self.held.blocks.tip,
+                &self.held.outcomes,
+                client,
+                submissions,
+            );
         }
         let federation = cx.federation().id;
         let ids = submissions.iter().map(|each| each.transaction.id(federation));
