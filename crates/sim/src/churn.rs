@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use client::Error;
-use proofs::registry::{Card, Order, Refusal, Registry, Terms, Topic, Voter};
+use client::{Client, Error};
+use proofs::registry::{Action, Card, Invitation, Order, Refusal, Registry, Terms, Topic, Voter};
 use proofs::{BrokerId, Contact, Hash, PeerId, SecretKey, Time};
 
 use crate::ordeals::await_registry;
@@ -34,7 +34,7 @@ pub async fn replace_founders(sim: &Sim) {
             sim.wait_until("the log to go on", |world| world.outside.oracle.saved > height).await;
         }
         let broker = sim.plan.peers[new].broker;
-        while let Err(error) = enrol(sim, new, broker).await {
+        while let Err(error) = enrol(sim, new).await {
             tracing::debug!("{} ms: peer {new} is not enrolled yet: {error}", sim.now_ms());
         }
         let is_serving =
@@ -76,16 +76,33 @@ pub async fn reform_keepers(sim: &Sim) {
     }
 }
 
-/// Half of the newcomers have an invitation's pin, and the rest have only genesis and their contacts.
-async fn enrol(sim: &Sim, peer: usize, broker: usize) -> Result<(), Error> {
-    let client = sim.connect(WRITERS, Duration::from_secs(10));
+/// A newcomer's code, its invitation and its card.
+fn invite(sim: &Sim, client: &Client, peer: usize) -> (SecretKey, Invitation, Card) {
+    let broker = sim.plan.peers[peer].broker;
     let (federation, (secret, voting)) = (client.genesis().federation(), sim.plan.secrets(peer));
     let (code, id) = (SecretKey::from_seed(Hash::of("code", &(peer as u64)).0), BrokerId(broker as u32));
     let terms =
         Terms { broker: id, key: code.peer_key(), expires: Time(u64::MAX), may_write: true, may_vote: true };
     let (name, address) = (text(format!("p{peer}")), text(format!("p{peer}:1")));
     let card = Card::sign((federation.id, id), &secret, name, Some(address), Some(Voter::of(&voting)));
-    client.broker(code).join(terms.sign(federation.id, &sim.plan.root(broker)), card).await?;
+    (code, terms.sign(federation.id, &sim.plan.root(broker)), card)
+}
+
+/// A spent code is a stranger's key, and a stranger too must get a certified refusal.
+pub async fn spend_codes_again(sim: &Sim) {
+    let client = sim.connect(WRITERS, Duration::from_secs(30));
+    for peer in (0..sim.plan.peers.len()).filter(|peer| sim.plan.peers[*peer].replaces.is_some()) {
+        let (code, invitation, card) = invite(sim, &client, peer);
+        let told = client.broker(code).act(Action::Join(invitation, card)).await;
+        assert!(matches!(told, Err(Error::Refused(Refusal::Spent))), "peer {peer}'s spent code got {told:?}");
+    }
+}
+
+/// Half of the newcomers have an invitation's pin, and the rest have only genesis and their contacts.
+async fn enrol(sim: &Sim, peer: usize) -> Result<(), Error> {
+    let client = sim.connect(WRITERS, Duration::from_secs(10));
+    let (federation, (code, invitation, card)) = (client.genesis().federation(), invite(sim, &client, peer));
+    client.broker(code).join(invitation, card).await?;
     let closing = federation.settings.closing(client.tip().epoch.previous());
     let pin = client.header(closing).await.ok().filter(|pin| pin.height.0 > 0 && sim.chance(0.5));
     sim.with(|world| {

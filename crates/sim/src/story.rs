@@ -94,6 +94,7 @@ pub async fn tell(sim: &Sim) {
         churn::reform_keepers(sim).await;
     }
     expect(sim, "every honest peer to catch up", World::lagging).await;
+    churn::spend_codes_again(sim).await;
     join_all((0..WRITERS).map(|office| recover(sim, office, books[office].clone()))).await;
     read_back(sim).await;
     let closed = sim.plan.settings.epoch_of(sim.oracle().saved).previous();

@@ -79,9 +79,11 @@ pub struct Batcher {
     suspects: BTreeMap<MemberId, (Round, bool)>,
     /// The room that the last three leaders had for us. Some of them may have lied.
     shares: [usize; 3],
-    /// How many payloads have been sealed, and the weight that strangers have brought since the last.
+    /// How many payloads have been sealed.
     payloads: u64,
+    /// How much of their share strangers had used when the last of them was let in, and how long ago that was.
     strangers: usize,
+    payloads_since_stranger: usize,
     /// The weight that each link has had turned back unchecked since the last payload.
     unwanted: BTreeMap<PeerKey, usize>,
 }
@@ -119,6 +121,7 @@ impl Default for Batcher {
             shares: [BLOCK_WEIGHT_MAX; 3],
             payloads: 0,
             strangers: 0,
+            payloads_since_stranger: 0,
             unwanted: BTreeMap::new(),
         }
     }
@@ -231,11 +234,16 @@ impl Batcher {
         }
         let (broker, weight) = (*broker, pending.weight);
         self.check_room(transaction.transaction(), broker, weight)?;
-        if broker.is_none() && self.strangers + weight > SHARE_MIN.max(STRANGERS_WEIGHT / batchers) {
-            return Err(busy(1));
+        if broker.is_none() {
+            // One transaction may outweigh the share, as a spent invitation does. Later payloads then make up for it.
+            let share = SHARE_MIN.max(STRANGERS_WEIGHT / batchers);
+            let used = self.strangers.saturating_sub(share.saturating_mul(self.payloads_since_stranger));
+            if used + weight > if used == 0 { STRANGERS_WEIGHT } else { share } {
+                return Err(busy(1));
+            }
+            (self.strangers, self.payloads_since_stranger) = (used + weight, 0);
         }
         self.clients.insert(transaction.id(), vec![client]);
-        self.strangers += if broker.is_none() { weight } else { 0 };
         match is_heartbeat(transaction.transaction(), broker) {
             true => self.queue.push_front(broker, pending, weight),
             false => self.queue.push(broker, pending, weight),
@@ -269,7 +277,7 @@ impl Batcher {
     /// Another payload has been sealed, or has been given up, and had room for `share` of ours.
     fn count_payload(&mut self, share: usize) {
         self.shares = [self.shares[1], self.shares[2], share];
-        (self.payloads, self.strangers) = (self.payloads + 1, 0);
+        (self.payloads, self.payloads_since_stranger) = (self.payloads + 1, self.payloads_since_stranger + 1);
         self.unwanted.clear();
     }
 
