@@ -9,7 +9,7 @@ use links::Fault;
 use parking_lot::{Mutex, RwLock};
 use proofs::pool::{HANDOVER_BLOCKS, PRESENT_BATCHERS_MAX, Pool};
 use proofs::transaction::TransactionId;
-use proofs::{Contact, Epoch, Hash, PeerKey};
+use proofs::{Contact, Epoch, Hash, Height, PeerKey};
 use tokio::time::Instant;
 
 use crate::Trouble;
@@ -21,6 +21,9 @@ const BUSY_SPELL: Duration = Duration::from_secs(5);
 /// A peer with this many of our questions in hand, or these bytes of our transactions, shares the work with the next.
 const QUESTIONS_IN_HAND: usize = 32;
 const BYTES_IN_HAND: usize = 24 << 10;
+
+/// A transaction is usually in one of the next four blocks, however long those take.
+const PROMPT_BLOCKS: u64 = 6;
 
 /// How many seconds a failing is remembered for.
 #[derive(Clone, Copy)]
@@ -48,13 +51,16 @@ impl Blame {
     }
 }
 
+/// A transaction, and the last block that a batcher who kept nothing back should have got it into.
+type Suspected = (TransactionId, Height);
+
 /// Times are milliseconds after `born`.
 pub struct Standing {
     born: Instant,
     blamed_until: AtomicU64,
     busy_until: AtomicU64,
     /// When it was last blamed, and the transactions that it is suspected of swallowing.
-    record: Mutex<(Option<Instant>, VecDeque<TransactionId>)>,
+    record: Mutex<(Option<Instant>, VecDeque<Suspected>)>,
 }
 
 impl Standing {
@@ -91,20 +97,25 @@ impl Standing {
         self.busy_until.load(Relaxed) > self.ms(now)
     }
 
-    /// It has said nothing of `id`. That is forgiven if it still delivers: the log may only have stalled.
-    pub fn suspect(&self, id: TransactionId, sent: Instant) {
+    /// It has said nothing of `id`, which it was handed when the log was at `height`.
+    pub fn suspect(&self, id: TransactionId, sent: Instant, height: Height) {
         if self.blame(Blame::SWALLOWED, sent) {
             let suspected = &mut self.record.lock().1;
-            suspected.push_front(id);
+            suspected.push_front((id, height.plus(PROMPT_BLOCKS)));
             suspected.truncate(16);
         }
     }
 
-    pub fn delivered(&self, has: impl Fn(&TransactionId) -> bool) {
-        let suspected = &mut self.record.lock().1;
-        let before = suspected.len();
-        suspected.retain(|id| !has(id));
-        let forgiven = (before - suspected.len()) as u64 * Blame::SWALLOWED.0 * 1000;
+    /// It has answered for the transactions that `has` accepts: with their receipts from the block at `height`, or by
+    /// turning them back. That is forgiven in full only if the log had stalled, since any batcher can show a receipt
+    /// for what another has got in.
+    pub fn delivered(&self, has: impl Fn(&TransactionId) -> bool, height: Option<Height>) {
+        let (suspected, mut forgiven) = (&mut self.record.lock().1, 0);
+        for (_, due) in suspected.iter().filter(|(id, _)| has(id)) {
+            let kept = if height > Some(*due) { Blame::STALE.0 } else { 0 };
+            forgiven += (Blame::SWALLOWED.0 - kept) * 1000;
+        }
+        suspected.retain(|(id, _)| !has(id));
         self.blamed_until.store(self.blamed_until.load(Relaxed).saturating_sub(forgiven), Relaxed);
     }
 }

@@ -106,6 +106,8 @@ struct Chase<'a> {
     awaited: Option<(Arc<Remote>, Instant)>,
     /// One of the next pool's batchers that has a copy, and since when, until that says something.
     standby: Option<(Arc<Remote>, Instant)>,
+    /// How far the log had got when it was last sent.
+    sent_height: Height,
     send_at: Instant,
     patience: Duration,
     insist: bool,
@@ -135,6 +137,7 @@ impl Core {
             tried: Vec::new(),
             awaited: None,
             standby: None,
+            sent_height: self.height(),
             send_at: Instant::now(),
             patience: self.receipt_time.limit().clamp(RESEND_MIN, RESEND_MAX),
             insist,
@@ -195,7 +198,8 @@ impl Core {
             let header = self.certify(&from, advance.header.leaf.header.height, Some(advance)).await;
             match header.and_then(|header| Ok(outcomes.receipts(&header)?)) {
                 Ok(receipts) => {
-                    from.standing.delivered(|id| receipts.iter().any(|receipt| receipt.id() == *id));
+                    let height = receipts.first().map(|receipt| receipt.header().height);
+                    from.standing.delivered(|id| receipts.iter().any(|receipt| receipt.id() == *id), height);
                     for receipt in receipts {
                         from.transactions.settle(&receipt.id(), Ok(Word::Receipt(receipt, arrived)));
                     }
@@ -223,7 +227,7 @@ impl Chase<'_> {
             return;
         }
         if let Some((silent, sent)) = self.awaited.take() {
-            silent.standing.suspect(signed.id(), sent);
+            silent.standing.suspect(signed.id(), sent, self.sent_height);
             self.patience = (self.patience * 3 / 2).min(RESEND_MAX);
             core.tip_doubted.notify_one();
             if core.height() >= self.doubt.ticket.last_height() {
@@ -237,6 +241,7 @@ impl Chase<'_> {
             return;
         };
         self.tried.push(to.key);
+        self.sent_height = core.height();
         (self.awaited, self.send_at) = (Some((to.clone(), now)), now + self.patience);
         // A batcher that stays on keeps what it has.
         if let Some(next) = core.next_batchers().filter(|_| self.standby.is_none())
@@ -314,7 +319,7 @@ impl Chase<'_> {
                 (None, RESEND_MAX)
             }
             Ok(Word::TurnedBack(why)) => {
-                from.standing.delivered(|id| *id == self.signed.id());
+                from.standing.delivered(|id| *id == self.signed.id(), None);
                 self.turned_back(&from, why)
             }
             // It was handed to the same batcher again.

@@ -81,8 +81,12 @@ impl RecentOutcomes {
                 .push(id);
         }
         for (height, clients) in by_block {
-            let Some((header, (_, outcomes))) =
-                cx.chain.recent.get(height).zip(self.after(height.previous()).next())
+            let Some((header, (_, outcomes))) = cx
+                .chain
+                .recent
+                .get(height)
+                .filter(|header| header.is_sealed())
+                .zip(self.after(height.previous()).next())
             else {
                 continue;
             };
@@ -115,6 +119,13 @@ impl RecentOutcomes {
             hashed += if kept.tree.strong_count() == 0 { kept.outcomes.all().len() } else { 0 };
             if kept.outcomes.get(&id).is_some() || hashed >= SEARCH_HASHED_MAX {
                 break;
+            }
+        }
+        // The last header is shown with its votes, and one that was vouched for by a later block has none.
+        while blocks.last().is_some_and(|(header, _)| !header.is_sealed()) {
+            blocks.pop();
+            if blocks.is_empty() {
+                return Err(Cannot::NotHeld);
             }
         }
         let (Some((first, _)), Some((last, _))) = (blocks.first(), blocks.last()) else {
