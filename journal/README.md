@@ -9,7 +9,7 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [agreement](agreement.md) | Simplex, with leaders that propose only inputs |
 | [sortition](sortition.md) | A pool for the epoch and a committee for the round |
 | [batches](batches.md), [payload](payload.md) | Getting transactions to 200 seats: the first way, and the coded payload that replaced it |
-| [large-pools](large-pools.md) | What a pool of 1,000 costs on real machines, and how lateness made work there |
+| [large-pools](large-pools.md), [fixed-cost](fixed-cost.md) | What a pool of 1,000 costs on real machines, how lateness made work there, and what the tail is made of |
 | [window](window.md) | Conflicts in 20 bytes a name, at any age of read |
 | [restart](restart.md) | Coming back after every peer loses power |
 | [state-proofs](state-proofs.md) | One trie, runs and folds |

@@ -56,6 +56,8 @@ At 1,000 bookings a second the machines are already 52% to 58% busy, with four b
 That is 10 ms of a core for each member and block, and 1.6 ms for each other peer, where a quiet core with warm caches takes [1.3 to 4.2 ms](budgets.md) and [0.6 ms](quiet-peers.md). The profile is flat: pairings are 6% of a machine, and no
 other function has 2%. From 3,000 a second the slowest tenth of the machines are over 90% busy, and with a tenth lying the quorum then needs nearly all of the rest.
 
+[What came next](fixed-cost.md) showed the rest of this page to be a wrong guess.
+
 So the fixed cost of a block must fall by half before the cost of a booking matters. We would try, in this order:
 
 1. **Feed most peers less often.** Under load about half of them ask for a header in each block, because a late seat's feed comes after the next block's. A peer that no one asks could wait for it.

@@ -13,7 +13,7 @@ Offered 33,000 a second, the old limiter committed about 14,000. The new one at 
 
 | what showed | cause | change |
 | --- | --- | --- |
-| 3,600 to 14,700 a second, and 30% of one spell given up | A cap of 4 MiB took the whole surge, so no batcher said busy for seconds | The cap starts at 1 MiB, and is at most twice what payloads weigh |
+| 3,600 to 14,700 a second, and 30% of one spell given up | A cap of 4 MiB took the whole surge, so no batcher said busy for seconds | The cap starts at 1 MiB ([now 2](fixed-cost.md)), and is at most twice what payloads weigh |
 | Ten refusals for each commit | What was turned back was sent again on a timer | It is sent again as others end |
 | As many resends as commits | Being overtaken by 175 ms counted as being lost | It takes twice the client's patience, and nothing else is resent while batchers are busy |
 | One booking went to ten leaders that each had room | A busy leader sealed before it had checked its parts. One payload in three held nearly everything, and the median round looked quick | A leader finishes two jobs first, and a batcher's checks give way to the round's work |
@@ -43,5 +43,20 @@ With 16 peers, 3,000 brokers and the load all on five cores, and every history c
 
 **The second row misses the aims**, and both miss the aim for bytes as measured. The first ten seconds have no archive and few folds, so they flatter capacity and bytes, and we did not run a whole minute at capacity.
 The hundred clients took nearly half of the cores. Nearly all of their plain reads were still served, and they fetched 5 to 9 MB/s of the registry. We would next make plain reads give way while writes are refused.
+
+## What an attack on the rules changed
+
+| attack | change |
+| --- | --- |
+| A keeper that answers after 1.9 s shuts a client's reading window. A full client did not hedge, so never found that keeper out | One hedge at a time is always allowed |
+| In an overload, a batcher that swallows is the only one that never says busy, and was handed everything | Saying busy counts as 48 KB in hand, and a busy client still resends one transaction every 350 ms |
+| Any round over 200 ms counted as late, so one broker alone got 32 KB a batcher from a federation that was only spread out | A round is long when it takes half as long again as an empty one |
+
+That last change took the p99 beside the flood to 5.1 s. Leaving the heaviest broker out only when the leader left something gave 5.4 s, and a threshold of twice an empty round 5.0 s.
+**The threshold was the wrong thing to tune.** The flood's cost was in checking signatures of transactions that were then turned back. A batcher now says busy before it checks, and the p99 was 2.7 to 3.3 s, or 3.1 to 3.6 once the cap started at 2 MiB.
+The queue in front of the window was halved too, to a quarter of what is running, since it was a third of the backlog that an overload left behind.
+
+Not changed: nothing bounds a surge before the batchers object, and one broker's burst then holds up the other brokers of the same client. The client's own tests of overload now run against a model that says busy,
+so they say less than they did. In the first overload of real machines [the waits were far longer](fixed-cost.md) than that model's.
 
 A client whose every answer takes over half a second, as by satellite, reads for only eight operations at once.

@@ -1,5 +1,7 @@
 # Quiet shards and quiet peers
 
+The threshold for a fold has [since been raised](fixed-cost.md) for many shards, and clients prefer two keepers. The figures here are from before that.
+
 ## The problem
 
 With 1,024 shards and a fold of each every 32 blocks, a block carried 32 folds however few rows they held, and each cost 80 seats a witness and every seat

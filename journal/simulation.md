@@ -239,3 +239,16 @@ Its brokers watched slots at random, so only 9 of 60 seeds had one. The twenty h
 
 Our first replacement added brokers who watch what they have just booked, and asked for four runs with a hearing. A separate review made the client hang whenever the loss came before the question, and that replacement still passed.
 So the test now keeps the twenty old runs, and needs both kinds of hearing from twenty more.
+
+## Seeds 1 to 10,000 on 9585275
+
+Two failed, and neither gave a wrong answer.
+
+| seed | what failed | cause |
+| --- | --- | --- |
+| 1193 | A peer showed a header without its votes | A search for an outcome ended at a block that only a later one had vouched for. It now ends at the last that has votes |
+| 1880 | A booking took 11 s | Two lying batchers sent nothing on, but showed the receipt once a third had got the booking in, and so were forgiven every time. A receipt from more than six blocks on now leaves a minute's blame |
+
+A churn seed also hung, on a newcomer whose first try to join had been saved unheard. **Our wrong guess** was that a flood of strangers kept its second try from being refused, so we had `join` look in the registry, and the seed passed.
+A review then asked that the simulation still demand that refusal, and 8 of 29 seeds failed: all had twelve peers or more. A spent invitation outweighed the strangers' share of twelve batchers, flood or no flood, so it was never let in.
+One transaction may now outweigh that share, and later payloads make up for it.

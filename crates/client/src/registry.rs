@@ -84,7 +84,7 @@ impl Broker {
             registry.find(&key).is_some_and(|(_, peer)| peer.broker == broker && peer.voter == voter)
         };
         match self.act(Action::Join(invitation, card)).await {
-            // If an earlier try was saved, this one is a stranger's, which a flood can keep even from being refused.
+            // If an earlier try was saved, this one is refused, or amid a flood of strangers is not even let in.
             Err(_) if self.client.registry(Topic::Peer(key)).await.is_ok_and(is_enrolled) => Ok(()),
             done => done.map(drop),
         }
