@@ -6,6 +6,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::transaction::{CHOICES_MAX, Read};
 use proofs::{Height, Key, Position, Value};
+use protocol::consensus::{BLOCK_GAP, CLOCK_SKEW_MAX};
 use tokio::time::Instant;
 
 use crate::{Broker, Done, Error, Request, Tx};
@@ -218,7 +219,13 @@ impl Request<'_> {
         if read_height > tip.height
             && core.header(read_height, Instant::now() + REACH_TIME_MAX).await.is_err()
         {
-            return Err(Error::TooNew { read_height });
+            // We may only be cut off, and the same request may have been saved elsewhere. So the height is called
+            // wrong only if the log has had no time to reach it.
+            let blocks_max = (core.age(&tip) + 2 * CLOCK_SKEW_MAX).div_duration_f64(BLOCK_GAP) as u64;
+            return Err(match read_height.since(tip.height) > blocks_max {
+                true => Error::TooNew { read_height },
+                false => Error::Stale { height: tip.height },
+            });
         }
         self.retries = false;
         let submit = |tx: Tx| async move {

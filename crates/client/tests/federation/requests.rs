@@ -150,6 +150,8 @@ async fn a_submission_says_why_it_was_not_saved() {
     assert_eq!(submit(changed_at, "@b1/a").await, (Some(denied), Some(Outcome::Denied)));
     assert_eq!(submit(changed_at, "@b0/a").await, (None, Some(Outcome::Committed)));
     assert_eq!(submit(Height(999), "@b0/a").await, (Some(Error::TooNew { read_height: Height(999) }), None));
+    // A client that is cut off would see the same of a height that the log has reached.
+    assert!(matches!(submit(changed_at.plus(40), "@b0/a").await, (Some(Error::Stale { .. }), None)));
     federation.reach(changed_at.plus(66)).await;
     let too_old = Error::TooOld { read_height: changed_at };
     assert_eq!(submit(changed_at, "held/a/b").await, (Some(too_old), Some(Outcome::TooOld)));
