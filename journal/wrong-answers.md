@@ -65,3 +65,14 @@ keys under `@name/` do. Root keys alone would not do, since a firm may come back
 - **Load never went through a gateway.** The runbook's test waited for the wiped peer to serve before it asked anything.
 - **The restore's test had the same brokers in the same order**, where a number and a name agree.
 - **Tests asked what their code had been written to answer.** None retried without a request key, named a file that existed, or gave a parameter that a route lacks.
+
+## "Not saved" from a gateway that was cut off
+
+Two runs on 53c3a93, written from the documents alone, put 48 peers on 12 machines through 16 faults each under 1,500 writes a second: power lost by every machine and by a quarter, partitions, a pause, an old disk and an empty one.
+No confirmed booking was lost, no slot had two owners, and bookings resumed within 5 s of a restart of all.
+
+Each run had one wrong answer. A transaction was saved, and sent again under its request key through a gateway that had been cut off two seconds before. That gateway could not fetch the header of the height that the transaction named,
+and said "Not saved: the log has not reached height 315". A caller who had lost the first answer would have made its transfer twice. Both automatic checkers missed it, since they compared only repeats that succeeded.
+
+No peer's word can show that a height does not exist. But blocks are dated at least 200 ms apart, so time can. A height is now called wrong only if the log has had no time to reach it, and otherwise the answer is that the peers are stale,
+which tells the caller to try again (5cb0f38).
