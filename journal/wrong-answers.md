@@ -76,3 +76,6 @@ and said "Not saved: the log has not reached height 315". A caller who had lost 
 
 No peer's word can show that a height does not exist. But blocks are dated at least 200 ms apart, so time can. A height is now called wrong only if the log has had no time to reach it, and otherwise the answer is that the peers are stale,
 which tells the caller to try again (5cb0f38).
+
+**That was not enough.** The same run, repeated, met the same case, and the gateway called "stale" `failed`, which also promises that nothing will be saved. The gateway now answers `unknown` to any keyed write that ends
+because no peer gave a good answer. The library's errors, the freight routes and refusals for overload still speak only of the one call.

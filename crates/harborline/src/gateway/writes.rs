@@ -238,6 +238,16 @@ impl Call {
             }
             Err(error) => error,
         };
+        // This call wrote nothing, but it has not found out whether another under the same key did.
+        let is_unheard = matches!(
+            error,
+            Error::Stale { .. } | Error::Unanswered { .. } | Error::NotHeld | Error::Lied { .. }
+        );
+        if is_unheard && self.once.key.is_some() {
+            let message = "Not confirmed: this peer cannot reach the log, so it cannot tell whether this Idempotency-Key has \
+                been saved already. Send the request again with the same key, here or to another peer.";
+            return Ok(Json(Answer::new(Ending::Unknown, Outcome::Unknown, message.into())));
+        }
         answer.result = match error.ending() {
             client::Ending::Invalid => return Err(error.into()),
             client::Ending::Denied => Ending::Denied,
