@@ -315,7 +315,9 @@ impl Batcher {
         let left =
             sent.parts.iter_mut().zip(counts).flat_map(|(part, count)| part.split_off(count.min(part.len())));
         // To offer a heavy transaction to one leader after another would cost them far more than it cost its client.
-        let has_had_its_tries = |each: &Pending| each.weight > LIGHT_WEIGHT_MAX && self.payloads > each.since;
+        // But it takes longer to check, and so misses a payload or two whenever leaders are busy.
+        let has_had_its_tries =
+            |each: &Pending| each.weight > LIGHT_WEIGHT_MAX && self.payloads - each.since >= MISSES_MAX;
         let (refused, left): (Vec<_>, Vec<_>) = left.partition(has_had_its_tries);
         let mut weights = BTreeMap::<_, usize>::new();
         sent.parts.iter().flatten().for_each(|each| *weights.entry(each.broker).or_default() += each.weight);
