@@ -56,6 +56,9 @@ That last change took the p99 beside the flood to 5.1 s. Leaving the heaviest br
 **The threshold was the wrong thing to tune.** The flood's cost was in checking signatures of transactions that were then turned back. A batcher now says busy before it checks, and the p99 was 2.7 to 3.3 s, or 3.1 to 3.6 once the cap started at 2 MiB.
 The queue in front of the window was halved too, to a quarter of what is running, since it was a third of the backlog that an overload left behind.
 
+**A heavy transaction** was turned back once it had missed one payload. Amid a flood of reads, one run of the tests had a write of 640 KB turned back so, with nothing else queued. We take it that busy leaders sealed before they had checked it,
+but did not reproduce that. It may now miss three payloads, like a light one, which lets a flooder offer each to one or two more leaders. Having leaders wait for it was not tried, since any batcher could then delay a round.
+
 Not changed: nothing bounds a surge before the batchers object, and one broker's burst then holds up the other brokers of the same client. The client's own tests of overload now run against a model that says busy,
 so they say less than they did. In the first overload of real machines [the waits were far longer](fixed-cost.md) than that model's.
 

@@ -357,8 +357,8 @@ mod tests {
             let done =
                 all.iter().filter(|each| each.ended.is_some_and(|at| at.as_secs() < 60)).count() as u32;
             let turned_back: u32 = all.iter().map(|each| each.turned_back).sum();
-            assert!(done > CAPACITY * 60 * 95 / 100 && turned_back < done / 3, "{done} and {turned_back}");
-            assert!(slowest(15..60) < Some(Duration::from_secs(6)), "{:?}", slowest(15..60));
+            assert!(done > CAPACITY * 60 * 95 / 100 && turned_back < done / 5, "{done} and {turned_back}");
+            assert!(slowest(15..60) < Some(Duration::from_secs(4)), "{:?}", slowest(15..60));
             assert!(
                 due_in(65..70).all(|each| each.ended.is_some()) && slowest(65..70) < Some(UNLOADED * 11 / 10)
             );
