@@ -28,10 +28,12 @@ enum Task {
 }
 
 /// Cargo runs as many tests at once as there are cores, and a federation's peers size their threads likewise.
-const STEPS: [(&str, &str); 3] = [
+/// A siege keeps eight cores busy and allows no refusal, so the sieges have the machine to themselves.
+const STEPS: [(&str, &str); 4] = [
     ("format", "fmt --all --check"),
     ("lints", "clippy --all-targets --locked -- --deny warnings"),
-    ("tests", "test --locked --no-fail-fast"),
+    ("tests", "test --locked --no-fail-fast -- --skip attacks::"),
+    ("attacks on real peers", "test --locked --no-fail-fast --test federation attacks::"),
 ];
 
 /// What is checked, and the commands that check it. They may run at the same time.

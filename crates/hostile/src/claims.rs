@@ -107,7 +107,10 @@ fn accept(claim: Claim) -> Option<()> {
         Claim::Offers(offers) => {
             let signed =
                 offers.into_iter().filter_map(|offer| offer.sign(federation.id, &secret("b1.0")).ok());
-            let block = log.decide(&[log.batch(&signed.collect::<Vec<_>>())]).block;
+            // Signing does not check an action's own signatures. A batcher does, before any payload.
+            let sent = signed.map(|signed| signed.transaction().clone()).collect();
+            let admitted = Vec::from_iter(SignedTransaction::sift(federation.id, sent).into_iter().flatten());
+            let block = log.decide(&[log.batch(&admitted)]).block;
             let applied = log.tip.apply(log.pool(TIP), &decode(&encode(&block.step)).unwrap()).unwrap();
             assert_eq!(applied.state.id, block.state.id);
             for row in block.runs?.values().flat_map(|run| run.rows()) {

@@ -22,3 +22,13 @@ fn every_target_survives_its_seeds_and_changes_to_them() {
         }
     }
 }
+
+/// The fuzzer found this: an offer whose action has a false signature inside it, which no batcher admits.
+#[test]
+fn the_target_for_transactions_puts_in_a_block_only_what_a_batcher_admits() {
+    let input = "070117000000030000000000000000000000000000000600000000000000000001000668656c642f610100003b310000016b2f3002\
+        00054062312f610101000000000000000000000600000000000000000001000668656c642f610100003b310000016b2f300200c3616f8c29\
+        f01e000bb369010941b51521cde4f827b1a7d32aa657864bc283638000000000000000000000";
+    let target = TARGETS.iter().find(|target| target.name == "transactions").unwrap();
+    (target.run)(&hex::decode(input).unwrap());
+}

@@ -383,15 +383,18 @@ async fn a_caller_that_can_be_dialled_is_called_back_and_nothing_is_lost_in_the_
 
 #[tokio::test]
 async fn a_peer_goes_on_to_another_relay_when_its_own_is_down() {
-    let (first, second) = (End::start(relaying(1)), relaying(2));
-    let second_address = second.address.clone().unwrap();
-    drop(second);
+    // A socket that is bound and does not listen refuses every caller, and keeps the port from other tests.
+    let (first, reserved) = (End::start(relaying(1)), tokio::net::TcpSocket::new_v4().unwrap());
+    reserved.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let second_address = reserved.local_addr().unwrap().to_string();
     let address = via(&[first.address.as_deref().unwrap(), &second_address]);
     let hidden = End::start(Config { address, ..config(3) });
     End::start(config(4)).knowing(&hidden).reach(&hidden).await;
     first.links.close();
-    let listener = Listener::bind(&second_address).ok();
-    let _second = End::start(Config { listener, address: Some(second_address), relay: true, ..config(2) });
+    drop(reserved);
+    let listener = Some(Listener::bind(&second_address).unwrap());
+    let _second =
+        End::start(Config { listener, address: second_address.parse().ok(), relay: true, ..config(2) });
     End::start(config(5)).knowing(&hidden).reach(&hidden).await;
 }
 

@@ -24,7 +24,11 @@ fn a_shard_whose_keepers_lie_or_fall_silent_gets_new_ones() {
     }));
     let read = || reader.ask(&format!("GET /v1/keys/{SLOT}"), &[], "");
     let (status, answer) = read();
-    assert_ne!(status, 200, "{answer}");
+    // The read waits for as long as a term may last, so a new keeper may be drawn in time to answer it.
+    assert!(status != 200 || others.iter().any(keeps), "a bad keeper was believed: {answer}");
+    if status == 200 {
+        has(&answer, json!({"value": "load L1"}));
+    }
 
     // A put reads nothing, so it needs no keeper until the shard is full. It also hurries the log.
     let mut confirmed = Vec::new();
