@@ -121,6 +121,14 @@ fn every_lie_is_told_and_does_no_harm() {
 }
 
 #[test]
+fn a_leader_that_sends_each_seat_its_own_payload_gets_no_false_fold_into_a_block() {
+    for seed in 1..=3 {
+        let report = pass(Plan { blocks: 150, ..equals(seed, 4, &[Lie::PayloadForEachSeat]) });
+        assert!(report.count("lie: PayloadForEachSeat") > 0, "{report:?}");
+    }
+}
+
+#[test]
 fn every_fault_strikes_and_does_no_harm() {
     for fault in Fault::ALL {
         let report = pass(Plan { faults: vec![*fault], rest_ms: 1000, blocks: 25, ..calm(1) });

@@ -3,9 +3,13 @@
 //! Whether a payload is valid depends on nothing but its bytes, its pool and its round. A revoked signer, a repeat or a
 //! stale fold is dealt with when the block is decided, so no one but the leader can spoil a payload.
 //!
-//! Signatures are most of a seat's work. They fall into three slices, and a member leaves one slice to the others. The
-//! members that leave any one slice hold at most 67 seats, so a quorum has 67 seats that checked it, and one of those
-//! is honest.
+//! Signatures are most of a seat's work. The batch's fall into three slices, and a member leaves one slice to the
+//! others. The members that leave any one slice hold at most 67 seats, so a quorum has 67 seats that checked it, and one
+//! of those is honest.
+//!
+//! That holds only of bytes that the block's identity commits to, since votes name a block and not a payload. A block
+//! has its batch byte for byte. It has no fold certificate, so payloads that differ in those can make one block, and
+//! every seat checks them all.
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
@@ -35,7 +39,7 @@ pub struct Payload {
     pub(super) folds: Vec<FoldResult>,
 }
 
-/// Whether the holder of `seats` must check the `nth` signature, or the `nth` fold certificate.
+/// Whether the holder of `seats` must check the batch's `nth` signature.
 ///
 /// Each member in turn leaves the first slice that can still spare all of its seats. If none can, it checks them all.
 fn checks(committee: &Committee, seats: Seats) -> impl Fn(usize) -> bool + use<> {
@@ -85,7 +89,8 @@ impl Payload {
         }
         let ours = batch.signatures().iter().enumerate().filter(|(nth, _)| is_ours(*nth));
         let mut claims = Vec::from_iter(ours.map(|(_, claim)| *claim));
-        for (_, certificate) in certificates.iter().enumerate().filter(|(nth, _)| is_ours(*nth)) {
+        // Only a member that will cast no vote on the strength of this check gives no seats.
+        for certificate in certificates.iter().filter(|_| seats != Seats::default()) {
             claims.extend(certificate.claims(pool).filter(|_| certificate.is_current(committee.round()))?);
         }
         let folds = certificates.iter().map(|certificate| certificate.result).collect();
@@ -145,6 +150,27 @@ mod tests {
                 (1..QUORUM - 66).contains(&willing(&all)),
                 "with 66 liars, those seats would be a quorum"
             );
+        }
+    }
+
+    #[test]
+    fn an_unsigned_fold_gets_past_no_seat_wherever_it_is() {
+        let log = fixtures::Log::busy(7);
+        let (pool, opening) = log.opening();
+        let committee = pool.committee(opening.round);
+        // The fixtures are built on this crate's library, whose types are not those of its tests.
+        let signed = encode(&log.certify_fold(log.fold("dock/1", 7).check().unwrap()));
+        let signed = vec![proofs::codec::decode::<FoldCertificate>(&signed).unwrap(); SLICES];
+        let willing = |folds| {
+            let bytes = Bytes::from(Payload::encode(log.genesis.id(), [], folds));
+            let check = |seats| Payload::check(bytes.clone(), &committee, seats);
+            committee.seats_by_member().into_values().filter_map(check).count()
+        };
+        assert_eq!(willing(signed.clone()), committee.members().len());
+        for place in 0..SLICES {
+            let mut folds = signed.clone();
+            folds[place].signatures = List::default();
+            assert_eq!(willing(folds), 0);
         }
     }
 

@@ -1,17 +1,23 @@
-//! Lies of leaders about their payloads, which are told as a payload is sealed and before the node has seen it.
+//! Lies of leaders about their payloads. Most are told as a payload is sealed, before the node has seen it.
+
+use std::sync::Arc;
 
 use bytes::Bytes;
 use proofs::codec::List;
 use proofs::committee::Committee;
 use proofs::fold::FoldResult;
+use proofs::table::Table;
 use proofs::transaction::{Admissible, Basis, Offer, Part, Transaction, Write};
-use proofs::{Hash, Key, Shard, Value};
+use proofs::{Hash, Key, PeerKey, Shard, Value};
 
-use super::{Liar, Lie};
+use super::{Delayed, Liar, Lie, remember};
+use crate::consensus::BLOCK_GAP;
 use crate::dissemination::Sealed;
 use crate::effect::Effects;
 use crate::ledger::{BLOCK_WEIGHT_MAX, FoldCertificate, Payload, weight};
 use crate::message::SeatMessage;
+use crate::seat::{Content, Proposal};
+use crate::time::Tick;
 
 impl Liar {
     /// Puts a false payload in place of `sealed`, or sends one beside it. Returns the lie that was chosen.
@@ -94,17 +100,70 @@ impl Liar {
         Some(Payload::encode(self.federation, [&forged], Vec::new()))
     }
 
-    /// A payload that folds some shard to a false tree, with this peer's own signature given for every seat.
-    fn false_fold(&mut self, committee: &Committee) -> Option<Vec<u8>> {
-        let table = self.table.clone()?;
-        let pending = |shard: Shard| {
+    /// A fold of each shard that has one pending, to a false tree.
+    fn false_folds(&self) -> impl Iterator<Item = FoldResult> {
+        let pending = |table: &Table, shard: Shard| {
             let entry = table.entry(shard)?;
             let (from, to) = (entry.folded, entry.cuts.last()?.link);
             Some(FoldResult { shard, from, to, old_tree: entry.tree, tree: Hash::of("wrong", &entry.tree) })
         };
-        let (result, round) = (table.shards().all().find_map(pending)?, committee.round());
+        self.table
+            .iter()
+            .flat_map(move |table| table.shards().all().filter_map(move |shard| pending(table, shard)))
+    }
+
+    /// A payload that folds some shard to a false tree, with this peer's own signature given for every seat.
+    fn false_fold(&mut self, committee: &Committee) -> Option<Vec<u8>> {
+        let (result, round) = (self.false_folds().next()?, committee.round());
         let signature = self.secret.sign(&FoldCertificate::digest(&self.pool, round, &result));
         let signatures = List::first_of(committee.members().into_iter().map(|member| (member, signature)));
         Some(Payload::encode(self.federation, [], vec![FoldCertificate { round, result, signatures }]))
+    }
+
+    /// Proposes one of three payloads to each seat, which it will accept if it accepts any. They differ only in the
+    /// order and number of their fold certificates, which a block does not show.
+    pub(super) fn propose_to_each(
+        &mut self,
+        now: Tick,
+        proposal: &Proposal,
+        out: &mut Effects,
+    ) -> Option<()> {
+        let (content, round) = (proposal.content.clone()?, proposal.round);
+        let committee = Some(self.pool.committee(round)).filter(|_| self.pool.epoch() == proposal.epoch)?;
+        let mut sent = self.fold_certificates.iter().filter(|(epoch, _)| *epoch == proposal.epoch);
+        let signed = sent.rfind(|(_, each)| each.is_current(round))?.1.clone();
+        let outdoes = |result: &FoldResult| {
+            result.shard != signed.result.shard || result.to.height > signed.result.to.height
+        };
+        let unsigned = self.false_folds().find(outdoes);
+        let unsigned = unsigned.filter(|_| self.below(3) > 0);
+        let payloads = [0, 1, 2].map(|place| {
+            let mut folds = vec![signed.clone(); 3];
+            match unsigned {
+                Some(result) => folds[place] = FoldCertificate { round, result, signatures: List::default() },
+                None => folds.truncate(place + 1),
+            }
+            Sealed::new(&committee, &self.secret, Payload::encode(self.federation, [], folds))
+        });
+        let mut groups = <[Vec<PeerKey>; 3]>::default();
+        for (nth, (member, seats)) in committee.seats_by_member().into_iter().enumerate() {
+            let passes =
+                |place: &usize| Payload::check(payloads[*place].bytes(), &committee, seats).is_some();
+            let place = (nth..nth + 3).map(|place| place % 3).find(passes);
+            groups[place.unwrap_or(nth % 3)].push(self.pool.key(member));
+        }
+        for (sealed, to) in payloads.iter().zip(groups) {
+            let content = Some(Content { payload: sealed.id(), ..content.clone() });
+            out.send_all(
+                to.clone(),
+                SeatMessage::Proposal(Arc::new(Proposal { content, ..proposal.clone() })),
+            );
+            // A seat that has the honest payload drops any shred that comes before the proposal.
+            for index in 0..sealed.count() {
+                let shred = SeatMessage::Shred { shred: sealed.shred(index), relay: false };
+                remember(&mut self.delayed, (now + BLOCK_GAP / 2, Delayed::Send(to.clone(), shred.into())));
+            }
+        }
+        Some(())
     }
 }

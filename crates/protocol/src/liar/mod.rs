@@ -26,7 +26,7 @@ use proofs::{
 use crate::consensus::BLOCK_GAP;
 use crate::effect::{Effect, Effects};
 use crate::keeper::{Input as KeeperInput, Keeper};
-use crate::ledger::{State, Step};
+use crate::ledger::{FoldCertificate, State, Step};
 use crate::message::{Advance, Message, SeatMessage};
 use crate::node::{Done, Finished, Input, Node};
 use crate::time::{Now, Tick, ms};
@@ -110,6 +110,9 @@ pub enum Lie {
     FirstChunkOnly,
     /// A keeper answers nonsense where it should refuse, so it never admits that it has been replaced.
     NoRefusal,
+    /// A leader sends the seats different payloads that make one block. Often each has an unsigned fold, where its
+    /// seat is least likely to look. It is a member's lie, which a habit has only if asked for.
+    PayloadForEachSeat,
 }
 
 impl Lie {
@@ -215,6 +218,8 @@ pub struct Liar {
     table: Option<Table>,
     forks: VecDeque<Fork>,
     submitted: VecDeque<(PeerKey, Transaction)>,
+    /// The fold certificates that it was lately sent, with their epochs.
+    fold_certificates: VecDeque<(Epoch, FoldCertificate)>,
     /// The rounds whose payloads this peer has lately sealed.
     led: VecDeque<(Epoch, Round)>,
     delayed: VecDeque<(Tick, Delayed)>,
@@ -239,6 +244,7 @@ impl Liar {
             table: None,
             forks: VecDeque::new(),
             submitted: VecDeque::new(),
+            fold_certificates: VecDeque::new(),
             led: VecDeque::new(),
             delayed: VecDeque::new(),
         })
@@ -269,6 +275,9 @@ impl Liar {
                 if let Some(last) = part.transactions.last() {
                     remember(&mut self.submitted, (*from, last.clone()));
                 }
+            }
+            Input::Heard(_, Message::Seat(SeatMessage::FoldCertificate { epoch, certificate })) => {
+                remember(&mut self.fold_certificates, (*epoch, (**certificate).clone()))
             }
             Input::Done(Done(Finished::Seat(crate::seat::Done::Sealed(sealed)))) => {
                 remember(&mut self.led, (sealed.epoch(), sealed.round()));

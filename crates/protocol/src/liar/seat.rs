@@ -24,7 +24,7 @@ impl Liar {
         use Lie::*;
         let among: &[Lie] = match &message {
             Message::Seat(SeatMessage::Proposal(_)) => {
-                &[TwoBlocks, TwoBlocks, BadLot, BadTime, BadParent, BadPayload, NoBlock]
+                &[TwoBlocks, TwoBlocks, BadLot, BadTime, BadParent, BadPayload, NoBlock, PayloadForEachSeat]
             }
             Message::Seat(SeatMessage::Vote { .. }) => &[TwoVotes, TwoVotes, WrongRoot, SpoiledVote, NoVote],
             Message::Seat(SeatMessage::Certificates(all)) => {
@@ -92,6 +92,9 @@ impl Liar {
                     );
                 }
                 return Some(());
+            }
+            (Lie::PayloadForEachSeat, Message::Seat(SeatMessage::Proposal(proposal))) => {
+                return self.propose_to_each(now, proposal, out);
             }
             (Lie::TwoVotes, Message::Seat(SeatMessage::Vote { vote, .. })) => {
                 return self.vote_for_all(vote.statement, to, out);
