@@ -34,6 +34,7 @@ a booking's path, in rounds that carry folds. The simulation's model of costs do
 | Signatures and folds, in a replay or an audit | The body is that of a certified header, and so an honest seat checked each of them |
 | A shred's seal, after the first | Each shred is proved against the root, and the rebuilt bytes against the hash, that the proposal names. The result of a check is taken only for the payload that it was started on |
 | Single votes | The sum is verified before it is a certificate. Early checks only find whom to shun, and are done again if errors cancelled |
+| Single cosignatures of a landmark | Every seat does the same with the block's own bytes. Only the sum of each broker's first is kept, and that sum is verified |
 | A header's votes, if our seat has just checked a certificate | The certificate must be for that block's identity, which commits to the header, and of its epoch |
 | The votes of all but the newest of some headers, outside the pool | Each is the parent that the next one names. Votes that were not checked are marked so, and are checked before they are shown |
 | The votes of an old header that a client needs for a roster | A consistency proof ties it to the certified tip, and it is neither kept nor shown |

@@ -90,8 +90,12 @@ impl Agreement {
 
     /// What this round's leader should extend: the last notarized block. Nothing while a certificate is missing.
     pub fn parent(&self) -> Option<Notarized> {
-        let parent = self.notarized().next_back().unwrap_or(self.certified);
-        self.may_extend(self.round(), parent).then_some(parent)
+        Some(self.latest()).filter(|parent| self.may_extend(self.round(), *parent))
+    }
+
+    /// The last block that is known to be notarized.
+    pub fn latest(&self) -> Notarized {
+        self.notarized().next_back().unwrap_or(self.certified)
     }
 
     /// Whether we hold the certificates that let a block of `round` extend `parent`.
@@ -100,6 +104,15 @@ impl Agreement {
         is_notarized
             && parent.0 < round
             && parent.0.next().through(round.previous()).all(|between| self.skipped.contains(&between))
+    }
+
+    /// The first round whose certificate we lack to extend `parent`. That is the present round, if we lack no other.
+    pub fn first_lacking(&self, (round, block): Notarized) -> Round {
+        if self.lacks(round, Motion::Notarize(block)) {
+            return round.min(self.round());
+        }
+        let mut since = round.max(self.certified.0).next().through(self.round());
+        since.find(|round| !self.skipped.contains(round)).unwrap_or(self.round())
     }
 
     pub fn start_voting(&mut self, from: Round) {

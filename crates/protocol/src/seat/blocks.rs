@@ -2,12 +2,17 @@
 //!
 //! Steps from other members are applied only on the way to a block that is known to be notarized or certified,
 //! so a liar's steps cost nothing but the room that they wait in.
+//!
+//! That way may be longer than an answer, a link or that room can hold. So it is first traced back from its newest
+//! block, keeping each block's parent even if its step is dropped, and is then fetched and applied from its oldest.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use proofs::certificate::BlockId;
+use proofs::codec::encoded_len;
 use proofs::{Height, PeerKey};
 
 use super::Done;
@@ -28,6 +33,10 @@ const STEPS_KEPT: usize = 48;
 /// A snapshot is given up once this many members running have sent no more of it.
 const PART_TRIES_MAX: u32 = 6;
 const OFFERED_MAX: usize = 128;
+/// An answer has at most this many steps, and the member that was last asked has room for them all.
+const ANSWER_STEPS_MAX: usize = OFFERED_MAX / 2;
+/// An answer ends once it has this many bytes, which is half of what a link holds.
+const ANSWER_BYTES: usize = 8 << 20;
 const ASK_AGAIN: Duration = ms(300);
 
 /// How hard a member tries to get the state that it lacks.
@@ -56,7 +65,9 @@ pub struct Blocks {
     certified: VecDeque<Arc<Block>>,
     steps: VecDeque<Arc<Step>>,
     open: BTreeMap<BlockId, Arc<Block>>,
-    offered: BTreeMap<(BlockId, PeerKey), Arc<Step>>,
+    offered: Offered<Arc<Step>>,
+    /// The parent of each block that is known to be on the way to a target.
+    parents: BTreeMap<BlockId, BlockId>,
     /// Steps read back from our own journal. They may hold blocks that we voted for, so none is dropped early.
     recovered: BTreeMap<BlockId, Arc<Step>>,
     applying: BTreeSet<BlockId>,
@@ -69,18 +80,41 @@ pub struct Blocks {
     /// The last few members that were asked for steps, when, and up to which height.
     asked: VecDeque<(PeerKey, Tick, Height)>,
     tries: u32,
+    /// How often steps have been asked for since one was last applied.
+    asks_in_vain: u32,
 }
 
-/// Drops the newest step of whoever has offered most. A path is of no use without its newest step, so the member
-/// that was last `asked` has room for all of its own.
-fn make_room<T>(offered: &mut BTreeMap<(BlockId, PeerKey), T>, asked: Option<&PeerKey>) {
-    if offered.len() > OFFERED_MAX {
-        let mut counts = BTreeMap::<PeerKey, usize>::new();
-        offered.keys().for_each(|(_, sender)| *counts.entry(*sender).or_default() += 1);
-        let excess =
-            |sender| counts[sender].saturating_sub(if asked == Some(sender) { OFFERED_MAX / 2 } else { 0 });
-        let crowding = offered.keys().max_by_key(|(id, sender)| (excess(sender), id.height)).copied();
-        crowding.and_then(|key| offered.remove(&key));
+/// What members have offered for each block, with the order in which it came.
+struct Offered<T> {
+    all: BTreeMap<(BlockId, PeerKey), (u64, T)>,
+    count: u64,
+}
+
+impl<T> Offered<T> {
+    fn new() -> Self {
+        Self { all: BTreeMap::new(), count: 0 }
+    }
+
+    /// Makes room by dropping the earliest offer of whoever has made most. The member that was last `asked` has room
+    /// for a whole answer, whatever it or any other has offered before.
+    fn insert(&mut self, id: BlockId, from: PeerKey, offer: T, asked: Option<&PeerKey>) {
+        self.count += 1;
+        self.all.insert((id, from), (self.count, offer));
+        if self.all.len() > OFFERED_MAX {
+            let mut counts = BTreeMap::<PeerKey, usize>::new();
+            self.all.keys().for_each(|(_, sender)| *counts.entry(*sender).or_default() += 1);
+            let excess = |sender| {
+                counts[sender].saturating_sub(if asked == Some(sender) { ANSWER_STEPS_MAX } else { 0 })
+            };
+            let crowding =
+                self.all.iter().max_by_key(|((_, sender), (nth, _))| (excess(sender), Reverse(*nth)));
+            crowding.map(|(key, _)| *key).and_then(|key| self.all.remove(&key));
+        }
+    }
+
+    fn of(&self, id: BlockId) -> impl Iterator<Item = (PeerKey, &T)> {
+        let offers = self.all.range((id, PeerKey([0; 32]))..=(id, PeerKey([u8::MAX; 32])));
+        offers.map(|((_, from), (_, offer))| (*from, offer))
     }
 }
 
@@ -100,7 +134,8 @@ impl Blocks {
             certified: VecDeque::new(),
             steps: VecDeque::new(),
             open: BTreeMap::new(),
-            offered: BTreeMap::new(),
+            offered: Offered::new(),
+            parents: BTreeMap::new(),
             recovered: BTreeMap::new(),
             applying: BTreeSet::new(),
             failed: BTreeSet::new(),
@@ -109,6 +144,7 @@ impl Blocks {
             gap: None,
             asked: VecDeque::new(),
             tries: 0,
+            asks_in_vain: 0,
         }
     }
 
@@ -181,7 +217,8 @@ impl Blocks {
     fn move_tip(&mut self, tip: Arc<State>) {
         let height = tip.id.height;
         self.open.retain(|id, _| id.height > height);
-        self.offered.retain(|(id, _), _| id.height > height);
+        self.offered.all.retain(|(id, _), _| id.height > height);
+        self.parents.retain(|id, _| id.height > height);
         self.recovered.retain(|id, _| id.height > height);
         self.failed.clear();
         self.transfer.forget_through(height);
@@ -227,75 +264,111 @@ impl Blocks {
         if !will_do || !step.leaf.is_well_formed() || height <= self.tip.id.height {
             return;
         }
-        self.offered.insert((step.leaf.id(), from), step);
-        make_room(&mut self.offered, self.asked.back().map(|(asked, ..)| asked));
+        let id = step.leaf.id();
+        if !self.open.contains_key(&id) {
+            self.offered.insert(id, from, step, self.asked.back().map(|(asked, ..)| asked));
+        }
     }
 
     pub fn applied(&mut self, cx: &mut Context, id: BlockId, from: Option<PeerKey>, block: Option<Block>) {
         self.applying.remove(&id);
         match block {
-            Some(block) => self.add(cx, block),
+            Some(block) => {
+                self.asks_in_vain = 0;
+                self.add(cx, block)
+            }
             None => self.failed.extend(from),
         }
         match from {
-            Some(from) => self.offered.remove(&(id, from)),
-            None => self.recovered.remove(&id),
-        };
+            Some(from) => _ = self.offered.all.remove(&(id, from)),
+            None => _ = self.recovered.remove(&id),
+        }
     }
 
-    /// Applies the next step towards `target`. Returns the newest block on the way whose step is missing.
-    fn pursue(&mut self, cx: &mut Context, target: BlockId) -> Option<BlockId> {
-        let mut id = target;
+    /// The step to try for block `id`, and who offered it, unless it is from our own journal.
+    fn best_step(&self, id: BlockId) -> Option<(Option<PeerKey>, &Arc<Step>)> {
+        let offered = || self.offered.of(id).min_by_key(|(from, _)| self.failed.contains(from));
+        let own = self.recovered.get(&id).map(|step| (None, step));
+        own.or_else(|| offered().map(|(from, step)| (Some(from), step)))
+    }
+
+    /// The blocks that are still to be applied on the way to `target`, oldest first. Fails with the newest whose
+    /// parent is unknown. A block's identity commits to its parent's, so even a false step shows the true parent.
+    fn trace(&mut self, cx: &Context, target: BlockId) -> Result<Vec<BlockId>, BlockId> {
+        // No one keeps older steps than these, and a liar could lead us back through the whole log.
+        let oldest = cx.chain.tip().height.minus(OFFERED_MAX as u64);
+        self.parents.retain(|id, _| id.height >= oldest);
+        let (mut id, mut way) = (target, Vec::new());
         while id.height > self.tip.id.height && !self.open.contains_key(&id) && !self.applying.contains(&id) {
-            let offered = self.offered.range((id, PeerKey([0; 32]))..=(id, PeerKey([u8::MAX; 32])));
-            let offered = offered.min_by_key(|((_, from), _)| self.failed.contains(from));
-            let own = self.recovered.get(&id).map(|step| (None, step));
-            let Some((from, step)) = own.or(offered.map(|((_, from), step)| (Some(*from), step))) else {
-                return Some(id);
+            way.push(id);
+            id = match self.parents.get(&id) {
+                Some(parent) => *parent,
+                None => {
+                    let parent = self.best_step(id).ok_or(id)?.1.leaf.parent();
+                    self.parents.insert(id, parent);
+                    parent
+                }
             };
-            if let Some(parent) = self.state(step.leaf.parent()).cloned() {
-                let (step, stored) = (step.clone(), cx.chain.stored.clone());
-                let pool = cx.chain.pool(step.leaf.header.epoch).cloned();
-                self.applying.insert(id);
-                cx.out.work(Urgency::Now, move || {
-                    let pool = pool.or_else(|| stored.pool(step.leaf.header.epoch));
-                    Done::Applied {
-                        id,
-                        from,
-                        block: pool.and_then(|pool| parent.apply(&pool, &step).ok()).map(Box::new),
-                    }
-                });
-                // Or members who keep offering false steps would keep us from ever asking for the true one.
-                return from.is_some_and(|from| self.failed.contains(&from)).then_some(id);
-            }
-            id = step.leaf.parent();
         }
-        None
+        way.reverse();
+        Ok(way)
+    }
+
+    /// Applies the next step towards `target`. Returns the block to ask for, with those before it.
+    fn pursue(&mut self, cx: &mut Context, target: BlockId) -> Option<BlockId> {
+        let way = match self.trace(cx, target) {
+            Ok(way) => way,
+            Err(untraced) => return Some(untraced),
+        };
+        let id = *way.first()?;
+        if let Some((from, step)) = self.best_step(id)
+            && let Some(parent) = self.state(self.parents[&id]).cloned()
+        {
+            let (step, stored) = (step.clone(), cx.chain.stored.clone());
+            let pool = cx.chain.pool(step.leaf.header.epoch).cloned();
+            self.applying.insert(id);
+            cx.out.work(Urgency::Now, move || {
+                let pool = pool.or_else(|| stored.pool(step.leaf.header.epoch));
+                Done::Applied {
+                    id,
+                    from,
+                    block: pool.and_then(|pool| parent.apply(&pool, &step).ok()).map(Box::new),
+                }
+            });
+        }
+        // A step from a member that has failed us is tried, but is asked for too. Or members who keep offering false
+        // steps would keep us from ever asking for the true one.
+        let is_missing = |id: &&BlockId| {
+            self.best_step(**id).is_none_or(|(from, _)| from.is_some_and(|from| self.failed.contains(&from)))
+        };
+        // An answer starts at its newest step and may be cut short, so in the end only the next step is asked for.
+        let span = ANSWER_STEPS_MAX >> self.asks_in_vain.min(ANSWER_STEPS_MAX.ilog2());
+        way.iter().take(span).skip_while(|id| !is_missing(id)).take_while(is_missing).last().copied()
     }
 
     /// The highest block below `missing` that we have a step for. What others have offered is not trusted twice.
     fn held_below(&self, missing: BlockId) -> Height {
-        let offered = self.offered.keys().map(|(id, _)| id).filter(|_| self.tries <= 1);
+        let offered = self.offered.all.keys().map(|(id, _)| id).filter(|_| self.tries <= 1);
         let heights = self.open.keys().chain(offered).map(|id| id.height);
         heights.filter(|height| *height < missing.height).max().unwrap_or(self.tip.id.height)
     }
 
     /// Works towards each of `targets`. If steps are still missing after their grace, it asks one of the members
-    /// that `holders` names for the newest missing one.
+    /// that `holders` names for the newest missing one and its target.
     pub fn seek(
         &mut self,
         cx: &mut Context,
         targets: &[BlockId],
         Haste { grace, patience }: Haste,
-        holders: impl FnOnce(&Context, BlockId) -> Vec<PeerKey>,
+        holders: impl FnOnce(&Context, [BlockId; 2]) -> Vec<PeerKey>,
     ) {
-        let missing = targets.iter().copied().filter_map(|target| self.pursue(cx, target)).max();
+        let missing = targets.iter().filter_map(|target| Some((self.pursue(cx, *target)?, *target))).max();
         // Each block has its own grace, or a member whose crewmates are always a little late would always be asking.
         if self.gap.take_if(|(id, _)| id.height <= self.tip.id.height || self.open.contains_key(id)).is_some()
         {
             self.tries = 0;
         }
-        let Some(to) = missing else {
+        let Some((to, target)) = missing else {
             // A step that is being applied may prove false, and must not start the grace again.
             if self.applying.is_empty() {
                 (self.gap, self.tries) = (None, 0);
@@ -313,7 +386,7 @@ impl Blocks {
         };
         let again = self.asked.back().filter(|_| self.tries > 0).map(|(_, at, _)| *at + wait);
         if cx.is_time(again.unwrap_or(self.gap.get_or_insert((to, cx.now.tick)).1 + grace)) {
-            let mut holders = holders(cx, to);
+            let mut holders = holders(cx, [to, target]);
             // Whoever has just been asked would not answer again so soon.
             let last = self.asked.back().map(|(asked, ..)| *asked).filter(|_| is_quick);
             holders.retain(|holder| *holder != cx.me.key && Some(*holder) != last);
@@ -322,6 +395,7 @@ impl Blocks {
                 self.transfer.give_up();
             }
             self.tries += 1;
+            self.asks_in_vain += 1;
             self.asked.push_back((holder, cx.now.tick, to.height));
             self.asked.drain(..self.asked.len().saturating_sub(3));
             // Asking for only what is missing keeps lateness from making work. Only the tip shows that a snapshot is due.
@@ -332,6 +406,7 @@ impl Blocks {
         }
     }
 
+    /// Sends the newest steps first, since the asker can use none until it has traced its way back to that one.
     pub fn serve(&self, cx: &mut Context, asker: PeerKey, after: Height, to: BlockId) {
         let mut path = self.path(after, to);
         let reaches = path.first().is_some_and(|first| first.leaf.header.height == after.next());
@@ -342,7 +417,14 @@ impl Blocks {
             cx.out.send(asker, SeatMessage::Snapshot(Box::new(self.sources.first_part(&self.tip, after))));
             path.retain(|step| step.leaf.header.height > self.tip.id.height);
         }
-        path.into_iter().for_each(|step| send_step(cx, vec![asker], step));
+        let mut bytes = 0;
+        for step in path.into_iter().rev().take(ANSWER_STEPS_MAX) {
+            bytes += encoded_len(&step);
+            send_step(cx, vec![asker], step);
+            if bytes >= ANSWER_BYTES {
+                break;
+            }
+        }
     }
 
     pub fn serve_rows(&self, cx: &mut Context, asker: PeerKey, height: Height, gap: Gap) {
@@ -356,16 +438,28 @@ impl Blocks {
 mod tests {
     use super::*;
 
+    fn block(height: u64, fork: u8) -> BlockId {
+        BlockId { height: Height(height), root: proofs::Hash([fork; 32]) }
+    }
+
     #[test]
     fn the_answers_of_members_that_were_asked_before_do_not_cut_short_the_latest() {
-        let mut offered = BTreeMap::new();
+        let mut offered = Offered::new();
         for member in (0..8).map(|number| PeerKey([number; 32])) {
-            for height in Height(1).through(Height(STEPS_KEPT as u64)) {
-                offered.insert((BlockId { height, root: proofs::Hash::ZERO }, member), ());
-                make_room(&mut offered, Some(&member));
-                assert!(offered.len() <= OFFERED_MAX);
+            for height in 1..=ANSWER_STEPS_MAX as u64 {
+                offered.insert(block(height, 0), member, (), Some(&member));
+                assert!(offered.all.len() <= OFFERED_MAX);
             }
-            assert_eq!(offered.keys().filter(|(_, sender)| *sender == member).count(), STEPS_KEPT);
+            assert_eq!(offered.all.keys().filter(|(_, sender)| *sender == member).count(), ANSWER_STEPS_MAX);
         }
+    }
+
+    #[test]
+    fn a_crewmates_steps_for_skipped_rounds_do_not_keep_out_its_answer() {
+        let (mut offered, member) = (Offered::new(), PeerKey([1; 32]));
+        (0..=u8::MAX).for_each(|fork| offered.insert(block(1, fork), member, (), None));
+        let answer = (2..2 + ANSWER_STEPS_MAX as u64).rev().map(|height| block(height, 0));
+        answer.clone().for_each(|id| offered.insert(id, member, (), Some(&member)));
+        assert_eq!(answer.flat_map(|id| offered.of(id)).count(), ANSWER_STEPS_MAX);
     }
 }

@@ -28,6 +28,9 @@ use crate::time::Tick;
 
 /// Votes and proposals for rounds further than this from ours are of no use, and are dropped.
 const ROUNDS_NEAR: u32 = 4;
+/// A question for certificates goes back this far before the first that is lacking, since one of those rounds may have
+/// been certified. A round has two certificates at most, so they take up a quarter of an answer.
+const ROUNDS_ASKED_AGAIN: u32 = 32;
 /// This many skips in a row may be for payloads that are too heavy.
 const SKIPS_TO_HALVE: u32 = 3;
 
@@ -494,9 +497,17 @@ impl Duty {
         }
     }
 
+    /// Asks for what we lack to extend the last notarized block, and the parent that was proposed. An answer is cut
+    /// short, so each question starts near the first round that we lack, however long ago the last was certified.
     fn want_certificates(&self, cx: &mut Context, from: impl IntoIterator<Item = PeerKey>) {
-        let (epoch, round) = (self.pool.epoch(), self.agreement.certified().0.next());
-        cx.out.send_all(from, SeatMessage::WantCertificates { epoch, from: round });
+        let (epoch, agreement, asked) = (self.pool.epoch(), &self.agreement, Vec::from_iter(from));
+        let proposed = self.proposals.get(&self.schedule.round()).map(|proposed| proposed.proposal.parent);
+        let start = |parent| {
+            agreement.first_lacking(parent).minus(ROUNDS_ASKED_AGAIN).max(agreement.certified().0.next())
+        };
+        for from in BTreeSet::from_iter(proposed.into_iter().chain([agreement.latest()]).map(start)) {
+            cx.out.send_all(asked.iter().copied(), SeatMessage::WantCertificates { epoch, from });
+        }
     }
 
     /// Says everything again, each time to more members, until the round ends.

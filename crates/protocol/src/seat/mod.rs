@@ -480,13 +480,14 @@ impl Seat {
             false => Haste::NONE,
         };
         let journal = &self.held.journal;
-        self.held.blocks.seek(cx, &targets, haste, |cx, block| {
-            // Those who voted for a block are the ones most likely to hold it.
-            let tip = cx.chain.tip();
-            let mut certificates = journal.certificates(self.epoch, Round(0));
-            let votes = certificates
-                .find(|each| each.statement.motion.block() == Some(block))
-                .map_or(tip.sealed().votes, |each| **each);
+        self.held.blocks.seek(cx, &targets, haste, |cx, blocks| {
+            // Those who voted for a block, or else for one that extends it, are the ones most likely to hold it.
+            let certificate = |block| {
+                let mut certificates = journal.certificates(self.epoch, Round(0));
+                certificates.find(|each| each.statement.motion.block() == Some(block))
+            };
+            let votes =
+                blocks.into_iter().find_map(certificate).map_or(cx.chain.tip().sealed().votes, |each| **each);
             let Some(pool) = cx.chain.pool(votes.statement.epoch) else { return Vec::new() };
             pool.committee(votes.statement.round)
                 .holders_of(votes.seats.iter())

@@ -1,11 +1,12 @@
 //! Scripted troubles that no seed draws. Each is within the promises.
 
 mod false_folds;
+mod outages;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofs::Shards;
+use proofs::{Height, Shards};
 use protocol::dissemination::Sealed;
 use protocol::message::{Message, SeatMessage};
 use protocol::seat::{Content, Proposal};
@@ -52,6 +53,10 @@ async fn within(sim: &Sim, limit: u64, is_done: impl Fn(&mut World) -> bool) -> 
         sleep(Duration::from_millis(50)).await;
     }
     sim.with(&is_done)
+}
+
+async fn reach(sim: &Sim, height: u64) {
+    assert!(within(sim, 600, |world| world.outside.oracle.saved >= Height(height)).await);
 }
 
 fn kill(sim: &Sim, place: Place) {

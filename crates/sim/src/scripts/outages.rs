@@ -1,0 +1,223 @@
+//! Outages that outlast the bounds on an answer, on a link and on what a member holds. The log must resume after each.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::select;
+use proofs::certificate::Motion;
+use proofs::codec::List;
+use proofs::outcome::{Outcome, Outcomes, Verdict};
+use proofs::transaction::{Basis, Offer, Part, TransactionId, Write};
+use proofs::{Hash, PeerKey, Shards};
+use protocol::message::{Message, SeatMessage, Submission};
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use super::{calm, kill, play, reach, seconds, start, with_liar, within};
+use crate::network::Place;
+use crate::plan::text;
+use crate::world::{Event, Sim, World};
+use crate::{Character, Limits, Load, Plan};
+
+/// The faults are over, and honest peers with a quorum are running and in touch.
+async fn expect_the_log_to_move(sim: &Sim) {
+    expect_the_log_to_move_within(sim, 1800).await;
+}
+
+async fn expect_the_log_to_move_within(sim: &Sim, limit: u64) {
+    let (height, skipped) =
+        sim.with(|world| (world.outside.oracle.saved, world.outside.oracle.skipped_rounds()));
+    let has_moved = within(sim, limit, |world| world.outside.oracle.saved > height).await;
+    let more = sim.oracle().skipped_rounds() - skipped;
+    assert!(has_moved, "the log is still at height {height} after {limit} s, and {more} more skipped rounds");
+    let next = sim.oracle().saved.plus(10);
+    let have_followed = |world: &mut World| {
+        let honest = world.hosts.iter().filter(|host| !host.is_faulty);
+        honest.filter_map(|host| host.status()).all(|(status, _)| status.tip.height >= next)
+    };
+    assert!(
+        within(sim, 120, have_followed).await,
+        "the log moved, but not every peer has reached height {next}"
+    );
+}
+
+/// Has the third broker write 170,000 keys of its own a second, or as many of them as leaders take.
+fn keep_very_busy(sim: &Sim) -> JoinSet<()> {
+    let (sim, mut task) = (sim.clone(), JoinSet::new());
+    task.spawn_local(async move {
+        let (secret, federation) = (sim.plan.writer(2), sim.with(|world| world.outside.genesis.id()));
+        for number in 0u128.. {
+            let key = |nth| text(format!("@b2/{}-{nth}/0", number % 200));
+            let writes =
+                List::first_of((0..).map(|nth| Write { key: key(nth), value: None, basis: Basis::Unread }));
+            let (common, (choices, holders)) = (Part { writes, ..Part::default() }, Default::default());
+            let (nonce, known) = (number.to_le_bytes(), sim.oracle().saved);
+            let offer = Offer { nonce, read_height: known, common, choices, holders, action: None };
+            let transaction = offer.sign(federation, &secret).unwrap().transaction().clone();
+            let transactions = List::first_of([Submission { transaction, insist: false }]);
+            sim.with(|World { hosts, outside, .. }| {
+                let (from, to) = ((hosts.len() + 2, secret.peer_key()), hosts[1 + number as usize % 3].key);
+                outside.send(from, &[to], &Message::Submit { known, transactions });
+            });
+            sleep(Duration::from_millis(6)).await;
+        }
+    });
+    task
+}
+
+/// No one lies. One peer is down for 40 heavy blocks, and comes back as another goes down. Links are of 1 Gbit/s, and
+/// like real ones hold 16 MiB.
+#[test]
+fn the_log_resumes_when_a_peer_comes_back_to_more_deltas_than_a_link_holds() {
+    let limits = Limits { machines: 4, machine_cores: 16, sites: 1, scale: 1, ..Load::default().limits };
+    let mut plan = Plan { limits: Some(limits), latency_ms: 1, ..calm(4) };
+    (plan.settings.shards, plan.settings.fold_period) = (Shards::new(64).unwrap(), 32);
+    plan.settings.keepers_per_shard = 2;
+    play(plan, async |sim| {
+        reach(sim, 5).await;
+        let busy = keep_very_busy(sim);
+        reach(sim, 10).await;
+        kill(sim, 0);
+        reach(sim, 10 + 40).await;
+        drop(busy);
+        kill(sim, 3);
+        seconds(1).await;
+        start(sim, 0);
+        expect_the_log_to_move_within(sim, 300).await;
+    });
+}
+
+/// No one lies. Two clocks are a minute slow, and their operators put them right and restart, one after the other.
+#[test]
+fn the_log_resumes_when_wrong_clocks_are_put_right_after_300_skipped_rounds() {
+    play(calm(4), async |sim| {
+        reach(sim, 5).await;
+        sim.with(|world| world.hosts[2..].iter_mut().for_each(|host| host.jump_ms = -60_000));
+        assert!(within(sim, 3600, |world| world.outside.oracle.skipped_rounds() >= 300).await);
+        for place in [2, 3] {
+            kill(sim, place);
+            seconds(60).await;
+            sim.with(|world| world.hosts[place].jump_ms = 0);
+            start(sim, place);
+            seconds(10).await;
+        }
+        expect_the_log_to_move(sim).await;
+    });
+}
+
+fn present_round(world: &mut World) -> u64 {
+    world.hosts[1].status().and_then(|(status, _)| status.seat.round).unwrap().0.into()
+}
+
+fn uncertified_blocks(world: &mut World) -> u64 {
+    present_round(world) - world.outside.oracle.skipped_rounds() - world.outside.oracle.saved.0
+}
+
+/// Has the liars send only those of their votes that `is_sent`.
+fn filter_votes(sim: &Sim, is_sent: fn(Motion) -> bool) {
+    let plan = sim.plan.clone();
+    let tap = move |from: Place, _: &[PeerKey], message: &Message| match message {
+        Message::Seat(SeatMessage::Vote { vote, .. })
+            if plan.peers[from].is_faulty && !is_sent(vote.statement.motion) =>
+        {
+            Some(Vec::new())
+        }
+        _ => None,
+    };
+    sim.with(|world| world.outside.tap = Some(Box::new(tap)));
+}
+
+/// While an honest peer is down, a liar votes to notarize and never to certify. Then the three honest peers are all up.
+#[test]
+fn the_log_resumes_when_a_peer_comes_back_to_140_blocks_that_are_only_notarized() {
+    play(with_liar(4, 3), async |sim| {
+        reach(sim, 5).await;
+        kill(sim, 0);
+        filter_votes(sim, |motion| !matches!(motion, Motion::Certify(_)));
+        assert!(within(sim, 3600, |world| uncertified_blocks(world) > 140).await);
+        filter_votes(sim, |motion| motion == Motion::Skip);
+        let skipped = sim.oracle().skipped_rounds();
+        assert!(within(sim, 600, |world| world.outside.oracle.skipped_rounds() > skipped + 6).await);
+        kill(sim, 3);
+        start(sim, 0);
+        expect_the_log_to_move(sim).await;
+    });
+}
+
+/// While an honest peer is down, a liar votes only to skip. Then the three honest peers are all up.
+#[test]
+fn the_log_resumes_when_a_peer_comes_back_to_300_skipped_rounds() {
+    play(with_liar(4, 3), async |sim| {
+        reach(sim, 5).await;
+        kill(sim, 0);
+        filter_votes(sim, |motion| motion == Motion::Skip);
+        assert!(within(sim, 3600, |world| world.outside.oracle.skipped_rounds() >= 300).await);
+        kill(sim, 3);
+        start(sim, 0);
+        expect_the_log_to_move(sim).await;
+    });
+}
+
+/// As with 140 blocks, but they are several times what a member holds, and the liar stays to offer false deltas for
+/// all of them, as fast as the others give the true ones.
+#[test]
+fn the_log_resumes_after_600_notarized_blocks_though_a_liar_offers_false_deltas_for_all() {
+    play(with_liar(4, 3), async |sim| {
+        reach(sim, 5).await;
+        kill(sim, 0);
+        filter_votes(sim, |motion| !matches!(motion, Motion::Certify(_)));
+        assert!(within(sim, 3600, |world| uncertified_blocks(world) > 600).await);
+        filter_votes(sim, |motion| motion == Motion::Skip);
+        let skipped = sim.oracle().skipped_rounds();
+        assert!(within(sim, 600, |world| world.outside.oracle.skipped_rounds() > skipped + 6).await);
+        let (sleeper, deltas) = (sim.with(|world| world.hosts[0].key), Rc::<RefCell<Vec<_>>>::default());
+        let seen = deltas.clone();
+        let tap = move |from: Place, _: &[PeerKey], message: &Message| {
+            if let Message::Seat(SeatMessage::Step(step)) = message {
+                seen.borrow_mut().push(step.clone());
+            }
+            (from == 3).then(Vec::new)
+        };
+        sim.with(|world| world.outside.tap = Some(Box::new(tap)));
+        start(sim, 0);
+        let falsify = async {
+            loop {
+                sleep(Duration::from_millis(100)).await;
+                for step in deltas.take() {
+                    // This is the true delta of no block, since it has an outcome too many.
+                    let (mut step, id) = (Arc::unwrap_or_clone(step), TransactionId(Hash::ZERO));
+                    step.changes.outcomes =
+                        Outcomes::new(vec![Outcome { id, index: 0, verdict: Verdict::Full }]);
+                    let message = Rc::new(Message::from(SeatMessage::Step(step.into())));
+                    sim.with(|World { hosts, outside, .. }| {
+                        outside.after(1, 0, Event::Arrives { from: (3, hosts[3].key), key: sleeper, message })
+                    });
+                }
+            }
+        };
+        select(Box::pin(expect_the_log_to_move_within(sim, 600)), Box::pin(falsify)).await;
+    });
+}
+
+/// The same two outages, one after the other, where each broker has four peers that take turns in its seats. So most
+/// are off duty in any round, and are sent only some of its certificates.
+#[test]
+fn the_log_resumes_when_a_brokers_peers_come_back_to_both_and_seats_change_hands() {
+    let character =
+        |peer: usize| Character { broker: peer % 4, is_faulty: peer % 4 == 3, ..Character::default() };
+    play(Plan { peers: (0..16).map(character).collect(), ..calm(4) }, async |sim| {
+        let peers_of = |broker: Place| (broker..16).step_by(4);
+        reach(sim, 5).await;
+        peers_of(0).for_each(|place| kill(sim, place));
+        filter_votes(sim, |motion| !matches!(motion, Motion::Certify(_)));
+        assert!(within(sim, 3600, |world| uncertified_blocks(world) > 140).await);
+        filter_votes(sim, |motion| motion == Motion::Skip);
+        let skipped = sim.oracle().skipped_rounds();
+        assert!(within(sim, 7200, |world| world.outside.oracle.skipped_rounds() > skipped + 270).await);
+        peers_of(3).for_each(|place| kill(sim, place));
+        peers_of(0).for_each(|place| start(sim, place));
+        expect_the_log_to_move(sim).await;
+    });
+}
