@@ -28,6 +28,9 @@ use crate::time::{Tick, ms};
 
 /// Certified blocks that are kept whole, for keepers that missed their feed. One that no one asks finds out late.
 const WHOLE_BLOCKS: usize = keeper::FEED_BLOCKS as usize * 3 / 2;
+/// Blocks that are not certified yet keep their rows until this many later ones have been decided. Should one be
+/// certified after that, keepers rebuild it from its pieces.
+const OPEN_WHOLE_BLOCKS: usize = 8;
 /// A member that is further behind than this is sent a snapshot.
 const STEPS_KEPT: usize = 48;
 /// A snapshot is given up once this many members running have sent no more of it.
@@ -196,6 +199,17 @@ impl Blocks {
             cx.out.disk(Disk::Append(Record::Step(block.step.clone())));
         }
         self.open.insert(id, Arc::new(block));
+        let mut whole = Vec::from_iter(self.open.values_mut().filter(|block| block.runs.is_some()));
+        whole.sort_by_key(|block| Reverse((block.state.header().epoch, block.state.header().round)));
+        for block in whole.into_iter().skip(OPEN_WHOLE_BLOCKS) {
+            let Block { state, step, outcomes, .. } = &**block;
+            *block = Arc::new(Block {
+                state: state.clone(),
+                step: step.clone(),
+                outcomes: outcomes.clone(),
+                runs: None,
+            });
+        }
     }
 
     /// Moves the tip up by one block, if the chain has certified one that we hold.

@@ -2,6 +2,7 @@
 
 mod false_folds;
 mod outages;
+mod uncertified;
 
 use std::sync::Arc;
 use std::time::Duration;

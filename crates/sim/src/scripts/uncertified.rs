@@ -1,0 +1,175 @@
+//! Rounds that are notarized and not certified, one after another.
+
+use std::alloc::{GlobalAlloc, Layout};
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use mimalloc::MiMalloc;
+use proofs::certificate::Motion;
+use proofs::codec::List;
+use proofs::transaction::{Admissible, Basis, Offer, Part, Write};
+use proofs::{Height, PeerKey, Round, Shards};
+use protocol::dissemination::Sealed;
+use protocol::ledger::Payload;
+use protocol::message::{Message, SeatMessage};
+
+use super::{calm, kill, play, propose, reach, seconds, with_liar, within};
+use crate::network::Place;
+use crate::plan::text;
+use crate::story;
+use crate::world::{Event, Sim, World};
+
+/// No one lies, and every vote takes `vote_ms`, as behind the syncs of a starved machine.
+fn expect_blocks_to_be_saved(vote_ms: u64) {
+    play(calm(4), async |sim| {
+        reach(sim, 5).await;
+        let held = Rc::<RefCell<Vec<(Place, Vec<PeerKey>, Message)>>>::default();
+        let notarized = Rc::new(Cell::new(Height(0)));
+        let (holding, highest) = (held.clone(), notarized.clone());
+        let tap = move |from: Place, to: &[PeerKey], message: &Message| {
+            if let Message::Seat(SeatMessage::Certificates(all)) = message {
+                let blocks = all.iter().filter_map(|each| each.statement.motion.block());
+                highest.set(blocks.map(|block| block.height).fold(highest.get(), Height::max));
+            }
+            matches!(message, Message::Seat(SeatMessage::Vote { .. })).then(|| {
+                holding.borrow_mut().push((from, to.to_vec(), message.clone()));
+                Vec::new()
+            })
+        };
+        sim.with(|world| world.outside.tap = Some(Box::new(tap)));
+        let deliver = |World { hosts, outside, .. }: &mut World| {
+            for (from, to, message) in held.take() {
+                for host in hosts.iter().filter(|host| to.contains(&host.key)) {
+                    let (from, message) = ((from, hosts[from].key), Rc::new(message.clone()));
+                    outside.after(vote_ms, host.place, Event::Arrives { from, key: host.key, message });
+                }
+            }
+        };
+        let has_moved = |world: &mut World| {
+            deliver(world);
+            world.outside.oracle.saved > Height(10)
+        };
+        let has_moved = within(sim, 600, has_moved).await;
+        let (saved, notarized) = (sim.oracle().saved, notarized.get());
+        assert!(
+            has_moved,
+            "after ten minutes, block {notarized} is notarized and only block {saved} is saved"
+        );
+    });
+}
+
+#[test]
+#[should_panic(expected = "is notarized and only block")]
+fn seats_learn_to_wait_when_every_round_is_notarized_only_after_they_have_given_up() {
+    expect_blocks_to_be_saved(7000);
+}
+
+/// Seats wait for about 12 s at most.
+#[test]
+#[should_panic(expected = "is notarized and only block")]
+fn blocks_are_saved_though_every_vote_takes_twenty_seconds() {
+    expect_blocks_to_be_saved(20_000);
+}
+
+thread_local! {
+    static FREED: Cell<usize> = const { Cell::new(0) };
+}
+
+/// Counts what each thread frees, which shows how much a peer held when it was killed.
+struct Counting;
+
+#[allow(unsafe_code)]
+unsafe impl GlobalAlloc for Counting {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        unsafe { MiMalloc.alloc(layout) }
+    }
+
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        FREED.set(FREED.get() + layout.size());
+        unsafe { MiMalloc.dealloc(pointer, layout) }
+    }
+}
+
+#[global_allocator]
+static ALLOCATOR: Counting = Counting;
+
+/// Has `liar` send only the votes that `is_sent`, and fill each of its payloads with `count` transactions that make
+/// these `writes` of its own broker's rows.
+fn fill_blocks(
+    sim: &Sim,
+    liar: Place,
+    is_sent: fn(Motion) -> bool,
+    count: u32,
+    writes: fn(u32) -> Vec<Write>,
+) {
+    let (secret, pool) = (sim.plan.secrets(liar).0, sim.with(|world| world.outside.genesis.pool().clone()));
+    let (federation, mut led) = (pool.federation().id, Round(0));
+    let tap = move |from: Place, to: &[PeerKey], message: &Message| {
+        let (true, Message::Seat(message)) = (from == liar, message) else { return None };
+        let proposal = match message {
+            SeatMessage::Proposal(proposal) if proposal.round > led => proposal,
+            SeatMessage::Vote { vote, .. } if is_sent(vote.statement.motion) => {
+                return None;
+            }
+            SeatMessage::Vote { .. } | SeatMessage::Proposal(_) => return Some(Vec::new()),
+            _ => return None,
+        };
+        led = proposal.round;
+        let transaction = |number| {
+            let common = Part { writes: List::first_of(writes(number)), ..Part::default() };
+            let (nonce, read_height) = (u128::from(led.0).to_le_bytes(), proposal.parent.1.height);
+            let (choices, holders) = Default::default();
+            let offer = Offer { nonce, read_height, common, choices, holders, action: None };
+            Admissible::clone(&offer.sign(federation, &secret).unwrap())
+        };
+        let bytes = Payload::encode(federation, &Vec::from_iter((0..count).map(transaction)), Vec::new());
+        let sealed = Sealed::new(&pool.committee(led), &secret, bytes);
+        Some(Vec::from_iter(propose(proposal, &sealed)?.map(|message| (to.to_vec(), message))))
+    };
+    sim.with(|world| world.outside.tap = Some(Box::new(tap)));
+}
+
+/// How many MiB an honest peer holds, after another has been down for `outage` seconds of what `lie` starts.
+fn held_after(outage: u64, lie: impl FnOnce(&Sim)) -> usize {
+    let mut plan = with_liar(4, 3);
+    plan.settings.shards = Shards::new(64).unwrap();
+    let played = crate::catch(|| {
+        story::stage(plan, async |sim| {
+            reach(sim, 5).await;
+            kill(sim, 0);
+            lie(sim);
+            seconds(outage).await;
+            let before = FREED.get();
+            kill(sim, 1);
+            (FREED.get() - before) >> 20
+        })
+    });
+    played.unwrap().0
+}
+
+/// While an honest peer is down, the log need not move. But the others should still be there when it comes back.
+/// Each of the liar's payloads has 8 MB of rows, which compress to almost nothing.
+#[test]
+fn a_liar_cannot_fill_the_seats_memory_with_blocks_that_are_never_certified() {
+    let row = |number| {
+        let (key, value) = (text(format!("@b3/{number}/0")), Some(text("x".repeat(16_000))));
+        vec![Write { key, value, basis: Basis::Unread }]
+    };
+    let held =
+        held_after(120, |sim| fill_blocks(sim, 3, |motion| !matches!(motion, Motion::Certify(_)), 500, row));
+    assert!(held < 400, "after two minutes an honest peer held {held} MiB");
+}
+
+/// A seat keeps the delta and the state of each block that it has voted for, until one is certified at that height.
+#[test]
+#[should_panic(expected = "an honest peer's memory grew by")]
+fn a_liar_cannot_fill_the_seats_memory_with_the_deltas_of_skipped_rounds() {
+    let keys = |number| {
+        let key = |nth| text(format!("@b3/{number}-{nth}/0"));
+        Vec::from_iter((0..100).map(|nth| Write { key: key(nth), value: None, basis: Basis::Unread }))
+    };
+    let [early, late] = [600, 1800].map(|outage| {
+        held_after(outage, |sim| fill_blocks(sim, 3, |motion| motion == Motion::Skip, 200, keys))
+    });
+    assert!(late < early + 10, "in twenty minutes an honest peer's memory grew by {} MiB", late - early);
+}

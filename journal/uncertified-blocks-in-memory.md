@@ -1,0 +1,29 @@
+# Blocks that were never certified filled the seats' memory
+
+## How it showed
+
+While one peer of four was down, a liar withheld its votes to certify, and filled its own payloads with 8 MB of rows that compress to almost
+nothing. After two minutes an honest peer held 1,014 MiB.
+
+## The cause
+
+A seat kept every block that it had decided, with its rows, until a block at that height was certified.
+
+## The fix, which is not whole
+
+Only the last eight keep their rows. If an older one is certified after all, its keepers are not fed, and rebuild it from its pieces.
+
+**Deltas and states are still kept**, so memory still grows while a liar and an absent peer keep every round from being certified. With payloads
+of 20,000 keys it grew by 35 MiB in twenty minutes, and a payload can have several times as many. It is all freed when a block is certified.
+
+We looked at two ways to end that:
+
+- *Forget the blocks of skipped rounds.* A skipped round may have been notarized too, with the certificate kept back. Once that is shown, honest leaders
+  must extend the block, and if its voters have forgotten it, the log stops for good.
+- *Vote for nothing but empty blocks while holding too much.* A liar can fill one seat and not the leaders. That seat then refuses their blocks, and the log stops.
+
+What would do is to leave those deltas on disk, and read one back when it is wanted. The journal is read only at a start, and is rewritten from memory, so that needs a new store.
+
+## Tests
+
+`sim`: `a_liar_cannot_fill_the_seats_memory_with_blocks_that_are_never_certified`. `a_liar_cannot_fill_the_seats_memory_with_the_deltas_of_skipped_rounds` is expected to fail.
