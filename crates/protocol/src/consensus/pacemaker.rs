@@ -28,6 +28,8 @@ const TIMEOUT_MAX: Duration = ms(8_000);
 const SILENT_TIMEOUT: Duration = ms(60);
 /// With a third of the leaders silent, this many skips in a row says nothing about the network.
 const SKIPS_BY_CHANCE: u32 = 3;
+/// So many timeouts make the shortest patience the longest.
+const TIMEOUTS_MAX: u32 = SKIPS_BY_CHANCE + 10;
 /// Soon enough after a partition heals, and seldom enough not to keep a starved network starved.
 const RESEND_MAX: Duration = ms(2000);
 
@@ -57,7 +59,10 @@ pub enum Progress {
 
 pub struct Pacemaker {
     timeout: Duration,
+    /// Rounds that were skipped in a row.
     skips: u32,
+    /// Rounds that have lately taken longer than we waited, whether they were then skipped or notarized.
+    timeouts: u32,
     /// The last parent's height, when its child was due, and whether the log was busy.
     last: (Height, Tick, bool),
     /// A moving average of the time from one proposal to the next, while the log is busy.
@@ -101,6 +106,7 @@ impl Default for Pacemaker {
         Self {
             timeout: TIMEOUT_MIN,
             skips: 0,
+            timeouts: 0,
             last: Default::default(),
             period: BLOCK_GAP,
             proposing: Lately::default(),
@@ -118,9 +124,9 @@ impl Pacemaker {
         (self.timeout.max(needed) * self.backoff()).min(TIMEOUT_MAX)
     }
 
-    /// Doubles with every second skip in a row, once there are more than chance explains.
+    /// Doubles with every second timeout, once there are more than chance explains.
     fn backoff(&self) -> u32 {
-        1 << self.skips.saturating_sub(SKIPS_BY_CHANCE).div_ceil(2).min(5)
+        1 << self.timeouts.saturating_sub(SKIPS_BY_CHANCE).div_ceil(2)
     }
 
     /// About how long a message takes. Voting takes two.
@@ -235,18 +241,25 @@ impl Pacemaker {
     /// We gave up on a leader that turned out to be there. Liars can be late on purpose, so this never makes us
     /// wait much longer than rounds really take.
     pub fn was_hasty(&mut self) {
-        self.timeout = (self.timeout * 3 / 2).min(self.period * 3).clamp(TIMEOUT_MIN, TIMEOUT_MAX / 2);
+        self.timeout = (self.timeout * 3 / 2).min(self.period * 3).clamp(TIMEOUT_MIN, TIMEOUT_MAX);
     }
 
     /// A round was skipped for no reason that we know of. Returns how many have been in a row.
     pub fn skipped(&mut self) -> u32 {
         self.skips = self.skips.saturating_add(1);
+        self.timeouts = (self.timeouts + 1).min(TIMEOUTS_MAX);
         self.skips
     }
 
-    /// A round was notarized, and `took` that long from when its proposal was due.
-    pub fn notarized(&mut self, took: Option<Duration>) {
+    /// A round was notarized, and `took` that long from when its proposal was due. If we `had_given_up`, we may not
+    /// certify it, so it is no more a success than a skip is. Patience that was needed is not all lost at one success.
+    pub fn notarized(&mut self, took: Option<Duration>, had_given_up: bool) {
         self.skips = 0;
+        self.timeouts = match self.timeouts {
+            timeouts if had_given_up => (timeouts + 1).min(TIMEOUTS_MAX),
+            ..=SKIPS_BY_CHANCE => 0,
+            timeouts => timeouts / 2,
+        };
         self.timeout = (self.timeout * 15 / 16).max(TIMEOUT_MIN);
         if let Some(took) = took {
             self.period = ((self.period * 3 + took.min(self.period * 3)) / 4).max(BLOCK_GAP);
@@ -288,9 +301,20 @@ mod tests {
         for round in 0..30 {
             pacemaker.proposing.note(ms(if round % 3 == 2 { 320 } else { 120 }));
             pacemaker.voting.note(ms(150));
-            pacemaker.notarized(Some(ms(500)));
+            pacemaker.notarized(Some(ms(500)), false);
             assert_eq!(pacemaker.timeout(), TIMEOUT_MIN);
         }
+    }
+
+    #[test]
+    fn rounds_that_are_notarized_too_late_lengthen_the_timeout_until_a_few_are_in_time() {
+        let mut pacemaker = Pacemaker::default();
+        (0..1000).for_each(|_| pacemaker.notarized(None, true));
+        assert_eq!(pacemaker.timeout(), TIMEOUT_MAX);
+        pacemaker.notarized(None, false);
+        assert!(pacemaker.timeout() > TIMEOUT_MIN);
+        pacemaker.notarized(None, false);
+        assert_eq!(pacemaker.timeout(), TIMEOUT_MIN);
     }
 
     #[test]

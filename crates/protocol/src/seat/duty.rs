@@ -366,8 +366,9 @@ impl Duty {
     /// Learns from the round that has just been notarized how long its steps took.
     fn note_block(&self, cx: &Context, pacemaker: &mut Pacemaker) {
         let (timing, proposed) = (self.schedule.timing, self.proposals.get(&self.schedule.round()));
+        let had_given_up = self.gave_up == self.schedule.round();
         if let Some(proposed) = proposed {
-            if self.gave_up == self.schedule.round() {
+            if had_given_up {
                 pacemaker.was_hasty();
             }
             if timing.is_busy {
@@ -380,7 +381,7 @@ impl Duty {
         // An idle leader waits on purpose, so then only the time since it proposed says anything.
         let since =
             if timing.is_busy { Some(timing.due) } else { proposed.map(|proposed| proposed.heard_at) };
-        pacemaker.notarized(since.map(|since| cx.now.tick.since(since)));
+        pacemaker.notarized(since.map(|since| cx.now.tick.since(since)), had_given_up);
     }
 
     fn log_end(&self, cx: &Context, was_skipped: bool) {

@@ -59,7 +59,6 @@ fn expect_blocks_to_be_saved(vote_ms: u64) {
 }
 
 #[test]
-#[should_panic(expected = "is notarized and only block")]
 fn seats_learn_to_wait_when_every_round_is_notarized_only_after_they_have_given_up() {
     expect_blocks_to_be_saved(7000);
 }

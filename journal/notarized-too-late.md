@@ -1,0 +1,37 @@
+# On slow machines blocks were notarized and never saved
+
+## How it showed
+
+With every vote taking 7 s, block 81 was notarized after ten minutes and only block 5 was saved. No one lied. Starved machines gave stalls of a
+minute or more, which ended with several blocks at once. Those in [landmarks](landmarks.md) may have been the same, but their logs are gone.
+
+## The cause
+
+A seat voted to notarize, timed out and voted to skip. The notarization then came, and the seat could no longer certify. The pacemaker took that
+round for a success and forgot its backoff. Its other way to grow more patient stopped at half of the longest timeout.
+
+## The fix
+
+A round that is notarized after the seat has given up counts as a timeout, like a skip. A round in time halves a count of over three, and clears a
+smaller one. And patience that follows how long rounds take may now reach the longest timeout. A leader that is late on purpose gains nothing
+new, since it could always have its round skipped.
+
+These are the longest stalls in ten minutes, in seconds, of eight honest peers in six simulated runs:
+
+| each job and sync takes | with only the higher limit | with the whole fix |
+| --- | --- | --- |
+| 0 to 2 s | 16 to 30 | 16 to 37 |
+| 0 to 4 s | 56 to 93 | 31 to 73 |
+| 0 to 6 s | 95 to 191 | 54 to 159 |
+
+So the higher limit alone, which we tried first and which passes the test, was not enough. The cost is that after a run of over three timeouts, a seat
+stays more patient for a round or two. No rule of agreement changed.
+
+## What is left
+
+Seats wait about 12 s at most. If every vote takes longer, blocks are still notarized and not saved, until votes are quicker again. With no limit, liars
+could make timeouts as long as they liked while an honest peer was down, and so put off the log's resuming.
+
+## Tests
+
+`sim`: `seats_learn_to_wait_when_every_round_is_notarized_only_after_they_have_given_up`. `blocks_are_saved_though_every_vote_takes_twenty_seconds` is expected to fail.
