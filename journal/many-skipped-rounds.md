@@ -24,3 +24,6 @@ It changes no rule of agreement and no format. While a round has been certified 
 
 In `sim`, `the_log_resumes_when_wrong_clocks_are_put_right_after_300_skipped_rounds` and `the_log_resumes_when_a_peer_comes_back_to_300_skipped_rounds`.
 Both stood still for all of their 1,800 s before.
+
+No seed had an outage that long. Now one in 23, if it has up to ten peers, ends its faults with three minutes of slow machines and 270 skipped rounds,
+after which each peer in turn misses a few (`sim/src/outage.rs`). Without the fix, seed 114 never resumes. Seeds' epochs are too short for a long chain, and their links never fill, so only scripts have those.
