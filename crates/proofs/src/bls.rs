@@ -56,6 +56,11 @@ impl VotingKey {
         Self(Arc::new((bytes, OnceLock::new())))
     }
 
+    /// Stands where there is no voter. It is no point, so nothing verifies against it.
+    pub(crate) fn none() -> Self {
+        Self::new([0; 96])
+    }
+
     pub fn bytes(&self) -> &[u8; 96] {
         &self.0.0
     }

@@ -13,7 +13,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::bls::VotingKey;
 use crate::codec::List;
 use crate::committee::{Committee, SEATS, Seats, spread};
-use crate::registry::{Attendance, Name, Registry, Stake};
+use crate::registry::{Attendance, Name, Peer, Registry, Stake};
 use crate::{BadProof, BrokerId, CertifiedHeader, Contact, Epoch, Federation, Hash, PeerKey, Round};
 
 /// Enough to share 40,000 transactions a second, and few enough for a leader to hear from all in each round.
@@ -65,6 +65,39 @@ pub struct Pool {
     batchers: Vec<MemberId>,
 }
 
+impl Member {
+    fn of(peer: &Peer, may_lead: bool, is_present: bool) -> Self {
+        Self {
+            name: peer.name.clone(),
+            contact: peer.contact().expect("voters can be reached"),
+            broker: peer.broker,
+            voting: peer.voter.as_ref().expect("voters have keys").key.clone(),
+            may_lead,
+            is_present,
+        }
+    }
+
+    /// Holds the seats of a broker that has no voter left. Its key is a hash, so no one has the secret.
+    fn empty(broker: BrokerId) -> Self {
+        Self {
+            name: format!("the empty seats of broker {broker}").parse().expect("it is short"),
+            contact: Contact {
+                key: PeerKey(Hash::of("empty seats", &broker).0),
+                address: Default::default(),
+            },
+            broker,
+            voting: VotingKey::none(),
+            may_lead: false,
+            is_present: false,
+        }
+    }
+
+    /// Whether it only stands for seats that no one can fill.
+    pub fn is_empty(&self) -> bool {
+        *self.voting.bytes() == [0; 96]
+    }
+}
+
 impl Roster {
     pub const CREW_MAX: usize = 5;
 
@@ -109,24 +142,20 @@ impl Pool {
             let point = seat as u64 * total + lot("stake") % total;
             let nth = ends.partition_point(|end| *end <= point);
             let Stake { stake, voters, .. } = &line[nth];
-            let (stretch, count) = (u64::from(*stake) * SEATS as u64, voters.len() as u64);
+            let (stretch, count) = (u64::from(*stake) * SEATS as u64, voters.len().max(1) as u64);
             let (along, own) = (point + stretch - ends[nth], stretch / count / total * total);
-            let peer = voters[if along < own * count { along / own } else { lot("peer") % count } as usize];
-            (layer * SEATS + seat, peer, &line[nth])
+            let turn = if along < own * count { along / own } else { lot("peer") % count };
+            (layer * SEATS + seat, voters.get(turn as usize), &line[nth])
         };
         let mut drawn = Vec::from_iter((0..SEATS * usize::from(federation.settings.crew)).map(draw));
-        drawn.sort_by_key(|(.., stake)| !stake.is_present);
+        drawn.sort_by_key(|(.., stake)| !stake.is_present());
 
         let (mut members, mut ids, mut crews) = (Vec::new(), HashMap::new(), vec![MemberId(0); drawn.len()]);
-        for (place, peer, Stake { broker, is_present, .. }) in drawn {
-            crews[place] = *ids.entry(peer.key).or_insert_with(|| {
-                members.push(Member {
-                    name: peer.name.clone(),
-                    contact: peer.contact().expect("voters can be reached"),
-                    broker: *broker,
-                    voting: peer.voter.as_ref().expect("voters have keys").key.clone(),
-                    may_lead: !benched.contains(broker),
-                    is_present: *is_present,
+        for (place, peer, stake @ Stake { broker, .. }) in drawn {
+            crews[place] = *ids.entry((broker, peer.map(|peer| peer.key))).or_insert_with(|| {
+                members.push(match peer {
+                    Some(peer) => Member::of(peer, !benched.contains(broker), stake.is_present()),
+                    None => Member::empty(*broker),
                 });
                 MemberId(members.len() as u16 - 1)
             });
@@ -155,7 +184,8 @@ impl Pool {
         let ids = roster.members.iter().map(|member| member.contact.key).zip((0..).map(MemberId)).collect();
         let first = |is_present, most| {
             let members = (0..).map(MemberId).zip(roster.members.iter());
-            members.filter(move |(_, member)| member.is_present == is_present).map(|(id, _)| id).take(most)
+            let members = members.filter(move |(_, it)| it.is_present == is_present && !it.is_empty());
+            members.map(|(id, _)| id).take(most)
         };
         let batchers = first(true, PRESENT_BATCHERS_MAX).chain(first(false, ABSENT_BATCHERS_MAX)).collect();
         Arc::new(Self { federation, digest: roster.digest(), roster, ids, batchers })

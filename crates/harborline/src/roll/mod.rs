@@ -16,12 +16,16 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use client::Client;
-use proofs::registry::{Card, Order, Topic};
+use futures::{StreamExt, TryStreamExt, stream};
+use proofs::registry::{Card, Order, Stake, Topic};
 use proofs::{BrokerId, Contact, PeerId, SecretKey};
 
 use self::code::Rights;
 use self::root::{Root, Signer};
 use crate::home::{self, Home};
+
+/// How many brokers' rows are asked for at once.
+const ASKED_AT_ONCE: usize = 16;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -62,6 +66,9 @@ pub enum Command {
     Revoke {
         /// Its name, or its number if two share the name
         peer: String,
+        /// Go ahead even if that stops the log
+        #[arg(long)]
+        force: bool,
         #[command(flatten)]
         signer: Signer,
     },
@@ -118,9 +125,13 @@ pub async fn run(command: Command) -> Result<()> {
             };
             say!("{name} is enrolled, at height {}", root.order(order).await?);
         }
-        Command::Revoke { peer, signer } => {
+        Command::Revoke { peer, force, signer } => {
             let root = signer.open().await?;
-            let height = root.order(Order::Revoke(root.peer(&peer).await?)).await?;
+            let id = root.peer(&peer).await?;
+            if !force {
+                root.check_log_outlives(id).await?;
+            }
+            let height = root.order(Order::Revoke(id)).await?;
             say!("{peer} is revoked: nothing that it signs is saved after height {height}");
         }
         Command::Peers { json, signer } => {
@@ -178,6 +189,32 @@ async fn broker_named(client: &Client, name: &str) -> Result<BrokerId> {
 }
 
 impl Root {
+    /// A broker keeps its seats when its last voter is revoked, and no one can fill them.
+    async fn check_log_outlives(&self, peer: PeerId) -> Result<()> {
+        let own = self.client.registry(Topic::Broker(self.broker)).await?;
+        let voters = own.stake_of(self.broker).map_or_else(Vec::new, |stake| stake.voters);
+        if !matches!(voters[..], [last] if own.peer(peer) == Some(last)) {
+            return Ok(());
+        }
+        // A pool tells only who was present an epoch or two ago, and others may have been revoked since.
+        let brokers = self.client.registry(Topic::Brokers).await?;
+        let ask = async |id| anyhow::Ok((id, self.client.registry(Topic::Broker(id)).await?));
+        let staked = Vec::from_iter(brokers.brokers().filter(|(_, it)| it.stake > 0).map(|(id, _)| id));
+        let rows: Vec<_> = (stream::iter(staked).map(ask).buffered(ASKED_AT_ONCE).try_collect().await)
+            .context(
+                "nothing changed: cannot tell whether the log can spare this peer. --force goes ahead",
+            )?;
+        ensure!(
+            !Stake::stop_the_log_without(
+                rows.iter().filter_map(|(id, rows)| rows.stake_of(*id)),
+                self.broker
+            ),
+            "nothing changed: that is this broker's last voter, and its empty seats would stop the log within two \
+             epochs, until the federation is recovered. Invite its successor first, or go ahead with --force"
+        );
+        Ok(())
+    }
+
     pub async fn peer(&self, name: &str) -> Result<PeerId> {
         let registry = self.client.registry(Topic::Broker(self.broker)).await?;
         let mut found = registry

@@ -159,3 +159,23 @@ fn every_founder_is_replaced_under_load_and_every_booking_reads_back() {
     federation.run(saved.split('`').nth(1).unwrap().strip_prefix("harborline").unwrap()).says(0, "load L1");
     federation.run("verify receipt --genesis genesis").says(0, "load L1");
 }
+
+#[test]
+fn the_log_goes_on_beside_empty_seats_and_revoke_refuses_to_leave_too_many() {
+    let federation = Federation::start("--epoch-blocks 6 --shards 2");
+    let asked = &federation.peers[3];
+    federation.out("revoke p0 --broker b0");
+    federation.run("revoke p1 --broker b1").says(1, "would stop the log");
+    eventually("the revoked peer has no seat", || (!is_seated(asked, "p0")).then_some(()));
+    federation.peers[0].kill();
+    let block = asked.get(&format!("/v1/blocks/{}", asked.book(SLOT, "load L1")["height"]));
+    let held = |name| block["seats"].as_array().unwrap().iter().filter(|seat| *seat == name).count();
+    assert_eq!(["p1", "p2", "p3"].map(held), [50; 3], "{block}");
+
+    let _successor = federation.join("heir", "--broker b0");
+    let is_present = || federation.run("peers --broker b0 --json").json(0)["present"] == true;
+    eventually("the successor has the seats", || (is_seated(asked, "heir") && is_present()).then_some(()));
+    federation.out("revoke p1 --broker b1");
+    federation.run("revoke p2 --broker b2").says(1, "--force");
+    federation.out("revoke p2 --broker b2 --force");
+}

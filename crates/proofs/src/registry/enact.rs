@@ -152,7 +152,7 @@ impl Draft<'_> {
         self.registry.account(broker).filter(|account| !account.is_removed).cloned().ok_or(Refusal::NoSuch)
     }
 
-    fn put_account(&mut self, broker: BrokerId, account: Account) {
+    pub(super) fn put_account(&mut self, broker: BrokerId, account: Account) {
         self.registry.rows.accounts.set(broker.0, Some(account));
     }
 
@@ -191,6 +191,9 @@ impl Draft<'_> {
             Order::Rotate(id, Card { name, key, address, voter, .. }) => {
                 let old = own(id)?.clone();
                 unless(old.key == *key || self.registry.find(key).is_none(), Refusal::Taken)?;
+                if voter.is_none() {
+                    self.vacate(*id);
+                }
                 let (name, voter, address) = (name.clone(), voter.clone(), address.clone().or(old.address));
                 self.readdress(*id, |peer| *peer = Peer { name, key: *key, address, voter, ..old })
             }
@@ -239,6 +242,7 @@ impl Draft<'_> {
 
     pub(super) fn revoke(&mut self, id: PeerId) {
         let shards = self.registry.shards_kept_by(id).to_vec();
+        self.vacate(id);
         self.keep_address(id);
         self.registry.put(id, None);
         shards.into_iter().for_each(|shard| self.dismiss(id, shard));

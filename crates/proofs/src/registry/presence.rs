@@ -6,7 +6,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::index::ANYONE;
-use super::{Draft, Peer, Refusal, Registry};
+use super::{Account, Draft, Entry, Peer, Refusal, Registry};
+use crate::committee::{QUORUM, SEATS};
 use crate::{BrokerId, Epoch, Height, PeerId};
 
 /// A peer that says that it is leaving counts as present for this many more blocks. If it is only restarting,
@@ -29,13 +30,13 @@ pub enum Presence {
 pub struct Stake<'a> {
     pub broker: BrokerId,
     pub stake: u32,
-    /// Never empty.
+    /// Those that were present last or, if none has been, those that are yet to be. With none, its seats are empty.
     pub voters: Vec<&'a Peer>,
-    /// If not, the voters are those who were present last.
-    pub is_present: bool,
+    /// The latest presence of any voter that it has, or has had.
+    last: Presence,
 }
 
-/// How much of the stake is present, of the brokers that have an enrolled voter that has ever been.
+/// How much of the stake is present, of the brokers that have had a voter present since the latest genesis.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Attendance {
     pub present: u64,
@@ -63,7 +64,55 @@ impl Presence {
     }
 }
 
+impl Stake<'_> {
+    pub fn is_present(&self) -> bool {
+        self.last.is_present()
+    }
+
+    /// Whether the draw from `stakes` would give the absent more seats than the log can spare, once `broker` is absent too.
+    pub fn stop_the_log_without(stakes: impl IntoIterator<Item = Self>, broker: BrokerId) -> bool {
+        let gone = Presence::Gone(Height(u64::MAX));
+        let after = |each: Self| if each.broker == broker { Self { last: gone, ..each } } else { each };
+        let (line, attendance) = line_up(stakes.into_iter().map(after));
+        let drawn: u64 = line.iter().map(|each| u64::from(each.stake)).sum();
+        attendance.present * (SEATS as u64) < drawn * QUORUM as u64
+    }
+}
+
+/// A broker with no one present is left out of the draw. But those who went last stay, as many as it takes for
+/// no broker to have over a quarter of the seats, and for the draw to span two-thirds of the stake. Without
+/// that floor, a few brokers who kept all other heartbeats out of the log would become a quorum.
+fn line_up<'a>(stakes: impl Iterator<Item = Stake<'a>>) -> (Vec<Stake<'a>>, Attendance) {
+    let (mut line, mut absent): (Vec<_>, Vec<_>) = stakes.partition(Stake::is_present);
+    absent.sort_by_key(|each| each.last);
+    let stakes = line.iter().map(|each| u64::from(each.stake));
+    let (mut total, mut largest) = (stakes.clone().sum::<u64>(), stakes.max().unwrap_or(1));
+    let absent_stake: u64 = absent.iter().map(|each| u64::from(each.stake)).sum();
+    let attendance = Attendance { present: total, total: total + absent_stake };
+    while (total < 4 * largest || 3 * total < 2 * attendance.total)
+        && let Some(kept) = absent.pop()
+    {
+        (total, largest) = (total + u64::from(kept.stake), largest.max(kept.stake.into()));
+        line.push(kept);
+    }
+    (line, attendance)
+}
+
 impl Draft<'_> {
+    /// Notes that the peer is about to lose its vote. Its broker is then as absent as if the peer had died, and does
+    /// not simply vanish from the draw, which would hand its seats to the others.
+    pub(super) fn vacate(&mut self, id: PeerId) -> Option<()> {
+        let entry = self.registry.entry(id).filter(|entry| entry.peer.voter.is_some())?;
+        let last = match entry.presence {
+            Presence::Never => return None,
+            Presence::Gone(height) => height,
+            Presence::Leaving(_) | Presence::Present(_) => self.height,
+        };
+        let (broker, account) = (entry.peer.broker, self.registry.account(entry.peer.broker)?.clone());
+        self.put_account(broker, Account { vacated: account.vacated.max(Some(last)), ..account });
+        Some(())
+    }
+
     pub(super) fn hear_from(
         &mut self,
         id: PeerId,
@@ -119,33 +168,24 @@ impl Registry {
         self.line_and_attendance().0
     }
 
-    /// A broker with no one present is left out of the draw. But those who went last stay, as many as it takes for
-    /// no broker to have over a quarter of the seats, and for the draw to span two-thirds of the stake. Without
-    /// that floor, a few brokers who kept all other heartbeats out of the log would become a quorum.
+    /// The line is empty if no one on it could vote.
     pub(crate) fn line_and_attendance(&self) -> (Vec<Stake<'_>>, Attendance) {
-        let (mut line, mut absent) = (Vec::new(), Vec::new());
-        for (broker, card) in self.brokers().filter(|(_, card)| card.stake > 0) {
-            let voters =
-                self.peers_of(broker).map(|(_, entry)| entry).filter(|entry| entry.peer.voter.is_some());
-            let voters: Vec<_> = voters.filter(|entry| entry.presence != Presence::Never).collect();
-            let Some(last) = voters.iter().map(|entry| entry.presence).max() else { continue };
-            let voters = voters.iter().filter(|entry| entry.presence == last || entry.presence.is_present());
-            let voters = voters.map(|entry| &entry.peer).collect();
-            let stake = Stake { broker, stake: card.stake, voters, is_present: last.is_present() };
-            if stake.is_present { line.push(stake) } else { absent.push((last, stake)) }
-        }
-        absent.sort_by_key(|(last, _)| *last);
-        let stakes = line.iter().map(|each| u64::from(each.stake));
-        let (mut total, mut largest) = (stakes.clone().sum::<u64>(), stakes.max().unwrap_or(1));
-        let absent_stake: u64 = absent.iter().map(|(_, each)| u64::from(each.stake)).sum();
-        let attendance = Attendance { present: total, total: total + absent_stake };
-        while (total < 4 * largest || 3 * total < 2 * attendance.total)
-            && let Some((_, kept)) = absent.pop()
-        {
-            (total, largest) = (total + u64::from(kept.stake), largest.max(kept.stake.into()));
-            line.push(kept);
-        }
-        (line, attendance)
+        let (line, attendance) = line_up(self.brokers().filter_map(|(broker, _)| self.stake_of(broker)));
+        (if line.iter().all(|each| each.voters.is_empty()) { Vec::new() } else { line }, attendance)
+    }
+
+    /// What `broker` brings to the draw: nothing, unless it has stake and a voter of its has been present. An
+    /// excerpt on that broker is enough for this.
+    pub fn stake_of(&self, broker: BrokerId) -> Option<Stake<'_>> {
+        let stake = Some(self.broker(broker)?.stake).filter(|stake| *stake > 0)?;
+        let entries = self.peers_of(broker).map(|(_, entry)| entry);
+        let voters: Vec<&Entry> = entries.filter(|entry| entry.peer.voter.is_some()).collect();
+        let latest = voters.iter().map(|entry| entry.presence).max();
+        let last = latest.max(self.account(broker)?.vacated.map(Presence::Gone))?;
+        let voters =
+            voters.iter().filter(|entry| Some(entry.presence) == latest || entry.presence.is_present());
+        let voters = voters.map(|entry| &entry.peer).collect();
+        (last != Presence::Never).then_some(Stake { broker, stake, voters, last })
     }
 
     /// The stake of the brokers that have an enrolled voter, whether or not that voter has ever been present.

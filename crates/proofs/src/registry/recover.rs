@@ -1,7 +1,7 @@
 //! The registry that a recovered federation starts with. Brokers and peers keep their numbers, so rows keep
 //! their writers, and keepers keep their shards.
 
-use super::{Decree, Entry, Presence, Refusal, Registry};
+use super::{Account, Decree, Entry, Presence, Refusal, Registry};
 use crate::genesis::Settings;
 use crate::{BrokerId, Epoch, Leaf, PeerId, PeerKey};
 
@@ -30,6 +30,9 @@ impl Registry {
             let is_present = entry.peer.address.is_some() && alive(&entry.peer.key);
             let presence = if is_present { Presence::Present(Epoch(0)) } else { Presence::Never };
             registry.put(PeerId(id), Some(Entry { presence, arrived: origin.next(), ..entry.clone() }));
+        }
+        for (id, account) in registry.clone().rows.accounts.iter().filter(|(_, it)| it.vacated.is_some()) {
+            registry.rows.accounts.set(id, Some(Account { vacated: None, ..account.clone() }));
         }
         // They were signed for the old identity.
         registry.rows.landmarks = Default::default();

@@ -72,6 +72,8 @@ pub struct Account {
     pub is_removed: bool,
     /// The block that last changed its card.
     pub(crate) amended: Height,
+    /// The latest that any voter that it has given up was present, since the latest genesis.
+    pub(super) vacated: Option<Height>,
     /// The height by which it will have earned back all its changes of keys.
     pub(super) rekeys_earned: Height,
     /// Invitations that have been used, each until it would have expired anyway.

@@ -2,11 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use fixtures::{Log, card, found, settings};
+use fixtures::{Log, card, found, secret, settings};
+use harborline_protocol::ledger::{FoldCertificate, Opening, Payload};
 use proofs::codec::List;
+use proofs::fold::FoldResult;
 use proofs::genesis::Settings;
-use proofs::registry::{Action, Order, Presence, Refusal, Registry};
-use proofs::{BrokerId, Epoch, PeerId, Round, Shard, Shards};
+use proofs::registry::{Action, Card, Order, Presence, Refusal, Registry};
+use proofs::{BrokerId, Epoch, PeerId, Round, Shard, Shards, trie};
 
 use crate::{COMMITTED, refused};
 
@@ -200,4 +202,77 @@ fn a_keeper_cannot_hurry_shards_that_it_was_not_filling() {
         log.decide(&[log.batch(&[filled])]).block.state.header().registry
     });
     assert!(!filling.is_empty() && plain == padded);
+}
+
+/// The seats of each of the first `brokers` in a round of the next block's pool.
+fn seats(log: &Log, brokers: u32) -> Vec<usize> {
+    let committee = log.opening().0.committee(Round(1));
+    let holders = || committee.holders().iter().map(|id| committee.pool().member(*id).broker);
+    (0..brokers).map(|broker| holders().filter(|id| id.0 == broker).count()).collect()
+}
+
+#[test]
+fn revoking_a_brokers_only_peer_does_not_give_another_the_seats_to_forge_a_fold() {
+    const SLOT: &str = "held/door-1/0800";
+    let mut log = Log::default();
+    let booking = log.draft(1, &format!("{SLOT}:=truck-7")).showing(SLOT, log.prove(SLOT)).sign();
+    assert_eq!(log.submit(booking), COMMITTED);
+    assert_eq!(log.submit(log.order(0, Order::Revoke(PeerId(0)))), COMMITTED);
+    log.idle(14);
+
+    // In each of the next few rounds, broker 3 alone signs that the shard's runs fold into an empty tree.
+    for _ in 0..7 {
+        let (pool, Opening { round, .. }) = log.opening();
+        let (committee, liar) = (pool.committee(round), pool.find(&secret("b3.0").peer_key()).unwrap());
+        let result = FoldResult { tree: trie::EMPTY, ..log.fold(SLOT, 1).check().unwrap() };
+        let signature = secret("b3.0").sign(&FoldCertificate::digest(&pool, round, &result));
+        let certificate = FoldCertificate { round, result, signatures: List::first_of([(liar, signature)]) };
+        let bytes = Payload::encode(log.genesis.id(), [], vec![certificate]);
+        assert!(
+            Payload::check(bytes.into(), &committee, (0..200).collect()).is_none(),
+            "one broker of four has {} seats, and every seat takes its fold",
+            committee.seats_of(liar).count()
+        );
+        log.idle(1);
+    }
+}
+
+#[test]
+fn a_broker_that_gives_up_its_last_voter_keeps_seats_that_only_a_successor_can_fill() {
+    for is_revoked in [true, false] {
+        let mut log = Log::default();
+        let (whose, name) = ((log.genesis.id(), BrokerId(0)), "b0.0".parse().unwrap());
+        let rotate = Order::Rotate(PeerId(0), Card::sign(whose, &secret("b0.0"), name, None, None));
+        let order = if is_revoked { Order::Revoke(PeerId(0)) } else { rotate };
+        assert_eq!(log.submit(log.order(0, order)), COMMITTED);
+        live(&mut log, 24, |_| true);
+        let pool = log.opening().0;
+        assert_eq!((seats(&log, 4), pool.roster().attendance.percent()), (vec![50; 4], 75));
+        let (id, empty) = pool.members().find(|(_, member)| member.broker == BrokerId(0)).unwrap();
+        assert!(pool.find(&secret("b0.0").peer_key()).is_none() && !empty.may_lead && !pool.is_batcher(id));
+
+        let card = card(&log.genesis, 0, "b0.new");
+        assert_eq!(log.submit(log.order(0, Order::Enrol { card, may_write: true })), COMMITTED);
+        live(&mut log, 24, |name| name != "b0.new");
+        assert_eq!(drawn(&log), (names("b0.new b1.0 b2.0 b3.0"), names("b1.0 b2.0 b3.0")));
+        live(&mut log, 24, |_| true);
+        assert_eq!((seats(&log, 4), drawn(&log).1.len()), (vec![50; 4], 4));
+    }
+}
+
+#[test]
+fn empty_seats_are_kept_only_where_an_absent_brokers_would_be() {
+    let mut log = Log::new(found(&[(1, 1), (1, 1), (1, 1), (1, 1), (1, 1), (1, 0)], settings()));
+    // Broker 5 has never been present.
+    let card = card(&log.genesis, 5, "b5.new");
+    assert_eq!(log.submit(log.order(5, Order::Enrol { card, may_write: true })), COMMITTED);
+    let (never, _) = log.tip.registry.find(&secret("b5.new").peer_key()).unwrap();
+    for (broker, peer) in [(0, PeerId(0)), (5, never)] {
+        assert_eq!(log.submit(log.order(broker, Order::Revoke(peer))), COMMITTED);
+    }
+    live(&mut log, 24, |_| true);
+    assert_eq!((seats(&log, 6), log.opening().0.roster().attendance.total), (vec![0, 50, 50, 50, 50, 0], 5));
+    assert_eq!(log.submit(log.order(1, Order::Revoke(PeerId(1)))), COMMITTED);
+    live(&mut log, 24, |_| true);
+    assert_eq!(seats(&log, 6), [0, 50, 50, 50, 50, 0]);
 }
