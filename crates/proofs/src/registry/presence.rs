@@ -3,11 +3,14 @@
 //! Presence is a peer's own signed word in the log, and lapses by certified blocks and never by the clock. So
 //! no stall, however long, and no restart of everything can make a live peer look absent.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::index::ANYONE;
 use super::{Account, Draft, Entry, Peer, Refusal, Registry};
 use crate::committee::{QUORUM, SEATS};
+use crate::genesis::Settings;
 use crate::{BrokerId, Epoch, Height, PeerId};
 
 /// A peer that says that it is leaving counts as present for this many more blocks. If it is only restarting,
@@ -61,6 +64,15 @@ impl Attendance {
 impl Presence {
     pub fn is_present(self) -> bool {
         matches!(self, Self::Present(_) | Self::Leaving(_))
+    }
+
+    /// The last height at which this word holds.
+    fn good_through(self, settings: Settings) -> Height {
+        match self {
+            Self::Present(epoch) => settings.closing(epoch).plus(settings.presence_blocks()),
+            Self::Leaving(since) => since.plus(LEAVING_BLOCKS),
+            Self::Never | Self::Gone(_) => Height(0),
+        }
     }
 }
 
@@ -122,6 +134,7 @@ impl Draft<'_> {
         let entry = self.registry.entry(id).ok_or(Refusal::NotEnrolled)?;
         let is_news = match (entry.presence, word) {
             (_, Presence::Present(epoch)) if epoch > self.settings.epoch_of(self.height) => false,
+            _ if word.good_through(self.settings) < self.height => false,
             (Presence::Present(old), Presence::Present(new)) => old < new,
             (Presence::Present(_), _) => entry.spoke_at <= read_height,
             (_, Presence::Present(_)) => entry.spoke_at <= read_height,
@@ -143,19 +156,16 @@ impl Draft<'_> {
         })
     }
 
+    /// Peers lapse in the order in which they fell due. No word is taken that is overdue already, so no one can get
+    /// ahead of a peer that is waiting to lapse.
     pub(super) fn expire(&mut self) {
         let (height, settings, present) = (self.height, self.settings, &self.registry.index.by_presence);
-        let has_lapsed = |(presence, _): &&(Presence, PeerId)| match *presence {
-            Presence::Leaving(since) => height.since(since) > LEAVING_BLOCKS,
-            Presence::Present(epoch) => height.since(settings.closing(epoch)) > settings.presence_blocks(),
-            _ => false,
-        };
         let staying = (Presence::Present(Epoch(0)), ANYONE[0]);
-        let lapsed = present
-            .range(..staying)
-            .take_while(has_lapsed)
-            .chain(present.range(staying..).take_while(has_lapsed));
-        for (_, id) in lapsed.take(LAPSES_MAX).copied().collect::<Vec<_>>() {
+        let overdue = [present.range(..staying), present.range(staying..)].into_iter().flat_map(|words| {
+            let due = words.map(|(word, id)| (word.good_through(settings), *id));
+            due.take_while(|(due, _)| *due < height).take(LAPSES_MAX)
+        });
+        for (_, id) in BTreeSet::from_iter(overdue).into_iter().take(LAPSES_MAX) {
             self.stir(id);
             _ = self.edit(id, |entry| entry.presence = Presence::Gone(height));
         }

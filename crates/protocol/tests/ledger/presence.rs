@@ -7,29 +7,34 @@ use harborline_protocol::ledger::{FoldCertificate, Opening, Payload};
 use proofs::codec::List;
 use proofs::fold::FoldResult;
 use proofs::genesis::Settings;
-use proofs::registry::{Action, Card, Order, Presence, Refusal, Registry};
+use proofs::registry::{Action, Card, Deed, Order, Peer, Presence, Refusal, Registry};
+use proofs::transaction::SignedTransaction;
 use proofs::{BrokerId, Epoch, PeerId, Round, Shard, Shards, trie};
 
 use crate::{COMMITTED, refused};
 
+/// What every peer that `is_live` would tell the next block, if it is honest.
+fn duties(log: &Log, is_live: impl Fn(&str) -> bool) -> Vec<SignedTransaction> {
+    let (registry, epoch) = (log.tip.registry.clone(), log.opening().0.epoch());
+    let mut said = Vec::new();
+    for (id, peer) in registry.peers().filter(|(_, peer)| is_live(&peer.name)) {
+        let entry = registry.entry(id).unwrap();
+        if entry.presence < Presence::Present(epoch.minus(3)) {
+            said.push(log.act(&peer.name, Action::Present(epoch)));
+        }
+        if !entry.filling.is_empty() {
+            said.push(
+                log.act(&peer.name, Action::Filled(List::first_of(entry.filling.iter().map(|each| each.0)))),
+            );
+        }
+    }
+    said
+}
+
 /// Adds blocks in which every peer that `is_live` does as an honest one would.
 fn live(log: &mut Log, blocks: u64, is_live: impl Fn(&str) -> bool) {
     for _ in 0..blocks {
-        let (registry, epoch) = (log.tip.registry.clone(), log.opening().0.epoch());
-        let mut said = Vec::new();
-        for (id, peer) in registry.peers().filter(|(_, peer)| is_live(&peer.name)) {
-            let entry = registry.entry(id).unwrap();
-            if entry.presence < Presence::Present(epoch.minus(3)) {
-                said.push(log.act(&peer.name, Action::Present(epoch)));
-            }
-            if !entry.filling.is_empty() {
-                said.push(log.act(
-                    &peer.name,
-                    Action::Filled(List::first_of(entry.filling.iter().map(|each| each.0))),
-                ));
-            }
-        }
-        log.add(&said);
+        log.add(&duties(log, &is_live));
     }
 }
 
@@ -275,4 +280,61 @@ fn empty_seats_are_kept_only_where_an_absent_brokers_would_be() {
     assert_eq!(log.submit(log.order(1, Order::Revoke(PeerId(1)))), COMMITTED);
     live(&mut log, 24, |_| true);
     assert_eq!(seats(&log, 6), [0, 50, 50, 50, 50, 0]);
+}
+
+fn presence(log: &Log, name: &str) -> Presence {
+    let registry = &log.tip.registry;
+    registry.entry(registry.find(&secret(name).peer_key()).unwrap().0).unwrap().presence
+}
+
+/// Broker 6 has no stake. Its peers keep sending heartbeats that have lapsed already, and only 256 peers lapse in a
+/// block. Meanwhile the other brokers replace their machines, one at a time.
+#[test]
+fn stale_heartbeats_of_a_broker_with_no_stake_do_not_keep_dead_peers_in_the_draw() {
+    proofs::memo::during(|| {
+        let mut log = Log::new(found(&[&[(1, 1); 6][..], &[(0, 257)]].concat(), settings()));
+        let mut dead = BTreeSet::new();
+        for block in 0..720 {
+            let mut said = duties(&log, |name| !name.starts_with("b6.") && !dead.contains(name));
+            let rogues = (1..=256).map(|nth| format!("b6.{nth}"));
+            let stale = rogues.filter(|name| !presence(&log, name).is_present());
+            said.extend(stale.map(|name| log.act(&name, Action::Present(Epoch(0)))));
+            // A heartbeat lasts 60 blocks here, so each dead machine has twice that to drop out before the next dies.
+            if let (broker @ 1.., 0) = (block / 120, block % 120) {
+                let card = card(&log.genesis, broker, &format!("b{broker}.new"));
+                said.push(log.order(broker, Order::Enrol { card, may_write: true }));
+                dead.insert(format!("b{broker}.0"));
+            }
+            log.add(&said);
+            let committee = log.opening().0.committee(Round(block));
+            let is_dead = |id: &&_| dead.contains(&*committee.pool().member(**id).name);
+            let seats = committee.holders().iter().filter(is_dead).count();
+            assert!(seats <= 66, "the dead hold {seats} seats, so the log stops");
+        }
+    });
+}
+
+/// In every block 256 peers of a broker with no stake say that they are leaving, and those that have lapsed come back.
+#[test]
+fn peers_that_keep_leaving_do_not_hold_up_a_dead_peers_lapse() {
+    const TURNS: u64 = 20;
+    let (log, rogues) = (Log::new(found(&[(1, 2), (0, 2560), (0, 2560)], settings())), 256 * TURNS);
+    let (mut registry, mut last) = (Registry::clone(&log.tip.registry), log.tip.leaf.clone());
+    for _ in 0..64 {
+        let read_height = last.header.height;
+        let word = |(id, peer): (PeerId, &Peer)| {
+            let action = match registry.entry(id)?.presence {
+                _ if id == PeerId(0) => return None,
+                Presence::Gone(_) => Action::Present(settings().epoch_of(read_height)),
+                _ if peer.broker.0 > 0 && u64::from(id.0) % TURNS == read_height.0 % TURNS => Action::Leave,
+                _ => return None,
+            };
+            Some(Deed { signer: peer.key, read_height, action: action.into() })
+        };
+        let deeds = Vec::from_iter(registry.peers().filter_map(word));
+        registry = registry.next(settings(), &last, last.header.time, &deeds);
+        last.header.height = read_height.next();
+    }
+    let dead = registry.entry(PeerId(0)).unwrap().presence;
+    assert!(!dead.is_present(), "beside {rogues} peers that come and go, a dead one is still {dead:?}");
 }
