@@ -10,9 +10,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::committee::{QUORUM, SEATS};
-use proofs::pieces::Gathered;
+use proofs::pieces::Share;
 use proofs::registry::Dropped;
-use proofs::{Genesis, SecretKey, codec};
+use proofs::{Genesis, Leaf, SecretKey, codec};
 use protocol::recovery::{LastBlocks, Remains, Salvage};
 
 use crate::home::{self, Home, Secrets};
@@ -184,13 +184,10 @@ pub fn accept(home: &Home, genesis: &Genesis, blocks: Option<&Path>) -> Result<(
     genesis.check_succeeds(old.id(), &tip).context(refused)?;
     genesis.check_signed().context(refused)?;
     genesis.registry().find(&secrets.key()).context("it drops this peer").context(refused)?;
-    let blocks: LastBlocks = read(blocks.context("nothing changed: a recovery needs --blocks")?)?;
-    let kept = genesis.predecessor().map_or(&[][..], |old| &old.last_blocks);
-    ensure!(
-        blocks.iter().all(|(leaf, share)| kept.contains(&(leaf.id(), true))
-            && Gathered::new(leaf.header.body).add(share.clone()).is_ok()),
-        "nothing changed: those are not the blocks that go with that genesis"
-    );
+    let file = blocks.context("nothing changed: a recovery needs --blocks")?;
+    let blocks = LastBlocks::check(genesis, &read::<Vec<(Leaf, Share)>>(file)?).with_context(|| {
+        format!("nothing changed: {} does not have the blocks that go with that genesis", file.display())
+    })?;
 
     salvage(home)?;
     let retired = home.retired()?;

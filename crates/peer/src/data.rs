@@ -55,7 +55,7 @@ pub fn inherit(data: &Path, old: &Path, genesis: &Genesis, blocks: LastBlocks) -
     }
     // The shelf finds its tip by counting up from a header that it knows to be there.
     let first = Shelved::Header(Box::new(CertifiedHeader::genesis(genesis).sealed().clone()));
-    let shares = blocks.into_iter().map(|(leaf, share)| Shelved::Share(Box::new(leaf), share));
+    let shares = blocks.into_shares().into_iter().map(|(leaf, share)| Shelved::Share(Box::new(leaf), share));
     Store::found_with(data.files(), genesis.id(), shares.chain([first]))
         .map_err(|error| unusable(&data.path, error))
 }

@@ -16,14 +16,25 @@ use crate::{FederationId, Genesis, Height, Leaf};
 /// Keepers flush lazily, so the writes of this many of the old log's last blocks are handed on with it.
 pub const LAST_BLOCKS_MAX: usize = 128;
 
+/// What is handed on of one of the old log's last blocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Handed {
+    /// It has no transaction.
+    Empty,
+    /// Every peer is given all of it. Its transactions' ids name this federation.
+    Whole(FederationId),
+    /// The salvages had too few of its pieces.
+    Lost,
+}
+
 /// What a recovered federation's genesis says of the one before it.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Predecessor {
     pub id: FederationId,
     /// The last block that is kept, which may only have been notarized.
     pub last: Leaf,
-    /// The blocks up to that one, oldest first, each with whether it has any transaction.
-    pub last_blocks: List<(BlockId, bool), LAST_BLOCKS_MAX>,
+    /// The blocks up to that one, oldest first.
+    pub last_blocks: List<(BlockId, Handed), LAST_BLOCKS_MAX>,
     /// As the last block left it.
     pub table: Table,
     /// The brokers of the last certified block. It is their stake that must sign.

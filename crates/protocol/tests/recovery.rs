@@ -6,7 +6,7 @@ use std::sync::Arc;
 use fixtures::{Log, found, secret, settings};
 use harborline_protocol::Stored;
 use harborline_protocol::record::{Record, Shelf};
-use harborline_protocol::recovery::{CannotRecover, Remains, Salvage};
+use harborline_protocol::recovery::{CannotRecover, LacksBlock, LastBlocks, Remains, Salvage};
 use proofs::certificate::{Aggregate, BlockId, Motion};
 use proofs::genesis::{BadGenesis, Founding};
 use proofs::pieces::{Coded, Share};
@@ -210,4 +210,18 @@ fn false_votes_on_an_older_header_hide_no_block_that_a_later_one_proves() {
     let outsider =
         Salvage::gather(genesis, &secret("b1.0"), &Stored::new(genesis, Arc::new(disk)), Vec::new());
     assert_eq!(heights(&old.remains(&[old.salvage(0, 9, 12, 0..50, &[]), outsider])), (12, 12, None));
+}
+
+#[test]
+fn the_last_blocks_are_taken_only_if_every_one_that_was_handed_on_can_be_rebuilt() {
+    let old = Stopped::new();
+    let salvages = [old.salvage(0, 9, 9, 0..50, &[])];
+    let (genesis, whole) = (old.successor(&salvages), old.remains(&salvages).last_blocks);
+    let check = |blocks: &[_]| LastBlocks::check(&genesis, blocks).map(LastBlocks::into_shares);
+    assert_eq!(check(&whole[1..]).unwrap_err(), LacksBlock(Height(1)));
+    let mut short = whole.clone();
+    short[4].1 = old.coded[4].share((0..49).collect());
+    assert_eq!(check(&short).unwrap_err(), LacksBlock(Height(5)));
+    // A short share must not take a whole one's place on the shelf.
+    assert!(check(&[&short[..], &whole, &short].concat()).unwrap() == whole);
 }

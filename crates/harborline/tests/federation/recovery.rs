@@ -4,9 +4,12 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use rustix::process::Signal;
-use serde_json::json;
+use serde_json::{Value, json};
 
-use crate::harness::{Federation, Peer, SLOT, eventually, has, run, signal};
+use crate::harness::{Federation, Peer, Running, SLOT, eventually, has, run, signal};
+
+/// What a salvage and a file of last blocks start with.
+const MAGIC_BYTES: usize = 21;
 
 fn workload(federation: &Federation, name: &str, words: &str) {
     fs::write(federation.path(&format!("{name}.trace")), federation.run(&format!("workload {words}")).out)
@@ -17,6 +20,29 @@ fn salvage(federation: &Federation, peer: &Peer) -> String {
     let said = federation.run(&format!("recover salvage --dir {}", peer.name));
     said.says(0, "retired");
     said.out.split_whitespace().find(|word| word.ends_with(".salvage")).unwrap().to_owned()
+}
+
+/// Retires the peers, and lists their salvages.
+fn salvages(federation: &Federation, peers: &[Peer]) -> String {
+    Vec::from_iter(peers.iter().map(|peer| salvage(federation, peer))).join(" ")
+}
+
+/// Every peer of five loses power just after a booking, which no keeper has flushed.
+fn crashed_after_a_booking() -> (Federation, Value) {
+    let mut federation = Federation::start("--peers 5 --shards 2");
+    let booked = federation.peers[0].book(SLOT, "load L1");
+    federation.peers.iter().for_each(|peer| signal(peer.pid, Signal::KILL));
+    has(&booked, json!({"result": "booked"}));
+    federation.stop(Signal::TERM);
+    (federation, booked)
+}
+
+/// Starts the peers, and reads the booking from them.
+fn find_the_booking(peers: &[Peer], booked: &Value) -> Vec<Running> {
+    let running = peers.iter().map(Peer::restart).collect();
+    peers.iter().for_each(Peer::wait_until_serving);
+    has(&peers[0].read(SLOT, booked), json!({"value": "load L1"}));
+    running
 }
 
 /// Asks as a program does, which has the federation's genesis file and a file for its certified height.
@@ -61,7 +87,7 @@ fn brokers_with_two_thirds_of_the_stake_recover_every_confirmed_booking_and_fewe
     federation.run("recover salvage --dir p0").says(1, "stop it first");
     // p2 sleeps through all this.
     running.drain(..2).for_each(drop);
-    let salvages = [&left[0], &left[1]].map(|peer| salvage(&federation, peer)).join(" ");
+    let salvages = salvages(&federation, &left[..2]);
     federation.run("peer --dir p0").says(1, "has retired");
     for peer in ["p0", "p1"] {
         let draft = format!(
@@ -150,4 +176,22 @@ fn a_test_federation_is_recovered_twice_and_then_grows() {
     eventually("the new log is archived", || is_archived().then_some(()));
     federation.run("audit").says(0, "running them again gave the same outcomes");
     federation.check(&["first", "second", "third", "read-back"]);
+}
+
+#[test]
+fn a_rivals_file_of_last_blocks_that_lacks_them_is_refused() {
+    let (federation, booked) = crashed_after_a_booking();
+    let left = &federation.peers[..3];
+    let salvages = salvages(&federation, left);
+    federation.run(&format!("recover draft {salvages} --drop-peer p3,p4 --dir p0 --out new")).says(0, "kept");
+    (0..5).for_each(|broker| federation.run(&format!("sign new --broker b{broker}")).says(0, "signed"));
+
+    let true_file = fs::read(federation.path("new.blocks")).unwrap();
+    fs::write(federation.path("rival.blocks"), [&true_file[..MAGIC_BYTES], &[0; 4]].concat()).unwrap();
+    for Peer { name, .. } in left {
+        let accept = |blocks| federation.run(&format!("accept new --blocks {blocks} --dir {name}"));
+        accept("rival.blocks").says(1, "lacks block");
+        accept("new.blocks").says(0, "Accepted");
+    }
+    find_the_booking(left, &booked);
 }

@@ -1,27 +1,61 @@
 //! The last blocks from before a recovery. Their committees are gone, so each peer was given all of each.
 
 use proofs::body::Body;
+use proofs::certificate::BlockId;
 use proofs::outcome::Searched;
-use proofs::pieces::Gathered;
+use proofs::pieces::{Gathered, Share};
+use proofs::succession::Handed;
 use proofs::transaction::TransactionId;
-use proofs::{CertifiedHeader, Genesis, Height, codec};
+use proofs::{CertifiedHeader, FederationId, Genesis, Height, Leaf, codec};
 
 use crate::record::Shelf;
 
-/// The block at `height`, if it was handed on. One with no transactions comes without its header.
+/// Every block that a genesis hands on, each with enough of its pieces to rebuild it.
+pub struct LastBlocks(Vec<(Leaf, Share)>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("it lacks block {0}, or some of its pieces")]
+pub struct LacksBlock(pub Height);
+
+impl LastBlocks {
+    /// Takes from `claimed` the blocks that `genesis` hands on, and nothing else.
+    pub fn check(genesis: &Genesis, claimed: &[(Leaf, Share)]) -> Result<Self, LacksBlock> {
+        let blocks = genesis.predecessor().into_iter().flat_map(|old| &old.last_blocks);
+        let find = |(block, _): &(BlockId, Handed)| {
+            let mut named = claimed.iter().filter(|(leaf, _)| leaf.header.height == block.height);
+            named
+                .find(|each| open(*block, (*each).clone()).is_some())
+                .cloned()
+                .ok_or(LacksBlock(block.height))
+        };
+        let whole = blocks.filter(|(_, handed)| matches!(handed, Handed::Whole(_)));
+        whole.map(find).collect::<Result<_, _>>().map(Self)
+    }
+
+    pub fn into_shares(self) -> Vec<(Leaf, Share)> {
+        self.0
+    }
+}
+
+fn open(block: BlockId, (leaf, share): (Leaf, Share)) -> Option<(CertifiedHeader, Body)> {
+    let header = CertifiedHeader::vouched(leaf, block).ok()?;
+    let mut pieces = Gathered::new(header.body);
+    pieces.add(share).ok()?;
+    Some((header, codec::decode(&pieces.rebuild()?).ok()?))
+}
+
+/// The block at `height`, if it was handed on. One with no transactions comes without its header and its federation.
 pub fn inherited(
     genesis: &Genesis,
     shelf: &dyn Shelf,
     height: Height,
-) -> Option<(Option<CertifiedHeader>, Body)> {
+) -> Option<(Option<(CertifiedHeader, FederationId)>, Body)> {
     match genesis.predecessor()?.last_blocks.iter().find(|(block, _)| block.height == height) {
-        Some((block, true)) => {
-            let (leaf, share) = shelf.share(*block)?;
-            let header = CertifiedHeader::vouched(leaf, *block).ok()?;
-            let mut pieces = Gathered::new(header.body);
-            pieces.add(share).ok()?;
-            Some((Some(header), codec::decode(&pieces.rebuild()?).ok()?))
+        Some((block, Handed::Whole(federation))) => {
+            let (header, body) = open(*block, shelf.share(*block)?)?;
+            Some((Some((header, *federation)), body))
         }
+        Some((_, Handed::Lost)) => None,
         empty => (empty.is_some() || height == genesis.federation().settings.origin).then(Default::default),
     }
 }
@@ -37,10 +71,10 @@ pub fn search_inherited(
 ) -> Option<Searched> {
     let old = genesis.predecessor()?;
     for height in after.next().through(last.min(old.last.header.height)) {
-        let (header, body) = inherited(genesis, shelf, height)?;
-        let outcomes = body.outcomes(old.id);
+        let (Some((header, federation)), body) = inherited(genesis, shelf, height)? else { continue };
+        let outcomes = body.outcomes(federation);
         if outcomes.get(&id).is_some() {
-            return outcomes.tree().prove(&[id]).receipts(&header?).ok()?.pop().map(Searched::Found);
+            return outcomes.tree().prove(&[id]).receipts(&header).ok()?.pop().map(Searched::Found);
         }
     }
     Some(Searched::AbsentThrough(last))

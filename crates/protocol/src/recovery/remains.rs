@@ -9,14 +9,11 @@ use proofs::genesis::{BadGenesis, Founding, Settings};
 use proofs::pieces::{Coded, Gathered, PIECES_NEEDED, Share};
 use proofs::pool::Pool;
 use proofs::registry::{Dropped, Refusal};
-use proofs::succession::{LAST_BLOCKS_MAX, Predecessor};
+use proofs::succession::{Handed, LAST_BLOCKS_MAX, Predecessor};
 use proofs::{CertifiedHeader, Epoch, Genesis, Height, Leaf, PeerKey, Round};
 
 use super::Salvage;
 use crate::ledger::State;
-
-/// Each of the last blocks that has transactions, with enough of its pieces to rebuild it.
-pub type LastBlocks = Vec<(Leaf, Share)>;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CannotRecover {
@@ -38,8 +35,9 @@ pub struct Remains {
     pub unrebuilt: Vec<Height>,
     /// The fewest seats that the salvages speak for in any of the last rounds. With 67, none was certified unseen.
     pub seats_heard: usize,
-    pub last_blocks: LastBlocks,
-    last_leaves: Vec<Leaf>,
+    /// Each of the last blocks that has transactions and can be rebuilt, with enough of its pieces for that.
+    pub last_blocks: Vec<(Leaf, Share)>,
+    handed: Vec<(BlockId, Handed)>,
     alive: BTreeSet<PeerKey>,
 }
 
@@ -89,13 +87,23 @@ impl Remains {
         });
         let mut last_leaves: Vec<_> = back.take(LAST_BLOCKS_MAX).cloned().collect();
         last_leaves.reverse();
+        let whole = |leaf: &Leaf| {
+            (
+                leaf.id(),
+                if leaf.header.transactions > 0 { Handed::Whole(genesis.id()) } else { Handed::Empty },
+            )
+        };
+        let mut handed = Vec::from_iter(last_leaves.iter().map(whole));
         let (mut last_blocks, mut unrebuilt) = (Vec::new(), Vec::new());
-        for leaf in last_leaves.iter().filter(|leaf| leaf.header.transactions > 0) {
-            match heap.rebuild(leaf) {
-                Some(body) => {
+        for (block, handed) in handed.iter_mut().filter(|(_, handed)| matches!(handed, Handed::Whole(_))) {
+            match heap.leaf(*block).and_then(|leaf| Some((leaf, heap.rebuild(leaf)?))) {
+                Some((leaf, body)) => {
                     last_blocks.push((leaf.clone(), Coded::new(body).share((0..PIECES_NEEDED).collect())))
                 }
-                None => unrebuilt.push(leaf.header.height),
+                None => {
+                    *handed = Handed::Lost;
+                    unrebuilt.push(block.height);
+                }
             }
         }
         Ok(Self {
@@ -105,7 +113,7 @@ impl Remains {
             kept,
             unrebuilt,
             last_blocks,
-            last_leaves,
+            handed,
             alive,
         })
     }
@@ -118,9 +126,7 @@ impl Remains {
         let predecessor = Predecessor {
             id: old.id(),
             last: last.clone(),
-            last_blocks: List::first_of(
-                self.last_leaves.iter().map(|leaf| (leaf.id(), leaf.header.transactions > 0)),
-            ),
+            last_blocks: List::first_of(self.handed.iter().copied()),
             table: self.kept.table.clone(),
             signers: Arc::new(self.certified.registry.only_brokers()),
         };
