@@ -22,7 +22,7 @@ share their last steps: each broker builds its own copy from public files, signs
 **Salvages are files, not messages.** Asking live peers would be less typing, but the dead might come back while the
 brokers were signing, and the old log would confirm bookings that the new one lacks. A peer that gives a salvage retires.
 Once 67 seats have, the old log is over. Those same 67 include one of any certified block's 134 voters, who journaled its
-notarization, so the highest-round notarized chain has it. That holds if they are honest, and a draft warns when it has fewer.
+notarization, so the highest-round notarized chain has it. That holds if they are honest, and a draft [refuses](silent-draft.md) when it has fewer.
 
 **Whose two-thirds?** The genesis says who the old brokers were, and a minority could write a table of its own there. So
 a peer or a client requires that table to be the one in its own latest header. One that slept through a change of brokers
@@ -61,7 +61,7 @@ In those runs the last notarized block was also certified. Keeping one that was 
 ## Not done
 
 The new federation does not serve the old one's blocks, which stay in each peer's `retired-` folder. A shard whose every
-keeper is gone is not refilled from there, and a draft only warns of it. A draft holds all its salvages in memory.
+keeper is gone is not refilled from there, and a draft refuses unless that loss is accepted. A draft holds all its salvages in memory.
 
 Serving them is not a small change. No one folder has a block: it takes 50 seats' pieces, or 50 places of a vault, after a third of the seats have gone.
 So questions would have to name a federation, peers would have to serve a second store and clients trust a second chain of pools, and nothing would audit or

@@ -3,22 +3,22 @@
 //! A peer that has given its salvage never runs in the old federation again, so once a third of the seats have,
 //! the old log can confirm nothing that the new one lacks. Nothing is deleted: the old data is set aside.
 
-use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofs::committee::{QUORUM, SEATS};
+use clap::ValueEnum;
+use proofs::committee::ONE_HONEST;
 use proofs::pieces::Share;
 use proofs::registry::Dropped;
 use proofs::{Genesis, Leaf, SecretKey, codec};
-use protocol::recovery::{LastBlocks, Remains, Salvage};
+use protocol::recovery::{CannotRecover, LastBlocks, Loss, Remains, Salvage};
 
 use crate::home::{self, Home, Secrets};
 
 /// The files that brokers send each other start with this. The last byte is the format's version.
-const MAGIC: &[u8] = b"harborline recovery\0\x01";
+const MAGIC: &[u8] = b"harborline recovery\0\x02";
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -55,6 +55,21 @@ pub struct Drops {
     /// Remove these brokers, with their stake and their peers. Their rows stay
     #[arg(long = "drop-broker", value_name = "BROKERS", value_delimiter = ',')]
     pub brokers: Vec<String>,
+    /// Go ahead despite these losses, which a draft without this flag names
+    #[arg(long = "accept-loss", value_name = "KINDS", value_delimiter = ',')]
+    losses: Vec<LossKind>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+enum LossKind {
+    /// Blocks that may have been confirmed without any survivor knowing
+    Unseen,
+    /// A last block that may have been confirmed, and cannot be rebuilt
+    Notarized,
+    /// Confirmed blocks that cannot be rebuilt
+    Blocks,
+    /// Shards that no surviving keeper can serve
+    Shards,
 }
 
 pub fn run(command: Command) -> Result<()> {
@@ -92,7 +107,18 @@ pub fn salvage(home: &Home) -> Result<Salvage> {
         let genesis = home.genesis(&secrets.key())?;
         write(&file, &peer::salvage(&home.data(), &genesis, &SecretKey::from_seed(secrets.identity))?)?;
     }
-    read(&file)
+    read_salvage(&file, &home::read_front(home.dir())?)
+}
+
+fn read_salvage(file: &Path, old: &Genesis) -> Result<Salvage> {
+    let salvage: Salvage = read(file)?;
+    ensure!(
+        salvage.is_of(old.id()),
+        "{} has been changed since its peer signed it, or is not from federation {}: get it again",
+        file.display(),
+        old.id()
+    );
+    Ok(salvage)
 }
 
 /// Writes the unsigned genesis to `out`, and the last blocks beside it.
@@ -104,50 +130,67 @@ pub fn draft(home: &Home, files: &[PathBuf], drops: &Drops, out: &Path) -> Resul
     let (old, own) = (home::read_front(home.dir())?, salvage(home)?);
     let mut salvages = vec![own];
     for file in files {
-        let salvage: Salvage = read(file)?;
-        ensure!(salvage.is_of(old.id()), "{} is not from a peer of federation {}", file.display(), old.id());
-        salvages.push(salvage);
+        salvages.push(read_salvage(file, &old)?);
     }
-    let remains = Remains::of(&old, &salvages[0], &salvages)?;
+    let remains = Remains::of(&old, &salvages[0], &salvages).map_err(|why| {
+        let mut sent = files.iter().zip(&salvages[1..]);
+        match sent.find(|(_, it)| matches!(why, CannotRecover::Unreached { peer, .. } if peer == it.peer)) {
+            Some((file, _)) => anyhow!("nothing was drafted, because of {}: {why}", file.display()),
+            None => why.into(),
+        }
+    })?;
     let genesis = remains.successor(&old, &drops.find(&remains)?)?;
+    let (accepted, refused): (Vec<_>, Vec<_>) =
+        remains.losses(&genesis).iter().map(explain).partition(|(kind, _)| drops.losses.contains(kind));
+    let (kinds, reasons): (Vec<_>, Vec<_>) = refused.into_iter().unzip();
+    let names = kinds.iter().filter_map(|kind| Some(kind.to_possible_value()?.get_name().to_owned()));
+    ensure!(
+        kinds.is_empty(),
+        "nothing was drafted, since confirmed bookings could be lost:\n  {}\nGet more salvages. If there are none, \
+         `--accept-loss {}` goes ahead",
+        reasons.join("\n  "),
+        Vec::from_iter(names).join(",")
+    );
     write(&out.with_extension("blocks"), &remains.last_blocks)?;
     home::write_private(out, &genesis.to_file())?;
 
-    let Remains { certified, kept, abandoned, unrebuilt, seats_heard, .. } = remains;
-    say!(
-        "The log is certified up to height {}, and is kept up to height {}.",
-        certified.id.height,
-        kept.id.height
-    );
-    if seats_heard <= SEATS - QUORUM {
-        say!(
-            "Warning: these salvages speak for only {seats_heard} seats of a last round. With fewer than {}, a booking \
-             may have been confirmed without any of them knowing. Get more salvages if you can.",
-            SEATS - QUORUM + 1
-        );
-    }
-    let registry = genesis.registry();
-    let alive =
-        registry.peers().filter_map(|(id, _)| registry.entry(id)).filter(|entry| entry.presence.is_present());
-    let held = BTreeSet::from_iter(alive.flat_map(|entry| &entry.shards));
-    if let unheld @ 1.. = old.federation().settings.shards.count() - held.len() {
-        say!(
-            "Warning: {unheld} shards have no keeper among these peers, and cannot be read until one accepts the recovery."
-        );
-    }
-    if let Some(height) = abandoned {
-        say!(
-            "Warning: block {height} may have been confirmed, but too few of its pieces are here. Get more salvages if you can."
-        );
-    }
-    if let Some(height) = unrebuilt.last() {
-        say!(
-            "Warning: {} certified blocks, up to {height}, have too few pieces here. A shard can be read only if one of \
-             its keepers has their rows. Get more salvages if you can.",
-            unrebuilt.len()
-        );
+    let [certified, kept] = [remains.certified, remains.kept].map(|state| state.id.height);
+    say!("The log is certified up to height {certified}, and is kept up to height {kept}.");
+    for (_, reason) in accepted {
+        say!("Accepted as lost: {reason}");
     }
     Ok(genesis)
+}
+
+fn explain(loss: &Loss) -> (LossKind, String) {
+    fn list(all: &[impl ToString]) -> String {
+        Vec::from_iter(all.iter().map(ToString::to_string)).join(", ")
+    }
+    match loss {
+        Loss::Unseen(seats) => (
+            LossKind::Unseen,
+            format!(
+                "The salvages of peers that have their journals speak for only {seats} seats of a last round. With \
+                 fewer than {ONE_HONEST}, a block may have been confirmed without any of them knowing."
+            ),
+        ),
+        Loss::Notarized(height) => (
+            LossKind::Notarized,
+            format!("Block {height} may have been confirmed, but too few of its pieces are here."),
+        ),
+        Loss::Blocks(heights) => (
+            LossKind::Blocks,
+            format!("These confirmed blocks have too few pieces here to be handed on: {}.", list(heights)),
+        ),
+        Loss::Shards(shards) => (
+            LossKind::Shards,
+            format!(
+                "These shards are on no surviving keeper's disk, whole and up to the blocks that are handed on, so \
+                 they cannot be read unless a keeper that has them comes back: {}.",
+                list(shards)
+            ),
+        ),
+    }
 }
 
 impl Drops {

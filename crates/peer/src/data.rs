@@ -44,7 +44,7 @@ pub fn rows_file(data: &Path) -> PathBuf {
 pub fn salvage(data: &Path, genesis: &Genesis, secret: &SecretKey) -> Result<Salvage, CannotStart> {
     let data = Data::lock(data)?;
     let (store, journal) = data.store(genesis.id())?;
-    Ok(Salvage::gather(genesis, secret, &Stored::new(genesis, store.shelf()), journal))
+    Ok(Salvage::gather(genesis, secret, &Stored::new(genesis, store.shelf()), journal, &*data.rows()?))
 }
 
 /// Like [`found`], for a federation that is recovered from another. The rows are taken out of `old`.

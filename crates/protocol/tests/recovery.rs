@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use fixtures::{Log, found, secret, settings};
 use harborline_protocol::Stored;
+use harborline_protocol::keeper::MemoryDisk;
 use harborline_protocol::record::{Record, Shelf};
-use harborline_protocol::recovery::{CannotRecover, LacksBlock, LastBlocks, Remains, Salvage};
+use harborline_protocol::recovery::{CannotRecover, LacksBlock, LastBlocks, Loss, Remains, Salvage};
 use proofs::certificate::{Aggregate, BlockId, Motion};
 use proofs::genesis::{BadGenesis, Founding};
 use proofs::pieces::{Coded, Share};
@@ -86,13 +87,15 @@ impl Stopped {
                 .collect(),
         };
         let steps = (1..=voted).map(|height| Record::Step(self.log.block(height).step.clone()));
-        let journal = steps.chain(seen.iter().copied().map(Record::Certificate)).collect();
+        let journal =
+            steps.chain(seen.iter().copied().map(Record::Certificate)).chain([Record::Complete]).collect();
         let genesis = &self.log.genesis;
         Salvage::gather(
             genesis,
             &secret(&format!("b{broker}.0")),
             &Stored::new(genesis, Arc::new(disk)),
             journal,
+            &MemoryDisk::default(),
         )
     }
 
@@ -149,7 +152,8 @@ fn a_rivals_word_adds_no_block_and_hides_none() {
     other.log.idle(12);
     let stranger = other.salvage(1, 12, 0, 0..0, &[]);
     assert!(!stranger.is_of(old.log.genesis.id()));
-    assert_eq!(heights(&old.remains(&[own, stranger])), (9, 10, None));
+    let refusal = CannotRecover::Unreached { peer: stranger.peer, tip: Height(12), reached: Height(9) };
+    assert_eq!(Remains::of(&old.log.genesis, &own, &[own.clone(), stranger]).err(), Some(refusal));
 }
 
 #[test]
@@ -207,8 +211,13 @@ fn false_votes_on_an_older_header_hide_no_block_that_a_later_one_proves() {
     headers[9].votes.signature = headers[0].votes.signature;
     let disk = Disk { headers, rosters: vec![old.log.pool(9).roster().clone()], shares: Vec::new() };
     let genesis = &old.log.genesis;
-    let outsider =
-        Salvage::gather(genesis, &secret("b1.0"), &Stored::new(genesis, Arc::new(disk)), Vec::new());
+    let outsider = Salvage::gather(
+        genesis,
+        &secret("b1.0"),
+        &Stored::new(genesis, Arc::new(disk)),
+        Vec::new(),
+        &MemoryDisk::default(),
+    );
     assert_eq!(heights(&old.remains(&[old.salvage(0, 9, 12, 0..50, &[]), outsider])), (12, 12, None));
 }
 
@@ -224,4 +233,33 @@ fn the_last_blocks_are_taken_only_if_every_one_that_was_handed_on_can_be_rebuilt
     assert_eq!(check(&short).unwrap_err(), LacksBlock(Height(5)));
     // A short share must not take a whole one's place on the shelf.
     assert!(check(&[&short[..], &whole, &short].concat()).unwrap() == whole);
+}
+
+#[test]
+fn every_block_that_is_lost_or_may_be_is_named() {
+    let old = Stopped::new();
+    let losses = |salvages: &[Salvage]| {
+        let losses = old.remains(salvages).losses(&old.successor(salvages));
+        Vec::from_iter(losses.into_iter().filter(|loss| !matches!(loss, Loss::Shards(_))))
+    };
+    let ann = old.salvage(0, 9, 10, 0..25, &[old.notarization(10)]);
+    assert_eq!(losses(&[ann.clone(), old.salvage(1, 9, 10, 25..50, &[])]), []);
+    assert_eq!(
+        losses(&[ann.clone(), old.salvage(1, 7, 7, 25..50, &[])]),
+        [Loss::Notarized(Height(10)), Loss::Blocks(vec![Height(8), Height(9)])]
+    );
+
+    // A peer that has lost its disk cannot say what it voted for.
+    let (genesis, disk) =
+        (&old.log.genesis, Disk { headers: Vec::new(), rosters: Vec::new(), shares: Vec::new() });
+    let stored = Stored::new(genesis, Arc::new(disk));
+    let wiped = Salvage::gather(genesis, &secret("b1.0"), &stored, Vec::new(), &MemoryDisk::default());
+    assert_eq!(losses(&[old.salvage(0, 9, 9, 0..50, &[]), wiped]), [Loss::Unseen(50)]);
+}
+
+#[test]
+fn a_broker_that_a_recovery_leaves_without_a_voter_has_no_empty_seats() {
+    let old = Stopped::new();
+    let genesis = old.successor(&[0, 1].map(|broker| old.salvage(broker, 9, 9, 0..50, &[])));
+    assert_eq!((genesis.pool().members().len(), genesis.pool().roster().attendance.percent()), (2, 100));
 }

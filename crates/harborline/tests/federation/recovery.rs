@@ -89,9 +89,11 @@ fn brokers_with_two_thirds_of_the_stake_recover_every_confirmed_booking_and_fewe
     running.drain(..2).for_each(drop);
     let salvages = salvages(&federation, &left[..2]);
     federation.run("peer --dir p0").says(1, "has retired");
+    // Two peers of five lack pieces of any block that one of them was too slow to vote for. Every booking is read back below.
+    let lacking = "--accept-loss notarized,blocks,shards";
     for peer in ["p0", "p1"] {
         let draft = format!(
-            "recover draft {salvages} --drop-peer p3 --drop-broker b4 --dir {peer} --out {peer}.genesis"
+            "recover draft {salvages} --drop-peer p3 --drop-broker b4 {lacking} --dir {peer} --out {peer}.genesis"
         );
         federation.run(&draft).says(0, "It recovers");
     }
@@ -194,4 +196,56 @@ fn a_rivals_file_of_last_blocks_that_lacks_them_is_refused() {
         accept("new.blocks").says(0, "Accepted");
     }
     find_the_booking(left, &booked);
+}
+
+#[test]
+fn a_draft_that_leaves_out_what_a_salvage_proves_is_refused() {
+    let mut federation = Federation::start("--peers 4 --shards 2 --epoch-blocks 30");
+    let peers = federation.peers.clone();
+    while peers[0].put(json!({"dock/busy/key": "work"}))["height"].as_u64().unwrap() <= 200 {}
+    let booked = peers[0].book(SLOT, "load L1")["height"].as_u64().unwrap();
+    federation.stop(Signal::TERM);
+    fs::remove_dir_all(&peers[3].data).unwrap();
+    let all = salvages(&federation, &peers);
+    let draft =
+        |salvages: &str, peer| federation.run(&format!("recover draft {salvages} --dir {peer} --out new"));
+    draft(&all, "p3").says(1, &format!("because of {}", salvage(&federation, &peers[0])));
+    draft("--drop-peer p0,p1,p2", "p3").says(1, "only 0 seats");
+    assert!(!federation.path("new").exists());
+
+    draft(&all, "p0").says(0, "kept");
+    let genesis = proofs::Genesis::from_file(&fs::read(federation.path("new")).unwrap()).unwrap();
+    assert!(genesis.federation().settings.origin.0 > booked);
+}
+
+#[test]
+fn whoever_passes_a_salvage_on_cannot_change_what_it_holds() {
+    let mut federation = Federation::start("--peers 4 --shards 2");
+    let peers = federation.peers.clone();
+    // p0 is down while the others confirm a booking.
+    peers[0].kill();
+    has(&peers[1].book(SLOT, "load L1"), json!({"result": "booked"}));
+    federation.stop(Signal::TERM);
+    let names = Vec::from_iter(peers.iter().map(|peer| salvage(&federation, peer)));
+    // A salvage starts with its peer's key and signature. The rival puts those before what p0 had.
+    let (signed, old) = (MAGIC_BYTES + 32 + 64, fs::read(federation.path(&names[0])).unwrap());
+    for name in &names[1..] {
+        let true_file = fs::read(federation.path(name)).unwrap();
+        fs::write(federation.path(name), [&true_file[..signed], &old[signed..]].concat()).unwrap();
+    }
+    federation
+        .run(&format!("recover draft {} --dir p0 --out new", names.join(" ")))
+        .says(1, "has been changed");
+}
+
+#[test]
+fn a_draft_refuses_to_lose_a_shard_until_that_loss_is_accepted() {
+    let mut federation = Federation::start("--peers 4 --shards 1 --keys 32");
+    federation.stop(Signal::TERM);
+    // The registry still lists the survivors as keepers.
+    federation.peers[..3].iter().for_each(|peer| fs::remove_file(peer.data.join("rows")).unwrap());
+    let recover = |flags| federation.run(&format!("dev recover --drop-peer p3 {flags}"));
+    recover("").says(1, "`--accept-loss shards`");
+    recover("--accept-loss unseen,notarized,blocks").says(1, "comes back: 0.");
+    recover("--accept-loss shards").says(0, "Accepted as lost");
 }

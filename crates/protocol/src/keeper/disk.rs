@@ -33,6 +33,11 @@ impl Mark {
         Self { whole: Some(Link::default()), ..Self::default() }
     }
 
+    /// The height up to which the disk has all that was written to the shard, unless it lacks some rows.
+    pub fn whole_through(&self) -> Option<Height> {
+        self.whole.filter(|_| self.copied.is_none()).map(|whole| whole.height.max(self.through))
+    }
+
     /// The link that replaying starts from.
     pub fn start(&self) -> Link {
         self.copied.as_ref().map(|(link, _)| *link).or(self.whole).unwrap_or_default()

@@ -10,5 +10,5 @@ mod remains;
 mod salvage;
 
 pub use inherited::{LacksBlock, LastBlocks, inherited, search_inherited};
-pub use remains::{CannotRecover, Remains};
+pub use remains::{CannotRecover, Loss, Remains};
 pub use salvage::Salvage;

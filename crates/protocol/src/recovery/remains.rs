@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use proofs::certificate::BlockId;
 use proofs::codec::List;
+use proofs::committee::{Committee, ONE_HONEST};
 use proofs::genesis::{BadGenesis, Founding, Settings};
 use proofs::pieces::{Coded, Gathered, PIECES_NEEDED, Share};
 use proofs::pool::Pool;
 use proofs::registry::{Dropped, Refusal};
 use proofs::succession::{Handed, LAST_BLOCKS_MAX, Predecessor};
-use proofs::{CertifiedHeader, Epoch, Genesis, Height, Leaf, PeerKey, Round};
+use proofs::{CertifiedHeader, Epoch, Genesis, Height, Leaf, PeerKey, Round, Shard, trie};
 
 use super::Salvage;
 use crate::ledger::State;
@@ -19,10 +20,28 @@ use crate::ledger::State;
 pub enum CannotRecover {
     #[error("no salvage has the state after block {0}: get one from a peer that was in the pool")]
     NoState(Height),
+    #[error(
+        "the salvage of peer {peer} ends at block {tip}, which does not join on to the log that this peer can prove, up \
+         to block {reached}. Draft from the folder of a peer that is further on, or leave that salvage out if it is false"
+    )]
+    Unreached { peer: PeerKey, tip: Height, reached: Height },
     #[error("dropping those is refused: {0}")]
     Dropping(#[from] Refusal),
     #[error(transparent)]
     Genesis(#[from] BadGenesis),
+}
+
+/// Something confirmed that a recovery would lose, or may.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Loss {
+    /// The salvages speak for only this many seats of a last round, so a block may have been certified unseen.
+    Unseen(usize),
+    /// This block was notarized and may have been certified, but cannot be rebuilt.
+    Notarized(Height),
+    /// These are certified, and cannot be rebuilt.
+    Blocks(Vec<Height>),
+    /// The disks of their surviving keepers and the last blocks do not add up to these.
+    Shards(Vec<Shard>),
 }
 
 pub struct Remains {
@@ -38,7 +57,8 @@ pub struct Remains {
     /// Each of the last blocks that has transactions and can be rebuilt, with enough of its pieces for that.
     pub last_blocks: Vec<(Leaf, Share)>,
     handed: Vec<(BlockId, Handed)>,
-    alive: BTreeSet<PeerKey>,
+    /// Who gave a salvage, with the shards that each has whole and the height that it has them up to.
+    alive: BTreeMap<PeerKey, BTreeMap<Shard, Height>>,
 }
 
 struct Heap<'a> {
@@ -58,6 +78,12 @@ impl Remains {
             heap.trust(header);
         }
         let tip = heap.tip().id();
+        for Salvage { peer, tip: theirs, .. } in salvages {
+            let height = theirs.header.height;
+            if heap.log.get(&height).map_or(height > tip.height, |ours| ours.id() != theirs.id()) {
+                return Err(CannotRecover::Unreached { peer: *peer, tip: height, reached: tip.height });
+            }
+        }
         let certified = heap.state_at(tip).ok_or(CannotRecover::NoState(tip.height))?;
 
         let pool = heap.pool_after(tip).ok_or(CannotRecover::NoState(tip.height))?;
@@ -74,13 +100,20 @@ impl Remains {
         let kept = notarized.iter().find_map(|block| heap.reach(&certified, *block, is_rebuilt));
         let kept = kept.unwrap_or_else(|| certified.clone());
 
-        let alive: BTreeSet<_> = salvages.iter().map(|salvage| salvage.peer).collect();
+        let sure = salvages.iter().filter(|salvage| salvage.has_every_vote);
+        let sure = BTreeSet::from_iter(sure.map(|salvage| salvage.peer));
         let first =
             if certified.header().epoch == pool.epoch() { certified.header().round } else { Round(0) };
         let last = statements.last().map_or(first, |statement| statement.round.max(first));
-        let heard = |round| {
-            pool.committee(round).holders().iter().filter(|id| alive.contains(&pool.key(**id))).count()
-        };
+        // The survivors may have voted in the round after the last that they saw end, but not in the one after that.
+        // Nor have they in the next epoch, which may have begun if the last block that they saw closes this one.
+        let next_pool = kept.next_pool.as_ref().filter(|next| next.epoch() > pool.epoch());
+        let next_pool = next_pool.filter(|_| kept.header().next_pool.is_some());
+        let committees = first.next().through(last.plus(2)).map(|round| pool.committee(round));
+        let committees = committees.chain(next_pool.map(|next| next.committee(Round(1))));
+        let heard =
+            |it: Committee| it.holders().iter().filter(|id| sure.contains(&it.pool().key(**id))).count();
+        let seats_heard = committees.map(heard).min().unwrap_or(0);
 
         let back = std::iter::successors(Some(&kept.leaf), |leaf| {
             heap.leaf(leaf.parent()).filter(|_| leaf.header.epoch > Epoch(0))
@@ -108,13 +141,40 @@ impl Remains {
         }
         Ok(Self {
             abandoned: notarized.first().filter(|block| **block != kept.id).map(|block| block.height),
-            seats_heard: first.next().through(last.next()).map(heard).min().unwrap_or(0),
+            seats_heard,
             certified,
             kept,
             unrebuilt,
             last_blocks,
             handed,
-            alive,
+            alive: salvages.iter().map(|it| (it.peer, it.shards.iter().copied().collect())).collect(),
+        })
+    }
+
+    /// All that is lost, or may be, if `successor` is accepted.
+    pub fn losses(&self, successor: &Genesis) -> Vec<Loss> {
+        let shards = self.kept.table.shards().all().filter(|shard| !self.keeps(*shard, successor));
+        let shards = Vec::from_iter(shards);
+        let losses = [
+            (self.seats_heard < ONE_HONEST).then_some(Loss::Unseen(self.seats_heard)),
+            self.abandoned.map(Loss::Notarized),
+            (!self.unrebuilt.is_empty()).then(|| Loss::Blocks(self.unrebuilt.clone())),
+            (!shards.is_empty()).then_some(Loss::Shards(shards)),
+        ];
+        losses.into_iter().flatten().collect()
+    }
+
+    /// Whether one of its keepers has the shard up to some height, and each block from there to its last run is handed on.
+    fn keeps(&self, shard: Shard, successor: &Genesis) -> bool {
+        let Some(entry) = self.kept.table.entry(shard) else { return false };
+        let keepers = successor.registry().keepers(shard);
+        let held = keepers.filter_map(|keeper| self.alive.get(&keeper.key)?.get(&shard).copied()).max();
+        // An empty disk is merely an old one for a shard that has no tree yet.
+        held.or((entry.tree == trie::EMPTY).then_some(Height(0))).is_some_and(|held| {
+            let needed = |block: &BlockId| held < block.height && block.height <= entry.head.height;
+            let handed =
+                self.handed.iter().filter(|(block, handed)| needed(block) && *handed != Handed::Lost);
+            handed.count() as u64 == entry.head.height.since(held)
         })
     }
 
@@ -122,7 +182,7 @@ impl Remains {
     pub fn successor(&self, old: &Genesis, dropped: &Dropped) -> Result<Genesis, CannotRecover> {
         let (last, settings) = (&self.kept.leaf, old.federation().settings);
         let registry =
-            self.kept.registry.recovered(settings, last, |peer| self.alive.contains(peer), dropped)?;
+            self.kept.registry.recovered(settings, last, |peer| self.alive.contains_key(peer), dropped)?;
         let predecessor = Predecessor {
             id: old.id(),
             last: last.clone(),

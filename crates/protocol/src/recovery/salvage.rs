@@ -9,17 +9,20 @@ use proofs::identity::Signature;
 use proofs::pieces::Share;
 use proofs::pool::Roster;
 use proofs::succession::LAST_BLOCKS_MAX;
-use proofs::{CertifiedHeader, FederationId, Genesis, Hash, Leaf, PeerKey, SealedHeader, SecretKey};
+use proofs::{
+    CertifiedHeader, FederationId, Genesis, Hash, Height, Leaf, PeerKey, SealedHeader, SecretKey, Shard,
+};
 
-use crate::Stored;
 use crate::ledger::{Snapshot, State, Step};
 use crate::record::Record;
+use crate::{Stored, keeper};
 
 /// Decoding one allocates no more than its file holds.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Salvage {
     /// Who gave it, and so is known to be alive.
     pub peer: PeerKey,
+    /// Of all the rest.
     signature: Signature,
     pub tip: Leaf,
     /// The last few, and those that name their pools. Their votes may not have been checked.
@@ -30,14 +33,22 @@ pub struct Salvage {
     pub(super) steps: Vec<Arc<Step>>,
     pub(super) certificates: Vec<Aggregate>,
     pub(super) shares: Vec<(BlockId, Share)>,
-}
-
-fn digest(federation: FederationId) -> Hash {
-    Hash::of("salvage", &federation)
+    /// If not, the peer may have forgotten a block that it voted for.
+    pub(super) has_every_vote: bool,
+    /// The shards that its disk has whole, each with the height that it has them up to.
+    pub(super) shards: Vec<(Shard, Height)>,
 }
 
 impl Salvage {
-    pub fn gather(genesis: &Genesis, secret: &SecretKey, stored: &Stored, journal: Vec<Record>) -> Self {
+    pub fn gather(
+        genesis: &Genesis,
+        secret: &SecretKey,
+        stored: &Stored,
+        journal: Vec<Record>,
+        rows: &dyn keeper::Disk,
+    ) -> Self {
+        let mut has_every_vote = false;
+        let held = |shard| Some((shard, rows.marked(shard).ok()??.0.whole_through()?));
         let (mut state, mut steps, mut certificates) = (State::genesis(genesis), BTreeMap::new(), Vec::new());
         for record in journal {
             match record {
@@ -48,7 +59,8 @@ impl Salvage {
                 }
                 Record::Step(step) => _ = steps.insert(step.leaf.id(), step),
                 Record::Certificate(votes) => certificates.push(votes),
-                _ => {}
+                Record::Complete => has_every_vote = true,
+                Record::Vote(_) | Record::Evidence(_) => {}
             }
         }
         let next = |state: &State| {
@@ -67,9 +79,9 @@ impl Salvage {
             BTreeSet::from_iter(heights).into_iter().filter_map(|at| stored.header(at)).collect();
         let blocks =
             BTreeSet::from_iter(headers.iter().map(|header| header.id()).chain(steps.keys().copied()));
-        Self {
+        let unsigned = Self {
             peer: secret.peer_key(),
-            signature: secret.sign(&digest(genesis.id())),
+            signature: Signature([0; 64]),
             tip: tip.leaf().clone(),
             headers: headers.iter().map(CertifiedHeader::claim).collect(),
             rosters: epochs.filter_map(|epoch| stored.shelf.roster(epoch)).collect(),
@@ -77,11 +89,32 @@ impl Salvage {
             steps: steps.into_values().collect(),
             certificates,
             shares: blocks.into_iter().filter_map(|id| Some((id, stored.shelf.share(id)?.1))).collect(),
-        }
+            has_every_vote,
+            shards: rows.shards().unwrap_or_default().into_iter().filter_map(held).collect(),
+        };
+        Self { signature: secret.sign(&unsigned.digest(genesis.id())), ..unsigned }
     }
 
-    /// Whether its peer has said that it is stopping in this federation.
+    fn digest(&self, federation: FederationId) -> Hash {
+        let Self {
+            peer,
+            signature: _,
+            tip,
+            headers,
+            rosters,
+            snapshot,
+            steps,
+            certificates,
+            shares,
+            has_every_vote,
+            shards,
+        } = self;
+        let contents = (tip, headers, rosters, snapshot, steps, certificates, shares, has_every_vote, shards);
+        Hash::of("salvage", &(federation, peer, contents))
+    }
+
+    /// Whether its peer has said that it is stopping in this federation, and that this is what it holds.
     pub fn is_of(&self, federation: FederationId) -> bool {
-        self.peer.signed(&digest(federation), &self.signature)
+        self.peer.signed(&self.digest(federation), &self.signature)
     }
 }
