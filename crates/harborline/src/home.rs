@@ -166,6 +166,21 @@ impl Home {
         self.0.join("data")
     }
 
+    /// Has `fill` make the peer's `data`. One that is there already is kept as it is, since the peer may have run with
+    /// it, unless it is marked as the remains of a try that was cut short.
+    pub fn make_data(&self, federation: FederationId, fill: impl FnOnce(&Path) -> Result<()>) -> Result<()> {
+        let (data, mark) = (self.data(), self.0.join("data.unfinished"));
+        if mark.exists() {
+            _ = fs::remove_dir_all(&data);
+        } else if fs::read_dir(&data).is_ok_and(|mut files| files.next().is_some()) {
+            return Ok(peer::check(&data, federation)?);
+        }
+        write_private(&mark, &[])?;
+        fill(&data)?;
+        let unmarked = fs::remove_file(&mark).and_then(|()| File::open(&self.0)?.sync_all());
+        unmarked.with_context(|| format!("cannot remove {}", mark.display()))
+    }
+
     pub fn log(&self) -> PathBuf {
         self.0.join("peer.log")
     }
@@ -186,13 +201,17 @@ impl Home {
              accept`. Only if no broker will sign one, remove {} to go back",
             salvage.display()
         );
+        self.check_secrets(secrets, &genesis).map(|()| genesis)
+    }
+
+    pub fn check_secrets(&self, secrets: &Secrets, genesis: &Genesis) -> Result<()> {
         ensure!(
             secrets.federation == genesis.id().0.0,
             "the secrets and the genesis file in {} are of different federations: put back the genesis file of {}",
             self.0.display(),
             hex::encode(secrets.federation)
         );
-        Ok(genesis)
+        Ok(())
     }
 
     /// Whether its genesis file is one of `files`, which takes far less work than decoding it.

@@ -15,7 +15,7 @@ use proofs::registry::Dropped;
 use proofs::{Genesis, Leaf, SecretKey, codec};
 use protocol::recovery::{CannotRecover, LastBlocks, Loss, Remains, Salvage};
 
-use crate::home::{self, Home, Secrets};
+use crate::home::{self, Home};
 
 /// The files that brokers send each other start with this. The last byte is the format's version.
 const MAGIC: &[u8] = b"harborline recovery\0\x02";
@@ -218,7 +218,7 @@ impl Drops {
 /// Moves a stopped peer to the recovered federation. If that is cut short, it can be run again.
 pub fn accept(home: &Home, genesis: &Genesis, blocks: Option<&Path>) -> Result<()> {
     let (old, secrets) = (home::read_front(home.dir())?, home.secrets()?);
-    ensure!(old.id() != genesis.id(), "nothing changed: this peer has accepted that federation already");
+    home.check_secrets(&secrets, &old)?;
     let tip = match home.salvage()?.exists() {
         true => salvage(home)?.tip,
         false => peer::salvage(&home.data(), &old, &SecretKey::from_seed(secrets.identity))?.tip,
@@ -239,10 +239,12 @@ pub fn accept(home: &Home, genesis: &Genesis, blocks: Option<&Path>) -> Result<(
         home::write_private(&retired.join("genesis"), &home::read(&home.dir().join("genesis"))?)?;
         fs::rename(home.data(), retired.join("data"))?;
     }
-    // It has not run since it retired, so any journal here was left by an earlier try.
-    _ = fs::remove_file(home.data().join("journal"));
-    peer::inherit(&home.data(), &retired.join("data"), genesis, blocks)?;
+    home.make_data(genesis.id(), |data| Ok(peer::inherit(data, genesis, blocks)?))?;
+    let [old_rows, rows] = [retired.join("data"), home.data()].map(|data| peer::rows_file(&data));
+    if old_rows.exists() && !rows.exists() {
+        fs::rename(old_rows, rows)?;
+        fs::File::open(home.data())?.sync_all()?;
+    }
     _ = fs::remove_file(home.dir().join("pin"));
-    home.set_up(&home.settings()?, &Secrets { federation: genesis.id().0.0, ..secrets })?;
-    home.set_genesis(&genesis.to_file())
+    crate::found::enter(home, genesis)
 }

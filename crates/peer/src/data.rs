@@ -35,6 +35,11 @@ pub fn found(data: &Path, federation: FederationId) -> Result<(), CannotStart> {
     Store::found(data.files(), federation).map_err(|error| unusable(&data.path, error))
 }
 
+/// Fails if the folder is another federation's.
+pub fn check(data: &Path, federation: FederationId) -> Result<(), CannotStart> {
+    Data::lock(data)?.store(federation).map(drop)
+}
+
 /// Where a peer keeps its rows. A founder's may be put there before it first starts.
 pub fn rows_file(data: &Path) -> PathBuf {
     data.join("rows")
@@ -47,12 +52,9 @@ pub fn salvage(data: &Path, genesis: &Genesis, secret: &SecretKey) -> Result<Sal
     Ok(Salvage::gather(genesis, secret, &Stored::new(genesis, store.shelf()), journal, &*data.rows()?))
 }
 
-/// Like [`found`], for a federation that is recovered from another. The rows are taken out of `old`.
-pub fn inherit(data: &Path, old: &Path, genesis: &Genesis, blocks: LastBlocks) -> Result<(), CannotStart> {
+/// Like [`found`], for a federation that is recovered from another.
+pub fn inherit(data: &Path, genesis: &Genesis, blocks: LastBlocks) -> Result<(), CannotStart> {
     let data = Data::lock(data)?;
-    if rows_file(old).exists() {
-        fs::rename(rows_file(old), rows_file(&data.path)).map_err(|error| unusable(old, error))?;
-    }
     // The shelf finds its tip by counting up from a header that it knows to be there.
     let first = Shelved::Header(Box::new(CertifiedHeader::genesis(genesis).sealed().clone()));
     let shares = blocks.into_shares().into_iter().map(|(leaf, share)| Shelved::Share(Box::new(leaf), share));

@@ -9,7 +9,7 @@ mod describe;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use proofs::Genesis;
+use proofs::{Genesis, Hash};
 use rayon::prelude::*;
 
 pub use self::describe::describe;
@@ -77,6 +77,7 @@ pub fn run(command: Command) -> Result<()> {
             );
             home::lock(home.dir())?;
             match genesis.predecessor() {
+                _ if home.secrets()?.federation == genesis.id().0.0 => put_back(&home, &genesis)?,
                 Some(_) => crate::recover::accept(&home, &genesis, blocks.as_deref())?,
                 None => accept(&home, &genesis, import)?,
             }
@@ -118,28 +119,56 @@ fn combine(copies: &[PathBuf]) -> Result<Genesis> {
     Ok(genesis)
 }
 
-fn accept(home: &Home, genesis: &Genesis, import: Option<PathBuf>) -> Result<()> {
-    ensure!(!home.has_genesis(), "nothing changed: {} is in a federation already", home.dir().display());
-    ensure!(!genesis.federation().settings.for_tests, "nothing changed: that is a test federation's genesis");
-    genesis.check_signed().context("nothing changed")?;
-    let (secrets, mut settings) = (home.secrets()?, home.settings()?);
-    let (id, peer) =
-        genesis.registry().find(&secrets.key()).context("nothing changed: this peer's card was left out")?;
-    settings.broker = peer.broker.0;
-    // It cannot have voted without a genesis file, so whatever is here was left by a try that was cut short.
-    _ = std::fs::remove_dir_all(home.data());
-    peer::found(&home.data(), genesis.id())?;
-    let founder = Founder { data: home.data(), shards: genesis.registry().shards_kept_by(id) };
-    let roots = Source { keys: None, import }.preload(
-        Some(genesis.registry()),
-        genesis.federation().settings.shards,
-        &[founder],
-        None,
-    )?;
+/// The secrets name a federation only once `data` has been made for it. So such a peer lacks only its genesis file:
+/// it has lost that, or an `accept` was cut short.
+fn put_back(home: &Home, genesis: &Genesis) -> Result<()> {
+    let is_replaced = |held: &Genesis| genesis.predecessor().is_some_and(|old| old.id == held.id());
     ensure!(
-        roots == genesis.founding().imported[..],
-        "not accepted: give --import the same file that `harborline found` was given"
+        home::read_front(home.dir()).ok().is_none_or(|held| is_replaced(&held)),
+        "nothing changed: {} is in a federation already",
+        home.dir().display()
     );
+    genesis.check_signed().context("nothing changed")?;
+    enter(home, genesis)
+}
+
+/// The last step of accepting any genesis.
+pub fn enter(home: &Home, genesis: &Genesis) -> Result<()> {
+    let (secrets, mut settings) = (home.secrets()?, home.settings()?);
+    if let Some((_, peer)) = genesis.registry().find(&secrets.key()) {
+        settings.broker = peer.broker.0;
+    }
     home.set_up(&settings, &Secrets { federation: genesis.id().0.0, ..secrets })?;
     home.set_genesis(&genesis.to_file())
+}
+
+fn accept(home: &Home, genesis: &Genesis, import: Option<PathBuf>) -> Result<()> {
+    let secrets = home.secrets()?;
+    ensure!(!home.has_genesis(), "nothing changed: {} is in a federation already", home.dir().display());
+    ensure!(
+        secrets.federation == Hash::ZERO.0,
+        "nothing changed: {} is a peer of federation {}. Give it the genesis file of that one",
+        home.dir().display(),
+        hex::encode(secrets.federation)
+    );
+    ensure!(!genesis.federation().settings.for_tests, "nothing changed: that is a test federation's genesis");
+    genesis.check_signed().context("nothing changed")?;
+    let (id, _) =
+        genesis.registry().find(&secrets.key()).context("nothing changed: this peer's card was left out")?;
+    home.make_data(genesis.id(), |data| {
+        peer::found(data, genesis.id())?;
+        let founder = Founder { data: data.into(), shards: genesis.registry().shards_kept_by(id) };
+        let roots = Source { keys: None, import }.preload(
+            Some(genesis.registry()),
+            genesis.federation().settings.shards,
+            &[founder],
+            None,
+        )?;
+        ensure!(
+            roots == genesis.founding().imported[..],
+            "not accepted: give --import the same file that `harborline found` was given"
+        );
+        Ok(())
+    })?;
+    enter(home, genesis)
 }

@@ -2,19 +2,24 @@
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
+use std::process::{Command, Stdio};
+
+use tempfile::TempDir;
 
 use crate::harness::{Running, SLOT, harborline, run};
 
 const FIRMS: [&str; 3] = ["acme", "bolt", "cargo"];
 
+fn command_in(dir: &TempDir, words: &str) -> Command {
+    let mut command = harborline(words);
+    command.current_dir(dir.path()).stdin(Stdio::null());
+    command
+}
+
 #[test]
 fn three_firms_book_only_once_all_have_signed_the_same_genesis() {
     let dir = tempfile::tempdir().unwrap();
-    let command = |words: &str| {
-        let mut command = harborline(words);
-        command.current_dir(dir.path()).stdin(std::process::Stdio::null());
-        command
-    };
+    let command = |words: &str| command_in(&dir, words);
     let (path, ran) = (|name: &str| dir.path().join(name), |words: &str| run(&mut command(words)));
     for firm in FIRMS {
         let card = format!("card {firm} --root {firm}.root --dir {firm} --name {firm}-office");
@@ -64,4 +69,37 @@ fn three_firms_book_only_once_all_have_signed_the_same_genesis() {
     ran("sign all --root locked.root").says(1, "has a passphrase");
     with("wrong", "sign all --root locked.root").says(1, "not the passphrase");
     with("right", "sign all --root locked.root").says(1, "no broker in that file");
+}
+
+#[test]
+fn a_founder_that_has_lost_its_genesis_file_keeps_its_data_when_it_does_as_it_is_told() {
+    let dir = tempfile::tempdir().unwrap();
+    let (path, ran) = (|name: &str| dir.path().join(name), |words: &str| run(&mut command_in(&dir, words)));
+    fs::write(path("card"), ran("card acme --root root --dir acme --name office").out).unwrap();
+    let first_secrets = fs::read(path("acme/secrets.toml")).unwrap();
+    for name in ["west", "east"] {
+        ran(&format!("found {name} card --out {name}")).says(0, "acme");
+        ran(&format!("sign {name} --root root")).says(0, "has signed");
+    }
+    let accept_and = |words: String, said: &str| {
+        ran("accept west --dir acme").says(0, "Accepted");
+        let _running = Running::start(&mut command_in(&dir, "peer --dir acme"));
+        ran("status --wait 100 --dir acme").says(0, "is serving");
+        ran(&words).says(0, said);
+    };
+    accept_and(format!("book {SLOT} L1 --dir acme"), "");
+    ran("accept west --dir acme").says(1, "in a federation already");
+
+    // The second time, its secrets come from a backup that was made before the founding.
+    for has_old_secrets in [false, true] {
+        fs::remove_file(path("acme/genesis")).unwrap();
+        if has_old_secrets {
+            fs::write(path("acme/secrets.toml"), &first_secrets).unwrap();
+        }
+        ran("peer --dir acme").says(1, "give it one with `harborline accept`");
+        accept_and(format!("get {SLOT} --dir acme"), "L1");
+    }
+    fs::remove_file(path("acme/genesis")).unwrap();
+    ran("accept east --dir acme").says(1, "is a peer of federation");
+    accept_and(format!("get {SLOT} --dir acme"), "L1");
 }

@@ -249,3 +249,25 @@ fn a_draft_refuses_to_lose_a_shard_until_that_loss_is_accepted() {
     recover("--accept-loss unseen,notarized,blocks").says(1, "comes back: 0.");
     recover("--accept-loss shards").says(0, "Accepted as lost");
 }
+
+#[test]
+fn accepting_a_recovery_again_after_files_were_lost_or_restored_keeps_the_journal() {
+    let mut federation = Federation::start("--peers 4 --shards 2");
+    federation.stop(Signal::TERM);
+    let backup =
+        ["p0/genesis", "p0/secrets.toml"].map(|name| (name, fs::read(federation.path(name)).unwrap()));
+    federation.run("dev recover --drop-peer p3").says(0, "resumes it");
+    federation.resume();
+    let booked = federation.peers[0].book(SLOT, "load L1");
+    federation.stop(Signal::TERM);
+
+    let journal = || fs::read(federation.path("p0/data/journal")).unwrap();
+    let voted = journal();
+    for restored in [&backup[..1], &backup, &[]] {
+        fs::remove_file(federation.path("p0/genesis")).unwrap();
+        restored.iter().for_each(|(name, bytes)| fs::write(federation.path(name), bytes).unwrap());
+        federation.run("accept genesis --blocks recovered.blocks --dir p0").says(0, "Accepted");
+        assert!(journal().len() == voted.len(), "the peer has forgotten its votes");
+    }
+    find_the_booking(&federation.peers, &booked);
+}

@@ -1,0 +1,30 @@
+# `accept` erased the data of a peer that had lost its genesis file
+
+## How it showed
+
+A founder lost its genesis file. `peer` told it to run `accept`, which removed its rows, pieces and votes, and wrote a journal that said
+that it had never voted. With one founder the log began again under the same identity, and a confirmed booking was proved absent.
+
+A recovered peer lost its journal in the same way if its old genesis file was put back from a backup and it accepted again. One that had no
+genesis file could not accept at all.
+
+## The cause
+
+Both kinds of `accept` reasoned that the peer could not have run, and so took whatever was in `data` for the remains of a try that was cut short.
+
+## The fix
+
+Neither removes anything of a peer's now. A file marks `data` as unfinished while it is being made, and only a `data` that is so marked is ever
+made again. Any other is kept, and is refused if it is another federation's. If the secrets name this genesis already, `accept` writes
+only the genesis file, so a peer that has lost its `data` too is not told that it never voted. If they name another, it refuses.
+
+The tests are `a_founder_that_has_lost_its_genesis_file_keeps_its_data_when_it_does_as_it_is_told` and
+`accepting_a_recovery_again_after_files_were_lost_or_restored_keeps_the_journal`.
+
+## What it costs
+
+Three more syncs in an `accept`.
+
+## A wrong guess
+
+Going by the secrets alone looked enough. But they may come from a backup that is older than the founding or the recovery.
