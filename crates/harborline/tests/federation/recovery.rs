@@ -271,3 +271,17 @@ fn accepting_a_recovery_again_after_files_were_lost_or_restored_keeps_the_journa
     }
     find_the_booking(&federation.peers, &booked);
 }
+
+#[test]
+fn the_last_booking_outlives_a_second_recovery_that_follows_at_once() {
+    let (mut federation, booked) = crashed_after_a_booking();
+    for dropped in ["p3,p4", "p2"] {
+        federation.run(&format!("dev recover --drop-peer {dropped}")).says(0, "resumes it");
+    }
+    let peers = federation.list();
+    let _running = find_the_booking(peers, &booked);
+    has(
+        &peers[0].get(&format!("/v1/outcomes/{}", booked["ticket"].as_str().unwrap())),
+        json!({"outcome": "committed", "root": booked["root"]}),
+    );
+}

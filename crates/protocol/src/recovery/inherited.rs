@@ -60,7 +60,7 @@ pub fn inherited(
     }
 }
 
-/// Looks for one of the old federation's transactions after height `after` and up to `last`, if all of those
+/// Looks for an earlier federation's transaction after height `after` and up to `last`, if all of those
 /// blocks were handed on. Its id names that federation, so it can be in no block of the new one.
 pub fn search_inherited(
     genesis: &Genesis,

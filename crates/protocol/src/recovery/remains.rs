@@ -118,15 +118,19 @@ impl Remains {
         let back = std::iter::successors(Some(&kept.leaf), |leaf| {
             heap.leaf(leaf.parent()).filter(|_| leaf.header.epoch > Epoch(0))
         });
-        let mut last_leaves: Vec<_> = back.take(LAST_BLOCKS_MAX).cloned().collect();
-        last_leaves.reverse();
         let whole = |leaf: &Leaf| {
             (
                 leaf.id(),
                 if leaf.header.transactions > 0 { Handed::Whole(genesis.id()) } else { Handed::Empty },
             )
         };
-        let mut handed = Vec::from_iter(last_leaves.iter().map(whole));
+        let mut handed = Vec::from_iter(back.take(LAST_BLOCKS_MAX).map(whole));
+        // The keepers may not have flushed what the last recovery handed on, either.
+        if handed.last().is_some_and(|(oldest, _)| oldest.height == genesis.federation().settings.origin) {
+            handed.extend(genesis.predecessor().into_iter().flat_map(|old| old.last_blocks.iter().rev()));
+        }
+        handed.truncate(LAST_BLOCKS_MAX);
+        handed.reverse();
         let (mut last_blocks, mut unrebuilt) = (Vec::new(), Vec::new());
         for (block, handed) in handed.iter_mut().filter(|(_, handed)| matches!(handed, Handed::Whole(_))) {
             match heap.leaf(*block).and_then(|leaf| Some((leaf, heap.rebuild(leaf)?))) {
@@ -238,8 +242,10 @@ impl Heap<'_> {
     fn leaf(&self, id: BlockId) -> Option<&Leaf> {
         let headers = self.salvages.iter().flat_map(|salvage| &salvage.headers).map(|sealed| &sealed.leaf);
         let steps = self.salvages.iter().flat_map(|salvage| &salvage.steps).map(|step| &step.leaf);
+        let shared = self.salvages.iter().flat_map(|salvage| &salvage.shares).map(|(leaf, _)| leaf);
         headers
             .chain(steps)
+            .chain(shared)
             .find(|leaf| leaf.header.height == id.height && leaf.is_well_formed() && leaf.id() == id)
     }
 
@@ -267,8 +273,9 @@ impl Heap<'_> {
     }
 
     fn rebuild(&self, leaf: &Leaf) -> Option<Vec<u8>> {
-        let (id, mut pieces) = (leaf.id(), Gathered::new(leaf.header.body));
-        for (_, share) in self.salvages.iter().flat_map(|salvage| &salvage.shares).filter(|(of, _)| *of == id)
+        let mut pieces = Gathered::new(leaf.header.body);
+        for (_, share) in
+            self.salvages.iter().flat_map(|salvage| &salvage.shares).filter(|(of, _)| of == leaf)
         {
             if pieces.add(share.clone()).is_ok() && pieces.missing() == 0 {
                 return pieces.rebuild();

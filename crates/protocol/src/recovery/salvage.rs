@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofs::certificate::{Aggregate, BlockId};
+use proofs::certificate::Aggregate;
 use proofs::identity::Signature;
 use proofs::pieces::Share;
 use proofs::pool::Roster;
@@ -32,7 +32,8 @@ pub struct Salvage {
     pub(super) snapshot: Snapshot,
     pub(super) steps: Vec<Arc<Step>>,
     pub(super) certificates: Vec<Aggregate>,
-    pub(super) shares: Vec<(BlockId, Share)>,
+    /// Of those blocks, and of any that the last recovery handed on.
+    pub(super) shares: Vec<(Leaf, Share)>,
     /// If not, the peer may have forgotten a block that it voted for.
     pub(super) has_every_vote: bool,
     /// The shards that its disk has whole, each with the height that it has them up to.
@@ -74,11 +75,14 @@ impl Salvage {
         let (tip, settings) = (stored.tip(), stored.federation.settings);
         let epochs = tip.epoch.previous().through(tip.epoch.next());
         let openings = epochs.clone().map(|epoch| settings.closing(epoch.previous()));
-        let heights = tip.height.minus(LAST_BLOCKS_MAX as u64).through(tip.height).chain(openings);
+        let oldest = tip.height.minus(LAST_BLOCKS_MAX as u64);
+        let heights = oldest.through(tip.height).chain(openings);
         let headers: Vec<_> =
             BTreeSet::from_iter(heights).into_iter().filter_map(|at| stored.header(at)).collect();
-        let blocks =
-            BTreeSet::from_iter(headers.iter().map(|header| header.id()).chain(steps.keys().copied()));
+        let inherited = genesis.predecessor().into_iter().flat_map(|old| &old.last_blocks);
+        let inherited = inherited.map(|(block, _)| *block).filter(|block| block.height >= oldest);
+        let blocks = headers.iter().map(|header| header.id()).chain(steps.keys().copied());
+        let blocks = BTreeSet::from_iter(blocks.chain(inherited));
         let unsigned = Self {
             peer: secret.peer_key(),
             signature: Signature([0; 64]),
@@ -88,7 +92,7 @@ impl Salvage {
             snapshot: state.snapshot(),
             steps: steps.into_values().collect(),
             certificates,
-            shares: blocks.into_iter().filter_map(|id| Some((id, stored.shelf.share(id)?.1))).collect(),
+            shares: blocks.into_iter().filter_map(|id| stored.shelf.share(id)).collect(),
             has_every_vote,
             shards: rows.shards().unwrap_or_default().into_iter().filter_map(held).collect(),
         };
