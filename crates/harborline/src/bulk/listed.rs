@@ -1,11 +1,12 @@
 //! Rows from a file, in any order. They are dealt into a scratch file for each shard, so that only the shards
 //! being built are ever in memory.
 
+use std::collections::HashSet;
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Seek, Write};
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 use proofs::codec::{decode, encode};
 use proofs::row::Row;
@@ -89,6 +90,10 @@ impl ByShard for Listed {
         let (file, count) = &mut *self.0[usize::from(shard.0)].as_ref().expect("it was wanted").lock();
         let mut bytes = encode(count);
         file.rewind().and_then(|()| std::io::copy(file.get_mut(), &mut bytes))?;
-        Ok(Box::new(in_order(decode(&bytes)?).into_iter()))
+        let (rows, mut keys): (Vec<Row>, _) = (decode(&bytes)?, HashSet::new());
+        if let Some(Row { key, .. }) = rows.iter().find(|row| !keys.insert(row.key.as_str())) {
+            bail!("{key} is in the import twice, and can have only one value and one holder: leave one out");
+        }
+        Ok(Box::new(in_order(rows).into_iter()))
     }
 }

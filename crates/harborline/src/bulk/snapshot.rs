@@ -20,7 +20,8 @@ pub async fn export(client: &Client, path: &Path) -> Result<()> {
         let mut file = NamedTempFile::new_in(&folder)?;
         client.export::<anyhow::Error>(tempfile_in(&folder)?, BufWriter::new(&mut file)).await?;
         file.as_file().sync_all()?;
-        anyhow::Ok(file.persist_noclobber(path).map(drop).map_err(io::Error::from)?)
+        file.persist_noclobber(path).map_err(io::Error::from)?;
+        anyhow::Ok(File::open(&folder)?.sync_all()?)
     };
     match write.await {
         Err(error) if error.is::<io::Error>() => {

@@ -100,3 +100,21 @@ fn imported_rows_outlive_every_keeper_of_their_shard() {
     has(&others[0].read("dock/old/3999", &written), json!({"value": format!("{:>500}", 3999)}));
     federation.run("export snapshot").says(0, "all 4001 keys");
 }
+
+#[test]
+fn an_export_syncs_its_folder_once_the_file_has_its_name() {
+    let strace = || std::process::Command::new("strace");
+    if !strace().arg("true").output().is_ok_and(|ended| ended.status.success()) {
+        return eprintln!("skipped: the order of syncs, which needs strace");
+    }
+    let federation = Federation::start("--peers 1 --shards 2 --keys 32");
+    let folder = fs::canonicalize(federation.path("")).unwrap();
+    let mut export = strace();
+    export.args("-f -y -e trace=fsync,renameat2,linkat -o calls".split(' ')).current_dir(&folder);
+    export.arg(env!("CARGO_BIN_EXE_harborline")).args(["export", "snapshot", "--dir", "."]);
+    crate::harness::run(&mut export).says(0, "");
+    let calls = fs::read_to_string(federation.path("calls")).unwrap();
+    let mut since_naming = calls.lines().skip_while(|call| !call.contains("snapshot\""));
+    let synced = format!("<{}>", folder.display());
+    assert!(since_naming.any(|call| call.contains("fsync(") && call.contains(&synced)), "{calls}");
+}

@@ -4,6 +4,7 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::process::{Command, Stdio};
 
+use serde_json::json;
 use tempfile::TempDir;
 
 use crate::harness::{Running, SLOT, harborline, run};
@@ -102,4 +103,18 @@ fn a_founder_that_has_lost_its_genesis_file_keeps_its_data_when_it_does_as_it_is
     fs::remove_file(path("acme/genesis")).unwrap();
     ran("accept east --dir acme").says(1, "is a peer of federation");
     accept_and(format!("get {SLOT} --dir acme"), "L1");
+}
+
+#[test]
+fn an_import_that_gives_one_held_key_to_two_brokers_is_refused() {
+    let dir = tempfile::tempdir().unwrap();
+    let ran = |words: &str| run(&mut command_in(&dir, words));
+    for firm in ["acme", "bolt"] {
+        let card = ran(&format!("card {firm} --root {firm}.root --dir {firm}")).out;
+        fs::write(dir.path().join(format!("{firm}.card")), card).unwrap();
+    }
+    let line = |firm| json!({"key": SLOT, "value": firm, "broker": firm}).to_string() + "\n";
+    fs::write(dir.path().join("rows"), ["acme", "bolt"].map(line).concat()).unwrap();
+    ran("found west acme.card bolt.card --import rows --out genesis")
+        .says(1, &format!("{SLOT} is in the import twice"));
 }

@@ -1,0 +1,8 @@
+# An import dropped one of two holders of a key, and an export did not sync its folder
+
+A file of first rows gave one held slot to two brokers. `found` kept the later line and said nothing, so the first broker's booking
+was gone. Sorting a shard's rows let the last of several with one key win. An import now refuses any key that it is given twice, and names it.
+The test is `an_import_that_gives_one_held_key_to_two_brokers_is_refused`. It costs a set of one shard's keys while that shard is sorted.
+
+`export` synced its file and then named it, but did not sync the folder. A power cut could so take a file that it had called verified.
+It now does, at the cost of one more sync. `an_export_syncs_its_folder_once_the_file_has_its_name` watches its system calls, where there is `strace`.
