@@ -4,9 +4,12 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use rustix::process::Signal;
-use serde_json::json;
+use serde_json::{Value, json};
 
-use crate::harness::{Federation, Peer, SLOT, eventually, has, run, signal};
+use crate::harness::{Federation, Peer, Running, SLOT, eventually, has, run, signal};
+
+/// What a salvage and a file of last blocks start with.
+const MAGIC_BYTES: usize = 21;
 
 fn workload(federation: &Federation, name: &str, words: &str) {
     fs::write(federation.path(&format!("{name}.trace")), federation.run(&format!("workload {words}")).out)
@@ -17,6 +20,29 @@ fn salvage(federation: &Federation, peer: &Peer) -> String {
     let said = federation.run(&format!("recover salvage --dir {}", peer.name));
     said.says(0, "retired");
     said.out.split_whitespace().find(|word| word.ends_with(".salvage")).unwrap().to_owned()
+}
+
+/// Retires the peers, and lists their salvages.
+fn salvages(federation: &Federation, peers: &[Peer]) -> String {
+    Vec::from_iter(peers.iter().map(|peer| salvage(federation, peer))).join(" ")
+}
+
+/// Every peer of five loses power just after a booking, which no keeper has flushed.
+fn crashed_after_a_booking() -> (Federation, Value) {
+    let mut federation = Federation::start("--peers 5 --shards 2");
+    let booked = federation.peers[0].book(SLOT, "load L1");
+    federation.peers.iter().for_each(|peer| signal(peer.pid, Signal::KILL));
+    has(&booked, json!({"result": "booked"}));
+    federation.stop(Signal::TERM);
+    (federation, booked)
+}
+
+/// Starts the peers, and reads the booking from them.
+fn find_the_booking(peers: &[Peer], booked: &Value) -> Vec<Running> {
+    let running = peers.iter().map(Peer::restart).collect();
+    peers.iter().for_each(Peer::wait_until_serving);
+    has(&peers[0].read(SLOT, booked), json!({"value": "load L1"}));
+    running
 }
 
 /// Asks as a program does, which has the federation's genesis file and a file for its certified height.
@@ -61,11 +87,13 @@ fn brokers_with_two_thirds_of_the_stake_recover_every_confirmed_booking_and_fewe
     federation.run("recover salvage --dir p0").says(1, "stop it first");
     // p2 sleeps through all this.
     running.drain(..2).for_each(drop);
-    let salvages = [&left[0], &left[1]].map(|peer| salvage(&federation, peer)).join(" ");
+    let salvages = salvages(&federation, &left[..2]);
     federation.run("peer --dir p0").says(1, "has retired");
+    // Two peers of five lack pieces of any block that one of them was too slow to vote for. Every booking is read back below.
+    let lacking = "--accept-loss notarized,blocks,shards";
     for peer in ["p0", "p1"] {
         let draft = format!(
-            "recover draft {salvages} --drop-peer p3 --drop-broker b4 --dir {peer} --out {peer}.genesis"
+            "recover draft {salvages} --drop-peer p3 --drop-broker b4 {lacking} --dir {peer} --out {peer}.genesis"
         );
         federation.run(&draft).says(0, "It recovers");
     }
@@ -150,4 +178,110 @@ fn a_test_federation_is_recovered_twice_and_then_grows() {
     eventually("the new log is archived", || is_archived().then_some(()));
     federation.run("audit").says(0, "running them again gave the same outcomes");
     federation.check(&["first", "second", "third", "read-back"]);
+}
+
+#[test]
+fn a_rivals_file_of_last_blocks_that_lacks_them_is_refused() {
+    let (federation, booked) = crashed_after_a_booking();
+    let left = &federation.peers[..3];
+    let salvages = salvages(&federation, left);
+    federation.run(&format!("recover draft {salvages} --drop-peer p3,p4 --dir p0 --out new")).says(0, "kept");
+    (0..5).for_each(|broker| federation.run(&format!("sign new --broker b{broker}")).says(0, "signed"));
+
+    let true_file = fs::read(federation.path("new.blocks")).unwrap();
+    fs::write(federation.path("rival.blocks"), [&true_file[..MAGIC_BYTES], &[0; 4]].concat()).unwrap();
+    for Peer { name, .. } in left {
+        let accept = |blocks| federation.run(&format!("accept new --blocks {blocks} --dir {name}"));
+        accept("rival.blocks").says(1, "lacks block");
+        accept("new.blocks").says(0, "Accepted");
+    }
+    find_the_booking(left, &booked);
+}
+
+#[test]
+fn a_draft_that_leaves_out_what_a_salvage_proves_is_refused() {
+    let mut federation = Federation::start("--peers 4 --shards 2 --epoch-blocks 30");
+    let peers = federation.peers.clone();
+    while peers[0].put(json!({"dock/busy/key": "work"}))["height"].as_u64().unwrap() <= 200 {}
+    let booked = peers[0].book(SLOT, "load L1")["height"].as_u64().unwrap();
+    federation.stop(Signal::TERM);
+    fs::remove_dir_all(&peers[3].data).unwrap();
+    let all = salvages(&federation, &peers);
+    let draft =
+        |salvages: &str, peer| federation.run(&format!("recover draft {salvages} --dir {peer} --out new"));
+    draft(&all, "p3").says(1, &format!("because of {}", salvage(&federation, &peers[0])));
+    draft("--drop-peer p0,p1,p2", "p3").says(1, "only 0 seats");
+    assert!(!federation.path("new").exists());
+
+    draft(&all, "p0").says(0, "kept");
+    let genesis = proofs::Genesis::from_file(&fs::read(federation.path("new")).unwrap()).unwrap();
+    assert!(genesis.federation().settings.origin.0 > booked);
+}
+
+#[test]
+fn whoever_passes_a_salvage_on_cannot_change_what_it_holds() {
+    let mut federation = Federation::start("--peers 4 --shards 2");
+    let peers = federation.peers.clone();
+    // p0 is down while the others confirm a booking.
+    peers[0].kill();
+    has(&peers[1].book(SLOT, "load L1"), json!({"result": "booked"}));
+    federation.stop(Signal::TERM);
+    let names = Vec::from_iter(peers.iter().map(|peer| salvage(&federation, peer)));
+    // A salvage starts with its peer's key and signature. The rival puts those before what p0 had.
+    let (signed, old) = (MAGIC_BYTES + 32 + 64, fs::read(federation.path(&names[0])).unwrap());
+    for name in &names[1..] {
+        let true_file = fs::read(federation.path(name)).unwrap();
+        fs::write(federation.path(name), [&true_file[..signed], &old[signed..]].concat()).unwrap();
+    }
+    federation
+        .run(&format!("recover draft {} --dir p0 --out new", names.join(" ")))
+        .says(1, "has been changed");
+}
+
+#[test]
+fn a_draft_refuses_to_lose_a_shard_until_that_loss_is_accepted() {
+    let mut federation = Federation::start("--peers 4 --shards 1 --keys 32");
+    federation.stop(Signal::TERM);
+    // The registry still lists the survivors as keepers.
+    federation.peers[..3].iter().for_each(|peer| fs::remove_file(peer.data.join("rows")).unwrap());
+    let recover = |flags| federation.run(&format!("dev recover --drop-peer p3 {flags}"));
+    recover("").says(1, "`--accept-loss shards`");
+    recover("--accept-loss unseen,notarized,blocks").says(1, "comes back: 0.");
+    recover("--accept-loss shards").says(0, "Accepted as lost");
+}
+
+#[test]
+fn accepting_a_recovery_again_after_files_were_lost_or_restored_keeps_the_journal() {
+    let mut federation = Federation::start("--peers 4 --shards 2");
+    federation.stop(Signal::TERM);
+    let backup =
+        ["p0/genesis", "p0/secrets.toml"].map(|name| (name, fs::read(federation.path(name)).unwrap()));
+    federation.run("dev recover --drop-peer p3").says(0, "resumes it");
+    federation.resume();
+    let booked = federation.peers[0].book(SLOT, "load L1");
+    federation.stop(Signal::TERM);
+
+    let journal = || fs::read(federation.path("p0/data/journal")).unwrap();
+    let voted = journal();
+    for restored in [&backup[..1], &backup, &[]] {
+        fs::remove_file(federation.path("p0/genesis")).unwrap();
+        restored.iter().for_each(|(name, bytes)| fs::write(federation.path(name), bytes).unwrap());
+        federation.run("accept genesis --blocks recovered.blocks --dir p0").says(0, "Accepted");
+        assert!(journal().len() == voted.len(), "the peer has forgotten its votes");
+    }
+    find_the_booking(&federation.peers, &booked);
+}
+
+#[test]
+fn the_last_booking_outlives_a_second_recovery_that_follows_at_once() {
+    let (mut federation, booked) = crashed_after_a_booking();
+    for dropped in ["p3,p4", "p2"] {
+        federation.run(&format!("dev recover --drop-peer {dropped}")).says(0, "resumes it");
+    }
+    let peers = federation.list();
+    let _running = find_the_booking(peers, &booked);
+    has(
+        &peers[0].get(&format!("/v1/outcomes/{}", booked["ticket"].as_str().unwrap())),
+        json!({"outcome": "committed", "root": booked["root"]}),
+    );
 }
