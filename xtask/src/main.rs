@@ -2,9 +2,10 @@
 
 mod fuzz;
 mod outside;
+mod recorders;
 
 use std::env;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::thread::available_parallelism;
 use std::time::Instant;
@@ -25,6 +26,9 @@ enum Task {
     },
     /// Fuzz every decoder, verifier and role. Needs nightly Rust and `cargo install --locked cargo-fuzz`
     Fuzz(fuzz::Args),
+    /// Record real peers under load and faults, and hold the record against outside/promises.md. Needs root
+    #[command(disable_help_flag = true)]
+    Outside(recorders::Args),
 }
 
 /// Cargo runs as many tests at once as there are cores, and a federation's peers size their threads likewise.
@@ -44,6 +48,7 @@ fn main() -> Result<()> {
     match Task::parse() {
         Task::Test { skip_nothing } => test(skip_nothing),
         Task::Fuzz(args) => fuzz::run(&args),
+        Task::Outside(args) => recorders::run(&root()?, &args),
     }
 }
 
@@ -53,10 +58,11 @@ fn test(skip_nothing: bool) -> Result<()> {
     if !has_networks {
         skipped.push("the federation behind NAT, for lack of root, iproute2 or nftables".into());
     }
-    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("..").canonicalize()?;
+    let root = root()?;
     let mut steps = Vec::from(STEPS.map(|(name, arguments)| (name, vec![cargo(arguments)])));
     steps.extend(outside::steps(&root, &mut skipped));
     steps.extend(outside::checkers(&root, &mut skipped));
+    steps.extend(recorders::step(&root, has_networks, &mut skipped));
     if !skip_nothing {
         skipped.push("the documents' examples that take minutes: give --skip-nothing".into());
     }
@@ -93,6 +99,10 @@ fn can_make_networks() -> bool {
     let ran =
         Command::new("unshare").args(["--map-root-user", "--net", "--mount", "sh", "-c", trial]).output();
     ran.is_ok_and(|ran| ran.status.success())
+}
+
+fn root() -> Result<PathBuf> {
+    Ok(Path::new(env!("CARGO_MANIFEST_DIR")).join("..").canonicalize()?)
 }
 
 fn cargo(arguments: &str) -> Command {

@@ -15,7 +15,7 @@ const PYTHONS: [&str; 5] = ["python3", "python3.14", "python3.13", "python3.12",
 
 /// The steps that this machine can run. What it cannot is added to `skipped`.
 pub fn steps(root: &Path, skipped: &mut Vec<String>) -> Vec<Step> {
-    let Some(python) = PYTHONS.into_iter().find(is_fit) else {
+    let Some(python) = python() else {
         let what = "the tests of the Python package, the console and the OpenAPI document";
         skipped.push(format!("{what}, for lack of Python 3.11 or later with its venv module"));
         return Vec::new();
@@ -71,7 +71,11 @@ pub fn checkers(root: &Path, skipped: &mut Vec<String>) -> Option<Step> {
     Some(("checkers that were written elsewhere", vec![tests]))
 }
 
-fn target(root: &Path) -> PathBuf {
+pub fn python() -> Option<&'static str> {
+    PYTHONS.into_iter().find(is_fit)
+}
+
+pub fn target(root: &Path) -> PathBuf {
     root.join(env::var_os("CARGO_TARGET_DIR").unwrap_or("target".into()))
 }
 

@@ -1,0 +1,191 @@
+"""A federation of real peer processes, founded as docs/first-day.md says, and plain HTTP calls to their gateways."""
+
+import http.client
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+import time
+import tomllib
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from wires import Wires
+
+LENIENCE = 1  # How many times as long as usual each wait may last
+
+
+def until(seconds, what, condition):
+    seconds *= LENIENCE
+    deadline = time.monotonic() + seconds
+    while not (found := condition()):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"waited {seconds} s for {what}")
+        time.sleep(0.1)
+    return found
+
+
+class Peer:
+    def __init__(self, federation, name, broker, port):
+        self.federation, self.name, self.broker = federation, name, broker
+        self.dir = federation.dir / name
+        self.port, self.public_port, self.http_port = port, port + 1, port + 2
+        self.process = None
+        federation.wires.add(name, self.public_port, self.port)
+
+    def place(self):
+        listen, address = f"127.0.0.1:{self.port}", f"127.0.0.1:{self.public_port}"
+        return ["--dir", self.name, "--name", self.name, "--listen", listen, "--address", address]
+
+    def configure(self):
+        path = self.dir / "settings.toml"
+        text = path.read_text()
+        for name, value in {"http_port": self.http_port, "patience_seconds": self.federation.patience}.items():
+            text = re.sub(rf"(?m)^{name} = .*$", f"{name} = {value}", text)
+        path.write_text(text)
+        self.token = tomllib.loads((self.dir / "secrets.toml").read_text())["token"]
+
+    def start(self):
+        with open(self.dir / "output", "ab") as output:
+            command = [self.federation.program, "peer", "--dir", self.dir]
+            # In this program's own group, a paused peer would get SIGHUP if the shell that started the run ended.
+            self.process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=output, stderr=output, start_new_session=True)
+        self.federation.wires.pids[self.name] = self.process.pid
+
+    def kill(self):
+        process, self.process = self.process, None
+        if process:
+            process.kill()
+            process.wait()
+
+    def pause(self):
+        self.process.send_signal(signal.SIGSTOP)
+
+    def resume(self):
+        self.process.send_signal(signal.SIGCONT)
+
+    def wire(self, state):
+        self.federation.wires.set(self.name, state)
+
+    def back_up(self):
+        """Copies `data` as a crash would leave it."""
+        shutil.rmtree(self.dir / "old-data", ignore_errors=True)
+        self.pause()
+        subprocess.run(["cp", "-a", self.dir / "data", self.dir / "old-data"], check=False)
+        self.resume()
+
+    def connect(self, timeout):
+        return http.client.HTTPConnection("127.0.0.1", self.http_port, timeout=timeout)
+
+    def call(self, method, path, body=None, key=None, timeout=None):
+        """The status and the body. With no answer, the status is None and the body says why."""
+        headers = {"Authorization": f"Bearer {self.token}", **({"Idempotency-Key": key} if key else {})}
+        connection = self.connect(timeout or 2 * self.federation.patience + 15)
+        try:
+            connection.request(method, path, None if body is None else json.dumps(body), headers)
+            response = connection.getresponse()
+            text = response.read().decode(errors="replace")
+            is_json = "json" in response.getheader("content-type", "")
+            return response.status, json.loads(text) if is_json else text
+        except (OSError, http.client.HTTPException) as why:
+            return None, type(why).__name__
+        finally:
+            connection.close()
+
+    def status(self):
+        status, body = self.call("GET", "/v1/status", timeout=2)
+        return body if status == 200 else {}
+
+    def is_well(self):
+        status = self.status()
+        return status.get("serving") and not status["mending"] and status["age_ms"] < 3000
+
+    def wait_until_well(self, seconds=120):
+        until(seconds, f"{self.name} to serve", self.is_well)
+
+
+class Federation:
+    """Peer i belongs to broker i mod `brokers`, and takes three ports from `base_port` + 3i."""
+
+    def __init__(self, program, folder, peers, brokers, base_port, patience=5, epoch_blocks=100):
+        self.program, self.dir, self.patience = os.path.abspath(program), Path(folder).resolve(), patience
+        self.epoch_blocks = epoch_blocks
+        self.dir.mkdir(parents=True)
+        self.wires = Wires()
+        self.brokers = [f"b{nth}" for nth in range(brokers)]
+        self.peers = [Peer(self, f"p{nth}", f"b{nth % brokers}", base_port + 3 * nth) for nth in range(peers)]
+
+    def of(self, broker):
+        return [peer for peer in self.peers if peer.broker == broker]
+
+    def attempt(self, *arguments):
+        environment = {**os.environ, "HARBORLINE_PASSPHRASE": ""}
+        how = dict(cwd=self.dir, env=environment, stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=180 * LENIENCE)
+        return subprocess.run([self.program, *map(str, arguments)], **how)
+
+    def command(self, *arguments):
+        done = self.attempt(*arguments)
+        if done.returncode:
+            raise RuntimeError(f"harborline {arguments[0]} failed: {done.stdout}{done.stderr}")
+        return done.stdout.strip()
+
+    def __enter__(self):
+        def give_up(*_):
+            self.__exit__()
+            os._exit(2)  # Callers may be waiting for answers that will not come.
+
+        for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+            signal.signal(number, give_up)
+        try:
+            self.found()
+        except BaseException:
+            self.__exit__()
+            raise
+        return self
+
+    def __exit__(self, *_):
+        for peer in self.peers:
+            peer.kill()
+
+    def found(self):
+        founders, later = self.peers[: len(self.brokers)], self.peers[len(self.brokers) :]
+        for peer in founders:
+            card = self.command("card", peer.broker, "--root", f"{peer.broker}.root", *peer.place())
+            (self.dir / f"{peer.broker}.card").write_text(card + "\n")
+        cards = [f"{broker}.card" for broker in self.brokers]
+        described = self.command("found", "outside", *cards, "--out", "genesis", "--epoch-blocks", self.epoch_blocks)
+        contact = re.search(r"[0-9a-f]{64}@\S+", described)[0]
+        for broker in self.brokers:
+            self.command("sign", "genesis", "--root", f"{broker}.root")
+        for peer in founders:
+            self.command("accept", "genesis", "--dir", peer.name)
+            peer.configure()
+            peer.start()
+        for peer in founders:
+            peer.wait_until_well()
+
+        def enrol(broker):
+            for peer in (peer for peer in later if peer.broker == broker):
+                card = self.command("apply", broker, "--genesis", "p0/genesis", "--contact", contact, *peer.place())
+                self.command("enrol", card, "--root", f"{broker}.root", "--dir", self.of(broker)[0].name)
+                peer.configure()
+                peer.start()
+
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(enrol, self.brokers))
+        for peer in later:
+            peer.wait_until_well()
+
+    def wait_until_all_have_seats(self):
+        """Until then a founder has all of its broker's seats, and two founders that are down stop the log."""
+
+        def in_pool(peer):
+            _, health = peer.call("GET", "/v1/health")
+            return isinstance(health, dict) and health.get("in_pool")
+
+        deadline = time.monotonic() + 180 * LENIENCE
+        while not all(map(in_pool, self.peers)) and time.monotonic() < deadline:
+            for nth in range(10):  # An idle log is slow to reach the next draw.
+                self.peers[0].call("POST", "/v1/transactions", {"writes": {"trailer/tick": str(nth)}})

@@ -1,0 +1,255 @@
+#!/usr/bin/env python3
+"""Shows that the checker can fail: plants one fault at a time in a real record. Usage: plant.py RECORD
+
+Each must add a violation of its own kind to those that the record has already. Exits with 0 only if all do.
+"""
+
+import copy
+import json
+import pickle
+import sys
+from collections import Counter
+
+sys.dont_write_bytecode = True
+from check import SAVED, Checker, load, verdict
+
+PLANTS = []
+
+
+def catches(kind):
+    return lambda plant: PLANTS.append((kind, plant))
+
+
+def every(events, what):
+    return [event for event in events if event["what"] == what]
+
+
+def call(events, kind, fits=lambda call: True, status=200):
+    """A call from the middle of the run."""
+    found = [each for each in every(events, "call") if each["kind"] == kind and each["status"] == status and fits(each)]
+    return found[len(found) // 2]
+
+
+def saved(events, kind, keyed=False):
+    return call(events, kind, lambda each: verdict(each) == SAVED and bool(each["key"]) == keyed and each["answer"].get("height", 1))
+
+
+def history(events, id):
+    return next(each for each in every(events, "history") if each["id"] == id)
+
+
+def standing(events):
+    """Two histories whose appointments are still booked at one facility."""
+    found = [each for each in every(events, "history") if each["revisions"][-1]["appointment"]["state"] == "booked"]
+    return [each for each in found if each["revisions"][0]["appointment"]["facility"] == "ORD-17"][:2]
+
+
+def cells(events):
+    return next(each for each in every(events, "folder") if each["folder"] == "facility/ord-17/")["rows"]
+
+
+def refuse(call):
+    call["answer"] = {"result": "failed", "message": "Planted.", "height": None}
+
+
+def again(events, first):
+    """The same request, made again after the run."""
+    ended = every(events, "call")[-1]["ended"]
+    events.append(copy.deepcopy(first) | {"began": ended + 1, "ended": ended + 2})
+    return events[-1]
+
+
+def posts(events):
+    return [each for each in every(events, "webhook") if each["peer"] == "p0"]
+
+
+@catches("a door went twice")
+def share_a_door(events):
+    one, other = (each["revisions"][-1]["appointment"] for each in standing(events))
+    other.update(door=one["door"], start=one["start"])
+
+
+@catches("a pallet went twice")
+def write_over_a_pallet(events):
+    writes = max((each["writes"] for each in every(events, "key") if each["key"].endswith("/0001")), key=len)
+    del writes[1]
+
+
+@catches("a run was oversold")
+def shrink_a_run(events):
+    write = next(each for each in every(events, "key") if each["key"].endswith("/t7"))["writes"][0]
+    write["value"] = json.dumps({"positions": []})
+
+
+@catches("a confirmed write is not in the log")
+def lose_an_appointment(events):
+    events.remove(history(events, saved(events, "book")["answer"]["appointment"]["id"]))
+
+
+@catches("a confirmed write is not in the log")
+def lose_a_cancellation(events):
+    history(events, saved(events, "cancel")["about"]["id"])["revisions"].pop()
+
+
+@catches("a confirmed write is not in the log")
+def lose_pallets(events):
+    id = saved(events, "space")["answer"]["space"]["id"]
+    for write in (write for each in every(events, "key") for write in each["writes"] if write["value"] == id):
+        write["value"] = None
+
+
+@catches("an edit silently stranded an appointment")
+def strand_unasked(events):
+    for each in every(events, "call"):
+        if each["kind"] == "edit":
+            each["about"]["strand"] = False
+
+
+@catches("the answer to an edit leaves out what it stranded")
+def hide_the_stranded(events):
+    for each in every(events, "call"):
+        if each["kind"] == "edit" and each["status"] == 200:
+            each["answer"].pop("stranded", None)
+
+
+@catches("a refused write was saved")
+def refuse_a_booking_that_was_saved(events):
+    refuse(saved(events, "book"))
+
+
+@catches("a refused write was saved")
+def refuse_a_move_that_was_saved(events):
+    refuse(saved(events, "move"))
+
+
+@catches("told that nothing changed, though a call under that key was saved [200 failed Planted")
+def refuse_a_repeat(events):
+    refuse(again(events, saved(events, "book", keyed=True)))
+
+
+@catches("a key gave two results [a refusal, and then saved")
+def save_what_was_refused(events):
+    first = saved(events, "book", keyed=True)
+    events.append(first | {"began": first["began"] - 2, "ended": first["began"] - 1})
+    refuse(events[-1])
+
+
+@catches("a read was not fresh")
+def miss_what_another_gateway_confirmed(events):
+    read = every(events, "call")[-1]
+    other = next(peer for peer in events[0]["peers"] if peer != read["peer"])
+    events.append(read | {"kind": "pry", "peer": other, "began": read["began"] - 0.002, "ended": read["began"] - 0.001, "answer": {"height": read["answer"]["height"] + 1}})
+
+
+@catches("a key gave two results [saved")
+def answer_a_repeat_otherwise(events):
+    again(events, saved(events, "space", keyed=True))["answer"]["space"]["pallets"] += 1
+
+
+@catches("a request took effect twice")
+def book_a_key_twice(events):
+    twin = copy.deepcopy(history(events, saved(events, "book", keyed=True)["answer"]["appointment"]["id"]))
+    events.append(twin | {"id": "twin"})
+
+
+@catches("told that what was confirmed does not exist [look")
+def deny_an_appointment(events):
+    call(events, "look").update(status=404, answer={"error": "Planted."}, began=1e10, ended=1e10)
+
+
+@catches("a refusal was never true")
+def call_a_free_door_taken(events):
+    taken = call(events, "space", lambda each: each["answer"]["result"] == "taken")
+    for each in every(events, "call"):
+        if each["request"] == taken["request"]:
+            each["body"]["pallets"] = 0
+
+
+@catches("a cell is held for no appointment")
+def leave_a_cell_behind(events):
+    cells(events).append({"key": "facility/ord-17/2100-01-04T14:00Z 1", "value": standing(events)[0]["id"], "writer": "b0"})
+
+
+@catches("an appointment lacks a cell")
+def move_by_halves(events):
+    del cells(events)[0]
+
+
+@catches("a facility's day is wrong")
+def leave_a_holding_out(events):
+    call(events, "day", lambda each: each["answer"]["holdings"])["answer"]["holdings"].pop()
+
+
+@catches("the free doors are wrong")
+def hide_a_free_door(events):
+    call(events, "free", lambda each: each["answer"]["free"])["answer"]["free"].pop()
+
+
+@catches("a broker's list is wrong")
+def hide_a_stranding(events):
+    for shown in (shown for each in every(events, "call") if each["kind"] == "list" and each["status"] == 200 for shown in each["answer"]["appointments"]):
+        shown["stranded"] = None
+
+
+@catches("a gateway went back in height")
+def read_from_the_past(events):
+    again(events, call(events, "list"))
+
+
+@catches("the calendar leaves out an appointment")
+def empty_a_calendar(events):
+    call(events, "calendar", lambda each: "VEVENT" in each["answer"])["answer"] = ""
+
+
+@catches("the calendar shows an appointment wrongly")
+def shift_a_calendar(events):
+    feed = call(events, "calendar", lambda each: "VEVENT" in each["answer"])
+    feed["answer"] = feed["answer"].replace("00Z\r\nDTEND", "01Z\r\nDTEND")
+
+
+@catches("a rival was shown a load")
+def show_a_load(events):
+    load = next(each["body"]["load"] for each in every(events, "call") if each["kind"] == "book" and (each["broker"], each["about"]["facility"]) == ("b0", "ORD-17"))
+    call(events, "day", lambda each: each["broker"] == "b1")["answer"]["facility"]["note"] = load
+
+
+@catches("a webhook missed a change")
+def drop_a_webhook(events):
+    for post in [post for post in posts(events) if post["id"] == posts(events)[9]["id"]]:
+        post["taken"] = False
+
+
+@catches("a webhook is out of order")
+def deliver_a_webhook_early(events):
+    events.insert(1, posts(events)[-1])
+
+
+@catches("a webhook's signature is wrong")
+def change_a_webhook(events):
+    posts(events)[3]["body"] += " "
+
+
+@catches("a feed told of a change twice")
+def repeat_a_change(events):
+    events.append(next(each for each in every(events, "feed") if each["changes"]))
+
+
+def main(path):
+    record = pickle.dumps(load(path))
+
+    def count(plant):
+        events = pickle.loads(record)
+        plant(events)
+        return Counter(kind for kind, _ in Checker(events).run())
+
+    before, missed = count(lambda events: None), 0
+    for kind, plant in PLANTS:
+        is_caught = any(found.startswith(kind) for found in count(plant) - before)
+        print("caught" if is_caught else "MISSED", plant.__name__.replace("_", " "), flush=True)
+        missed += not is_caught
+    print(f"{len(PLANTS) - missed} of {len(PLANTS)} planted faults were caught")
+    return 1 if missed else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main(sys.argv[1]))
