@@ -108,7 +108,7 @@ class Checker:
                 is_late = call["body"] and call["body"].get("read_height", float("inf")) < self.anyone.by(call["began"]) - WINDOW / 2
                 if call["status"] == 503 and "height" in call["query"] and call["route"] != "receipts":
                     self.broken("P40/recent-height-not-served", f"{call['path']}, when {self.anyone.by(call['began'])} was the newest: {words(call)}", call)
-                elif call["status"] == 503 or call["body"] and call["answer"].get("outcome") in ("refused", "unknown") and not is_late:
+                elif call["status"] == 503 or call["body"] and call["answer"].get("outcome") in ("refused", "unknown") and not is_late and not is_stored(call):
                     self.broken(f"P48/refused-{call['route']}", f"{call['began'] - since:.0f} s into a calm: {words(call)}", call)
             for entry in self.entries["background"]:
                 for began, ended, why in entry["refused"]:
@@ -316,6 +316,8 @@ class Checker:
         elif result(call) == "denied":
             read = int(answer["ticket"].split("@")[1]) if answer.get("ticket") else self.gateway[call["peer"]].by(call["began"])
             is_rivals = lambda key, place: (was := log.before(key, place)).value is not None and was.writer != request.broker
+            # Under a request key, the denial that an earlier call met is stored and given again.
+            read = min([read] + [self.gateway[each["peer"]].by(each["began"]) for each in request.calls if each is not call and each["began"] < call["at"]])
             places = places + self.heights_during(call, read)
             if not any(key[0] == "@" and not key.startswith(f"@{request.broker}/") or key.startswith("held/") and is_rivals(key, place) for key in request.keys for place in places):
                 self.broken("P10/denied-without-cause", words(call), call)
@@ -458,6 +460,12 @@ class Checker:
 def place_of(call):
     answer = call["answer"]
     return (answer["height"], answer["index"]) if answer.get("index") is not None else None
+
+
+def is_stored(call):
+    """Whether this refusal is only that which an earlier call under its request key was given."""
+    earlier = [each for each in call["request"].calls if each["at"] < call["began"]] if "request" in call else []
+    return says_not_saved(call) and any(result(each) == result(call) for each in earlier)
 
 
 def words(call):
