@@ -19,7 +19,8 @@ MARK = "SEALED"  # Every load has this in it, so that it can be looked for on di
 
 def next_clock_change(zone):
     noon = lambda day: datetime(day.year, day.month, day.day, 12, tzinfo=ZoneInfo(zone)).utcoffset()
-    days = (date.today() + timedelta(days=ahead) for ahead in range(5, 370))
+    # A calendar ends 60 days ahead by the log's clock, which the checker knows only to within seconds.
+    days = (date.today() + timedelta(days=ahead) for ahead in range(5, 370) if abs(ahead - 60) > 2)
     return next((day for day in days if noon(day) != noon(day - timedelta(days=1))), date.today() + timedelta(days=40))
 
 
@@ -191,7 +192,7 @@ class Dispatcher:
             self.send(self.rng.choice(self.gateways), self.rng.choice(recent))
 
     def sealed(self):
-        return {"load": f"{MARK}-{self.broker}-{secrets.token_hex(6)}", "details": {"driver": f"{MARK}-{secrets.token_hex(4)}"}}
+        return {"load": f"{MARK}-{self.broker}-{secrets.token_hex(10)}", "details": {"driver": f"{MARK}-{secrets.token_hex(10)}"}}
 
     def when(self, start):
         return start.astimezone(timezone(timedelta(minutes=self.rng.choice([0, -360, 345, 840])))).isoformat()
