@@ -26,7 +26,8 @@ def enter_own_network():
     if os.environ.get("OUTSIDE_HAS_NETWORK") != "1":
         os.execvpe("unshare", ["unshare", "--net", "--mount", sys.executable, *sys.argv], os.environ | {"OUTSIDE_HAS_NETWORK": "1"})
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))
+    for number in (signal.SIGTERM, signal.SIGHUP):
+        signal.signal(number, lambda number, _: sys.exit(128 + number))
 
 
 class Record:
@@ -114,7 +115,8 @@ class Federation:
             self.record.add("start", peer=peer.name, disk=disk, clock_error=clock_error, trust=trust)
             with open(peer.folder / "output", "a") as output:
                 command = [self.program, "peer", "--dir", peer.folder] + ["--lie"] * peer.liar + ["--trust-disk"] * trust
-                peer.process = subprocess.Popen(command, stdout=output, stderr=output, group=peer.group, env=environment)
+                # In this program's own group, a paused peer would get SIGHUP if the shell that started the run ended.
+                peer.process = subprocess.Popen(command, stdout=output, stderr=output, group=peer.group, env=environment, start_new_session=True)
 
     def invite(self, broker):
         """Starts a new peer of this broker from nothing but an invitation. It is listed once it has a gateway."""
