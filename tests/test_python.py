@@ -104,6 +104,8 @@ def test_a_booking_is_made_once_and_stands_if_it_cannot_move(brokers, day):
     with pytest.raises(harborline.Taken, match="b1 has"):
         ann.move(first, day + "0900")
     assert (ann.release(first), ann.release(first), ann.get(day + "0800")) == (True, False, None)
+    with pytest.raises(harborline.NotFound, match="no longer has"):
+        ann.move(first, day + "1000")
 
 
 def test_asking_again_for_ones_own_booking_returns_it(brokers, day):

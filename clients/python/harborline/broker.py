@@ -143,7 +143,8 @@ class Broker:
         """Books `slot` or else the first of `or_else` that is free, and raises `Taken` if none is.
 
         Only if one is booked is `also` written, and the booking that it `replaces` released. If this broker has made
-        the same booking already, that one is returned, and its receipt says that this is a repeat.
+        the same booking already, that one is returned, and its receipt says that this is a repeat. Otherwise it raises
+        `NotFound` unless this broker still has all that it `replaces`.
         """
         if isinstance(or_else, str):
             raise TypeError("or_else is a list of slots, so put this one in a list")
@@ -158,11 +159,11 @@ class Broker:
     def move(
         self, booking: Booking, to: Slot, *, or_else: Sequence[Slot] = (), request_key: str | None = None
     ) -> Booking:
-        """If this raises `Taken`, the booking stands where it was."""
+        """If this raises `Taken`, the booking stands where it was. One that is gone raises `NotFound`."""
         return self.book(to, booking.value, or_else=or_else, replaces=booking, request_key=request_key)
 
     def release(self, booking: Booking, *, request_key: str | None = None) -> bool:
-        """Deletes those of its keys that still hold its value, and says whether any did."""
+        """Deletes those of its keys that still hold its value as this broker wrote it, and says whether any did."""
         return self._core.release(booking.keys, booking.value, request_key)
 
     def transact(self, body: Callable[[Transaction], T], *, request_key: str | None = None) -> Done[T]:

@@ -17,7 +17,7 @@ use proofs::{CertifiedHeader, Folder, Genesis, Height, Key, Position, SecretKey,
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
-use crate::errors::{NotSaved, invalid};
+use crate::errors::{NotFound, NotSaved, invalid};
 use crate::waiter::Waiter;
 
 /// A key, its value, the broker that wrote it, and the height at which it did.
@@ -142,7 +142,15 @@ impl Connection {
         };
         let mut attempts = Vec::new();
         let done = self.waiter.call(py, self.request(request_key).record(&mut attempts).book(&booking))?;
-        let choice = if let Booked::Choice(choice) = done.value { Some(choice) } else { None };
+        let choice = match done.value {
+            Booked::Choice(choice) => Some(choice),
+            Booked::Taken => None,
+            Booked::Gone => {
+                return Err(NotFound::new_err(
+                    "Not booked: your broker no longer has the booking that this was to replace. Nothing changed.",
+                ));
+            }
+        };
         let read_height = attempts.last().and_then(|attempt| attempt.read_height);
         Ok((choice, saved(&done), read_height.map(|height| height.0)))
     }

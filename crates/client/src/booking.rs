@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use futures::future::OptionFuture;
+use proofs::row::Row;
 use proofs::transaction::{CHOICES_MAX, Read};
 use proofs::{Height, Key, Position, Value};
 use protocol::consensus::{BLOCK_GAP, CLOCK_SKEW_MAX};
@@ -22,7 +24,7 @@ pub struct Booking {
     pub value: Value,
     /// Written with the booking, or not at all. `None` deletes.
     pub also: Vec<(Key, Option<Value>)>,
-    /// Released with the booking, or not at all.
+    /// Released with the booking, or not at all. Unless the broker still has all of it, nothing is booked.
     pub replaces: Option<Won>,
 }
 
@@ -39,6 +41,8 @@ pub enum Booked {
     Choice(usize),
     /// No choice was free, and nothing has changed. Without a request key, that is as of the height that was read.
     Taken,
+    /// The broker no longer has all of [`Booking::replaces`], and nothing has changed.
+    Gone,
 }
 
 /// What a booking came to. A request key's row stores this, so the order is fixed.
@@ -48,6 +52,7 @@ enum Found {
     Taken,
     /// The broker had this very booking already.
     Own(usize, Position),
+    Gone,
 }
 
 impl Booking {
@@ -58,7 +63,13 @@ impl Booking {
     /// Offers the best `most` of the choices that are free, and says what each would mean. Given a `holder`, it
     /// takes account of what that broker has already.
     async fn offer(&self, tx: &Tx, most: usize, holder: Option<&Broker>) -> Result<Vec<Found>, Error> {
-        let held = self.replaces.as_ref().map_or(Vec::new(), |won| won.held(tx));
+        let held = match &self.replaces {
+            Some(won) => held(tx, &won.keys, &won.value, holder).await?,
+            None => Vec::new(),
+        };
+        // A part is not enough, since that is what an earlier move onto an overlapping slot leaves.
+        let is_gone =
+            holder.is_some() && self.replaces.as_ref().is_some_and(|won| won.keys.len() > held.len());
         let is_move = holder.is_some() && self.replaces.as_ref().is_some_and(|won| won.value == self.value);
         let mut offered = Vec::new();
         for (choice, keys) in self.any_of.iter().enumerate() {
@@ -74,9 +85,15 @@ impl Booking {
                 }
                 (Err(_), _) => {}
             }
-            if offered.len() == most {
+            if offered.len() == most && !is_gone {
                 break;
             }
+        }
+        if is_gone {
+            // It may have been booked since the read.
+            tx.withdraw_choices();
+            tx.certify();
+            return Ok(vec![Found::Gone]);
         }
         if offered.is_empty() {
             return Ok(vec![Found::Taken]);
@@ -96,22 +113,19 @@ impl Booking {
 
     /// Whether all is as it would be had `holder` made this booking at `keys`.
     async fn is_made(&self, tx: &Tx, keys: &[Key], holder: &Broker) -> Result<bool, Error> {
-        let broker = holder.id().await?;
-        let is_own = |key| {
-            tx.row(key)
-                .is_some_and(|row| row.writer.broker == broker && row.value.as_ref() == Some(&self.value))
-        };
+        let is_own = held(tx, keys, &self.value, Some(holder)).await? == keys;
         let (others, values): (Vec<_>, Vec<_>) = self.also.iter().cloned().unzip();
-        Ok(keys.iter().all(is_own) && Box::pin(tx.get_all(&others)).await? == values)
+        Ok(is_own && Box::pin(tx.get_all(&others)).await? == values)
     }
 }
 
-impl Won {
-    /// The keys that still hold the value.
-    fn held(&self, tx: &Tx) -> Vec<Key> {
-        let holds = |key: &&Key| tx.row(key).is_some_and(|row| row.value.as_ref() == Some(&self.value));
-        self.keys.iter().filter(holds).cloned().collect()
-    }
+/// Those of `keys` that hold `value`, as written by `holder` if one is given. Rivals may book with the same words.
+async fn held(tx: &Tx, keys: &[Key], value: &Value, holder: Option<&Broker>) -> Result<Vec<Key>, Error> {
+    let broker = OptionFuture::from(holder.map(Broker::id)).await.transpose()?;
+    let is_held = |row: &Row| {
+        row.value.as_ref() == Some(value) && broker.is_none_or(|broker| broker == row.writer.broker)
+    };
+    Ok(keys.iter().filter_map(|key| tx.row(key)).filter(is_held).map(|row| row.key).collect())
 }
 
 fn write_all(tx: &Tx, writes: &[(Key, Option<Value>)]) {
@@ -141,25 +155,28 @@ impl Request<'_> {
         let (value, position, is_repeat) = match value {
             Found::Free(choice) => (Booked::Choice(choice), position, is_repeat),
             Found::Taken => (Booked::Taken, position, is_repeat),
+            Found::Gone => (Booked::Gone, position, is_repeat),
             Found::Own(choice, earlier) => (Booked::Choice(choice), Some(earlier), true),
         };
         Ok(Done { value, receipt, position, is_repeat })
     }
 
-    /// Moves a booking to the best of `any_of` that is free. If none is, it stays where it was.
+    /// Moves a booking to the best of `any_of` that is free. If none is, it stays where it was. One that is gone
+    /// books nothing.
     pub async fn move_to(self, from: Won, any_of: Vec<Vec<Key>>) -> Result<Done<Booked>, Error> {
         let booking = Booking::new(any_of, from.value.clone());
         self.book(&Booking { replaces: Some(from), ..booking }).await
     }
 
-    /// Deletes those of a booking's keys that still hold its value. The result is whether any did.
+    /// Deletes those of a booking's keys that still hold its value, as this broker wrote it. The result is whether
+    /// any did.
     pub async fn release(self, won: &Won) -> Result<Done<bool>, Error> {
-        let is_literal = self.is_literal;
+        let holder = (!self.is_literal).then_some(self.broker);
         let release = |tx: Tx| async move {
-            let held = won.held(&tx);
+            let held = held(&tx, &won.keys, &won.value, holder).await?;
             held.iter().for_each(|key| tx.delete(key.clone()));
             // The booking may be newer than the read, and its broker would then hold it without knowing.
-            if !is_literal {
+            if holder.is_some() {
                 tx.certify();
             }
             Ok(vec![!held.is_empty()])

@@ -12,7 +12,7 @@
 //! let slots = vec![vec!["dock/ORD-17/2027-01-04/0800".parse()?], vec!["dock/ORD-17/2027-01-04/0830".parse()?]];
 //! match broker.request().key("load L123").book(&Booking::new(slots, "load L123".parse()?)).await?.value {
 //!     Booked::Choice(choice) => println!("choice {choice} is yours"),
-//!     Booked::Taken => println!("both are taken"),
+//!     Booked::Taken | Booked::Gone => println!("both are taken"),
 //! }
 //! # Ok(())
 //! # }

@@ -111,7 +111,8 @@ impl<'a> Request<'a> {
     }
 
     /// Books and releases exactly as a trace says. A choice is then free only if all of its keys are absent, even
-    /// if this very booking has them, and a release that finds nothing to delete sends nothing.
+    /// if this very booking has them. A key is released if it holds the value, whoever wrote it. A booking is made
+    /// though what it replaces is gone, and a release that finds nothing to delete sends nothing.
     pub fn literal(self) -> Self {
         Self { is_literal: true, ..self }
     }

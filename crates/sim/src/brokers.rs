@@ -320,6 +320,13 @@ impl Office {
                 assert!(was_taken, "a booking was told that free slots are taken");
                 model.rule_out_request(&booking.value);
             }
+            Ok(Done { value: Booked::Gone, position, .. }) => {
+                let (old, at) =
+                    (booking.replaces.as_ref().expect("only a move"), position.expect("it is certified"));
+                let is_held = |key| model.around(key, at)[0] == Some(&old.value);
+                assert!(!old.keys.iter().all(is_held), "a move was told that its booking is gone");
+                model.rule_out_request(&booking.value);
+            }
             // An earlier call under its name may still commit.
             Err(error) if is_named || matches!(error, Error::Undecided { .. }) => {}
             Err(_) => model.rule_out_request(&booking.value),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use harborline_client::{Booking, Broker, Client, Config, Inbox, Transport};
+use harborline_client::{Booking, Broker, Client, Config, Inbox, Transport, Won};
 use parking_lot::Mutex;
 use proofs::bls::VotingSecret;
 use proofs::genesis::{Founding, Settings};
@@ -302,4 +302,8 @@ pub async fn put(broker: &Broker, name: &str, text: &str) -> Height {
 
 pub async fn get(client: &Client, name: &str) -> Option<String> {
     client.get(&[key(name)], Height(0)).await.unwrap().rows[0].value().map(Value::to_string)
+}
+
+pub fn won(slot: &str, load: &str) -> Won {
+    Won { keys: vec![key(slot)], value: value(load) }
 }

@@ -4,13 +4,16 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
-use harborline_client::{Booked, Booking, Ending, Error, Outcome, Won};
-use proofs::Height;
+use harborline_client::{Booked, Booking, Broker, Ending, Error, Outcome, Won};
 use proofs::read::HolderProof;
 use proofs::transaction::Read;
+use proofs::{BrokerId, Height};
 use tokio::time::Instant;
 
-use crate::harness::{Federation, booking, get, key, put, value};
+use crate::harness::{Federation, booking, get, key, put, value, won};
+
+const A: &str = "dock/d/0800";
+const B: &str = "dock/d/0900";
 
 #[tokio::test(start_paused = true)]
 async fn a_booking_is_made_moved_and_released() {
@@ -26,7 +29,7 @@ async fn a_booking_is_made_moved_and_released() {
     assert_eq!(attempts[0].checked, ["dock/a/0800", "dock/a/0830"].map(|slot| Read::Key(key(slot))));
     assert_eq!(attempts[0].writes, [first.also[0].clone(), (key("dock/a/0830"), Some(value("L1")))]);
 
-    let won = |slot| Won { keys: vec![key(slot)], value: value("L1") };
+    let won = |slot| won(slot, "L1");
     let stuck = broker.request().move_to(won("dock/a/0830"), vec![vec![key("dock/a/0800")]]).await.unwrap();
     assert!(stuck.value == Booked::Taken && stuck.receipt.is_none());
     assert_eq!(get(broker.client(), "dock/a/0830").await.unwrap(), "L1");
@@ -215,4 +218,67 @@ async fn a_submission_that_loses_to_its_own_request_key_is_saved() {
         async || federation.broker(0).0.request().key("L1").submit(Height(2), &[], &writes).await.unwrap();
     let (first, second) = futures::join!(submit(), submit());
     assert!(first.position == second.position && first.is_repeat != second.is_repeat);
+}
+
+/// Broker 0 books `A` and gives it up, and then broker 1 books it with the same words.
+async fn rebooked_by_a_rival() -> (Federation, Broker) {
+    let federation = Federation::start().await;
+    let ((broker, _), (rival, _)) = (federation.broker(0), federation.broker(1));
+    broker.request().book(&booking(&[A], "load 1001")).await.unwrap();
+    broker.request().release(&won(A, "load 1001")).await.unwrap();
+    rival.client().header(broker.client().tip().height).await.unwrap();
+    let theirs = rival.request().book(&booking(&[A], "load 1001")).await.unwrap();
+    assert_eq!((theirs.value, theirs.is_repeat), (Booked::Choice(0), false));
+    (federation, broker)
+}
+
+async fn holder(broker: &Broker, slot: &str) -> Option<BrokerId> {
+    let read = broker.client().get(&[key(slot)], Height(0)).await.unwrap();
+    read.rows[0].row().filter(|row| row.value.is_some()).map(|row| row.writer.broker)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_release_that_is_sent_again_leaves_a_rivals_booking_with_the_same_words() {
+    let (_federation, broker) = rebooked_by_a_rival().await;
+    let was_released = broker.request().release(&won(A, "load 1001")).await.unwrap().value;
+    assert_eq!((was_released, holder(&broker, A).await), (false, Some(BrokerId(1))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_books_no_slot_that_a_rival_has_booked_with_the_same_words() {
+    let (_federation, broker) = rebooked_by_a_rival().await;
+    let longer = vec![vec![key(A), key(B)]];
+    let moved = broker.request().move_to(won(A, "load 1001"), longer).await.map(|done| done.value);
+    assert_eq!(holder(&broker, A).await, Some(BrokerId(1)), "the move was told {moved:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_moves_of_one_booking_leave_one_booking() {
+    let federation = Federation::start().await;
+    let (broker, _) = federation.broker(0);
+    broker.request().book(&booking(&[A], "L1")).await.unwrap();
+    let shift = async |to| broker.request().move_to(won(A, "L1"), vec![vec![key(to)]]).await.unwrap().value;
+    let told = futures::join!(shift(B), shift("dock/d/1000"));
+    let rows = broker.client().list(&"dock/d/".parse().unwrap(), Height(0)).await.unwrap().rows;
+    assert_eq!(rows.len(), 1, "{told:?}");
+    assert!(matches!(told, (Booked::Choice(0), Booked::Gone) | (Booked::Gone, Booked::Choice(0))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_an_overlapping_move_has_left_of_a_booking_cannot_be_moved() {
+    let federation = Federation::start().await;
+    let (broker, _) = federation.broker(0);
+    let first = Won { keys: vec![key(A), key(B)], value: value("L1") };
+    broker.request().book(&Booking::new(vec![first.keys.clone()], value("L1"))).await.unwrap();
+    broker.request().move_to(first.clone(), vec![vec![key(B), key("dock/d/1000")]]).await.unwrap();
+    let again = broker.request().move_to(first, vec![vec![key("dock/d/1400")]]).await.unwrap();
+    assert_eq!((again.value, holder(&broker, B).await), (Booked::Gone, Some(BrokerId(0))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_literal_request_goes_by_values_alone() {
+    let (_federation, broker) = rebooked_by_a_rival().await;
+    assert!(broker.request().literal().release(&won(A, "load 1001")).await.unwrap().value);
+    let moved = broker.request().literal().move_to(won(A, "load 1001"), vec![vec![key(B)]]).await.unwrap();
+    assert_eq!(moved.value, Booked::Choice(0));
 }

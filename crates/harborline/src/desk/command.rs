@@ -11,7 +11,7 @@ Exit codes:
   0  done
   1  an error; this command saved nothing
   2  a mistake in the command, which saved nothing
-  3  taken, no longer yours to release, or proved by `outcome` not to be saved
+  3  taken, no longer yours to release or move, or proved by `outcome` not to be saved
   4  undecided: it may still be saved, so look it up before booking elsewhere
   5  denied; nothing was saved";
 
@@ -74,7 +74,7 @@ pub enum Command {
         #[command(flatten)]
         how: How,
     },
-    /// Give up a slot, if it still holds the value that it was booked with
+    /// Give up a slot, if it is still your firm's and holds the value that it was booked with
     #[command(after_help = "Example:\n  harborline release dock/ORD-17/2027-01-04/0800 'load L123'")]
     Release {
         key: Key,
@@ -85,7 +85,7 @@ pub enum Command {
         #[command(flatten)]
         how: HowOnce,
     },
-    /// Move a booking. If the new slot is taken, the old one stands
+    /// Move a booking. If the new slot is taken, the old one stands. If the old one is gone, nothing is booked
     #[command(after_help = "Example:\n  harborline move dock/D/day/0800 'load L123' --to dock/D/day/1000")]
     Move {
         key: Key,

@@ -172,7 +172,8 @@ pub struct Booking {
     /// Written in the same transaction, if a choice is booked.
     #[serde(default)]
     pub also: BTreeMap<String, Write>,
-    /// An earlier booking, which is released only if this one is made.
+    /// An earlier booking, which is released only if this one is made. Unless this broker still has all of it, the
+    /// result is `skipped`.
     pub replaces: Option<Held>,
 }
 
@@ -187,6 +188,7 @@ pub struct Held {
 #[derive(Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Move {
+    /// Unless this broker still has all of it, the result is `skipped`.
     pub from: Held,
     /// Where it may go, best first, which may overlap where it is. If none is free, it stays where it is.
     pub any_of: Vec<Vec<String>>,

@@ -83,6 +83,11 @@ pub async fn book(State(gateway): Shared, headers: HeaderMap, Body(body): Body<B
             let words = format!("Booked {}", body.any_of[choice].join(" and "));
             Answer { choice: Some(choice), ..answer.says(Ending::Booked, words) }
         }
+        (Booked::Gone, _) => {
+            let message = "Not booked: your broker no longer has the booking that this was to replace. Nothing \
+                changed. See whether it has been moved before you book again.";
+            Answer { result: Ending::Skipped, message: message.into(), ..answer }
+        }
         (Booked::Taken, first) => {
             let own = gateway.broker_name(gateway.broker);
             let message = match first
@@ -111,7 +116,7 @@ pub async fn move_booking(gateway: Shared, headers: HeaderMap, Body(body): Body<
         .await
 }
 
-/// Delete those of a booking's keys that still hold its value.
+/// Delete those of a booking's keys that still hold its value, as this broker wrote it.
 #[utoipa::path(post, path = "/v1/releases", params(Once), request_body = Held, responses((status = 200, description = "What became of it", body = Answer)))]
 pub async fn release(State(gateway): Shared, headers: HeaderMap, Body(body): Body<Held>) -> Reply<Answer> {
     let (won, mut call) = (won(body)?, Call::new(&gateway, &headers).await?);

@@ -58,6 +58,18 @@ fn asking_again_for_ones_own_booking_says_that_it_is_booked() {
 }
 
 #[test]
+fn a_release_or_a_move_leaves_a_rivals_booking_with_the_same_words() {
+    let federation = Federation::start("");
+    let [ann, bob, ..] = &federation.peers[..] else { panic!() };
+    has(&ann.book(SLOT, "1001"), json!({"result": "booked"}));
+    bob.read(SLOT, &federation.run(&format!("release {SLOT} 1001 --json")).json(0));
+    has(&bob.book(SLOT, "1001"), json!({"result": "booked", "repeat": false}));
+    federation.run(&format!("release {SLOT} 1001")).says(3, "Not released");
+    federation.run(&format!("move {SLOT} 1001 --to {DAY}0900")).says(3, "no longer has the booking");
+    federation.run(&format!("list {DAY}")).says(0, "1 in all");
+}
+
+#[test]
 fn the_ticket_of_a_booking_that_was_refused_does_not_say_saved() {
     let federation = Federation::start("");
     federation.peers[0].read(SLOT, &federation.peers[1].book(SLOT, "L1"));
@@ -143,7 +155,8 @@ fn a_restore_gives_each_row_to_the_firm_that_had_it_or_says_which_it_cannot_plac
     });
     ran("status --wait 100 --dir b0").says(0, "is serving");
     ran(&format!("get {slot} --dir b0")).says(0, "written by b1");
-    ran(&format!("release {slot} L1 --dir b0")).says(5, "another broker holds");
+    ran(&format!("release {slot} L1 --dir b0")).says(3, "Not released");
+    ran(&format!("delete {slot} --dir b0")).says(5, "another broker holds");
 
     fs::remove_file(old.path("all")).unwrap();
     found("abel.card b0.card", "--import snapshot --held held").says(1, &format!("{slot} is b1's"));

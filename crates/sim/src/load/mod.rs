@@ -206,7 +206,7 @@ async fn book(office: Rc<Office>, all: Rc<RefCell<Vec<Measurement>>>, nth: usize
                 present.confirmed += limits.scale;
             }
         }
-        Ok(Booked::Taken) => panic!("a booking was told that free slots are taken"),
+        Ok(Booked::Taken | Booked::Gone) => panic!("a booking was told that free slots are taken"),
         Err(Error::Overloaded { .. }) => all[nth].refused += 1,
         Err(_) => all[nth].failed += 1,
     }
