@@ -83,6 +83,8 @@ pub struct Core {
     pub writes: Admission,
     pub reads: Admission,
     random: Mutex<ChaCha12Rng>,
+    /// Whether nonces come from `random` too, so that a simulation can be replayed.
+    is_seeded: bool,
 }
 
 impl Config {
@@ -104,7 +106,7 @@ impl Client {
     /// Starts on the current Tokio runtime. Peers are dialled when they are first needed.
     pub fn connect(config: Config) -> Result<Self, Error> {
         let federation = config.genesis.id();
-        Self::start(config, rand::random(), |inbox, reader| Network::start(federation, inbox, reader))
+        Self::start(config, None, |inbox, reader| Network::start(federation, inbox, reader))
     }
 
     /// Like [`Self::connect`], with what `wrap` makes of the real network, so that sending can be watched or slowed.
@@ -113,9 +115,7 @@ impl Client {
         wrap: impl FnOnce(Arc<dyn Transport>) -> T,
     ) -> Result<Self, Error> {
         let federation = config.genesis.id();
-        Self::start(config, rand::random(), |inbox, reader| {
-            Arc::new(wrap(Network::start(federation, inbox, reader)))
-        })
+        Self::start(config, None, |inbox, reader| Arc::new(wrap(Network::start(federation, inbox, reader))))
     }
 
     /// A second client like this one, with links of its own and no header file, that reads as `reader`.
@@ -125,20 +125,20 @@ impl Client {
 
     /// Runs over any transport. Nonces come from `seed`, so no two clients may ever share one.
     pub fn over(config: Config, transport: impl Transport, seed: [u8; 32]) -> Result<(Self, Inbox), Error> {
-        let client = Self::start(config, seed, |_, _| Arc::new(transport))?;
+        let client = Self::start(config, Some(seed), |_, _| Arc::new(transport))?;
         let inbox = Inbox(Arc::downgrade(&client.core));
         Ok((client, inbox))
     }
 
     fn start(
         config: Config,
-        seed: [u8; 32],
+        seed: Option<[u8; 32]>,
         transport: impl FnOnce(Inbox, Arc<Reader>) -> Arc<dyn Transport>,
     ) -> Result<Self, Error> {
         let open = |path| Stored::open(path, &config.genesis);
         let (stored, tip) = config.header_file.clone().map(open).transpose()?.unzip();
         let tip = config.pin.clone().into_iter().chain(tip.flatten()).max_by_key(|header| header.height);
-        let mut random = ChaCha12Rng::from_seed(seed);
+        let mut random = ChaCha12Rng::from_seed(seed.unwrap_or_else(links::entropy));
         let reader = Arc::<Reader>::default();
         let core = Arc::new_cyclic(|core| Core {
             transport: transport(Inbox(core.clone()), reader.clone()),
@@ -164,6 +164,7 @@ impl Client {
             writes: Admission::of_writes(),
             reads: Admission::of_reads(),
             random: Mutex::new(random),
+            is_seeded: seed.is_some(),
             config,
         });
         if let Some(reader) = &core.config.reader {
@@ -203,7 +204,7 @@ impl Core {
     }
 
     pub fn nonce(&self) -> [u8; 16] {
-        self.random.lock().random()
+        if self.is_seeded { self.random.lock().random() } else { links::entropy() }
     }
 
     pub fn up_to(&self, longest: Duration) -> Duration {

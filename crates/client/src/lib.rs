@@ -62,6 +62,7 @@ pub use client::{Client, Config};
 pub use error::{Ending, Error, Trouble};
 pub use fate::{BadTicket, Fate, Ticket};
 pub use history::Written;
+pub use links::entropy;
 pub use offer::Choice;
 pub use proofs::read::Watched;
 pub use proofs::row::Row;

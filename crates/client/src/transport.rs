@@ -77,7 +77,7 @@ impl Network {
         // One key is one process, and a signing key may be in use in several.
         let config = links::Config {
             rest: LINK_REST,
-            ..links::Config::new(SecretKey::from_seed(rand::random()), federation)
+            ..links::Config::new(SecretKey::from_seed(links::entropy()), federation)
         };
         let links = Links::start(config, move |event| {
             inbox.take(event);

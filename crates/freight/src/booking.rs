@@ -132,7 +132,7 @@ impl Freight {
         let (load, id, plan) =
             (&Load::new(&request.load, request.details.as_ref())?, Id::random(), &keys::plan(facility));
         // With the plan as it was last seen, all else can be read in the same round trip as the plan itself.
-        let mut prefetch = vec![plan.clone()];
+        let mut prefetch = vec![plan.clone(), keys::load(self.broker_name(), id)];
         if let Some(published) = self.recall(plan)
             && let Ok(candidates) = Candidates::new(&published.schedule, wish, self.now())
         {
@@ -152,11 +152,7 @@ impl Freight {
             tx.prefetch(&[&candidates.cells()[..], &self.announcements(&owner)].concat()).await?;
             let offered = self.offer_doors(&tx, &candidates, id, None).await;
             if offered.is_ok() {
-                let place = keys::load(self.broker_name(), id);
-                tx.put(
-                    place.clone(),
-                    load.seal(&place, self.recipients(&tx, &owner, published.seal_to).await?),
-                );
+                self.put_load(&tx, id, load, self.recipients(&tx, &owner, published.seal_to).await?).await?;
             }
             Self::settle(offered, request_key)
         };

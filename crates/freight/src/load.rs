@@ -1,11 +1,13 @@
 //! A booking's load and details, which are sealed to its broker and to the owner of the facility or the trailer.
 
+use client::Tx;
 use proofs::row::Row;
 use proofs::{Height, Key, PeerKey, Value};
 use serde::{Deserialize, Serialize};
 
 use crate::error::require;
-use crate::{Error, Freight, sealing};
+use crate::name::Id;
+use crate::{Error, Freight, keys, sealing};
 
 /// Whatever else a broker wants the facility to know: the driver, the carrier, purchase orders.
 pub type Details = serde_json::Map<String, serde_json::Value>;
@@ -68,6 +70,25 @@ impl Load {
 }
 
 impl Freight {
+    /// Writes the load of the new booking `id`. A load is never deleted, so to depend on its absence is to make
+    /// sure that no id is used twice.
+    pub(crate) async fn put_load(
+        &self,
+        tx: &Tx,
+        id: Id,
+        load: &Load,
+        recipients: [PeerKey; 2],
+    ) -> Result<(), Error> {
+        let place = keys::load(self.broker_name(), id);
+        if tx.get(&place).await?.is_some() {
+            return Err(Error::Conflict(format!(
+                "the id {id}, which was drawn at random, is in use. Ask anew"
+            )));
+        }
+        tx.put(place.clone(), load.seal(&place, recipients));
+        Ok(())
+    }
+
     /// Opens the load under each of `places`. A load never changes, so any height since its booking will do.
     pub(crate) async fn loads(
         &self,

@@ -59,7 +59,7 @@ impl Id {
     const DIGITS: usize = 20;
 
     pub fn random() -> Self {
-        Self(rand::random::<u128>() >> (128 - 4 * Self::DIGITS))
+        Self(u128::from_le_bytes(client::entropy()) >> (128 - 4 * Self::DIGITS))
     }
 
     pub fn parse(text: &str) -> Option<Self> {

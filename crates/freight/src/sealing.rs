@@ -11,6 +11,8 @@ use hpke::kem::X25519HkdfSha256 as Kem;
 use hpke::{Deserializable, OpModeR, OpModeS, Serializable};
 use proofs::codec::{self, List};
 use proofs::{Hash, Key, PeerKey, SecretKey, Value};
+use rand::rand_core::UnwrapErr;
+use rand::rngs::SysRng;
 
 type Wrapping = hpke::aead::ChaCha20Poly1305;
 /// HPKE's encapsulated key, and the content key with its tag.
@@ -69,12 +71,12 @@ pub(crate) fn is_recipient(key: &PeerKey) -> bool {
 
 /// Seals `secret` to one or two `recipients`, to be stored under `place`. Each must pass [`is_recipient`].
 pub(crate) fn seal(place: &Key, secret: &[u8], recipients: &[PeerKey]) -> Value {
-    let (key, aad): ([u8; 32], _) = (rand::random(), place.as_str().as_bytes());
+    let (key, aad): ([u8; 32], _) = (client::entropy(), place.as_str().as_bytes());
     let wrap = |recipient: &PeerKey| -> Option<Wrapped> {
         let public = VerifyingKey::from_bytes(&recipient.0).ok()?.to_montgomery();
         let (mode, public) = (OpModeS::Base, Deserializable::from_bytes(public.as_bytes()).ok()?);
         let seal = hpke::single_shot_seal_with_rng::<Wrapping, HkdfSha256, Kem>;
-        let (encapsulated, key) = seal(&mode, &public, INFO, &key, aad, &mut rand::rng()).ok()?;
+        let (encapsulated, key) = seal(&mode, &public, INFO, &key, aad, &mut UnwrapErr(SysRng)).ok()?;
         Some((encapsulated.to_bytes().into(), key.try_into().ok()?))
     };
     let wrapped = recipients.iter().map(|each| wrap(each).expect("the recipient was checked")).collect();

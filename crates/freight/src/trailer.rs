@@ -238,14 +238,14 @@ impl Freight {
                     BTreeSet::from_iter(self.spaces(&sold).await?.into_iter().map(|(_, space)| space.holder));
                 return Err(Error::Taken(Taken::new(why, holders)));
             }
-            let place = keys::load(self.broker_name(), id);
-            tx.put(place.clone(), load.seal(&place, self.recipients(tx, &owner, run.seal_to).await?));
+            self.put_load(tx, id, load, self.recipients(tx, &owner, run.seal_to).await?).await?;
             Ok(vec![id.to_string(); sets])
         };
         let offer = &offer;
         let body = |tx: Tx| async move { Self::settle(offer(&tx).await, request_key) };
         let named = ("book space", which.key.as_str(), request);
-        let saved = self.write(&named, request_key, std::slice::from_ref(&which.key), body).await?;
+        let prefetch = [which.key.clone(), keys::load(self.broker_name(), id)];
+        let saved = self.write(&named, request_key, &prefetch, body).await?;
         let (id, (load, details)) =
             (saved.value.clone().map_err(Error::Taken)?, Load::split(Some(load.clone())));
         let holder = self.broker_name().into();

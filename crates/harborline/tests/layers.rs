@@ -85,3 +85,17 @@ fn protocol_and_proofs_touch_no_clock_socket_disk_or_thread() {
         }
     }
 }
+
+/// A program that uses these may fork, and each child would draw the same numbers from its copy of the generator.
+#[test]
+fn no_library_takes_a_key_a_nonce_or_an_id_from_the_threads_generator() {
+    for name in ["links", "client", "freight", "../clients/python"] {
+        for path in sources(&crates().join(name).join("src")) {
+            let text = fs::read_to_string(&path).unwrap();
+            let shipped = text.split("#[cfg(test)]\nmod tests {").next().unwrap();
+            for call in ["rand::rng(", "rand::random(", "rand::random::", "rand::fill(", "make_rng"] {
+                assert!(!shipped.contains(call), "{} has {call}: use `entropy`", path.display());
+            }
+        }
+    }
+}

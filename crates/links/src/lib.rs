@@ -22,6 +22,8 @@ mod tls;
 
 use bytes::Bytes;
 use proofs::PeerKey;
+use rand::TryRng;
+use rand::rngs::SysRng;
 
 pub use fault::Fault;
 pub use frame::Incoming;
@@ -52,4 +54,11 @@ pub enum Event {
     Up(PeerKey),
     /// The connection ended, or an attempt to make one failed. The next message sent tries again.
     Down(PeerKey, Fault),
+}
+
+/// Random bytes for a key, a nonce or an id, straight from the system. A fork would copy any generator in memory.
+pub fn entropy<const N: usize>() -> [u8; N] {
+    let mut bytes = [0; N];
+    SysRng.try_fill_bytes(&mut bytes).expect("the system has random numbers");
+    bytes
 }

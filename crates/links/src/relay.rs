@@ -41,7 +41,7 @@ const DRAIN_TIME_MAX: Duration = Duration::from_secs(5);
 
 /// Whether a peer of this federation could wait for calls at `relay`.
 pub async fn check_relay(relay: &str, federation: &FederationId) -> Result<(), Fault> {
-    let (url, seed) = (nat::url_of(relay, federation)?, rand::random());
+    let (url, seed) = (nat::url_of(relay, federation)?, crate::entropy());
     let client = ClientBuilder::new(url.clone(), iroh::SecretKey::from_bytes(&seed), nat::own_name_servers())
         .auth_token(claim(&SecretKey::from_seed(seed), &url))
         .tls_client_config(tls::any_relay().client_config(tls::provider())?);

@@ -8,11 +8,13 @@ use freight::{Appointment, AppointmentRequest, Error, Freight, MoveRequest, Save
 use futures::future::join_all;
 use jiff::tz::Offset;
 use jiff::{SignedDuration, Timestamp};
+use proofs::transaction::Basis;
+use protocol::message::Message;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 use serde_json::json;
 
-use super::{plan, with};
+use super::{DAY, at, plan, with};
 use crate::harness::{Federation, PATIENCE};
 
 const BROKERS: usize = 100;
@@ -201,4 +203,27 @@ fn no_door_or_pallet_goes_twice_among_100_brokers_amid_kills() {
         }
     });
     println!("{} waves", waves.len());
+}
+
+#[tokio::test]
+async fn a_new_booking_commits_only_if_its_id_is_unused() {
+    let federation = Federation::start("");
+    federation.peers[0].expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+    federation.peers[0].expect(200, &format!("PUT /v1/trailers/T/{DAY}"), json!({"pallets": 4}));
+    let (client, sent) = federation.tapped_client(Duration::ZERO);
+    let (_, freight) = federation.program(&client, 1).await;
+    let door = freight.book(&AppointmentRequest::new("F", &at("08:00"), 60, "L1"), None).await.unwrap();
+    let pallet = SpaceRequest { pallets: 1, load: "L1".into(), details: None };
+    let space = freight.book_space("T", DAY, &pallet, None).await.unwrap();
+    let mut read_and_written = Vec::new();
+    for (_, message) in sent.lock().iter() {
+        let Message::Submit { transactions, .. } = message else { continue };
+        for offer in transactions.iter().map(|each| each.transaction.offer()) {
+            let read = offer.common.writes.iter().filter(|write| write.basis == Basis::Read);
+            read_and_written.extend(read.map(|write| write.key.to_string()));
+        }
+    }
+    for id in [door.value.id, space.value.id.unwrap()] {
+        assert!(read_and_written.contains(&format!("@b1/.freight/loads/{id}")), "{read_and_written:?}");
+    }
 }
