@@ -2,6 +2,7 @@
 //! the same transaction. Of all the calls under one name, only the first to commit finds that row empty.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
 use proofs::outcome::{Receipt, Verdict};
 use proofs::row::Row;
 use proofs::{Hash, Height, Key, Position, Value, codec};
@@ -32,7 +33,7 @@ impl Request<'_> {
         self,
         request: &(impl BorshSerialize + Sync),
         keys: &[Key],
-        mut body: impl FnMut(Tx) -> F,
+        body: impl FnMut(Tx) -> F,
     ) -> Result<Done<T>, Error>
     where
         T: BorshSerialize + BorshDeserialize,
@@ -45,8 +46,13 @@ impl Request<'_> {
             }
             None => None,
         };
+        // A body may write before it first awaits, so it is not even called until the marker is found empty.
+        let body = &Mutex::new(body);
         let attempt = |tx: Tx| {
-            let body = body(tx.clone());
+            let body = {
+                let tx = tx.clone();
+                futures::FutureExt::flatten(futures::future::lazy(move |_| body.lock()(tx)))
+            };
             async move {
                 tx.fetch(keys.iter().chain(marker.as_ref().map(|marker| &marker.key))).await?;
                 let Some(marker) = marker else { return body.await.map(Results::New) };

@@ -5,5 +5,6 @@ mod harness;
 mod joining;
 mod lagging;
 mod reads;
+mod request_keys;
 mod requests;
 mod watches;
