@@ -400,6 +400,17 @@ def test_a_lost_answer_is_not_called_a_failure_and_books_once(desk):
     assert set(sent) == {at("08:00")}
 
 
+def test_a_second_try_says_why_it_is_not_confirmed_and_ends_with_the_requests_own_refusal(desk):
+    page = desk("b0")
+    answers = [(401, {"result": "unknown", "error": "Not confirmed: the token is revoked."})]
+    page.route("**/v1/appointments", lambda route: route.fulfill(status=answers[-1][0], json=answers[-1][1]))
+    book(page, "08:00", "1", "L1")
+    expect(result(page)).to_contain_text("The reason: the token is revoked")
+    answers.append((422, {"error": "Nothing changed: door 1 is closed."}))
+    expect(result(page)).to_contain_text("door 1 is closed")
+    expect(result(page)).not_to_contain_text("Not confirmed")
+
+
 def test_a_kiosk_and_one_who_may_only_read_are_offered_no_write(federation, visit, facility, tmp_path):
     federation.add_facility("b0", "owned")
     federation.book("b0", facility, at("08:00"), "L1")

@@ -96,6 +96,40 @@ def test_a_body_that_raises_saves_nothing(brokers, day):
     assert [row.key for row in brokers[0].list(day)] == [*later.keys, day + "note"]
 
 
+def test_what_a_body_raises_under_a_key_is_final(brokers, day):
+    ann, bob, *_ = brokers
+    booking = bob.book(day + "0800", "L2")
+
+    def claim(tx):
+        if tx.get(day + "0800"):
+            raise KeyError("for Acme Foods")
+        tx.put(day + "0800", "L1")
+
+    ann.get(day + "0800", min_height=booking.receipt.height)
+    with pytest.raises(KeyError, match="Acme"):
+        ann.transact(claim, request_key=day)
+    bob.release(booking)
+    assert ann.get(day + "0800", min_height=bob.height()) is None
+    with pytest.raises(harborline.Refused, match="raised KeyError.$"):
+        ann.transact(claim, request_key=day)
+
+
+def test_a_saved_request_is_not_disowned_when_no_peer_answers(federation, dock, day):
+    federation.add_facility("b1", dock)
+    calls = [
+        lambda broker: broker.book(day + "0800", "L1", request_key=day),
+        lambda broker: broker.freight.book(dock, "2100-01-04T08:00:00-06:00", 60, "L1", request_key=dock),
+    ]
+    for call in calls:
+        call(harborline.connect(federation.folder / "p0"))
+    hasty = harborline.connect(federation.folder / "p0", patience=2)
+    with federation.pausing(0, 1, 2, 3):
+        for call in calls:
+            with pytest.raises(harborline.Undecided, match="same request key") as raised:
+                call(hasty)
+            assert (raised.value.saved, raised.value.ticket) == (None, None)
+
+
 def test_a_booking_is_made_once_and_stands_if_it_cannot_move(brokers, day):
     ann, bob, *_ = brokers
     first, again = (ann.book(day + "0800", "L1", or_else=[day + "0830"], request_key=day) for _ in range(2))

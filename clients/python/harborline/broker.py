@@ -170,7 +170,8 @@ class Broker:
         """Runs `body` and commits what it wrote, running it afresh after each conflict.
 
         If `body` raises, nothing is saved. Under a `request_key` its result is stored in the log, where other brokers
-        can read it, and so must be something that JSON can hold.
+        can read it, and so must be something that JSON can hold. So is the name of the class that it raises, and a
+        repeat then raises `Refused`.
         """
         value: T
 

@@ -14,17 +14,20 @@ class HarborlineError(Exception):
 
 
 class Undecided(HarborlineError):
-    """It may still be saved. Before booking elsewhere, give `ticket` to `Broker.outcome`."""
+    """It may still be saved. Before booking elsewhere, give `ticket` to `Broker.outcome`.
+
+    A write that has a `request_key` gets no ticket: ask again with the same key.
+    """
 
     saved = None
 
-    def __init__(self, message: str, ticket: str) -> None:
+    def __init__(self, message: str, ticket: str | None) -> None:
         super().__init__(message, ticket)
         self.ticket = ticket
 
 
 class NotSaved(HarborlineError):
-    """The call wrote nothing, and never will."""
+    """The request wrote nothing, and never will. Under a `request_key`, that is true of every call."""
 
     saved = False
 

@@ -20,6 +20,8 @@ pub fn raise(error: Error) -> PyErr {
     let words = error.to_string();
     match (error.ending(), error) {
         (_, Error::Undecided { ticket }) => Undecided::new_err((words, ticket.to_string())),
+        (Ending::Unknown, _) => Undecided::new_err((words, None::<String>)),
+        (_, Error::Declined(_)) => Refused::new_err(words),
         (_, Error::Conflict { .. } | Error::TooOld { .. }) => Conflict::new_err(words),
         (_, Error::Lied { .. } | Error::Fork { .. } | Error::OtherFederation { .. }) => {
             Untrustworthy::new_err(words)

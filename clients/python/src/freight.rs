@@ -2,19 +2,24 @@
 
 use std::time::Duration;
 
-use freight::{AppointmentRequest, Error, MoveRequest, Plan, Saved, SpaceRequest, Stranding};
+use client::Broker;
+use freight::{AppointmentRequest, Error, MoveRequest, Plan, Saved, Secret, SpaceRequest, Stranding};
 use proofs::Height;
 use pyo3::prelude::*;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::sync::OnceCell;
 
 use crate::errors::{invalid, raise_freight};
 use crate::waiter::Waiter;
 
 #[pyclass(frozen)]
 pub struct Freight {
-    pub waiter: Waiter,
-    pub freight: freight::Freight,
+    waiter: Waiter,
+    broker: Broker,
+    secret: Secret,
+    /// By the first call that needs it, since what a failure means depends on whether that call has a request key.
+    opened: OnceCell<freight::Freight>,
 }
 
 #[pyclass]
@@ -32,6 +37,16 @@ fn json(value: impl Serialize) -> String {
 }
 
 impl Freight {
+    pub fn new(waiter: Waiter, broker: Broker, secret: Secret) -> Self {
+        Self { waiter, broker, secret, opened: OnceCell::new() }
+    }
+
+    fn open(&self, py: Python, request_key: Option<&str>) -> PyResult<&freight::Freight> {
+        let open = || freight::Freight::open(self.broker.clone(), self.secret.clone());
+        let opened = self.waiter.wait(py, self.opened.get_or_try_init(open))?;
+        opened.map_err(|trouble| raise_freight(trouble.under_key(request_key)))
+    }
+
     fn read<T: Serialize + Send>(
         &self,
         py: Python,
@@ -60,56 +75,59 @@ impl Freight {
         request_key: Option<&str>,
     ) -> PyResult<String> {
         let stranding = if strand { Stranding::Allow } else { Stranding::Refuse };
-        self.write(py, self.freight.put_facility(id, &parse::<Plan>(plan)?, stranding, request_key))
+        self.write(
+            py,
+            self.open(py, request_key)?.put_facility(id, &parse::<Plan>(plan)?, stranding, request_key),
+        )
     }
 
     fn facility(&self, py: Python, id: &str) -> PyResult<String> {
-        self.read(py, self.freight.facility(id))
+        self.read(py, self.open(py, None)?.facility(id))
     }
 
     fn facilities(&self, py: Python) -> PyResult<String> {
-        self.read(py, self.freight.facilities())
+        self.read(py, self.open(py, None)?.facilities())
     }
 
     fn day(&self, py: Python, facility: &str, day: &str) -> PyResult<String> {
-        self.read(py, self.freight.day(facility, day))
+        self.read(py, self.open(py, None)?.day(facility, day))
     }
 
     fn free(&self, py: Python, facility: &str, day: &str, minutes: Option<u32>) -> PyResult<String> {
-        self.read(py, self.freight.free(facility, day, minutes))
+        self.read(py, self.open(py, None)?.free(facility, day, minutes))
     }
 
     fn book(&self, py: Python, request: &str, request_key: Option<&str>) -> PyResult<String> {
-        self.write(py, self.freight.book(&parse::<AppointmentRequest>(request)?, request_key))
+        self.write(py, self.open(py, request_key)?.book(&parse::<AppointmentRequest>(request)?, request_key))
     }
 
     fn move_to(&self, py: Python, id: &str, to: &str, request_key: Option<&str>) -> PyResult<String> {
-        self.write(py, self.freight.move_to(id, &parse::<MoveRequest>(to)?, request_key))
+        self.write(py, self.open(py, request_key)?.move_to(id, &parse::<MoveRequest>(to)?, request_key))
     }
 
     fn cancel(&self, py: Python, id: &str, request_key: Option<&str>) -> PyResult<()> {
-        self.write(py, self.freight.cancel(id, request_key)).map(drop)
+        self.write(py, self.open(py, request_key)?.cancel(id, request_key)).map(drop)
     }
 
     fn appointment(&self, py: Python, id: &str) -> PyResult<String> {
-        self.read(py, self.freight.appointment(id))
+        self.read(py, self.open(py, None)?.appointment(id))
     }
 
     fn appointments(&self, py: Python, day: &str) -> PyResult<String> {
-        self.read(py, self.freight.appointments(day))
+        self.read(py, self.open(py, None)?.appointments(day))
     }
 
     fn history(&self, py: Python, id: &str) -> PyResult<String> {
-        self.read(py, self.freight.history(id))
+        self.read(py, self.open(py, None)?.history(id))
     }
 
     fn receipt(&self, py: Python, id: &str, height: Option<u64>) -> PyResult<Vec<u8>> {
-        let receipt = self.waiter.wait(py, self.freight.receipt(id, height.map(Height)))?;
+        let receipt = self.waiter.wait(py, self.open(py, None)?.receipt(id, height.map(Height)))?;
         Ok(receipt.map_err(raise_freight)?.to_file())
     }
 
-    fn changes(&self, after: u64) -> ChangeFeed {
-        ChangeFeed { waiter: self.waiter, feed: self.freight.changes(Height(after)) }
+    fn changes(&self, py: Python, after: u64) -> PyResult<ChangeFeed> {
+        Ok(ChangeFeed { waiter: self.waiter, feed: self.open(py, None)?.changes(Height(after)) })
     }
 
     fn put_trailer(
@@ -120,15 +138,15 @@ impl Freight {
         pallets: u16,
         request_key: Option<&str>,
     ) -> PyResult<String> {
-        self.write(py, self.freight.put_trailer(trailer, day, pallets, request_key))
+        self.write(py, self.open(py, request_key)?.put_trailer(trailer, day, pallets, request_key))
     }
 
     fn trailer(&self, py: Python, trailer: &str, day: &str) -> PyResult<String> {
-        self.read(py, self.freight.trailer(trailer, day))
+        self.read(py, self.open(py, None)?.trailer(trailer, day))
     }
 
     fn trailers(&self, py: Python, day: &str) -> PyResult<String> {
-        self.read(py, self.freight.trailers(day))
+        self.read(py, self.open(py, None)?.trailers(day))
     }
 
     fn book_space(
@@ -139,7 +157,15 @@ impl Freight {
         request: &str,
         request_key: Option<&str>,
     ) -> PyResult<String> {
-        self.write(py, self.freight.book_space(trailer, day, &parse::<SpaceRequest>(request)?, request_key))
+        self.write(
+            py,
+            self.open(py, request_key)?.book_space(
+                trailer,
+                day,
+                &parse::<SpaceRequest>(request)?,
+                request_key,
+            ),
+        )
     }
 
     fn release_space(
@@ -150,7 +176,7 @@ impl Freight {
         id: &str,
         request_key: Option<&str>,
     ) -> PyResult<()> {
-        self.write(py, self.freight.release_space(trailer, day, id, request_key)).map(drop)
+        self.write(py, self.open(py, request_key)?.release_space(trailer, day, id, request_key)).map(drop)
     }
 }
 

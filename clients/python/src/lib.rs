@@ -77,10 +77,9 @@ impl Connection {
         Ok(Self { waiter, broker: client.broker(key.clone()), key })
     }
 
-    fn freight(&self, py: Python, sealing: Option<[u8; 32]>) -> PyResult<freight::Freight> {
+    fn freight(&self, sealing: Option<[u8; 32]>) -> freight::Freight {
         let secret = ::freight::Secret::new(&self.key, sealing.map(::freight::SealingKey::from_seed));
-        let opened = self.waiter.wait(py, ::freight::Freight::open(self.broker.clone(), secret))?;
-        Ok(freight::Freight { waiter: self.waiter, freight: opened.map_err(errors::raise_freight)? })
+        freight::Freight::new(self.waiter, self.broker.clone(), secret)
     }
 
     fn height(&self, py: Python) -> PyResult<u64> {
@@ -166,7 +165,7 @@ impl Connection {
     }
 
     fn transact(&self, body: &Bound<PyAny>, request_key: Option<&str>) -> PyResult<(Vec<u8>, Option<Saved>)> {
-        let done = transaction::run(self.waiter, self.request(request_key), body)?;
+        let done = transaction::run(self.waiter, self.request(request_key), request_key.is_some(), body)?;
         Ok((done.value.clone(), saved(&done)))
     }
 

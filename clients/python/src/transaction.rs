@@ -8,6 +8,7 @@ use std::pin::pin;
 use client::{Done, Error, Request, Tx};
 use parking_lot::Mutex;
 use proofs::Folder;
+use pyo3::exceptions::PyException;
 use pyo3::prelude::*;
 use tokio::sync::{mpsc, oneshot};
 
@@ -29,7 +30,7 @@ enum Step {
     Ended(Box<Result<Done<Vec<u8>>, Error>>),
 }
 
-pub fn run(waiter: Waiter, request: Request, body: &Bound<PyAny>) -> PyResult<Done<Vec<u8>>> {
+pub fn run(waiter: Waiter, request: Request, has_key: bool, body: &Bound<PyAny>) -> PyResult<Done<Vec<u8>>> {
     let (py, (begin, mut attempts)) = (body.py(), mpsc::channel(1));
     let mut call = pin!(request.transact(|tx| {
         let ((answer, answered), begin) = (oneshot::channel(), &begin);
@@ -38,6 +39,7 @@ pub fn run(waiter: Waiter, request: Request, body: &Bound<PyAny>) -> PyResult<Do
             answered.await.expect("this is polled again only once the body has answered")
         }
     }));
+    let mut declined = None;
     loop {
         let step = async {
             tokio::select! {
@@ -46,14 +48,33 @@ pub fn run(waiter: Waiter, request: Request, body: &Bound<PyAny>) -> PyResult<Do
             }
         };
         match waiter.wait(py, step)? {
-            Step::Attempt(tx, answer) => _ = answer.send(attempt(waiter, tx, body)?),
-            Step::Ended(done) => return done.map_err(errors::raise),
+            Step::Attempt(tx, answer) => {
+                let result = attempt(waiter, tx, has_key, body).or_else(|raised| {
+                    if !has_key || !raised.is_instance_of::<PyException>(py) {
+                        return Err(raised);
+                    }
+                    // Other brokers can read what is stored, so the exception's own words are left out.
+                    let class = raised.get_type(py).name()?;
+                    let refusal =
+                        Error::Declined(format!("Nothing changed: this request's function raised {class}."));
+                    declined = Some((refusal.clone(), raised));
+                    Ok(Err(refusal))
+                });
+                _ = answer.send(result?);
+            }
+            Step::Ended(done) => {
+                return done.map_err(|error| match declined {
+                    Some((refusal, raised)) if refusal == error => raised,
+                    _ => errors::raise(error),
+                });
+            }
         }
     }
 }
 
-/// A failed read goes back to the client, which knows whether it may pass. Any other exception ends the request.
-fn attempt(waiter: Waiter, tx: Tx, body: &Bound<PyAny>) -> PyResult<Result<Vec<u8>, Error>> {
+/// A failed read goes back to the client, which knows whether it may pass. Under a request key so does whatever the
+/// body raises after one, since that must not be stored as a refusal. Any other exception ends the request.
+fn attempt(waiter: Waiter, tx: Tx, has_key: bool, body: &Bound<PyAny>) -> PyResult<Result<Vec<u8>, Error>> {
     let py = body.py();
     let transaction = Bound::new(py, Transaction { waiter, tx: Some(tx).into(), failure: None.into() })?;
     let result = body.call1((&transaction,));
@@ -61,6 +82,9 @@ fn attempt(waiter: Waiter, tx: Tx, body: &Bound<PyAny>) -> PyResult<Result<Vec<u
     let failure = transaction.get().failure.lock().take();
     match (result, failure) {
         (Err(raised), Some((error, told))) if raised.value(py).is(told.value(py)) => Ok(Err(error)),
+        (Err(raised), Some((error, _))) if has_key && raised.is_instance_of::<PyException>(py) => {
+            Ok(Err(error))
+        }
         (result, _) => Ok(Ok(result?.extract()?)),
     }
 }

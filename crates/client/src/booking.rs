@@ -223,29 +223,21 @@ impl Request<'_> {
     }
 
     /// Sends a transaction whose reads the caller has made, at `read_height`. It is not tried again if it aborts.
+    /// Under a request key that abort is stored, so a try at a newer height needs a new key.
     pub async fn submit(
         mut self,
         read_height: Height,
         reads: &[Read],
         writes: &[(Key, Option<Value>)],
     ) -> Result<Done<()>, Error> {
-        let core = &self.broker.client.core;
-        // The tip tells whether the window has closed already, which saves searching it.
-        let tip = core.recent(core.deadline()).await?;
-        // One that names a height to come would get no outcome until the log reached it.
-        if read_height > tip.height
-            && core.header(read_height, Instant::now() + REACH_TIME_MAX).await.is_err()
-        {
-            // We may only be cut off, and the same request may have been saved elsewhere. So the height is called
-            // wrong only if the log has had no time to reach it.
-            let blocks_max = (core.age(&tip) + 2 * CLOCK_SKEW_MAX).div_duration_f64(BLOCK_GAP) as u64;
-            return Err(match read_height.since(tip.height) > blocks_max {
-                true => Error::TooNew { read_height },
-                false => Error::Stale { height: tip.height },
-            });
-        }
+        let too_new = &match self.reach(read_height).await {
+            // That is a refusal, which only the log can give to a request that has a key.
+            too_new @ Err(Error::TooNew { .. }) if self.key.is_some() => too_new,
+            reached => Ok(reached.map_err(|trouble| trouble.under_key(self.key))?),
+        };
         self.retries = false;
         let submit = |tx: Tx| async move {
+            too_new.clone()?;
             tx.name_height(read_height);
             tx.certify();
             reads.iter().for_each(|read| tx.check(read.clone()));
@@ -253,5 +245,24 @@ impl Request<'_> {
             Ok(vec![()])
         };
         self.once(&("submit", reads, writes), &[], submit).await
+    }
+
+    /// Brings the client up to a height that the caller has read at.
+    async fn reach(&self, read_height: Height) -> Result<(), Error> {
+        let core = &self.broker.client.core;
+        // The tip tells whether the window has closed already, which saves searching it.
+        let tip = core.recent(core.deadline()).await?;
+        // One that names a height to come would get no outcome until the log reached it.
+        if read_height <= tip.height
+            || core.header(read_height, Instant::now() + REACH_TIME_MAX).await.is_ok()
+        {
+            return Ok(());
+        }
+        // We may only be cut off. So the height is called wrong only if the log has had no time to reach it.
+        let blocks_max = (core.age(&tip) + 2 * CLOCK_SKEW_MAX).div_duration_f64(BLOCK_GAP) as u64;
+        Err(match read_height.since(tip.height) > blocks_max {
+            true => Error::TooNew { read_height },
+            false => Error::Stale { height: tip.height },
+        })
     }
 }

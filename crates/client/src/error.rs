@@ -12,14 +12,18 @@ use protocol::message::Cannot;
 
 use crate::Ticket;
 
-/// After any error but [`Error::Undecided`], the request has written nothing and never will.
+/// Unless its [`Self::ending`] is unknown, the request has written nothing and never will.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
-    #[error(
-        "Not confirmed yet: this may still be saved. Look up ticket {ticket}, or ask again with the same request \
-         key, before you book elsewhere."
-    )]
+    /// Only a request with no key ends so, since a ticket speaks of one transaction.
+    #[error("Not confirmed yet: this may still be saved. Look up ticket {ticket} before you book elsewhere.")]
     Undecided { ticket: Ticket },
+    /// This call could not learn how the request under its key ends.
+    #[error(
+        "Not confirmed: {why}. This request may have been saved, or may yet be: send it again with the same request \
+         key before you book elsewhere. If this keeps happening, send it through another of your broker's peers."
+    )]
+    Unsettled { why: String },
 
     #[error("Not saved: {name} changed at height {changed_at}, after it was read. Read it and try again.")]
     Conflict { name: String, changed_at: Height },
@@ -53,6 +57,9 @@ pub enum Error {
     BadTransaction(#[from] BadTransaction),
     #[error("Nothing changed: {0}.")]
     BadRequest(&'static str),
+    /// A body's own refusal. Under a request key these words are stored, where other brokers can read them.
+    #[error("{0}")]
+    Declined(String),
     #[error("Not saved: {key} does not hold a whole number that this can be added to. Check the key.")]
     NotACounter { key: Key },
     #[error("Not saved: request key {key:?} was used for a different request. Give each request its own.")]
@@ -113,7 +120,7 @@ pub enum Trouble {
 impl Error {
     pub fn ending(&self) -> Ending {
         match self {
-            Self::Undecided { .. } => Ending::Unknown,
+            Self::Undecided { .. } | Self::Unsettled { .. } => Ending::Unknown,
             Self::SignerDenied
             | Self::NotEnrolled
             | Self::KeyDenied { .. }
@@ -122,10 +129,30 @@ impl Error {
             Self::BadKey(_)
             | Self::BadTransaction(_)
             | Self::BadRequest(_)
+            | Self::Declined(_)
             | Self::TooNew { .. }
             | Self::NotACounter { .. }
             | Self::KeyReused { .. } => Ending::Invalid,
             _ => Ending::Failed,
+        }
+    }
+
+    /// What a request that has a key is told when one of its calls meets `trouble`. What that says of nothing having
+    /// changed is true only of the call, and is left out.
+    pub fn unsettled(trouble: impl ToString) -> Self {
+        let words = trouble.to_string();
+        let is_claim = |start: &str| ["nothing changed", "not saved"].contains(&&*start.to_lowercase());
+        let why = words.split_once(": ").filter(|(start, _)| is_claim(start)).map_or(&*words, |(_, why)| why);
+        Self::Unsettled { why: why.trim_end_matches('.').to_owned() }
+    }
+
+    /// The ending of a request that met this trouble, and has not heard from the log how it ends.
+    pub fn under_key(self, request_key: Option<&str>) -> Self {
+        match self {
+            _ if request_key.is_none() => self,
+            Self::Unsettled { .. } => self,
+            Self::Undecided { .. } => Self::unsettled("the log has not been seen to decide it"),
+            trouble => Self::unsettled(trouble),
         }
     }
 

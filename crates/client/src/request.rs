@@ -38,6 +38,8 @@ pub struct Request<'a> {
     min_height: Height,
     attempts: Option<&'a mut Vec<Attempt>>,
     think: Duration,
+    /// Fixed when it is first admitted.
+    deadline: Option<Instant>,
 }
 
 #[derive(Clone, Debug)]
@@ -76,6 +78,7 @@ impl Broker {
             min_height: Height(0),
             attempts: None,
             think: Duration::ZERO,
+            deadline: None,
         }
     }
 
@@ -90,12 +93,14 @@ impl Broker {
 
 impl<'a> Request<'a> {
     /// Names the request. Asking again under this name, from anywhere and at any time, returns the first result
-    /// and does nothing more. It costs a row in the broker's own namespace, under `.requests/`.
+    /// or refusal, and does nothing more. A call that can learn neither ends as [`Error::Unsettled`]. It costs a row
+    /// in the broker's own namespace, under `.requests/`.
     pub fn key(self, key: &'a str) -> Self {
         Self { key: Some(key), ..self }
     }
 
-    /// Adds each attempt to `attempts` as it ends, whatever the result.
+    /// Adds each attempt to `attempts` as it ends, whatever the result. Under a request key, an attempt and its
+    /// ticket say nothing of what other calls did.
     pub fn record(self, attempts: &'a mut Vec<Attempt>) -> Self {
         Self { attempts: Some(attempts), ..self }
     }
@@ -122,13 +127,14 @@ impl<'a> Request<'a> {
         Self { min_height, ..self }
     }
 
-    pub(crate) async fn run<T, F>(mut self, mut body: impl FnMut(Tx) -> F) -> Result<Done<T>, Error>
+    pub(crate) async fn run<T, F>(&mut self, mut body: impl FnMut(Tx) -> F) -> Result<Done<T>, Error>
     where
         F: Future<Output = Result<T, Error>>,
     {
         let core = &self.broker.client.core;
         let mut permit = core.writes.enter(self.broker.key).await?;
-        let (deadline, mut losses, mut was_late) = (core.deadline() + self.think, 0, false);
+        let deadline = *self.deadline.get_or_insert(core.deadline() + self.think);
+        let (mut losses, mut was_late) = (0, false);
         loop {
             let tx = Tx::new(core.clone(), self.min_height, deadline);
             // A short proof may have only a few blocks left, which is no use without a retry or after a long think.

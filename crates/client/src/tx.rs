@@ -157,6 +157,12 @@ impl Tx {
         self.0.draft.lock().choices.clear();
     }
 
+    /// Forgets all that was to be written, and keeps what has been read.
+    pub(crate) fn withdraw_writes(&self) {
+        let draft = &mut *self.0.draft.lock();
+        (draft.writes, draft.choices) = Default::default();
+    }
+
     /// Writes `key` if `choice` commits. With no choices, the common part is choice 0.
     pub(crate) fn write_with(&self, choice: usize, key: Key, value: Option<Value>) {
         let draft = &mut *self.0.draft.lock();

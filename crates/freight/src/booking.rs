@@ -161,7 +161,7 @@ impl Freight {
         Ok(saved.with(record.show(Some(load.clone()))))
     }
 
-    /// Moves an appointment whole, even to a time that overlaps its old one. After any error it stands as it was.
+    /// Moves an appointment whole, even to a time that overlaps its old one. If it is refused, it stands as it was.
     pub async fn move_to(
         &self,
         id: &str,
@@ -171,8 +171,11 @@ impl Freight {
         let (key, start, door) =
             (self.record_key(id)?, Minute::parse(&to.start)?, &parse_door(to.door.as_deref())?);
         // The load is read first, so that nothing can fail once the move is saved.
-        let Appointment { load, details, .. } =
-            self.open_all(&[self.placed(id).await?.0], self.floor()).await?.remove(0);
+        let before = match self.with_load(id).await {
+            // Only the log can say that to a request that has a key.
+            Err(Error::NotFound(_)) if request_key.is_some() => None,
+            found => Some(found.map_err(|trouble| trouble.under_key(request_key))?),
+        };
         let body = |tx: Tx| async move {
             let old = self.read_record(&tx, id).await?;
             if old.record.state == State::Cancelled {
@@ -190,7 +193,18 @@ impl Freight {
         let saved =
             self.write(&("move", key.as_str(), to), request_key, std::slice::from_ref(&key), body).await?;
         let record = saved.value.clone().map_err(Error::Taken)?;
+        let Appointment { load, details, .. } = match before {
+            Some(before) => before,
+            None => {
+                let since = self.at_least(saved.height.unwrap_or_default());
+                since.with_load(id).await.map_err(|trouble| trouble.under_key(request_key))?
+            }
+        };
         Ok(saved.with(Appointment { load, details, ..record.show(None) }))
+    }
+
+    async fn with_load(&self, id: &str) -> Result<Appointment, Error> {
+        Ok(self.open_all(&[self.placed(id).await?.0], self.floor()).await?.remove(0))
     }
 
     /// Gives up an appointment's door. Cancelling a cancelled appointment writes nothing, and is no error.

@@ -2,14 +2,19 @@
 
 use std::collections::BTreeSet;
 
+use proofs::Value;
 use serde::{Deserialize, Serialize};
 
 use crate::Holding;
+use crate::freight::json;
 
-/// After any error but [`client::Error::Undecided`], the request has changed no booking and never will.
-#[derive(Clone, Debug, thiserror::Error)]
+/// Unless it is the client's and its ending is unknown, the request has changed no booking and never will.
+///
+/// A request key's row stores a refusal as JSON, so these names are fixed.
+#[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
 pub enum Error {
     #[error(transparent)]
+    #[serde(skip)]
     Client(#[from] client::Error),
     #[error("{0}")]
     Taken(Taken),
@@ -26,12 +31,32 @@ pub enum Error {
     /// The request makes sense, but not together with what is stored.
     #[error("Nothing changed: {0}.")]
     Conflict(String),
-    #[error(
-        "Nothing changed: this edit would strand {}. Have each moved or cancelled first, or save the edit with \
-         `strand` and tell the holders.",
-        describe(.0)
-    )]
+    #[error("Nothing changed: {}.", would_strand(.0))]
     Strands(Vec<Holding>),
+}
+
+impl Error {
+    /// The ending of a request that met this trouble before it was made, as in [`crate::Freight::open`].
+    pub fn under_key(self, request_key: Option<&str>) -> Self {
+        match self {
+            Self::Client(trouble) => trouble.under_key(request_key).into(),
+            trouble if request_key.is_some() => client::Error::unsettled(trouble).into(),
+            trouble => trouble,
+        }
+    }
+
+    /// What a request key's row keeps of this refusal. That is in the clear, and must fit in a value.
+    pub(crate) fn into_stored(mut self) -> String {
+        if let Self::Strands(stranded) = &mut self {
+            stranded.iter_mut().for_each(|each| (each.load, each.details) = (None, None));
+        }
+        match (json(&self), &self) {
+            (stored, Self::Strands(stranded)) if stored.len() > Value::BYTES_MAX / 2 => {
+                json(&Self::Conflict(would_strand(stranded)))
+            }
+            (stored, _) => stored,
+        }
+    }
 }
 
 /// No door was free, or the trailer has too little room.
@@ -50,15 +75,19 @@ impl Taken {
     }
 }
 
-fn describe(stranded: &[Holding]) -> String {
+fn would_strand(stranded: &[Holding]) -> String {
     const SHOWN_MAX: usize = 5;
     let one =
         |each: &Holding| format!("{}'s appointment at door {} at {}", each.holder, each.door, each.start);
     let shown = stranded.iter().take(SHOWN_MAX).map(one).collect::<Vec<_>>().join(", ");
-    match stranded.len().saturating_sub(SHOWN_MAX) {
+    let all = match stranded.len().saturating_sub(SHOWN_MAX) {
         0 => shown,
         more => format!("{shown} and {more} more"),
-    }
+    };
+    format!(
+        "this edit would strand {all}. Have each moved or cancelled first, or save the edit with `strand` and tell the \
+         holders"
+    )
 }
 
 /// Refuses a request as [`Error::Invalid`] unless a condition holds.

@@ -156,8 +156,7 @@ impl Freight {
         Ok((read.rows[0].value().and(read.rows[0].row().cloned()), read.header.height))
     }
 
-    /// The results of a booking's `body`. Under a request key "taken" is a result too, and is stored, so that
-    /// a copy of the request that is still on its way cannot book after its caller has been told otherwise.
+    /// The results of a booking's `body`. Under a request key "taken" is a result too.
     pub(crate) fn settle<T>(
         offered: Result<Vec<T>, Error>,
         request_key: Option<&str>,
@@ -171,7 +170,7 @@ impl Freight {
     /// Runs `body` as one transaction, afresh after each conflict. `body` returns one result for each choice that it
     /// offers. If `body` fails, nothing is written.
     ///
-    /// Under a request key the result is stored in the clear, so it must hold no load. `request` and the request key
+    /// Under a request key the result or the refusal is stored in the clear, so it must hold no load. `request` and the request key
     /// may: rivals see only digests of them that are keyed with this broker's secret.
     pub(crate) async fn write<T, F>(
         &self,
@@ -191,6 +190,7 @@ impl Freight {
             match body(tx.clone()).await {
                 Ok(results) => Ok(results.iter().map(json).collect()),
                 Err(Error::Client(error)) => Err(error),
+                Err(refusal) if request_key.is_some() => Err(client::Error::Declined(refusal.into_stored())),
                 Err(refusal) => {
                     *refused.lock() = Some((refusal, tx.height()));
                     Err(client::Error::BadRequest("the freight layer refused it"))
@@ -212,6 +212,11 @@ impl Freight {
                     has_caught_up = true;
                 }
                 (Err(client::Error::KeyReused { .. }), _) => return Err(reused().into()),
+                (Err(client::Error::Declined(stored)), _) => {
+                    return Err(
+                        serde_json::from_str(&stored).unwrap_or(client::Error::Declined(stored).into())
+                    );
+                }
                 (done, None) => {
                     let done = done?;
                     let value = serde_json::from_str(&done.value).map_err(|_| reused())?;

@@ -277,6 +277,8 @@ impl Freight {
             let own = read.iter().filter_map(|proven| proven.row()).filter(|row| self.holds(row, id));
             let own: Vec<_> = own.map(|row| row.key.clone()).collect();
             if tx.rows(&own).await?.is_empty() {
+                // The booking may be newer than the read, so the refusal does depend on them.
+                tx.rows(&pallets).await?;
                 return Err(none());
             }
             own.into_iter().for_each(|pallet| tx.delete(pallet));

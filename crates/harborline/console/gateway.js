@@ -6,7 +6,7 @@ export const token = {
   forget: () => localStorage.removeItem("token"),
 };
 
-/** The gateway answered, and not with 200. Unless the status is 504, nothing changed. */
+/** The gateway answered, and not with 200. Unless its body's `result` is "unknown", nothing changed. */
 export class Refusal extends Error {
   constructor(status, body) {
     super(body.error);

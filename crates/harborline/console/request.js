@@ -4,7 +4,7 @@
 // reload, and is sent again under its first name until its result is known, so that it takes effect once.
 
 import { $, fill, h, number } from "./dom.js";
-import { Refusal, pause, write } from "./gateway.js";
+import { Refusal, explain, pause, write } from "./gateway.js";
 import { announce, onChange } from "./live.js";
 import { where } from "./time.js";
 
@@ -37,16 +37,17 @@ async function settle(isFirst) {
     if (!isFirst) sayUnconfirmed(sent.words);
     const answer = await write(sent).then(
       (answer) => ({ result: "done", ...answer }),
-      (error) => ({ result: error instanceof Refusal && error.status !== 504 ? "failed" : "unknown", message: error.message, status: error.status }),
+      (error) => ({ result: error instanceof Refusal ? (error.body.result ?? "failed") : "unknown", message: explain(error), status: error.status }),
     );
     if (pending()?.name !== sent.name) break;
-    // That a second try failed says nothing about the first.
-    if (answer.result !== "unknown" && (isFirst || !["failed", "denied"].includes(answer.result))) {
+    // Under a name, any other answer is the request's own, whichever try gets it.
+    if (answer.result !== "unknown") {
       sessionStorage.removeItem("pending");
       isSending = false;
       return conclude(answer, sent.words);
     }
     sayUnconfirmed(sent.words);
+    fill($("result").querySelector(".why"), ` ${answer.message.replace("Not confirmed: ", "The reason: ")}`);
     // The write itself may be the next change, and must not be shown beside "not confirmed".
     const waiting = new AbortController();
     await Promise.race([pause(RETRY_MS), new Promise((resume) => onChange(resume, waiting.signal))]);
@@ -75,7 +76,7 @@ function sayUnconfirmed(words) {
     isSending = false;
     say("wary", "That request may still be saved. Look for it before you book elsewhere.");
   };
-  const said = [h("b", `Not confirmed yet. ${words.doing}`), " may still be saved, so do not book elsewhere. The console keeps asking."];
+  const said = [h("b", `Not confirmed yet. ${words.doing}`), " may still be saved, so do not book elsewhere. The console keeps asking.", h("span.why")];
   say("wary.unconfirmed", said, h("button", { onclick: abandon }, "Stop asking"));
 }
 

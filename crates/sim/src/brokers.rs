@@ -5,7 +5,7 @@ use std::io::Cursor;
 use std::rc::Rc;
 use std::time::Duration;
 
-use client::{Attempt, Booked, Booking, Broker, Client, Done, Error, Fate, Outcome, Ticket, Won};
+use client::{Attempt, Booked, Booking, Broker, Client, Done, Ending, Error, Fate, Outcome, Ticket, Won};
 use futures::future::{join, join_all, select};
 use proofs::read::Watched;
 use proofs::row::Row;
@@ -238,7 +238,7 @@ impl Office {
         self.note(what, &result);
         attempts.iter().for_each(|attempt| self.check_attempt(attempt, floor));
         let is_open = |attempt: &Attempt| matches!(attempt.outcome(), Outcome::Committed | Outcome::Unknown);
-        let has_failed = matches!(&result, Err(error) if !matches!(error, Error::Undecided { .. }));
+        let has_failed = matches!(&result, Err(error) if error.ending() != Ending::Unknown);
         let settled = attempts.len().saturating_sub(usize::from(!has_failed));
         assert!(
             !attempts[..settled].iter().any(is_open),
@@ -327,8 +327,7 @@ impl Office {
                 assert!(!old.keys.iter().all(is_held), "a move was told that its booking is gone");
                 model.rule_out_request(&booking.value);
             }
-            // An earlier call under its name may still commit.
-            Err(error) if is_named || matches!(error, Error::Undecided { .. }) => {}
+            Err(error) if error.ending() == Ending::Unknown => {}
             Err(_) => model.rule_out_request(&booking.value),
         }
         result.map(|done| done.value)

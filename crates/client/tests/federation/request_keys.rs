@@ -1,12 +1,67 @@
 //! Under a request key, a request takes effect once, and an answer speaks of the request and not of one call.
 
+use std::fs;
 use std::future::ready;
+use std::path::Path;
+use std::time::Duration;
 
-use harborline_client::{Booked, Tx};
+use futures::future::join_all;
+use harborline_client::{Booked, Broker, Client, Config, Done, Ending, Error, Tx};
+use proofs::codec::List;
+use proofs::registry::{Card, Order};
+use proofs::transaction::Read;
+use proofs::{BrokerId, Hash, Height, SecretKey};
+use protocol::Message;
+use protocol::keeper::{self, At};
+use protocol::message::{Answer, AskId, Cannot, Question, TurnedBack};
+use tokio::time::sleep;
 
-use crate::harness::{Federation, booking, get, key, value, won};
+use crate::harness::{Federation, Wire, booking, broker_of, get, key, put, value, won};
 
 const A: &str = "dock/d/0800";
+const B: &str = "dock/d/0900";
+const HELD: &str = "held/d/0800";
+
+fn root_of(broker: u32) -> SecretKey {
+    SecretKey::from_seed(Hash::of("root", &broker).0)
+}
+
+/// Enrols one more key for broker 0.
+async fn enrol(client: &Client) -> SecretKey {
+    let (secret, whose) = (SecretKey::from_seed([7; 32]), (client.genesis().id(), BrokerId(0)));
+    let card = Card::sign(whose, &secret, "laptop".parse().unwrap(), None, None);
+    client.broker(root_of(0)).order(BrokerId(0), Order::Enrol { card, may_write: true }).await.unwrap();
+    secret
+}
+
+fn refusal(id: AskId, why: Cannot) -> Vec<Message> {
+    vec![Message::Answer { id, advance: None, answer: Answer::Cannot(why) }]
+}
+
+/// Makes every later write of the header file fail, as a full disk does.
+fn spoil(header_file: &Path) {
+    fs::remove_file(header_file).unwrap();
+    fs::create_dir(header_file).unwrap();
+}
+
+/// The client's keepers stay at `height` until it has sent a transaction.
+fn lag(wire: &Wire, height: Height) {
+    let mut stuck = Some(height);
+    wire.tamper(move |_, mut message| {
+        match &mut message {
+            Message::Ask { question: Question::Keeper(keeper::Question::Read { at, .. }), .. } => {
+                *at = stuck.map_or(*at, At::Exactly);
+            }
+            Message::Submit { .. } => stuck = None,
+            _ => {}
+        }
+        vec![message]
+    });
+}
+
+async fn delete(broker: &Broker, name: &str) -> Height {
+    broker.request().put(&[(key(name), None)]).await.unwrap().position.unwrap().height
+}
 
 #[tokio::test(start_paused = true)]
 async fn a_repeat_writes_nothing_though_its_body_writes_before_it_awaits() {
@@ -24,4 +79,182 @@ async fn a_repeat_writes_nothing_though_its_body_writes_before_it_awaits() {
     let again = broker.request().key("order 7").transact(claim).await.unwrap();
     assert_eq!((again.is_repeat, again.position), (true, first.position));
     assert_eq!(get(broker.client(), A).await.unwrap(), "L2", "a repeat wrote over a rival's booking");
+}
+
+async fn order_7(broker: &Broker) -> Result<Done<Booked>, Error> {
+    broker.request().key("order 7").book(&booking(&[A, B], "L1")).await
+}
+
+#[track_caller]
+fn is_not_disowned<T>(again: Result<Done<T>, Error>) {
+    match again {
+        Ok(done) => assert!(done.is_repeat),
+        Err(error) => {
+            assert_eq!(error.ending(), Ending::Unknown, "a saved request was told: {error}");
+            assert!(
+                !["Nothing changed", "Not saved"].iter().any(|claim| error.to_string().contains(claim)),
+                "{error}"
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_saved_request_is_not_disowned_by_a_client_that_is_cut_off() {
+    let federation = Federation::start().await;
+    order_7(&federation.broker(0).0).await.unwrap();
+    let (broker, wire) = federation.broker(0);
+    wire.tamper(|_, _| Vec::new());
+    is_not_disowned(order_7(&broker).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_saved_request_is_not_disowned_in_an_overload() {
+    let federation = Federation::start().await;
+    let (id, (broker, wire)) = (federation.genesis.id(), federation.broker(0));
+    order_7(&broker).await.unwrap();
+    wire.tamper(move |_, message| match message {
+        Message::Submit { transactions, .. } => {
+            let busy = TurnedBack::Busy { retry_after_ms: 250 };
+            let all = transactions.iter().map(|each| (each.transaction.id(id), busy));
+            vec![Message::TurnedBack(List::first_of(all))]
+        }
+        message => vec![message],
+    });
+    let book = async |number| broker.request().book(&booking(&[&format!("dock/a/{number}")], "L2")).await;
+    let again = async {
+        sleep(Duration::from_secs(2)).await;
+        order_7(&broker).await
+    };
+    is_not_disowned(futures::join!(join_all((0..100).map(book)), again).1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_saved_request_is_not_disowned_on_the_word_of_lying_keepers() {
+    let federation = Federation::start().await;
+    order_7(&federation.broker(0).0).await.unwrap();
+    let (broker, wire) = federation.broker(0);
+    wire.tamper(|_, message| match message {
+        Message::Ask { id, question: Question::Keeper(_), .. } => refusal(id, Cannot::NotEnrolled),
+        message => vec![message],
+    });
+    is_not_disowned(order_7(&broker).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_saved_request_is_not_disowned_because_one_member_says_that_it_lacks_the_signer() {
+    let federation = Federation::start().await;
+    let (client, _) = federation.client();
+    let newcomer = enrol(&client).await;
+    order_7(&client.broker(newcomer.clone())).await.unwrap();
+
+    let (client, wire) = federation.client();
+    wire.tamper(|peer, message| match message {
+        _ if peer != 0 => Vec::new(),
+        Message::Ask { id, question: Question::Registry(_), .. } => refusal(id, Cannot::NotHeld),
+        message => vec![message],
+    });
+    is_not_disowned(order_7(&client.broker(newcomer)).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_saved_request_is_not_disowned_because_the_header_file_cannot_be_written() {
+    let (federation, dir) = (Federation::start().await, tempfile::tempdir().unwrap());
+    let header_file = dir.path().join("header");
+    let config = Config { header_file: Some(header_file.clone()), ..Config::new(federation.genesis.clone()) };
+    let broker = broker_of(&federation.client_with(config).0, 0);
+    order_7(&broker).await.unwrap();
+    spoil(&header_file);
+    sleep(Duration::from_secs(3)).await;
+    is_not_disowned(order_7(&broker).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_saved_request_is_not_disowned_by_a_denial_that_rests_on_an_old_read() {
+    let federation = Federation::start().await;
+    let ((ahead, _), (rival, _), (behind, wire)) =
+        (federation.broker(0), federation.broker(1), federation.broker(0));
+    lag(&wire, put(&rival, HELD, "L2").await);
+    let (freed, writes) = (delete(&rival, HELD).await, [(key(HELD), Some(value("L1")))]);
+    ahead.request().min_height(freed).key("order 7").put(&writes).await.unwrap();
+    assert!(behind.request().key("order 7").put(&writes).await.unwrap().is_repeat);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refusal_that_rests_on_an_old_read_is_not_stored() {
+    let federation = Federation::start().await;
+    let ((rival, _), (putting, wire), (adding, other_wire)) =
+        (federation.broker(1), federation.broker(0), federation.broker(0));
+    put(&rival, A, "no number").await;
+    let old = put(&rival, HELD, "L2").await;
+    [wire, other_wire].iter().for_each(|wire| lag(wire, old));
+    delete(&rival, HELD).await;
+    delete(&rival, A).await;
+    putting.request().key("put").put(&[(key(HELD), Some(value("L1")))]).await.unwrap();
+    assert_eq!(adding.request().key("add").add(&[(key(A), 4)]).await.unwrap().value, Some(vec![4]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refusal_under_a_key_stands_once_its_cause_has_gone() {
+    let federation = Federation::start().await;
+    let (rival, _) = federation.broker(1);
+    put(&rival, HELD, "L2").await;
+    let changed_at = put(&rival, A, "no number").await;
+    let ask_all = async |read_height| {
+        let (broker, _) = federation.broker(0);
+        let request = |name| broker.request().min_height(rival.client().tip().height).key(name);
+        let if_free = |tx: Tx| async move {
+            tx.put(key(B), value("L1"));
+            tx.get(&key(A)).await?.map_or(Ok(()), |_| Err(Error::Declined("it is in use".into())))
+        };
+        let write = |name| [(key(name), Some(value("L1")))];
+        [
+            request("held").put(&write(HELD)).await.err(),
+            request("theirs").put(&write("@b1/a")).await.err(),
+            request("add").add(&[(key(A), 1)]).await.err(),
+            request("body").transact(if_free).await.err(),
+            request("submit").submit(read_height, &[Read::Key(key(A))], &write(B)).await.err(),
+        ]
+    };
+    let refusals = [
+        Error::Held { key: HELD.into() },
+        Error::KeyDenied { key: "@b1/a".into() },
+        Error::NotACounter { key: key(A) },
+        Error::Declined("it is in use".into()),
+        Error::Conflict { name: A.into(), changed_at },
+    ]
+    .map(Some);
+    assert_eq!(ask_all(changed_at.previous()).await, refusals);
+    delete(&rival, HELD).await;
+    assert_eq!(ask_all(delete(&rival, A).await).await, refusals);
+    for slot in [A, B, HELD] {
+        assert_eq!(get(rival.client(), slot).await, None);
+    }
+    let (broker, _) = federation.broker(0);
+    for name in ["held", "theirs", "add", "body", "submit"] {
+        let other = broker.request().key(name).book(&booking(&[B], "L1")).await;
+        assert_eq!(other.err(), Some(Error::KeyReused { key: name.into() }));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_height_that_is_far_ahead_is_refused_for_good_and_hides_no_result() {
+    let federation = Federation::start().await;
+    let ((broker, _), writes) = (federation.broker(0), [(key(A), Some(value("L1")))]);
+    let submit = async |name, height| broker.request().key(name).submit(Height(height), &[], &writes).await;
+    for height in [999, 2] {
+        assert_eq!(submit("early", height).await.err(), Some(Error::TooNew { read_height: Height(999) }));
+    }
+    submit("saved", 2).await.unwrap();
+    assert!(submit("saved", 999).await.unwrap().is_repeat);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_call_under_a_key_that_is_left_undecided_gets_no_ticket() {
+    let federation = Federation::start().await;
+    let (broker, wire) = federation.broker(0);
+    wire.tamper(|_, message| Vec::from_iter((!matches!(message, Message::Submit { .. })).then_some(message)));
+    let error = order_7(&broker).await.unwrap_err();
+    assert!(matches!(&error, Error::Unsettled { why } if !why.contains("ticket")), "{error}");
+    assert!(!order_7(&federation.broker(0).0).await.unwrap().is_repeat);
 }

@@ -12,7 +12,7 @@ Exit codes:
   1  an error; this command saved nothing
   2  a mistake in the command, which saved nothing
   3  taken, no longer yours to release or move, or proved by `outcome` not to be saved
-  4  undecided: it may still be saved, so look it up before booking elsewhere
+  4  undecided: it may still be saved, so look up its ticket, or run it again under its request key, before booking elsewhere
   5  denied; nothing was saved";
 
 #[derive(Debug, clap::Subcommand)]

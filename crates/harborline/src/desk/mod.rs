@@ -18,8 +18,9 @@ use serde::Serialize;
 
 pub use self::command::{Command, EXIT_CODES};
 pub use self::remote::{IN_URL, Remote, Whose};
+use self::remote::{Unsettled, under_key};
 use crate::gateway::history::{History, Written};
-use crate::gateway::shapes::{self, Answer, Changes, Displaced, Ending, Listing, Outcome, Problem, Reading};
+use crate::gateway::shapes::{self, Answer, Changes, Displaced, Ending, Listing, Problem, Reading};
 
 #[derive(Debug, clap::Args)]
 pub struct How {
@@ -32,7 +33,8 @@ pub struct How {
 
 #[derive(Debug, clap::Args)]
 pub struct HowOnce {
-    /// Any text. However often a command is run with the same one, it takes effect once
+    /// Any text. However often a command is run with the same one, it takes effect once, and gives its first
+    /// result or refusal
     #[arg(long)]
     request_key: Option<String>,
     #[command(flatten)]
@@ -108,7 +110,13 @@ pub fn run(command: Command) -> ExitCode {
 
 impl How {
     fn run(&self, command: impl FnOnce(&Remote) -> Result<ExitCode>) -> ExitCode {
-        self.whose.gateway().and_then(|gateway| command(&gateway)).unwrap_or_else(|error| {
+        self.end(self.whose.gateway().and_then(|gateway| command(&gateway)))
+    }
+
+    fn end(&self, ran: Result<ExitCode>) -> ExitCode {
+        let unsettled =
+            |error: anyhow::Error| self.answer(&Answer::unknown(error.downcast::<Unsettled>()?.0));
+        ran.or_else(unsettled).unwrap_or_else(|error| {
             if self.json {
                 say!("{}", serde_json::json!(Problem { error: format!("{error:#}") }));
             }
@@ -139,11 +147,21 @@ impl How {
 }
 
 impl HowOnce {
+    fn run(&self, command: impl FnOnce(&Remote) -> Result<ExitCode>) -> ExitCode {
+        self.how.end(self.prepare(self.how.whose.gateway()).and_then(|gateway| command(&gateway)))
+    }
+
+    /// Takes something that the request cannot be sent without.
+    fn prepare<T>(&self, needed: Result<T>) -> Result<T> {
+        needed.map_err(|trouble| under_key(trouble, self.request_key.as_deref()))
+    }
+
     fn write(&self, path: &str, body: &impl Serialize) -> ExitCode {
-        self.how.run(|gateway| {
+        self.run(|gateway| {
             let answer = gateway.write(path, self.request_key.as_deref(), body)?.unwrap_or_else(|why| {
-                let advice = "It may still be saved: read the key before doing anything else.";
-                Answer::new(Ending::Unknown, Outcome::Unknown, format!("Not confirmed: {why}. {advice}"))
+                let advice = "It may still be saved, even if the key reads as absent at first. With --request-key, a \
+                    command can safely be run again.";
+                Answer::unknown(format!("Not confirmed: {why}. {advice}"))
             });
             self.how.answer(&answer)
         })

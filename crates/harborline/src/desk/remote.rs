@@ -4,14 +4,14 @@ use std::io::{self, Read};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use ureq::http::{Request, Response, StatusCode};
 use ureq::{Agent, Body};
 
-use crate::gateway::shapes::{Answer, Problem};
+use crate::gateway::shapes::{Answer, Ending};
 use crate::home::{self, Home};
 
 pub const IN_URL: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'-');
@@ -39,6 +39,18 @@ pub struct Remote {
 /// A write reached the gateway, or may have, and no answer came back.
 #[derive(Debug)]
 pub struct NoAnswer(ureq::Error);
+
+/// A request has a key, and this command could not learn how it ends.
+#[derive(Debug)]
+pub struct Unsettled(pub String);
+
+/// The ending of a request that met `trouble` before a gateway could answer it.
+pub fn under_key(trouble: anyhow::Error, request_key: Option<&str>) -> anyhow::Error {
+    match request_key {
+        Some(_) => Unsettled(client::Error::unsettled(format!("{trouble:#}")).to_string()).into(),
+        None => trouble,
+    }
+}
 
 impl Whose {
     pub fn gateway(&self) -> Result<Remote> {
@@ -131,17 +143,22 @@ impl Remote {
         let sent = request.body(serde_json::to_vec(body)?).map_err(ureq::Error::Http).and_then(|request| {
             self.agent.run(self.agent.configure_request(request).timeout_global(Some(self.wait)).build())
         });
-        match sent {
-            Ok(response) if response.status() == StatusCode::GATEWAY_TIMEOUT => {
-                Ok(Err(NoAnswer(ureq::Error::StatusCode(response.status().as_u16()))))
+        let answer = match sent {
+            Ok(response) if response.status() == StatusCode::GATEWAY_TIMEOUT && request_key.is_none() => {
+                Err(NoAnswer(ureq::Error::StatusCode(response.status().as_u16())))
             }
-            Ok(response) => Ok(serde_json::from_reader(accepted(response)?)
-                .map_err(|why| NoAnswer(io::Error::from(why).into()))),
+            Ok(response) if response.status().is_success() => serde_json::from_reader(accepted(response)?)
+                .map_err(|why| NoAnswer(io::Error::from(why).into())),
+            Ok(response) => return Err(refusal(response, request_key)),
             Err(ureq::Error::Io(why)) if why.kind() == io::ErrorKind::ConnectionRefused => {
-                Err(self.unreachable(why.into()).context("Nothing changed"))
+                return Err(under_key(self.unreachable(why.into()).context("Nothing changed"), request_key));
             }
             Err(ureq::Error::Http(_)) => bail!("a request key cannot hold control characters: remove them"),
-            Err(why) => Ok(Err(NoAnswer(why))),
+            Err(why) => Err(NoAnswer(why)),
+        };
+        match answer {
+            Err(why) if request_key.is_some() => Err(under_key(anyhow!("{why}"), request_key)),
+            answer => Ok(answer),
         }
     }
 
@@ -157,13 +174,33 @@ impl Remote {
 }
 
 fn accepted(response: Response<Body>) -> Result<impl Read + use<>> {
-    let (status, body) = (response.status(), response.into_body().into_reader());
-    if status.is_success() {
-        return Ok(body);
+    if response.status().is_success() {
+        Ok(response.into_body().into_reader())
+    } else {
+        Err(refusal(response, None))
     }
-    let problem: Problem =
-        serde_json::from_reader(body).with_context(|| format!("the peer said {status}"))?;
-    bail!(problem.error)
+}
+
+fn refusal(response: Response<Body>, request_key: Option<&str>) -> anyhow::Error {
+    #[derive(Deserialize)]
+    struct Said {
+        error: String,
+        result: Option<Ending>,
+    }
+    let status = response.status();
+    match serde_json::from_reader(response.into_body().into_reader()) {
+        Ok(Said { error, result: Some(Ending::Unknown) }) => Unsettled(error).into(),
+        Ok(Said { error, .. }) => anyhow!(error),
+        Err(why) => under_key(anyhow!("the peer said {status}: {why}"), request_key),
+    }
+}
+
+impl std::error::Error for Unsettled {}
+
+impl std::fmt::Display for Unsettled {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&self.0)
+    }
 }
 
 impl std::fmt::Display for NoAnswer {

@@ -25,7 +25,7 @@ const BODY_BYTES_MAX: usize = 8 * TRANSACTION_BYTES_MAX;
 /// A sender hears an answer only once it has finished sending, so a body that is too long is read this far.
 const DISCARD_BYTES_MAX: usize = 256 << 20;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Refusal(pub StatusCode, pub String);
 
 impl Refusal {
@@ -49,7 +49,8 @@ impl From<client::Error> for Refusal {
             }
             Ending::Invalid => Self::bad(error),
             Ending::Denied => Self(StatusCode::FORBIDDEN, error.to_string()),
-            _ => Self(StatusCode::SERVICE_UNAVAILABLE, error.to_string()),
+            Ending::Unknown => Self(StatusCode::GATEWAY_TIMEOUT, error.to_string()),
+            Ending::Failed => Self(StatusCode::SERVICE_UNAVAILABLE, error.to_string()),
         }
     }
 }
@@ -57,7 +58,7 @@ impl From<client::Error> for Refusal {
 impl IntoResponse for Refusal {
     fn into_response(self) -> Response {
         let challenge = (self.0 == StatusCode::UNAUTHORIZED).then_some([(WWW_AUTHENTICATE, "Bearer")]);
-        (self.0, challenge, axum::Json(Problem { error: self.1 })).into_response()
+        (self.0, challenge, Extension(self.clone()), axum::Json(Problem { error: self.1 })).into_response()
     }
 }
 

@@ -14,6 +14,7 @@ mod health;
 pub mod history;
 pub mod https;
 mod metrics;
+mod once;
 mod parameters;
 mod reads;
 mod rules;
@@ -120,7 +121,7 @@ impl Gateway {
         let router = (routes().0.route_layer(middleware::from_fn(parameters::check)))
             .route_layer(middleware::from_fn_with_state(gateway.clone(), metrics::measure));
         let router = (router.route(DOCUMENT, get(async || Json(document()))).merge(console::routes()))
-            .layer(middleware::from_fn_with_state(gateway.clone(), guard::admit))
+            .layer(middleware::from_fn_with_state(gateway.clone(), once::admit))
             .with_state(gateway.clone());
         if let Some((listener, certificate)) = office {
             tokio::spawn(door::serve(listener, Some(certificate), router.clone()));
@@ -218,7 +219,10 @@ fn document() -> serde_json::Value {
     let problem = ContentBuilder::new().schema(Some(Ref::from_schema_name("Problem"))).build();
     let refusals = [
         ("409", "Nothing changed: the request is well formed, but does not fit what the log holds"),
-        ("4XX", "Nothing changed: the request is wrong"),
+        (
+            "4XX",
+            "Nothing changed: the request is wrong. If its token is, and it has an Idempotency-Key, `result` is `unknown`",
+        ),
         ("503", "Nothing changed: try again"),
     ];
     for (path, mut item) in std::mem::take(&mut document.paths.paths) {

@@ -203,7 +203,7 @@ pub struct Answer {
     /// The last transaction that was signed for the request, and what became of that.
     pub id: Option<String>,
     pub outcome: Outcome,
-    /// For `/v1/outcomes`, which can settle an `unknown` later.
+    /// For `/v1/outcomes`, which can settle an `unknown` later. Under an `Idempotency-Key` an `unknown` has none.
     pub ticket: Option<String>,
     /// The certified block that holds the outcome, the place in that block, and the log's root there.
     pub height: Option<u64>,
@@ -247,6 +247,10 @@ impl Answer {
     pub fn new(result: Ending, outcome: Outcome, message: String) -> Self {
         let (id, ticket, height, index, root, choice, holders, repeat) = Default::default();
         Self { result, message, id, outcome, ticket, height, index, root, choice, holders, repeat }
+    }
+
+    pub fn unknown(message: String) -> Self {
+        Self::new(Ending::Unknown, Outcome::Unknown, message)
     }
 }
 

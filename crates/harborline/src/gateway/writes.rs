@@ -8,29 +8,11 @@ use proofs::outcome::Searched;
 use proofs::transaction::Read;
 use proofs::{Folder, Height, Key};
 use protocol::recovery::search_inherited;
-use utoipa::IntoParams;
 
 use super::guard::{Body, Refusal};
+use super::once::Once;
 use super::shapes::{self, Answer, Booking, Ending, Held, Move, Outcome, Transaction};
 use super::{Gateway, Reply, Shared};
-
-#[derive(IntoParams)]
-#[into_params(parameter_in = Header)]
-pub struct Once {
-    /// Names the request. Sent again with the same body, to any of this broker's peers and at any time, it does
-    /// nothing more and gives the first result. With another body it is refused.
-    #[param(rename = "Idempotency-Key")]
-    pub key: Option<String>,
-}
-
-impl Once {
-    pub fn of(headers: &HeaderMap) -> Result<Self, Refusal> {
-        let key = headers.get("idempotency-key").map(|key| str::from_utf8(key.as_bytes()).map(str::to_owned));
-        let key =
-            key.transpose().map_err(|_| Refusal::bad("an Idempotency-Key is UTF-8 text: choose another"))?;
-        Ok(Self { key })
-    }
-}
 
 /// One write, with the record of its attempts.
 struct Call {
@@ -205,7 +187,10 @@ async fn holders(gateway: &Gateway, call: &Call, any_of: &[Vec<Key>]) -> Vec<sha
 
 impl Call {
     async fn new(gateway: &Gateway, headers: &HeaderMap) -> Result<Self, Refusal> {
-        gateway.client().await?;
+        // Under a key every answer is one that the log holds, however old the read that led to it.
+        if Once::of(headers)?.key.is_none() {
+            gateway.client().await?;
+        }
         Self::deciding_nothing(gateway, headers).await
     }
 
@@ -226,11 +211,12 @@ impl Call {
         done: Result<Done<T>, Error>,
         tell: impl FnOnce(T, Answer) -> Answer,
     ) -> Reply<Answer> {
-        let sent = self.attempts.last().and_then(|attempt| attempt.ticket.zip(attempt.fate.as_ref()));
-        let unsent = || Answer::new(Ending::Failed, Outcome::Read, String::new());
-        let mut answer = sent.map_or_else(unsent, |(ticket, fate)| Answer::of(ticket, fate));
+        let of = |attempt: &Attempt| Some(Answer::of(attempt.ticket?, attempt.fate.as_ref()?));
+        let mut last = self.attempts.last().and_then(of);
         let error = match done {
             Ok(done) => {
+                let mut answer =
+                    last.unwrap_or_else(|| Answer::new(Ending::Failed, Outcome::Read, String::new()));
                 if let Some(position) = done.position.filter(|_| done.is_repeat) {
                     let header = self.broker.client().header(position.height).await;
                     answer.root = header.ok().map(|header| header.id().root.to_string());
@@ -243,26 +229,23 @@ impl Call {
             }
             Err(error) => error,
         };
-        // This call wrote nothing, but it has not found out whether another under the same key did.
-        let is_unheard = matches!(
-            error,
-            Error::Stale { .. } | Error::Unanswered { .. } | Error::NotHeld | Error::Lied { .. }
-        );
-        if is_unheard && self.once.key.is_some() {
-            let message = "Not confirmed: this peer cannot reach the log, so it cannot tell whether this Idempotency-Key has \
-                been saved already. Send the request again with the same key, here or to another peer.";
-            return Ok(Json(Answer::new(Ending::Unknown, Outcome::Unknown, message.into())));
-        }
-        answer.result = match error.ending() {
-            client::Ending::Invalid => return Err(error.into()),
-            client::Ending::Denied => Ending::Denied,
-            client::Ending::Failed => Ending::Failed,
-            client::Ending::Unknown => Ending::Unknown,
+        let (result, outcome) = match (error.ending(), &error) {
+            (_, Error::Unsettled { .. }) => return Ok(Json(Answer::unknown(error.to_string()))),
+            (client::Ending::Invalid, _) => return Err(error.into()),
+            (client::Ending::Unknown, _) => (Ending::Unknown, Outcome::Unknown),
+            (client::Ending::Denied, _) => (Ending::Denied, Outcome::Denied),
+            (client::Ending::Failed, Error::Conflict { .. }) => (Ending::Failed, Outcome::Conflict),
+            (client::Ending::Failed, Error::TooOld { .. }) => (Ending::Failed, Outcome::TooOld),
+            (client::Ending::Failed, _) => (Ending::Failed, Outcome::Refused),
         };
-        if sent.is_none() {
-            answer.outcome = if answer.result == Ending::Denied { Outcome::Denied } else { Outcome::Refused };
+        let mut message = error.to_string();
+        if self.once.key.is_some() {
+            // The last transaction only stored the refusal. The one that met it may have been another call's.
+            last = self.attempts.iter().filter_map(of).rfind(|answer| answer.outcome == outcome);
+            message += " This request key will always get this answer, so try again under a new one.";
         }
-        Ok(Json(Answer { message: error.to_string(), ..answer }))
+        let answer = last.unwrap_or_else(|| Answer::new(result, outcome, String::new()));
+        Ok(Json(Answer { result, message, ..answer }))
     }
 }
 

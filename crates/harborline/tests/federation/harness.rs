@@ -251,6 +251,16 @@ impl Peer {
         Running::start(Command::new(&self.command[0]).args(&self.command[1..]))
     }
 
+    /// Starts it again with a gateway that gives up after three seconds.
+    pub fn restart_hasty(&self) -> Running {
+        let settings = self.data.with_file_name("settings.toml");
+        let hasty = fs::read_to_string(&settings).unwrap().replace("_seconds = 30", "_seconds = 3");
+        fs::write(settings, hasty).unwrap();
+        let running = self.restart();
+        eventually("it is up", || self.is_up().then_some(()));
+        running
+    }
+
     pub fn kill(&self) {
         signal(self.pid, Signal::KILL);
         eventually("the peer is gone", || (!self.is_up()).then_some(()));

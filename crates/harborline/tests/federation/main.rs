@@ -17,5 +17,6 @@ mod office;
 mod promises;
 mod readers;
 mod recovery;
+mod request_keys;
 mod roll;
 mod torture;

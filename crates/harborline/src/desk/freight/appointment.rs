@@ -99,14 +99,15 @@ pub enum Command {
 pub fn run(command: Command) -> ExitCode {
     match command {
         Command::Book { facility, start, minutes, door, sealed: Sealed { load, details }, how } => {
-            how.how.run(|gateway| {
-                let start = when::start(&start, || when::zone_of(gateway, &facility))?;
+            how.run(|gateway| {
+                let start = when::start(&start, || how.prepare(when::zone_of(gateway, &facility)))?;
                 let request = AppointmentRequest { facility, start, minutes, load, door, details };
                 how.book(gateway, ("POST", "/v1/appointments"), &request)
             })
         }
-        Command::Move { id, start, minutes, door, how } => how.how.run(|gateway| {
-            let start = when::start(&start, || when::zone_of(gateway, &get(gateway, &id)?.facility))?;
+        Command::Move { id, start, minutes, door, how } => how.run(|gateway| {
+            let zone = || when::zone_of(gateway, &get(gateway, &id)?.facility);
+            let start = when::start(&start, || how.prepare(zone()))?;
             how.book(
                 gateway,
                 ("POST", &target(&["appointments", &id, "move"])),
@@ -114,7 +115,7 @@ pub fn run(command: Command) -> ExitCode {
             )
         }),
         Command::Cancel { id, how } => {
-            how.how.run(|gateway| how.book(gateway, ("DELETE", &target(&["appointments", &id])), &()))
+            how.run(|gateway| how.book(gateway, ("DELETE", &target(&["appointments", &id])), &()))
         }
         Command::List { day, how } => how.run(|gateway| {
             let all: Appointments =

@@ -117,7 +117,7 @@ pub fn run(command: Command) -> ExitCode {
             let target = format!("{}?strand={strand}", target(&["facilities", &id]));
             let show =
                 |facility: Facility| how.how.show(&facility, format!("Saved. {}", in_words(&facility)));
-            how.how.run(|gateway| how.send(gateway, ("PUT", &target), &plan, show))
+            how.run(|gateway| how.send(gateway, ("PUT", &target), &plan, show))
         }
         Command::List { how } => how.run(|gateway| {
             let all: Facilities = gateway.get("/v1/facilities", &[])?;

@@ -87,7 +87,8 @@ impl HowOnce {
     ) -> Result<ExitCode> {
         gateway.send(method, target, self.request_key.as_deref(), body)?.map_or_else(
             |why| {
-                let advice = "It may still be saved: look, or run this again with the same --request-key.";
+                let advice = "It may still be saved: look before you book elsewhere. With --request-key, a command can \
+                    safely be run again.";
                 self.tell(FreightAnswer::new(Ending::Unknown, format!("Not confirmed: {why}. {advice}")))
             },
             show,

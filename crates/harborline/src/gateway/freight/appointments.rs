@@ -18,9 +18,9 @@ use utoipa::IntoParams;
 
 use super::{FreightAnswer, OnDay};
 use crate::gateway::guard::{Body, Refusal};
+use crate::gateway::once::Once;
 use crate::gateway::shapes::{Ending, Problem};
 use crate::gateway::watch::{Start, event};
-use crate::gateway::writes::Once;
 use crate::gateway::{Reply, Shared};
 
 #[derive(Deserialize, IntoParams)]
@@ -42,7 +42,7 @@ pub async fn book_appointment(
     headers: HeaderMap,
     Body(request): Body<AppointmentRequest>,
 ) -> Reply<FreightAnswer> {
-    let (once, freight) = (Once::of(&headers)?, gateway.freight().await?);
+    let (once, freight) = gateway.freight_for(&headers).await?;
     FreightAnswer::of(freight.book(&request, once.key.as_deref()).await, |appointment| {
         placed("Booked", appointment)
     })
@@ -56,7 +56,7 @@ pub async fn move_appointment(
     headers: HeaderMap,
     Body(to): Body<MoveRequest>,
 ) -> Reply<FreightAnswer> {
-    let (once, freight) = (Once::of(&headers)?, gateway.freight().await?);
+    let (once, freight) = gateway.freight_for(&headers).await?;
     FreightAnswer::of(freight.move_to(&id, &to, once.key.as_deref()).await, |appointment| {
         placed("Moved", appointment)
     })
@@ -69,7 +69,7 @@ pub async fn cancel_appointment(
     Path(id): Path<String>,
     headers: HeaderMap,
 ) -> Reply<FreightAnswer> {
-    let (once, freight) = (Once::of(&headers)?, gateway.freight().await?);
+    let (once, freight) = gateway.freight_for(&headers).await?;
     let cancelled = freight.cancel(&id, once.key.as_deref()).await;
     FreightAnswer::of(cancelled, |()| FreightAnswer::new(Ending::Done, format!("Cancelled {id}")))
 }

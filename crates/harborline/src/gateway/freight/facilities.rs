@@ -14,9 +14,9 @@ use utoipa::IntoParams;
 
 use super::OnDay;
 use crate::gateway::guard::{Body, Refusal};
+use crate::gateway::once::Once;
 use crate::gateway::shapes::Problem;
 use crate::gateway::watch::{Start, event};
-use crate::gateway::writes::Once;
 use crate::gateway::{Reply, Shared};
 
 #[derive(Deserialize, IntoParams)]
@@ -71,9 +71,9 @@ pub async fn put_facility(
     headers: HeaderMap,
     Body(plan): Body<Plan>,
 ) -> Reply<Facility> {
-    let (once, stranding) =
-        (Once::of(&headers)?, if edit.strand { Stranding::Allow } else { Stranding::Refuse });
-    Ok(Json(gateway.freight().await?.put_facility(&id, &plan, stranding, once.key.as_deref()).await?.value))
+    let (once, freight) = gateway.freight_for(&headers).await?;
+    let stranding = if edit.strand { Stranding::Allow } else { Stranding::Refuse };
+    Ok(Json(freight.put_facility(&id, &plan, stranding, once.key.as_deref()).await?.value))
 }
 
 /// Each door and time at which an appointment could start on one day.

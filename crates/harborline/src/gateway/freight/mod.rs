@@ -7,7 +7,7 @@ mod trailers;
 use std::sync::Arc;
 
 use axum::Json;
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use client::Ending as Kind;
 use freight::{Appointment, Error, Freight, Saved, Secret, Space};
 use serde::{Deserialize, Serialize};
@@ -17,6 +17,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::guard::Refusal;
+use super::once::Once;
 use super::shapes::Ending;
 use super::{Gateway, Reply};
 
@@ -42,7 +43,7 @@ pub struct FreightAnswer {
     pub holders: Vec<String>,
     /// The certified block that holds the write.
     pub height: Option<u64>,
-    /// For `unknown`, what `/v1/outcomes` settles it by.
+    /// For `unknown`, what `/v1/outcomes` settles it by. Under an `Idempotency-Key` there is none.
     pub ticket: Option<String>,
     /// Whether an earlier request with the same `Idempotency-Key` had done it already.
     pub repeat: bool,
@@ -69,6 +70,14 @@ impl Gateway {
         let opened = opened.get_or_try_init(|| Freight::open(writer.clone(), secret.clone())).await?;
         Ok(opened.at_least(self.floor()))
     }
+
+    /// The same for a write. That freight cannot be opened is no refusal of a request that has a key.
+    async fn freight_for(&self, headers: &HeaderMap) -> Result<(Once, Freight), Refusal> {
+        match (Once::of(headers)?, self.freight().await) {
+            (Once { key: Some(_) }, Err(Refusal(_, why))) => Err(client::Error::unsettled(why).into()),
+            (once, freight) => Ok((once, freight?)),
+        }
+    }
 }
 
 pub fn routes() -> OpenApiRouter<Arc<Gateway>> {
@@ -93,12 +102,7 @@ pub fn routes() -> OpenApiRouter<Arc<Gateway>> {
 impl From<Error> for Refusal {
     fn from(error: Error) -> Self {
         let status = match &error {
-            Error::Client(error) => match error.ending() {
-                Kind::Denied => StatusCode::FORBIDDEN,
-                // Every other refusal means that nothing changed.
-                Kind::Unknown => StatusCode::GATEWAY_TIMEOUT,
-                Kind::Invalid | Kind::Failed => return error.clone().into(),
-            },
+            Error::Client(error) => return error.clone().into(),
             Error::Invalid(_) => StatusCode::UNPROCESSABLE_ENTITY,
             Error::NotFound(_) => StatusCode::NOT_FOUND,
             Error::NotOwner { .. } => StatusCode::FORBIDDEN,
@@ -137,6 +141,7 @@ impl FreightAnswer {
             Error::Client(client::Error::Undecided { ticket }) => {
                 Self { ticket: Some(ticket.to_string()), ..says(Ending::Unknown) }
             }
+            Error::Client(why) if why.ending() == Kind::Unknown => says(Ending::Unknown),
             Error::Client(why) if why.ending() == Kind::Denied => says(Ending::Denied),
             Error::Client(why) if why.ending() == Kind::Failed => says(Ending::Failed),
             _ => return Err(error.into()),

@@ -7,8 +7,8 @@ use freight::{Capacity, Space, SpaceRequest, TrailerRun, TrailerRuns};
 
 use super::{FreightAnswer, OnDay};
 use crate::gateway::guard::Body;
+use crate::gateway::once::Once;
 use crate::gateway::shapes::{Ending, Problem};
-use crate::gateway::writes::Once;
 use crate::gateway::{Reply, Shared};
 
 /// Every run on one day, whoever owns it.
@@ -45,7 +45,7 @@ pub async fn put_trailer(
     headers: HeaderMap,
     Body(Capacity { pallets }): Body<Capacity>,
 ) -> Reply<TrailerRun> {
-    let (once, freight) = (Once::of(&headers)?, gateway.freight().await?);
+    let (once, freight) = gateway.freight_for(&headers).await?;
     Ok(Json(freight.put_trailer(&id, &day, pallets, once.key.as_deref()).await?.value))
 }
 
@@ -57,7 +57,7 @@ pub async fn book_space(
     headers: HeaderMap,
     Body(request): Body<SpaceRequest>,
 ) -> Reply<FreightAnswer> {
-    let (once, freight) = (Once::of(&headers)?, gateway.freight().await?);
+    let (once, freight) = gateway.freight_for(&headers).await?;
     FreightAnswer::of(freight.book_space(&id, &day, &request, once.key.as_deref()).await, |space: Space| {
         let (booking, pallets) = (space.id.as_deref().unwrap_or_default(), space.pallets);
         let message = format!("Booked {booking}: {pallets} pallets on {} on {day}", id.trim());
@@ -72,7 +72,7 @@ pub async fn release_space(
     Path((id, day, booking)): Path<(String, String, String)>,
     headers: HeaderMap,
 ) -> Reply<FreightAnswer> {
-    let (once, freight) = (Once::of(&headers)?, gateway.freight().await?);
+    let (once, freight) = gateway.freight_for(&headers).await?;
     let released = freight.release_space(&id, &day, &booking, once.key.as_deref()).await;
     FreightAnswer::of(released, |()| FreightAnswer::new(Ending::Done, format!("Gave back {booking}")))
 }

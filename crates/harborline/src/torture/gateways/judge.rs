@@ -3,7 +3,7 @@
 //! - A read equals the log at its height, which is no lower than any that the same gateway had shown before.
 //! - A write that was confirmed is in its block, whole, and is what the request called for in the state before.
 //! - "Taken" and "skipped" were true in the block that certified them, or else at a height that the call could see.
-//! - Every repeat of a request gives its first result.
+//! - Every repeat of a request gives its first result, and none of its calls is told that it failed.
 //! - Every write in the log is one request's. That request was confirmed there, or had no key and no answer.
 //!
 //! The keys are shared, so each is written at most once in a block, and a watch gives every write.
@@ -169,6 +169,11 @@ impl<'a> Judge<'a> {
         let told = |answer: &Answer| (answer.result, answer.choice, answer.height, answer.index);
         match &call.reply {
             Reply::Read { height, rows } => self.check_read(&request.ask, call, *height, rows),
+            Reply::Refused { .. } | Reply::Answer(Answer { result: Ending::Failed, .. })
+                if request.key.is_some() && request.result().is_some() =>
+            {
+                Err(format!("{} disowned a request that has a result, with {:?}", call.gateway, call.reply))
+            }
             Reply::Refused { status: 404 | 409 | 503, .. } | Reply::Unreachable | Reply::Lost => Ok(()),
             Reply::Answer(answer) if answer.result != Ending::Denied => {
                 match request.result().zip(call.reply.result()) {
@@ -356,6 +361,17 @@ mod tests {
             let calls = [("one", (ask.clone(), first)), ("two", (ask.clone(), second_choice.clone()))];
             says(judge(&calls, &[rival(6, "b"), rival(7, "c")]), words);
         }
+    }
+
+    #[test]
+    fn a_request_that_has_a_result_is_never_told_that_it_failed() {
+        let (ask, writes) = (book(json!([["b"]])), [(6, "b", Some("rival"))]);
+        let after = |reply| {
+            judge(&[("one", (ask.clone(), reply)), ("two", (ask.clone(), answer("booked", 6)))], &writes)
+        };
+        assert_eq!(after(answer("unknown", 0)), [""; 0]);
+        says(after(answer("failed", 0)), "disowned");
+        says(after(json!({"refused": {"status": 503, "body": ""}})), "disowned");
     }
 
     #[test]

@@ -1,0 +1,83 @@
+//! Under a request key, a gateway's answer and a command's exit code speak of the request, and not of one call.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::harness::{Federation, Peer, SLOT, eventually, has};
+
+const KEYED: (&str, &str) = ("idempotency-key", "order 7");
+
+fn book(peer: &Peer, headers: &[(&str, &str)]) -> (u16, Value) {
+    peer.ask("POST /v1/bookings", headers, &json!({"any_of": [[SLOT]], "value": "L1"}).to_string())
+}
+
+#[test]
+fn a_saved_request_is_not_disowned_by_a_gateway_that_is_down_or_has_restarted_in_a_stall() {
+    let federation = Federation::start("");
+    federation.run("facility put F --time-zone UTC --doors 1 --hours mon-sun=06:00-18:00").says(0, "Saved");
+    let commands = [
+        format!("book {SLOT} L1 --request-key key"),
+        "appointment book F 2100-01-04T08:00 --minutes 60 --load L1 --request-key door".into(),
+        "trailer put T 2100-01-04 --pallets 4 --request-key run".into(),
+    ];
+    commands.iter().for_each(|words| federation.run(words).says(0, ""));
+    federation.peers.iter().for_each(Peer::kill);
+    for words in &commands {
+        federation.run(words).says(4, "another of your broker's peers");
+        has(&federation.run(&format!("{words} --json --dir lost")).json(4), json!({"result": "unknown"}));
+    }
+    let _alone = federation.peers[0].restart_hasty();
+    for words in &commands {
+        let ran = federation.run(words);
+        assert!(matches!(ran.code, Some(0 | 4)) && !ran.out.contains("Nothing changed"), "{ran:?}");
+    }
+}
+
+#[test]
+fn a_saved_request_is_not_disowned_by_a_gateway_whose_disk_has_failed() {
+    let federation = Federation::start("");
+    let ann = &federation.peers[0];
+    has(&book(ann, &[KEYED]).1, json!({"result": "booked"}));
+    let header_file = ann.data.join("gateway.header");
+    fs::remove_file(&header_file).unwrap();
+    fs::create_dir(&header_file).unwrap();
+    ann.put(json!({"@b0/clock/tick": "tock"}));
+    let (_, again) = book(ann, &[KEYED]);
+    assert!(again["result"] == "booked" || again["result"] == "unknown", "{again}");
+}
+
+#[test]
+fn a_saved_request_is_not_disowned_because_its_peer_or_its_token_has_been_revoked() {
+    let federation = Federation::start("--peers 8 --brokers 4");
+    let (ann, anns_other) = (&federation.peers[0], &federation.peers[4]);
+    anns_other.read(SLOT, &book(ann, &[KEYED]).1);
+    let (status, again) = book(ann, &[KEYED, ("authorization", "Bearer revoked")]);
+    assert_eq!((status, &again["result"]), (401, &json!("unknown")), "{again}");
+
+    federation.run("revoke p4 --broker b0").says(0, "");
+    let again = eventually("it can no longer read", || {
+        Some(book(anns_other, &[KEYED]).1).filter(|answer| answer["result"] != "booked")
+    });
+    has(&again, json!({"result": "unknown", "ticket": null}));
+}
+
+#[test]
+fn a_transaction_that_was_refused_under_its_key_is_refused_again_once_the_cause_has_gone() {
+    let (federation, held) = (Federation::start(""), "held/D/0800");
+    let [ann, bob, ..] = &federation.peers[..] else { panic!() };
+    let before = ann.get(&format!("/v1/keys/{held}"))["height"].clone();
+    bob.read(held, &ann.book(held, "L1"));
+    let ask =
+        |key, body: Value| bob.ask("POST /v1/transactions", &[("idempotency-key", key)], &body.to_string()).1;
+    let ask_both = |read_height: &Value| {
+        let denied = ask("put", json!({"writes": {held: "L2"}}));
+        has(&denied, json!({"result": "denied", "outcome": "denied"}));
+        let failed = ask("if", json!({"read_height": read_height, "reads": [held], "writes": {SLOT: "L2"}}));
+        has(&failed, json!({"result": "failed", "outcome": "conflict"}));
+        [denied, failed]
+    };
+    assert!(ask_both(&before).iter().all(|answer| answer["height"].is_u64()));
+    let released = ann.post("/v1/releases", json!({"keys": [held], "value": "L1"}));
+    ask_both(&bob.read(held, &released)["height"]);
+}
