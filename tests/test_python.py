@@ -13,7 +13,7 @@ from pathlib import Path
 
 import harborline
 import pytest
-from conftest import running
+from conftest import Federation, running
 
 
 @pytest.fixture(scope="module")
@@ -233,3 +233,18 @@ def test_lying_peers_are_not_believed(tmp_path, day):
             for reader in readers:
                 assert reader.get(day + "0800", min_height=height).text == load
                 assert [row.text for row in reader.list(day)] == [load]
+
+
+@pytest.mark.xfail(strict=True, raises=harborline.Undecided, reason="only a gateway searches the blocks that a recovery handed on")
+def test_a_ticket_from_before_a_recovery_is_settled(tmp_path):
+    federation = Federation(tmp_path)
+    with running("dev", "--dir", tmp_path, "--peers", "5") as dev:
+        assert any(line.startswith("ready") for line in dev.stdout)
+        booked = federation.ask("b0", "POST /v1/bookings", {"any_of": [["dock/D/day/0800"]], "value": "L1"})
+        for broker in ["b0", "b1", "b2"]:
+            federation.run("get", "dock/D/day/0800", "--min-height", str(booked["height"]), "--broker", broker)
+    federation.run("dev", "recover", "--drop-peer", "p3,p4")
+    with running("dev", "--dir", tmp_path) as dev:
+        assert any(line.startswith("ready") for line in dev.stdout)
+        assert "Saved" in federation.run("outcome", booked["ticket"])
+        assert harborline.connect(tmp_path / "p0", patience=10).outcome(booked["ticket"]).height == booked["height"]

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use proofs::outcome::{Receipt, Searched};
 use proofs::transaction::{Offer, Part, Read, TransactionId, WINDOW_BLOCKS};
-use proofs::{Height, Key};
+use proofs::{Hash, Height, Key};
 use protocol::message::{Answer, Cannot, Question};
 use tokio::time::Instant;
 
@@ -40,8 +40,14 @@ pub enum Fate {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("a ticket is a transaction's id in hex, '@' and the height that it read: copy all of it")]
-pub struct BadTicket;
+pub enum BadTicket {
+    #[error(
+        "a ticket is a transaction's id, a height and eight digits, with '@' between them: copy all of it"
+    )]
+    Malformed,
+    #[error("that ticket is mistyped or cut short, since its last digits do not fit the rest: copy it again")]
+    Mistyped,
+}
 
 impl Ticket {
     /// The last height at which it can commit.
@@ -52,7 +58,9 @@ impl Ticket {
 
 impl fmt::Display for Ticket {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}@{}", self.id, self.read_height)
+        // With one wrong digit it would name another transaction, which can be proved never to have been saved.
+        let check = Hash::of("ticket", &(self.id, self.read_height));
+        write!(f, "{}@{}@{}", self.id, self.read_height, &check.to_string()[..8])
     }
 }
 
@@ -60,10 +68,10 @@ impl FromStr for Ticket {
     type Err = BadTicket;
 
     fn from_str(text: &str) -> Result<Self, BadTicket> {
-        let parse = |(id, height): (&str, &str)| {
-            Some(Self { id: TransactionId(id.parse().ok()?), read_height: Height(height.parse().ok()?) })
-        };
-        text.split_once('@').and_then(parse).ok_or(BadTicket)
+        let [id, height, _] = Vec::from_iter(text.split('@'))[..] else { return Err(BadTicket::Malformed) };
+        let (id, height) = id.parse().ok().zip(height.parse().ok()).ok_or(BadTicket::Malformed)?;
+        let ticket = Self { id: TransactionId(id), read_height: Height(height) };
+        if ticket.to_string().eq_ignore_ascii_case(text) { Ok(ticket) } else { Err(BadTicket::Mistyped) }
     }
 }
 
@@ -99,7 +107,8 @@ impl Client {
         };
         match fate {
             Ok(Fate::Included(receipt)) => {
-                core.report(receipt.header().clone()).await.map(|_| Fate::Included(receipt))
+                core.report_receipt(&receipt).await;
+                Ok(Fate::Included(receipt))
             }
             Err(fork @ Error::Fork { .. }) => Err(fork),
             // Every other error says that nothing was saved, which is just what is not known.
@@ -109,6 +118,13 @@ impl Client {
 }
 
 impl Core {
+    /// To keep a certified outcome from the caller would do more harm than a height that may go back.
+    pub async fn report_receipt(&self, receipt: &Receipt) {
+        if let Err(error) = self.report(receipt.header().clone()).await {
+            tracing::warn!(%error, "reporting a receipt all the same");
+        }
+    }
+
     /// Has `from` look through the blocks that are still in doubt, as far as it has them.
     async fn search(&self, from: &Remote, doubt: Doubt) -> Result<Searched, Trouble> {
         let (id, after) = (doubt.ticket.id, doubt.absent_through);

@@ -7,6 +7,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
+use proofs::body::Body;
 use proofs::outcome::{Receipt, Verdict};
 use proofs::row::Row;
 use proofs::transaction::BadTransaction;
@@ -147,15 +148,20 @@ impl Request<'_> {
 }
 
 impl Client {
-    /// Whether the transaction that committed at `position` wrote anything but a marker. One that did not has only
-    /// certified that its request was refused, or had been done already. This rebuilds the block.
+    /// Rebuilds the block for [`changed_anything`].
     pub async fn changed_anything(&self, position: Position) -> Result<bool, Error> {
-        let is_marker = |key: &Key| {
-            key.namespace().starts_with('@') && key.as_str()[key.namespace().len()..].starts_with(MARKERS)
-        };
-        let (_, body) = self.block(position.height).await?;
-        Ok(body.rows(position.height).any(|row| row.position == position && !is_marker(&row.key)))
+        Ok(changed_anything(&self.block(position.height).await?.1, position))
     }
+}
+
+/// Whether the transaction that committed at `position`, in `body`, changed the registry or wrote anything but a
+/// marker. One that did not has only certified that its request was refused, or had been done already.
+pub fn changed_anything(body: &Body, position: Position) -> bool {
+    let is_marker = |key: &Key| {
+        key.namespace().starts_with('@') && key.as_str()[key.namespace().len()..].starts_with(MARKERS)
+    };
+    body.transactions.get(position.index as usize).is_some_and(|each| each.transaction.action().is_some())
+        || body.rows(position.height).any(|row| row.position == position && !is_marker(&row.key))
 }
 
 impl<'a> Marker<'a> {

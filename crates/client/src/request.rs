@@ -197,11 +197,8 @@ impl<'a> Request<'a> {
         let (fate, answered) = core
             .see_through(&signed, doubt, !self.retries, deadline.max(sent + core.config.patience / 4))
             .await;
-        if let Fate::Included(receipt) = &fate
-            && let Err(error) = core.report(receipt.header().clone()).await
-        {
-            // To keep a certified outcome from the caller would do more harm than a height that may go back.
-            tracing::warn!(%error, "reporting a receipt all the same");
+        if let Fate::Included(receipt) = &fate {
+            core.report_receipt(receipt).await;
         }
         if let Some(attempts) = &mut self.attempts {
             let mut attempt = Attempt { sent: Some(sent), answered: Some(answered), ..tx.attempt() };

@@ -149,7 +149,12 @@ fn run(command: Command) -> Result<ExitCode> {
 
 fn fail(error: &anyhow::Error) -> ExitCode {
     warn!("error: {error:#}");
-    ExitCode::FAILURE
+    let is_undecided = |cause: &client::Error| cause.ending() == client::Ending::Unknown;
+    ExitCode::from(if error.chain().filter_map(|cause| cause.downcast_ref()).any(is_undecided) {
+        4
+    } else {
+        1
+    })
 }
 
 fn broker_name(registry: &Registry, id: BrokerId) -> String {

@@ -307,3 +307,13 @@ pub async fn get(client: &Client, name: &str) -> Option<String> {
 pub fn won(slot: &str, load: &str) -> Won {
     Won { keys: vec![key(slot)], value: value(load) }
 }
+
+pub fn root_of(broker: u32) -> SecretKey {
+    secret("root", broker)
+}
+
+/// Makes every later write of the header file fail, as a full disk does.
+pub fn spoil(header_file: &std::path::Path) {
+    std::fs::remove_file(header_file).unwrap();
+    std::fs::create_dir(header_file).unwrap();
+}

@@ -7,4 +7,5 @@ mod lagging;
 mod reads;
 mod request_keys;
 mod requests;
+mod tickets;
 mod watches;

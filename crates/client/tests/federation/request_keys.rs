@@ -1,8 +1,6 @@
 //! Under a request key, a request takes effect once, and an answer speaks of the request and not of one call.
 
-use std::fs;
 use std::future::ready;
-use std::path::Path;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -10,21 +8,17 @@ use harborline_client::{Booked, Broker, Client, Config, Done, Ending, Error, Tx}
 use proofs::codec::List;
 use proofs::registry::{Card, Order};
 use proofs::transaction::Read;
-use proofs::{BrokerId, Hash, Height, SecretKey};
+use proofs::{BrokerId, Height, SecretKey};
 use protocol::Message;
 use protocol::keeper::{self, At};
 use protocol::message::{Answer, AskId, Cannot, Question, TurnedBack};
 use tokio::time::sleep;
 
-use crate::harness::{Federation, Wire, booking, broker_of, get, key, put, value, won};
+use crate::harness::{Federation, Wire, booking, broker_of, get, key, put, root_of, spoil, value, won};
 
 const A: &str = "dock/d/0800";
 const B: &str = "dock/d/0900";
 const HELD: &str = "held/d/0800";
-
-fn root_of(broker: u32) -> SecretKey {
-    SecretKey::from_seed(Hash::of("root", &broker).0)
-}
 
 /// Enrols one more key for broker 0.
 async fn enrol(client: &Client) -> SecretKey {
@@ -36,12 +30,6 @@ async fn enrol(client: &Client) -> SecretKey {
 
 fn refusal(id: AskId, why: Cannot) -> Vec<Message> {
     vec![Message::Answer { id, advance: None, answer: Answer::Cannot(why) }]
-}
-
-/// Makes every later write of the header file fail, as a full disk does.
-fn spoil(header_file: &Path) {
-    fs::remove_file(header_file).unwrap();
-    fs::create_dir(header_file).unwrap();
 }
 
 /// The client's keepers stay at `height` until it has sent a transaction.

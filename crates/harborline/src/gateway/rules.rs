@@ -64,7 +64,9 @@ pub fn add_to(document: &mut Value) {
             Some("key" | "after") => key.clone(),
             Some("folder") => folder.clone(),
             Some("path") => either.clone(),
-            Some("ticket") => json!({"type": "string", "pattern": "^[0-9a-fA-F]{64}@[0-9]{1,19}$"}),
+            Some("ticket") => {
+                json!({"type": "string", "pattern": "^[0-9a-fA-F]{64}@[0-9]{1,19}@[0-9a-fA-F]{8}$"})
+            }
             _ => continue,
         };
     }

@@ -2,12 +2,12 @@
 
 use axum::Json;
 use axum::extract::{Path, State};
-use axum::http::HeaderMap;
-use client::{Attempt, Booked, Broker, Done, Error, Fate, Request, Ticket, Won};
+use axum::http::{HeaderMap, StatusCode};
+use client::{Attempt, BadTicket, Booked, Broker, Done, Error, Fate, Request, Ticket, Won};
 use proofs::outcome::Searched;
 use proofs::transaction::Read;
-use proofs::{Folder, Height, Key};
-use protocol::recovery::search_inherited;
+use proofs::{Folder, Height, Key, Position};
+use protocol::recovery::{inherited, search_inherited};
 
 use super::guard::{Body, Refusal};
 use super::once::Once;
@@ -117,21 +117,30 @@ pub async fn release(State(gateway): Shared, headers: HeaderMap, Body(body): Bod
 /// Prove what became of a transaction, however long ago it was sent.
 #[utoipa::path(get, path = "/v1/outcomes/{ticket}", responses((status = 200, description = "What became of it", body = Answer)))]
 pub async fn outcome(State(gateway): Shared, Path(ticket): Path<String>) -> Reply<Answer> {
-    let ticket: Ticket = ticket.parse().map_err(Refusal::bad)?;
+    let ticket: Ticket = ticket.parse().map_err(|why| match why {
+        BadTicket::Malformed => Refusal::bad(why),
+        BadTicket::Mistyped => Refusal(StatusCode::CONFLICT, why.to_string()),
+    })?;
     let is_inherited = ticket.read_height < gateway.config.genesis.federation().settings.origin;
     let fate = if is_inherited {
         inherited_fate(&gateway, ticket).await
     } else {
-        match gateway.writer().await?.client().look_up(ticket).await {
-            Err(Error::Undecided { .. }) => Fate::Undecided,
-            fate => fate?,
+        match gateway.writer().await {
+            Ok(writer) => match writer.client().look_up(ticket).await {
+                Err(Error::Undecided { .. }) => Fate::Undecided,
+                fate => fate?,
+            },
+            Err(_) => Fate::Undecided,
         }
     };
     let answer = Answer::of(ticket, &fate);
     let not_saved = |result, why| (result, format!("Not saved, and it never will be: {why}."));
     let changed_nothing = match &fate {
-        Fate::Included(receipt) if answer.outcome == Outcome::Committed && !is_inherited => {
-            !gateway.writer().await?.client().changed_anything(receipt.position()).await?
+        Fate::Included(receipt) if answer.outcome == Outcome::Committed => {
+            match changed_anything(&gateway, receipt.position(), is_inherited).await {
+                Some(has_changed) => !has_changed,
+                None => return Ok(Json(Answer::unknown(Error::Undecided { ticket }.to_string()))),
+            }
         }
         _ => false,
     };
@@ -155,6 +164,16 @@ pub async fn outcome(State(gateway): Shared, Path(ticket): Path<String>) -> Repl
         }
     };
     Ok(Json(Answer { result, message, ..answer }))
+}
+
+/// There is no answer if the block cannot be had.
+async fn changed_anything(gateway: &Gateway, position: Position, is_inherited: bool) -> Option<bool> {
+    if !is_inherited {
+        return gateway.writer().await.ok()?.client().changed_anything(position).await.ok();
+    }
+    let (genesis, shelf) = (gateway.config.genesis.clone(), gateway.peer.shelf());
+    let read = move || inherited(&genesis, &*shelf, position.height);
+    Some(client::changed_anything(&tokio::task::spawn_blocking(read).await.ok()??.1, position))
 }
 
 /// What was undecided when the old log stopped is settled by the blocks that the recovery kept.

@@ -6,7 +6,7 @@ use std::fs;
 use rustix::process::Signal;
 use serde_json::json;
 
-use crate::harness::{DAY, Federation, Running, SLOT, eventually, harborline, has, run, signal};
+use crate::harness::{DAY, Federation, Peer, Running, SLOT, eventually, harborline, has, run, signal};
 
 #[test]
 fn a_gateway_whose_disk_is_lost_or_rolled_back_answers_nothing_until_it_has_caught_up() {
@@ -76,6 +76,41 @@ fn the_ticket_of_a_booking_that_was_refused_does_not_say_saved() {
     // The refusal is stored under the request key, by a transaction that commits.
     let taken = federation.run(&format!("book {SLOT} L2 --request-key L2 --json")).json(3);
     federation.run(&format!("outcome {}", taken["ticket"].as_str().unwrap())).says(3, "changed nothing");
+}
+
+#[test]
+fn a_revocation_that_is_saved_late_is_never_said_not_to_be() {
+    let federation = Federation::start("--peers 8 --brokers 4");
+    let paused = Vec::from_iter(federation.peers.iter().filter(|peer| *peer.broker > *"b1"));
+    paused.iter().for_each(|peer| signal(peer.pid, Signal::STOP));
+    let revoke = federation.run("revoke p4 --broker b0");
+    paused.iter().for_each(|peer| signal(peer.pid, Signal::CONT));
+    let ticket = revoke.errors.split([' ', ',']).find(|word| word.contains('@')).unwrap();
+    assert_eq!(revoke.code, Some(4), "{revoke:?}");
+    let outcome = eventually("the ticket is settled", || {
+        Some(federation.run(&format!("outcome {ticket}"))).filter(|ran| ran.code != Some(4))
+    });
+    // The batchers that had it are free to drop it.
+    let was_saved = outcome.code == Some(0);
+    assert!(was_saved || outcome.out.contains("never will be"), "{outcome:?}");
+    eventually("the list of peers agrees", || {
+        (federation.run("peers --broker b0").out.contains("p4") != was_saved).then_some(())
+    });
+}
+
+#[test]
+fn after_a_recovery_the_ticket_of_a_booking_that_was_refused_does_not_say_saved() {
+    let mut federation = Federation::start("--peers 5");
+    federation.peers[0].read(SLOT, &federation.peers[1].book(SLOT, "L1"));
+    let taken = federation.run(&format!("book {SLOT} L2 --request-key L2 --json")).json(3);
+    let outcome = format!("outcome {}", taken["ticket"].as_str().unwrap());
+    federation.run(&outcome).says(3, "changed nothing");
+    federation.peers[3..].iter().for_each(Peer::kill);
+    federation.stop(Signal::TERM);
+    federation.run("dev recover --drop-peer p3,p4").says(0, "resumes it");
+    federation.resume();
+    federation.run(&format!("get {SLOT}")).says(0, "written by b1");
+    federation.run(&outcome).says(3, "changed nothing");
 }
 
 #[test]

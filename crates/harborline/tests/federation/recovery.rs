@@ -3,6 +3,7 @@
 use std::time::Duration;
 use std::{fs, thread};
 
+use proofs::transaction::TransactionId;
 use rustix::process::Signal;
 use serde_json::json;
 
@@ -92,7 +93,9 @@ fn brokers_with_two_thirds_of_the_stake_recover_every_confirmed_booking_and_fewe
         &outcome(booked["ticket"].as_str().unwrap()),
         json!({"outcome": "committed", "root": booked["root"]}),
     );
-    has(&outcome(&format!("{}@{start}", "0".repeat(64))), json!({"result": "failed"}));
+    let never_sent =
+        client::Ticket { id: TransactionId(proofs::Hash::ZERO), read_height: proofs::Height(start) };
+    has(&outcome(&never_sent.to_string()), json!({"result": "failed"}));
     // The new window knows nothing of the old log's writes, so it must not judge a read from then.
     let stale = left[1].transact(&(start + 20).into(), &[SLOT], json!({SLOT: "load L3"}));
     has(&stale, json!({"outcome": "too_old"}));

@@ -1,0 +1,17 @@
+# False answers from `outcome`
+
+| what was looked up | what it said | the cause, and the fix |
+| --- | --- | --- |
+| After a recovery, the ticket of a keyed booking that was taken | saved | The gateway did not ask whether an inherited transaction wrote more than its marker. One function, `changed_anything`, now judges both kinds of block |
+| The ticket of a revocation that was saved late | it changed nothing | Only rows counted as a change. An action does too. And `revoke` had exited with 1 while undecided: every command now exits with 4 then |
+| A saved ticket, when the header file cannot be written or the block cannot be rebuilt | nothing changed | The look-up's own trouble was passed on. The receipt is now given all the same, and other troubles are "unknown" |
+| A saved ticket that had lost its last digit | never saved | It named another window, and absence from that was well proved. A ticket now ends in eight digits that check the rest |
+
+To put the height first would have caught a ticket that is cut short, and not one that is mistyped.
+
+**Tests.** In `client`, the module `tickets`. In `harborline`, `after_a_recovery_the_ticket_of_a_booking_that_was_refused_does_not_say_saved` and `a_revocation_that_is_saved_late_is_never_said_not_to_be`.
+
+**The cost.** A ticket is nine characters longer, and one in the old form is refused as cut short.
+
+**Still open.** Python and Rust call a ticket from before a recovery undecided, though a gateway can settle it. Only a gateway reads the inherited blocks, and peers answer no question from them.
+`test_a_ticket_from_before_a_recovery_is_settled` shows it, as an expected failure.
