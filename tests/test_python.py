@@ -13,7 +13,7 @@ from pathlib import Path
 
 import harborline
 import pytest
-from conftest import running
+from conftest import Federation, running
 
 
 @pytest.fixture(scope="module")
@@ -96,6 +96,40 @@ def test_a_body_that_raises_saves_nothing(brokers, day):
     assert [row.key for row in brokers[0].list(day)] == [*later.keys, day + "note"]
 
 
+def test_what_a_body_raises_under_a_key_is_final(brokers, day):
+    ann, bob, *_ = brokers
+    booking = bob.book(day + "0800", "L2")
+
+    def claim(tx):
+        if tx.get(day + "0800"):
+            raise KeyError("for Acme Foods")
+        tx.put(day + "0800", "L1")
+
+    ann.get(day + "0800", min_height=booking.receipt.height)
+    with pytest.raises(KeyError, match="Acme"):
+        ann.transact(claim, request_key=day)
+    bob.release(booking)
+    assert ann.get(day + "0800", min_height=bob.height()) is None
+    with pytest.raises(harborline.Refused, match="raised KeyError.$"):
+        ann.transact(claim, request_key=day)
+
+
+def test_a_saved_request_is_not_disowned_when_no_peer_answers(federation, dock, day):
+    federation.add_facility("b1", dock)
+    calls = [
+        lambda broker: broker.book(day + "0800", "L1", request_key=day),
+        lambda broker: broker.freight.book(dock, "2100-01-04T08:00:00-06:00", 60, "L1", request_key=dock),
+    ]
+    for call in calls:
+        call(harborline.connect(federation.folder / "p0"))
+    hasty = harborline.connect(federation.folder / "p0", patience=2)
+    with federation.pausing(0, 1, 2, 3):
+        for call in calls:
+            with pytest.raises(harborline.Undecided, match="same request key") as raised:
+                call(hasty)
+            assert (raised.value.saved, raised.value.ticket) == (None, None)
+
+
 def test_a_booking_is_made_once_and_stands_if_it_cannot_move(brokers, day):
     ann, bob, *_ = brokers
     first, again = (ann.book(day + "0800", "L1", or_else=[day + "0830"], request_key=day) for _ in range(2))
@@ -104,6 +138,8 @@ def test_a_booking_is_made_once_and_stands_if_it_cannot_move(brokers, day):
     with pytest.raises(harborline.Taken, match="b1 has"):
         ann.move(first, day + "0900")
     assert (ann.release(first), ann.release(first), ann.get(day + "0800")) == (True, False, None)
+    with pytest.raises(harborline.NotFound, match="no longer has"):
+        ann.move(first, day + "1000")
 
 
 def test_asking_again_for_ones_own_booking_returns_it(brokers, day):
@@ -197,3 +233,18 @@ def test_lying_peers_are_not_believed(tmp_path, day):
             for reader in readers:
                 assert reader.get(day + "0800", min_height=height).text == load
                 assert [row.text for row in reader.list(day)] == [load]
+
+
+@pytest.mark.xfail(strict=True, raises=harborline.Undecided, reason="only a gateway searches the blocks that a recovery handed on")
+def test_a_ticket_from_before_a_recovery_is_settled(tmp_path):
+    federation = Federation(tmp_path)
+    with running("dev", "--dir", tmp_path, "--peers", "5") as dev:
+        assert any(line.startswith("ready") for line in dev.stdout)
+        booked = federation.ask("b0", "POST /v1/bookings", {"any_of": [["dock/D/day/0800"]], "value": "L1"})
+        for broker in ["b0", "b1", "b2"]:
+            federation.run("get", "dock/D/day/0800", "--min-height", str(booked["height"]), "--broker", broker)
+    federation.run("dev", "recover", "--drop-peer", "p3,p4")
+    with running("dev", "--dir", tmp_path) as dev:
+        assert any(line.startswith("ready") for line in dev.stdout)
+        assert "Saved" in federation.run("outcome", booked["ticket"])
+        assert harborline.connect(tmp_path / "p0", patience=10).outcome(booked["ticket"]).height == booked["height"]

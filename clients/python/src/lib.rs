@@ -17,7 +17,7 @@ use proofs::{CertifiedHeader, Folder, Genesis, Height, Key, Position, SecretKey,
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
-use crate::errors::{NotSaved, invalid};
+use crate::errors::{NotFound, NotSaved, invalid};
 use crate::waiter::Waiter;
 
 /// A key, its value, the broker that wrote it, and the height at which it did.
@@ -77,10 +77,9 @@ impl Connection {
         Ok(Self { waiter, broker: client.broker(key.clone()), key })
     }
 
-    fn freight(&self, py: Python, sealing: Option<[u8; 32]>) -> PyResult<freight::Freight> {
+    fn freight(&self, sealing: Option<[u8; 32]>) -> freight::Freight {
         let secret = ::freight::Secret::new(&self.key, sealing.map(::freight::SealingKey::from_seed));
-        let opened = self.waiter.wait(py, ::freight::Freight::open(self.broker.clone(), secret))?;
-        Ok(freight::Freight { waiter: self.waiter, freight: opened.map_err(errors::raise_freight)? })
+        freight::Freight::new(self.waiter, self.broker.clone(), secret)
     }
 
     fn height(&self, py: Python) -> PyResult<u64> {
@@ -142,7 +141,15 @@ impl Connection {
         };
         let mut attempts = Vec::new();
         let done = self.waiter.call(py, self.request(request_key).record(&mut attempts).book(&booking))?;
-        let choice = if let Booked::Choice(choice) = done.value { Some(choice) } else { None };
+        let choice = match done.value {
+            Booked::Choice(choice) => Some(choice),
+            Booked::Taken => None,
+            Booked::Gone => {
+                return Err(NotFound::new_err(
+                    "Not booked: your broker no longer has the booking that this was to replace. Nothing changed.",
+                ));
+            }
+        };
         let read_height = attempts.last().and_then(|attempt| attempt.read_height);
         Ok((choice, saved(&done), read_height.map(|height| height.0)))
     }
@@ -158,7 +165,7 @@ impl Connection {
     }
 
     fn transact(&self, body: &Bound<PyAny>, request_key: Option<&str>) -> PyResult<(Vec<u8>, Option<Saved>)> {
-        let done = transaction::run(self.waiter, self.request(request_key), body)?;
+        let done = transaction::run(self.waiter, self.request(request_key), request_key.is_some(), body)?;
         Ok((done.value.clone(), saved(&done)))
     }
 

@@ -12,7 +12,7 @@
 //! let slots = vec![vec!["dock/ORD-17/2027-01-04/0800".parse()?], vec!["dock/ORD-17/2027-01-04/0830".parse()?]];
 //! match broker.request().key("load L123").book(&Booking::new(slots, "load L123".parse()?)).await?.value {
 //!     Booked::Choice(choice) => println!("choice {choice} is yours"),
-//!     Booked::Taken => println!("both are taken"),
+//!     Booked::Taken | Booked::Gone => println!("both are taken"),
 //! }
 //! # Ok(())
 //! # }
@@ -62,7 +62,9 @@ pub use client::{Client, Config};
 pub use error::{Ending, Error, Trouble};
 pub use fate::{BadTicket, Fate, Ticket};
 pub use history::Written;
+pub use links::entropy;
 pub use offer::Choice;
+pub use once::changed_anything;
 pub use proofs::read::Watched;
 pub use proofs::row::Row;
 pub use proofs::{Contact, Folder, Genesis, Height, Key, SecretKey, Value};

@@ -38,6 +38,8 @@ pub struct Request<'a> {
     min_height: Height,
     attempts: Option<&'a mut Vec<Attempt>>,
     think: Duration,
+    /// Fixed when it is first admitted.
+    deadline: Option<Instant>,
 }
 
 #[derive(Clone, Debug)]
@@ -76,6 +78,7 @@ impl Broker {
             min_height: Height(0),
             attempts: None,
             think: Duration::ZERO,
+            deadline: None,
         }
     }
 
@@ -90,12 +93,14 @@ impl Broker {
 
 impl<'a> Request<'a> {
     /// Names the request. Asking again under this name, from anywhere and at any time, returns the first result
-    /// and does nothing more. It costs a row in the broker's own namespace, under `.requests/`.
+    /// or refusal, and does nothing more. A call that can learn neither ends as [`Error::Unsettled`]. It costs a row
+    /// in the broker's own namespace, under `.requests/`.
     pub fn key(self, key: &'a str) -> Self {
         Self { key: Some(key), ..self }
     }
 
-    /// Adds each attempt to `attempts` as it ends, whatever the result.
+    /// Adds each attempt to `attempts` as it ends, whatever the result. Under a request key, an attempt and its
+    /// ticket say nothing of what other calls did.
     pub fn record(self, attempts: &'a mut Vec<Attempt>) -> Self {
         Self { attempts: Some(attempts), ..self }
     }
@@ -111,7 +116,8 @@ impl<'a> Request<'a> {
     }
 
     /// Books and releases exactly as a trace says. A choice is then free only if all of its keys are absent, even
-    /// if this very booking has them, and a release that finds nothing to delete sends nothing.
+    /// if this very booking has them. A key is released if it holds the value, whoever wrote it. A booking is made
+    /// though what it replaces is gone, and a release that finds nothing to delete sends nothing.
     pub fn literal(self) -> Self {
         Self { is_literal: true, ..self }
     }
@@ -121,13 +127,14 @@ impl<'a> Request<'a> {
         Self { min_height, ..self }
     }
 
-    pub(crate) async fn run<T, F>(mut self, mut body: impl FnMut(Tx) -> F) -> Result<Done<T>, Error>
+    pub(crate) async fn run<T, F>(&mut self, mut body: impl FnMut(Tx) -> F) -> Result<Done<T>, Error>
     where
         F: Future<Output = Result<T, Error>>,
     {
         let core = &self.broker.client.core;
         let mut permit = core.writes.enter(self.broker.key).await?;
-        let (deadline, mut losses, mut was_late) = (core.deadline() + self.think, 0, false);
+        let deadline = *self.deadline.get_or_insert(core.deadline() + self.think);
+        let (mut losses, mut was_late) = (0, false);
         loop {
             let tx = Tx::new(core.clone(), self.min_height, deadline);
             // A short proof may have only a few blocks left, which is no use without a retry or after a long think.
@@ -190,11 +197,8 @@ impl<'a> Request<'a> {
         let (fate, answered) = core
             .see_through(&signed, doubt, !self.retries, deadline.max(sent + core.config.patience / 4))
             .await;
-        if let Fate::Included(receipt) = &fate
-            && let Err(error) = core.report(receipt.header().clone()).await
-        {
-            // To keep a certified outcome from the caller would do more harm than a height that may go back.
-            tracing::warn!(%error, "reporting a receipt all the same");
+        if let Fate::Included(receipt) = &fate {
+            core.report_receipt(receipt).await;
         }
         if let Some(attempts) = &mut self.attempts {
             let mut attempt = Attempt { sent: Some(sent), answered: Some(answered), ..tx.attempt() };

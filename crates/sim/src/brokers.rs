@@ -5,7 +5,7 @@ use std::io::Cursor;
 use std::rc::Rc;
 use std::time::Duration;
 
-use client::{Attempt, Booked, Booking, Broker, Client, Done, Error, Fate, Outcome, Ticket, Won};
+use client::{Attempt, Booked, Booking, Broker, Client, Done, Ending, Error, Fate, Outcome, Ticket, Won};
 use futures::future::{join, join_all, select};
 use proofs::read::Watched;
 use proofs::row::Row;
@@ -238,7 +238,7 @@ impl Office {
         self.note(what, &result);
         attempts.iter().for_each(|attempt| self.check_attempt(attempt, floor));
         let is_open = |attempt: &Attempt| matches!(attempt.outcome(), Outcome::Committed | Outcome::Unknown);
-        let has_failed = matches!(&result, Err(error) if !matches!(error, Error::Undecided { .. }));
+        let has_failed = matches!(&result, Err(error) if error.ending() != Ending::Unknown);
         let settled = attempts.len().saturating_sub(usize::from(!has_failed));
         assert!(
             !attempts[..settled].iter().any(is_open),
@@ -320,8 +320,14 @@ impl Office {
                 assert!(was_taken, "a booking was told that free slots are taken");
                 model.rule_out_request(&booking.value);
             }
-            // An earlier call under its name may still commit.
-            Err(error) if is_named || matches!(error, Error::Undecided { .. }) => {}
+            Ok(Done { value: Booked::Gone, position, .. }) => {
+                let (old, at) =
+                    (booking.replaces.as_ref().expect("only a move"), position.expect("it is certified"));
+                let is_held = |key| model.around(key, at)[0] == Some(&old.value);
+                assert!(!old.keys.iter().all(is_held), "a move was told that its booking is gone");
+                model.rule_out_request(&booking.value);
+            }
+            Err(error) if error.ending() == Ending::Unknown => {}
             Err(_) => model.rule_out_request(&booking.value),
         }
         result.map(|done| done.value)

@@ -5,5 +5,7 @@ mod harness;
 mod joining;
 mod lagging;
 mod reads;
+mod request_keys;
 mod requests;
+mod tickets;
 mod watches;

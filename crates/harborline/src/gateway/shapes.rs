@@ -172,7 +172,8 @@ pub struct Booking {
     /// Written in the same transaction, if a choice is booked.
     #[serde(default)]
     pub also: BTreeMap<String, Write>,
-    /// An earlier booking, which is released only if this one is made.
+    /// An earlier booking, which is released only if this one is made. Unless this broker still has all of it, the
+    /// result is `skipped`.
     pub replaces: Option<Held>,
 }
 
@@ -187,6 +188,7 @@ pub struct Held {
 #[derive(Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Move {
+    /// Unless this broker still has all of it, the result is `skipped`.
     pub from: Held,
     /// Where it may go, best first, which may overlap where it is. If none is free, it stays where it is.
     pub any_of: Vec<Vec<String>>,
@@ -201,7 +203,7 @@ pub struct Answer {
     /// The last transaction that was signed for the request, and what became of that.
     pub id: Option<String>,
     pub outcome: Outcome,
-    /// For `/v1/outcomes`, which can settle an `unknown` later.
+    /// For `/v1/outcomes`, which can settle an `unknown` later. Under an `Idempotency-Key` an `unknown` has none.
     pub ticket: Option<String>,
     /// The certified block that holds the outcome, the place in that block, and the log's root there.
     pub height: Option<u64>,
@@ -245,6 +247,10 @@ impl Answer {
     pub fn new(result: Ending, outcome: Outcome, message: String) -> Self {
         let (id, ticket, height, index, root, choice, holders, repeat) = Default::default();
         Self { result, message, id, outcome, ticket, height, index, root, choice, holders, repeat }
+    }
+
+    pub fn unknown(message: String) -> Self {
+        Self::new(Ending::Unknown, Outcome::Unknown, message)
     }
 }
 

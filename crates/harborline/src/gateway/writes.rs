@@ -2,35 +2,17 @@
 
 use axum::Json;
 use axum::extract::{Path, State};
-use axum::http::HeaderMap;
-use client::{Attempt, Booked, Broker, Done, Error, Fate, Request, Ticket, Won};
+use axum::http::{HeaderMap, StatusCode};
+use client::{Attempt, BadTicket, Booked, Broker, Done, Error, Fate, Request, Ticket, Won};
 use proofs::outcome::Searched;
 use proofs::transaction::Read;
-use proofs::{Folder, Height, Key};
-use protocol::recovery::search_inherited;
-use utoipa::IntoParams;
+use proofs::{Folder, Height, Key, Position};
+use protocol::recovery::{inherited, search_inherited};
 
 use super::guard::{Body, Refusal};
+use super::once::Once;
 use super::shapes::{self, Answer, Booking, Ending, Held, Move, Outcome, Transaction};
 use super::{Gateway, Reply, Shared};
-
-#[derive(IntoParams)]
-#[into_params(parameter_in = Header)]
-pub struct Once {
-    /// Names the request. Sent again with the same body, to any of this broker's peers and at any time, it does
-    /// nothing more and gives the first result. With another body it is refused.
-    #[param(rename = "Idempotency-Key")]
-    pub key: Option<String>,
-}
-
-impl Once {
-    pub fn of(headers: &HeaderMap) -> Result<Self, Refusal> {
-        let key = headers.get("idempotency-key").map(|key| str::from_utf8(key.as_bytes()).map(str::to_owned));
-        let key =
-            key.transpose().map_err(|_| Refusal::bad("an Idempotency-Key is UTF-8 text: choose another"))?;
-        Ok(Self { key })
-    }
-}
 
 /// One write, with the record of its attempts.
 struct Call {
@@ -83,6 +65,11 @@ pub async fn book(State(gateway): Shared, headers: HeaderMap, Body(body): Body<B
             let words = format!("Booked {}", body.any_of[choice].join(" and "));
             Answer { choice: Some(choice), ..answer.says(Ending::Booked, words) }
         }
+        (Booked::Gone, _) => {
+            let message = "Not booked: your broker no longer has the booking that this was to replace. Nothing \
+                changed. See whether it has been moved before you book again.";
+            Answer { result: Ending::Skipped, message: message.into(), ..answer }
+        }
         (Booked::Taken, first) => {
             let own = gateway.broker_name(gateway.broker);
             let message = match first
@@ -111,7 +98,7 @@ pub async fn move_booking(gateway: Shared, headers: HeaderMap, Body(body): Body<
         .await
 }
 
-/// Delete those of a booking's keys that still hold its value.
+/// Delete those of a booking's keys that still hold its value, as this broker wrote it.
 #[utoipa::path(post, path = "/v1/releases", params(Once), request_body = Held, responses((status = 200, description = "What became of it", body = Answer)))]
 pub async fn release(State(gateway): Shared, headers: HeaderMap, Body(body): Body<Held>) -> Reply<Answer> {
     let (won, mut call) = (won(body)?, Call::new(&gateway, &headers).await?);
@@ -130,21 +117,30 @@ pub async fn release(State(gateway): Shared, headers: HeaderMap, Body(body): Bod
 /// Prove what became of a transaction, however long ago it was sent.
 #[utoipa::path(get, path = "/v1/outcomes/{ticket}", responses((status = 200, description = "What became of it", body = Answer)))]
 pub async fn outcome(State(gateway): Shared, Path(ticket): Path<String>) -> Reply<Answer> {
-    let ticket: Ticket = ticket.parse().map_err(Refusal::bad)?;
+    let ticket: Ticket = ticket.parse().map_err(|why| match why {
+        BadTicket::Malformed => Refusal::bad(why),
+        BadTicket::Mistyped => Refusal(StatusCode::CONFLICT, why.to_string()),
+    })?;
     let is_inherited = ticket.read_height < gateway.config.genesis.federation().settings.origin;
     let fate = if is_inherited {
         inherited_fate(&gateway, ticket).await
     } else {
-        match gateway.writer().await?.client().look_up(ticket).await {
-            Err(Error::Undecided { .. }) => Fate::Undecided,
-            fate => fate?,
+        match gateway.writer().await {
+            Ok(writer) => match writer.client().look_up(ticket).await {
+                Err(Error::Undecided { .. }) => Fate::Undecided,
+                fate => fate?,
+            },
+            Err(_) => Fate::Undecided,
         }
     };
     let answer = Answer::of(ticket, &fate);
     let not_saved = |result, why| (result, format!("Not saved, and it never will be: {why}."));
     let changed_nothing = match &fate {
-        Fate::Included(receipt) if answer.outcome == Outcome::Committed && !is_inherited => {
-            !gateway.writer().await?.client().changed_anything(receipt.position()).await?
+        Fate::Included(receipt) if answer.outcome == Outcome::Committed => {
+            match changed_anything(&gateway, receipt.position(), is_inherited).await {
+                Some(has_changed) => !has_changed,
+                None => return Ok(Json(Answer::unknown(Error::Undecided { ticket }.to_string()))),
+            }
         }
         _ => false,
     };
@@ -168,6 +164,16 @@ pub async fn outcome(State(gateway): Shared, Path(ticket): Path<String>) -> Repl
         }
     };
     Ok(Json(Answer { result, message, ..answer }))
+}
+
+/// There is no answer if the block cannot be had.
+async fn changed_anything(gateway: &Gateway, position: Position, is_inherited: bool) -> Option<bool> {
+    if !is_inherited {
+        return gateway.writer().await.ok()?.client().changed_anything(position).await.ok();
+    }
+    let (genesis, shelf) = (gateway.config.genesis.clone(), gateway.peer.shelf());
+    let read = move || inherited(&genesis, &*shelf, position.height);
+    Some(client::changed_anything(&tokio::task::spawn_blocking(read).await.ok()??.1, position))
 }
 
 /// What was undecided when the old log stopped is settled by the blocks that the recovery kept.
@@ -200,7 +206,10 @@ async fn holders(gateway: &Gateway, call: &Call, any_of: &[Vec<Key>]) -> Vec<sha
 
 impl Call {
     async fn new(gateway: &Gateway, headers: &HeaderMap) -> Result<Self, Refusal> {
-        gateway.client().await?;
+        // Under a key every answer is one that the log holds, however old the read that led to it.
+        if Once::of(headers)?.key.is_none() {
+            gateway.client().await?;
+        }
         Self::deciding_nothing(gateway, headers).await
     }
 
@@ -221,11 +230,12 @@ impl Call {
         done: Result<Done<T>, Error>,
         tell: impl FnOnce(T, Answer) -> Answer,
     ) -> Reply<Answer> {
-        let sent = self.attempts.last().and_then(|attempt| attempt.ticket.zip(attempt.fate.as_ref()));
-        let unsent = || Answer::new(Ending::Failed, Outcome::Read, String::new());
-        let mut answer = sent.map_or_else(unsent, |(ticket, fate)| Answer::of(ticket, fate));
+        let of = |attempt: &Attempt| Some(Answer::of(attempt.ticket?, attempt.fate.as_ref()?));
+        let mut last = self.attempts.last().and_then(of);
         let error = match done {
             Ok(done) => {
+                let mut answer =
+                    last.unwrap_or_else(|| Answer::new(Ending::Failed, Outcome::Read, String::new()));
                 if let Some(position) = done.position.filter(|_| done.is_repeat) {
                     let header = self.broker.client().header(position.height).await;
                     answer.root = header.ok().map(|header| header.id().root.to_string());
@@ -238,26 +248,23 @@ impl Call {
             }
             Err(error) => error,
         };
-        // This call wrote nothing, but it has not found out whether another under the same key did.
-        let is_unheard = matches!(
-            error,
-            Error::Stale { .. } | Error::Unanswered { .. } | Error::NotHeld | Error::Lied { .. }
-        );
-        if is_unheard && self.once.key.is_some() {
-            let message = "Not confirmed: this peer cannot reach the log, so it cannot tell whether this Idempotency-Key has \
-                been saved already. Send the request again with the same key, here or to another peer.";
-            return Ok(Json(Answer::new(Ending::Unknown, Outcome::Unknown, message.into())));
-        }
-        answer.result = match error.ending() {
-            client::Ending::Invalid => return Err(error.into()),
-            client::Ending::Denied => Ending::Denied,
-            client::Ending::Failed => Ending::Failed,
-            client::Ending::Unknown => Ending::Unknown,
+        let (result, outcome) = match (error.ending(), &error) {
+            (_, Error::Unsettled { .. }) => return Ok(Json(Answer::unknown(error.to_string()))),
+            (client::Ending::Invalid, _) => return Err(error.into()),
+            (client::Ending::Unknown, _) => (Ending::Unknown, Outcome::Unknown),
+            (client::Ending::Denied, _) => (Ending::Denied, Outcome::Denied),
+            (client::Ending::Failed, Error::Conflict { .. }) => (Ending::Failed, Outcome::Conflict),
+            (client::Ending::Failed, Error::TooOld { .. }) => (Ending::Failed, Outcome::TooOld),
+            (client::Ending::Failed, _) => (Ending::Failed, Outcome::Refused),
         };
-        if sent.is_none() {
-            answer.outcome = if answer.result == Ending::Denied { Outcome::Denied } else { Outcome::Refused };
+        let mut message = error.to_string();
+        if self.once.key.is_some() {
+            // The last transaction only stored the refusal. The one that met it may have been another call's.
+            last = self.attempts.iter().filter_map(of).rfind(|answer| answer.outcome == outcome);
+            message += " This request key will always get this answer, so try again under a new one.";
         }
-        Ok(Json(Answer { message: error.to_string(), ..answer }))
+        let answer = last.unwrap_or_else(|| Answer::new(result, outcome, String::new()));
+        Ok(Json(Answer { result, message, ..answer }))
     }
 }
 
