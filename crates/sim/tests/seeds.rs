@@ -1,5 +1,7 @@
 //! Fixed seeds, and plans that aim at one thing. Each run also checks every promise, all the way through.
 
+mod lifetime;
+
 use std::thread;
 
 use harborline_sim::{Character, Fault, Ordeal, Plan, Report, Work, run, run_plans};

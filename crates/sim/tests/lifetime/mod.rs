@@ -1,0 +1,115 @@
+//! What a federation meets in its first month: lapses, draws of keepers, pruning, long sleeps, and new stakes and keys.
+
+use fixtures::may_fail;
+use harborline_sim::{Character, Episode, Life, Plan, Work, run_plans};
+
+use crate::pass;
+
+/// Equal, honest peers that each keep every shard, with no faults. Shelves are pruned only as the store itself does it.
+fn calm(peers: usize, episodes: &[(u64, Episode)]) -> Plan {
+    let mut plan = Plan::new(1);
+    (plan.settings.epoch_blocks, plan.settings.fold_period, plan.settings.keepers_per_shard) = (100, 4, 20);
+    (plan.settings.shards, plan.settings.presence_epochs) = (proofs::Shards::new(1).unwrap(), 6);
+    Plan {
+        stakes: vec![1000; peers],
+        peers: (0..peers).map(|broker| Character { broker, ..Character::default() }).collect(),
+        life: Some(Life { episodes: episodes.into(), ..Life::default() }),
+        faults: Vec::new(),
+        work: vec![Work::Book],
+        blocks: 40,
+        latency_ms: 20,
+        slowness_ms: 5,
+        rest_ms: 20_000,
+        ..plan
+    }
+}
+
+/// With the default epochs and landmarks. The peer must be shown that the tip extends block 3,000. That takes the
+/// hash of the first 2,048 blocks. It is on the edge of block 3,000 itself, but is looked for only in block 2,047,
+/// which every shelf has dropped.
+#[test]
+#[should_panic(expected = "peer 0 is mending")]
+fn an_empty_disk_is_mended_after_the_others_have_pruned_their_shelves() {
+    let mut plan =
+        calm(4, &[(9300, Episode::Sleep { peer: 0, blocks: 1, is_polite: false, loses_disk: true })]);
+    (plan.settings.epoch_blocks, plan.settings.landmark_epochs) = (1000, 2);
+    pass(plan);
+}
+
+/// One broker replaces its keys, and the last peer is down for the first three landmarks after that, if `misses_first`.
+/// It is up for the next 25. It is then down for four more, and comes back with an empty disk.
+fn with_one_rekey(misses_first: bool) -> Plan {
+    let sleep =
+        |blocks, loses_disk: bool| Episode::Sleep { peer: 3, blocks, is_polite: !loses_disk, loses_disk };
+    let episodes = [(150, Episode::Rekey { broker: 0 }), (3000, sleep(400, true)), (170, sleep(350, false))];
+    calm(4, &episodes[..2 + usize::from(misses_first)])
+}
+
+#[test]
+fn an_empty_disk_catches_up_after_a_long_absence_and_one_brokers_new_keys() {
+    pass(with_one_rekey(false));
+}
+
+/// The registry keeps only the first and the newest landmarks of each table of brokers, whoever signed them.
+#[test]
+#[should_panic(expected = "peer 3 is at height 0")]
+fn the_landmarks_that_bridge_one_brokers_new_keys_are_not_forgotten() {
+    pass(with_one_rekey(true));
+}
+
+/// Five peers restart in turn, as for an upgrade, which moves some of the 16 shards. Each has one keeper.
+fn with_moving_shards(seed: u64, stumbles: bool) -> Plan {
+    let episodes = [(5, Episode::Upgrade { blocks: 25 }), (1, Episode::Stumble { blocks: 200 })];
+    let mut plan =
+        Plan { seed, imported: 300, rest_ms: 2000, ..calm(5, &episodes[..1 + usize::from(stumbles)]) };
+    (plan.settings.shards, plan.settings.keepers_per_shard) = (proofs::Shards::new(16).unwrap(), 1);
+    plan.settings.epoch_blocks = 1000;
+    plan
+}
+
+#[test]
+fn imported_rows_outlive_the_moves_of_their_shards() {
+    (1..=3).for_each(|seed| _ = pass(with_moving_shards(seed, false)));
+}
+
+/// It starts with a registry from before it was given the shard, and deletes the rows. The old keeper has done so too.
+#[test]
+fn a_keeper_that_restarts_just_after_it_has_filled_a_shard_keeps_it() {
+    may_fail("does not serve its shards", || {
+        (1..=3).for_each(|seed| _ = pass(with_moving_shards(seed, true)));
+    });
+}
+
+/// The last of ten peers is away for a while, with the only copies of some shards. If asked, the others restart in turn meanwhile.
+fn with_absent_keeper(upgrades: bool) -> Plan {
+    let sleep = Episode::Sleep { peer: 9, blocks: 260, is_polite: true, loses_disk: false };
+    let episodes = [(5, sleep), (30, Episode::Upgrade { blocks: 20 })];
+    let Plan { stakes, peers, life, .. } = calm(10, &episodes[..1 + usize::from(upgrades)]);
+    Plan { stakes, peers, life, ..with_moving_shards(1, false) }
+}
+
+#[test]
+fn imported_rows_outlive_their_keepers_absence() {
+    pass(with_absent_keeper(false));
+}
+
+/// Of two absent keepers, the log keeps the one that went last, though that one never had the shard.
+#[test]
+fn an_absent_keeper_is_not_let_go_for_an_absent_heir_that_has_nothing() {
+    may_fail("does not serve its shards", || {
+        pass(with_absent_keeper(true));
+    });
+}
+
+#[test]
+fn the_first_lifetimes_keep_every_promise() {
+    let plans = (1..).map(Plan::lifetime).filter(|plan| plan.blocks == 300 && plan.peers.len() <= 5).take(8);
+    let (sum, failures) = run_plans(plans.collect(), 4, |_, _, _| {});
+    assert!(
+        failures.is_empty(),
+        "replay one with `cargo run -p harborline-sim -- --lifetime SEED`: {failures:#?}"
+    );
+    for sight in ["episode: Sleep", "action: leave", "action: filled", "heartbeats of peers that were away"] {
+        assert!(sum.count(sight) > 0, "{sight} never came about");
+    }
+}
