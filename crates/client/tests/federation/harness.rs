@@ -231,6 +231,27 @@ impl Federation {
         (client, wire)
     }
 
+    /// A new client, on whose links `tamper` may change what passes and says how long an answer takes.
+    pub fn slow_client(
+        &self,
+        mut tamper: impl FnMut(u32, &mut Message) -> Duration + Send + 'static,
+    ) -> Client {
+        let (config, (_, wire)) = (Config::new(self.genesis.clone()), self.client());
+        let (client, inbox) = Client::over(config, wire.clone(), [1; 32]).unwrap();
+        wire.tamper(move |peer, mut message| {
+            let (delay, inbox) = (tamper(peer, &mut message), inbox.clone());
+            if matches!(message, Message::Ask { .. } | Message::Submit { .. }) {
+                return vec![message];
+            }
+            tokio::spawn(async move {
+                sleep(delay).await;
+                inbox.heard(peer_key(peer), message);
+            });
+            Vec::new()
+        });
+        client
+    }
+
     /// Broker number `number`, with a client of its own.
     pub fn broker(&self, number: u32) -> (Broker, Wire) {
         let (client, wire) = self.client();

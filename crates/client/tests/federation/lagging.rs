@@ -127,3 +127,17 @@ async fn a_move_may_overlap_its_old_slot_and_then_writes_all_of_the_new() {
     assert!(rows.iter().all(|row| Some(row.row().unwrap().position) == moved.position));
     assert!(rows.iter().map(|row| row.value().is_some()).eq([false, true, true]));
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "one load has two slots")]
+async fn asking_again_through_a_client_that_has_not_seen_the_booking_takes_no_second_slot() {
+    let (federation, ahead) = start().await;
+    let behind = lagging(&federation).await;
+    let wanted = booking(&[A, B], "L1");
+    assert_eq!(ahead.request().book(&wanted).await.unwrap().value, Booked::Choice(0));
+    assert_eq!(
+        behind.request().book(&wanted).await.unwrap().value,
+        Booked::Choice(0),
+        "one load has two slots"
+    );
+}

@@ -2,8 +2,11 @@
 
 mod answers;
 mod harness;
+mod hindrances;
 mod joining;
 mod lagging;
 mod reads;
+mod referrals;
 mod requests;
+mod staleness;
 mod watches;

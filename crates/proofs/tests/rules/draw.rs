@@ -139,3 +139,14 @@ fn one_who_fails_leads_only_when_a_term_begins_and_no_one_leads_for_long() {
     let term = |at: usize| leaders[at..].iter().step_by(9).take_while(|each| **each == leaders[at]).count();
     assert_eq!((0..leaders.len()).map(term).max(), Some(100));
 }
+
+/// This is all that `audit --from` asks of a lot. Seats allow a round's drawn leader, and the one who has the term.
+#[test]
+#[should_panic(expected = "so many members' lots pass")]
+fn an_audit_from_a_later_block_allows_no_more_leaders_than_seats_do() {
+    let genesis = found(&[(1, 1); 16], settings());
+    let committee = genesis.pool().committee(Round(891));
+    let lot = |broker: u32| fixtures::voting(&format!("b{broker}.0")).sign(&committee.lot_digest());
+    let passing = (0..16).filter(|broker| committee.is_leaders(&lot(*broker))).count();
+    assert!(passing <= 2, "so many members' lots pass: {passing}");
+}

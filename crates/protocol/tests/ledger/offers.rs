@@ -71,3 +71,14 @@ fn the_lottery_is_fair_over_200_races_and_ignores_who_came_first() {
     assert!(chi_squared(&wins, &[1; 8]) < 24.3, "{wins:?}");
     assert!(chi_squared(&[lowest_ids, 200 - lowest_ids], &[1, 7]) < 10.8, "{lowest_ids}");
 }
+
+#[test]
+#[should_panic(expected = "its first choice is free")]
+fn an_offer_takes_no_fallback_while_its_first_choice_is_free() {
+    let mut log = Log::default();
+    let offer = log.draft(0, "").choosing(["dock/0800:=a", "dock/1700:=a"]).sign();
+    for steps in ["dock/0800:=b", "dock/0800:="] {
+        assert_eq!(log.submit(log.sign(1, steps)), COMMITTED);
+    }
+    assert_ne!(log.submit(offer), chose(1), "its first choice is free");
+}

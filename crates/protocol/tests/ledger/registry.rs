@@ -170,3 +170,17 @@ fn an_excerpt_can_neither_change_a_row_nor_leave_one_out() {
     }
     assert!(fixtures::damaged(&registry.excerpt(topic)).all(|damaged| damaged.check(header, topic).is_err()));
 }
+
+/// `revoke`, `peers` and `rekey` go by the first member's answer, and a stolen peer may be that member.
+#[test]
+#[should_panic(expected = "the proof that it has none is taken")]
+fn a_member_cannot_leave_a_peer_out_of_its_brokers_list() {
+    let mut log = Log::default();
+    let (before, topic) = (log.tip.registry.all_rows(), proofs::registry::Topic::Broker(BrokerId(0)));
+    let order = Order::Rekey { root: secret("b0").peer_key(), witness: None };
+    assert_eq!(log.submit(log.order(0, order)), COMMITTED);
+    // This hides whatever the order did not change, which is every peer.
+    let answer = log.tip.registry.excerpt(topic).without(&before);
+    let shown = answer.check(log.tip.header(), topic).map(|it| it.peers_of(BrokerId(0)).count());
+    assert_ne!(shown, Ok(0), "the broker has a peer, and the proof that it has none is taken");
+}

@@ -129,6 +129,19 @@ fn no_keeper_is_drawn_while_keepers_have_the_only_copies_of_imported_rows() {
     assert_eq!(keepers(&log.tip.registry, Shard(0)), founders);
 }
 
+/// A keeper's term is hours long, and a shard that is full of unfolded runs takes no writes.
+#[test]
+#[should_panic(expected = "it has the same keepers")]
+fn a_shard_whose_keepers_fold_nothing_gets_another_within_a_thousand_blocks() {
+    let keeper_term_blocks = Settings::default().keeper_term_blocks;
+    let mut log = Log::new(found(&[(1, 1); 12], Settings { keeper_term_blocks, ..rotating(1, 2) }));
+    let founders = keepers(&log.tip.registry, Shard(0));
+    for block in 0..1000 {
+        log.submit(log.sign(0, &format!("dock/{block}=a")));
+    }
+    assert_ne!(keepers(&log.tip.registry, Shard(0)), founders, "it has the same keepers");
+}
+
 #[test]
 fn readers_ask_brokers_in_an_order_that_more_peers_do_not_change() {
     let order =

@@ -1,0 +1,221 @@
+//! Old state is not served as the present, and a client's height does not go back.
+
+use std::sync::{OnceLock, mpsc};
+use std::time::Duration;
+
+use harborline_client::{Booked, Client, Config, Won};
+use proofs::registry::{Card, Excerpt, Order, Topic};
+use proofs::{BrokerId, Hash, Height, SecretKey, codec};
+use protocol::Message;
+use protocol::keeper::{self, At};
+use protocol::message::{Advance, Answer, Question};
+use tokio::time::{Instant, sleep};
+
+use crate::harness::{Federation, Wire, booking, broker_of, get, key, put, value};
+
+const A: &str = "dock/d/0800";
+const B: &str = "dock/d/0900";
+
+fn won(slot: &str, load: &str) -> Won {
+    Won { keys: vec![key(slot)], value: value(load) }
+}
+
+fn root_of(broker: u32) -> SecretKey {
+    SecretKey::from_seed(Hash::of("root", &broker).0)
+}
+
+/// Enrols one more key for broker 0.
+async fn enrol(client: &Client) -> SecretKey {
+    let (secret, whose) = (SecretKey::from_seed([7; 32]), (client.genesis().id(), BrokerId(0)));
+    let card = Card::sign(whose, &secret, "laptop".parse().unwrap(), None, None);
+    client.broker(root_of(0)).order(BrokerId(0), Order::Enrol { card, may_write: true }).await.unwrap();
+    secret
+}
+
+/// Peers that `is_stale` picks answer as if the log had stopped at `height`.
+fn freeze(wire: &Wire, height: Height, is_stale: impl Fn(u32) -> bool + Send + 'static) {
+    wire.tamper(move |peer, mut message| {
+        match &mut message {
+            _ if !is_stale(peer) => {}
+            Message::Ask { question: Question::Keeper(keeper::Question::Read { at, .. }), .. } => {
+                *at = At::Exactly(height)
+            }
+            Message::Ask { question: question @ Question::Tip, .. } => *question = Question::Header(height),
+            Message::Submit { .. } => return Vec::new(),
+            _ => {}
+        }
+        vec![message]
+    });
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "45 s after it was confirmed")]
+async fn a_client_that_is_cut_off_does_not_say_that_a_confirmed_key_is_absent() {
+    let federation = Federation::start().await;
+    let (broker, wire) = federation.broker(0);
+    let before = broker.client().latest().await.unwrap().height;
+    freeze(&wire, before, |_| true);
+    put(&federation.broker(0).0, A, "L1").await;
+    sleep(Duration::from_secs(45)).await;
+    if let Ok(read) = broker.client().get(&[key(A)], Height(0)).await {
+        assert_eq!(read.rows[0].value(), Some(&value("L1")), "45 s after it was confirmed");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "its own broker has the slot")]
+async fn a_client_that_is_cut_off_does_not_say_that_a_slot_which_its_broker_has_won_is_taken() {
+    let federation = Federation::start().await;
+    let ((behind, wire), (ahead, _), (rival, _)) =
+        (federation.broker(0), federation.broker(0), federation.broker(1));
+    freeze(&wire, put(&rival, A, "L2").await, |_| true);
+    let freed = rival.request().release(&won(A, "L2")).await.unwrap().position.unwrap().height;
+    let slot = booking(&[A], "L1");
+    assert_eq!(ahead.request().min_height(freed).book(&slot).await.unwrap().value, Booked::Choice(0));
+    sleep(Duration::from_secs(45)).await;
+    assert_ne!(
+        behind.request().book(&slot).await.map(|done| done.value),
+        Ok(Booked::Taken),
+        "its own broker has the slot"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "45 s after it was confirmed")]
+async fn one_stale_keeper_is_not_believed_because_the_others_take_a_moment_to_answer() {
+    let federation = Federation::start().await;
+    let before = put(&federation.broker(0).0, A, "L1").await.previous();
+    sleep(Duration::from_secs(45)).await;
+    let client = federation.slow_client(move |peer, message| {
+        match message {
+            _ if peer != 0 => return Duration::from_millis(600),
+            Message::Ask { question: Question::Keeper(keeper::Question::Read { at, .. }), .. } => {
+                *at = At::Exactly(before)
+            }
+            Message::Ask { question: tip @ Question::Tip, .. } => *tip = Question::Header(before),
+            _ => {}
+        }
+        Duration::ZERO
+    });
+    assert_eq!(get(&client, A).await.as_deref(), Some("L1"), "45 s after it was confirmed");
+}
+
+/// A client has seen a height, loses its header file, and then reaches only peers that are far behind.
+async fn restart_among_stale_peers(federation: &Federation) {
+    let (broker, _) = federation.broker(0);
+    let old = put(&broker, B, "L0").await;
+    federation.reach(old.plus(20)).await;
+    let shown = put(&broker, A, "L1").await;
+    let ((restarted, wire), started) = (federation.broker(0), Instant::now());
+    freeze(&wire, old, |_| true);
+    sleep(Duration::from_secs(11)).await;
+    if restarted.catch_up(started).await.is_ok() {
+        let height = restarted.client().tip().height;
+        assert!(height >= shown, "it had shown height {shown}, and has caught up to {height}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "and has caught up to")]
+async fn catching_up_does_not_rest_on_the_clients_clock() {
+    let federation = Federation::start().await;
+    *federation.fast_by.lock() = Duration::from_secs(3600);
+    restart_among_stale_peers(&federation).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "and has caught up to")]
+async fn catching_up_is_sound_after_fast_clocks_have_been_put_right() {
+    let federation = Federation::start().await;
+    *federation.fast_by.lock() = Duration::from_secs(3600);
+    put(&federation.broker(1).0, "dock/b/tick", "tock").await;
+    *federation.fast_by.lock() = Duration::ZERO;
+    restart_among_stale_peers(&federation).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it had reported")]
+async fn a_flipped_bit_in_the_header_file_takes_no_client_back() {
+    let federation = Federation::start().await;
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("header");
+    let config = Config { header_file: Some(path.clone()), ..Config::new(federation.genesis.clone()) };
+    let broker = broker_of(&federation.client_with(config.clone()).0, 0);
+    put(&broker, "dock/a/0800", "L1").await;
+    let reported = put(&broker, "dock/a/0900", "L2").await;
+    let whole = std::fs::read(&path).unwrap();
+    for place in [40, whole.len() - 40] {
+        let (mut bytes, copy) = (whole.clone(), dir.path().join("copy"));
+        bytes[place] ^= 1;
+        std::fs::write(&copy, bytes).unwrap();
+        let restarted = Client::connect(Config { header_file: Some(copy), ..config.clone() });
+        let height = restarted.map(|client| client.tip().height).ok();
+        assert!(
+            height.is_none_or(|height| height >= reported),
+            "it had reported {reported}, and is at {height:?}"
+        );
+    }
+}
+
+/// The first member that is asked about the registry answers with this instead.
+fn first_member_answers(wire: &Wire, advance: Option<Box<Advance>>, answer: Answer) {
+    let liar = OnceLock::new();
+    wire.tamper(move |peer, message| match message {
+        Message::Ask { id, question: Question::Registry(_), .. } if *liar.get_or_init(|| peer) == peer => {
+            vec![Message::Answer { id, advance: advance.clone(), answer: answer.clone() }]
+        }
+        message => vec![message],
+    });
+}
+
+/// What a member says now of `topic` to a new client.
+async fn overhear(federation: &Federation, topic: Topic) -> (Option<Box<Advance>>, Height, Vec<u8>) {
+    let ((client, wire), (heard, answers)) = (federation.client(), mpsc::channel());
+    wire.tamper(move |_, message| {
+        if let Message::Answer { advance, answer: Answer::Registry(height, excerpt), .. } = &message {
+            heard.send((advance.clone(), *height, codec::encode(excerpt))).unwrap();
+        }
+        vec![message]
+    });
+    client.registry(topic).await.unwrap();
+    answers.recv().unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a peer was hidden")]
+async fn one_member_cannot_hide_a_brokers_peers() {
+    let (federation, topic) = (Federation::start().await, Topic::Broker(BrokerId(0)));
+    let ((advance, height, shown), (.., hidden)) =
+        futures::join!(overhear(&federation, topic), overhear(&federation, Topic::Brokers));
+    // One excerpt up to its column of peers, and from there on another, which shows none of them.
+    let count = (federation.genesis.registry().peers().count() as u32).to_le_bytes();
+    let places =
+        |bytes: &[u8]| Vec::from_iter((0..bytes.len()).filter(|at| bytes[*at..].starts_with(&count)));
+    let joins =
+        places(&shown).into_iter().flat_map(|end| places(&hidden).into_iter().map(move |to| (end, to)));
+    let header = &advance.as_ref().unwrap().header.leaf.header;
+    let forged = joins
+        .filter_map(|(end, to)| codec::decode::<Excerpt>(&[&shown[..end], &hidden[to..]].concat()).ok())
+        .find(|each| each.clone().check(header, topic).is_ok_and(|it| it.peers_of(BrokerId(0)).count() < 2));
+    let Some(forged) = forged else { return };
+
+    let (client, wire) = federation.client();
+    first_member_answers(&wire, advance, Answer::Registry(height, forged.into()));
+    assert_eq!(client.registry(topic).await.unwrap().peers_of(BrokerId(0)).count(), 2, "a peer was hidden");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it lacks a peer that was enrolled")]
+async fn a_registry_that_is_minutes_old_is_not_believed() {
+    let (federation, topic) = (Federation::start().await, Topic::Broker(BrokerId(0)));
+    let (advance, height, old) = overhear(&federation, topic).await;
+    let laptop = enrol(&federation.client().0).await;
+    sleep(Duration::from_secs(180)).await;
+
+    let (client, wire) = federation.client();
+    first_member_answers(&wire, advance, Answer::Registry(height, codec::decode(&old).unwrap()));
+    assert!(
+        client.registry(topic).await.unwrap().find(&laptop.peer_key()).is_some(),
+        "it lacks a peer that was enrolled three minutes ago"
+    );
+}
