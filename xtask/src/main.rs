@@ -28,10 +28,11 @@ enum Task {
 }
 
 /// Cargo runs as many tests at once as there are cores, and a federation's peers size their threads likewise.
-const STEPS: [(&str, &str); 3] = [
+const STEPS: [(&str, &str); 4] = [
     ("format", "fmt --all --check"),
     ("lints", "clippy --all-targets --locked -- --deny warnings"),
-    ("tests", "test --locked --no-fail-fast"),
+    ("tests", "test --locked --no-fail-fast -- --skip ::exhaustion::"),
+    ("tests that can starve a machine", "test --locked --test federation -- ::exhaustion::"),
 ];
 
 /// What is checked, and the commands that check it. They may run at the same time.

@@ -81,3 +81,15 @@ fn machines_that_share_a_seed_make_one_federation() {
     machines[2].bench("all", "bookings --rate 20 --seconds 2 --brokers 6");
     machines[2].check(&["all"]);
 }
+
+#[test]
+#[should_panic(expected = "Directory not empty")]
+fn a_recovery_drops_a_peer_whose_number_was_dropped_before() {
+    let mut federation = Federation::start("--shards 2");
+    for _ in 0..2 {
+        federation.run("dev add").says(0, "p4 of b0 is serving");
+        federation.stop(Signal::TERM);
+        federation.run("dev recover --drop-peer p4").says(0, "resumes it");
+        federation.resume();
+    }
+}

@@ -276,6 +276,14 @@ impl Peer {
         hex::FromHex::from_hex(secrets.parse::<toml::Table>().unwrap()[name].as_str().unwrap()).unwrap()
     }
 
+    /// The most memory that it has had.
+    #[cfg(target_os = "linux")]
+    pub fn peak_megabytes(&self) -> usize {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.pid)).unwrap();
+        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+        peak.trim_end_matches("kB").trim().parse::<usize>().unwrap() >> 10
+    }
+
     pub fn metric(&self, name: &str) -> f64 {
         let metrics = self.send("GET /metrics", &[], "").into_body().read_to_string().unwrap();
         let prefix = format!("harborline_{name} ");

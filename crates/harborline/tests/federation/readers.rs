@@ -142,6 +142,26 @@ fn only_enrolled_keys_read_and_a_revoked_key_stops_in_the_pool_and_outside_it() 
     federation.run(&format!("get {SLOT} --dir kiosk")).says(0, LOAD);
 }
 
+/// A peer outside the pool remembers a reader for an epoch.
+#[test]
+#[should_panic(expected = "it still reads")]
+fn a_revoked_key_stops_reading_outside_the_pool_within_128_blocks_however_long_an_epoch_is() {
+    let federation = Federation::start("--epoch-blocks 1000 --shards 2");
+    let (_kiosk, _ann) = (federation.join("kiosk", "--kiosk"), federation.join("ann", "--kiosk"));
+    let booked = Height(federation.peers[0].book(SLOT, LOAD)["height"].as_u64().unwrap());
+    let genesis = Genesis::from_file(&fs::read(federation.path("genesis")).unwrap()).unwrap();
+    let (runtime, read) = (Runtime::new().unwrap(), questions(&genesis, At::AtLeast(booked)).remove(0));
+    let _inside = runtime.enter();
+    let link = Asker::new(&genesis, &contact(&federation, "kiosk"), anyone());
+    link.send(&Message::Pass(Pass::sign(genesis.id(), &identity(&federation, "ann"), link.links.key())));
+    eventually("an enrolled key reads the load", || (link.ask(&read) == Ok(true)).then_some(()));
+
+    federation.out("revoke ann");
+    let last = federation.peers[0].height() + 128 + 8;
+    while federation.peers[0].put(json!({"dock/busy": "yes"}))["height"].as_u64().unwrap() <= last {}
+    assert_ne!(link.ask(&read), Ok(true), "it still reads");
+}
+
 #[test]
 fn a_peer_answers_strangers_if_its_owner_says_so() {
     let mut federation = Federation::start("--peers 1");

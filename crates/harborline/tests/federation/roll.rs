@@ -63,6 +63,19 @@ fn an_invited_peer_books_until_it_is_revoked_and_its_code_works_once() {
 }
 
 #[test]
+#[should_panic(expected = "no \"enrolled\": channel is empty and sending half is closed")]
+fn a_join_that_was_cut_short_goes_on_with_the_same_command() {
+    let federation = Federation::start("--peers 4 --shards 2");
+    let join = format!("join {} --dir laptop", federation.run("invite").out.trim());
+    // It stops at its last file, as it would on a full disk or at a kill.
+    let obstacle = federation.path("laptop/settings.toml.draft");
+    fs::create_dir_all(&obstacle).unwrap();
+    federation.run(&join).says(1, "cannot write");
+    fs::remove_dir(obstacle).unwrap();
+    Running::start(&mut federation.command(&join)).line_with("enrolled");
+}
+
+#[test]
 fn two_thirds_of_the_stake_admit_a_broker_whose_peer_needs_only_genesis_and_one_address() {
     let federation = Federation::start("--epoch-blocks 4");
     let card = federation.out("keygen acme.root --name acme");

@@ -160,3 +160,44 @@ fn a_broker_with_only_its_root_key_reads_its_loads_again_and_shuts_a_thief_out()
         assert_eq!(loads(&json!(thief.day("OWN", DAY).await.unwrap())), json!([[null]]));
     });
 }
+
+#[test]
+#[should_panic(expected = "the thief found the load")]
+fn a_thief_cannot_test_guesses_at_a_load_that_is_booked_after_rekey() {
+    let federation = Federation::start("--peers 5 --brokers 4 --epoch-blocks 10000");
+    let (acme, owner, stolen) = (&federation.peers[0], &federation.peers[1], &federation.peers[4]);
+    owner.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+    let sealing = stolen.secret("sealing");
+    for words in ["revoke p4 --broker b0", "keygen new.root --name b0", "rekey new.root --broker b0"] {
+        federation.out(words);
+    }
+    let booked = acme
+        .ask(
+            "POST /v1/appointments",
+            &[("idempotency-key", "L4471")],
+            &wish("F", "08:00", 60, "L4471").to_string(),
+        )
+        .1;
+    has(&booked, json!({"result": "booked"}));
+
+    // Any member can give the thief the block, and so the keys that it wrote.
+    let written = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::connect(federation.client_config()).unwrap();
+        federation.program(&client, 2).await;
+        let height = proofs::Height(booked["height"].as_u64().unwrap());
+        Vec::from_iter(client.block(height).await.unwrap().1.rows(height))
+    });
+    let marker = written.iter().find(|row| row.key.as_str().contains("/.requests/")).unwrap();
+    // The request's other fields are public, so this works even if the request key is random, as the console's is.
+    let is_the_load = |load: &String| {
+        let request =
+            serde_json::to_string(&("book", AppointmentRequest::new("F", &at("08:00"), 60, load))).unwrap();
+        let digest = Hash::of("request", &("offer", Hash::of("sealed digest", &(sealing, request))));
+        marker.value.as_ref().unwrap().as_bytes().starts_with(&digest.0[..16])
+    };
+    assert_eq!(
+        (0..10_000).map(|number| format!("L{number}")).find(is_the_load),
+        None,
+        "the thief found the load"
+    );
+}

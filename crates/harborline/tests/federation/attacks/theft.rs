@@ -1,0 +1,285 @@
+//! Secrets and rights that reach someone who should not have them, or outlive a revocation.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::os::unix::fs::PermissionsExt;
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use client::{Client, Config};
+use fixtures::may_fail;
+use freight::{Freight, SealingKey, Secret};
+use proofs::registry::{Card, Order};
+use proofs::{BrokerId, Genesis, Hash, SecretKey};
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use tokio::runtime::Runtime;
+
+use super::{anyone, seed};
+use crate::harness::{Federation, PATIENCE, Peer, SLOT, has};
+
+const DAY: &str = "2100-01-04";
+
+fn line(federation: &Federation, file: &str, number: usize) -> [u8; 32] {
+    seed(fs::read_to_string(federation.path(file)).unwrap().lines().nth(number).unwrap())
+}
+
+fn root(federation: &Federation, broker: usize) -> SecretKey {
+    SecretKey::from_seed(Hash::of("root", &line(federation, "roots", broker)).0)
+}
+
+fn writer(federation: &Federation, broker: usize) -> SecretKey {
+    SecretKey::from_seed(line(federation, "writers", broker))
+}
+
+fn connect(federation: &Federation) -> Client {
+    let genesis = Genesis::from_file(&fs::read(federation.path("genesis")).unwrap()).unwrap();
+    Client::connect(Config { patience: PATIENCE, ..Config::new(Arc::new(genesis)) }).unwrap()
+}
+
+fn add_facility(owner: &Peer) {
+    let plan = json!({
+        "name": "Cross-dock", "time_zone": "UTC", "slot_minutes": 30, "doors": ["1"],
+        "hours": {"mon": ["06:00", "18:00"]},
+    });
+    assert_eq!(owner.ask("PUT /v1/facilities/ORD-9", &[], &plan.to_string()).0, 200);
+}
+
+fn appoint(peer: &Peer, load: &str) -> Value {
+    let wish = json!({"facility": "ORD-9", "start": format!("{DAY}T08:00:00Z"), "minutes": 30, "load": load});
+    let answer = peer.post("/v1/appointments", wish);
+    has(&answer, json!({"result": "booked"}));
+    answer
+}
+
+/// Sends a request but for the last byte of its body.
+fn begin(peer: &Peer, path: &str, body: &Value) -> TcpStream {
+    let (mut socket, body) = (TcpStream::connect(&peer.http["http://".len()..]).unwrap(), body.to_string());
+    let (token, length) = (&peer.token, body.len() + 1);
+    let head = format!("authorization: Bearer {token}\r\ncontent-length: {length}\r\nconnection: close");
+    write!(socket, "POST {path} HTTP/1.1\r\nhost: localhost\r\n{head}\r\n\r\n{body}").unwrap();
+    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    socket
+}
+
+fn finish(mut socket: TcpStream) -> String {
+    let mut answer = String::new();
+    _ = socket.write_all(b" ");
+    _ = socket.read_to_string(&mut answer);
+    answer
+}
+
+#[test]
+fn a_request_that_was_begun_before_its_token_was_revoked_does_nothing() {
+    may_fail("the tokens and the booking", || {
+        let federation = Federation::start("--peers 1");
+        let (owner, thief) = (&federation.peers[0], federation.token("stolen", "admin"));
+        owner.book(SLOT, "load L1");
+        let held = [
+            begin(&thief, "/v1/tokens", &json!({"name": "heir", "scope": "admin"})),
+            begin(&thief, "/v1/transactions", &json!({"writes": {SLOT: null}})),
+        ];
+        thread::sleep(Duration::from_secs(1));
+        federation.run("token revoke stolen").says(0, "revoked");
+        assert_eq!(thief.ask("GET /v1/me", &[], "").0, 401);
+        thread::sleep(Duration::from_secs(5));
+
+        held.map(finish).iter().for_each(|answer| println!("{answer}"));
+        let now = owner.put(json!({"@b0/clock/tick": "tock"}));
+        assert_eq!(
+            (&owner.get("/v1/tokens")["tokens"], &owner.read(SLOT, &now)["value"]),
+            (&json!([]), &json!("load L1")),
+            "the tokens and the booking"
+        );
+    });
+}
+
+/// Broker b0 names b1's public root key as its own, which needs nothing of b1's.
+fn take_anothers_root_key(federation: &Federation, first: Option<Order>) {
+    Runtime::new().unwrap().block_on(async {
+        let rogue = connect(federation).broker(root(federation, 0));
+        if let Some(order) = first {
+            rogue.order(BrokerId(0), order).await.unwrap();
+        }
+        let taken = Order::Rekey { root: root(federation, 1).peer_key(), witness: None };
+        _ = rogue.order(BrokerId(0), taken).await;
+    });
+    federation.settle();
+}
+
+#[test]
+#[should_panic(expected = "the key still writes as b1")]
+fn a_revocation_bites_though_a_rival_has_named_the_same_root_key_as_its_own() {
+    let federation = Federation::start("");
+    let whose = Genesis::from_file(&fs::read(federation.path("genesis")).unwrap()).unwrap().id();
+    // Peers' names are public.
+    let card = Card::sign((whose, BrokerId(0)), &anyone(), "b1-writer".parse().unwrap(), None, None);
+    take_anothers_root_key(&federation, Some(Order::Enrol { card, may_write: false }));
+
+    federation.run("revoke b1-writer --broker b1").says(0, "is revoked");
+    let written = Runtime::new().unwrap().block_on(async {
+        let thief = connect(&federation).broker(writer(&federation, 1));
+        thief.request().put(&[("@b1/a/b".parse().unwrap(), Some("stolen".parse().unwrap()))]).await.is_ok()
+    });
+    assert!(!written, "the key still writes as b1, though `revoke` said that it was revoked");
+}
+
+#[test]
+#[should_panic(expected = "b0's keyring has b1's key")]
+fn a_rival_that_names_a_brokers_root_key_as_its_own_is_not_given_its_sealing_keys() {
+    let federation = Federation::start("");
+    let [_, acme, owner, _] = &federation.peers[..] else { panic!() };
+    add_facility(owner);
+    federation.settle();
+    appoint(acme, "quinces-4471");
+    take_anothers_root_key(&federation, None);
+
+    // As the runbook says to do after a theft.
+    federation.out("keygen new.root --name b1");
+    federation.out("rekey new.root --broker b1");
+    federation.settle();
+
+    let keyring = Runtime::new().unwrap().block_on(async {
+        let (client, key) = (connect(&federation), writer(&federation, 0));
+        client.broker(key.clone());
+        let own = Some(SealingKey::of_root(&line(&federation, "roots", 0)));
+        let keyring = Secret::new(&key, own).keyring(&client, "b0").await.unwrap();
+        format!("{keyring:?}")
+    });
+    let victims = SealingKey::of_root(&line(&federation, "roots", 1));
+    assert!(!keyring.contains(&format!("{victims:?}")), "b0's keyring has b1's key, {victims:?}: {keyring}");
+}
+
+#[test]
+#[should_panic(expected = "a key that b1 never enrolled has b1's sealing keys")]
+fn a_card_that_is_refused_is_not_given_the_sealing_keys() {
+    let federation = Federation::start("");
+    // The card of a rival's new peer, which reaches the wrong broker.
+    let contacts = fs::read_to_string(federation.path("contacts")).unwrap();
+    let contact = contacts.lines().next().unwrap();
+    let card =
+        federation.out(&format!("apply b3 --genesis genesis --contact {contact} --dir eve --name eve"));
+    let refused = federation.run(&format!("enrol {card} --broker b1"));
+    assert_ne!(refused.code, Some(0), "{refused:?}");
+    println!("{}", refused.errors);
+    assert!(!federation.out("peers --broker b1").contains("eve"));
+
+    let secrets = fs::read_to_string(federation.path("eve/secrets.toml")).unwrap();
+    let eve =
+        SecretKey::from_seed(seed(secrets.parse::<toml::Table>().unwrap()["identity"].as_str().unwrap()));
+    let keyring = Runtime::new().unwrap().block_on(async {
+        let client = connect(&federation);
+        client.broker(writer(&federation, 3));
+        Secret::new(&eve, None).keyring(&client, "b1").await
+    });
+    assert!(keyring.is_err(), "a key that b1 never enrolled has b1's sealing keys: {keyring:?}");
+}
+
+#[test]
+#[should_panic(expected = "what the broker reads, and what the thief does")]
+fn a_token_that_books_cannot_choose_who_reads_the_loads_that_are_booked_after_its_revocation() {
+    let federation = Federation::start("");
+    let [acme, owner, ..] = &federation.peers[..] else { panic!() };
+    add_facility(owner);
+    federation.settle();
+    let (thief, key) = (federation.token("stolen", "book"), SealingKey::from_seed(rand::random()));
+    let redirect = json!({"writes": {"@b0/.freight/seal-to": key.public().to_string()}});
+    println!("{:?}", thief.ask("POST /v1/transactions", &[], &redirect.to_string()));
+    federation.run("token revoke stolen").says(0, "revoked");
+
+    let booked = appoint(acme, "quinces-4471");
+    federation.settle();
+    let id = booked["appointment"]["id"].as_str().unwrap();
+    let own = acme.get(&format!("/v1/appointments/{id}"))["load"].clone();
+    // Any member can give the thief the rows.
+    let stolen = Secret::new(&anyone(), Some(key));
+    let opened = Runtime::new().unwrap().block_on(async {
+        let thief = Freight::open(connect(&federation).broker(writer(&federation, 0)), stolen).await.unwrap();
+        thief.appointment(id).await.unwrap().load
+    });
+    assert_eq!(
+        (own, opened),
+        (json!("quinces-4471"), None),
+        "what the broker reads, and what the thief does"
+    );
+}
+
+#[test]
+#[should_panic(expected = "a broker can have 500 sealing keys")]
+fn a_stolen_peer_cannot_stop_its_broker_from_changing_its_keys() {
+    let federation = Federation::start("");
+    let sealing = SealingKey::of_root(&line(&federation, "roots", 1));
+    Runtime::new().unwrap().block_on(async {
+        let client = connect(&federation);
+        let thief = client.broker(writer(&federation, 1));
+        let junk = || SealingKey::from_seed(rand::random());
+        let mut keyring = Secret::new(&anyone(), Some(junk())).keyring(&client, "b1").await.unwrap();
+        (1..500).for_each(|_| keyring.add(junk()));
+        let (place, grant) = keyring.grant("b1", sealing.public()).unwrap();
+        _ = thief.request().put(&[(place, Some(grant))]).await;
+    });
+    federation.out("revoke b1-writer --broker b1");
+    federation.settle();
+    federation.out("keygen new.root --name b1");
+    federation.run("rekey new.root --broker b1").says(0, "the keys are replaced");
+}
+
+#[test]
+#[should_panic(expected = "was sent to the port")]
+fn another_user_who_listens_on_a_stopped_peers_port_is_not_given_its_token() {
+    let mut federation = Federation::start("--peers 1");
+    let ann = federation.peers[0].clone();
+    federation.stop(Signal::TERM);
+    let port = TcpListener::bind(&ann.http["http://".len()..]).unwrap();
+    let heard = thread::spawn(move || {
+        let (mut socket, mut head) = (port.accept().unwrap().0, [0; 4096]);
+        let length = socket.read(&mut head).unwrap_or(0);
+        String::from_utf8_lossy(&head[..length]).into_owned()
+    });
+    federation.run("status --dir p0");
+    // This ends the wait, if the command never called.
+    _ = TcpStream::connect(&ann.http["http://".len()..]);
+    assert!(!heard.join().unwrap().contains(&ann.token), "the token of secrets.toml was sent to the port");
+}
+
+#[test]
+#[should_panic(expected = "it prints controls")]
+fn a_rivals_key_cannot_command_a_terminal() {
+    let federation = Federation::start("--peers 2");
+    // These are CSI and OSC, as single characters.
+    let key = "dock/D/day/\u{9b}2J\u{9d}0;title\u{9c}";
+    federation.peers[1].ask("POST /v1/transactions", &[], &json!({"writes": {key: "x"}}).to_string());
+    federation.peers[0].put(json!({"dock/D/day/0900": "y"}));
+    let listed = federation.out("list dock/D/day/");
+    assert!(!listed.chars().any(|each| each.is_control() && each != '\n'), "it prints controls: {listed:?}");
+}
+
+/// The code holds the broker's keys for sealed loads and for landmarks, even once it has been used.
+#[test]
+#[should_panic(expected = "`ps` shows the code")]
+fn a_peer_that_has_joined_does_not_show_its_code_to_other_users() {
+    let federation = Federation::start("--peers 1");
+    let code = federation.out("invite");
+    let _ann = federation.serving(&format!("join {code} --dir ann --name ann"));
+    let pid = fs::read_to_string(federation.path("ann/lock")).unwrap();
+    let arguments = fs::read_to_string(format!("/proc/{}/cmdline", pid.trim())).unwrap();
+    assert!(!arguments.contains(&code), "`ps` shows the code for as long as the peer runs");
+}
+
+/// This passes by luck under a umask that shuts others out.
+#[test]
+fn other_users_cannot_read_a_new_peers_rows() {
+    may_fail("open to others", || {
+        let federation = Federation::start("--peers 1");
+        let contacts = fs::read_to_string(federation.path("contacts")).unwrap();
+        federation
+            .out(&format!("apply b0 --genesis genesis --contact {} --dir bob --name bob", contacts.trim()));
+        let _ann = federation.join("ann", "");
+        let is_open =
+            |path: String| fs::metadata(federation.path(&path)).unwrap().permissions().mode() & 0o005 != 0;
+        let open = ["ann", "bob"].map(|name| is_open(name.into()) && is_open(format!("{name}/data")));
+        assert_eq!((open, is_open("ann/data/rows".into()) && open[0]), ([false; 2], false), "open to others");
+    });
+}

@@ -1,0 +1,91 @@
+//! An appointment is at the time that was asked for, and stays there.
+
+use serde_json::json;
+
+use super::{DAY, always_open, columns, wish, with};
+use crate::harness::{Federation, run};
+
+#[test]
+#[should_panic(expected = "12:00+08:00 was booked as")]
+fn an_offset_after_tomorrow_is_obeyed_or_refused() {
+    let federation = Federation::start("");
+    federation.peers[0].expect(200, "PUT /v1/facilities/F", always_open("Asia/Tokyo", 30));
+    let mut book = federation.command("appointment book F --minutes 30 --load L1 --json");
+    let ran = run(book.arg("tomorrow 12:00+08:00"));
+    if ran.code == Some(0) {
+        let start = ran.json(0)["appointment"]["start"].to_string();
+        assert!(start.contains("T13:00:00+09:00"), "12:00+08:00 was booked as {start}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the holder's list and the facility's differ")]
+fn an_appointment_is_listed_by_its_facilitys_clocks_after_the_time_zone_is_put_right() {
+    let federation = Federation::start("");
+    let [owner, acme, ..] = &federation.peers[..] else { panic!() };
+    owner.expect(200, "PUT /v1/facilities/F", always_open("America/Chicago", 30));
+    federation.settle();
+    acme.appoint(wish("F", "08:00", 30, "L1"));
+    acme.appoint(wish("F", "23:30", 30, "L2"));
+    // To refuse the edit would do too.
+    owner.ask("PUT /v1/facilities/F", &[], &always_open("America/New_York", 30).to_string());
+    federation.settle();
+    for day in [DAY, "2100-01-05"] {
+        let board = acme.get(&format!("/v1/facilities/F/day?day={day}"));
+        let list = acme.get(&format!("/v1/appointments?day={day}"));
+        assert_eq!(
+            columns(&list["appointments"], &["load", "start"]),
+            columns(&board["holdings"], &["load", "start"]),
+            "the holder's list and the facility's differ on {day}"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "the past has changed")]
+fn a_past_day_still_shows_its_appointments_after_the_slot_length_changes() {
+    let federation = Federation::start("");
+    let [owner, acme, ..] = &federation.peers[..] else { panic!() };
+    owner.expect(200, "PUT /v1/facilities/F", always_open("UTC", 10));
+    // These are the cells that an appointment from 08:20 to 08:30 leaves once its day has passed.
+    let cell = |clock| format!("facility/f/2024-01-01T{clock}Z a");
+    acme.put(json!({cell("08:20"): "1".repeat(20), cell("08:25"): "1".repeat(20)}));
+    let held = || {
+        federation.settle();
+        columns(
+            &owner.get("/v1/facilities/F/day?day=2024-01-01")["holdings"],
+            &["holder", "start", "minutes"],
+        )
+    };
+    let before = held();
+    owner.expect(200, "PUT /v1/facilities/F", always_open("UTC", 30));
+    assert_eq!(held(), before, "the past has changed");
+}
+
+#[test]
+#[should_panic(expected = "b1 has no appointment")]
+fn the_last_day_that_can_be_booked_loses_no_appointment() {
+    let federation = Federation::start("");
+    let [owner, acme, ..] = &federation.peers[..] else { panic!() };
+    owner.expect(200, "PUT /v1/facilities/F", always_open("Asia/Tokyo", 30));
+    federation.settle();
+    let request = with(wish("F", "08:00", 30, "L1"), json!({"start": "9000-12-31T20:00:00Z"}));
+    let (_, answer) = acme.ask("POST /v1/appointments", &[], &request.to_string());
+    if let Some(id) = answer["appointment"]["id"].as_str() {
+        acme.get(&format!("/v1/appointments/{id}"));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the request had no answer")]
+fn the_last_day_that_can_be_booked_makes_no_request_panic() {
+    let federation = Federation::start("");
+    let [owner, acme, rogue, _] = &federation.peers[..] else { panic!() };
+    owner.expect(200, "PUT /v1/facilities/F", always_open("UTC", 30));
+    rogue.put(json!({"facility/f/9001-01-01T00:00Z a": "x"}));
+    federation.settle();
+    let request = with(wish("F", "08:00", 60, "L1"), json!({"start": "9000-12-31T23:30:00Z"}));
+    // Any answer will do. A panic closes the connection without one.
+    let asked = std::panic::catch_unwind(|| acme.ask("POST /v1/appointments", &[], &request.to_string()));
+    assert!(asked.is_ok(), "the request had no answer");
+}

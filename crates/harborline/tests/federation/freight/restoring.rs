@@ -1,0 +1,105 @@
+//! Appointments across a recovery, and across a restore from an export.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpListener;
+use std::time::Duration;
+
+use fixtures::may_fail;
+use rustix::process::Signal;
+use serde_json::json;
+
+use super::{DAY, at, plan, wish};
+use crate::harness::{Federation, Ran, Running, eventually, harborline, has, run};
+
+#[test]
+fn a_webhook_hears_of_an_appointment_that_was_booked_just_before_a_recovery() {
+    may_fail("it was never told", || {
+        let mut federation = Federation::start("--peers 4 --shards 2");
+        let receiver = TcpListener::bind("127.0.0.1:0").unwrap();
+        receiver.set_nonblocking(true).unwrap();
+        let call = || eventually("the webhook calls", || receiver.accept().ok()).0;
+        let url = format!("http://{}/", receiver.local_addr().unwrap());
+        let peer = federation.peers[0].clone();
+        peer.post("/v1/webhooks", json!({"name": "tms", "url": url}));
+        peer.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+        let book = |load, clock| peer.appoint(wish("F", clock, 30, load));
+        // The receiver is too slow to answer this one before the federation stops.
+        book("before", "10:00");
+        drop(call());
+        federation.stop(Signal::TERM);
+        federation.run("dev recover --drop-peer p3").says(0, "resumes it");
+        while receiver.accept().is_ok() {}
+        federation.resume();
+        book("after", "11:00");
+
+        let mut taken = String::new();
+        while !taken.contains("\"after\"") {
+            let mut stream = call();
+            stream.set_nonblocking(false).unwrap();
+            stream.set_read_timeout(Some(Duration::from_millis(500))).unwrap();
+            let mut request = Vec::new();
+            _ = stream.read_to_end(&mut request);
+            stream.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 0\r\nconnection: close\r\n\r\n").unwrap();
+            taken += &String::from_utf8_lossy(&request);
+        }
+        assert!(taken.contains("\"before\""), "it was never told: {}", federation.run("webhook list").out);
+    });
+}
+
+/// Founds a federation of b0 and b1 on an export of `old`. Both firms have new root keys, as `found` allows.
+fn restore(old: &Federation) -> (impl Fn(&str) -> Ran, [Running; 2]) {
+    old.settle();
+    old.out("export snapshot");
+    let command = |words: &str| {
+        let mut command = harborline(words);
+        command.current_dir(old.path("")).stdin(std::process::Stdio::null());
+        command
+    };
+    let (ran, firms) = (move |words: &str| run(&mut command(words)), ["b0", "b1"]);
+    for firm in firms {
+        let card = ran(&format!("card {firm} --root {firm}.root --dir {firm} --name {firm}-office"));
+        fs::write(old.path(&format!("{firm}.card")), card.out).unwrap();
+    }
+    ran("found west b0.card b1.card --shards 2 --out all --import snapshot").says(0, "");
+    firms.iter().for_each(|firm| ran(&format!("sign all --root {firm}.root")).says(0, "has signed"));
+    let peers = firms.map(|firm| {
+        ran(&format!("accept all --import snapshot --dir {firm}")).says(0, "Accepted");
+        Running::start(&mut command(&format!("peer --dir {firm}")))
+    });
+    firms.iter().for_each(|firm| ran(&format!("status --wait 100 --dir {firm}")).says(0, "is serving"));
+    (ran, peers)
+}
+
+#[test]
+#[should_panic(expected = "as the owner and the holder read it")]
+fn a_firm_that_is_restored_under_a_new_root_key_can_read_the_loads_that_it_books_from_then_on() {
+    let old = Federation::start("--peers 2 --shards 2");
+    old.peers[0].expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+    old.out("keygen lost.root --name b1");
+    old.out("rekey lost.root --broker b1");
+    let (ran, _peers) = restore(&old);
+    let booked = ran(&format!("appointment book F {} --minutes 30 --load L1 --dir b1 --json", at("08:00")));
+    has(&booked.json(0)["appointment"], json!({"load": "L1"}));
+    let seen_by = |firm| {
+        let holding =
+            || ran(&format!("facility day F {DAY} --dir {firm} --json")).json(0)["holdings"].get(0).cloned();
+        eventually("it is shown", holding)["load"].clone()
+    };
+    assert_eq!(["b0", "b1"].map(seen_by), [json!("L1"), json!("L1")], "as the owner and the holder read it");
+}
+
+#[test]
+#[should_panic(expected = "it was booked again")]
+fn a_request_key_books_once_though_its_firm_is_restored_under_a_new_root_key() {
+    let old = Federation::start("--peers 2 --shards 2");
+    old.peers[0].expect(200, "PUT /v1/facilities/F", plan(&["A", "B"]));
+    old.settle();
+    let book = format!("appointment book F {} --minutes 30 --load L1 --request-key L1 --json", at("08:00"));
+    let first = old.run(&format!("{book} --broker b1")).json(0);
+    let (ran, _peers) = restore(&old);
+    let again = ran(&format!("{book} --dir b1"));
+    if again.code == Some(0) {
+        assert_eq!(again.json(0)["appointment"], first["appointment"], "it was booked again");
+    }
+}

@@ -1,0 +1,76 @@
+//! What a rival's own writes can do to another broker's appointments.
+
+use std::collections::BTreeSet;
+
+use fixtures::may_fail;
+use serde_json::{Map, Value, json};
+
+use super::{DAY, always_open, plan, wish, with};
+use crate::harness::{Federation, eventually, has};
+
+#[test]
+#[should_panic(expected = "the forgery passes")]
+fn a_rival_gets_no_receipt_that_verifies_for_a_door_that_another_broker_holds() {
+    let federation = Federation::start("");
+    let [owner, acme, rogue, _] = &federation.peers[..] else { panic!() };
+    owner.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+    federation.settle();
+    let (id, fake) = (acme.appoint(wish("F", "08:00", 30, "L1")), "f".repeat(20));
+    let record = acme.get(&format!("/v1/keys/@b1/.freight/appointments/{id}"))["value"].clone();
+    rogue.put(json!({
+        format!("@b2/.freight/appointments/{fake}"): record.as_str().unwrap().replace(&id, &fake),
+        // With a space of no width at their ends these are free keys, which look like acme's cells in print.
+        format!("facility/f/{DAY}T14:00Z a\u{200b}"): fake,
+        format!("facility/f/{DAY}T14:15Z a\u{200b}"): fake,
+    }));
+    // A modified client need not ask for it as an appointment's.
+    federation.out(&format!("receipt @b2/.freight/appointments/{fake} forged --broker b2"));
+    let verified = federation.run("verify forged --genesis genesis");
+    assert_ne!(verified.code, Some(0), "the forgery passes: {}", verified.out);
+}
+
+#[test]
+#[should_panic(expected = "PUT /v1/facilities/F?strand=true")]
+fn a_rivals_cell_at_no_door_does_not_fix_the_slot_length_for_good() {
+    let federation = Federation::start("");
+    let [owner, _, rogue, _] = &federation.peers[..] else { panic!() };
+    owner.expect(200, "PUT /v1/facilities/F", always_open("UTC", 30));
+    rogue.put(json!({"facility/f/8999-01-01T00:00Z nowhere": "0".repeat(20)}));
+    federation.settle();
+    owner.expect(200, "PUT /v1/facilities/F?strand=true", always_open("UTC", 20));
+}
+
+/// For each bit of `name`, a name that parts from it there, wherever that is printable.
+fn forks(name: &str) -> impl Iterator<Item = String> {
+    (0..name.len()).flat_map(|at| (0..7).map(move |bit| (at, bit))).filter_map(|(at, bit)| {
+        let first = ((name.as_bytes()[at] >> bit) ^ 1) << bit;
+        let byte = (first..first + (1 << bit)).find(|byte| (b' '..=b'~').contains(byte) && *byte != b'/')?;
+        Some(format!("{}{}~", &name[..at], char::from(byte)))
+    })
+}
+
+#[test]
+fn a_rival_cannot_keep_a_long_appointment_from_being_cancelled() {
+    may_fail("split it", || {
+        const DOOR: &str = "reefer yard, north side, spot 12";
+        let federation = Federation::start("");
+        let [owner, acme, rogue, _] = &federation.peers[..] else { panic!() };
+        owner.expect(200, "PUT /v1/facilities/F", with(always_open("UTC", 30), json!({"doors": [DOOR]})));
+        let id =
+            acme.appoint(with(wish("F", "00:00", 1440, "L1"), json!({"start": format!("{DAY}T00:00:00Z")})));
+        let cells = (0..96).map(|nth| format!("{DAY}T{:02}:{:02}Z {DOOR}", nth / 4, nth % 4 * 15));
+        let names = BTreeSet::from_iter(cells.flat_map(|cell| Vec::from_iter(forks(&cell))));
+        for names in Vec::from_iter(names).chunks(1000) {
+            let writes = Map::from_iter(names.iter().map(|name| (format!("facility/f/{name}"), json!(""))));
+            let put = || rogue.post("/v1/transactions", json!({"writes": writes}));
+            eventually("it is saved", || (put()["result"] == "done").then_some(()));
+        }
+        // Once those are folded into the shard's tree, every proof of the cells must pass all of them.
+        (0..100).for_each(|_| _ = rogue.put(json!({"facility/f/tick": "tock"})));
+        federation.settle();
+        has(
+            &acme.expect(200, &format!("DELETE /v1/appointments/{id}"), Value::Null),
+            json!({"result": "done"}),
+        );
+    });
+}

@@ -1,0 +1,108 @@
+//! An answer leaves out nothing that is so.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use client::{Client, Config, Transport};
+use fixtures::may_fail;
+use freight::{Error, Stranding};
+use proofs::{Contact, Time};
+use protocol::keeper;
+use protocol::message::{Message, Question};
+use serde_json::json;
+use tokio::runtime::Runtime;
+
+use super::{always_open, plan, wish, with};
+use crate::harness::{Federation, eventually};
+
+#[test]
+fn a_confirmed_appointment_is_not_said_not_to_exist_by_one_who_is_cut_off() {
+    may_fail("NotFound", || {
+        Runtime::new().unwrap().block_on(async {
+            let federation = Federation::start("");
+            let [owner, acme, bolt, behind] = &federation.peers[..] else { panic!() };
+            owner.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+            federation.settle();
+            behind.kill();
+            let id = acme.appoint(wish("F", "08:00", 60, "L1"));
+            [owner, acme, bolt].iter().for_each(|peer| peer.kill());
+            let _behind = behind.restart();
+            eventually("it is up", || behind.is_up().then_some(()));
+
+            let config = Config { patience: Duration::from_secs(10), ..federation.client_config() };
+            let (_, freight) = federation.program(&Client::connect(config).unwrap(), 1).await;
+            let answers = [
+                freight.appointment(&id).await.map(drop),
+                freight.cancel(&id, Some("L1 off")).await.map(drop),
+            ];
+            assert!(!answers.iter().any(|answer| matches!(answer, Err(Error::NotFound(_)))), "{answers:?}");
+        })
+    });
+}
+
+/// A network on which no folder can be listed once a transaction has been sent.
+struct Failing(Arc<dyn Transport>, AtomicBool);
+
+impl Transport for Failing {
+    fn send(&self, to: &Contact, message: Message) {
+        let has_submitted = self.1.fetch_or(matches!(message, Message::Submit { .. }), Relaxed);
+        let is_listing =
+            matches!(message, Message::Ask { question: Question::Keeper(keeper::Question::List { .. }), .. });
+        if !(has_submitted && is_listing) {
+            self.0.send(to, message);
+        }
+    }
+
+    fn time(&self) -> Time {
+        self.0.time()
+    }
+}
+
+#[test]
+fn an_edit_that_strands_an_appointment_does_not_answer_that_it_stranded_none() {
+    may_fail("it names no one", || {
+        Runtime::new().unwrap().block_on(async {
+            let federation = Federation::start("");
+            federation.peers[0].expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+            federation.peers[1].appoint(wish("F", "08:00", 60, "L1"));
+            federation.settle();
+            let config = Config { patience: Duration::from_secs(10), ..federation.client_config() };
+            let client = Client::connect_through(config, |network| Failing(network, false.into())).unwrap();
+            let (_, owner) = federation.program(&client, 0).await;
+            let without_a = serde_json::from_value(plan(&["B"])).unwrap();
+            if let Ok(saved) = owner.put_facility("F", &without_a, Stranding::Allow, None).await {
+                assert_eq!(saved.value.stranded.len(), 1, "it names no one: {}", json!(saved.value));
+            }
+        })
+    });
+}
+
+#[test]
+#[should_panic(expected = "the appointment is not in")]
+fn a_calendar_finds_its_facility_however_that_is_spaced() {
+    let federation = Federation::start("");
+    let acme = &federation.peers[1];
+    acme.expect(200, "PUT /v1/facilities/ORD%2017", always_open("UTC", 30));
+    let tomorrow = jiff::tz::TimeZone::UTC.to_datetime(jiff::Timestamp::now()).date().tomorrow().unwrap();
+    let id = acme
+        .appoint(with(wish("ord  17", "08:00", 30, "L1"), json!({"start": format!("{tomorrow}T08:00:00Z")})));
+    let feed =
+        acme.send("GET /v1/calendar.ics?facility=ord%20%2017", &[], "").into_body().read_to_string().unwrap();
+    assert!(feed.contains(&id), "the appointment is not in {feed}");
+}
+
+#[test]
+#[should_panic(expected = "it was rounded")]
+fn a_large_number_in_a_loads_details_is_kept_whole_or_refused() {
+    const NUMBER: &str = "100614141123456789012";
+    let federation = Federation::start("");
+    let acme = &federation.peers[0];
+    acme.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+    let request = with(wish("F", "08:00", 30, "L1"), json!({"details": {"sscc": "NUMBER"}}));
+    let answer = acme.send("POST /v1/appointments", &[], &request.to_string().replace("\"NUMBER\"", NUMBER));
+    if answer.status() == 200 {
+        let booked = answer.into_body().read_to_string().unwrap();
+        assert!(booked.contains(NUMBER), "it was rounded: {booked}");
+    }
+}

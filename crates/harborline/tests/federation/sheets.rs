@@ -1,0 +1,31 @@
+//! What `book-csv` says of a file that is partly wrong.
+
+use std::fs;
+
+use crate::harness::{Federation, SLOT};
+
+#[test]
+#[should_panic(expected = "rows were dropped")]
+fn a_csv_file_with_an_unclosed_quote_is_not_reported_as_all_booked() {
+    let federation = Federation::start("");
+    fs::write(federation.path("day.csv"), "key,value\ndock/D/0800,\"L1\ndock/D/0900,L2\ndock/D/1000,L3\n")
+        .unwrap();
+    let ran = federation.run("book-csv day.csv");
+    assert!(ran.code != Some(0) || ran.out.contains("dock/D/1000,booked"), "rows were dropped: {ran:?}");
+}
+
+#[test]
+#[should_panic(expected = "a row was booked, and its code means")]
+fn book_csv_exits_with_no_code_that_says_nothing_was_saved_once_it_has_booked_a_row() {
+    let federation = Federation::start("");
+    fs::write(federation.path("day.csv"), format!("key,value\n{SLOT},L1\nno-folder,L2\n")).unwrap();
+    let ran = federation.run("book-csv day.csv");
+    federation.run(&format!("get {SLOT}")).says(0, "L1");
+    let meanings = federation.run("--help").out;
+    let meaning =
+        meanings.lines().find(|line| line.starts_with(&format!("  {}  ", ran.code.unwrap()))).unwrap();
+    assert!(
+        !meaning.contains("nothing") || meaning.contains("book-csv"),
+        "a row was booked, and its code means {meaning}"
+    );
+}

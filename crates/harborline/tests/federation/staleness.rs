@@ -1,0 +1,193 @@
+//! A gateway that is behind, or has lost its place, says so.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::SocketAddr;
+use std::process::{Child, Stdio};
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use fixtures::may_fail;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::harness::{DAY, Federation, PATIENCE, Peer, Running, SLOT, eventually, harborline};
+
+const CLIENTS: &str = "127.0.0.1";
+const OTHERS: [&str; 3] = ["127.1.0.1", "127.1.0.2", "127.1.0.3"];
+const LAST: &str = "127.1.0.4";
+
+/// Four peers of three brokers, behind the forwarders that `torture` uses. The first and the last are one broker's.
+struct Wired {
+    _running: Vec<Running>,
+    wires: Child,
+    federation: Federation,
+}
+
+fn edit_settings(peer: &Peer, edit: impl FnOnce(&mut toml::Table)) {
+    let path = peer.data.with_file_name("settings.toml");
+    let mut settings = fs::read_to_string(&path).unwrap().parse().unwrap();
+    edit(&mut settings);
+    fs::write(path, settings.to_string()).unwrap();
+}
+
+impl Wired {
+    fn start() -> Self {
+        let mut federation = Federation::start("--brokers 3");
+        federation.stop(Signal::TERM);
+        let hide = |(peer, host): (&Peer, &str)| {
+            let known: SocketAddr = peer.setting("listen").parse().unwrap();
+            let hidden = format!("{host}:{}", known.port());
+            edit_settings(peer, |settings| {
+                settings["listen"] = hidden.clone().into();
+                settings["patience_seconds"] = 6.into();
+            });
+            json!([known, hidden])
+        };
+        let routes = Vec::from_iter(federation.peers.iter().zip(OTHERS.into_iter().chain([LAST])).map(hide));
+        let wires = harborline("wires").stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        let mut wired = Self { _running: Vec::new(), wires, federation };
+        wired.tell(json!({"Forward": routes}));
+        wired._running = wired.federation.peers.iter().map(Peer::restart).collect();
+        for peer in &wired.federation.peers {
+            peer.wait_until_serving();
+            eventually("it votes and reads", || {
+                let reads = peer.ask(&format!("GET /v1/keys/{SLOT}"), &[], "").0 == 200;
+                (reads && peer.get("/v1/status")["mending"] == false).then_some(())
+            });
+        }
+        wired
+    }
+
+    fn tell(&mut self, order: Value) {
+        writeln!(self.wires.stdin.as_mut().unwrap(), "{order}").unwrap();
+        self.wires.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    }
+
+    /// Cuts the last peer off, has the first do `work`, and then lets gateways reach no peer but the last. Returns
+    /// the last peer, and what `work` did.
+    fn leave_behind(&mut self, work: impl FnOnce(&Peer) -> Value) -> (Peer, Value) {
+        let apart = [json!([[LAST], OTHERS]), json!([OTHERS, [LAST]])];
+        self.tell(json!({"Cuts": apart}));
+        let done = work(&self.federation.peers[0]);
+        self.tell(json!({"Cuts": [apart[0], apart[1], [[CLIENTS], OTHERS], [OTHERS, [CLIENTS]]]}));
+        (self.federation.peers[3].clone(), done)
+    }
+}
+
+impl Drop for Wired {
+    fn drop(&mut self) {
+        _ = self.wires.kill();
+        _ = self.wires.wait();
+    }
+}
+
+/// The first three have just enough seats, so a write may need a second try.
+fn book_under_a_key(peer: &Peer) -> Value {
+    let body = json!({"any_of": [[SLOT]], "value": "L1"}).to_string();
+    eventually("it is booked", || {
+        let (_, answer) = peer.ask("POST /v1/bookings", &[("idempotency-key", "order 7")], &body);
+        (answer["result"] == "booked").then_some(answer)
+    })
+}
+
+/// The lines of a watch of [`DAY`].
+fn watch(peer: &Peer, headers: &[(&str, &str)]) -> mpsc::Receiver<String> {
+    let body = peer.send(&format!("GET /v1/watch/{DAY}"), headers, "").into_body().into_reader();
+    let (said, lines) = mpsc::channel();
+    thread::spawn(move || {
+        BufReader::new(body).lines().map_while(Result::ok).try_for_each(|it| said.send(it))
+    });
+    lines
+}
+
+#[test]
+fn a_gateway_that_is_cut_off_does_not_say_that_a_confirmed_key_is_absent() {
+    may_fail("20 s after", || {
+        let mut wired = Wired::start();
+        let (behind, booked) = wired.leave_behind(book_under_a_key);
+        thread::sleep(Duration::from_secs(20));
+        let (status, read) = behind.ask(&format!("GET /v1/keys/{SLOT}"), &[], "");
+        assert!(status != 200 || read["value"] == "L1", "{read}, 20 s after {booked}");
+    });
+}
+
+#[test]
+fn a_gateway_that_is_behind_does_not_deny_a_write_whose_height_it_is_given() {
+    may_fail("no such write", || {
+        let mut wired = Wired::start();
+        let (behind, booked) = wired.leave_behind(book_under_a_key);
+        let height = &booked["height"];
+        let paths = [
+            format!("receipts/{SLOT}?height={height}"),
+            format!("blocks/{height}"),
+            format!("watch/{DAY}?from={height}"),
+        ];
+        let ask =
+            |path| Some(behind.ask(&format!("GET /v1/{path}"), &[], "")).filter(|(status, _)| *status != 503);
+        let denials = Vec::from_iter(paths.iter().filter_map(ask));
+        assert!(denials.is_empty(), "{denials:?}, after {booked}");
+    });
+}
+
+#[test]
+fn status_shows_no_height_below_one_that_its_gateway_has_confirmed() {
+    may_fail("it says that it serves", || {
+        let mut wired = Wired::start();
+        wired.tell(json!({"Cuts": [[[LAST], OTHERS], [OTHERS, [LAST]]]}));
+        let behind = &wired.federation.peers[3];
+        let (booked, status) = (book_under_a_key(behind), behind.get("/v1/status"));
+        let is_old = status["height"].as_u64() < booked["height"].as_u64();
+        assert!(!is_old || status["serving"] == false, "it says that it serves: {status} after {booked}");
+    });
+}
+
+#[test]
+fn a_watch_at_a_gateway_that_is_cut_off_says_so_within_a_minute() {
+    may_fail("it looks like a quiet folder", || {
+        let mut wired = Wired::start();
+        let lines = watch(&wired.federation.peers[3], &[]);
+        wired.leave_behind(|_| Value::Null);
+        let deadline = Instant::now() + Duration::from_secs(60);
+        let is_warning = |line: &str| ["event: notice", "event: error"].contains(&line);
+        let next = || lines.recv_timeout(deadline.saturating_duration_since(Instant::now())).ok();
+        assert!(std::iter::from_fn(next).any(|line| is_warning(&line)), "it looks like a quiet folder");
+    });
+}
+
+#[test]
+#[should_panic(expected = "no displacement in")]
+fn a_watch_that_reconnects_after_a_quiet_spell_still_hears_of_a_displacement() {
+    let federation = Federation::start("");
+    let [ann, bob, ..] = &federation.peers[..] else { panic!() };
+    let booked = ann.book(SLOT, "L1")["height"].as_u64().unwrap();
+    let first = watch(ann, &[]);
+    while ann.put(json!({"@b0/clock/tick": "tock"}))["height"].as_u64().unwrap() <= booked + 100 {}
+    let last_id = first.try_iter().filter_map(|line| Some(line.strip_prefix("id: ")?.to_owned())).last();
+
+    let second = watch(ann, &[("last-event-id", &last_id.unwrap())]);
+    bob.put(json!({SLOT: "L2"}));
+    let mut lines = Vec::new();
+    while !lines.last().is_some_and(|line: &String| line.contains("\"L2\"")) {
+        lines.push(second.recv_timeout(PATIENCE).unwrap());
+    }
+    assert!(lines.iter().any(|line| line == "event: displaced"), "no displacement in {lines:#?}");
+}
+
+#[test]
+fn a_recent_height_can_be_read_after_every_keeper_has_restarted() {
+    may_fail("it is one of the last 64", || {
+        let mut federation = Federation::start("");
+        let first = federation.peers[0].put(json!({SLOT: "L1"}))["height"].as_u64().unwrap();
+        while federation.peers[0].put(json!({SLOT: "L2"}))["height"].as_u64().unwrap() < first + 40 {}
+        let read = format!("GET /v1/keys/{SLOT}?height={first}");
+        assert_eq!(federation.peers[0].ask(&read, &[], "").1["value"], "L1");
+        federation.stop(Signal::TERM);
+        federation.resume();
+        let (status, answer) = federation.peers[0].ask(&read, &[], "");
+        assert!(
+            status == 200 || federation.peers[0].height() > first + 64,
+            "it is one of the last 64: {answer}"
+        );
+    });
+}
