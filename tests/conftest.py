@@ -26,6 +26,19 @@ def running(*words, errors=None, **environment):
             process.terminate()
 
 
+class KnownIssue(AssertionError):
+    """The failure that a test of a known issue expects. Any other fails the test."""
+
+
+@contextmanager
+def known_issue():
+    """Marks the assertion that the issue breaks."""
+    try:
+        yield
+    except AssertionError as failure:
+        raise KnownIssue(str(failure)) from failure
+
+
 class Federation:
     def __init__(self, folder):
         self.folder = folder

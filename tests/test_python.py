@@ -8,7 +8,7 @@ import subprocess
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import harborline
@@ -47,6 +47,77 @@ def test_the_readmes_trailer_is_never_oversold(brokers, dock):
 def test_the_types_are_complete_and_match_the_rust(tmp_path):
     for check in ["mypy --strict --package harborline", "mypy.stubtest harborline._core"]:
         subprocess.run([sys.executable, "-m", *check.split()], cwd=tmp_path, check=True)
+
+
+@pytest.mark.xfail(strict=False, reason="it depends on timing")
+def test_a_fork_does_not_keep_the_gateways_header_file_locked(federation, dock):
+    script = f"""if True:
+        import fcntl, harborline, os, signal, threading, time
+        broker = harborline.connect("p3")
+        def tick():
+            while True:
+                broker.transact(lambda tx: tx.put("dock/{dock}/tick", ""))
+        threading.Thread(target=tick, daemon=True).start()
+        def is_locked():
+            with open("p3/data/gateway.header") as file:
+                try:
+                    fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                except BlockingIOError:
+                    return True
+        for forks in range(1, 21):
+            # This only picks the moment: one when the client is storing a header.
+            began = time.time()
+            while not is_locked() and time.time() < began + 2:
+                time.sleep(0.0001)
+            if not (child := os.fork()):
+                time.sleep(60)
+                os._exit(0)
+            held = all(time.sleep(0.1) or is_locked() for _ in range(30))
+            os.kill(child, signal.SIGKILL)
+            os.waitpid(child, 0)
+            if held:
+                print(f"the child of fork {{forks}} held the lock for as long as it lived", flush=True)
+                break
+        os._exit(0)
+    """
+    assert subprocess.check_output([sys.executable, "-c", script], cwd=federation.folder, text=True, timeout=200) == ""
+
+
+@contextmanager
+def busy(broker):
+    """Writes in every block, to every shard of a federation that has two."""
+    ended = threading.Event()
+
+    def clerk(number):
+        while not ended.is_set():
+            with suppress(harborline.HarborlineError):
+                broker.transact(lambda tx: [tx.put(f"dock/busy-{nth % 8}/{number}-{nth}", "x") for nth in range(32)])
+
+    clerks = [threading.Thread(target=clerk, args=[number]) for number in range(4)]
+    [each.start() for each in clerks]
+    try:
+        yield
+    finally:
+        ended.set()
+        [each.join() for each in clerks]
+
+
+@pytest.mark.xfail(strict=False, reason="it depends on timing")
+def test_a_watch_that_is_polled_through_a_quiet_spell_hears_the_next_change(tmp_path):
+    with running("dev", "--dir", tmp_path, "--shards", "2") as dev:
+        assert any(line.startswith("ready") for line in dev.stdout)
+        ann, bob, cat = (harborline.connect(tmp_path / name) for name in ["p0", "p1", "p2"])
+        watch = bob.watch("dock/quiet/")
+
+        def poll():
+            with suppress(TimeoutError):
+                return watch.next(timeout=1)
+
+        with busy(cat):
+            while bob.height() < watch.height + 300:
+                assert poll() is None
+            booked = ann.book("dock/quiet/0800", "L1")
+            assert any(poll() for _ in range(60)), f"a minute after {booked}, it is still at {watch.height}"
 
 
 def test_one_of_many_threads_wins_a_slot_and_the_rest_learn_who(brokers, day):

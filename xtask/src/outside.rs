@@ -42,7 +42,7 @@ pub fn steps(root: &Path, skipped: &mut Vec<String>) -> Vec<Step> {
     files.retain(|name| name.starts_with("test_"));
     if browser.is_none() {
         skipped.push(format!("the console's tests, since there is no Chromium on PATH or in {BROWSER}"));
-        files.retain(|name| name != "test_console.py");
+        files.retain(|name| !name.starts_with("test_console"));
     }
     let test = |file| {
         let mut tests = module(&format!("pytest tests/{file}"));

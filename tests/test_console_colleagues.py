@@ -1,0 +1,289 @@
+"""The console beside colleagues, rivals and its own other windows: it undoes nothing, and shows only what is so."""
+
+import re
+from contextlib import suppress
+
+import pytest
+from conftest import KnownIssue, known_issue
+from console import LAG_MS, close_door, edit, go, hold, ours, settled
+from playwright.sync_api import expect
+from test_console import DAY, PATIENCE_MS, at, book, browser, button, cell, desk, facility, field, result, size, visit  # noqa: F401
+
+HIDE = """hidden => {
+    Object.defineProperty(document, "hidden", { value: hidden, configurable: true });
+    document.dispatchEvent(new Event("visibilitychange"));
+}"""
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue)
+def test_an_edit_keeps_a_colleagues_closure(federation, desk, facility):
+    ann, bob = desk("b3"), desk("b3")
+    edit(ann, facility)
+    edit(bob, facility)
+    close_door(bob, "1")
+    button(bob, "Save").click()
+    expect(result(bob)).to_contain_text("Saved")
+
+    field(ann, "Name").fill("A new name")
+    button(ann, "Save").click()
+    settled(ann)
+    with known_issue():
+        assert federation.ask("b3", f"GET /v1/facilities/{facility}")["closures"] == [{"start": DAY, "end": DAY, "door": "1"}], result(ann).inner_text()
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue)
+def test_a_move_keeps_a_colleagues_new_length(federation, desk, facility):
+    id = federation.book("b0", facility, at("08:00"), "L1", door="1")
+    page = desk("b0")
+    cell(page, "08:00", "1").click()
+    button(page, "Move…").click()
+    expect(field(page, "Time")).to_contain_text("09:00")
+    federation.ask("b0", f"POST /v1/appointments/{id}/move", {"start": at("14:00"), "minutes": 180})
+    expect(cell(page, "14:00", "1")).to_contain_text("3 h")
+    with suppress(AssertionError):
+        expect(page.locator("#panel")).not_to_contain_text("From 08:00", timeout=LAG_MS)
+    said = page.locator("#panel").inner_text()
+
+    if button(page, "Move it").is_visible():
+        field(page, "Time").select_option(label="09:00")
+        button(page, "Move it").click()
+        settled(page)
+    with known_issue():
+        assert (ours(federation, "b0", facility)[0]["minutes"], "From 08:00" in said) == (180, False)
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue)
+def test_an_offer_does_not_resize_a_colleagues_run(federation, desk):
+    page = desk("b0")
+    go(page, "Trailers")
+    button(page, "Offer a trailer").click()
+    field(page, "Trailer").fill("T-7")
+    federation.ask("b0", f"PUT /v1/trailers/T-7/{DAY}", {"pallets": 10})
+    expect(page.locator("#view")).to_contain_text("10 of 10 pallets free")
+    button(page, "Offer it").click()
+    settled(page)
+    with known_issue():
+        assert federation.ask("b0", f"GET /v1/trailers/T-7/{DAY}")["pallets"] == 10, result(page).inner_text()
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue)
+def test_an_added_facility_replaces_no_colleagues(federation, desk, facility):
+    page, id = desk("b3"), f"{facility}-2"
+    go(page, "Facilities")
+    button(page, "Add a facility").click()
+    for name, text in {"Id": id, "Name": "Ann's", "Doors": "A", "Time zone": "America/Chicago"}.items():
+        field(page, name).fill(text)
+    request = hold(page, "**/v1/facilities/*?strand=*")
+    button(page, "Save").click()
+    request()
+    federation.add_facility("b3", id, name="Bob's")
+    request().continue_()
+    settled(page)
+    with known_issue():
+        assert federation.ask("b3", f"GET /v1/facilities/{id}")["name"] == "Bob's", result(page).inner_text()
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue)
+def test_a_second_tab_knows_of_an_unconfirmed_write(federation, desk, facility):
+    def book_any_door(page):
+        cell(page, "08:00", "3").click()
+        field(page, "Load").fill("L1")
+        field(page, "Door").select_option("")
+        expect(page.locator("#panel")).to_contain_text("Free at 08:00: door 1 or")
+        button(page, "Book").click()
+
+    first = desk("b0")
+    first.route("**/v1/appointments", lambda route: route.abort())
+    book_any_door(first)
+    expect(result(first)).to_contain_text("Not confirmed yet")
+
+    second = desk("b0")
+    expect(cell(second, "08:00", "3")).to_be_visible()
+    if result(second).inner_text() == "":
+        book_any_door(second)
+        settled(second)
+    first.unroute_all(behavior="wait")
+    expect(result(first)).not_to_contain_text("Not confirmed yet")
+    with known_issue():
+        assert [(each["load"], each["door"]) for each in ours(federation, "b0", facility)] == [("L1", "1")]
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue)
+def test_a_form_books_what_it_shows(federation, desk, facility):
+    page = desk("b0")
+    request = hold(page, "**/v1/appointments")
+    book(page, "08:00", "1", "L1")
+    request()
+    cell(page, "10:00", "2").click()
+    field(page, "Notes").fill("Keep at -18 C")
+    request().continue_()
+    expect(result(page)).to_contain_text("Booked L1")
+
+    field(page, "Load").fill("L2")
+    expect(page.locator("#panel")).to_contain_text("Free at 10:00")
+    expect(field(page, "Notes")).to_have_value("Keep at -18 C")
+    button(page, "Book").click()
+    expect(result(page)).to_contain_text("Booked L2")
+    with known_issue():
+        assert ours(federation, "b0", facility)[1]["details"] == {"notes": "Keep at -18 C"}
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue)
+def test_only_those_named_are_stranded(federation, desk, facility):
+    federation.book("b0", facility, at("08:00"), "L1", door="1")
+    page = desk("b3")
+    edit(page, facility)
+    close_door(page, "1")
+    button(page, "Save").click()
+    expect(result(page)).to_contain_text("would strand b0's appointment")
+    federation.book("b1", facility, at("12:00"), "L2", door="1")
+    button(page, "Save, and strand them").click()
+    settled(page)
+    with known_issue():
+        assert not ours(federation, "b1", facility)[0]["stranded"] or "b1" in result(page).inner_text(), result(page).inner_text()
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue)
+def test_a_door_that_is_lost_is_not_shown_as_booked(federation, desk, facility):
+    federation.book("b0", facility, at("08:00"), "L-lost", 30, door="1")
+    page = desk("b0")
+    go(page, "Our day")
+    button(page, re.compile("L-lost")).click()
+    for minute in ["00", "15"]:
+        federation.run("delete", f"facility/{facility}/{DAY}T14:{minute}Z 1")
+    federation.book("b1", facility, at("08:00"), "L2", door="1")
+    with known_issue():
+        expect(page.locator("#view li", has_text="L-lost").filter(has_not=page.locator(".bad"))).to_have_count(0, timeout=LAG_MS)
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue)
+def test_booked_goes_though_the_tab_was_long_hidden(federation, desk, facility):
+    page = desk("b0")
+    book(page, "08:00", "1", "L1")
+    expect(page.locator("#news")).to_contain_text("L1 was booked")
+    id = page.locator("#panel code").inner_text()
+    page.keyboard.press("Escape")
+    page.evaluate(HIDE, True)
+    height = federation.ask("b0", f"DELETE /v1/appointments/{id}")["height"]
+    federation.book("b1", facility, at("08:00"), "L2", door="1")
+    while federation.ask("b0", "GET /v1/status")["height"] < height + 50:
+        federation.run("put", "@b0/tick", "tock")
+    page.evaluate(HIDE, False)
+    expect(cell(page, "08:00", "1")).to_contain_text("b1")
+    with known_issue():
+        expect(result(page)).not_to_contain_text("Booked L1", timeout=LAG_MS)
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue)
+def test_booked_pallets_go_though_the_panel_is_closed(federation, desk):
+    federation.ask("b3", f"PUT /v1/trailers/T-8/{DAY}", {"pallets": 8})
+    page = desk("b0")
+    go(page, "Trailers")
+    button(page, re.compile("^T-8")).click()
+    field(page, "Load").fill("L1")
+    button(page, "Book space").click()
+    expect(page.locator("#view")).to_contain_text("7 of 8 pallets free")
+    page.keyboard.press("Escape")
+    [space] = federation.ask("b0", f"GET /v1/trailers/T-8/{DAY}")["bookings"]
+    federation.ask("b0", f"DELETE /v1/trailers/T-8/{DAY}/space/{space['id']}")
+    expect(page.locator("#view")).to_contain_text("8 of 8 pallets free")
+    with known_issue():
+        expect(result(page)).not_to_contain_text("Booked 1 pallet", timeout=LAG_MS)
+
+
+@pytest.mark.xfail(strict=False, reason="it depends on timing")
+def test_a_window_keeps_to_its_facility(federation, visit, facility):
+    federation.add_facility("b3", f"{facility}-2", name="Second")
+    link = federation.run("console")
+    other = visit(f"{link}&facility={facility}&day={DAY}")
+    expect(cell(other, "08:00", "1")).to_be_visible()
+    page = visit(f"{link}&day={DAY}")
+    go(page, "Doors")
+    expect(page.locator("#tools select")).to_have_value(facility)
+    expect(cell(page, "08:00", "1")).to_be_visible()
+
+    other.locator("#tools select").select_option(f"{facility}-2")
+    expect(other.get_by_role("group", name="The doors of Second")).to_be_visible()
+    page.wait_for_timeout(1000)
+    with page.expect_response("**/day?day=2100-01-05"):
+        button(page, "The day after").click()
+    book(page, "08:00", "1", "L1")
+    expect(result(page)).to_contain_text("Booked L1")
+    assert f"at {facility}." in result(page).inner_text()
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue)
+def test_an_hour_that_comes_twice_is_told_apart(federation, visit, dock):
+    day = "2099-11-01"
+    federation.add_facility("b0", dock, doors=["1"], hours={"sun": ["00:00", "04:00"]}, slot_minutes=60)
+    for offset, load in [("-05:00", "first"), ("-06:00", "second")]:
+        federation.book("b0", dock, f"{day}T01:00:00{offset}", load)
+    page = visit(federation.run("console", "--facility", dock, "--day", day))
+    go(page, "Our day")
+    times = page.locator("#view .when")
+    expect(times).to_have_count(2)
+    with known_issue():
+        assert len(set(times.all_inner_texts())) == 2, times.all_inner_texts()
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue)
+def test_a_free_time_in_another_zone_is_not_called_taken(federation, desk, facility):
+    federation.add_facility("b3", f"{facility}-2", time_zone="America/New_York")
+    page = desk("b0")
+    cell(page, "08:00", "1").click()
+    expect(page.locator("#panel")).to_contain_text("Free at 08:00")
+    field(page, "Facility").select_option(f"{facility}-2")
+    expect(field(page, "Time").locator(f"[value='{DAY}T08:00:00-05:00']")).to_have_count(1)
+    with known_issue():
+        assert "08:00 is not free" not in page.locator("#panel").inner_text()
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue)
+def test_a_result_waits_for_one_who_looked_away(federation, desk, facility):
+    page = desk("b0")
+    request = hold(page, "**/v1/appointments")
+    book(page, "08:00", "1", "L1")
+    request()
+    federation.book("b1", facility, at("08:00"), "L2", door="1")
+    go(page, "Federation")
+    expect(page.locator("#operator")).to_be_visible()
+    request().continue_()
+    expect(result(page)).to_contain_text("Not booked")
+    if not result(page).is_visible():
+        go(page, "Our day")
+        expect(page.locator("#view")).to_contain_text("January 4")
+        with known_issue():
+            expect(result(page)).to_contain_text("Not booked", timeout=1000)
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue)
+def test_an_appointment_comes_back_after_one_refusal(federation, desk, facility):
+    id = federation.book("b0", facility, at("08:00"), "L1", door="1")
+    page = desk("b0")
+    page.route(f"**/v1/appointments/{id}", lambda route: route.fulfill(status=404, json={"error": "b0 has no appointment"}), times=1)
+    cell(page, "08:00", "1").click()
+    expect(page.locator("#panel")).to_contain_text("b0 has no appointment")
+    with known_issue():
+        expect(page.locator("#panel")).to_contain_text("08:00 for 1 h", timeout=2 * LAG_MS)
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue)
+def test_a_late_answer_is_not_told_as_the_present(federation, desk, facility):
+    page = desk("b0")
+
+    def lose(route):
+        route.fetch(timeout=PATIENCE_MS)
+        route.abort()
+
+    page.route("**/v1/appointments", lose)
+    book(page, "08:00", "1", "L1")
+    expect(result(page)).to_contain_text("Not confirmed yet")
+    page.reload()
+    expect(cell(page, "08:00", "1")).to_contain_text("Yours")
+    federation.ask("b0", f"DELETE /v1/appointments/{ours(federation, 'b0', facility)[0]['id']}")
+    federation.book("b1", facility, at("08:00"), "L2", door="1")
+    expect(cell(page, "08:00", "1")).to_contain_text("b1")
+    page.unroute_all(behavior="wait")
+    expect(result(page)).not_to_contain_text("Not confirmed yet")
+    with known_issue():
+        expect(result(page).locator(".good", has_text="Booked L1 for 08:00")).to_have_count(0, timeout=LAG_MS)
