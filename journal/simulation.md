@@ -218,6 +218,14 @@ Our wrong guess was that checking the promises is enough. Three of these bugs br
 so the oracle now also checks the rule that each of them broke. The first of the three still went unseen until messages
 took 400 ms: on a quick network, a block is certified before the next leader can pass over it.
 
+## A first month
+
+The random seeds never have a lapse, a keeper's draw, a new key or a pruned shelf. `sim --lifetime FIRST COUNT` runs plans that have them all, at about 15 s a seed: 4 to 10 peers, 300 to 2,300 blocks,
+and up to twelve overlapping episodes, such as long sleeps, upgrades, old disks, new stakes and new keys. About 1,000 of them ran on 7089d78 while the mode grew. None gave a wrong answer or a fork,
+but they led to two ways to lose imported rows, and two in which a wiped peer does not come back. `crates/sim/tests/lifetime` stages each.
+
+Its checks are weaker than the other seeds'. They wait 600 s and not 60, seats owe no pieces of an archived block, and liars turn honest at the end if they could be all of a shard's keepers.
+
 ## What it leaves out
 
 Links, threads and the file of rows, which the torture test covers. Admitting or removing a broker, a peer

@@ -1,5 +1,6 @@
 //! Open-loop bookings on machines whose cores and links are limited.
 
+use fixtures::may_fail;
 use harborline_sim::{Limits, Load, Measurement, Scheme};
 use protocol::liar::Lie;
 
@@ -134,15 +135,19 @@ fn withholding() -> Vec<Lie> {
 }
 
 #[test]
-#[ignore = "not met: every term is new, and the p99 is over 8 s when the first leaders drawn are liars"]
 fn as_an_epoch_begins_bookings_commit_within_five_seconds_though_66_seats_withhold_all() {
-    assert!(with_66_faulty_seats(Some(withholding()), 1)[0] <= 5000);
+    may_fail("the p99 is", || {
+        let p99 = with_66_faulty_seats(Some(withholding()), 1)[0];
+        assert!(p99 <= 5000, "the p99 is {p99} ms");
+    });
 }
 
 #[test]
-#[ignore = "not met: every term is new, and the p99 is over 8 s when the first leaders drawn are liars"]
 fn as_an_epoch_begins_bookings_commit_within_five_seconds_though_66_seats_tell_every_lie() {
-    assert!(with_66_faulty_seats(None, 1)[0] <= 5000);
+    may_fail("the p99 is", || {
+        let p99 = with_66_faulty_seats(None, 1)[0];
+        assert!(p99 <= 5000, "the p99 is {p99} ms");
+    });
 }
 
 /// One broker offers three times the capacity of [`small`], and gives each transaction to three batchers.

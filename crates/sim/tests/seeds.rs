@@ -4,6 +4,7 @@ mod lifetime;
 
 use std::thread;
 
+use fixtures::may_fail;
 use harborline_sim::{Character, Fault, Ordeal, Plan, Report, Work, run, run_plans};
 use proofs::memo;
 use protocol::liar::{Habits, Lie};
@@ -451,19 +452,34 @@ fn a_keeper_that_has_lost_a_row_makes_no_wrong_snapshot() {
     pass(plan);
 }
 
-#[test]
-fn a_fifth_of_the_peers_are_destroyed_three_times_and_nothing_is_lost() {
+fn destroy_a_fifth_three_times(ordeal: Ordeal) {
     let (faults, work) = (vec![Fault::Crash, Fault::Storm], vec![Work::Book, Work::Read, Work::LookUp]);
-    let mut plan = Plan {
-        ordeal: Some(Ordeal::Attrition),
-        faults,
-        work,
-        rest_ms: 2000,
-        ..equals(1, 20, &[Lie::Garbled])
-    };
+    let mut plan =
+        Plan { ordeal: Some(ordeal), faults, work, rest_ms: 2000, ..equals(1, 20, &[Lie::Garbled]) };
     (plan.settings.shards, plan.settings.keepers_per_shard) = (proofs::Shards::new(4).unwrap(), 6);
     (plan.settings.crew, plan.settings.presence_epochs) = (1, 2);
     assert_eq!(pass(plan).count("peers destroyed"), 4 + 3 + 3);
+}
+
+#[test]
+fn a_fifth_of_the_peers_are_destroyed_three_times_and_nothing_is_lost() {
+    destroy_a_fifth_three_times(Ordeal::Attrition);
+}
+
+#[test]
+fn a_fifth_of_the_peers_are_destroyed_three_times_and_lose_their_seats_with_no_resolution() {
+    may_fail("in vain for the dead to leave the pool", || {
+        destroy_a_fifth_three_times(Ordeal::UnattendedAttrition)
+    });
+}
+
+/// Churn takes every fault of a disk out of a plan. With them, this peer owes pieces of blocks whose other seats have gone.
+#[test]
+fn an_empty_disk_is_mended_though_the_other_seats_of_its_old_blocks_have_gone() {
+    may_fail("is mending", || {
+        let plan = Plan::new(234);
+        pass(Plan { faults: plan.faults.clone(), ..plan.with_churn() });
+    });
 }
 
 #[test]
