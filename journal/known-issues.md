@@ -1,0 +1,26 @@
+# Known issues
+
+## The problem
+
+A bug that is only written down is forgotten, and a test that is ignored rots. So each open bug has a row in the [README](../README.md#known-issues) and a test that runs with the others.
+
+## The marks
+
+| the test | in Rust | in Python |
+| --- | --- | --- |
+| always fails | `#[should_panic(expected = "...")]`, with words that only the bug's own assertion has | `xfail(strict=True, raises=KnownIssue)`, with `known_issue()` around that assertion |
+| rests on timing, or on a seed's luck | `fixtures::may_fail` | `xfail(strict=False)` |
+
+A strict mark fails the run once its bug is fixed, or if the test's set-up breaks. A lenient one never does, so it proves less: `may_fail` prints `known issue NAME showed`, `did not show` or
+`WAS NOT REACHED`, and someone must read that. Every change to a message gives each seed a new story, which is why one seed's failure counts as luck.
+
+To fix a bug, take the mark off its tests and its row out of the README. `xtask/tests/known_issues.rs` fails if only one of those is done.
+
+## Tests that starve a machine
+
+Those that flood a peer or take gigabytes are in modules named `exhaustion`. `cargo xtask test` runs them in a step of their own, so that they slow no test that could fail for it. A plain `cargo test` does not keep them apart.
+
+## What has no test
+
+Refusals at an epoch's end, and over 5 s after an overload, did not show in eight simulated loads on 16 peers. A registry that is full takes a million peers. A peer that cannot inspect a snapshot was found by reading. False statements in the documents, and tests that were eased, are not behaviour of the program.
+Where one bug shows in several ways, not each has a test: tombstones that end a listing, a leader that fills every payload, and pruning that ends after a lost epoch have none of their own.
