@@ -6,7 +6,8 @@ mod outside;
 use std::env;
 use std::path::Path;
 use std::process::Command;
-use std::thread::available_parallelism;
+use std::sync::Mutex;
+use std::thread::{self, available_parallelism};
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
@@ -67,25 +68,35 @@ fn test(skip_nothing: bool) -> Result<()> {
     for (name, mut commands) in steps {
         eprintln!("==> {name}");
         let start = Instant::now();
-        for together in commands.chunks_mut(available_parallelism()?.get().div_ceil(CORES_A_COMMAND)) {
-            let mut running = Vec::new();
-            for command in together {
-                command.current_dir(&root);
-                command.envs(skip_nothing.then_some(("HARBORLINE_TEST_SLOW_EXAMPLES", "1")));
-                command.env_remove(NETWORKS).envs(has_networks.then_some((NETWORKS, "1")));
-                running.push((command.spawn().with_context(|| format!("cannot run {command:?}"))?, command));
-            }
-            // All are waited for first, so that none outlives a failure.
-            for (status, command) in Vec::from_iter(running.iter_mut().map(|(child, of)| (child.wait(), of)))
-            {
-                ensure!(status?.success(), "failed: {name} ({command:?})");
-            }
+        for command in &mut commands {
+            command.current_dir(&root);
+            command.envs(skip_nothing.then_some(("HARBORLINE_TEST_SLOW_EXAMPLES", "1")));
+            command.env_remove(NETWORKS).envs(has_networks.then_some((NETWORKS, "1")));
         }
+        run_all(commands).with_context(|| format!("failed: {name}"))?;
         report.push(format!("passed: {name}, in {} s", start.elapsed().as_secs()));
     }
     report.extend(skipped.iter().map(|what| format!("SKIPPED: {what}")));
     println!("\n{}", report.join("\n"));
     Ok(())
+}
+
+/// Starts each command as soon as there are cores for it. None outlives a failure.
+fn run_all(commands: Vec<Command>) -> Result<()> {
+    let waiting = Mutex::new(commands.into_iter());
+    let next = || waiting.lock().expect("nothing panics under the lock").next();
+    let work = || {
+        while let Some(mut command) = next() {
+            let status = command.status().with_context(|| format!("cannot run {command:?}"))?;
+            ensure!(status.success(), "{command:?}");
+        }
+        Ok(())
+    };
+    let at_once = available_parallelism()?.get().div_ceil(CORES_A_COMMAND);
+    thread::scope(|scope| {
+        let workers = Vec::from_iter((0..at_once).map(|_| scope.spawn(work)));
+        workers.into_iter().try_for_each(|worker| worker.join().expect("it does not panic"))
+    })
 }
 
 /// Where the system lets any user be root in namespaces of their own, that will do.
