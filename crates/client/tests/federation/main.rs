@@ -2,10 +2,13 @@
 
 mod answers;
 mod harness;
+mod hindrances;
 mod joining;
 mod lagging;
 mod reads;
+mod referrals;
 mod request_keys;
 mod requests;
+mod staleness;
 mod tickets;
 mod watches;
