@@ -38,5 +38,11 @@ its own salvage left out, which it could always do by withholding it.
 
 ## What a draft still cannot know
 
-That a survivor holds a shard, and that it has forgotten no vote, are its own word. The promise assumes honest peers with 67 seats. A peer that retires, goes back and
-retires again has signed two salvages, and its owner must see that the drafters have the later one.
+That a survivor holds a shard, and that it has forgotten no vote, are its own word. The promise assumes honest peers with 67 seats.
+
+## What was tried against it
+
+A rival can draft with a salvage whose peer has since gone back to voting, so [a peer now retires for good](retired-peer-voted-again.md).
+
+By reading, these did no harm: a salvage whose last header is malformed or beside the log, a liar's state or certificates, a salvage of a key that is not enrolled, and a keeper that
+is part way through a copy. `every_block_that_is_lost_or_may_be_is_named` fails if a peer without its journal counts as heard.

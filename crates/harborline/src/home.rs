@@ -144,12 +144,13 @@ impl Home {
         Ok(())
     }
 
-    /// Where all that is left of its present federation goes, if that is recovered.
+    /// Where all that is left of its present federation goes, if that is recovered. Once this folder exists, the peer has
+    /// retired for good: a salvage that it has given would otherwise vouch for the end of a log that has gone on.
     pub fn retired(&self) -> Result<PathBuf> {
         Ok(self.0.join(format!("retired-{}", hex::encode(&read_front(&self.0)?.id().0.0[..4]))))
     }
 
-    /// Once this file exists, the peer has retired from its present federation.
+    /// The file that it gives the other brokers when it retires.
     pub fn salvage(&self) -> Result<PathBuf> {
         Ok(self.retired()?.with_extension(format!("{}.salvage", hex::encode(&self.secrets()?.key().0[..4]))))
     }
@@ -194,12 +195,11 @@ impl Home {
 
     /// The same, if the peer may run with it.
     pub fn fit_genesis(&self, secrets: &Secrets) -> Result<Genesis> {
-        let (genesis, salvage) = (self.genesis(&secrets.key())?, self.salvage()?);
+        let genesis = self.genesis(&secrets.key())?;
         ensure!(
-            !salvage.exists(),
+            !self.retired()?.exists(),
             "this peer has retired, so that its federation can be recovered: give it the new genesis with `harborline \
-             accept`. Only if no broker will sign one, remove {} to go back",
-            salvage.display()
+             accept`"
         );
         self.check_secrets(secrets, &genesis).map(|()| genesis)
     }

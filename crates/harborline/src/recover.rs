@@ -105,7 +105,9 @@ pub fn salvage(home: &Home) -> Result<Salvage> {
     let (file, secrets) = (home.salvage()?, home.secrets()?);
     if !file.exists() {
         let genesis = home.genesis(&secrets.key())?;
-        write(&file, &peer::salvage(&home.data(), &genesis, &SecretKey::from_seed(secrets.identity))?)?;
+        let salvage = peer::salvage(&home.data(), &genesis, &SecretKey::from_seed(secrets.identity))?;
+        fs::create_dir_all(home.retired()?)?;
+        write(&file, &salvage)?;
     }
     read_salvage(&file, &home::read_front(home.dir())?)
 }

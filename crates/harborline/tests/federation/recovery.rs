@@ -285,3 +285,18 @@ fn the_last_booking_outlives_a_second_recovery_that_follows_at_once() {
         json!({"outcome": "committed", "root": booked["root"]}),
     );
 }
+
+#[test]
+fn a_peer_whose_salvage_is_taken_from_its_folder_stays_retired() {
+    let mut federation = Federation::start("--peers 4 --shards 2");
+    federation.stop(Signal::TERM);
+    // If it voted again, a rival could draft with this salvage, which would vouch that nothing was confirmed since.
+    let file = federation.path(&salvage(&federation, &federation.peers[0]));
+    let sent = fs::read(&file).unwrap();
+    fs::remove_file(&file).unwrap();
+    // With its gateway's port taken, a peer that is let through fails too, and for that reason.
+    let _port = std::net::TcpListener::bind(federation.peers[0].http.trim_start_matches("http://"));
+    federation.run("peer --dir p0").says(1, "has retired");
+    salvage(&federation, &federation.peers[0]);
+    assert!(fs::read(&file).unwrap() == sent);
+}
