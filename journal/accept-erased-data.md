@@ -25,6 +25,17 @@ The tests are `a_founder_that_has_lost_its_genesis_file_keeps_its_data_when_it_d
 
 Three more syncs in an `accept`.
 
+## What was tried against it
+
+One attack worked. A peer lost its disk after a recovery, and its three files were restored from a backup made before it. `accept` then wrote a journal that said that
+it had never voted in the new federation, so it could vote twice in a round, and a later draft counted its seats as heard. Now only a folder that itself retired to give a
+salvage gets such a journal, and only once. Any other peer starts as one that has lost its data does. A peer that gave no salvage has no seat at first, so that costs it nothing.
+The test is `a_peer_that_is_restored_from_before_a_recovery_is_not_told_that_it_never_voted`.
+
+Two cases look just like a first `accept`: secrets from before the founding beside no data, and a restored folder in which `recover salvage` is run although the recovery is over.
+
+By reading, these did no harm: a cut after each step of `accept`, accepting a second draft after a first, and the old genesis file offered to a recovered peer.
+
 ## A wrong guess
 
 Going by the secrets alone looked enough. But they may come from a backup that is older than the founding or the recovery.

@@ -20,6 +20,10 @@ use crate::home::{self, Home};
 /// The files that brokers send each other start with this. The last byte is the format's version.
 const MAGIC: &[u8] = b"harborline recovery\0\x02";
 
+/// This file lies in the `retired-` folder from when a peer retires to give a salvage until it has its new `data`. Without
+/// it, the peer's folder may be a backup from before the recovery, and the peer may have voted since.
+const AWAITING: &str = "awaiting-recovery";
+
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
     /// Retire a stopped peer from the old federation, and write what it holds of the log's end to a public file
@@ -106,7 +110,11 @@ pub fn salvage(home: &Home) -> Result<Salvage> {
     if !file.exists() {
         let genesis = home.genesis(&secrets.key())?;
         let salvage = peer::salvage(&home.data(), &genesis, &SecretKey::from_seed(secrets.identity))?;
-        fs::create_dir_all(home.retired()?)?;
+        let retired = home.retired()?;
+        if !retired.exists() {
+            fs::create_dir(&retired)?;
+            home::write_private(&retired.join(AWAITING), &[])?;
+        }
         write(&file, &salvage)?;
     }
     read_salvage(&file, &home::read_front(home.dir())?)
@@ -234,14 +242,19 @@ pub fn accept(home: &Home, genesis: &Genesis, blocks: Option<&Path>) -> Result<(
         format!("nothing changed: {} does not have the blocks that go with that genesis", file.display())
     })?;
 
-    salvage(home)?;
     let retired = home.retired()?;
+    fs::create_dir_all(&retired)?;
+    salvage(home)?;
     if !retired.join("data").exists() {
-        fs::create_dir_all(&retired)?;
         home::write_private(&retired.join("genesis"), &home::read(&home.dir().join("genesis"))?)?;
         fs::rename(home.data(), retired.join("data"))?;
     }
-    home.make_data(genesis.id(), |data| Ok(peer::inherit(data, genesis, blocks)?))?;
+    let awaiting = retired.join(AWAITING);
+    home.make_data(genesis.id(), |data| Ok(peer::inherit(data, genesis, blocks, awaiting.exists())?))?;
+    if awaiting.exists() {
+        fs::remove_file(awaiting)?;
+        fs::File::open(&retired)?.sync_all()?;
+    }
     let [old_rows, rows] = [retired.join("data"), home.data()].map(|data| peer::rows_file(&data));
     if old_rows.exists() && !rows.exists() {
         fs::rename(old_rows, rows)?;

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use links::CannotListen;
 use proofs::{CertifiedHeader, FederationId, Genesis, SecretKey};
+use protocol::effect::Disk;
 use protocol::record::{Record, Shelved};
 use protocol::recovery::{LastBlocks, Salvage};
 use protocol::{Stored, keeper};
@@ -52,14 +53,25 @@ pub fn salvage(data: &Path, genesis: &Genesis, secret: &SecretKey) -> Result<Sal
     Ok(Salvage::gather(genesis, secret, &Stored::new(genesis, store.shelf()), journal, &*data.rows()?))
 }
 
-/// Like [`found`], for a federation that is recovered from another.
-pub fn inherit(data: &Path, genesis: &Genesis, blocks: LastBlocks) -> Result<(), CannotStart> {
+/// Like [`found`], for a federation that is recovered from another. Unless the peer surely `has_never_voted` in it, the
+/// journal is left incomplete.
+pub fn inherit(
+    data: &Path,
+    genesis: &Genesis,
+    blocks: LastBlocks,
+    has_never_voted: bool,
+) -> Result<(), CannotStart> {
     let data = Data::lock(data)?;
     // The shelf finds its tip by counting up from a header that it knows to be there.
     let first = Shelved::Header(Box::new(CertifiedHeader::genesis(genesis).sealed().clone()));
     let shares = blocks.into_shares().into_iter().map(|(leaf, share)| Shelved::Share(Box::new(leaf), share));
     Store::found_with(data.files(), genesis.id(), shares.chain([first]))
-        .map_err(|error| unusable(&data.path, error))
+        .map_err(|error| unusable(&data.path, error))?;
+    if !has_never_voted {
+        let (mut store, _) = data.store(genesis.id())?;
+        store.apply(Disk::Replace(Vec::new())).map_err(|error| unusable(&data.path, error))?;
+    }
+    Ok(())
 }
 
 pub struct Data {

@@ -1,5 +1,6 @@
 //! A third of the seats gone for good, under load, and the brokers' way back.
 
+use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 use std::{fs, thread};
 
@@ -95,7 +96,13 @@ fn brokers_with_two_thirds_of_the_stake_recover_every_confirmed_booking_and_fewe
         let draft = format!(
             "recover draft {salvages} --drop-peer p3 --drop-broker b4 {lacking} --dir {peer} --out {peer}.genesis"
         );
-        federation.run(&draft).says(0, "It recovers");
+        let said = federation.run(&draft);
+        said.says(0, "It recovers");
+        // Both keep every shard, so only a lost block can cost one.
+        assert!(
+            !said.out.contains("These shards") || said.out.contains("These confirmed blocks"),
+            "{said:?}"
+        );
     }
     let accept =
         |peer: &str| federation.run(&format!("accept p0.genesis p1.genesis --blocks p0.blocks --dir {peer}"));
@@ -299,4 +306,38 @@ fn a_peer_whose_salvage_is_taken_from_its_folder_stays_retired() {
     federation.run("peer --dir p0").says(1, "has retired");
     salvage(&federation, &federation.peers[0]);
     assert!(fs::read(&file).unwrap() == sent);
+}
+
+#[test]
+fn a_peer_that_is_restored_from_before_a_recovery_is_not_told_that_it_never_voted() {
+    let mut federation = Federation::start("--peers 4 --shards 2");
+    federation.stop(Signal::TERM);
+    let backup = |peer: &str| {
+        let paths = ["genesis", "settings.toml", "secrets.toml"].map(|it| federation.path(peer).join(it));
+        paths.map(|path| (fs::read(&path).unwrap(), path))
+    };
+    let backups = [backup("p0"), backup("p1")];
+    federation.run("dev recover --drop-peer p3").says(0, "resumes it");
+    federation.resume();
+    federation.peers[0].book(SLOT, "load L1");
+    federation.stop(Signal::TERM);
+
+    // One loses its whole folder, and one only its data.
+    fs::remove_dir_all(federation.path("p0")).unwrap();
+    fs::remove_dir_all(federation.path("p1/data")).unwrap();
+    fs::create_dir(federation.path("p0")).unwrap();
+    for (bytes, path) in backups.concat() {
+        fs::write(&path, bytes).unwrap();
+        fs::set_permissions(&path, fs::Permissions::from_mode(0o600)).unwrap();
+    }
+    for peer in ["p0", "p1"] {
+        federation.run(&format!("accept genesis --blocks recovered.blocks --dir {peer}")).says(0, "Accepted");
+    }
+    // A draft counts only the seats of peers that know every vote of theirs.
+    for peer in &federation.peers[..2] {
+        salvage(&federation, peer);
+        let others = Vec::from_iter(["p0", "p1", "p2"].into_iter().filter(|it| *it != peer.name)).join(",");
+        let draft = format!("recover draft --drop-peer {others} --dir {} --out new", peer.name);
+        federation.run(&draft).says(1, "only 0 seats");
+    }
 }
