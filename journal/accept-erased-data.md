@@ -27,10 +27,16 @@ Three more syncs in an `accept`.
 
 ## What was tried against it
 
-One attack worked. A peer lost its disk after a recovery, and its three files were restored from a backup made before it. `accept` then wrote a journal that said that
+Three attacks worked. A peer lost its disk after a recovery, and its three files were restored from a backup made before it. `accept` then wrote a journal that said that
 it had never voted in the new federation, so it could vote twice in a round, and a later draft counted its seats as heard. Now only a folder that itself retired to give a
 salvage gets such a journal, and only once. Any other peer starts as one that has lost its data does. A peer that gave no salvage has no seat at first, so that costs it nothing.
 The test is `a_peer_that_is_restored_from_before_a_recovery_is_not_told_that_it_never_voted`.
+
+The mark lay beside `data`, and a refused `accept` left it there. If the peer's true `data` was then put back, the next `accept` erased it. The mark is now inside, and
+a refused `accept` takes back all that it wrote. The test is `data_that_is_put_back_after_a_refused_accept_is_kept`.
+
+A fresh disk that was mounted as `data` has a `lost+found`, and so was kept as a peer's. `accept` said "Accepted", and neither checked nor loaded the import.
+The test is `a_fresh_disk_that_is_mounted_as_data_is_given_the_import`.
 
 Two cases look just like a first `accept`: secrets from before the founding beside no data, and a restored folder in which `recover salvage` is run although the recovery is over.
 

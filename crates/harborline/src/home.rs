@@ -170,16 +170,25 @@ impl Home {
     /// Has `fill` make the peer's `data`. One that is there already is kept as it is, since the peer may have run with
     /// it, unless it is marked as the remains of a try that was cut short.
     pub fn make_data(&self, federation: FederationId, fill: impl FnOnce(&Path) -> Result<()>) -> Result<()> {
-        let (data, mark) = (self.data(), self.0.join("data.unfinished"));
-        if mark.exists() {
-            _ = fs::remove_dir_all(&data);
-        } else if fs::read_dir(&data).is_ok_and(|mut files| files.next().is_some()) {
+        // The mark is inside, so that it never comes to stand for another `data` that is put in this one's place.
+        let (data, mark) = (self.data(), self.data().join("unfinished"));
+        make_private(&data)?;
+        if !mark.exists() && !stored_in(&data)?.is_empty() {
             return Ok(peer::check(&data, federation)?);
         }
+        let clear = || {
+            let remove =
+                |path: PathBuf| if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) };
+            anyhow::Ok(stored_in(&data)?.into_iter().try_for_each(remove)?)
+        };
         write_private(&mark, &[])?;
-        fill(&data)?;
-        let unmarked = fs::remove_file(&mark).and_then(|()| File::open(&self.0)?.sync_all());
-        unmarked.with_context(|| format!("cannot remove {}", mark.display()))
+        clear()?;
+        let filled = fill(&data);
+        if filled.is_err() {
+            clear()?;
+        }
+        let unmarked = fs::remove_file(&mark).and_then(|()| File::open(&data)?.sync_all());
+        filled.and(unmarked.with_context(|| format!("cannot remove {}", mark.display())))
     }
 
     pub fn log(&self) -> PathBuf {
@@ -305,6 +314,15 @@ impl Settings {
     pub fn patience(&self) -> Duration {
         Duration::from_secs(self.patience_seconds.into())
     }
+}
+
+/// What a peer may have stored in `data`. A disk that is mounted there comes with files of its own.
+fn stored_in(data: &Path) -> Result<Vec<PathBuf>> {
+    let files = fs::read_dir(data).and_then(Iterator::collect::<Result<Vec<_>, _>>);
+    let files = files.with_context(|| format!("cannot read {}", data.display()))?;
+    let is_other =
+        |name: &str| name == "lost+found" || name.starts_with('.') || name.starts_with("unfinished");
+    Ok(files.iter().filter(|it| !it.file_name().to_str().is_some_and(is_other)).map(|it| it.path()).collect())
 }
 
 /// Takes `dir` for this process, until the system lets go of it when the process ends.

@@ -118,3 +118,45 @@ fn an_import_that_gives_one_held_key_to_two_brokers_is_refused() {
     ran("found west acme.card bolt.card --import rows --out genesis")
         .says(1, &format!("{SLOT} is in the import twice"));
 }
+
+/// A lone founder whose genesis imports a row.
+fn founder_with_an_import() -> TempDir {
+    let dir = tempfile::tempdir().unwrap();
+    let ran = |words: &str| run(&mut command_in(&dir, words));
+    fs::write(dir.path().join("card"), ran("card acme --root root --dir acme").out).unwrap();
+    fs::write(dir.path().join("rows"), r#"{"key": "@acme/loads/L0", "value": "old"}"#).unwrap();
+    ran("found west card --shards 2 --import rows --out west").says(0, "acme");
+    ran("sign west --root root").says(0, "has signed");
+    dir
+}
+
+#[test]
+fn a_fresh_disk_that_is_mounted_as_data_is_given_the_import() {
+    let dir = founder_with_an_import();
+    let ran = |words: &str| run(&mut command_in(&dir, words));
+    fs::create_dir_all(dir.path().join("acme/data/lost+found")).unwrap();
+    ran("accept west --dir acme").says(1, "give --import");
+    ran("accept west --import rows --dir acme").says(0, "Accepted");
+    assert!(
+        ["rows", "journal", "lost+found"].iter().all(|it| dir.path().join("acme/data").join(it).exists())
+    );
+}
+
+#[test]
+fn data_that_is_put_back_after_a_refused_accept_is_kept() {
+    let dir = founder_with_an_import();
+    let (path, ran) = (|name: &str| dir.path().join(name), |words: &str| run(&mut command_in(&dir, words)));
+    let first_secrets = fs::read(path("acme/secrets.toml")).unwrap();
+    ran("accept west --import rows --dir acme").says(0, "Accepted");
+    fs::write(path("acme/data/witness"), "").unwrap();
+
+    // The folder is restored from before the founding, and the disk with its data turns up only later.
+    fs::rename(path("acme/data"), path("disk")).unwrap();
+    fs::remove_file(path("acme/genesis")).unwrap();
+    fs::write(path("acme/secrets.toml"), first_secrets).unwrap();
+    ran("accept west --dir acme").says(1, "give --import");
+    fs::remove_dir_all(path("acme/data")).unwrap();
+    fs::rename(path("disk"), path("acme/data")).unwrap();
+    ran("accept west --import rows --dir acme").says(0, "Accepted");
+    assert!(path("acme/data/witness").exists(), "its data was erased");
+}
