@@ -35,3 +35,8 @@ seats stop it until it is recovered. An account is one byte longer, or nine. Rev
 
 Leaving the seats with the revoked peer needs no new kind of member, but a thief would then vote in them for ever. A link key of
 zeros would have been worse: it is a point of small order, for which anyone can sign a fold certificate.
+
+## What was tried against it
+
+By reading, none of these worked: a vote, a lot or a certificate that names the empty member, enrolling its link key, rotating the last voter to a card that does not vote,
+and a rogue that revokes a voter in order to be the broker that went last. `a_broker_that_a_recovery_leaves_without_a_voter_has_no_empty_seats` fails if a recovery keeps the notes.

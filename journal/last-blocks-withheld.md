@@ -25,3 +25,8 @@ Up to 4 KB more in a recovery's genesis, and `accept` decodes up to 128 blocks.
 ## Turned down
 
 Letting `accept` add blocks to a peer that has accepted already. No peer can now accept without them.
+
+## What was tried against it
+
+By reading, none of these is taken: the pieces of another block under the right header, another header of the same height, and a short share that comes before a whole one.
+`the_last_blocks_are_taken_only_if_every_one_that_was_handed_on_can_be_rebuilt` fails if a block is matched by its header alone.

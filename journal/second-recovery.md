@@ -20,3 +20,7 @@ The test is `the_last_booking_outlives_a_second_recovery_that_follows_at_once`.
 ## What it costs
 
 A salvage has one more header for each block that it has pieces of, and up to 128 whole blocks just after a recovery.
+
+## What was tried against it
+
+By reading, a keeper whose rows are from before the first recovery is given that genesis as an empty block, and a block that the first recovery lost stays lost, so a draft names any shard that needs it.

@@ -23,3 +23,7 @@ The tests are `stale_heartbeats_of_a_broker_with_no_stake_do_not_keep_dead_peers
 ## What it costs
 
 Nothing that was measured. An honest heartbeat that takes over 60 blocks to arrive is now refused, and is sent again as any other is.
+
+## What was tried against it
+
+By reading, neither of these gets ahead of an overdue peer: a heartbeat for the oldest epoch that is still good, and leaving and returning by turns. Each falls due no sooner than its own block.
