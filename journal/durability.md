@@ -16,9 +16,8 @@ that was sent and looks healthy, and the peer may vote again the other way. Opti
 | sync, write a commit record, sync again | a second sync | exact, but doubles the wait |
 | after each sync, note its length near the start of the file, and let the next sync carry that | 0.19 to 0.22 ms a sync, against 0.19 to 0.20 without | chosen |
 
-A bad entry before the noted length is damage, and a damaged journal counts as none. **One case is left:** the power
-fails before the last note reaches the disk, *and* a bit flips in that same last group. That looks like a torn tail.
-It is the design's rolled-back disk, and counts as a faulty seat.
+A bad entry before the noted length is damage, and a damaged journal counts as none. That left one case: the power
+fails before the last note reaches the disk, *and* a bit flips in that same last group. [A second sync now closes it](vote-in-a-torn-tail.md).
 
 There are two notes, overwritten in turn, so that tearing one leaves the other. Our first version, which was never committed, always began with
 the first note after a restart. The crash test found the flaw on its first run: one power loss tears the second note,

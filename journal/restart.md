@@ -29,3 +29,5 @@ committee while they do not. Until 50152c2 it asked all 200 seats, and the 20,00
 small machines never made a first block. A founder's first start
 goes this way too. We thought of a shortcut for a journal that has never been used, and dropped it: a disk rolled back to its
 first day looks exactly the same.
+
+That rule let [old disks fork the log](old-disks.md), and [a large pool wait for minutes](slow-resume-of-a-large-pool.md). Those pages have the present one.

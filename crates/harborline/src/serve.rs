@@ -36,7 +36,8 @@ pub struct Args {
     /// The peer's folder
     #[arg(long, env = "HARBORLINE_DIR")]
     dir: PathBuf,
-    /// Let a peer whose data was lost vote in a log that is stuck without it. It counts as faulty while it does
+    /// Let a peer whose data is old, lost or a copy vote in a log that is stuck without it. It may then vote twice, as a
+    /// liar would, so first start every peer that can be started
     #[arg(long)]
     trust_disk: bool,
     /// Misbehave, in every role unless one is named. Only a federation that was founded for tests allows it

@@ -307,6 +307,7 @@ pub fn samples() -> Vec<Message> {
         SeatMessage::Rows(Patch::Rows(Box::new(log.tip.registry.all_rows()))),
         SeatMessage::WantCertificates { epoch, from: round },
         SeatMessage::Recall { epoch, nonce: 1 },
+        SeatMessage::Abstaining { epoch, doubt: protocol::resume::Doubt::Copied },
     ];
     let submission = Submission { transaction, insist: true };
     let others = [

@@ -18,6 +18,7 @@ fn what_is_sent_signed_or_stored_keeps_its_encoding() {
     let votes = log.sealed(7).votes;
     let records = [
         Record::Complete,
+        Record::Doubted(protocol::resume::Doubt::Lost),
         Record::Vote(votes.statement),
         Record::Certificate(votes),
         Record::Snapshot(Box::new(block.state.snapshot())),

@@ -41,13 +41,14 @@ pub struct Config {
     pub listen: String,
     /// Whether that port also relays for peers behind NAT.
     pub relay: bool,
-    /// The folder for all that the peer stores. It is made if it is missing.
+    /// The folder for all that the peer stores. It is made if it is missing, and so is one beside it, whose name ends in
+    /// `.note`, by which the peer can tell that this one is old.
     pub data: PathBuf,
     /// About how many cores the peer may keep busy.
     pub threads: usize,
     /// The most that it sends to others.
     pub sent_bytes_per_s: Option<NonZero<u64>>,
-    /// The operator's word that a peer with no journal may vote again while the log is stuck.
+    /// The operator's word that a peer whose journal is in doubt may vote again while the log is stuck.
     pub trust_disk: bool,
     /// Whether to misbehave in every role. It refuses to start so unless the federation is for tests.
     pub lies: Option<protocol::liar::Habits>,

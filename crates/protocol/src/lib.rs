@@ -19,6 +19,7 @@ pub mod node;
 pub mod recent;
 pub mod record;
 pub mod recovery;
+pub mod resume;
 pub mod seat;
 pub mod time;
 mod vote_checker;

@@ -22,6 +22,7 @@ use proofs::{Contact, Epoch, Height, Leaf, Round, SealedHeader, Shard, Shards};
 use crate::dissemination::Shred;
 use crate::ledger::{FoldCertificate, Gap, Patch, Snapshot, Step};
 use crate::mempool::{Part, Taken};
+use crate::resume::Doubt;
 use crate::seat::Proposal;
 use crate::{archive, keeper};
 
@@ -272,6 +273,11 @@ pub enum SeatMessage {
     /// The next part of the snapshot at this height.
     WantRows(Height, Gap),
     Rows(Patch),
+    /// From a seat that is up, and does not vote in a stuck log. It is only for operators to read.
+    Abstaining {
+        epoch: Epoch,
+        doubt: Doubt,
+    },
 }
 
 impl Message {
@@ -317,6 +323,7 @@ impl SeatMessage {
             | Self::Taken(Taken { epoch, .. })
             | Self::WantShreds { epoch, .. }
             | Self::WantCertificates { epoch, .. }
+            | Self::Abstaining { epoch, .. }
             | Self::Recall { epoch, .. }
             | Self::Recalled { epoch, .. } => Some(*epoch),
             Self::Shred { shred, .. } => Some(shred.epoch()),

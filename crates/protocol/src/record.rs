@@ -12,6 +12,7 @@ use proofs::{CertifiedHeader, Epoch, Height, Leaf, SealedHeader};
 
 use crate::archive;
 use crate::ledger::{Snapshot, Step};
+use crate::resume::Doubt;
 
 /// An entry in the journal.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -23,6 +24,8 @@ pub enum Record {
     Snapshot(Box<Snapshot>),
     Step(Arc<Step>),
     Evidence(Box<Evidence>),
+    /// Takes back an earlier `Complete`.
+    Doubted(Doubt),
 }
 
 /// Something for the shelf.

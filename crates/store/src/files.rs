@@ -3,6 +3,19 @@
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// What a file keeps when it is renamed, and no copy of it has. The device is left out, since its number can change
+/// at any boot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Birth {
+    pub inode: u64,
+    /// In nanoseconds, or 0 where the system does not tell. An inode's number is soon used again.
+    pub time: u128,
+}
 
 /// The files of one directory. A missing file reads as an empty one, and changing it creates it.
 pub trait Files: Send + Sync {
@@ -18,6 +31,10 @@ pub trait Files: Send + Sync {
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
     fn remove(&self, name: &str) -> io::Result<()>;
     fn sync_names(&self) -> io::Result<()>;
+    /// The file must exist.
+    fn birth(&self, name: &str) -> io::Result<Birth>;
+    /// The directory for the note, which lies beside this one. It is made if it is missing.
+    fn beside(&self) -> io::Result<Arc<dyn Files>>;
 }
 
 /// A real directory, which must exist.
@@ -77,5 +94,23 @@ impl Files for Directory {
     fn sync_names(&self) -> io::Result<()> {
         // Windows cannot open a directory as a file.
         if cfg!(unix) { File::open(&self.0)?.sync_all() } else { Ok(()) }
+    }
+
+    fn birth(&self, name: &str) -> io::Result<Birth> {
+        let metadata = fs::metadata(self.0.join(name))?;
+        #[cfg(unix)]
+        let inode = std::os::unix::fs::MetadataExt::ino(&metadata);
+        #[cfg(not(unix))]
+        let inode = 0;
+        let time = metadata.created().ok().and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok());
+        Ok(Birth { inode, time: time.unwrap_or_default().as_nanos() })
+    }
+
+    /// It goes by this directory's name, and not by where a link leads, which may be a disk that is restored whole.
+    fn beside(&self) -> io::Result<Arc<dyn Files>> {
+        let path = std::path::absolute(&self.0)?.with_added_extension("note");
+        fs::create_dir_all(&path)?;
+        Self(path.join("..")).sync_names()?;
+        Ok(Arc::new(Self(path)))
     }
 }

@@ -9,6 +9,7 @@
 //!
 //! A bad entry past the marks was torn by a crash before anyone relied on it, and is dropped. A bad entry before
 //! them may have been a vote that was sent, so the journal is damaged. Without marks the two would look alike.
+//! The last mark may be lost in a power cut, and then it is the [`crate::note`] that tells them apart.
 
 use std::io;
 use std::sync::Arc;
@@ -25,7 +26,7 @@ const DAMAGED: &str = "journal.damaged";
 
 const MAGIC: [u8; 18] = *b"harborline journal";
 /// Covers the shelf too.
-const VERSION: u16 = 1;
+const VERSION: u16 = 2;
 const LABEL_BYTES: usize = MAGIC.len() + 2 + 32 + CHECKSUM_BYTES;
 const MARK_BYTES: usize = 8 + CHECKSUM_BYTES;
 const ENTRIES_AT: usize = LABEL_BYTES + 2 * MARK_BYTES;
@@ -36,6 +37,10 @@ pub enum CannotOpen {
     OtherFederation,
     #[error("it is in version {0} of the format, which is too new for this program: upgrade it")]
     TooNew(u16),
+    #[error(
+        "it is in version {0} of the format, which this program no longer reads: remove it, and it is fetched again"
+    )]
+    TooOld(u16),
     #[error("it already has a journal, and only an empty folder can be a founder's")]
     NotEmpty,
     #[error(transparent)]
@@ -100,6 +105,7 @@ impl Journal {
             Some((MAGIC, VERSION, found)) if self.federation == found => Ok(true),
             Some((MAGIC, VERSION, _)) => Err(CannotOpen::OtherFederation),
             Some((MAGIC, version, _)) if version > VERSION => Err(CannotOpen::TooNew(version)),
+            Some((MAGIC, version, _)) => Err(CannotOpen::TooOld(version)),
             _ => Ok(false),
         }
     }
@@ -234,14 +240,16 @@ mod tests {
     }
 
     #[test]
-    fn another_federation_or_a_later_version_is_refused_and_left_alone() {
+    fn another_federation_or_version_is_refused_and_left_alone() {
         let disk = written();
         let relabel =
             |version, id| disk.write(NAME, 0, &seal(b"label", codec::encode(&(MAGIC, version, [id; 32]))));
         relabel(VERSION, 1u8).unwrap();
         assert!(matches!(open(&disk), Err(CannotOpen::OtherFederation)));
         relabel(VERSION + 1, 0).unwrap();
-        assert!(matches!(open(&disk), Err(CannotOpen::TooNew(2))));
+        assert!(matches!(open(&disk), Err(CannotOpen::TooNew(3))));
+        relabel(VERSION - 1, 0).unwrap();
+        assert!(matches!(open(&disk), Err(CannotOpen::TooOld(1))));
         relabel(VERSION, 0).unwrap();
         assert_eq!(open(&disk).unwrap().1.len(), 3);
     }
@@ -249,6 +257,6 @@ mod tests {
     #[test]
     fn the_format_is_pinned() {
         let digest = blake3::hash(&written().read(NAME, 0, u64::MAX).unwrap());
-        assert_eq!(&digest.to_hex()[..16], "866c51864c5b6fba");
+        assert_eq!(&digest.to_hex()[..16], "293ab5a4af3ec4c4");
     }
 }

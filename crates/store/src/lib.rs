@@ -6,13 +6,14 @@ mod archive;
 mod checksum;
 mod files;
 mod journal;
+mod note;
 pub mod rows;
 mod shelf;
 mod simulated;
 mod store;
 
 pub use archive::Volumes;
-pub use files::{Directory, Files};
+pub use files::{Birth, Directory, Files};
 pub use journal::CannotOpen;
 pub use simulated::Simulated;
 pub use store::Store;

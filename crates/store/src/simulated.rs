@@ -7,20 +7,30 @@ use std::sync::Arc;
 use parking_lot::{Mutex, MutexGuard};
 use rand::{Rng, RngExt};
 
-use crate::Files;
+use crate::{Birth, Files};
 
-/// Clones are the same disk.
+/// Clones are the same disk. It has a folder of data, and the note's beside that.
 #[derive(Clone, Default)]
-pub struct Simulated(Arc<Mutex<State>>);
+pub struct Simulated(Arc<Mutex<State>>, usize);
+
+const DATA: usize = 0;
+const NOTE: usize = 1;
 
 #[derive(Clone, Default)]
 struct State {
-    files: Vec<File>,
-    names: BTreeMap<String, usize>,
-    synced_names: BTreeMap<String, usize>,
+    folders: [Folder; 2],
     room: Option<usize>,
     changes_left: Option<usize>,
     syncs: usize,
+}
+
+#[derive(Clone, Default)]
+struct Folder {
+    files: Vec<File>,
+    names: BTreeMap<String, usize>,
+    synced_names: BTreeMap<String, usize>,
+    /// How many copies it is from the original.
+    copies: u128,
 }
 
 #[derive(Clone, Default)]
@@ -48,7 +58,7 @@ impl Change {
     }
 }
 
-impl State {
+impl Folder {
     fn bytes(&self, name: &str) -> &[u8] {
         self.names.get(name).map_or(&[], |file| &self.files[*file].bytes)
     }
@@ -66,17 +76,13 @@ impl State {
         change.apply(&mut file.bytes);
         file.unsynced.push(change);
     }
-}
 
-impl Simulated {
-    /// Each unsynced write is kept, lost, cut short or garbled, whatever became of the others.
-    pub fn lose_power(&self, rng: &mut impl Rng) {
-        let mut state = self.0.lock();
+    fn lose_power(&mut self, rng: &mut impl Rng) {
         if rng.random() {
-            state.names = state.synced_names.clone();
+            self.names = self.synced_names.clone();
         }
-        (state.synced_names, state.changes_left) = (state.names.clone(), None);
-        for file in &mut state.files {
+        self.synced_names = self.names.clone();
+        for file in &mut self.files {
             for mut change in file.unsynced.drain(..) {
                 match (&mut change, rng.random_range(0..6)) {
                     (_, 0 | 1) => continue,
@@ -92,14 +98,24 @@ impl Simulated {
             file.bytes = file.synced.clone();
         }
     }
+}
 
-    /// Flips one bit of one file, if any has one.
-    pub fn flip_bit(&self, rng: &mut impl Rng) {
+impl Simulated {
+    /// Each unsynced write is kept, lost, cut short or garbled, whatever became of the others.
+    pub fn lose_power(&self, rng: &mut impl Rng) {
         let mut state = self.0.lock();
-        let files =
-            Vec::from_iter(state.names.values().copied().filter(|file| !state.files[*file].bytes.is_empty()));
+        state.changes_left = None;
+        state.folders.iter_mut().for_each(|folder| folder.lose_power(rng));
+    }
+
+    /// Flips one bit of one file of the data, if any has one.
+    pub fn flip_bit(&self, rng: &mut impl Rng) {
+        let folder = &mut self.0.lock().folders[DATA];
+        let files = Vec::from_iter(
+            folder.names.values().copied().filter(|file| !folder.files[*file].bytes.is_empty()),
+        );
         if !files.is_empty() {
-            let file = &mut state.files[files[rng.random_range(0..files.len())]];
+            let file = &mut folder.files[files[rng.random_range(0..files.len())]];
             let (offset, bit) = (rng.random_range(0..file.bytes.len()), 1 << rng.random_range(0..8));
             file.bytes[offset] ^= bit;
             file.synced.get_mut(offset).into_iter().for_each(|byte| *byte ^= bit);
@@ -117,9 +133,20 @@ impl Simulated {
         self.0.lock().changes_left = changes;
     }
 
-    /// Another disk, which holds what this one does now.
+    /// Another disk, which is an image of this one as it is now. Nothing tells the two apart.
     pub fn copy(&self) -> Self {
-        Self(Arc::new(Mutex::new(self.0.lock().clone())))
+        Self(Arc::new(Mutex::new(self.0.lock().clone())), self.1)
+    }
+
+    /// Makes it look as if its folders had been copied here, file by file.
+    pub fn renumber(&self) {
+        self.0.lock().folders.iter_mut().for_each(|folder| folder.copies += 1);
+    }
+
+    /// Takes the note of `other`, as if its own data had been put in place of that disk's.
+    pub fn take_note_of(&self, other: &Self) {
+        let note = other.0.lock().folders[NOTE].clone();
+        self.0.lock().folders[NOTE] = note;
     }
 
     /// How many syncs there have been.
@@ -138,25 +165,25 @@ impl Simulated {
 
 impl Files for Simulated {
     fn names(&self) -> io::Result<Vec<String>> {
-        Ok(self.0.lock().names.keys().cloned().collect())
+        Ok(self.0.lock().folders[self.1].names.keys().cloned().collect())
     }
 
     fn len(&self, name: &str) -> io::Result<u64> {
-        Ok(self.0.lock().bytes(name).len() as u64)
+        Ok(self.0.lock().folders[self.1].bytes(name).len() as u64)
     }
 
     fn read(&self, name: &str, offset: u64, len: u64) -> io::Result<Vec<u8>> {
         let state = self.0.lock();
-        let rest = state.bytes(name).get(offset as usize..).unwrap_or_default();
+        let rest = state.folders[self.1].bytes(name).get(offset as usize..).unwrap_or_default();
         Ok(rest[..rest.len().min(len as usize)].to_vec())
     }
 
     fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let mut state = self.alive()?;
-        let growth = (offset as usize + bytes.len()).saturating_sub(state.bytes(name).len());
+        let growth = (offset as usize + bytes.len()).saturating_sub(state.folders[self.1].bytes(name).len());
         let excess = state.room.map_or(0, |room| growth.saturating_sub(room));
         state.room = state.room.map(|room| room.saturating_sub(growth));
-        state.change(
+        state.folders[self.1].change(
             name,
             Change::Write(offset as usize, bytes[..bytes.len().saturating_sub(excess)].to_vec()),
         );
@@ -164,40 +191,51 @@ impl Files for Simulated {
     }
 
     fn truncate(&self, name: &str, len: u64) -> io::Result<()> {
-        self.alive()?.change(name, Change::Truncate(len as usize));
+        self.alive()?.folders[self.1].change(name, Change::Truncate(len as usize));
         Ok(())
     }
 
     fn sync(&self, name: &str) -> io::Result<()> {
         let mut state = self.alive()?;
         state.syncs += 1;
-        let file = state.file(name);
+        let file = state.folders[self.1].file(name);
         file.unsynced.drain(..).for_each(|change| change.apply(&mut file.synced));
         Ok(())
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        let mut state = self.alive()?;
-        let file = state.names.remove(from).ok_or(io::ErrorKind::NotFound)?;
-        state.names.insert(to.into(), file);
+        let folder = &mut self.alive()?.folders[self.1];
+        let file = folder.names.remove(from).ok_or(io::ErrorKind::NotFound)?;
+        folder.names.insert(to.into(), file);
         Ok(())
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        self.alive()?.names.remove(name);
+        self.alive()?.folders[self.1].names.remove(name);
         Ok(())
     }
 
     fn sync_names(&self) -> io::Result<()> {
         let state = &mut *self.alive()?;
         state.syncs += 1;
-        state.synced_names = state.names.clone();
-        let named = std::collections::BTreeSet::from_iter(state.names.values().copied());
-        for (number, file) in state.files.iter_mut().enumerate() {
+        let folder = &mut state.folders[self.1];
+        folder.synced_names = folder.names.clone();
+        let named = std::collections::BTreeSet::from_iter(folder.names.values().copied());
+        for (number, file) in folder.files.iter_mut().enumerate() {
             if !named.contains(&number) {
                 *file = File::default();
             }
         }
         Ok(())
+    }
+
+    fn birth(&self, name: &str) -> io::Result<Birth> {
+        let folder = &self.0.lock().folders[self.1];
+        let inode = *folder.names.get(name).ok_or(io::ErrorKind::NotFound)? as u64;
+        Ok(Birth { inode, time: folder.copies })
+    }
+
+    fn beside(&self) -> io::Result<Arc<dyn Files>> {
+        Ok(Arc::new(Self(self.0.clone(), NOTE)))
     }
 }

@@ -1,7 +1,7 @@
 //! The journal and the shelf together, doing what the protocol asks in the order that it asks.
 //!
-//! A vote waits for one sync: of the journal, which takes a copy of whatever was shelved since the last. Only
-//! when that is too much to be worth writing twice is the shelf synced itself.
+//! A vote waits for two syncs. The first is of the journal, which takes a copy of whatever was shelved since the last.
+//! Only when that is too much to be worth writing twice is the shelf synced itself. The second is of the [`crate::note`].
 //!
 //! After any error, what the files hold is unknown. The store then refuses all work, so that no vote can follow,
 //! and must be opened again as after a crash.
@@ -13,8 +13,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::{FederationId, codec};
 use protocol::effect::{Disk, SyncId};
 use protocol::record::{Record, Shelf, Shelved};
+use protocol::resume::Doubt;
 
 use crate::journal::Journal;
+use crate::note::{Found, Note, Stamp};
 use crate::shelf::{self, Title};
 use crate::{CannotOpen, Files};
 
@@ -24,10 +26,14 @@ const COPIES_BYTES_MAX: usize = 256 << 10;
 enum Entry {
     Record(Record),
     Copy(Shelved),
+    Stamp(Stamp),
 }
 
 pub struct Store {
     journal: Journal,
+    note: Note,
+    /// What the note will say after the next sync.
+    stamp: Stamp,
     shelf: shelf::Writer,
     /// What was shelved and is neither synced nor in the journal, with its size.
     copies: Vec<Shelved>,
@@ -37,7 +43,7 @@ pub struct Store {
 }
 
 impl Store {
-    /// Writes a founder's first journal, which says that it has never voted.
+    /// Writes a founder's first journal, which says that it has never voted, unless its note says otherwise.
     pub fn found(files: Arc<dyn Files>, federation: FederationId) -> Result<(), CannotOpen> {
         Self::found_with(files, federation, [])
     }
@@ -51,25 +57,43 @@ impl Store {
         if Journal::exists(&*files)? {
             return Err(CannotOpen::NotEmpty);
         }
+        let found = Found::read(files.beside()?, federation)?;
+        let is_new = !found.is_used()?;
+        if is_new {
+            found.renew(|_| Ok(Stamp::FIRST))?;
+        }
         let (mut store, _) = Self::open(files, federation)?;
-        let mut writes =
-            inherited.into_iter().map(Disk::Shelve).chain([Disk::Replace(vec![Record::Complete])]);
+        let first = Disk::Replace(Vec::from_iter(is_new.then_some(Record::Complete)));
+        let mut writes = inherited.into_iter().map(Disk::Shelve).chain([first]);
         Ok(writes.try_for_each(|write| store.apply(write))?)
     }
 
-    /// Returns the journal's records too: none if it was missing or damaged.
+    /// Returns the journal's records too: none if it was missing or damaged. If the note gives reason to doubt them,
+    /// the last one says so.
     pub fn open(files: Arc<dyn Files>, federation: FederationId) -> Result<(Self, Vec<Record>), CannotOpen> {
-        let (journal, entries) = Journal::open(files.clone(), federation, |entry| codec::decode(entry).ok())?;
-        let (mut records, mut copies) = (Vec::new(), Vec::new());
+        let (mut journal, entries) =
+            Journal::open(files.clone(), federation, |entry| codec::decode(entry).ok())?;
+        let (mut records, mut copies, mut stamps) = (Vec::new(), Vec::new(), Vec::new());
         for entry in entries {
             match entry {
                 Entry::Record(record) => records.push(record),
                 Entry::Copy(item) => copies.push(item),
+                Entry::Stamp(stamp) => stamps.push(stamp),
             }
         }
+        let note = compare(Found::read(files.beside()?, federation)?, &stamps, &mut journal, &mut records)?;
         let shelf = shelf::Writer::open(files, federation, &copies)?;
         Ok((
-            Self { journal, shelf, copies: Vec::new(), copies_bytes: 0, asked: None, has_failed: false },
+            Self {
+                journal,
+                stamp: note.stamp(),
+                note,
+                shelf,
+                copies: Vec::new(),
+                copies_bytes: 0,
+                asked: None,
+                has_failed: false,
+            },
             records,
         ))
     }
@@ -86,6 +110,9 @@ impl Store {
                 Disk::Append(record) => {
                     // A vote that outlives a crash may be sent again, so its pieces must go before it.
                     store.copy_to_journal();
+                    if matches!(record, Record::Vote(_) | Record::Doubted(_)) {
+                        store.stamp = store.stamp.after(&record);
+                    }
                     store.journal.append(encode(record));
                 }
                 Disk::Shelve(item) => {
@@ -99,7 +126,8 @@ impl Store {
                 }
                 Disk::Replace(records) => {
                     store.sync_shelf()?;
-                    store.journal.replace(records.into_iter().map(encode))?;
+                    let noted = codec::encode(&Entry::Stamp(store.note.stamp()));
+                    store.journal.replace(records.into_iter().map(encode).chain([noted]))?;
                 }
                 Disk::Prune(height, epoch) => store.shelf.prune(height, epoch)?,
                 Disk::Sync(id) => {
@@ -117,7 +145,12 @@ impl Store {
             if store.asked.is_none() {
                 return store.journal.write().map(|()| None);
             }
-            store.journal.sync()?;
+            if store.stamp == store.note.stamp() {
+                store.journal.sync()?;
+            } else {
+                sync_with(&mut store.journal, store.stamp)?;
+                store.note.advance(store.stamp)?;
+            }
             Ok(store.asked.take())
         })
     }
@@ -137,5 +170,41 @@ impl Store {
             return Err(io::Error::other("an earlier write failed"));
         }
         work(self).inspect_err(|_| self.has_failed = true)
+    }
+}
+
+fn sync_with(journal: &mut Journal, stamp: Stamp) -> io::Result<()> {
+    journal.append(codec::encode(&Entry::Stamp(stamp)));
+    journal.sync()
+}
+
+/// Holds the journal, which has `stamps`, against the note. Any doubt is written down before the two are made to agree.
+fn compare(
+    found: Found,
+    stamps: &[Stamp],
+    journal: &mut Journal,
+    records: &mut Vec<Record>,
+) -> io::Result<Note> {
+    let is_old = found.stamps.iter().any(|noted| !stamps.contains(noted));
+    let mut write_down = |stamp| {
+        if !records.is_empty() {
+            let doubted = Record::Doubted(if is_old { Doubt::Lost } else { Doubt::Copied });
+            tracing::warn!(
+                is_old,
+                "this peer's data is old, or its folder is a copy, so it may have forgotten a vote"
+            );
+            journal.append(codec::encode(&Entry::Record(doubted.clone())));
+            records.push(doubted);
+        }
+        sync_with(journal, stamp).map(|()| stamp)
+    };
+    match found.original()? {
+        Some(note) if is_old => write_down(note.stamp()).map(|_| note),
+        Some(note) => Ok(note),
+        // The stamp is a new one, or restoring the data once more would undo what is written down.
+        None => {
+            let before = Stamp::FIRST.after(&found.stamps);
+            found.renew(|birth| write_down(before.after(&birth)))
+        }
     }
 }

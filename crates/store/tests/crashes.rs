@@ -1,7 +1,9 @@
 //! The store against a disk that fails at every point, with a seat's own pattern of writes.
 
-use std::io;
+use std::path::Path;
+use std::process::Command;
 use std::sync::Arc;
+use std::{fs, io};
 
 use harborline_store::{CannotOpen, Directory, Files, Simulated, Store};
 use proofs::bls::BlsSignature;
@@ -12,6 +14,7 @@ use proofs::pool::Roster;
 use proofs::{Epoch, FederationId, Hash, Header, Height, Leaf, Round, SealedHeader, Time};
 use protocol::effect::{Disk, SyncId};
 use protocol::record::{Record, Shelved};
+use protocol::resume::Doubt;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -133,7 +136,7 @@ fn no_crash_loses_a_vote_that_was_synced_or_the_pieces_behind_any_vote() {
 }
 
 #[test]
-fn a_group_of_votes_with_their_pieces_takes_one_sync() {
+fn a_group_of_votes_with_their_pieces_takes_one_sync_of_the_journal_and_one_of_the_note() {
     let disk = founded();
     let (mut store, _) = reopen(Arc::new(disk.clone()), 0);
     let before = disk.syncs();
@@ -143,7 +146,7 @@ fn a_group_of_votes_with_their_pieces_takes_one_sync() {
         store.apply(Disk::Sync(SyncId(height))).unwrap();
     }
     assert_eq!(store.commit().unwrap(), Some(SyncId(3)));
-    assert_eq!((store.commit().unwrap(), disk.syncs() - before), (None, 1));
+    assert_eq!((store.commit().unwrap(), disk.syncs() - before), (None, 2));
 }
 
 #[test]
@@ -193,10 +196,15 @@ fn a_peer_that_never_syncs_comes_back_with_no_gap_below_its_tip() {
     assert!(Height(1).through(shelf.tip()).all(|height| shelf.header(height).is_some()));
 }
 
+fn data_in(folder: &Path) -> Arc<Directory> {
+    fs::create_dir_all(folder.join("data")).unwrap();
+    Arc::new(Directory(folder.join("data")))
+}
+
 #[test]
 fn a_real_directory_keeps_it_all() {
     let folder = tempfile::tempdir().unwrap();
-    let files = Arc::new(Directory(folder.path().into()));
+    let files = data_in(folder.path());
     Store::found(files.clone(), FEDERATION).unwrap();
     assert!(matches!(Store::found(files.clone(), FEDERATION), Err(CannotOpen::NotEmpty)));
     let (mut store, _) = reopen(files.clone(), 0);
@@ -257,4 +265,100 @@ fn mending_an_old_header_does_not_hide_a_later_leap() {
         disk.lose_power(&mut ChaCha8Rng::seed_from_u64(seed));
         assert_eq!(Store::open(Arc::new(disk), FEDERATION).unwrap().0.shelf().tip(), Height(500));
     }
+}
+
+/// Opens the store, and says what its journal is worth.
+fn doubt(files: Arc<dyn Files>) -> Option<Doubt> {
+    let mut doubt = Some(Doubt::Lost);
+    for record in Store::open(files, FEDERATION).unwrap().1 {
+        match record {
+            Record::Complete => doubt = None,
+            Record::Doubted(more) => doubt = doubt.max(Some(more)),
+            _ => {}
+        }
+    }
+    doubt
+}
+
+fn cast(files: Arc<dyn Files>, height: u64) {
+    let (mut store, _) = Store::open(files, FEDERATION).unwrap();
+    store.apply(Disk::Append(Record::Vote(vote(height)))).unwrap();
+    store.apply(Disk::Sync(SyncId(1))).and_then(|()| store.commit()).unwrap();
+}
+
+/// The mark that would show the last group to have been synced can be lost with the power.
+#[test]
+fn a_power_cut_and_a_flipped_bit_never_make_a_vote_pass_for_a_torn_tail() {
+    let disk = founded();
+    let synced = disk.len("journal").unwrap();
+    cast(Arc::new(disk.clone()), 1);
+    for (seed, offset) in (synced..disk.len("journal").unwrap()).enumerate() {
+        let disk = disk.copy();
+        disk.lose_power(&mut ChaCha8Rng::seed_from_u64(seed as u64));
+        disk.write("journal", offset, &[disk.read("journal", offset, 1).unwrap()[0] ^ 1]).unwrap();
+        assert_eq!(doubt(Arc::new(disk)), Some(Doubt::Lost), "byte {offset}");
+    }
+}
+
+#[test]
+fn data_that_lacks_a_vote_stays_in_doubt_through_crashes_and_later_votes() {
+    for seed in 0..200 {
+        let (rng, disk) = (&mut ChaCha8Rng::seed_from_u64(seed), founded());
+        let (old, mut store) = (disk.copy(), reopen(Arc::new(disk.clone()), 0).0);
+        (1..=rng.random_range(1..7)).for_each(|height| take_part(&mut store, height).unwrap());
+        old.take_note_of(&disk);
+        if rng.random() {
+            old.renumber();
+        }
+        old.fail_after(Some(rng.random_range(0..20)));
+        let _maybe_died = Store::open(Arc::new(old.clone()), FEDERATION);
+        old.lose_power(rng);
+        assert_eq!(doubt(Arc::new(old.clone())), Some(Doubt::Lost));
+        cast(Arc::new(old.clone()), 9);
+        assert_eq!(doubt(Arc::new(old)), Some(Doubt::Lost));
+    }
+}
+
+#[test]
+fn each_way_of_restoring_real_files_is_noticed() {
+    let restores = [
+        ("rm -r peer/data && cp -a old/data peer", Some(Doubt::Lost)),
+        ("cp -aT old peer", Some(Doubt::Lost)),
+        ("rm -r peer && cp -a old peer", Some(Doubt::Copied)),
+        ("rm -r peer/* && cp -a old/data peer", Some(Doubt::Copied)),
+        ("mv peer moved && mv moved peer && chmod -R go-r peer && touch peer/*/*", None),
+        ("mv peer/data moved && cp -a moved peer/data", None),
+    ];
+    for (restore, expected) in restores {
+        let folder = tempfile::tempdir().unwrap();
+        let run = |script| {
+            assert!(Command::new("sh").args(["-c", script]).current_dir(&folder).status().unwrap().success())
+        };
+        let files = data_in(&folder.path().join("peer"));
+        Store::found(files.clone(), FEDERATION).unwrap();
+        cast(files.clone(), 1);
+        run("cp -a peer old");
+        cast(files.clone(), 2);
+        // A file's time of birth goes by a coarse clock.
+        std::thread::sleep(std::time::Duration::from_millis(20));
+        run(restore);
+        assert_eq!([doubt(files.clone()), doubt(files.clone())], [expected; 2], "{restore}");
+        run("rm -r peer/data && cp -a old/data peer");
+        assert_eq!(doubt(files), Some(Doubt::Lost), "{restore}");
+    }
+}
+
+#[test]
+fn a_peer_that_has_voted_is_not_made_a_founder_again_by_losing_its_data() {
+    let disk = founded();
+    let found_again = |federation| {
+        let emptied = Arc::new(Simulated::default());
+        emptied.take_note_of(&disk);
+        Store::found(emptied.clone(), federation).unwrap();
+        matches!(Store::open(emptied, federation).unwrap().1[..], [Record::Complete])
+    };
+    assert!(found_again(FEDERATION));
+    cast(Arc::new(disk.clone()), 1);
+    assert!(!found_again(FEDERATION));
+    assert!(found_again(FederationId(Hash([1; 32]))));
 }

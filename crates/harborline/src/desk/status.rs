@@ -66,10 +66,12 @@ pub fn show(status: &Status, how: &How) -> Result<ExitCode> {
     }
     if let Some(stuck) = stuck {
         words += &format!("\nThe log is stuck: {}.", stuck.why);
-        if !stuck.waiting_for.is_empty() {
+        let mut absent = stuck.waiting_for.clone();
+        absent.retain(|name| !stuck.abstaining.contains(name));
+        if !absent.is_empty() {
             words += &format!(
                 "\nIt is waiting for {}. If they are gone for good, see `harborline recover`.",
-                stuck.waiting_for.join(", ")
+                absent.join(", ")
             );
         }
     }

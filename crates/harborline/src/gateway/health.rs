@@ -55,7 +55,7 @@ enum ShardState {
 
 /// Why the peer is not healthy, if it is not. One that is still copying its shards can book, and so is healthy.
 pub fn fault(status: &Status) -> Option<String> {
-    let stuck = |Stuck { why, waiting_for }: &Stuck| {
+    let stuck = |Stuck { why, waiting_for, .. }: &Stuck| {
         let (height, seconds) = (status.height, status.age_ms / 1000);
         let names = waiting_for.join(", ");
         let whom = if names.is_empty() { names } else { format!(". It is waiting for {names}") };

@@ -9,6 +9,7 @@ use client::{At, Client};
 use proofs::committee::{QUORUM, SEATS};
 use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{Folder, Height};
+use protocol::resume::Doubt;
 use protocol::seat::SeatStatus;
 use serde::Deserialize;
 use tokio::time::timeout;
@@ -146,10 +147,10 @@ pub fn status_of(gateway: &Gateway) -> Status {
         },
         // A peer that has stopped hears no one, and so knows nothing of the log.
         stuck: (age > STUCK_AFTER && trouble.is_none()).then(|| {
-            let Stuck { why, waiting_for } = stuck(node.seat);
+            let stuck = stuck(node.seat);
             let moved = "some peers are now of another federation. If it was recovered, give this peer the new \
                 genesis with `harborline accept`. Otherwise, ";
-            Stuck { why: if has_met_another { moved.to_owned() + &why } else { why }, waiting_for }
+            if has_met_another { Stuck { why: moved.to_owned() + &stuck.why, ..stuck } } else { stuck }
         }),
         trouble,
     }
@@ -157,10 +158,11 @@ pub fn status_of(gateway: &Gateway) -> Status {
 
 /// All that this peer can tell from the votes that have reached it.
 fn stuck(seat: SeatStatus) -> Stuck {
-    let SeatStatus { round, may_vote, has_journal, is_on_duty, seats_heard, mut unheard, .. } = seat;
+    let SeatStatus { round, may_vote, doubt, is_on_duty, seats_heard, mut unheard, mut abstaining, .. } =
+        seat;
     let Some(round) = round else {
         let why = "this peer hears of no new block, and is not in the pool: check its connection, and ask one that is";
-        return Stuck { why: why.into(), waiting_for: Vec::new() };
+        return Stuck { why: why.into(), ..Stuck::default() };
     };
     if !is_on_duty {
         let holders: Vec<_> = unheard.iter().take(5).map(|(name, _)| name.to_string()).collect();
@@ -168,7 +170,7 @@ fn stuck(seat: SeatStatus) -> Stuck {
             "this peer has no seat in round {round}, so it hears no votes: ask one of {}",
             holders.join(", ")
         );
-        return Stuck { why, waiting_for: Vec::new() };
+        return Stuck { why, ..Stuck::default() };
     }
     let mut why = if seats_heard < QUORUM {
         format!(
@@ -179,14 +181,31 @@ fn stuck(seat: SeatStatus) -> Stuck {
             "enough seats are up in round {round}, but they agree on no block: run `harborline doctor` on each"
         )
     };
-    if !may_vote && has_journal {
+    if !may_vote && doubt.is_none() {
         why +=
             ". This peer has just started, and will vote once enough seats have told it how it voted before";
-    } else if !may_vote {
-        why += ". This peer's data was lost, so it will not vote unless it is started with --trust-disk";
     }
     unheard.sort();
-    Stuck { why, waiting_for: unheard.iter().map(|(name, _)| name.to_string()).collect() }
+    abstaining.sort();
+    for (doubt, reason) in [
+        (Doubt::Copied, "until every seat has answered, because the folder was copied or moved"),
+        (Doubt::Lost, "until the log has moved, because the data is old or was lost"),
+    ] {
+        let names = abstaining.iter().filter(|each| each.1 == doubt).map(|(name, _)| name.to_string());
+        let names = Vec::from_iter(names).join(", ");
+        if !names.is_empty() {
+            why += &format!(". Up, but not voting {reason}: {names}");
+        }
+    }
+    if !abstaining.is_empty() {
+        why += ". First start every peer that is down, since it may hold bookings that the others lack. If the log \
+            still waits, restart those that do not vote with --trust-disk, one at a time until it moves";
+    }
+    Stuck {
+        why,
+        waiting_for: unheard.iter().map(|(name, _)| name.to_string()).collect(),
+        abstaining: abstaining.iter().map(|(name, _)| name.to_string()).collect(),
+    }
 }
 
 /// A key's newest value, or that it has none.

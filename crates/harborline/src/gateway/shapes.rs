@@ -79,11 +79,13 @@ pub struct Archive {
     pub filling: Option<usize>,
 }
 
-#[derive(Serialize, Deserialize, ToSchema)]
+#[derive(Default, Serialize, Deserialize, ToSchema)]
 pub struct Stuck {
     pub why: String,
     /// The names of the peers that the log is waiting for.
     pub waiting_for: Vec<String>,
+    /// Those of them that are up, and do not vote because their data is old, lost or a copy.
+    pub abstaining: Vec<String>,
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]

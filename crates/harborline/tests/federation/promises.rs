@@ -1,11 +1,12 @@
 //! What brokers are promised, as each of them sees it through its own peer.
 
+use std::process::Command;
 use std::thread;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::{DAY, Federation, SLOT, eventually, has};
+use crate::harness::{DAY, Federation, Peer, Running, SLOT, eventually, harborline, has, run, signal};
 
 #[test]
 fn bookings_pass_the_check_over_three_epochs() {
@@ -189,4 +190,41 @@ fn without_a_quorum_a_booking_is_undecided_until_the_log_moves_again() {
     let value = if settled["outcome"] == "committed" { json!("load L1") } else { Value::Null };
     let read_at = if settled["height"].is_null() { ann.get("/v1/status") } else { settled };
     has(&federation.peers[1].read(SLOT, &read_at), json!({"value": value}));
+}
+
+#[test]
+fn peers_whose_data_was_restored_book_no_slot_twice_and_every_status_says_what_to_do() {
+    let federation = Federation::start("");
+    let [ann, bob, cat, dan] = &federation.peers[..] else { panic!() };
+    dan.kill();
+    let backup = |peer: &Peer| peer.data.with_file_name("backup");
+    for peer in [bob, cat] {
+        signal(peer.pid, Signal::STOP);
+        run(Command::new("cp").arg("-a").args([&peer.data, &backup(peer)])).says(0, "");
+        signal(peer.pid, Signal::CONT);
+    }
+    let booked = ann.book(SLOT, "L1");
+    has(&booked, json!({"result": "booked"}));
+    [ann, bob, cat].iter().for_each(|peer| peer.kill());
+    for peer in [bob, cat] {
+        std::fs::remove_dir_all(&peer.data).unwrap();
+        std::fs::rename(backup(peer), &peer.data).unwrap();
+    }
+    let [mut restored, _cat, _dan] = [bob, cat, dan].map(|peer| peer.restart());
+    let expect_to_wait = |peer: &Peer, names: Value| {
+        eventually("it says whom it waits for", || {
+            let stuck = &peer.is_up().then(|| peer.get("/v1/status"))?["stuck"];
+            (stuck["waiting_for"] == names && stuck["abstaining"] == json!(["p1", "p2"])).then_some(())
+        })
+    };
+    expect_to_wait(dan, json!(["p0", "p1", "p2"]));
+
+    let _ann = ann.restart();
+    [ann, bob, cat, dan].iter().for_each(|peer| expect_to_wait(peer, json!(["p1", "p2"])));
+    federation.run("status").says(0, "--trust-disk");
+    restored.stop(Signal::KILL);
+    let _bob = Running::start(harborline("peer --trust-disk --dir").arg(federation.path("p1")));
+    dan.wait_until_serving();
+    has(&dan.read(SLOT, &booked), json!({"value": "L1"}));
+    has(&dan.book(SLOT, "L2"), json!({"result": "taken"}));
 }

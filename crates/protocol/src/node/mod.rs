@@ -169,6 +169,7 @@ impl Node {
         let mut chain = Chain::start(now.tick, key, Stored::new(&genesis, shelf), out);
         chain.floor = options.pin.as_ref().map_or(Height(0), |pin| pin.height);
         chain.contacts = options.contacts.iter().map(|contact| contact.key).collect();
+        let seat = Seat::start(&genesis, journal, chain.tip(), trust_disk);
         let mut node = Self {
             me: Me {
                 key,
@@ -182,7 +183,7 @@ impl Node {
             },
             chain,
             roles: Roles {
-                seat: Seat::start(&genesis, journal, trust_disk),
+                seat,
                 rebuilder: Rebuilder::default(),
                 mender: Mender::default(),
                 unopened: Unopened::default(),
@@ -365,6 +366,7 @@ impl Roles {
         self.joiner.advance(cx);
         self.seat.seal(cx);
         let fresh = cx.chain.take_fresh();
+        fresh.iter().for_each(|header| self.seat.compare(cx, header));
         let (has_moved, blocks) = (!fresh.is_empty(), fresh.len());
         fresh.into_iter().for_each(|header| cx.out.push(Effect::Keeper(keeper::Input::Certified(header))));
         self.seat.advance(cx, has_moved);

@@ -197,6 +197,7 @@ impl Duty {
     }
 
     fn learn(&mut self, cx: &mut Context, held: &mut Held, certificate: Certificate) {
+        held.journal.compare_seats(&certificate, &self.pool, self.me, cx.out);
         held.journal.keep(certificate, cx.out);
         if matches!(certificate.statement.motion, Motion::Certify(_)) {
             cx.chain.checked = Some(certificate);

@@ -3,19 +3,24 @@
 //! A vote leaves here only after the disk has confirmed it, since a forgotten vote could be cast twice.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use proofs::certificate::{Aggregate, Certificate, Evidence, Statement};
-use proofs::{Epoch, Header, Round};
+use proofs::pool::{MemberId, Pool};
+use proofs::{CertifiedHeader, Epoch, Header, Round};
 
 use crate::effect::{Disk, Effects, SyncId};
 use crate::record::Record;
+use crate::resume::{Doubt, Remembered};
 
 const EVIDENCE_MAX: usize = 256;
 
 #[derive(Default)]
 pub struct Journal {
-    /// Whether no vote that could still matter is missing from `votes`.
-    pub is_complete: bool,
+    /// Why a vote that could still matter may be missing from `votes`.
+    doubt: Option<Doubt>,
+    /// What the disk held at the start, for as long as the peer may come to vote on its word.
+    remembered: Option<Remembered>,
     votes: BTreeSet<Statement>,
     certificates: BTreeMap<Statement, Certificate>,
     /// Certificates read back at start, which wait for their epoch's pool.
@@ -26,19 +31,56 @@ pub struct Journal {
 }
 
 impl Journal {
-    /// Takes in a record read back at start.
-    pub fn recover(&mut self, record: Record) {
-        match record {
-            Record::Complete => self.is_complete = true,
-            Record::Vote(statement) => _ = self.votes.insert(statement),
-            Record::Certificate(aggregate) => self.recovered.push(aggregate),
-            Record::Evidence(evidence) => self.evidence.push(*evidence),
-            Record::Snapshot(_) | Record::Step(_) => {}
+    /// Takes in what was read back at start, with the shelf's `tip`.
+    pub fn recover(records: Vec<Record>, tip: &CertifiedHeader) -> Self {
+        let mut journal = Self { doubt: Some(Doubt::Lost), ..Self::default() };
+        for record in records {
+            match record {
+                Record::Complete => journal.doubt = None,
+                Record::Doubted(doubt) => journal.doubt = journal.doubt.max(Some(doubt)),
+                Record::Vote(statement) => _ = journal.votes.insert(statement),
+                Record::Certificate(aggregate) => journal.recovered.push(aggregate),
+                Record::Evidence(evidence) => journal.evidence.push(*evidence),
+                Record::Snapshot(_) | Record::Step(_) => {}
+            }
+        }
+        let Statement { epoch, round, .. } = tip.certified_by().statement;
+        let remembered = Remembered { certified: (epoch, round), votes: journal.votes.clone() };
+        Self { remembered: (journal.doubt != Some(Doubt::Lost)).then_some(remembered), ..journal }
+    }
+
+    pub fn doubt(&self) -> Option<Doubt> {
+        self.doubt
+    }
+
+    /// The peer has its standing, so any vote of its own that it sees from now on may be a new one.
+    pub fn stop_comparing(&mut self) {
+        self.remembered = None;
+    }
+
+    /// Takes in a vote that this peer is proved to have cast.
+    pub fn compare(&mut self, vote: Statement, out: &mut Effects) {
+        if self.remembered.take_if(|remembered| remembered.lacks(&vote)).is_some() {
+            tracing::warn!(
+                ?vote,
+                "this peer's disk is old: others hold a vote of its own that the disk lacks"
+            );
+            self.doubt = Some(Doubt::Lost);
+            self.append_and_sync(Record::Doubted(Doubt::Lost), out);
+        }
+    }
+
+    /// Likewise, if `me` is among the seats of `votes`, which have been verified.
+    pub fn compare_seats(&mut self, votes: &Aggregate, pool: &Arc<Pool>, me: MemberId, out: &mut Effects) {
+        if self.remembered.is_some()
+            && (pool.committee(votes.statement.round).seats_of(me) & votes.seats).count() > 0
+        {
+            self.compare(votes.statement, out);
         }
     }
 
     pub fn complete(&mut self, out: &mut Effects) {
-        if !std::mem::replace(&mut self.is_complete, true) {
+        if self.doubt.take().is_some() {
             out.disk(Disk::Append(Record::Complete));
         }
     }
@@ -49,9 +91,13 @@ impl Journal {
 
     pub fn vote(&mut self, statement: Statement, out: &mut Effects) {
         self.votes.insert(statement);
-        self.last_sync.0 += 1;
+        self.append_and_sync(Record::Vote(statement), out);
         self.unsynced.push_back((self.last_sync, statement));
-        out.disk(Disk::Append(Record::Vote(statement)));
+    }
+
+    fn append_and_sync(&mut self, record: Record, out: &mut Effects) {
+        self.last_sync.0 += 1;
+        out.disk(Disk::Append(record));
         out.disk(Disk::Sync(self.last_sync));
     }
 
@@ -100,7 +146,8 @@ impl Journal {
     pub fn replace(&self, state: Vec<Record>, out: &mut Effects) {
         let certificates =
             self.certificates.values().map(|each| **each).chain(self.recovered.iter().copied());
-        let records = (self.is_complete.then_some(Record::Complete).into_iter())
+        let records = ((self.doubt != Some(Doubt::Lost)).then_some(Record::Complete).into_iter())
+            .chain(self.doubt.map(Record::Doubted))
             .chain(self.votes.iter().copied().map(Record::Vote))
             .chain(certificates.map(Record::Certificate))
             .chain(self.evidence.iter().map(|evidence| Record::Evidence(Box::new(*evidence))))

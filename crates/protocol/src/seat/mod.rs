@@ -26,7 +26,7 @@ use proofs::codec::{List, encoded_len};
 use proofs::outcome::OutcomeProof;
 use proofs::pool::{HANDOVER_BLOCKS, Pool};
 use proofs::transaction::TransactionId;
-use proofs::{Epoch, Genesis, Height, PeerKey, Round, SealedHeader};
+use proofs::{CertifiedHeader, Epoch, Genesis, Height, PeerKey, Round, SealedHeader};
 pub use proposal::{Content, Proposal};
 pub use status::SeatStatus;
 pub use work::Work;
@@ -35,7 +35,7 @@ use self::blocks::{Blocks, Haste};
 use self::duty::Duty;
 use self::folds::Folds;
 use self::journal::Journal;
-use self::standing::{Heartbeat, Standing};
+use self::standing::{Heartbeat, Standing, Unsure};
 use crate::consensus::Pacemaker;
 use crate::dissemination::{CheckedFold, Rebuilt, Sealed};
 use crate::effect::SyncId;
@@ -44,6 +44,7 @@ use crate::mempool::{self, Arrival, Batcher, Cap, CheckedParts, Client, RecentOu
 use crate::message::{AskId, Cannot, SeatMessage, Submission, TurnedBack};
 use crate::node::Context;
 use crate::record::Record;
+use crate::resume::Doubt;
 use crate::time::{Tick, ms};
 
 /// The journal is swapped for a snapshot this often, which bounds both its size and the time to restart.
@@ -110,23 +111,22 @@ pub(crate) struct Seat {
     unsealed_since: Option<Tick>,
     /// Restarted members that are up, though they do not vote until the log moves or a quorum is back.
     recalling: BTreeSet<PeerKey>,
+    /// Members that have said why they do not vote until the log moves.
+    abstaining: BTreeMap<PeerKey, Doubt>,
 }
 
 impl Seat {
-    pub fn start(genesis: &Genesis, records: Vec<Record>, trust_disk: bool) -> Self {
+    pub fn start(genesis: &Genesis, records: Vec<Record>, tip: &CertifiedHeader, trust_disk: bool) -> Self {
         let genesis = Arc::new(State::genesis(genesis));
-        let (mut blocks, mut journal) = (Blocks::new(genesis.clone()), Journal::default());
-        journal.is_complete = trust_disk;
-        for record in records {
-            blocks.recover(&record);
-            journal.recover(record);
-        }
+        let mut blocks = Blocks::new(genesis.clone());
+        records.iter().for_each(|record| blocks.recover(record));
+        let journal = Journal::recover(records, tip);
         let (cap, outcomes, pacemaker) = Default::default();
         Self {
             held: Held { blocks, cap, journal, outcomes, pacemaker, voting_since: Tick::default() },
             batcher: Batcher::default(),
             folds: Folds::default(),
-            standing: Standing::Unsure(Box::default()),
+            standing: Standing::Unsure(Box::new(Unsure::new(trust_disk))),
             heartbeat: Heartbeat::default(),
             duty: None,
             epoch: Epoch(0),
@@ -137,6 +137,7 @@ impl Seat {
             checkpoint: Height(0),
             unsealed_since: None,
             recalling: BTreeSet::new(),
+            abstaining: BTreeMap::new(),
         }
     }
 
@@ -194,6 +195,7 @@ impl Seat {
                     unsure.hear_recalled(cx, &mut self.held, duty, from, nonce, &yours);
                 }
             }
+            SeatMessage::Abstaining { doubt, .. } => _ = self.abstaining.insert(key, doubt),
             SeatMessage::Taken(taken) => {
                 self.batcher.hear_taken(cx, &duty.schedule, &self.held.cap, from, &taken)
             }
@@ -283,6 +285,7 @@ impl Seat {
     }
 
     pub fn link_down(&mut self, cx: &Context, peer: PeerKey) {
+        self.abstaining.remove(&peer);
         if cx.chain.is_member(&peer) {
             self.held.pacemaker.silent.insert(peer);
         }
@@ -347,11 +350,25 @@ impl Seat {
         }
     }
 
+    /// Looks in a header for a vote of ours that our disk lacks. Votes that have not been checked show nothing.
+    pub fn compare(&mut self, cx: &mut Context, header: &CertifiedHeader) {
+        if matches!(self.standing, Standing::Unsure(_))
+            && header.is_sealed()
+            && let Some(pool) = cx.chain.pool(header.epoch)
+            && let Some(me) = pool.find(&cx.me.key)
+        {
+            for votes in [&header.sealed().votes, header.certified_by()] {
+                self.held.journal.compare_seats(votes, pool, me, cx.out);
+            }
+        }
+    }
+
     /// Does whatever has become possible. The keeper has been told of every header by now.
     pub fn advance(&mut self, cx: &mut Context, chain_has_moved: bool) {
         self.follow_state(cx);
         if chain_has_moved {
             self.recalling.clear();
+            self.abstaining.clear();
             self.held.journal.prune(cx.chain.tip());
             self.held.cap.note(cx.now.tick, cx.chain.tip());
         }
@@ -359,8 +376,9 @@ impl Seat {
             self.enter_epoch(cx);
         }
         self.join_or_leave(cx);
-        // One with no journal must not wait until it is drawn: were the log stuck then, it could never vote.
-        let must_hurry = !self.held.journal.is_complete && cx.me.voting.is_some() && !cx.chain.is_joining;
+        // One whose journal is in doubt must not wait until it is drawn: were the log stuck then, it might never vote.
+        let must_hurry =
+            self.held.journal.doubt().is_some() && cx.me.voting.is_some() && !cx.chain.is_joining;
         if self.is_following || must_hurry {
             self.regain_standing(cx);
         }
@@ -451,9 +469,8 @@ impl Seat {
     fn regain_standing(&mut self, cx: &mut Context) {
         if let Standing::Unsure(unsure) = &mut self.standing {
             self.heartbeat.send(cx);
-            // A peer with no journal cannot tell what it may have signed, however long the log waits for it.
-            let duty = self.duty.as_ref().filter(|_| self.held.journal.is_complete);
-            if let Some(standing) = duty.and_then(|duty| unsure.recall(cx, duty)) {
+            let doubt = unsure.doubt(&self.held.journal);
+            if let Some(standing) = self.duty.as_ref().and_then(|duty| unsure.recall(cx, duty, doubt)) {
                 self.standing = standing;
             }
         }
@@ -465,6 +482,7 @@ impl Seat {
         }
         // The journal is complete once no round before our first can be voted in again.
         if let Standing::Sure(epoch, first) = self.standing {
+            self.held.journal.stop_comparing();
             let certified = cx.chain.tip().certified_by().statement;
             if (certified.epoch, certified.round.next()) >= (epoch, first) {
                 self.held.journal.complete(cx.out);

@@ -2,25 +2,32 @@
 //!
 //! It sends a heartbeat with a fresh nonce, and votes from the round after one whose certify votes cover it:
 //! it cannot have voted there before. Only if the log is stuck without it does it fall back on its journal and
-//! on what the committee remembers, and only there can a rolled-back disk vote twice.
+//! on what the committee remembers, and only as [`crate::resume`] allows.
 
 use std::time::Duration;
 
 use proofs::certificate::Vote;
 use proofs::codec::List;
+use proofs::committee::SEATS;
 use proofs::outcome::OutcomeProof;
 use proofs::pool::MemberId;
 use proofs::transaction::{Offer, SignedTransaction, WINDOW_BLOCKS};
 use proofs::{Epoch, Height, Round, SealedHeader};
 
 use super::duty::Duty;
+use super::journal::Journal;
 use super::{Held, route};
 use crate::message::{Message, SeatMessage, Submission};
 use crate::node::Context;
+use crate::resume::{Answered, Doubt, may_resume};
 use crate::time::{Tick, ms};
 
 /// An idle log with a dead leader moves more often than this.
 const STUCK_AFTER: Duration = ms(2500);
+/// Members off duty ask later, and so not at all when the seats resume at once.
+const STUCK_OFF_DUTY_AFTER: Duration = ms(4000);
+/// How long after its own start a peer waits for the last of those that it has asked. Bookings should flow within 15 s.
+const STRAGGLERS_WAIT: Duration = ms(8000);
 const ASK_AGAIN: Duration = ms(500);
 /// Outside a large pool, peers that start together spread their heartbeats over this many blocks.
 const SPREAD_BLOCKS: u64 = 64;
@@ -44,11 +51,16 @@ pub struct Heartbeat {
 
 #[derive(Default)]
 pub struct Unsure {
+    /// The operator's word that the journal lacks nothing.
+    is_trusted: bool,
+    started: Option<Tick>,
     nonce: Option<u64>,
     /// The members of this epoch's pool that have said what they remember.
     recalled: (Epoch, Vec<MemberId>),
     recall_at: Tick,
     recalls: usize,
+    /// How many it asks, beyond the usual collectors.
+    widened: usize,
 }
 
 impl Standing {
@@ -127,37 +139,83 @@ impl Heartbeat {
 }
 
 impl Unsure {
-    /// Asks the collectors what they remember, if the log is stuck. Once two-thirds have answered, that and
-    /// the journal are all that can be known.
-    pub fn recall(&mut self, cx: &mut Context, duty: &Duty) -> Option<Standing> {
+    pub fn new(is_trusted: bool) -> Self {
+        Self { is_trusted, ..Self::default() }
+    }
+
+    pub fn doubt(&self, journal: &Journal) -> Option<Doubt> {
+        journal.doubt().filter(|_| !self.is_trusted)
+    }
+
+    /// Asks the collectors what they remember, if the log is stuck, and resumes once enough of them have answered.
+    /// Members off duty do so too, or each round's new seats would start from nothing.
+    pub fn recall(&mut self, cx: &mut Context, duty: &Duty, doubt: Option<Doubt>) -> Option<Standing> {
         let (committee, epoch) = (&duty.schedule.committee, duty.pool.epoch());
-        if !duty.schedule.is_on_duty() || !cx.is_time(cx.chain.moved_at + STUCK_AFTER) {
+        let (started, is_on_duty) = (*self.started.get_or_insert(cx.now.tick), duty.schedule.is_on_duty());
+        if !cx.is_time(cx.chain.moved_at + if is_on_duty { STUCK_AFTER } else { STUCK_OFF_DUTY_AFTER }) {
             return None;
         }
         if self.recalled.0 != epoch {
             self.recalled = (epoch, vec![duty.me]);
         }
         // Votes go only to collectors, so they are who might remember ours. In the end that is the whole committee.
-        let asked = committee.collectors(route::COLLECTORS_MAX * (1 + self.recalls / 4));
+        let asked = committee.collectors(route::COLLECTORS_MAX + self.widened);
         let (heard, unheard): (Vec<_>, Vec<_>) =
             asked.into_iter().partition(|member| self.recalled.1.contains(member));
         let seats = |members: &[MemberId]| {
             members.iter().map(|member| committee.seats_of(*member).count()).sum::<usize>()
         };
-        if seats(&heard) > 2 * seats(&unheard) {
-            tracing::info!("the log was stuck, so this peer votes again on the word of its journal");
+        let (seats_heard, seats_unheard) = (seats(&heard), seats(&unheard));
+        let has_most = seats_heard > 2 * seats_unheard;
+        let answered = match (seats_heard, seats_unheard) {
+            (SEATS, _) => Answered::EverySeat,
+            (_, 0) => Answered::AllAsked,
+            _ if has_most && cx.is_time(started + STRAGGLERS_WAIT) => Answered::Most,
+            _ => Answered::Few,
+        };
+        // The headers that we still lack may show that our disk is old.
+        let has_caught_up = duty.agreement.certified().1.height <= cx.chain.tip().height;
+        if may_resume(doubt, answered) && has_caught_up {
+            tracing::info!(
+                ?answered,
+                "the log was stuck, so this peer votes again on the word of its journal"
+            );
             return Some(Standing::Sure(epoch, Round(1)));
         }
-        if cx.is_time(self.recall_at) {
-            self.recall_at = cx.wake_by(cx.now.tick + 2 * ASK_AGAIN);
+        if !cx.is_time(self.recall_at) {
+            return None;
+        }
+        self.recall_at = cx.wake_by(cx.now.tick + 2 * ASK_AGAIN);
+        self.recalls += 1;
+        if let Some(doubt) = doubt.filter(|_| is_on_duty) {
+            // The other seats are told a few at a time, so that their operators need not take this peer for dead.
+            let all = committee.collectors(SEATS);
+            let turn = all.iter().cycle().skip((self.recalls - 1) * route::COLLECTORS_MAX % all.len());
+            let to = turn.take(route::COLLECTORS_MAX.min(all.len())).map(|member| duty.pool.key(*member));
+            cx.out.send_all(to, SeatMessage::Abstaining { epoch, doubt });
+        }
+        if may_resume(doubt, Answered::EverySeat) {
+            if !has_most || doubt.is_some() {
+                self.widen(heard.len() > unheard.len() || seats_heard > seats_unheard);
+            }
             let nonce = *self.nonce.get_or_insert_with(|| cx.random());
-            self.recalls += 1;
-            cx.out.send_all(
-                unheard.into_iter().map(|member| duty.pool.key(member)),
-                SeatMessage::Recall { epoch, nonce },
-            );
+            let asked = committee.collectors(route::COLLECTORS_MAX + self.widened).into_iter();
+            let unheard = asked.filter(|member| !self.recalled.1.contains(member));
+            cx.out
+                .send_all(unheard.map(|member| duty.pool.key(member)), SeatMessage::Recall { epoch, nonce });
         }
         None
+    }
+
+    /// Each member that is asked costs a handshake. So their number doubles only while most are answering, which shows
+    /// that it is weight that is lacking, and not time.
+    fn widen(&mut self, are_most_answering: bool) {
+        let more = match are_most_answering {
+            true => route::COLLECTORS_MAX + self.widened,
+            false if self.recalls.is_multiple_of(4) => route::COLLECTORS_MAX,
+            false => 0,
+        };
+        self.widened = (self.widened + more).min(SEATS);
     }
 
     pub fn hear_recalled(
@@ -181,6 +239,7 @@ impl Unsure {
                 if !vote.is_by(&duty.pool, duty.me) {
                     return;
                 }
+                held.journal.compare(vote.statement, cx.out);
                 duty.recall(cx, held, vote.statement);
             }
         }

@@ -7,6 +7,7 @@ use proofs::registry::Name;
 
 use super::Seat;
 use super::standing::Standing;
+use crate::resume::Doubt;
 
 #[derive(Clone, Debug, Default)]
 pub struct SeatStatus {
@@ -14,14 +15,16 @@ pub struct SeatStatus {
     pub round: Option<Round>,
     /// Whether it has shown, since it started, that it cannot vote twice.
     pub may_vote: bool,
-    /// Whether its journal could vouch for it, should the log be stuck without it.
-    pub has_journal: bool,
+    /// Why its journal could not vouch for it, should the log be stuck without it.
+    pub doubt: Option<Doubt>,
     /// Only then is it sent the round's votes.
     pub is_on_duty: bool,
     /// The seats of the present round that this peer knows to be up, once the log has stood still for a second.
     pub seats_heard: usize,
-    /// The round's other members, each with the number of seats that it holds.
+    /// The round's members that it waits for, each with the number of seats that it holds.
     pub unheard: Vec<(Name, usize)>,
+    /// Those of them, this peer included, that are up but may have forgotten a vote.
+    pub abstaining: Vec<(Name, Doubt)>,
     pub window_bytes: usize,
     pub evidence: Vec<Evidence>,
 }
@@ -31,7 +34,10 @@ impl Seat {
     pub fn status(&self, is_slow: bool) -> SeatStatus {
         let mut status = SeatStatus {
             may_vote: matches!(self.standing, Standing::Sure(..)),
-            has_journal: self.held.journal.is_complete,
+            doubt: match &self.standing {
+                Standing::Unsure(unsure) => unsure.doubt(&self.held.journal),
+                Standing::Sure(..) => self.held.journal.doubt(),
+            },
             window_bytes: self.held.blocks.tip.window.bytes(),
             evidence: self.held.journal.evidence.clone(),
             ..SeatStatus::default()
@@ -45,13 +51,19 @@ impl Seat {
                 let has_voted =
                     duty.collector.votes_of(member).any(|vote| vote.statement.round == committee.round());
                 // One that voted and then died is waited for too, since a round takes more than one vote.
-                if member == duty.me
+                let is_up = member == duty.me
                     || (has_voted || self.recalling.contains(&key))
-                        && !self.held.pacemaker.silent.contains(&key)
-                {
+                        && !self.held.pacemaker.silent.contains(&key);
+                let doubt = match member == duty.me {
+                    true => status.doubt.filter(|_| !status.may_vote),
+                    false => self.abstaining.get(&key).copied(),
+                };
+                if is_up && doubt.is_none() {
                     heard |= seats;
                 } else {
-                    status.unheard.push((duty.pool.member(member).name.clone(), seats.count()));
+                    let name = &duty.pool.member(member).name;
+                    status.unheard.push((name.clone(), seats.count()));
+                    status.abstaining.extend(doubt.map(|doubt| (name.clone(), doubt)));
                 }
             }
             status.seats_heard = heard.count();

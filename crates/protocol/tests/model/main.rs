@@ -1,5 +1,6 @@
 //! A model check of agreement: every order of events in a few rounds, on the state machine that ships.
 
+mod restore;
 mod voter;
 mod world;
 
@@ -7,6 +8,7 @@ use proofs::Epoch;
 use proofs::certificate::Motion;
 use stateright::{Checker, Model, Property};
 
+use self::restore::Backup;
 use self::world::{Flaw, SAFE, State, World};
 
 fn check(world: World) -> impl Checker<World> {
@@ -61,4 +63,66 @@ fn each_flaw_reverses_a_certified_block() {
         let steps = check(wiping(Some(flaw))).assert_any_discovery(SAFE).into_actions().len();
         println!("{flaw:?} takes {steps} steps");
     }
+}
+
+/// Two peers go back, each to any earlier moment, and any peer may fail to answer them.
+fn restoring(backup: Backup) -> World {
+    World {
+        epoch_blocks: 9,
+        rounds: &[2],
+        waiting_max: Some(1),
+        restored: &[1, 2],
+        backup,
+        may_be_dead: true,
+        ..World::default()
+    }
+}
+
+fn restoring_with_no_liar(backup: Backup) -> World {
+    World { has_no_liar: true, is_split: true, ..restoring(backup) }
+}
+
+#[test]
+fn old_data_is_safe_beside_a_liar() {
+    let both = Property::sometimes("both go back", |_, state: &State| {
+        state.certified().count() > 0 && state.journals[1..3].iter().all(|journal| journal.is_restored)
+    });
+    check(World { reaches: vec![both], ..restoring(Backup::Data) }).assert_properties();
+}
+
+#[test]
+fn old_folders_and_images_are_safe_if_they_resume_only_once_every_seat_has_answered() {
+    for (backup, may_be_dead) in [(Backup::Folder, true), (Backup::Image, false)] {
+        let resumes = Property::sometimes("both resume, and a block is certified", |_, state: &State| {
+            state.certified().count() > state.receipts.len()
+                && state.journals[1..3]
+                    .iter()
+                    .all(|journal| journal.is_restored && journal.standing.is_some())
+        });
+        let world =
+            || World { reaches: vec![resumes.clone()], may_be_dead, ..restoring_with_no_liar(backup) };
+        check(world()).assert_properties();
+        check(World { rounds: &[1], is_split: false, waiting_max: None, ..world() }).assert_properties();
+    }
+}
+
+#[test]
+fn without_the_note_or_its_birth_old_disks_reverse_a_certified_block() {
+    for (flaw, backup) in [(Flaw::NoNote, Backup::Data), (Flaw::UnnoticedCopy, Backup::Folder)] {
+        check(World { flaw: Some(flaw), ..restoring_with_no_liar(backup) }).assert_any_discovery(SAFE);
+    }
+}
+
+/// No rule can tell this from a power cut, as `journal/old-disks.md` shows.
+#[test]
+#[should_panic(expected = "a certified block is never reversed")]
+fn old_images_are_safe_beside_a_dead_peer() {
+    check(restoring_with_no_liar(Backup::Image)).assert_properties();
+}
+
+/// A liar that answers and shows nothing hides as much as a dead peer does.
+#[test]
+#[should_panic(expected = "a certified block is never reversed")]
+fn old_folders_are_safe_beside_a_liar() {
+    check(restoring(Backup::Folder)).assert_properties();
 }

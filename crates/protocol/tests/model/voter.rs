@@ -30,17 +30,22 @@ pub struct Journal {
     pub votes: BTreeSet<Statement>,
     /// Where it may start to vote, once it knows.
     pub standing: Option<(Epoch, Round)>,
+    pub is_restored: bool,
+    /// The certificates that it was shown before it resumed, and so cannot help having heard.
+    pub shown: Vec<Statement>,
 }
 
 impl Journal {
     pub fn voting_from(epoch: Epoch, round: Round) -> Self {
-        Self { votes: BTreeSet::new(), standing: Some((epoch, round)) }
+        Self { standing: Some((epoch, round)), ..Self::default() }
     }
 
     fn restart(&self, epoch: Epoch, opening: BlockId, epoch_blocks: u64) -> Agreement {
         let mut agreement = Agreement::new(opening, opening.height.plus(epoch_blocks));
         let votes = self.votes.iter().filter(|vote| vote.epoch == epoch);
         votes.for_each(|vote| agreement.recall(vote.round, vote.motion));
+        let shown = self.shown.iter().filter(|each| each.epoch == epoch);
+        shown.for_each(|each| agreement.learn(each.round, each.motion));
         match self.standing {
             Some((since, first)) if since == epoch => agreement.start_voting(first),
             Some((since, _)) if since < epoch => agreement.start_voting(Round(1)),

@@ -1,6 +1,7 @@
 //! Four honest peers and a liar. Each round seats the liar and another three, and three seats are a quorum.
 //!
 //! The liar leads every round, runs the network and signs everything, so two honest votes make a certificate.
+//! In a world with no liar the four hold every round's seats, and leaders and the network are as bad as before.
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::{Arc, RwLock};
@@ -9,9 +10,10 @@ use proofs::certificate::{BlockId, Motion, Statement};
 use proofs::{Epoch, Round};
 use stateright::{Model, Property};
 
+use crate::restore::Backup;
 use crate::voter::{Journal, extends, is_rival};
 
-const HONEST: usize = 4;
+pub const HONEST: usize = 4;
 
 type Choices = Arc<Vec<Statement>>;
 
@@ -28,6 +30,12 @@ pub struct World {
     pub waiting_max: Option<usize>,
     /// The peer whose disk may be emptied, once.
     pub wiped: Option<usize>,
+    /// The peers that may each go back to a `backup`, once.
+    pub restored: &'static [usize],
+    pub backup: Backup,
+    /// Whether a peer may fail to answer one that has been restored.
+    pub may_be_dead: bool,
+    pub has_no_liar: bool,
     pub flaw: Option<Flaw>,
     /// What must be possible, to show that the check reached it.
     pub reaches: Vec<Property<World>>,
@@ -43,13 +51,19 @@ pub enum Flaw {
     NoHeartbeat,
     /// It waits only until its heartbeat is notarized.
     NotarizedHeartbeat,
+    /// Restored data is taken at its word.
+    NoNote,
+    /// A restored folder is taken for the original.
+    UnnoticedCopy,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct State {
-    journals: [Arc<Journal>; HONEST],
-    votes: Vec<(Statement, u8)>,
+    pub journals: [Arc<Journal>; HONEST],
+    pub votes: Vec<(Statement, u8)>,
     pub certificates: Arc<Vec<Statement>>,
+    /// Certify certificates that clients hold, whether or not any peer still does.
+    pub receipts: BTreeSet<Statement>,
     /// From the wipe until the heartbeat is answered: the blocks that are too old to hold it.
     stale: Option<BTreeSet<BlockId>>,
     has_wiped: bool,
@@ -60,6 +74,10 @@ pub enum Action {
     Vote(usize, Statement),
     Wipe(usize),
     Heartbeat(usize, Statement),
+    /// The peer forgets this vote, and all its later ones.
+    Restore(usize, Statement),
+    /// The peer asks the others, of whom this one does not answer.
+    Resume(usize, Option<usize>),
 }
 
 fn founders() -> Journal {
@@ -71,7 +89,8 @@ impl World {
     fn seat(&self, peer: usize, Statement { epoch, round, .. }: Statement) -> Option<usize> {
         let (earlier, rest) = self.rounds.split_at_checked(epoch.0 as usize - 1)?;
         let turn = earlier.iter().sum::<u32>() + round.0;
-        Some((peer + turn as usize) % HONEST).filter(|seat| *seat < 3 && Some(&round.0) <= rest.first())
+        Some((peer + turn as usize) % HONEST)
+            .filter(|seat| (*seat < 3 || self.has_no_liar) && Some(&round.0) <= rest.first())
     }
 
     fn may_send(&self, peer: usize, statement: Statement) -> bool {
@@ -80,7 +99,9 @@ impl World {
             Motion::Notarize(block) if is_rival(block) => 2,
             _ => 0,
         };
-        self.seat(peer, statement).is_some_and(|seat| !self.is_split || seat == 1 || seat == side)
+        // With no liar, the quorums share peers 1 and 2.
+        let place = |seat| if self.has_no_liar { peer.div_ceil(2) } else { seat };
+        self.seat(peer, statement).map(place).is_some_and(|seat| !self.is_split || seat == 1 || seat == side)
     }
 
     fn choices(&self, journal: &Journal, certificates: &[Statement]) -> Choices {
@@ -103,6 +124,7 @@ impl Model for World {
             journals,
             votes: Vec::new(),
             certificates: Arc::default(),
+            receipts: BTreeSet::new(),
             stale: None,
             has_wiped: false,
         }]
@@ -122,6 +144,7 @@ impl Model for World {
                 }
             }
         }
+        self.restores(state, actions);
         let Some(peer) = self.wiped else { return };
         actions.extend((!state.has_wiped).then_some(Action::Wipe(peer)));
         let covers_heartbeat = |certificate: &&Statement| {
@@ -148,12 +171,15 @@ impl Model for World {
                 if let Err(place) = state.votes.binary_search(&vote) {
                     state.votes.insert(place, vote);
                 }
-                let seats = 1 + state.votes.iter().filter(|(other, _)| *other == statement).count();
+                let seats = usize::from(!self.has_no_liar)
+                    + state.votes.iter().filter(|(other, _)| *other == statement).count();
                 if seats >= if self.flaw == Some(Flaw::SmallQuorum) { 2 } else { 3 } {
                     Arc::make_mut(&mut state.certificates).push(statement);
                     Arc::make_mut(&mut state.certificates).sort();
                 }
             }
+            Action::Restore(peer, first_lost) => self.restore(&mut state, peer, first_lost),
+            Action::Resume(peer, dead) => self.resume(&mut state, peer, dead)?,
             Action::Wipe(peer) => {
                 let is_hasty = self.flaw == Some(Flaw::NoHeartbeat);
                 state.journals[peer] = Arc::new(if is_hasty { founders() } else { Journal::default() });
@@ -184,7 +210,7 @@ pub const SAFE: &str = "a certified block is never reversed";
 
 impl State {
     pub fn certified(&self) -> impl Iterator<Item = ((Epoch, Round), BlockId)> {
-        self.certificates.iter().filter_map(|each| match each.motion {
+        self.certificates.iter().chain(&self.receipts).filter_map(|each| match each.motion {
             Motion::Certify(block) => Some(((each.epoch, each.round), block)),
             _ => None,
         })

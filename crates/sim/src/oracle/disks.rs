@@ -8,6 +8,7 @@ use proofs::pieces::{Gathered, Share};
 use proofs::{Height, Leaf};
 use protocol::effect::Disk;
 use protocol::record::{Record, Shelf, Shelved};
+use protocol::resume::Doubt;
 
 use super::Oracle;
 use crate::network::Place;
@@ -20,6 +21,8 @@ struct Stored {
     unsynced: Vec<Written>,
     /// Its files have been tampered with since it was last opened.
     is_in_doubt: bool,
+    /// They have been at some time.
+    was_tampered_with: bool,
     /// It was told that it may drop the blocks below this, which the archive must then have.
     pruned: Height,
     /// Its journal is known to lack no vote.
@@ -61,7 +64,13 @@ impl Disks {
     }
 
     pub fn doubt(&mut self, place: Place) {
-        self.0.entry(place).or_default().is_in_doubt = true;
+        let stored = self.0.entry(place).or_default();
+        (stored.is_in_doubt, stored.was_tampered_with) = (true, true);
+    }
+
+    /// A false alarm would keep a peer from voting in a stuck log.
+    pub fn check_doubt(&self, place: Place) {
+        assert!(self.0[&place].was_tampered_with, "peer {place} doubts a journal that is sound");
     }
 
     /// As many of a block's pieces as it takes, if honest disks have that many.
@@ -81,6 +90,16 @@ impl Oracle {
     /// Some peer was told that it may drop the blocks below this.
     pub fn pruned(&self) -> Height {
         self.disks.pruned()
+    }
+
+    /// Its operator has vouched for its journal.
+    pub fn trust(&mut self, place: Place) {
+        self.disks.complete(place);
+    }
+
+    /// Its disk is swapped for another, and it is excused nothing else.
+    pub fn swap_disk(&mut self, place: Place) {
+        self.disks.doubt(place);
     }
 
     /// Notes a group of writes. Returns how many of all those unsynced come before its last request to sync.
@@ -129,12 +148,22 @@ impl Oracle {
             let lost = stored.votes.difference(&votes).find(|vote| Some((vote.epoch, vote.round)) >= tip);
             assert_eq!(lost, None, "peer {place} lost a vote that it had synced, and its tip is at {tip:?}");
         }
-        let has_journal = journal.iter().any(|record| matches!(record, Record::Complete));
-        let pruned = stored.pruned;
-        if std::mem::replace(stored, Stored { shares, votes, has_journal, pruned, ..Stored::default() })
-            .is_in_doubt
+        let has_journal = journal.iter().fold(false, |has_journal, record| match record {
+            Record::Complete => true,
+            Record::Doubted(Doubt::Lost) => false,
+            _ => has_journal,
+        });
+        let Stored { pruned, was_tampered_with, .. } = *stored;
+        if std::mem::replace(
+            stored,
+            Stored { shares, votes, has_journal, pruned, was_tampered_with, ..Stored::default() },
+        )
+        .is_in_doubt
         {
             self.audit();
+        }
+        if !self.machines[place].lies && journal.iter().any(|record| matches!(record, Record::Doubted(_))) {
+            self.disks.check_doubt(place);
         }
     }
 }

@@ -1,0 +1,51 @@
+//! Whether a restarted peer may vote on the word of its journal, in a log that is stuck without it.
+//!
+//! The peer can show no round to be new then, so it needs a journal that lacks none of its votes. The store holds the
+//! journal against a note that is kept outside the data, and the seat holds it against what others show.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofs::certificate::Statement;
+use proofs::{Epoch, Round};
+
+/// Why a journal may lack a vote that was sent. The worse comes later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Doubt {
+    /// The journal agrees with the note, but the note is a copy too, so both may be old.
+    Copied,
+    /// The journal is missing or damaged, or is known to lack a vote.
+    Lost,
+}
+
+/// Who has told a restarted peer what they remember. The more come later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Answered {
+    Few,
+    /// Two-thirds of the seats that were asked, and the rest have had time to start.
+    Most,
+    AllAsked,
+    EverySeat,
+}
+
+pub fn may_resume(doubt: Option<Doubt>, answered: Answered) -> bool {
+    match doubt {
+        None => answered >= Answered::Most,
+        Some(Doubt::Copied) => answered == Answered::EverySeat,
+        Some(Doubt::Lost) => false,
+    }
+}
+
+/// What a disk knew of its peer's votes when the peer started.
+pub struct Remembered {
+    /// The last round that it knew to be certified. Votes up to there may have been dropped on purpose.
+    pub certified: (Epoch, Round),
+    pub votes: BTreeSet<Statement>,
+}
+
+impl Remembered {
+    /// Votes are synced before they are sent, so if the peer cast this one, its disk is old.
+    pub fn lacks(&self, vote: &Statement) -> bool {
+        (vote.epoch, vote.round) > self.certified && !self.votes.contains(vote)
+    }
+}

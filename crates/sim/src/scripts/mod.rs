@@ -1,0 +1,57 @@
+//! Scripted troubles that no seed draws. Each is within the promises.
+
+mod restarts;
+
+use std::time::Duration;
+
+use proofs::{Height, Shards};
+use tokio::time::sleep;
+
+use crate::network::Place;
+use crate::world::{Sim, World};
+use crate::{Character, Plan, story};
+
+/// Equal, honest peers with the usual length of epoch, and no faults.
+fn calm(peers: usize) -> Plan {
+    let mut plan = Plan::new(1);
+    (plan.settings.epoch_blocks, plan.settings.keepers_per_shard, plan.settings.crew) = (1000, 20, 5);
+    (plan.settings.shards, plan.settings.fold_period) = (Shards::new(1).unwrap(), 4);
+    Plan {
+        stakes: vec![1000; peers],
+        peers: (0..peers).map(|broker| Character { broker, ..Character::default() }).collect(),
+        faults: Vec::new(),
+        latency_ms: 20,
+        slowness_ms: 5,
+        ..plan
+    }
+}
+
+fn play(plan: Plan, script: impl AsyncFnOnce(&Sim)) {
+    let played = proofs::memo::during(|| crate::catch(|| story::stage(plan, script)));
+    played.unwrap_or_else(|why| panic!("{why}"));
+}
+
+async fn seconds(count: u64) {
+    sleep(Duration::from_secs(count)).await;
+}
+
+/// Waits for `is_done`, and says whether it came about within `limit` seconds.
+async fn within(sim: &Sim, limit: u64, is_done: impl Fn(&mut World) -> bool) -> bool {
+    let deadline = sim.now_ms() + 1000 * limit;
+    while !sim.with(&is_done) && sim.now_ms() < deadline {
+        sleep(Duration::from_millis(50)).await;
+    }
+    sim.with(&is_done)
+}
+
+async fn reach(sim: &Sim, height: u64) {
+    assert!(within(sim, 600, |world| world.outside.oracle.saved >= Height(height)).await);
+}
+
+fn kill(sim: &Sim, place: Place) {
+    sim.with(|World { hosts, outside, .. }| hosts[place].kill(outside, false));
+}
+
+fn start(sim: &Sim, place: Place) {
+    sim.with(|World { hosts, outside, .. }| hosts[place].release(outside, 0));
+}

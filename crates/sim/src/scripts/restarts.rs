@@ -1,0 +1,207 @@
+//! Peers that restart in a stuck log, on their own disks or on old ones.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use client::{Booked, Booking};
+use protocol::resume::Doubt;
+
+use super::{calm, kill, play, reach, seconds, start, within};
+use crate::brokers::Office;
+use crate::host::{Disks, Restore};
+use crate::network::Place;
+use crate::plan::text;
+use crate::world::{Sim, World};
+
+/// Says whether the slot went to this office.
+async fn book(sim: &Sim, office: usize) -> bool {
+    let office = Office::open(sim, office, Rc::default(), Duration::from_secs(60));
+    let booking = Booking::new(vec![vec![text("dock/door-1/0800")]], office.fresh_value());
+    office.book(&booking, false).await == Ok(Booked::Choice(0))
+}
+
+fn back_up(sim: &Sim) -> [(Place, Disks); 2] {
+    sim.with(|world| [1, 2].map(|place| (place, world.hosts[place].disks.copy())))
+}
+
+/// Leaves them down. The oracle still holds them to every vote that they have sent.
+fn put_back(sim: &Sim, backups: impl IntoIterator<Item = (Place, Disks)>, restore: Restore) {
+    sim.with(|World { hosts, outside, .. }| {
+        for (place, backup) in backups {
+            hosts[place].kill(outside, true);
+            outside.oracle.swap_disk(place);
+            hosts[place].disks.restore(backup, restore);
+        }
+    });
+}
+
+fn restart(sim: &Sim, place: Place) {
+    kill(sim, place);
+    start(sim, place);
+}
+
+fn doubts(sim: &Sim) -> [Option<Doubt>; 2] {
+    sim.with(|world| [1, 2].map(|place| world.hosts[place].status().expect("it is up").0.seat.doubt))
+}
+
+/// Whether two more blocks are saved within `limit` seconds. One might have had its votes already.
+async fn moves_within(sim: &Sim, limit: u64) -> bool {
+    let height = sim.oracle().saved;
+    within(sim, limit, |world| world.outside.oracle.saved > height.next()).await
+}
+
+/// Peers 1 and 2 go back to before a booking that only peer 0 then has, and that peer is down. The backups are as new
+/// as all that peer 3 knows, so no one can show that they are old.
+async fn lose_a_booking(sim: &Sim, restore: Restore) {
+    reach(sim, 5).await;
+    kill(sim, 3);
+    reach(sim, 8).await;
+    let backups = back_up(sim);
+    assert!(book(sim, 0).await);
+    kill(sim, 0);
+    put_back(sim, backups, restore);
+    seconds(5).await;
+    (1..4).for_each(|place| start(sim, place));
+}
+
+/// Once the peer that has the booking is back, an operator may vouch for the others.
+async fn expect_to_wait_for_the_peer_that_has_the_booking(sim: &Sim) {
+    assert!(!book(sim, 1).await, "two brokers have booked one slot");
+    start(sim, 0);
+    assert!(!moves_within(sim, 60).await);
+    assert_eq!(doubts(sim), [Some(Doubt::Lost); 2]);
+    sim.with(|world| world.hosts[1].trusts_disk = true);
+    restart(sim, 1);
+    assert!(moves_within(sim, 15).await);
+    assert!(!book(sim, 1).await, "two brokers have booked one slot");
+    // The other one's doubt lasts until its heartbeat is saved.
+    seconds(5).await;
+    assert_eq!(doubts(sim), [None; 2]);
+}
+
+#[test]
+fn peers_whose_data_is_old_do_not_vote_in_a_stuck_log_however_often_they_restart() {
+    play(calm(4), async |sim| {
+        lose_a_booking(sim, Restore::Data).await;
+        for _ in 0..2 {
+            assert!(!moves_within(sim, 30).await);
+            (1..4).for_each(|place| restart(sim, place));
+        }
+        expect_to_wait_for_the_peer_that_has_the_booking(sim).await;
+    });
+}
+
+#[test]
+fn peers_whose_folders_are_copies_do_not_vote_in_a_stuck_log_while_a_seat_has_not_answered() {
+    play(calm(4), async |sim| {
+        lose_a_booking(sim, Restore::Folder).await;
+        assert!(!moves_within(sim, 30).await);
+        (1..4).for_each(|place| restart(sim, place));
+        seconds(1).await;
+        assert_eq!(doubts(sim), [Some(Doubt::Copied); 2]);
+        expect_to_wait_for_the_peer_that_has_the_booking(sim).await;
+    });
+}
+
+#[test]
+fn restored_images_wait_for_a_peer_that_is_slow_to_start() {
+    play(calm(4), async |sim| {
+        lose_a_booking(sim, Restore::Image).await;
+        seconds(6).await;
+        start(sim, 0);
+        assert!(!book(sim, 1).await, "two brokers have booked one slot");
+        assert_eq!(doubts(sim), [Some(Doubt::Lost); 2]);
+    });
+}
+
+/// No rule can tell this from a power cut, as `journal/old-disks.md` shows.
+#[test]
+#[should_panic(expected = "voted for both")]
+fn restored_images_beside_a_dead_peer_do_not_fork_the_log() {
+    play(calm(4), async |sim| {
+        lose_a_booking(sim, Restore::Image).await;
+        assert!(!book(sim, 1).await, "two brokers have booked one slot");
+    });
+}
+
+/// The images are older than peer 3's disk, so it shows them votes of their own that they lack.
+#[test]
+fn peers_that_are_shown_that_their_disks_are_old_do_not_vote_on_their_word_and_remember_that() {
+    play(calm(4), async |sim| {
+        reach(sim, 5).await;
+        let backups = back_up(sim);
+        kill(sim, 0);
+        reach(sim, 15).await;
+        seconds(1).await;
+        kill(sim, 3);
+        start(sim, 0);
+        reach(sim, 20).await;
+        assert!(book(sim, 0).await);
+
+        kill(sim, 0);
+        put_back(sim, backups, Restore::Image);
+        seconds(5).await;
+        (1..4).for_each(|place| start(sim, place));
+        assert!(!moves_within(sim, 30).await);
+        // Their disks now have all that peer 3 could show them.
+        (1..3).for_each(|place| restart(sim, place));
+        expect_to_wait_for_the_peer_that_has_the_booking(sim).await;
+    });
+}
+
+#[test]
+fn a_federation_whose_folders_were_all_moved_resumes_once_every_seat_has_answered() {
+    play(calm(16), async |sim| {
+        reach(sim, 5).await;
+        (0..16).for_each(|place| kill(sim, place));
+        let start_moved = async |place: Place| {
+            sim.with(|World { hosts, outside, .. }| {
+                outside.oracle.swap_disk(place);
+                hosts[place].disks.files.renumber();
+            });
+            start(sim, place);
+            seconds(1).await;
+        };
+        for place in 1..16 {
+            start_moved(place).await;
+        }
+        assert!(!moves_within(sim, 60).await);
+        start_moved(0).await;
+        assert!(moves_within(sim, 15).await);
+        seconds(5).await;
+        assert_eq!(doubts(sim), [None; 2]);
+    });
+}
+
+/// How many seconds the log stands still after a power cut, from which the first `dead` peers do not come back.
+async fn cut_power(sim: &Sim, dead: usize) -> u64 {
+    reach(sim, 3).await;
+    sim.with(|World { hosts, outside, .. }| hosts.iter_mut().for_each(|host| host.kill(outside, true)));
+    seconds(5).await;
+    (dead..sim.plan.peers.len()).for_each(|place| start(sim, place));
+    let started = sim.now_ms();
+    moves_within(sim, 600).await;
+    (sim.now_ms() - started).div_ceil(1000)
+}
+
+#[test]
+fn after_a_power_cut_the_log_resumes_at_once_if_all_are_back_and_within_15_s_if_one_is_not() {
+    for (dead, limit) in [(0, 5), (1, 15)] {
+        play(calm(4), async |sim| {
+            let took = cut_power(sim, dead).await;
+            assert!(took <= limit, "the log stood still for {took} s");
+        });
+    }
+}
+
+#[test]
+fn a_large_pool_resumes_soon_after_a_power_cut_though_its_largest_member_stays_down() {
+    for (peers, crew) in [(241, 2), (401, 5)] {
+        let mut plan = calm(peers);
+        (plan.stakes[0], plan.settings.crew) = ((peers as u32 - 1) * 1000 * 60 / 140, crew);
+        play(plan, async |sim| {
+            let took = cut_power(sim, 1).await;
+            assert!(took <= 15, "the log stood still for {took} s");
+        });
+    }
+}

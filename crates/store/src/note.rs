@@ -1,0 +1,108 @@
+//! A note of the peer's last vote, kept outside its data so that restoring the data does not bring it back.
+//!
+//! Votes go into the journal with a *stamp*, which is a hash of them and of the stamp before. The note is one small
+//! file that is named after the last stamp, and is renamed before those votes leave. A rename cannot be torn, and a
+//! backup that is copied over the folder leaves the newer name in place.
+//!
+//! The file holds its own [`Birth`], by which a copy is told from the original.
+
+use std::io;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofs::{FederationId, codec};
+
+use crate::checksum::{checksum, seal, unseal};
+use crate::{Birth, Files};
+
+const NEXT: &str = "next";
+const BYTES_MAX: u64 = 256;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Stamp(u128);
+
+impl Stamp {
+    /// A founder's, until it votes.
+    pub const FIRST: Self = Self(0);
+
+    pub fn after(self, what: &impl BorshSerialize) -> Self {
+        Self(u128::from_le_bytes(checksum(&self.0.to_le_bytes(), &codec::encode(what))))
+    }
+
+    fn name(self) -> String {
+        format!("{:032x}", self.0)
+    }
+
+    fn named(name: &str) -> Option<Self> {
+        u128::from_str_radix(name, 16).ok().map(Self).filter(|stamp| stamp.name() == name)
+    }
+}
+
+/// What the note's folder holds.
+pub struct Found {
+    files: Arc<dyn Files>,
+    federation: FederationId,
+    /// There is one, unless the folder has been tampered with.
+    pub stamps: Vec<Stamp>,
+}
+
+/// A note that is in the file that it was first written to.
+pub struct Note {
+    files: Arc<dyn Files>,
+    stamp: Stamp,
+}
+
+impl Found {
+    pub fn read(files: Arc<dyn Files>, federation: FederationId) -> io::Result<Self> {
+        // A rename that outlived the process may not be durable yet.
+        files.sync_names()?;
+        let stamps = files.names()?.iter().filter_map(|name| Stamp::named(name)).collect();
+        Ok(Self { files, federation, stamps })
+    }
+
+    /// The birth that a file of this federation's says that it had.
+    fn written_birth(&self, stamp: Stamp) -> io::Result<Option<Birth>> {
+        let bytes = self.files.read(&stamp.name(), 0, BYTES_MAX)?;
+        Ok(unseal(&self.federation.0.0, &bytes).and_then(|birth| codec::decode(birth).ok()))
+    }
+
+    pub fn original(&self) -> io::Result<Option<Note>> {
+        let [stamp] = self.stamps[..] else { return Ok(None) };
+        let is_original = self.written_birth(stamp)? == Some(self.files.birth(&stamp.name())?);
+        Ok(is_original.then(|| Note { files: self.files.clone(), stamp }))
+    }
+
+    /// Whether the peer may have voted in this federation.
+    pub fn is_used(&self) -> io::Result<bool> {
+        let mut later = self.stamps.iter().filter(|stamp| **stamp != Stamp::FIRST);
+        later.try_fold(false, |is_used, stamp| Ok(is_used || self.written_birth(*stamp)?.is_some()))
+    }
+
+    /// Writes a new note in place of whatever was found. `stamp` names it, given its birth.
+    pub fn renew(self, stamp: impl FnOnce(Birth) -> io::Result<Stamp>) -> io::Result<Note> {
+        let Self { files, federation, stamps } = self;
+        files.remove(NEXT)?;
+        files.truncate(NEXT, 0)?;
+        let birth = files.birth(NEXT)?;
+        files.write(NEXT, 0, &seal(&federation.0.0, codec::encode(&birth)))?;
+        files.sync(NEXT)?;
+        let stamp = stamp(birth)?;
+        files.rename(NEXT, &stamp.name())?;
+        stamps.iter().filter(|old| **old != stamp).try_for_each(|old| files.remove(&old.name()))?;
+        files.sync_names()?;
+        Ok(Note { files, stamp })
+    }
+}
+
+impl Note {
+    pub fn stamp(&self) -> Stamp {
+        self.stamp
+    }
+
+    /// The journal must have synced `stamp`, or a crash would make a sound journal look old.
+    pub fn advance(&mut self, stamp: Stamp) -> io::Result<()> {
+        self.files.rename(&self.stamp.name(), &stamp.name())?;
+        self.stamp = stamp;
+        self.files.sync_names()
+    }
+}

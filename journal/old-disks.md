@@ -1,0 +1,79 @@
+# Old disks forked a stuck log
+
+## How it showed
+
+Four peers, and no liar. p3 is down, and the `data` of p1 and p2 is copied. A slot is booked, which p0, p1 and p2 certify. p0 is
+cut off, p1 and p2 start from the copies, and p3 starts. After 2.5 s they voted, and the slot was booked again at the same height.
+
+## The cause
+
+In a stuck log a peer can show no round to be new, so it falls back on its journal. `Record::Complete` was taken at its word, and a
+backup has that record too. Nothing looked at the peer's own votes in what others showed it. The documents called such a disk faulty.
+
+## The rule now
+
+It is in `protocol/src/resume.rs`. A journal is sound, *copied* or *lost*, and a doubt is written into it, so a restart does not end one.
+
+| what the peer finds | its journal is | in a stuck log it votes |
+| --- | --- | --- |
+| the journal lacks the vote that the note names | lost | only with `--trust-disk` |
+| a header, a certificate or a recalled vote has a vote of its own that the disk lacked, after the disk's last certified round | lost | the same |
+| the note is missing, damaged, or in another file than it was written to | copied | once every seat has answered, or with `--trust-disk` |
+| none of these | sound | once all whom it asked have answered; or two-thirds, 8 s after its start |
+
+In each case it first fetches every header that it has heard of. While the log moves, the heartbeat ends any doubt, as before.
+
+**The note** is one file in `data.note`, beside `data`. Each group of votes goes into the journal with a stamp, a hash of the votes
+and of the stamp before. The journal is synced, the file is renamed after the stamp, its folder is synced, and then the votes leave.
+
+- *Why a name, and not contents.* `cp -a` over a folder writes into the files that are there, so a note in a file's contents would go back
+  with its inode and birth time unchanged. A newer name survives that. A rename cannot be torn either, so there is no second slot.
+- *Why a hash, and not a count or the last vote.* Two copies of a folder can reach one count by different votes. And a restarted peer syncs its
+  old votes again, so the last one noted may well be in an old journal.
+- *Why the journal first.* The other way round, any power cut between the two would make a sound journal look old.
+- A copy's note gets a new stamp, or restoring `data` once more would take back the doubt. `found` does not make a founder of a peer whose note has moved.
+- Only verified votes count against a disk, so no liar can put a journal in doubt. Headers whose votes were left unchecked show nothing.
+
+**`status`.** A seat in doubt tells twelve others a second why it abstains. So every seat names it, says to start whoever is down before
+using `--trust-disk`, and no longer points to `recover` for a peer that is up.
+
+## What no rule can close
+
+An image of a whole machine, or a file system's snapshot, brings the note back with its inode. Take two histories.
+
+- A: p0 dies for good at time t, and the others lose power. They start again at time u.
+- B: at t, images are taken of p1 and p2, and p3 stops. p0, p1 and p2 certify a booking. p0 is cut off, and at u the images and p3 start.
+
+From u on, p1, p2 and p3 have the same disks and clocks in both, and get the same messages. So any rule does the same in both. If it ever resumes in A, it
+certifies another block at the booking's height in B. If it never does, a federation in which some seat is always dead never outlives a power cut.
+Waiting longer moves u and changes nothing. Asking for more than 134 answers only lowers the number of dead that A may have.
+
+What we looked at: the time since the last vote (a power cut can be as long as a backup is old); the boot's id (both change it); a counter in
+hardware (most laptops and virtual machines offer none, and a virtual one is in the image); a note kept by other peers (those who hold it are the ones
+that are cut off, or restored). Each either is in the image, or is an answer that A must do without.
+
+So it takes images *and* liars with over 66 seats between them, a stuck log, and that no honest peer that knows better is heard in time.
+
+A liar that answers and shows nothing hides as much as a dead peer. So a *copied* folder is not safe beside one either, if the two have over
+66 seats and the copy lacks only votes that no honest peer can show. The same argument holds, with A as an honest move of the folder. Here
+there is a way out, which is never to resume on a copy. We did not take it: a federation that was made in one place and copied out would not start.
+On a file system with no birth times, a copy that gets the same inode looks like an image.
+
+The expected failures are `restored_images_beside_a_dead_peer_do_not_fork_the_log` (`sim`), and `old_images_are_safe_beside_a_dead_peer` and
+`old_folders_are_safe_beside_a_liar` (the model check).
+
+## Tests
+
+- `sim`, `scripts/restarts.rs`: old data, copied folders, images that are shown their own votes, and images beside a peer that is slow to start.
+  The seeds' `OldDisk` now restores the data, the folder or the image, and the oracle excuses no vote after the first kind.
+  It also fails any run in which a peer doubts a journal that no one has touched.
+- `store`: `each_way_of_restoring_real_files_is_noticed`, `data_that_lacks_a_vote_stays_in_doubt_through_crashes_and_later_votes`.
+- `harborline`: `peers_whose_data_was_restored_book_no_slot_twice_and_every_status_says_what_to_do`, on real processes.
+- [The model check](model-check.md) runs `may_resume` and `Remembered` themselves, and finds a fork without the note or its birth.
+
+## What it costs
+
+- A second sync for each vote, so two more in a booking. On a busy machine a rename and its sync took 0.4 ms or more.
+- After a restart of all, a dead peer among those asked makes the log wait 8 s, where it was 2.5 s.
+- Old data on more than 66 seats stops the log until an operator acts, as empty disks already did.
+- The journal's format is now version 2, and there is one new message.
