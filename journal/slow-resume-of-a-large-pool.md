@@ -15,3 +15,13 @@ doubling it takes 43 s, and without the members off duty 27 s. In 20 more runs o
 
 **The cost** is handshakes, when a restart takes over 4 s: twelve for each member off duty, and up to 200 for each member if much stake is dead.
 That has not been measured on many machines.
+
+## The wait was taken for a slow round
+
+The first round after a start lasts as long as its seats wait, and the pacemaker took that for the time that voting takes. So the next timeouts were up to three
+times too long. A member now takes no times from a round that began before it could vote. The two tests in `sim/tests/load.rs` whose names begin
+`as_an_epoch_begins` pass with that, and the one with every lie did not before.
+
+We came to this through `one_brokers_flood_neither_keeps_out_nor_long_delays_a_heavier_load`, which missed its p99 of 5 s, at 5,441 ms, once seats waited 25 ms longer
+for the last answer. It passes again, but this fix is not shown to be why. Over seeds 1 to 8 that load misses on one seed before the change of rule (5,406 ms), on one after it,
+and on one with this fix (5,254 ms). So the system is at that limit, and any change of timing can tip the test.

@@ -330,7 +330,8 @@ impl Duty {
         let was_skipped = self.agreement.parent().is_some_and(|(notarized, _)| notarized < left);
         if was_skipped {
             self.note_skip(held)
-        } else {
+        } else if self.agreement.is_voting() && held.voting_since < self.schedule.timing.entered_at {
+            // A round that waited for its seats to start says nothing of how long rounds take.
             self.note_block(cx, &mut held.pacemaker)
         }
         self.log_end(cx, was_skipped);
