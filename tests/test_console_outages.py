@@ -29,7 +29,6 @@ def test_a_write_that_hangs_is_asked_for_again(desk):
         expect(result(page)).to_contain_text(re.compile("Booked L1|Not confirmed yet"), timeout=PATIENCE_MS)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue)
 def test_a_refusal_is_told_though_a_try_was_lost(federation, desk, facility):
     page = desk("b0")
     request = hold(page, "**/v1/appointments")
@@ -37,8 +36,7 @@ def test_a_refusal_is_told_though_a_try_was_lost(federation, desk, facility):
     request()
     federation.add_facility("b3", facility, closures=[{"start": DAY, "end": DAY}])
     request().abort()
-    with known_issue():
-        expect(result(page)).to_contain_text("closed", timeout=2 * LAG_MS)
+    expect(result(page)).to_contain_text("closed", timeout=2 * LAG_MS)
 
 
 @pytest.mark.xfail(strict=True, raises=KnownIssue)

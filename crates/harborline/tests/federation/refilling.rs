@@ -102,7 +102,9 @@ fn a_recovery_refills_a_shard_that_lost_its_keepers_from_the_archive_that_the_su
         let names = Vec::from_iter(lost.iter().map(|peer| peer.name.as_str())).join(",");
         lost.iter().for_each(|peer| peer.kill());
         federation.stop(Signal::TERM);
-        federation.run(&format!("dev recover --drop-peer {names}")).says(0, "resumes it");
+        federation
+            .run(&format!("dev recover --drop-peer {names} --accept-loss shards,blocks,notarized"))
+            .says(0, "resumes it");
 
         let _running = Vec::from_iter(federation.list().iter().map(Peer::restart));
         let peer = &federation.peers[0];

@@ -61,6 +61,7 @@ impl Salvage {
                 Record::Step(step) => _ = steps.insert(step.leaf.id(), step),
                 Record::Certificate(votes) => certificates.push(votes),
                 Record::Complete => has_every_vote = true,
+                Record::Doubted(_) => has_every_vote = false,
                 Record::Vote(_) | Record::Evidence(_) => {}
             }
         }

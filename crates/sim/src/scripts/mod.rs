@@ -2,6 +2,7 @@
 
 mod false_folds;
 mod outages;
+mod restarts;
 mod uncertified;
 
 use std::sync::Arc;
