@@ -9,7 +9,7 @@ use crate::registry::{Broker, Registry};
 use crate::{BrokerId, Genesis, Hash, SecretKey};
 
 impl Genesis {
-    fn signers(&self) -> &Registry {
+    pub(crate) fn signers(&self) -> &Registry {
         self.predecessor().map_or(self.registry(), |old| &old.signers)
     }
 

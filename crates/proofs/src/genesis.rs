@@ -259,11 +259,14 @@ impl Genesis {
         let front = <(Founding, Roster, FederationId)>::deserialize_reader(reader);
         let (founding, roster, id) = front.map_err(|error| codec::Malformed(error.to_string()))?;
         let genesis = Self::with(founding, roster);
-        if genesis.id() == id {
-            genesis.federation.settings.check().map(|()| genesis)
-        } else {
-            Err(changed())
+        if genesis.id() != id {
+            return Err(changed());
         }
+        // A table with rows hidden has the same root, and a smaller total of stake.
+        if ![&**genesis.registry(), genesis.signers()].iter().all(|each| each.broker_table().is_whole()) {
+            return Err(codec::Malformed("it leaves brokers out".into()).into());
+        }
+        genesis.federation.settings.check().map(|()| genesis)
     }
 
     pub fn to_front(&self) -> Vec<u8> {

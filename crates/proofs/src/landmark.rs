@@ -232,6 +232,7 @@ impl Route {
     /// Accepts `leaf` as the route's end, for a verifier that trusts `from`.
     pub fn verify(&self, genesis: &Genesis, from: &Header, leaf: Leaf) -> Result<CertifiedHeader, BadProof> {
         let mut trusted = drifted(genesis.registry().broker_table(), &self.drift, from.brokers)?;
+        BadProof::unless(trusted.is_whole(), "some brokers are hidden, so their stake cannot be counted")?;
         let (mut at, mut new_keys) = (from.height, 0);
         for (drift, landmark) in &self.hops {
             BadProof::unless(landmark.block.height > at, "the landmarks are out of order")?;

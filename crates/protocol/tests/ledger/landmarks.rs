@@ -1,10 +1,12 @@
 //! Landmarks, as a newcomer checks them, and the forgeries that it must refuse.
 
 use fixtures::{Log, broker, found, secret, settings, voting};
+use proofs::codec::{decode, encode};
+use proofs::genesis::Founding;
 use proofs::landmark::{self, Route};
-use proofs::registry::{Action, Decree, Order, Refusal, Voter};
+use proofs::registry::{Action, Decree, Order, Refusal, Topic, Voter};
 use proofs::transaction::SignedTransaction;
-use proofs::{BadProof, BrokerId, Header, Height};
+use proofs::{BadProof, BrokerId, Genesis, Header, Height, PeerId, Writer};
 
 use crate::{COMMITTED, refused};
 
@@ -146,4 +148,31 @@ fn a_history_that_a_minority_or_retired_keys_have_forged_is_refused() {
     assert_eq!(reach(&leaked), Some(24));
     let pin = real.tip.header();
     assert!(follow(&leaked, &leaked.tip.registry.route(pin.height).unwrap(), pin).is_err());
+}
+
+/// `harborline join` takes the front of the genesis file from a contact, and hiding brokers leaves its identity as it is.
+#[test]
+fn a_contact_that_hides_brokers_from_the_genesis_front_cannot_sign_a_landmark_alone() {
+    let genesis = found(&[&[(10, 1); 10][..], &[(1, 1)]].concat(), settings());
+    let front_showing = |topic| {
+        let registry = genesis.registry().excerpt(topic).into_registry().into();
+        let rest =
+            (Founding { registry, ..genesis.founding().clone() }, genesis.pool().roster(), genesis.id());
+        Genesis::from_front(&mut &[&genesis.to_front()[..12], &encode(&rest)].concat()[..])
+    };
+    let whole = front_showing(Topic::Brokers).unwrap();
+    let only_itself = front_showing(Topic::Writer(Writer { broker: BrokerId(10), peer: PeerId(u32::MAX) }));
+
+    // Broker 10 has under a hundredth of the stake, and no one else signs.
+    let mut forged = Log::new(genesis.clone());
+    to_landmark(&mut forged);
+    let (block, brokers) = (forged.tip.id, forged.tip.header().brokers);
+    let signature = voting("b10").sign(&landmark::digest(genesis.id(), block, brokers));
+    let (no_drift, hops, signers) = (0u16, 1u8, (2u16, [0u8, 1 << 2]));
+    let route: Route =
+        decode(&encode(&(no_drift, hops, no_drift, block, brokers, signers, signature))).unwrap();
+    let follow = |front: &Genesis| route.verify(front, &front.header(), forged.tip.leaf.clone()).is_ok();
+    assert!(!follow(&whole));
+    assert!(!only_itself.as_ref().is_ok_and(follow), "a hundredth of the stake signed a landmark alone");
+    assert!(only_itself.is_err(), "it would be stored, and given to later newcomers");
 }
