@@ -190,8 +190,6 @@ On 10a503b, `scripts/destroy 30 --keys 200000` passed, with repairs of 20 to 38 
 
 ## What it does not do
 
-- A client or peer that needs a pruned header to follow the log, because no landmark bridges the gap, does not look for it in
-  the archive. Clients look there for old blocks once they are at the tip, and to tie a landmark to their own header.
 - A lost shard is rebuilt from whole blocks, which takes hours at full scale.
 - An epoch's contents go in one message, so epochs of over about 100,000 blocks cannot be archived.
 - If an epoch is lost before it is ever safe, later ones are still spread over the archivists, but none counts as archived, and so seats drop nothing.

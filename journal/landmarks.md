@@ -69,9 +69,9 @@ Since 7d7b018 the client makes the proof itself. It needs one old header for eac
 all. It need not trust the member that names the archivists, since the proof is checked at the end. We could have believed the
 closing root that the new registry lists for the client's old epoch, which is one question, but that is again the new log's own
 word. The price is an epoch's contents for each header: about 10 MB after a month, by arithmetic. The test runs the same keys
-twice, so that both logs have good landmarks. A *peer* that leaps still asks for no such proof. Its gateway does.
+twice, so that both logs have good landmarks. A peer [now does the same](untied-leap.md).
 
-Retired voting keys cannot sign a landmark. But someone with a quorum of the first pool's keys can forge a log that is too young
+A landmark alone is [no longer believed](forged-landmark.md). But someone with a quorum of the first pool's keys can forge a log that is too young
 to need one, and a newcomer who has only genesis and hears no honest peer cannot tell. A rule by the clock would also refuse
 a federation that had really stood still. The invitation's pin is the answer to that.
 

@@ -36,8 +36,11 @@ pub struct Config {
     pub patience: Duration,
     /// A read fails if the newest block that anyone can show is older than this.
     pub age_max: Duration,
-    /// Peers to ask the way, since those that the client knows of may all have gone.
+    /// Peers to ask the way, since those that the client knows of may all have gone. If they have, and the client is
+    /// new or has slept for a day, it takes the word of most of these for a landmark.
     pub contacts: Vec<Contact>,
+    /// The operator's own peer, whose word alone seconds a landmark. It should be the first of the contacts too.
+    pub own_peer: Option<Contact>,
     /// A closing header to start from, which an invitation vouched for.
     pub pin: Option<CertifiedHeader>,
     /// The enrolled key to read as, since peers answer no one else. By default, the first given to [`Client::broker`].
@@ -94,6 +97,7 @@ impl Config {
             patience: minute,
             age_max: minute,
             contacts: Vec::new(),
+            own_peer: None,
             pin: None,
             reader: None,
         }

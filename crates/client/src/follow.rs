@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::ask::Pace;
 use crate::client::{Core, RESPITE, persist, until};
+use crate::leap::NOT_HELD;
 use crate::remote::{Remote, Reply};
 use crate::standing::{Blame, Order};
 use crate::trust::{Tie, joins};
@@ -305,43 +306,58 @@ impl Core {
         BadProof("its header is not shown to be on this log").into()
     }
 
-    /// The pool of `epoch`, after the newest landmark and every closing header between that and there.
+    /// The pool of `epoch`, after every closing header between the tip and there.
+    ///
+    /// Only a client that has nothing but genesis, or whose next header the shelves have dropped, looks for a
+    /// landmark. Where the brokers changed too fast for any to bridge, one is found again further on.
     async fn walk_to(&self, from: &Remote, epoch: Epoch) -> Result<Arc<Pool>, Trouble> {
-        let (settings, mut look_from) = (self.settings(), Height(0));
+        let (settings, mut look_from, mut is_pruned) = (self.settings(), Height(0), false);
         loop {
-            let held = |epoch| self.trust.read().pool(epoch).cloned();
-            if let Some(pool) = held(epoch) {
-                return Ok(pool);
-            }
-            // Where the brokers changed too fast for any landmark to bridge, one is found again further on.
-            if self.height() >= look_from && self.may_leap_to(epoch) {
-                self.leap(from).await?;
-                look_from = self.height().plus(settings.landmark_blocks());
-                continue;
+            if let Some(pool) = self.trust.read().pool(epoch) {
+                return Ok(pool.clone());
             }
             let tip = self.tip();
-            let open = settings.epoch_of(tip.height.next());
-            let tip_names = |epoch| tip.epoch.next() == epoch && tip.next_pool.is_some();
-            let wanted = match held(open) {
-                _ if epoch <= open || tip_names(epoch) => epoch,
-                None => open,
-                Some(pool) => {
-                    self.adopt(from, *self.fetch_header(from, settings.closing(open)).await?, &pool).await?;
-                    continue;
-                }
-            };
-            let naming = if tip_names(wanted) {
-                tip
+            if (is_pruned || tip.epoch == Epoch(0)) && tip.height >= look_from && self.may_leap_to(epoch) {
+                self.leap(from).await?;
+                look_from = self.height().plus(settings.landmark_blocks());
+                is_pruned &= self.height() == tip.height;
+            } else if std::mem::take(&mut is_pruned) {
+                Box::pin(self.walk_the_archive(from)).await?;
             } else {
-                self.ancestor(from, settings.closing(wanted.previous())).await?
-            };
-            let Answer::Roster(roster) = self.step(from, Question::Roster(wanted)).await?.answer else {
-                return Err(Trouble::OFF_THE_POINT);
-            };
-            let pool = Pool::verify(self.config.genesis.federation(), *roster, &naming)?;
-            BadProof::unless(pool.epoch() == wanted, "the roster is of another epoch")?;
-            self.trust.write().keep_pool(pool);
+                match self.walk_towards(from, epoch).await {
+                    Err(NOT_HELD) if settings.epoch_of(tip.height.next()) < epoch => is_pruned = true,
+                    stepped => stepped?,
+                }
+            }
         }
+    }
+
+    /// Fetches the next roster or closing header on the way to `epoch`.
+    async fn walk_towards(&self, from: &Remote, epoch: Epoch) -> Result<(), Trouble> {
+        let (settings, tip) = (self.settings(), self.tip());
+        let open = settings.epoch_of(tip.height.next());
+        let tip_names = |epoch| tip.epoch.next() == epoch && tip.next_pool.is_some();
+        let held = self.trust.read().pool(open).cloned();
+        let wanted = match held {
+            _ if epoch <= open || tip_names(epoch) => epoch,
+            None => open,
+            Some(pool) => {
+                let closing = self.fetch_header(from, settings.closing(open)).await?;
+                return self.adopt(from, *closing, &pool).await.map(drop);
+            }
+        };
+        let naming = if tip_names(wanted) {
+            tip
+        } else {
+            self.ancestor(from, settings.closing(wanted.previous())).await?
+        };
+        let Answer::Roster(roster) = self.step(from, Question::Roster(wanted)).await?.answer else {
+            return Err(Trouble::OFF_THE_POINT);
+        };
+        let pool = Pool::verify(self.config.genesis.federation(), *roster, &naming)?;
+        BadProof::unless(pool.epoch() == wanted, "the roster is of another epoch")?;
+        self.trust.write().keep_pool(pool);
+        Ok(())
     }
 
     /// A block below the tip. It is saved because the tip extends it, but its votes are unchecked: that would

@@ -1,24 +1,26 @@
-//! Skipping to a landmark, for a client that is new or has slept.
+//! Getting past headers that the shelves have dropped, for a client that is new or has slept.
 //!
-//! The landmark is checked against the brokers that the client's own header names. The log beyond it must still
-//! be proved to extend that header. A peer that joined since cannot do that, so the client then makes the proof
-//! itself, from a few headers in the archive.
+//! A landmark is checked against the brokers that the client's own header names, and must be
+//! [seconded](protocol::seconding). The log beyond it must still be proved to extend that header. A peer that joined
+//! since cannot do that, so the client then makes the proof itself, from a few headers in the archive. Where there is
+//! no such landmark, the client walks through the archive an epoch at a time.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use proofs::bundle::Bundle;
+use futures::stream::FuturesUnordered;
+use proofs::bundle::{Bundle, Catalog};
 use proofs::log::ConsistencyProof;
 use proofs::pool::Pool;
-use proofs::registry::Topic;
 use proofs::{BadProof, CertifiedHeader, Contact, Epoch, Height, Leaf};
 use protocol::archive::View;
 use protocol::message::{Answer, Cannot, Question};
+use protocol::seconding::{self, Seconding};
 use tokio::time::{Instant, timeout};
 
 use crate::Trouble;
-use crate::ask::Pace;
+use crate::ask::{Pace, next_by};
 use crate::client::Core;
 use crate::remote::Remote;
 use crate::trust::joins;
@@ -27,7 +29,7 @@ use crate::trust::joins;
 const REFERRAL_TIME_MAX: Duration = Duration::from_secs(1);
 /// How long archivists that a member has named get, to send an epoch's headers.
 const ARCHIVE_TIME_MAX: Duration = Duration::from_secs(10);
-const NOT_HELD: Trouble = Trouble::Cannot(Cannot::NotHeld);
+pub const NOT_HELD: Trouble = Trouble::Cannot(Cannot::NotHeld);
 
 impl Core {
     /// Whether there may be a landmark between the tip and `epoch`.
@@ -35,7 +37,7 @@ impl Core {
         self.settings().landmark_by(self.settings().closing(epoch.previous())) > self.height()
     }
 
-    /// Moves the tip past the newest landmark that `from`, or a member that it names, can show.
+    /// Moves the tip past the newest landmark that `from`, or a member that it names, can show, if that is seconded.
     pub async fn leap(&self, from: &Remote) -> Result<(), Trouble> {
         let tip = self.tip();
         let (mut found, members) = self.landmark_of(from, &tip).await?;
@@ -52,6 +54,9 @@ impl Core {
             (found, referred) = all.max_by_key(|(each, _)| each.height).unzip();
         }
         let Some(landmark) = found.filter(|landmark| landmark.height > self.height()) else { return Ok(()) };
+        if !Box::pin(self.is_seconded(&landmark, &tip)).await {
+            return Ok(());
+        }
 
         let epoch = landmark.epoch.next();
         let Answer::Roster(roster) = self.step(from, Question::Roster(epoch)).await?.answer else {
@@ -81,30 +86,68 @@ impl Core {
         Ok(())
     }
 
-    /// Like [`Self::fetch_tie`], but from the headers that end the subtrees which the proof names: at most one for
-    /// each doubling of the gap. Nothing that `member` says need be believed, since the proof is checked.
+    async fn is_seconded(&self, landmark: &CertifiedHeader, tip: &CertifiedHeader) -> bool {
+        let motion = || Seconding::of(landmark.id(), self.settings());
+        let by_own = motion().by_contacts(self.config.own_peer.as_slice());
+        let pool = |epoch| self.trust.read().pool(epoch).cloned();
+        let by_others =
+            motion().by_pool_or_contacts((tip, self.transport.time()), pool, &self.config.contacts);
+        self.carries(by_own, landmark.height).await || self.carries(by_others, landmark.height).await
+    }
+
+    async fn carries(&self, mut seconding: Seconding, landmark: Height) -> bool {
+        let ask = |peer: &Contact| {
+            let peer = self.remotes.meet_stranger(peer.clone());
+            async move { (peer.key, self.ask_as_of(landmark, &peer, Question::Tip).await) }
+        };
+        let mut asked: FuturesUnordered<_> = seconding.awaited().map(ask).collect();
+        let deadline = Instant::now() + seconding::PATIENCE;
+        while !seconding.is_settled()
+            && let Some((peer, reply)) = next_by(&mut asked, deadline).await
+        {
+            seconding.hear(peer, reply.ok().and_then(|reply| reply.advance).as_deref());
+        }
+        seconding.is_carried()
+    }
+
+    /// Moves the tip to the end of its epoch, by the archive's copy of that.
+    pub async fn walk_the_archive(&self, from: &Remote) -> Result<(), Trouble> {
+        let tip = self.tip();
+        let epoch = self.settings().epoch_of(tip.height.next());
+        let walk = |catalog: Catalog| catalog.walk_from(&tip);
+        let mut walked = self.archived(from, epoch, walk).await;
+        // Only members know who the archivists are.
+        if walked.is_err() {
+            for member in self.landmark_of(from, &tip).await?.1 {
+                if walked.is_err() && member.key != from.key {
+                    walked = self.archived(&self.remotes.meet_stranger(member), epoch, walk).await;
+                }
+            }
+        }
+        let walked = walked.map_err(|_| NOT_HELD)?;
+        self.trust.write().keep_pool(walked.pool);
+        self.keep(&walked.closing, Some((tip.height, walked.tie))).map(drop)
+    }
+
+    /// Like [`Self::fetch_tie`], but from the headers that end the subtrees which the proof names. Nothing that
+    /// `member` says need be believed, since the proof is checked.
     async fn make_tie(
         &self,
         member: &Remote,
         header: &CertifiedHeader,
     ) -> Result<Option<(Height, ConsistencyProof)>, Trouble> {
         let tip = self.tip();
-        let (old, new) = (tip.height.min(header.height).next().0, tip.height.max(header.height).next().0);
         let (mut leaves, mut epoch) = (vec![tip.leaf().clone(), header.leaf().clone()], Vec::<Leaf>::new());
         loop {
-            let mut lacking = None;
-            let made = ConsistencyProof::prove(old, new, |subtree| {
-                lacking = Some(Height(subtree.end).previous());
-                leaves.iter().find_map(|leaf| leaf.subtree(subtree))
-            });
-            if let Some(proof) = made {
-                return Ok(joins(&proof, tip.id(), header.id()).then_some((tip.height, proof)));
-            }
-            let height = lacking.ok_or(NOT_HELD)?;
+            let height = match ConsistencyProof::from_leaves(tip.height, header.height, &leaves) {
+                Ok(proof) => return Ok(joins(&proof, tip.id(), header.id()).then_some((tip.height, proof))),
+                Err(lacking) => lacking,
+            };
             let is_it = |leaf: &&Leaf| leaf.before.size() == height.0;
             if !epoch.iter().any(|leaf| is_it(&leaf)) {
+                let leaves = |catalog: Catalog| Ok(catalog.headers().map(|sealed| sealed.leaf).collect());
                 epoch = match self.fetch_header(member, height).await {
-                    Err(NOT_HELD) => self.archived_leaves(member, self.settings().epoch_of(height)).await?,
+                    Err(NOT_HELD) => self.archived(member, self.settings().epoch_of(height), leaves).await?,
                     fetched => vec![fetched?.header.leaf],
                 };
             }
@@ -112,22 +155,22 @@ impl Core {
         }
     }
 
-    /// An epoch's headers, as far as `member` can be trusted to name its root and its archivists.
-    async fn archived_leaves(&self, member: &Remote, epoch: Epoch) -> Result<Vec<Leaf>, Trouble> {
-        let (bundle, shards) = (Bundle::Epoch(epoch), self.settings().shards);
-        let topic = Topic::Archivists(bundle.vault(shards));
-        let reply = self.step(member, Question::Registry(topic)).await?;
-        let (Some(claim), Answer::Registry(height, excerpt)) = (reply.advance, reply.answer) else {
-            return Err(Trouble::OFF_THE_POINT);
+    /// What `read` makes of an epoch's contents, as far as `member` can be trusted to name its root and its archivists.
+    async fn archived<T>(
+        &self,
+        member: &Remote,
+        epoch: Epoch,
+        read: impl Fn(Catalog) -> Result<T, BadProof> + Copy,
+    ) -> Result<T, Trouble> {
+        let shards = self.settings().shards;
+        let answer = self.step(member, Question::Registry(View::topic(epoch, shards))).await?.answer;
+        let (digest, archivists) =
+            View::claimed(epoch, shards, answer, self.nonce()[0].into()).ok_or(NOT_HELD)?;
+        let ask = |from: Arc<Remote>| async move {
+            Ok(read(self.catalog_of(&from, Bundle::Epoch(epoch), digest).await?)?)
         };
-        let registry = excerpt.check(&claim.header.leaf.header, topic)?;
-        let view = View::of(&registry, height, bundle.vault(shards), shards).ok_or(NOT_HELD)?;
-        let digest = view.digest(bundle).ok_or(NOT_HELD)?;
-        let archivists = view.archivists(bundle, self.nonce()[0].into()).into_iter().map(|(peer, _)| peer);
-        let archivists = self.remotes.strangers(&Vec::from_iter(archivists));
-        let ask = |from: Arc<Remote>| async move { self.catalog_of(&from, bundle, digest).await };
-        let catalog = self.ask_any(&archivists, Pace::Slow, Instant::now() + ARCHIVE_TIME_MAX, ask).await;
-        Ok(catalog.map_err(|_| NOT_HELD)?.headers().map(|sealed| sealed.leaf).collect())
+        let (archivists, deadline) = (self.remotes.strangers(&archivists), Instant::now() + ARCHIVE_TIME_MAX);
+        self.ask_any(&archivists, Pace::Slow, deadline, ask).await.map_err(|_| NOT_HELD)
     }
 
     async fn landmark_of(

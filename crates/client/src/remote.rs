@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use parking_lot::{Mutex, RwLock};
 use proofs::outcome::Receipt;
 use proofs::transaction::TransactionId;
-use proofs::{Address, Contact, PeerKey};
+use proofs::{Address, Contact, Height, PeerKey};
 use protocol::message::{Advance, Answer, AskId, Message, Question, TurnedBack};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::Instant;
@@ -135,8 +135,18 @@ impl Remote {
 impl Core {
     /// Waits for as long as the link lasts.
     pub async fn ask(&self, remote: &Remote, question: Question) -> Result<Reply, Trouble> {
+        self.ask_as_of(self.height(), remote, question).await
+    }
+
+    /// Likewise, for an answer whose header is to be tied to the block at `known`.
+    pub async fn ask_as_of(
+        &self,
+        known: Height,
+        remote: &Remote,
+        question: Question,
+    ) -> Result<Reply, Trouble> {
         let id = AskId(remote.asked.fetch_add(1, Relaxed));
-        let ask = Message::Ask { id, known: self.height(), question };
+        let ask = Message::Ask { id, known, question };
         remote.questions.wait(id, || self.transport.send(&remote.contact(), ask)).await
     }
 

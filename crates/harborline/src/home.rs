@@ -64,8 +64,9 @@ pub struct Secrets {
     pub identity: [u8; 32],
     #[serde(with = "hex")]
     pub voting: [u8; 32],
-    /// Its broker's key for landmarks, if it was given that.
-    pub witness: Option<Seed>,
+    /// Only an older release's folder has this. It is read past, so that the genesis file can say what is wrong.
+    #[serde(default, skip_serializing, rename = "witness")]
+    pub _witness: serde::de::IgnoredAny,
     /// What opens its broker's loads. A peer that was enrolled by its card finds that in the log instead.
     pub sealing: Option<Seed>,
     /// What programs must show to the gateway.
@@ -76,18 +77,13 @@ pub struct Secrets {
 pub struct Seed(#[serde(with = "hex")] pub [u8; 32]);
 
 impl Secrets {
-    pub fn new(
-        federation: FederationId,
-        identity: [u8; 32],
-        voting: [u8; 32],
-        witness: Option<[u8; 32]>,
-    ) -> Self {
+    pub fn new(federation: FederationId, identity: [u8; 32], voting: [u8; 32]) -> Self {
         let token = hex::encode(rand::random::<[u8; 16]>());
         Self {
             federation: federation.0.0,
             identity,
             voting,
-            witness: witness.map(Seed),
+            _witness: serde::de::IgnoredAny,
             sealing: None,
             token,
         }

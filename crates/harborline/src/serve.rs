@@ -104,7 +104,7 @@ async fn serve(
     let options = protocol::node::Options {
         contacts: settings.contacts()?,
         pin: home.pin()?,
-        witness: secrets.witness.map(|seed| VotingSecret::from_seed(seed.0)),
+        witness: Some(VotingSecret::from_seed(secrets.voting)),
         address: settings.address()?,
         archive_bytes_max: Some(u64::from(settings.archive_megabytes) * 1_000_000),
     };
@@ -142,6 +142,7 @@ async fn serve(
         header_file: Some(home.data().join("gateway.header")),
         patience: settings.patience(),
         contacts: home.contacts()?,
+        own_peer: home.contact()?,
         pin: options.pin,
         reader: Some(secret.clone()),
         ..client::Config::new(genesis.clone())

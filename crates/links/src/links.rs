@@ -142,6 +142,11 @@ impl Links {
         self.shared.table.lock().learn(contact);
     }
 
+    /// Lets a peer be dialled at an address that is only hearsay. It stays a stranger, and only the last few are kept.
+    pub fn introduce(&self, contact: Contact) {
+        self.shared.table.lock().introduce(contact);
+    }
+
     /// Whether `key` is in the address book.
     pub fn knows(&self, key: &PeerKey) -> bool {
         self.shared.table.lock().budget_of(key).is_none()

@@ -4,7 +4,7 @@
 //! peers dial each other at once, both keep the connection that needed no relay, or else the one that the lower key
 //! dialled. The other is retired: it finishes what it has begun and reads to its end, so nothing is lost.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
@@ -18,6 +18,8 @@ use tokio_util::sync::CancellationToken;
 use crate::links::HANDSHAKE_TIME_MAX;
 use crate::queue::{Budget, Queue};
 use crate::{Event, Fault, Lane, MESSAGE_BYTES_MAX};
+
+const INTRODUCED_MAX: usize = 64;
 
 /// Totals since the links were started, and how many connections are open now.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -94,6 +96,8 @@ impl Link {
 pub struct Table {
     own: PeerKey,
     book: HashMap<PeerKey, Address>,
+    /// Strangers that can be dialled, newest first.
+    introduced: VecDeque<Contact>,
     links: HashMap<PeerKey, Link>,
     strangers: usize,
     strangers_max: usize,
@@ -109,6 +113,7 @@ impl Table {
         Self {
             own,
             book: HashMap::new(),
+            introduced: VecDeque::new(),
             links: HashMap::from([(own, Link { current: Some(local), ..Link::default() })]),
             strangers: 0,
             strangers_max,
@@ -130,8 +135,15 @@ impl Table {
         self.book.insert(contact.key, contact.address);
     }
 
+    pub fn introduce(&mut self, contact: Contact) {
+        self.introduced.retain(|other| other.key != contact.key);
+        self.introduced.truncate(INTRODUCED_MAX - 1);
+        self.introduced.push_front(contact);
+    }
+
     pub fn address_of(&self, key: &PeerKey) -> Option<Address> {
-        self.book.get(key).cloned()
+        let introduced = || Some(&self.introduced.iter().find(|contact| contact.key == *key)?.address);
+        self.book.get(key).or_else(introduced).cloned()
     }
 
     pub fn is_up(&self, key: &PeerKey) -> bool {
@@ -165,7 +177,7 @@ impl Table {
         if self.links.get(key).is_some_and(|link| link.current.is_some() || link.dialling) {
             return false;
         }
-        let known = self.book.contains_key(key);
+        let known = self.address_of(key).is_some();
         if known {
             self.links.entry(*key).or_default().dialling = true;
         } else {
@@ -181,11 +193,14 @@ impl Table {
         if link.current.is_none() {
             let stale: usize = link.queues.iter_mut().map(|queue| queue.drop_stale(now)).sum();
             self.counters.dropped_messages += stale as u64;
-            if link.has_mail() || !only_for_mail {
-                return self.book.get(key).cloned();
+            // Later introductions may have pushed its address out.
+            if (link.has_mail() || !only_for_mail)
+                && let Some(address) = self.address_of(key)
+            {
+                return Some(address);
             }
         }
-        link.dialling = false;
+        self.links.get_mut(key)?.dialling = false;
         self.forget_if_unused(key);
         None
     }
@@ -200,7 +215,7 @@ impl Table {
         self.counters.handshakes += 1;
         self.counters.connections += 1;
         let stranger = !self.book.contains_key(&key);
-        if stranger && !self.links.contains_key(&key) {
+        if stranger && self.links.get(&key).is_none_or(|link| link.stranger_used.is_none()) {
             self.make_room_for_a_stranger();
             self.strangers += 1;
         }

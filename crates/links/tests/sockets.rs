@@ -224,6 +224,18 @@ async fn a_stranger_may_send_only_small_messages() {
 }
 
 #[tokio::test]
+async fn a_peer_that_is_only_introduced_can_be_dialled_and_stays_a_stranger() {
+    let (mut guide, mut peer) = (End::start(listening(1)), End::start(config(2)));
+    peer.links.introduce(guide.contact());
+    peer.send(&guide, "which way?");
+    guide.hear(peer.key).await;
+    guide.send(&peer, "this way");
+    assert_eq!(peer.hear(guide.key).await, "this way");
+    guide.send(&peer, vec![0; STRANGER_MESSAGE_BYTES_MAX + 1]);
+    assert!(matches!(peer.down().await.1, Fault::Misbehaved(_)));
+}
+
+#[tokio::test]
 async fn one_stranger_too_many_displaces_the_quietest() {
     let mut peer = End::start(Config { strangers_max: 2, ..listening(1) });
     let strangers = [2, 3, 4].map(|seed| End::start(config(seed)).knowing(&peer));

@@ -267,6 +267,7 @@ impl Roles {
         match effect {
             Effect::Send(to, message) => self.post.send(&to, message),
             Effect::Learn(contact) => self.post.links.learn(contact),
+            Effect::Introduce(contact) => self.post.links.introduce(contact),
             Effect::Dial(peer) => self.post.links.dial(&peer),
             Effect::HoldBack(caller) => self.post.node.hold_back(caller, HOLD_BACK),
             Effect::Disk(write) => self.writes.put_below(BACKLOG_MAX, Rank::Own, write),

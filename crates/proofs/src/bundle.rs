@@ -10,11 +10,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::certificate::Aggregate;
 use crate::codec::List;
+use crate::log::ConsistencyProof;
 use crate::pieces::Coding;
 use crate::pool::{Pool, Roster};
 use crate::table::EntryProof;
 use crate::{
-    BadProof, Descendant, Epoch, Federation, Hash, Header, Height, Leaf, SealedHeader, Shard, Shards,
+    BadProof, CertifiedHeader, Descendant, Epoch, Federation, Hash, Header, Height, Leaf, SealedHeader,
+    Shard, Shards,
 };
 
 /// Items travel and rest in stripes: as many blocks together as these allow, or a larger one alone. A chunk is
@@ -56,6 +58,14 @@ pub struct Catalog {
     pool: Option<Arc<Pool>>,
     codings: Vec<Coding>,
     stripes: Vec<Range<u32>>,
+}
+
+/// An epoch's two ends, its pool, and the proof that its closing header extends the one that was walked from.
+pub struct Walked {
+    pub opening: CertifiedHeader,
+    pub pool: Arc<Pool>,
+    pub closing: CertifiedHeader,
+    pub tie: ConsistencyProof,
 }
 
 impl Bundle {
@@ -191,6 +201,23 @@ impl Catalog {
                 descendant,
             }
         })
+    }
+
+    /// Walks from `tip`, which opens this epoch or is in it, to the epoch's end. Nothing else need vouch for the
+    /// contents: `tip` commits to the roster, and the roster's votes to the closing header.
+    pub fn walk_from(&self, tip: &CertifiedHeader) -> Result<Walked, BadProof> {
+        let (Contents::Epoch { opening, .. }, Some(pool)) = (&self.contents, &self.pool) else {
+            return Err(BadProof("the contents are not an epoch's"));
+        };
+        let closing = self.headers().last().ok_or(BadProof("the epoch has no block"))?.verify(pool)?;
+        let leaves =
+            Vec::from_iter([(**opening).clone()].into_iter().chain(self.headers().map(|each| each.leaf)));
+        let off_the_log = BadProof("that epoch is not on this log");
+        BadProof::unless(leaves.contains(tip.leaf()), off_the_log.0)?;
+        let tie =
+            ConsistencyProof::from_leaves(tip.height, closing.height, &leaves).map_err(|_| off_the_log)?;
+        let opening = CertifiedHeader::vouched((**opening).clone(), opening.id())?;
+        Ok(Walked { opening, pool: pool.clone(), closing, tie })
     }
 
     pub fn check_votes(&self) -> Result<(), BadProof> {

@@ -104,6 +104,19 @@ impl Leaf {
     }
 }
 
+impl ConsistencyProof {
+    /// The proof between two blocks, from `leaves`, which include both. If they are too few, this gives the height of
+    /// another to fetch: there is at most one for each doubling of the gap.
+    pub fn from_leaves(a: Height, b: Height, leaves: &[Leaf]) -> Result<Self, Height> {
+        let mut lacking = a;
+        let made = Self::prove(a.min(b).next().0, a.max(b).next().0, |subtree| {
+            lacking = Height(subtree.end).previous();
+            leaves.iter().find_map(|leaf| leaf.subtree(subtree))
+        });
+        made.ok_or(lacking)
+    }
+}
+
 impl SealedHeader {
     pub fn verify(self, pool: &Arc<Pool>) -> Result<CertifiedHeader, BadProof> {
         Ok(Self::verify_all(vec![self], pool)?.remove(0))

@@ -1,8 +1,8 @@
 //! Landmarks: closing roots that most brokers have cosigned, so that a newcomer can skip to them.
 //!
 //! A verifier accepts one only if brokers with over half of the stake in the table that it already trusts signed
-//! it, with the keys that that table has. The landmark then vouches for the table of its own day. No voting key
-//! counts here, so those that have been retired, or have leaked, can forge nothing.
+//! it, with the keys that that table has. The landmark then vouches for the table of its own day. Each of those keys
+//! is on one machine, so a few machines can sign one: before a client or a peer leaps to it, others must second it.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -19,7 +19,7 @@ use crate::record::{Shelf, Shelved};
 use crate::time::{Tick, ms};
 
 /// Even an idle federation makes a block in less than this.
-const QUIET_MAX: Duration = ms(1800);
+pub const QUIET_MAX: Duration = ms(1800);
 const ASK_AGAIN: Duration = ms(400);
 const ASK_AGAIN_MAX: Duration = ms(4000);
 /// In a pool larger than this, a peer outside it keeps to a few members.
@@ -212,9 +212,14 @@ impl Chain {
         self.poll_at = now;
     }
 
-    /// Whether `peer` was asked for headers that we have been without for a while.
-    pub fn was_turned_away(&self, now: Tick, peer: &PeerKey) -> bool {
-        self.asked.contains_key(peer) && self.extended_at.is_none_or(|at| now.since(at) >= QUIET_MAX)
+    /// Whether `peer` was asked for the next headers.
+    pub fn has_asked(&self, peer: &PeerKey) -> bool {
+        self.asked.contains_key(peer)
+    }
+
+    /// Whether headers have lately been coming one by one, be they new or old.
+    pub fn is_growing(&self, now: Tick) -> bool {
+        self.extended_at.is_some_and(|at| now.since(at) < QUIET_MAX)
     }
 
     fn move_to(&mut self, now: Tick, header: CertifiedHeader, out: &mut Effects) {

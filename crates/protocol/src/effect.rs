@@ -15,6 +15,8 @@ pub enum Effect {
     Send(Vec<PeerKey>, Message),
     /// Notes where a peer listens.
     Learn(Contact),
+    /// Notes where a peer is said to listen, by someone who may be lying. It stays a stranger.
+    Introduce(Contact),
     /// Opens a link now, because it will soon be needed.
     Dial(PeerKey),
     /// This caller has sent more than can be checked. For a moment, others go first.

@@ -20,6 +20,7 @@ pub mod recent;
 pub mod record;
 pub mod recovery;
 pub mod seat;
+pub mod seconding;
 pub mod time;
 mod vote_checker;
 

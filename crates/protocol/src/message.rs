@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use proofs::bundle::Bundle;
 use proofs::bundle::Contents;
 use proofs::certificate::{Aggregate, BlockId, Vote};
 use proofs::codec::{List, within};
@@ -120,6 +121,8 @@ impl Question {
     pub fn needs_enrolment(&self) -> bool {
         use Question::*;
         match self {
+            // These are only headers and a roster, which a newcomer needs where no landmark leads.
+            Archive(archive::Question::Contents(Bundle::Epoch(_))) => false,
             Keeper(_) | Feed { .. } | Share(_) | Archive(_) => true,
             Tip | Header(_) | Headers { .. } | Next | Consistency { .. } | Roster(_) | Landmark { .. } => {
                 false

@@ -413,6 +413,24 @@ fn a_silent_guide_does_not_slow_a_peer_that_catches_up_with_no_landmark() {
     pass(plan);
 }
 
+/// No landmark bridges the change, and only the archive has the headers and rosters that would.
+fn after_two_brokers_of_four_replace_their_keys(loses_disk: bool) {
+    let ordeal = Some(Ordeal::Rekey { brokers: 2, loses_disk });
+    let mut plan = Plan { ordeal, work: vec![Work::Book], rest_ms: 20_000, ..calm(1) };
+    (plan.settings.shards, plan.settings.epoch_blocks) = (proofs::Shards::new(2).unwrap(), 100);
+    pass(plan);
+}
+
+#[test]
+fn a_new_client_books_long_after_two_brokers_of_four_replaced_their_keys() {
+    after_two_brokers_of_four_replace_their_keys(false);
+}
+
+#[test]
+fn an_empty_disk_catches_up_long_after_two_brokers_of_four_replaced_their_keys() {
+    after_two_brokers_of_four_replace_their_keys(true);
+}
+
 /// Seeds 34 and 2044 nearly failed. A peer asked anyone for each old epoch's roster and headers, itself and liars too.
 #[test]
 fn an_empty_disk_is_mended_soon_though_there_are_many_epochs_and_a_liar() {

@@ -9,12 +9,16 @@ use protocol::message::{Answer, Cannot, Question};
 
 use crate::harness::{Federation, Wire, get, put};
 
-/// Counts the rosters that arrive, while peers 0 and 1 point their landmarks at another header.
-fn watch_rosters(wire: &Wire) -> Arc<AtomicU32> {
+/// Counts the rosters that arrive, while peers 0 and 1 point their landmarks at another header. No shelf has
+/// a header below `kept_from`.
+fn watch_rosters(wire: &Wire, kept_from: Height) -> Arc<AtomicU32> {
     let rosters = Arc::new(AtomicU32::new(0));
     let counted = rosters.clone();
     wire.tamper(move |peer, mut message| {
         match &mut message {
+            Message::Ask { id, question: Question::Header(old), .. } if *old < kept_from => {
+                message = Message::Answer { id: *id, advance: None, answer: Answer::Cannot(Cannot::NotHeld) }
+            }
             Message::Answer { answer: Answer::Roster(_), .. } => _ = counted.fetch_add(1, Relaxed),
             Message::Answer { answer: Answer::Landmark { route: Some(found), .. }, .. } if peer < 2 => {
                 found.1.header.next_pool = Some(proofs::Hash::of("forged", &codec::encode(&found.1)));
@@ -29,17 +33,28 @@ fn watch_rosters(wire: &Wire) -> Arc<AtomicU32> {
 #[tokio::test(start_paused = true)]
 async fn newcomers_and_sleepers_skip_the_epochs_before_a_landmark() {
     let federation = Federation::with_epochs_of(12).await;
-    let (sleeper, asleep) = federation.broker(0);
+    let ((sleeper, asleep), (napper, napping)) = (federation.broker(0), federation.broker(2));
     put(&sleeper, "dock/a/1", "early").await;
+    put(&napper, "dock/a/2", "early").await;
+    // The shelves keep over a thousand blocks, and a sleeper leaps only once they have dropped its next header.
     federation.reach(Height(15 * 12)).await;
     put(&federation.broker(1).0, "dock/a/1", "late").await;
 
     let (newcomer, new) = federation.client();
-    for (client, wire) in [(sleeper.client(), &asleep), (&newcomer, &new)] {
-        let rosters = watch_rosters(wire);
+    for (client, wire, kept_from) in
+        [(sleeper.client(), &asleep, Height(10 * 12)), (&newcomer, &new, Height(0))]
+    {
+        let rosters = watch_rosters(wire, kept_from);
         assert_eq!(get(client, "dock/a/1").await.as_deref(), Some("late"));
         assert!(rosters.load(Relaxed) <= 3, "it fetched {rosters:?} rosters");
     }
+
+    napping.tamper(|_, message| {
+        let is_leap = matches!(message, Message::Ask { question: Question::Landmark { .. }, .. });
+        assert!(!is_leap, "a client that can walk looked for a landmark");
+        vec![message]
+    });
+    assert_eq!(get(napper.client(), "dock/a/1").await.as_deref(), Some("late"));
 }
 
 /// Found by `torture --churn`: once the founders had gone, a gateway's first request failed.

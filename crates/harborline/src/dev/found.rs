@@ -127,13 +127,8 @@ pub fn found(args: &Args, dir: &Path, claims: &mut Claims) -> Result<()> {
             archive_megabytes: Settings::archive_megabytes(),
             answers_strangers: false,
         };
-        let secrets = Secrets::new(
-            genesis.id(),
-            seed.of("identity", number),
-            seed.of("voting", number),
-            Some(seed.broker(number % brokers).witness_seed()),
-        )
-        .with_sealing(Some(seed.broker(number % brokers).sealing().seed()));
+        let secrets = Secrets::new(genesis.id(), seed.of("identity", number), seed.of("voting", number))
+            .with_sealing(Some(seed.broker(number % brokers).sealing().seed()));
         let home = peer_home(dir, number);
         let is_member = genesis.pool().find(&secrets.key()).is_some();
         home.create(if is_member { &file } else { &front }, &settings, &secrets)?;
@@ -175,19 +170,20 @@ fn registry(
     brokers: u32,
     settings: genesis::Settings,
 ) -> Result<Registry> {
-    let broker = |number: u32| Broker {
-        stake: u32::from((number as usize) < addresses.len()),
-        ..seed.broker(number).card(name(&format!("b{number}")))
+    let voter = |number| Voter::of(&VotingSecret::from_seed(seed.of("voting", number)));
+    let broker = |number: u32| {
+        let has_peer = (number as usize) < addresses.len();
+        let card = seed.broker(number).card(name(&format!("b{number}")));
+        Broker { stake: has_peer.into(), witness: has_peer.then(|| voter(number)), ..card }
     };
     let peer = |(number, address): (u32, &String)| {
-        let voting = VotingSecret::from_seed(seed.of("voting", number));
         Ok(Peer {
             name: name(&format!("p{number}")),
             key: seed.key("identity", number),
             broker: BrokerId(number % brokers),
             address: Some(address.parse().context("a host's name is malformed")?),
             may_write: true,
-            voter: Some(Voter::of(&voting)),
+            voter: Some(voter(number)),
         })
     };
     let writer = |number: u32| Peer {

@@ -86,12 +86,11 @@ pub fn make(args: &Args) -> Result<()> {
         let none_yet = FederationId(Hash::ZERO);
         home.set_up(
             &settings,
-            &Secrets::new(none_yet, rand::random(), rand::random(), Some(keys.witness_seed()))
-                .with_sealing(Some(keys.sealing().seed())),
+            &Secrets::new(none_yet, rand::random(), rand::random()).with_sealing(Some(keys.sealing().seed())),
         )?;
     }
     let secrets = home.secrets()?;
-    let is_own = secrets.witness.is_some_and(|seed| seed.0 == keys.witness_seed());
+    let is_own = secrets.sealing.is_some_and(|seed| seed.0 == keys.sealing().seed());
     ensure!(is_own, "{} was made with another root key: choose another --dir", home.dir().display());
     let peer = Peer {
         name: settings.name.parse()?,
@@ -130,11 +129,11 @@ pub fn found(args: &Found) -> Result<()> {
     let mut cards: Vec<_> = args.cards.iter().map(read).collect::<Result<_>>()?;
     check_relays(&cards)?;
     cards.sort_by_key(|card| (card.broker.name.clone(), card.peer.key));
-    // A broker with several peers sends a card for each.
+    // A broker with several peers sends a card for each, and the first is its witness.
     let (mut brokers, mut peers) = (Vec::<Broker>::new(), Vec::new());
     for Card { broker, peer, .. } in cards {
-        let broker = Broker { stake: 1, ..broker };
-        if brokers.last() != Some(&broker) {
+        let broker = Broker { stake: 1, witness: peer.voter.clone(), ..broker };
+        if brokers.last().is_none_or(|last| (&last.name, last.root) != (&broker.name, broker.root)) {
             ensure!(
                 brokers.iter().all(|other| other.root != broker.root),
                 "{}'s root key is on another's card too",

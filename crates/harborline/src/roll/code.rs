@@ -16,7 +16,7 @@ use super::root::Root;
 /// So that a code never starts with a dash, and its format can change.
 const PREFIX: &str = "hl1";
 
-/// All that a new peer needs. It is a secret until it has been used, and the broker's keys in it stay secrets.
+/// All that a new peer needs. It is a secret until it has been used, and the sealing key in it stays a secret.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Code {
     pub federation: FederationId,
@@ -27,7 +27,6 @@ pub struct Code {
     pub pin: BlockId,
     /// Enough that one is nearly always honest and there, even just after a fifth of all peers have gone.
     pub contacts: List<Contact, 8>,
-    pub witness: Option<[u8; 32]>,
     /// The seed of the broker's sealing key.
     pub sealing: [u8; 32],
 }
@@ -68,7 +67,6 @@ impl Root {
             seed,
             pin,
             contacts: List::first_of(contacts),
-            witness: (rights == Rights::All).then(|| self.keys.witness_seed()),
             sealing: self.keys.sealing().seed(),
         })
     }

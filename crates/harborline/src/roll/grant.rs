@@ -31,8 +31,7 @@ impl Root {
                 .map(|()| (name, keyring))
         };
         let (name, keyring) = self.with_enrolled_key(hand_over).await?;
-        let height =
-            self.order(Order::Rekey { root: keys.root().peer_key(), witness: Some(keys.witness()) }).await?;
+        let height = self.order(Order::Rekey { root: keys.root().peer_key(), witness: None }).await?;
 
         let announce = async {
             let registry = self.client.registry(Topic::Broker(self.broker)).await?;

@@ -209,9 +209,8 @@ pub async fn redeem(code: &Code, home: &Home, settings: &Settings) -> Result<()>
 }
 
 fn create(home: &Home, genesis: &Genesis, settings: &Settings, code: Option<&Code>) -> Result<()> {
-    let secrets =
-        Secrets::new(genesis.id(), rand::random(), rand::random(), code.and_then(|code| code.witness))
-            .with_sealing(code.map(|code| code.sealing));
+    let secrets = Secrets::new(genesis.id(), rand::random(), rand::random())
+        .with_sealing(code.map(|code| code.sealing));
     // Its keys are new, so they have signed nothing that a journal could lack.
     peer::found(&home.data(), genesis.id())?;
     home.create(&genesis.to_front(), settings, &secrets)

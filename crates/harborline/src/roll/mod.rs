@@ -81,7 +81,7 @@ pub enum Command {
         #[arg(long)]
         name: proofs::registry::Name,
     },
-    /// Replace your broker's root key, and its keys for cosigning landmarks and for sealed loads
+    /// Replace your broker's root key, and its key for sealed loads
     #[command(after_help = "Example:\n  harborline rekey new.root --root acme.root")]
     Rekey {
         /// A file that `harborline keygen` made
@@ -141,10 +141,7 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Keygen { file, name } => say!("{}", code::write(&root::Keys::create(&file)?.card(name))),
         Command::Rekey { file, signer } => {
             let (keys, root) = (root::Keys::read(&file)?, signer.open().await?);
-            say!(
-                "the keys are replaced, at height {}. Only peers invited from now on cosign landmarks",
-                root.rekey(keys).await?
-            );
+            say!("the keys are replaced, at height {}", root.rekey(keys).await?);
         }
         Command::Resolution(command) => resolve::run(command).await?,
     }
@@ -164,6 +161,7 @@ pub fn connect(dir: &Path) -> Result<(Client, Vec<Contact>)> {
     // A folder that has only a genesis file is enough for all that the registry's commands ask.
     let config = client::Config {
         contacts: contacts.clone(),
+        own_peer: if home.exists() { home.contact()? } else { None },
         pin,
         reader: reader.ok(),
         ..client::Config::new(genesis)

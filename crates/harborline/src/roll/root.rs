@@ -4,8 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use client::Client;
-use proofs::bls::VotingSecret;
-use proofs::registry::{Broker, Name, Order, Registry, Topic, Voter};
+use proofs::registry::{Broker, Name, Order, Registry, Topic};
 use proofs::{BrokerId, Contact, Hash, Height, SecretKey};
 
 use super::passphrase;
@@ -80,23 +79,14 @@ impl Keys {
         SecretKey::from_seed(Hash::of("root", &self.0).0)
     }
 
-    /// Peers are given this, and cannot work the root key out from it.
-    pub fn witness_seed(self) -> [u8; 32] {
-        Hash::of("witness", &self.0).0
-    }
-
     /// What the broker's loads are sealed to while this is its root key.
     pub fn sealing(self) -> freight::SealingKey {
         freight::SealingKey::of_root(&self.0)
     }
 
-    pub fn witness(self) -> Voter {
-        Voter::of(&VotingSecret::from_seed(self.witness_seed()))
-    }
-
-    /// Its stake is for the other brokers to say.
+    /// Its stake is for the other brokers to say, and its first voter will be its witness.
     pub fn card(self, name: Name) -> Broker {
-        Broker { name, root: self.root().peer_key(), stake: 0, witness: Some(self.witness()) }
+        Broker { name, root: self.root().peer_key(), stake: 0, witness: None }
     }
 }
 

@@ -88,7 +88,12 @@ fn questions(genesis: &Genesis, at: At) -> Vec<Question> {
     let of_others = [
         Question::Share(CertifiedHeader::genesis(genesis).id()),
         Question::Feed { height: Height(1), shards: List::first_of([shard]) },
-        Question::Archive(protocol::archive::Question::Contents(Bundle::Epoch(Epoch(1)))),
+        Question::Archive(protocol::archive::Question::Contents(Bundle::Snapshot(shard, Height(1)))),
+        Question::Archive(protocol::archive::Question::Pieces {
+            bundle: Bundle::Epoch(Epoch(1)),
+            first: 0,
+            count: 1,
+        }),
     ];
     of_keepers.map(Question::Keeper).into_iter().chain(of_others).collect()
 }

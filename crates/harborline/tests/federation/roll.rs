@@ -2,6 +2,11 @@
 
 use std::fs;
 
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use proofs::bls::VotingSecret;
+use proofs::registry::Topic;
+use proofs::{BrokerId, Genesis};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -60,6 +65,36 @@ fn an_invited_peer_books_until_it_is_revoked_and_its_code_works_once() {
     let _kiosk = federation.join("kiosk", "--kiosk");
     federation.run(&format!("get {SLOT} --dir kiosk")).says(0, "mine");
     federation.run("put dock/D/day/0900 mine --dir kiosk").says(5, "may not write");
+}
+
+#[test]
+fn one_machine_signs_a_brokers_landmarks_and_neither_an_invitation_nor_a_retired_disk_can() {
+    let federation = Federation::start("--peers 8 --brokers 4 --shards 2");
+    let genesis = Genesis::from_file(&fs::read(federation.path("genesis")).unwrap()).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _inside = runtime.enter();
+    let client = client::Client::connect(client::Config::new(genesis.into())).unwrap();
+    let code = federation.out("invite --broker b0");
+    let _ann = federation.serving(&format!("join {code} --dir ann --name ann"));
+
+    let seeds_of = |place: &str| match place {
+        "the code" => BASE64_URL_SAFE_NO_PAD.decode(&code[3..]).unwrap(),
+        peer => {
+            let secrets = fs::read_to_string(federation.path(&format!("{peer}/secrets.toml"))).unwrap();
+            secrets.split('"').flat_map(hex::decode).flatten().collect()
+        }
+    };
+    let holders = || {
+        let registry = runtime.block_on(client.registry(Topic::Brokers)).unwrap();
+        let witness = registry.broker(BrokerId(0)).unwrap().witness.clone().unwrap();
+        let is_it = |seed: &[u8]| VotingSecret::from_seed(seed.try_into().unwrap()).key() == witness.key;
+        Vec::from_iter(
+            ["p0", "p4", "ann", "the code"].into_iter().filter(|each| seeds_of(each).windows(32).any(is_it)),
+        )
+    };
+    assert_eq!(holders(), ["p0"]);
+    federation.out("revoke p0 --broker b0");
+    eventually("the newest voter takes over", || (holders() == ["ann"]).then_some(()));
 }
 
 #[test]

@@ -54,6 +54,7 @@ pub enum Order {
     /// Changes the broker's own keys. A new root key voids the invitations that the old one signed.
     Rekey {
         root: PeerKey,
+        /// If none is named, the peer that signs its landmarks goes on doing so. Any other key is withdrawn.
         witness: Option<Voter>,
     },
 }

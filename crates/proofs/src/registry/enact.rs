@@ -148,11 +148,11 @@ impl Draft<'_> {
         unless(is_wanted && is_unchanged, Refusal::Needless).map(|()| broker)
     }
 
-    fn account(&self, broker: BrokerId) -> Result<Account, Refusal> {
+    pub(super) fn account(&self, broker: BrokerId) -> Result<Account, Refusal> {
         self.registry.account(broker).filter(|account| !account.is_removed).cloned().ok_or(Refusal::NoSuch)
     }
 
-    fn put_account(&mut self, broker: BrokerId, account: Account) {
+    pub(super) fn put_account(&mut self, broker: BrokerId, account: Account) {
         self.registry.rows.accounts.set(broker.0, Some(account));
     }
 
@@ -192,7 +192,8 @@ impl Draft<'_> {
                 let old = own(id)?.clone();
                 unless(old.key == *key || self.registry.find(key).is_none(), Refusal::Taken)?;
                 let (name, voter, address) = (name.clone(), voter.clone(), address.clone().or(old.address));
-                self.readdress(*id, |peer| *peer = Peer { name, key: *key, address, voter, ..old })
+                self.readdress(*id, |peer| *peer = Peer { name, key: *key, address, voter, ..old })?;
+                self.tend_witness(broker, old.voter)
             }
             Order::Rekey { root, witness } => self.rekey(broker, *root, witness),
         }
@@ -201,14 +202,21 @@ impl Draft<'_> {
     /// The keys that are replaced stay on record, since a client that trusts an old header checks landmarks by that
     /// header's keys. So changes are rationed, and an order that changes nothing leaves no record.
     fn rekey(&mut self, id: BrokerId, root: PeerKey, witness: &Option<Voter>) -> Result<(), Refusal> {
-        if self.registry.broker(id).is_some_and(|broker| broker.root == root && broker.witness == *witness) {
+        let witness = witness.clone().or_else(|| Some(self.registry.fittest_witness(id)?.1));
+        if self.registry.broker(id).is_some_and(|broker| broker.root == root && broker.witness == witness) {
             return Ok(());
         }
-        let (account, blocks_each) = (self.account(id)?, REKEY_LANDMARKS * self.settings.landmark_blocks());
-        let rekeys_earned = account.rekeys_earned.max(self.height).plus(blocks_each);
-        unless(rekeys_earned.since(self.height) <= REKEYS_MAX * blocks_each, Refusal::TooOften)?;
+        let account = self.account(id)?;
+        let rekeys_earned = self.ration(account.rekeys_earned).ok_or(Refusal::TooOften)?;
         self.put_account(id, Account { rekeys_earned, ..account });
-        self.amend(id, |broker| (broker.root, broker.witness) = (root, witness.clone()))
+        self.amend(id, |broker| (broker.root, broker.witness) = (root, witness))
+    }
+
+    /// The height by which one more change would be earned back too, unless that would be one too many.
+    pub(super) fn ration(&self, earned: Height) -> Option<Height> {
+        let blocks_each = REKEY_LANDMARKS * self.settings.landmark_blocks();
+        Some(earned.max(self.height).plus(blocks_each))
+            .filter(|earned| earned.since(self.height) <= REKEYS_MAX * blocks_each)
     }
 
     fn admit(&mut self, signer: &PeerKey, invitation: &Invitation, card: &Card) -> Result<(), Refusal> {
@@ -234,17 +242,19 @@ impl Draft<'_> {
         unless(has_room && registry.peers_of(broker).count() < BROKER_PEERS_MAX, Refusal::NoRoom)?;
         let peer = Peer { name, key, broker, address, may_write, voter };
         registry.add(Entry { changed: self.height, ..Entry::new(peer, Presence::Never) });
-        Ok(())
+        self.tend_witness(broker, None)
     }
 
     pub(super) fn revoke(&mut self, id: PeerId) {
         let shards = self.registry.shards_kept_by(id).to_vec();
+        let retired = self.registry.peer(id).cloned();
         self.keep_address(id);
         self.registry.put(id, None);
+        _ = retired.map(|peer| self.tend_witness(peer.broker, peer.voter));
         shards.into_iter().for_each(|shard| self.dismiss(id, shard));
     }
 
-    fn amend(&mut self, id: BrokerId, edit: impl FnOnce(&mut Broker)) -> Result<(), Refusal> {
+    pub(super) fn amend(&mut self, id: BrokerId, edit: impl FnOnce(&mut Broker)) -> Result<(), Refusal> {
         let (account, was) = (self.account(id)?, self.registry.broker(id).ok_or(Refusal::NoSuch)?.clone());
         let mut broker = was.clone();
         edit(&mut broker);

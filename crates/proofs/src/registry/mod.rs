@@ -18,6 +18,7 @@ mod recover;
 mod rotation;
 mod rows;
 mod vault;
+mod witness;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read, Write};

@@ -19,7 +19,7 @@ pub struct Broker {
     pub name: Name,
     pub root: PeerKey,
     pub stake: u32,
-    /// The long-lived key that it cosigns landmarks with.
+    /// The key that it cosigns landmarks with, which is the voting key of one of its peers.
     pub witness: Option<Voter>,
 }
 
@@ -74,6 +74,8 @@ pub struct Account {
     pub(crate) amended: Height,
     /// The height by which it will have earned back all its changes of keys.
     pub(super) rekeys_earned: Height,
+    /// Likewise, for the times that another of its peers has become its witness.
+    pub(super) witnesses_earned: Height,
     /// Invitations that have been used, each until it would have expired anyway.
     pub(super) spent: List<(PeerKey, Time), BROKER_PEERS_MAX>,
 }

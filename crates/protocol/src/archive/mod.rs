@@ -63,7 +63,7 @@ const PARCELS_OFF_DUTY_BYTES_MAX: usize = 2 << 20;
 /// The archivist's questions are numbered from here.
 const FIRST_ASK: u64 = 1 << 61;
 
-/// Any enrolled key may ask these.
+/// Any enrolled key may ask these, and anyone may ask for an epoch's contents.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Question {
     Contents(Bundle),

@@ -6,10 +6,11 @@ use std::ops::Range;
 use proofs::bundle::{Bundle, Catalog, Contents};
 use proofs::committee::SEATS;
 use proofs::pieces::PIECES_NEEDED;
-use proofs::registry::{Post, Registry, Vault};
-use proofs::{Contact, Hash, Height, PeerId, Shard, Shards};
+use proofs::registry::{Post, Registry, Topic, Vault};
+use proofs::{Contact, Epoch, Hash, Height, PeerId, Shard, Shards};
 
 use super::Volume;
+use crate::message::Answer;
 
 #[derive(Debug)]
 pub struct View {
@@ -35,6 +36,27 @@ impl View {
         let revoked = vault.revoked.iter().map(|(id, contact)| (*id, (contact.clone(), false)));
         let contacts = vault.peers().filter_map(contact).chain(revoked).collect();
         Some(Self { height, vault, number, shards, contacts })
+    }
+
+    /// The digest of `epoch` and its archivists, by a member's answer about [`Self::topic`]. A verifier that is far
+    /// behind cannot check that, so it must check what they send against a header of its own.
+    pub fn claimed(
+        epoch: Epoch,
+        shards: Shards,
+        answer: Answer,
+        start: usize,
+    ) -> Option<(Hash, Vec<Contact>)> {
+        let (Answer::Registry(height, excerpt), bundle) = (answer, Bundle::Epoch(epoch)) else { return None };
+        let view = Self::of(&excerpt.into_registry(), height, bundle.vault(shards), shards)?;
+        Some((
+            view.digest(bundle)?,
+            view.archivists(bundle, start).into_iter().map(|(peer, _)| peer).collect(),
+        ))
+    }
+
+    /// The rows of the registry that say who has `epoch`.
+    pub fn topic(epoch: Epoch, shards: Shards) -> Topic {
+        Topic::Archivists(Bundle::Epoch(epoch).vault(shards))
     }
 
     pub fn digest(&self, bundle: Bundle) -> Option<Hash> {

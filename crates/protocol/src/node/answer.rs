@@ -156,7 +156,10 @@ impl Log {
         let mut sealed = |height| checker.seal(self.header(height)?);
         let mut with_header = |height| {
             let header = sealed(height).ok_or(Cannot::NotHeld)?;
-            Ok((Some(advance(known, &header, |subtree| self.subtree(subtree))), Answer::Header))
+            // What the shelf has dropped may still be on the edge of the asker's own header.
+            let find =
+                |subtree| self.subtree(subtree).or_else(|| self.header(known)?.leaf().subtree(subtree));
+            Ok((Some(advance(known, &header, find)), Answer::Header))
         };
         let answer = match question {
             Question::Tip => return with_header(self.recent.tip().height),

@@ -1,247 +1,504 @@
 //! Catching up from far behind, without the headers in between.
 //!
-//! Each stride asks a few peers for landmarks and takes the furthest that is proved. It then fetches the next
-//! epoch's roster and that epoch's last header, and moves the chain there, so an interrupted join resumes. Peers
-//! that are asked for the large answers are asked one at a time, and a liar or a silent one costs one turn.
+//! A peer *walks*: it fetches each epoch's roster and last header, and moves the chain there, so an interrupted join
+//! resumes. Where the shelves have dropped those, or it has only genesis, it *leaps* to a landmark that is
+//! [seconded](crate::seconding). Failing that, it walks on through the *archive*. Wherever it lands must be proved
+//! to extend the log that it has.
+//!
+//! Guides are asked for the large answers one at a time, and a liar or a silent one costs one turn. Members drawn
+//! by lot are always among them, so whoever began the journey cannot hold it up.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use proofs::bundle::{Bundle, Catalog};
+use proofs::log::ConsistencyProof;
 use proofs::pool::Pool;
-use proofs::{CertifiedHeader, Contact, Height, PeerKey};
+use proofs::{CertifiedHeader, Epoch, Hash, Height, Leaf, PeerKey};
 
 use super::{Context, Done, Finished};
+use crate::archive::{self, View};
+use crate::chain::QUIET_MAX;
 use crate::effect::{Effect, Urgency};
 use crate::message::{Advance, Answer, AskId, Cannot, Message, Question};
+use crate::seconding::{self, Seconding};
 use crate::time::{Tick, ms};
 
 pub const JOIN_ASK: AskId = AskId(4);
+pub const SECOND_ASK: AskId = AskId(5);
 /// So many are asked for landmarks, since any one of them could hide the newest.
 const GUIDES_ASKED: usize = 6;
-const GUIDES_MAX: usize = 32;
+const GUIDES_MAX: usize = 16;
+const MEMBERS_DRAWN: usize = 3;
+const ARCHIVISTS_ASKED: usize = 4;
 const PATIENCE: Duration = ms(1000);
+/// An epoch's contents are several times a roster's size.
+const CONTENTS_PATIENCE: Duration = ms(4000);
 /// How long the others are waited for, once one has shown a landmark.
 const STRAGGLER_WAIT: Duration = ms(100);
-/// When no one had a landmark to show, strides go without asking for this long. Else one silent guide would hold up each.
+/// A walk through the archive looks for a landmark only this often. Else one silent guide would hold up each step.
 const LANDMARKS_REST: Duration = ms(10_000);
+/// Between journeys the chain asks for itself, however soon a liar calls for the next.
+const JOURNEY_REST: Duration = ms(500);
+/// A stranger is heeded only when the members have had this long to show the way.
+const STRANGER_WAIT: Duration = ms(10_000);
+/// A tip that is older than this is not the log's newest, unless the log has stalled.
+const CURRENT: Duration = ms(20_000);
 /// A peer that has not got the next header may only be new itself. This many must say so.
 const REFUSALS_MAX: u32 = 4;
 
 #[derive(Default)]
 pub struct Joiner {
-    stride: Option<Stride>,
-    /// The next to ask is first.
-    guides: VecDeque<PeerKey>,
+    journey: Option<Journey>,
+    journeys: u64,
     refusals: u32,
     rest_until: Tick,
+    doubt_at: Tick,
 }
 
-struct Stride {
+struct Journey {
+    /// The next to ask is first.
+    guides: VecDeque<PeerKey>,
     /// The furthest header that is trusted.
     anchor: CertifiedHeader,
+    way: Way,
+    /// The ways that have been tried since the chain last moved.
+    tried: Vec<Way>,
+    /// Whether a guide has said that it lacks what was asked for, and not only that it is behind.
+    is_pruned: bool,
+    leap_at: Tick,
     stage: Stage,
     until: Tick,
     misses: usize,
+    landing: Option<Landing>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Way {
+    Walk,
+    Leap,
+    Archive,
 }
 
 enum Stage {
-    /// Who has been asked, who has yet to answer, and how many answers are being checked.
+    /// Who has been asked, who has yet to answer, how many answers are being checked, and the furthest so far.
     Landmarks {
         asked: Vec<PeerKey>,
         awaited: Vec<PeerKey>,
         checking: usize,
+        best: Option<CertifiedHeader>,
     },
+    Seconding(Seconding, CertifiedHeader),
     Roster,
     Header(Arc<Pool>, Height),
+    /// A header that the landing's tie needs.
+    Leaf(Height),
+    /// Who has the epoch of the block at this height.
+    Archivists(Height),
+    /// That epoch's contents, from the last of these archivists.
+    Contents(Height, Hash, Vec<PeerKey>),
+    Arrived,
+}
+
+/// A certified header that is not yet shown to extend the chain, and the leaves gathered to show that.
+struct Landing {
+    pool: Arc<Pool>,
+    header: CertifiedHeader,
+    leaves: Vec<Leaf>,
+}
+
+/// The header that all else is checked against.
+fn trusted(cx: &Context) -> CertifiedHeader {
+    let tip = cx.chain.tip();
+    cx.me.options.pin.as_ref().filter(|pin| pin.height > tip.height).unwrap_or(tip).clone()
+}
+
+fn is_current(cx: &Context) -> bool {
+    cx.now.wall.since(cx.chain.tip().time) < CURRENT
 }
 
 impl Joiner {
-    /// A newcomer looks for landmarks before it believes anything that old voting keys have signed.
     pub fn start(&mut self, cx: &mut Context) {
-        let contacts = cx.me.options.contacts.clone();
-        self.meet(cx, &contacts);
-        let tip = cx.chain.tip().height;
-        if !contacts.is_empty() && (tip == cx.federation().settings.origin || tip < cx.chain.floor) {
-            self.set_out(cx);
+        for contact in cx.me.options.contacts.iter().filter(|contact| !cx.chain.is_member(&contact.key)) {
+            cx.out.push(Effect::Learn(contact.clone()));
         }
-    }
-
-    fn meet(&mut self, cx: &mut Context, contacts: &[Contact]) {
-        for contact in contacts.iter().filter(|contact| contact.key != cx.me.key) {
-            if !self.guides.contains(&contact.key) && self.guides.len() < GUIDES_MAX {
-                // A guide's word must not displace an address that the log has proved.
-                if !cx.chain.is_member(&contact.key) {
-                    cx.out.push(Effect::Learn(contact.clone()));
-                }
-                self.guides.push_back(contact.key);
-            }
+        let tip = cx.chain.tip().height;
+        if let Some(first) = cx.chain.contacts.first().copied()
+            && (tip == cx.federation().settings.origin || tip < cx.chain.floor)
+        {
+            self.set_out(cx, first);
         }
     }
 
     /// `from` did not send the next headers, because there are too many or because it lacks them.
     pub fn turned_away(&mut self, cx: &mut Context, from: PeerKey, is_far: bool) {
-        if !cx.chain.was_turned_away(cx.now.tick, &from) {
+        let (now, chain) = (cx.now.tick, &cx.chain);
+        let is_known = chain.is_member(&from) || chain.contacts.contains(&from);
+        if !chain.has_asked(&from) || (!is_known && now.since(chain.moved_at) < STRANGER_WAIT) {
+            return;
+        }
+        if chain.is_growing(now) && (!is_far || is_current(cx)) {
             return self.refusals = 0;
         }
         self.refusals += 1;
-        if self.stride.is_none() && (is_far || self.refusals >= REFUSALS_MAX) {
-            (self.guides, self.refusals) = ([from].into(), 0);
-            let contacts = cx.me.options.contacts.clone();
-            self.meet(cx, &contacts);
-            self.set_out(cx);
+        if self.journey.is_none() && now >= self.rest_until && (is_far || self.refusals >= REFUSALS_MAX) {
+            self.set_out(cx, from);
         }
     }
 
-    fn set_out(&mut self, cx: &mut Context) {
-        let stage = Stage::Landmarks { asked: Vec::new(), awaited: Vec::new(), checking: 0 };
-        self.stride =
-            Some(Stride { anchor: Self::trusted(cx), stage, until: cx.now.tick + PATIENCE, misses: 0 });
+    fn set_out(&mut self, cx: &mut Context, from: PeerKey) {
+        let (pool, mut guides) = (cx.chain.latest_pool().clone(), cx.chain.contacts.clone());
+        guides.truncate(GUIDES_MAX / 2);
+        let members = pool.roster().members.iter().cycle().skip(cx.random() as usize % pool.members().len());
+        let members = members.map(|member| member.contact.key).take(pool.members().len());
+        guides.extend(members.filter(|member| *member != cx.me.key).take(MEMBERS_DRAWN));
+        guides.insert(0, from);
+        // Whoever says that it is ahead is the likeliest to be of use, but may only want to lead.
+        if self.journeys % 2 == 1 {
+            guides.sort_by_cached_key(|_| cx.random());
+        }
+        let anchor = trusted(cx);
+        let way = if anchor.epoch == Epoch(0) { Way::Leap } else { Way::Walk };
+        let mut journey = Journey {
+            guides: VecDeque::new(),
+            anchor,
+            way,
+            tried: Vec::new(),
+            is_pruned: false,
+            leap_at: cx.now.tick,
+            stage: Stage::Arrived,
+            until: cx.now.tick,
+            misses: 0,
+            landing: None,
+        };
+        guides.into_iter().for_each(|guide| _ = journey.meet(cx, guide));
+        journey.take(cx, way);
+        (self.journey, self.journeys, self.refusals) = (Some(journey), self.journeys + 1, 0);
         cx.chain.is_joining = true;
     }
 
     pub fn hear(&mut self, cx: &mut Context, from: PeerKey, advance: Option<Box<Advance>>, answer: Answer) {
-        let Some(stride) = &mut self.stride else { return };
-        match (&mut stride.stage, answer) {
+        if let Some(journey) = &mut self.journey {
+            journey.hear(cx, from, advance, answer);
+        }
+    }
+
+    pub fn hear_tip(&mut self, from: PeerKey, tip: Option<&Advance>) {
+        if let Some(Journey { stage: Stage::Seconding(seconding, _), .. }) = &mut self.journey {
+            seconding.hear(from, tip);
+        }
+    }
+
+    pub fn checked(&mut self, cx: &Context, from: PeerKey, landmark: Option<CertifiedHeader>) {
+        let Some(Journey { stage: Stage::Landmarks { checking, best, .. }, anchor, until, guides, .. }) =
+            &mut self.journey
+        else {
+            return;
+        };
+        *checking = checking.saturating_sub(1);
+        let Some(landmark) = landmark else { return guides.retain(|guide| *guide != from) };
+        if landmark.height > best.as_ref().unwrap_or(anchor).height {
+            (*best, *until) = (Some(landmark), (*until).min(cx.now.tick + STRAGGLER_WAIT));
+            guides.retain(|guide| *guide != from);
+            guides.push_front(from);
+        }
+    }
+
+    pub fn link_down(&mut self, cx: &mut Context, peer: PeerKey) {
+        self.hear_tip(peer, None);
+        self.hear(cx, peer, None, Answer::Cannot(Cannot::Busy));
+    }
+
+    pub fn advance(&mut self, cx: &mut Context) {
+        let is_growing = cx.chain.is_growing(cx.now.tick);
+        let Some(journey) = &mut self.journey else {
+            // Old headers that are handed over one at a time would otherwise pass for the log's own pace.
+            if is_growing && !is_current(cx) && cx.now.tick >= self.doubt_at {
+                let member = cx.some_member().key;
+                cx.catch_up(member);
+                self.doubt_at = cx.now.tick + QUIET_MAX;
+            }
+            return;
+        };
+        journey.advance(cx);
+        if matches!(journey.stage, Stage::Arrived) || (is_growing && is_current(cx)) {
+            (self.journey, self.rest_until, cx.chain.is_joining) = (None, cx.now.tick + JOURNEY_REST, false);
+        }
+    }
+}
+
+impl Journey {
+    fn meet(&mut self, cx: &Context, guide: PeerKey) -> bool {
+        let is_new = guide != cx.me.key && !self.guides.contains(&guide) && self.guides.len() < GUIDES_MAX;
+        self.guides.extend(is_new.then_some(guide));
+        is_new
+    }
+
+    fn next_guide(&mut self) {
+        self.guides.rotate_left(self.guides.len().min(1));
+    }
+
+    /// Begins a step, from the furthest header that is trusted.
+    fn take(&mut self, cx: &mut Context, way: Way) {
+        (self.anchor, self.way, self.misses, self.landing) = (trusted(cx), way, 0, None);
+        self.tried.push(way);
+        match way {
+            Way::Walk => self.walk_on(cx),
+            Way::Archive => self.enter(cx, Stage::Archivists(self.anchor.height.next())),
+            Way::Leap => {
+                self.stage =
+                    Stage::Landmarks { asked: Vec::new(), awaited: Vec::new(), checking: 0, best: None };
+                (self.until, self.leap_at) = (cx.now.tick + PATIENCE, cx.now.tick + LANDMARKS_REST);
+                self.advance(cx);
+            }
+        }
+    }
+
+    /// Turns to a way that has not been tried or, if none can help, back to following header by header.
+    fn give_way(&mut self, cx: &mut Context) {
+        let is_open = |way: &Way| !self.tried.contains(way) && (*way == Way::Walk || self.is_pruned);
+        match [Way::Walk, Way::Leap, Way::Archive].into_iter().find(is_open) {
+            Some(way) => self.take(cx, way),
+            None => self.stage = Stage::Arrived,
+        }
+    }
+
+    fn advance(&mut self, cx: &mut Context) {
+        let is_late = cx.is_time(self.until);
+        match &mut self.stage {
+            Stage::Landmarks { asked, awaited, checking, best } => {
+                let unasked = self.guides.iter().copied().filter(|guide| !asked.contains(guide));
+                let room = if best.is_none() && *checking == 0 { GUIDES_ASKED - awaited.len() } else { 0 };
+                let unasked: Vec<_> = unasked.take(room.min(GUIDES_MAX - asked.len())).collect();
+                asked.extend(&unasked);
+                awaited.extend(&unasked);
+                let (known, question) =
+                    (cx.chain.tip().height, Question::Landmark { from: self.anchor.height });
+                cx.out.send_all(unasked, Message::Ask { id: JOIN_ASK, known, question });
+                if *checking > 0 || !(is_late || awaited.is_empty()) {
+                    return;
+                }
+                // Those who have just been silent are asked last.
+                self.guides.make_contiguous().sort_by_key(|guide| awaited.contains(guide));
+                match best.take() {
+                    Some(landmark) => self.seek_seconds(cx, landmark),
+                    None => self.give_way(cx),
+                }
+            }
+            Stage::Seconding(seconding, landmark) if is_late || seconding.is_settled() => {
+                if seconding.is_carried() {
+                    self.anchor = landmark.clone();
+                    return self.walk_on(cx);
+                }
+                // The guide that showed it is first.
+                self.next_guide();
+                self.give_way(cx)
+            }
+            Stage::Seconding(..) | Stage::Arrived => {}
+            _ if is_late => self.miss(cx),
+            _ => {}
+        }
+    }
+
+    fn seek_seconds(&mut self, cx: &mut Context, landmark: CertifiedHeader) {
+        let mut seconding = Seconding::of(landmark.id(), cx.federation().settings).by_pool_or_contacts(
+            (&self.anchor, cx.now.wall),
+            |epoch| cx.chain.pool(epoch).cloned(),
+            &cx.me.options.contacts,
+        );
+        seconding.hear(cx.me.key, None);
+        let ask = Message::Ask { id: SECOND_ASK, known: landmark.height, question: Question::Tip };
+        cx.out.send_all(seconding.awaited().map(|peer| peer.key), ask);
+        let patience = if seconding.is_settled() { Duration::ZERO } else { seconding::PATIENCE };
+        (self.stage, self.until) =
+            (Stage::Seconding(seconding, landmark), cx.wake_by(cx.now.tick + patience));
+    }
+
+    /// Makes for the end of the epoch after the anchor.
+    fn walk_on(&mut self, cx: &mut Context) {
+        let settings = cx.federation().settings;
+        let epoch = settings.epoch_of(self.anchor.height.next());
+        match cx.chain.pool(epoch).filter(|_| self.anchor.id() == cx.chain.tip().id()) {
+            Some(pool) => self.enter(cx, Stage::Header(pool.clone(), settings.closing(epoch))),
+            None => self.enter(cx, Stage::Roster),
+        }
+    }
+
+    /// The peer whose turn it is.
+    fn asked(&self) -> Option<PeerKey> {
+        let archivist =
+            if let Stage::Contents(.., archivists) = &self.stage { archivists.last() } else { None };
+        archivist.or(self.guides.front()).copied()
+    }
+
+    fn enter(&mut self, cx: &mut Context, stage: Stage) {
+        let settings = cx.federation().settings;
+        let (question, patience) = match stage {
+            Stage::Header(_, height) | Stage::Leaf(height) => (Question::Header(height), PATIENCE),
+            Stage::Archivists(height) => {
+                (Question::Registry(View::topic(settings.epoch_of(height), settings.shards)), PATIENCE)
+            }
+            Stage::Contents(height, ..) => {
+                let contents = archive::Question::Contents(Bundle::Epoch(settings.epoch_of(height)));
+                (Question::Archive(contents), CONTENTS_PATIENCE)
+            }
+            _ => (Question::Roster(self.anchor.epoch.next()), PATIENCE),
+        };
+        (self.stage, self.until) = (stage, cx.wake_by(cx.now.tick + patience));
+        cx.out.send_all(self.asked(), Message::Ask { id: JOIN_ASK, known: trusted(cx).height, question });
+    }
+
+    fn hear(&mut self, cx: &mut Context, from: PeerKey, advance: Option<Box<Advance>>, answer: Answer) {
+        let is_its_turn = self.asked() == Some(from);
+        match (&mut self.stage, answer) {
             (Stage::Landmarks { awaited, checking, .. }, answer) if awaited.contains(&from) => {
                 awaited.retain(|other| *other != from);
                 let Answer::Landmark { route, members } = answer else { return };
                 if let Some((route, leaf)) = route.map(|found| *found) {
-                    let (genesis, trusted) = (cx.me.genesis.clone(), Self::trusted(cx));
+                    let (genesis, trusted) = (cx.me.genesis.clone(), self.anchor.clone());
                     *checking += 1;
                     cx.out.work(Urgency::Now, move || {
                         Done(Finished::Landmark(from, route.verify(&genesis, &trusted, leaf).ok()))
                     });
                 }
-                self.meet(cx, &members);
+                for member in members {
+                    if self.meet(cx, member.key) {
+                        cx.out.push(Effect::Introduce(member));
+                    }
+                }
             }
-            (Stage::Landmarks { .. }, _) | (_, Answer::Landmark { .. }) => {}
-            _ if self.guides.front() != Some(&from) => {}
+            (Stage::Landmarks { .. } | Stage::Seconding(..) | Stage::Arrived, _)
+            | (_, Answer::Landmark { .. }) => {}
+            _ if !is_its_turn => {}
+            (_, answer) => {
+                self.is_pruned |= matches!(answer, Answer::Cannot(Cannot::NotHeld));
+                if self.go_by(cx, advance, answer).is_none() {
+                    self.miss(cx);
+                }
+            }
+        }
+    }
+
+    /// Goes on from the answer to the stage's question, unless it is of no use.
+    fn go_by(&mut self, cx: &mut Context, advance: Option<Box<Advance>>, answer: Answer) -> Option<()> {
+        let (federation, settings) = (cx.federation(), cx.federation().settings);
+        match (&self.stage, answer) {
             (Stage::Roster, Answer::Roster(roster)) => {
-                match Pool::verify(cx.federation(), *roster, &stride.anchor) {
-                    Ok(pool) => self.seek_header(cx, pool, None),
-                    Err(_) => self.miss(cx),
-                }
+                let pool = Pool::verify(federation, *roster, &self.anchor).ok()?;
+                cx.chain.adopt(&pool, cx.out);
+                self.enter(cx, Stage::Header(pool.clone(), settings.closing(pool.epoch())));
             }
-            (Stage::Header(pool, sought), Answer::Cannot(Cannot::Behind(last))) if last < *sought => {
-                let pool = pool.clone();
-                if last > stride.anchor.height {
-                    self.seek_header(cx, pool, Some(last))
-                } else {
-                    self.miss(cx)
-                }
+            // A guide may say this once in its turn.
+            (Stage::Header(pool, sought), Answer::Cannot(Cannot::Behind(last)))
+                if *sought == settings.closing(pool.epoch())
+                    && self.anchor.height < last
+                    && last < *sought =>
+            {
+                self.enter(cx, Stage::Header(pool.clone(), last))
             }
             (Stage::Header(pool, sought), Answer::Header) => {
-                let header = advance.and_then(|advance| advance.header.verify(pool).ok());
-                let Some(header) = header.filter(|header| header.height == *sought) else {
-                    return self.miss(cx);
-                };
-                let is_closing = header.height == cx.federation().settings.closing(header.epoch);
-                cx.chain.leap(cx.now.tick, stride.anchor.clone(), pool.clone(), header, cx.out);
-                stride.anchor = cx.chain.tip().clone();
-                match is_closing {
-                    true if cx.now.tick < self.rest_until => self.walk_on(cx),
-                    true => self.set_out(cx),
-                    false => self.arrive(cx),
+                let Advance { header, consistency } = *advance?;
+                let header = header.verify(pool).ok().filter(|header| header.height == *sought)?;
+                let leaves =
+                    vec![trusted(cx).leaf().clone(), self.anchor.leaf().clone(), header.leaf().clone()];
+                self.landing = Some(Landing { pool: pool.clone(), header, leaves });
+                self.land(cx, consistency.map(|(_, proof)| proof))?;
+            }
+            (Stage::Leaf(sought), Answer::Header) => {
+                let leaf = advance?.header.leaf;
+                (leaf.header.height == *sought && leaf.is_well_formed()).then_some(())?;
+                self.landing.as_mut()?.leaves.push(leaf);
+                self.land(cx, None)?;
+            }
+            (&Stage::Archivists(height), answer) => {
+                let epoch = settings.epoch_of(height);
+                let (digest, mut archivists) =
+                    View::claimed(epoch, settings.shards, answer, cx.random() as usize)?;
+                archivists.retain(|archivist| archivist.key != cx.me.key);
+                archivists.truncate(ARCHIVISTS_ASKED);
+                let keys = Vec::from_iter(archivists.iter().rev().map(|archivist| archivist.key));
+                archivists.into_iter().for_each(|archivist| cx.out.push(Effect::Introduce(archivist)));
+                self.enter(cx, Stage::Contents(height, digest, keys));
+            }
+            (&Stage::Contents(height, digest, _), Answer::Contents(contents)) => {
+                let catalog =
+                    contents.check(federation, Bundle::Epoch(settings.epoch_of(height)), digest).ok()?;
+                self.use_archived(cx, &catalog, height)?;
+            }
+            _ => return None,
+        }
+        Some(())
+    }
+
+    /// Takes the leaf at `height` for the landing's tie or, if there is no landing, walks the whole epoch.
+    fn use_archived(&mut self, cx: &mut Context, catalog: &Catalog, height: Height) -> Option<()> {
+        if let Some(landing) = &mut self.landing {
+            let is_it = |leaf: &Leaf| leaf.header.height == height && leaf.is_well_formed();
+            landing.leaves.push(catalog.headers().map(|sealed| sealed.leaf).find(is_it)?);
+            return self.land(cx, None);
+        }
+        let walked = catalog.walk_from(&trusted(cx)).ok()?;
+        self.anchor = walked.opening;
+        self.landing = Some(Landing { pool: walked.pool, header: walked.closing, leaves: Vec::new() });
+        self.land(cx, Some(walked.tie))
+    }
+
+    /// Moves the chain to the landing if that is shown to extend it, or else asks for what could show that.
+    fn land(&mut self, cx: &mut Context, offered: Option<ConsistencyProof>) -> Option<()> {
+        let (base, Landing { pool, header, mut leaves }) = (trusted(cx), self.landing.take()?);
+        let ties = |proof: &ConsistencyProof| proof.check(base.id().log(), header.id().log()).is_ok();
+        // All that is signed names the federation, so a log that has only genesis needs no tie.
+        if base.epoch > Epoch(0) && header.height > base.height && !offered.is_some_and(|proof| ties(&proof))
+        {
+            leaves.extend((!leaves.contains(base.leaf())).then(|| base.leaf().clone()));
+            match ConsistencyProof::from_leaves(base.height, header.height, &leaves) {
+                Ok(proof) => ties(&proof).then_some(())?,
+                Err(lacking) => {
+                    (self.landing, self.misses) = (Some(Landing { pool, header, leaves }), 0);
+                    self.enter(cx, Stage::Leaf(lacking));
+                    return Some(());
                 }
             }
-            _ => self.miss(cx),
         }
-    }
-
-    /// What landmarks are checked against.
-    fn trusted(cx: &Context) -> CertifiedHeader {
-        let tip = cx.chain.tip();
-        cx.me.options.pin.as_ref().filter(|pin| pin.height > tip.height).unwrap_or(tip).clone()
-    }
-
-    pub fn checked(&mut self, cx: &Context, from: PeerKey, landmark: Option<CertifiedHeader>) {
-        let Some(Stride { stage: Stage::Landmarks { checking, .. }, anchor, until, .. }) = &mut self.stride
-        else {
-            return;
-        };
-        *checking = checking.saturating_sub(1);
-        if landmark.as_ref().is_none_or(|landmark| landmark.height > anchor.height) {
-            self.guides.retain(|guide| *guide != from);
+        let is_closing = header.height == cx.federation().settings.closing(header.epoch);
+        cx.chain.leap(cx.now.tick, self.anchor.clone(), pool, header, cx.out);
+        (self.tried, self.is_pruned) = (Vec::new(), self.way == Way::Archive);
+        match self.way {
+            _ if !is_closing => self.stage = Stage::Arrived,
+            Way::Archive if cx.now.tick < self.leap_at => self.take(cx, Way::Archive),
+            _ => self.take(cx, Way::Walk),
         }
-        if let Some(landmark) = landmark.filter(|landmark| landmark.height > anchor.height) {
-            (*anchor, *until) = (landmark, (*until).min(cx.now.tick + STRAGGLER_WAIT));
-            self.guides.push_front(from);
-        }
+        Some(())
     }
 
-    pub fn link_down(&mut self, cx: &mut Context, peer: PeerKey) {
-        self.hear(cx, peer, None, Answer::Cannot(Cannot::NotHeld));
-    }
-
-    pub fn advance(&mut self, cx: &mut Context) {
-        let Some(stride) = &mut self.stride else { return };
-        let is_late = cx.is_time(stride.until);
-        let Stage::Landmarks { asked, awaited, checking } = &mut stride.stage else {
-            return if is_late {
-                self.miss(cx)
-            };
-        };
-        let unasked = self.guides.iter().copied().filter(|guide| !asked.contains(guide));
-        let unasked: Vec<_> = unasked.take(GUIDES_ASKED - asked.len()).collect();
-        asked.extend(&unasked);
-        awaited.extend(&unasked);
-        let (known, from) = (cx.chain.tip().height, Self::trusted(cx).height);
-        cx.out.send_all(unasked, Message::Ask { id: JOIN_ASK, known, question: Question::Landmark { from } });
-        if *checking == 0 && (is_late || awaited.is_empty()) {
-            // Those who have just been silent are asked last.
-            self.guides.make_contiguous().sort_by_key(|guide| awaited.contains(guide));
-            let is_fruitless = stride.anchor.height <= cx.chain.tip().height;
-            self.rest_until = cx.now.tick + if is_fruitless { LANDMARKS_REST } else { Duration::ZERO };
-            self.walk_on(cx);
-        }
-    }
-
-    /// Makes for the end of the epoch after the anchor.
-    fn walk_on(&mut self, cx: &mut Context) {
-        let Some(stride) = &mut self.stride else { return };
-        stride.misses = 0;
-        let epoch = cx.federation().settings.epoch_of(stride.anchor.height.next());
-        match cx.chain.pool(epoch).filter(|_| stride.anchor.id() == cx.chain.tip().id()) {
-            Some(pool) => self.seek_header(cx, pool.clone(), None),
-            None => self.enter(cx, Stage::Roster),
-        }
-    }
-
-    fn seek_header(&mut self, cx: &mut Context, pool: Arc<Pool>, height: Option<Height>) {
-        let height = height.unwrap_or(cx.federation().settings.closing(pool.epoch()));
-        self.enter(cx, Stage::Header(pool, height));
-    }
-
-    fn enter(&mut self, cx: &mut Context, stage: Stage) {
-        let Some(stride) = &mut self.stride else { return };
-        let question = match stage {
-            Stage::Header(_, height) => Question::Header(height),
-            _ => Question::Roster(stride.anchor.epoch.next()),
-        };
-        (stride.stage, stride.until) = (stage, cx.wake_by(cx.now.tick + PATIENCE));
-        let ask = Message::Ask { id: JOIN_ASK, known: stride.anchor.height, question };
-        cx.out.send_all(self.guides.front().copied(), ask);
-    }
-
-    /// Turns to the next guide or, once all have failed, back to following header by header.
+    /// Turns to the next archivist or guide or, once all have failed, to another way.
     fn miss(&mut self, cx: &mut Context) {
-        let Some(stride) = &mut self.stride else { return };
-        stride.misses += 1;
-        if stride.misses >= self.guides.len().min(GUIDES_ASKED) {
-            return self.arrive(cx);
-        }
-        self.guides.rotate_left(1);
-        match &stride.stage {
-            Stage::Header(pool, _) => {
-                let pool = pool.clone();
-                self.seek_header(cx, pool, None);
+        let stage = match std::mem::replace(&mut self.stage, Stage::Arrived) {
+            // A tie has turned out false, and it is not known whose leaf spoiled it.
+            Stage::Leaf(_) | Stage::Contents(..) if self.way != Way::Archive && self.landing.is_none() => {
+                self.next_guide();
+                return self.give_way(cx);
             }
-            _ => self.enter(cx, Stage::Roster),
+            Stage::Contents(height, digest, mut archivists) if archivists.len() > 1 => {
+                archivists.pop();
+                return self.enter(cx, Stage::Contents(height, digest, archivists));
+            }
+            Stage::Contents(height, ..) => Stage::Archivists(height),
+            Stage::Header(pool, _) => {
+                Stage::Header(pool.clone(), cx.federation().settings.closing(pool.epoch()))
+            }
+            stage => stage,
+        };
+        self.misses += 1;
+        self.next_guide();
+        match stage {
+            _ if self.misses < self.guides.len() => self.enter(cx, stage),
+            Stage::Leaf(height) => {
+                self.misses = 0;
+                self.enter(cx, Stage::Archivists(height))
+            }
+            _ => self.give_way(cx),
         }
-    }
-
-    fn arrive(&mut self, cx: &mut Context) {
-        (self.stride, cx.chain.is_joining) = (None, false);
     }
 }

@@ -23,7 +23,7 @@ use proofs::{Address, CertifiedHeader, Contact, Epoch, Genesis, Hash, Height, Pe
 pub(crate) use self::context::Context;
 use self::context::Me;
 use self::herald::Herald;
-use self::joiner::{JOIN_ASK, Joiner};
+use self::joiner::{JOIN_ASK, Joiner, SECOND_ASK};
 use self::mend::{MEND_ASK, Mender};
 pub use self::place::Enrolled;
 use self::place::{PLACE_ASK, Place};
@@ -60,7 +60,7 @@ pub struct Options {
     pub contacts: Vec<Contact>,
     /// A closing header that an invitation vouched for. Nothing that was signed before it is believed.
     pub pin: Option<CertifiedHeader>,
-    /// Its broker's key for landmarks.
+    /// What it signs landmarks with, while its broker's card names that key.
     pub witness: Option<VotingSecret>,
     /// Where others reach it. If the registry says otherwise, the peer corrects that.
     pub address: Option<Address>,
@@ -333,6 +333,7 @@ impl Roles {
         match (id, answer) {
             (_, answer) if Archivist::asked(id) => self.archivist.hear(cx, from, id, answer),
             (JOIN_ASK, answer) => self.joiner.hear(cx, from, advance, answer),
+            (SECOND_ASK, _) => self.joiner.hear_tip(from, advance.as_deref()),
             (NEXT_ASK, Answer::Far) => self.joiner.turned_away(cx, from, true),
             (NEXT_ASK, Answer::Cannot(Cannot::NotHeld)) => self.joiner.turned_away(cx, from, false),
             (NEXT_ASK, _) if cx.chain.tip().height < cx.chain.floor => {

@@ -1,12 +1,16 @@
 //! Landmarks, as a newcomer checks them, and the forgeries that it must refuse.
 
-use fixtures::{Log, broker, found, secret, settings, voting};
+use std::time::Duration;
+
+use fixtures::{Log, broker, card, found, secret, settings, voting};
+use harborline_protocol::message::Advance;
+use harborline_protocol::seconding::Seconding;
 use proofs::codec::{decode, encode};
 use proofs::genesis::Founding;
 use proofs::landmark::{self, Route};
 use proofs::registry::{Action, Decree, Order, Refusal, Topic, Voter};
 use proofs::transaction::SignedTransaction;
-use proofs::{BadProof, BrokerId, Genesis, Header, Height, PeerId, Writer};
+use proofs::{BadProof, BrokerId, CertifiedHeader, Contact, Genesis, Header, Height, PeerId, Writer};
 
 use crate::{COMMITTED, refused};
 
@@ -53,7 +57,7 @@ fn a_landmark_needs_over_half_of_the_stake_and_a_bad_cosignature_spoils_no_other
     let mut log = Log::default();
     landmark(&mut log, &["b0", "b1"]);
     assert_eq!(reach(&log), None);
-    // A voting key is not a witness key.
+    // Only the key on its broker's card counts.
     let signed = [cosign(&log, 1, "b1"), cosign(&log, 2, "b2.0"), cosign(&log, 3, "b3")];
     assert_eq!(log.add(&signed), [refused(Refusal::Needless), refused(Refusal::BadCosignature), COMMITTED]);
     assert_eq!(reach(&log), Some(24));
@@ -175,4 +179,76 @@ fn a_contact_that_hides_brokers_from_the_genesis_front_cannot_sign_a_landmark_al
     assert!(!follow(&whole));
     assert!(!only_itself.as_ref().is_ok_and(follow), "a hundredth of the stake signed a landmark alone");
     assert!(only_itself.is_err(), "it would be stored, and given to later newcomers");
+}
+
+#[test]
+fn the_key_that_signs_landmarks_is_one_peers_and_is_withdrawn_with_that_peer() {
+    let mut log = Log::new(found(&[(1, 2); 4], settings()));
+    let witness = |log: &Log| log.tip.registry.broker(BrokerId(0)).unwrap().witness.clone();
+    let key_of = |name: &str| Some(Voter::of(&voting(name)));
+    let id_of = |log: &Log, name: &str| log.tip.registry.find(&secret(name).peer_key()).unwrap().0;
+    let obey = |log: &mut Log, order| assert_eq!(log.submit(log.order(0, order)), COMMITTED);
+    let enrol = |log: &mut Log, name: &str| {
+        obey(log, Order::Enrol { card: card(&log.genesis, 0, name), may_write: true })
+    };
+    let revoke = |log: &mut Log, name: &str| obey(log, Order::Revoke(id_of(log, name)));
+
+    // A new root key leaves a peer's key in place, and withdraws any other.
+    for _ in 0..2 {
+        obey(&mut log, Order::Rekey { root: secret("b0").peer_key(), witness: None });
+        assert_eq!(witness(&log), key_of("b0.1"));
+        enrol(&mut log, "passing");
+        revoke(&mut log, "passing");
+    }
+    revoke(&mut log, "b0.1");
+    assert_eq!(witness(&log), key_of("b0.0"));
+    let rotation = Order::Rotate(id_of(&log, "b0.0"), card(&log.genesis, 0, "rotated"));
+    obey(&mut log, rotation);
+    assert_eq!(witness(&log), key_of("rotated"));
+    revoke(&mut log, "rotated");
+    assert_eq!(witness(&log), None);
+
+    // Each change stays on record, so they are rationed. That never leaves a retired key in place.
+    let mut heirs = 0;
+    for name in (0..10).map(|number| format!("heir{number}")) {
+        enrol(&mut log, &name);
+        heirs += usize::from(witness(&log) == key_of(&name));
+        revoke(&mut log, &name);
+        assert_eq!(witness(&log), None);
+    }
+    assert_eq!(heirs, 6);
+}
+
+#[test]
+fn a_landmark_is_seconded_by_a_third_of_the_seats_and_by_contacts_only_where_those_have_gone() {
+    let mut log = Log::default();
+    to_landmark(&mut log);
+    let (genesis, hour) = (CertifiedHeader::genesis(&log.genesis), Duration::from_secs(3600));
+    // Each `m` is a member with 50 seats, and each `c` a contact that is no member. The rest are silent.
+    let is_carried = |(tip, asleep): (&CertifiedHeader, Duration), ayes: &str, noes: &str| {
+        let contact = |name: &str| match name.strip_prefix('m') {
+            Some(broker) => fixtures::peer(broker.parse().unwrap(), 0).contact().unwrap(),
+            None => Contact { key: secret(name).peer_key(), address: "contact:1".parse().unwrap() },
+        };
+        let mut seconding = Seconding::of(log.tip.id, settings()).by_pool_or_contacts(
+            (tip, tip.time + asleep),
+            |_| Some(log.genesis.pool().clone()),
+            &["c0", "c1", "c2"].map(contact),
+        );
+        for (names, height) in [(ayes, PERIOD), (noes, PERIOD - 1)] {
+            let tip = Advance { header: log.sealed(height), consistency: None };
+            names.split_whitespace().for_each(|name| seconding.hear(contact(name).key, Some(&tip)));
+        }
+        seconding.is_carried()
+    };
+    let (new, own) = ((&genesis, Duration::ZERO), log.certified(2));
+    assert!(!is_carried(new, "m0 m0 stranger", ""));
+    assert!(is_carried(new, "m0 m1", "m2"));
+    assert!(!is_carried(new, "m0 m1", "c0"));
+    assert!(is_carried(new, "m0 m1 m2", "m3 c0"));
+    assert!(is_carried(new, "c0 c1", "m0 c2"));
+    assert!(!is_carried(new, "c0", "c1"));
+    assert!(!is_carried(new, "c0 c1 c2", "m0 m1"));
+    assert!(!is_carried((&own, 23 * hour), "c0 c1 c2", ""));
+    assert!(is_carried((&own, 25 * hour), "c0", ""));
 }

@@ -1,0 +1,41 @@
+# Three peers of sixteen could sign a landmark
+
+**How it showed.** In the simulation, with four brokers of four peers each, three liars with 42 seats added empty headers to a client's own, named a
+pool of themselves, and signed that as a landmark. The client read a confirmed booking as absent, and booked the slot again. A peer that
+restarted was led off in the same way.
+
+**Cause.** A landmark needs over half of the *stake*, and every voter and every invitation had its broker's key for that. `revoke` left
+the key as it was. And a verifier leapt whenever anyone said that the log was far ahead.
+
+**Fix.**
+
+1. *One machine has the key* (`registry/witness.rs`). It is one peer's voting key, so nothing hands it out. The registry withdraws it in the
+   block that revokes or rotates that peer, and the broker's newest voter takes over. `rekey` no longer changes it.
+2. *A verifier that can walk does not leap.* It looks for a landmark only if it has nothing but genesis, or is told that its next header is gone.
+3. *A landmark must be seconded* (`protocol/seconding.rs`, for clients and peers alike): by the verifier's own peer, or by holders of 67
+   seats of its own pool. Named contacts count only for one that is new or has slept for a day, and 67 seats overrule them.
+
+A refused leap costs only time, since [the archive can be walked](unbridged-keys.md).
+
+**Wrong guesses.** The first step is not enough: the three liars may be the three witnesses, and the simulation still gives every peer its
+broker's key for that reason. Nor is the second, since a liar can say that the header is gone. To take a landmark from any one contact would have
+left out every client that has none, and trusted the seven members that an invitation picks at random. A rule by the clock does not
+help, since the tests forge a landmark that is under 10 s away.
+
+**Tests.** `sim`: the five `three_peers_of_sixteen_cannot_...`, which all failed before. `protocol`:
+`the_key_that_signs_landmarks_is_one_peers_and_is_withdrawn_with_that_peer`, `a_landmark_is_seconded_by_a_third_of_the_seats_...`. `harborline`:
+`one_machine_signs_a_brokers_landmarks_and_neither_an_invitation_nor_a_retired_disk_can`. The sleeper in `newcomers_and_sleepers_skip_the_epochs_before_a_landmark`
+used to leap over headers that it could have had. Its headers are now dropped first, with the same bound, and a second sleeper that can walk must not leap.
+
+**What it costs.** Nothing on a booking's path. None of this was measured.
+
+- A sleeper walks as far as the shelves reach: up to eight rosters with the usual settings, where it fetched three.
+- A leap without a peer of one's own asks up to 200 members for a tip, about 1 KB and a handshake each, and may wait 1.5 s. An invited newcomer walks from its pin and asks none.
+- A client with only genesis and no contacts walks the whole archive once two-thirds of the first pool has gone. It needs contacts to leap.
+- A broker whose witness is down signs no landmark. Each change of witness stays on record, and adds a card to the routes that cross it.
+- Accounts have one more field, and codes and `secrets.toml` one less.
+
+**What is left.** No rule can tell a verifier of a change that came after its own header, unless someone honest reaches it. So the
+retired disks of a quorum of its last pool can still forge a branch for it, as they count as faulty seats of that pool. If it is new or
+has slept for a day, and that pool is silent, it rests on its contacts or on half of the witnesses. `verify` has no one to ask, and rests
+on the witnesses. [threats.md](../docs/threats.md) says so.
