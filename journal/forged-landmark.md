@@ -38,4 +38,5 @@ used to leap over headers that it could have had. Its headers are now dropped fi
 **What is left.** No rule can tell a verifier of a change that came after its own header, unless someone honest reaches it. So the
 retired disks of a quorum of its last pool can still forge a branch for it, as they count as faulty seats of that pool. If it is new or
 has slept for a day, and that pool is silent, it rests on its contacts or on half of the witnesses. `verify` has no one to ask, and rests
-on the witnesses. [threats.md](../docs/threats.md) says so.
+on the witnesses: `a_receipt_that_only_the_witnesses_of_most_of_the_stake_vouch_for_is_refused` is expected to fail. To close that, a
+receipt would need a roster for every epoch since genesis. [threats.md](../docs/threats.md) says so.

@@ -8,6 +8,8 @@ use harborline_protocol::seconding::Seconding;
 use proofs::codec::{decode, encode};
 use proofs::genesis::Founding;
 use proofs::landmark::{self, Route};
+use proofs::log::ConsistencyProof;
+use proofs::provenance::Provenance;
 use proofs::registry::{Action, Decree, Order, Refusal, Topic, Voter};
 use proofs::transaction::SignedTransaction;
 use proofs::{BadProof, BrokerId, CertifiedHeader, Contact, Genesis, Header, Height, PeerId, Writer};
@@ -251,4 +253,19 @@ fn a_landmark_is_seconded_by_a_third_of_the_seats_and_by_contacts_only_where_tho
     assert!(!is_carried(new, "c0 c1 c2", "m0 m1"));
     assert!(!is_carried((&own, 23 * hour), "c0 c1 c2", ""));
     assert!(is_carried((&own, 25 * hour), "c0", ""));
+}
+
+/// `verify` has only the genesis file, and no one to second a landmark.
+#[test]
+#[should_panic(expected = "it rests on three machines")]
+fn a_receipt_that_only_the_witnesses_of_most_of_the_stake_vouch_for_is_refused() {
+    let mut forged = Log::new(found(&[(1, 4); 4], settings()));
+    landmark(&mut forged, &["b0", "b1", "b2"]);
+    let (route, leaf) =
+        (forged.tip.registry.route(Height(0)).unwrap(), forged.block(PERIOD).state.leaf.clone());
+    let tie =
+        ConsistencyProof::from_leaves(Height(PERIOD), Height(PERIOD), std::slice::from_ref(&leaf)).unwrap();
+    let claim =
+        Provenance { landmark: Some((route, leaf.clone()).into()), epochs: Default::default(), leaf, tie };
+    assert!(claim.verify(&forged.genesis).is_err(), "it rests on three machines, and on no seat's vote");
 }
