@@ -21,6 +21,7 @@ pub mod record;
 pub mod recovery;
 pub mod resume;
 pub mod seat;
+pub mod seconding;
 pub mod time;
 mod vote_checker;
 
