@@ -52,7 +52,7 @@ A block's header commits to its pieces. Nothing commits to a snapshot's, and its
 | each checks a sample | one bad chunk loses rows, and those who found it could not stop the rest from attesting |
 | **a panel of 20 places checks all of it, and 11 must agree** | 5 GB; liars with 15% hold a panel once in 26,000 |
 
-A bad snapshot also needs a lying keeper, and does harm only if every keeper is lost before the next.
+That was wrong: a vault has only ten panels, and liars can wait for theirs. [Every archivist now checks it](unchecked-snapshots.md).
 
 ## Audits
 

@@ -41,10 +41,11 @@ function drawShards({ shards, shards_in_all: all }) {
   );
 }
 
-function drawArchive({ archived_epoch: epoch, weakest_places: places, repairing_vaults: repairing, snapshots, bytes, filling }) {
+function drawArchive({ archived_epoch: epoch, weakest_places: places, repairing_vaults: repairing, fragile_vaults: fragile, snapshots, bytes, filling }) {
   const [tone, state] =
     places === null ? ["good", "Nothing is old enough yet"]
     : places < PIECES_NEEDED ? ["bad", "Too few to rebuild it"]
+    : fragile ? ["bad", `One disk's loss would end ${count(fragile, "vault")}`]
     : repairing ? ["wary", `Repairing ${count(repairing, "vault")}`]
     : ["good", `Healthy: any ${PIECES_NEEDED} rebuild it`];
   const pairs = [

@@ -152,6 +152,7 @@ impl Metrics {
             ("join_proof_bytes", self.join_proof_bytes.get(), "Headers and rosters fetched before first serving."),
             ("archived_epoch", f64::from(archive.archived.0), "Every epoch up to this one is in the archive."),
             ("archive_weakest_places", f64::from(archive.weakest.unwrap_or(200)), "Sound places in the weakest vault. It needs 50."),
+            ("archive_fragile_vaults", f64::from(archive.fragile), "Vaults that the loss of one peer's disk would end."),
             ("archive_repairing_vaults", f64::from(archive.repairing), "Vaults with 170 sound places or fewer."),
             ("archive_snapshots", f64::from(archive.snapshots), "Shards that have a snapshot in the archive."),
             ("archive_bytes", node.archive.bytes as f64, "Disk that this peer's part of the archive takes."),

@@ -51,10 +51,15 @@ pub fn show(status: &Status, how: &How) -> Result<ExitCode> {
          Its newest block is {:.1} s old.",
         *age_ms as f64 / 1000.0
     );
-    if let shapes::Archive { archived_epoch, weakest_places: Some(weakest), bytes, .. } = status.archive {
+    if let shapes::Archive { archived_epoch, weakest_places: Some(weakest), fragile_vaults, bytes, .. } =
+        status.archive
+    {
+        let soundness = match fragile_vaults {
+            0 => format!("Its weakest vault has {weakest} sound places of 200, and needs 50"),
+            count => format!("It is not sound: the loss of one peer's disk would end {count} of its vaults"),
+        };
         words += &format!(
-            "\nThe archive has every epoch up to {archived_epoch}. Its weakest vault has {weakest} sound places of 200, \
-             and needs 50. This peer holds {:.1} MB of it.",
+            "\nThe archive has every epoch up to {archived_epoch}. {soundness}. This peer holds {:.1} MB of it.",
             bytes as f64 / 1e6
         );
     }

@@ -140,6 +140,7 @@ pub fn status_of(gateway: &Gateway) -> Status {
             archived_epoch: node.archive.health.archived.0,
             weakest_places: node.archive.health.weakest,
             repairing_vaults: node.archive.health.repairing,
+            fragile_vaults: node.archive.health.fragile,
             snapshots: node.archive.health.snapshots,
             bytes: node.archive.bytes,
             filling: node.archive.filling,

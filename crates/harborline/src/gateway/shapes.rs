@@ -71,6 +71,8 @@ pub struct Archive {
     /// The sound places of the weakest vault: it needs 50, and is repaired at 170. Null while there is no vault.
     pub weakest_places: Option<u8>,
     pub repairing_vaults: u16,
+    /// How many vaults the loss of one peer's disk would end. Those are not sound, however many places they have.
+    pub fragile_vaults: u16,
     /// How many shards have a snapshot there.
     pub snapshots: u16,
     /// The disk that this peer's own part takes.

@@ -12,7 +12,7 @@ use super::{
 };
 use crate::codec::List;
 use crate::genesis::Settings;
-use crate::{Address, BrokerId, Header, Height, Leaf, PeerId, PeerKey, Shard, Time};
+use crate::{Address, BrokerId, Epoch, Header, Height, Leaf, PeerId, PeerKey, Shard, Time};
 
 /// A broker may change its keys this many times running, and earns one change back in this many landmarks' time.
 const REKEYS_MAX: u64 = 8;
@@ -66,6 +66,9 @@ impl Registry {
         let mut draft = self.draft(settings, last, time);
         deeds.iter().for_each(|deed| _ = draft.enact(deed));
         draft.expire();
+        if last.header.epoch == Epoch(0) {
+            draft.open_archive(&last.header);
+        }
         draft.reassign();
         draft.tend_archive(last);
         draft.rotate(&last.header);

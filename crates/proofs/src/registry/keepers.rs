@@ -4,13 +4,16 @@
 //! a keeper is added if it would spread the shard over more brokers, or take work from a busier peer, and the
 //! keeper that it replaces is let go only once it has said that it holds the shard. A keeper that was
 //! drawn by stake is not let go during its tenure, except for another of its own broker's.
+//!
+//! That word may be a lie, and a keeper that is let go deletes its rows. So no keeper at all is let go unless the
+//! archive can rebuild the shard. Until then those that could be spared stay on, and take up no place.
 
 use std::cell::{LazyCell, OnceCell};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use super::archivists::{Line, owner_of};
 use super::index::ANYONE;
+use super::places::{Line, owner_of};
 use super::{Draft, Entry, Keepers, Peer, Refusal};
 use crate::codec::List;
 use crate::{BrokerId, Hash, Height, PeerId, Shard, Shards};
@@ -26,6 +29,10 @@ const MOVES_A_BLOCK: usize = 16;
 const FILLING_MAX: usize = 8;
 /// How many points on the line of stake a shard has for each of its places. Their owners are eligible for it.
 const POINTS_A_PLACE: u64 = 2;
+/// The rest of a shard's list is for keepers that are drawn by stake.
+const LISTED_MAX: usize = 192;
+/// A broker may have one keeper in a list for every this many places that are free.
+const FREE_FOR_EACH: usize = 4;
 
 /// A keeper, or a peer that could be one.
 #[derive(Clone, Copy)]
@@ -111,6 +118,8 @@ impl Draft<'_> {
             self.touched.push(shard);
             self.begin_tenure(id, shard);
         }
+        // It gets its next shards in this same block, so it never seems to have them all before it has.
+        self.arrivals.extend(left.is_empty().then_some(id));
         self.edit(id, |entry| (entry.filling, entry.lapses) = (List::first_of(left), 0))
     }
 
@@ -175,7 +184,17 @@ impl Draft<'_> {
         hands
     }
 
-    /// Lets go of the keepers that `shard` can spare, and returns the present ones that are left.
+    pub(super) fn has_spare_keepers(&self, shard: Shard) -> bool {
+        let is_full = |id: &&PeerId| {
+            self.registry
+                .entry(**id)
+                .is_some_and(|entry| entry.filling.iter().all(|(other, _)| *other != shard))
+        };
+        self.registry.keeper_ids(shard).iter().filter(is_full).count()
+            > self.settings.keepers_per_shard.into()
+    }
+
+    /// Lets go of the keepers that `shard` can spare, if it may, and returns the present ones that it cannot.
     fn thin_out(&mut self, shard: Shard) -> Vec<Hand> {
         let (mut full, mut filling, mut absent, mut overdue) =
             (Vec::new(), Vec::new(), Vec::new(), Vec::new());
@@ -184,7 +203,7 @@ impl Draft<'_> {
         {
             let hand = Hand { tenure: self.registry.tenure(id, shard, self.height), ..entry.hand(id) };
             match entry.filling.iter().find(|(other, _)| *other == shard) {
-                _ if !entry.presence.is_present() => absent.push((entry.presence, id)),
+                own if !entry.presence.is_present() => absent.push((own.is_none(), entry.presence, id)),
                 Some((_, since)) if self.height.since(*since) > self.settings.presence_blocks() => {
                     overdue.push(hand)
                 }
@@ -194,23 +213,28 @@ impl Draft<'_> {
         }
         let places = usize::from(self.settings.keepers_per_shard);
         // The absent may come back with their rows, so they stay for as long as no one has replaced them.
+        // Those that never filled go first.
         absent.sort_unstable();
         absent.truncate(absent.len().saturating_sub(places.saturating_sub(full.len())));
-        absent.into_iter().for_each(|(_, id)| self.dismiss(id, shard));
+        let mut spare = Vec::from_iter(absent.into_iter().map(|(.., id)| id));
         // With no one to copy from, a shard comes from the archive, which takes as long as it takes.
         if full.is_empty() {
             filling.append(&mut overdue);
         }
         // So it does if those who claim to hold it all refuse. A drawn keeper may go on trying, but takes up no place.
-        for Hand { id, .. } in overdue.into_iter().filter(|hand| hand.tenure == Height(0)) {
-            self.dismiss(id, shard);
-            _ = self.edit(id, |entry| entry.lapses = entry.lapses.saturating_add(1));
-        }
+        overdue.retain(|hand| hand.tenure == Height(0));
         while full.len() > places
             && let Some((_, Reverse(worst))) =
                 (0..full.len()).filter_map(|place| Some((strain(&full[place], &full)?, Reverse(place)))).max()
         {
-            self.dismiss(full.remove(worst).id, shard);
+            spare.push(full.remove(worst).id);
+        }
+        if self.registry.vault(shard).is_some_and(|vault| vault.can_rebuild) {
+            for Hand { id, .. } in overdue {
+                spare.push(id);
+                _ = self.edit(id, |entry| entry.lapses = entry.lapses.saturating_add(1));
+            }
+            spare.into_iter().for_each(|id| self.dismiss(id, shard));
         }
         [full, filling].concat()
     }
@@ -245,17 +269,32 @@ impl Draft<'_> {
             Some(self.registry.entry(id)?.hand(id))
         };
         let invited = is_open.then(|| eligible.iter().filter_map(idlest)).into_iter().flatten();
+        let has_room = LazyCell::new(|| self.room(shard));
         let suited = hands.iter().copied().chain(invited).filter_map(|hand| {
             let (places, load) = brokers.get(&hand.broker).copied().unwrap_or_default();
             let strain = (places + 1, hand.load + 1);
             let is_better = hand.filling < FILLING_MAX && strain < worst.max((places + 1, load));
-            if !(is_short || is_better) || listed.contains(&hand.id) {
+            if !(is_short || is_better) || listed.contains(&hand.id) || !has_room(hand.broker) {
                 return None;
             }
             let is_eligible = places > 0 || eligible.contains(&hand.broker);
             (is_open || is_eligible).then_some(((places, !is_eligible, hand.load), hand))
         });
         suited.min_by_key(|(rank, _)| *rank).map(|(_, hand)| hand)
+    }
+
+    /// Whether a broker may have one more keeper listed. While none is let go, a broker that keeps changing its peers
+    /// must use up only its own room.
+    fn room(&self, shard: Shard) -> impl Fn(BrokerId) -> bool + use<> {
+        let (listed, mut counts) = (self.registry.keeper_ids(shard), BTreeMap::<_, usize>::new());
+        listed
+            .iter()
+            .filter_map(|id| self.registry.peer(*id))
+            .for_each(|peer| *counts.entry(peer.broker).or_default() += 1);
+        let is_roomy = listed.len() <= self.settings.keepers_per_shard.into()
+            || self.registry.vault(shard).is_some_and(|vault| vault.can_rebuild);
+        let free = LISTED_MAX.saturating_sub(listed.len());
+        move |broker| is_roomy || FREE_FOR_EACH * counts.get(&broker).unwrap_or(&0) < free
     }
 
     /// The brokers that come first for `shard`'s places, and alone may take another broker's last place by having an

@@ -13,6 +13,7 @@ mod index;
 mod keepers;
 mod orders;
 mod parts;
+mod places;
 mod presence;
 mod recover;
 mod rotation;

@@ -4,7 +4,7 @@
 //! one is accused. A drawn keeper has a tenure in which no other broker's peer can displace it, and once it has
 //! filled, a keeper without tenure makes way.
 
-use super::archivists::owner_of;
+use super::places::owner_of;
 use super::{Draft, Registry};
 use crate::codec::List;
 use crate::{BrokerId, Hash, Header, Height, PeerId, Shard};
@@ -28,7 +28,7 @@ impl Draft<'_> {
         let (gap, age) = (self.settings.keeper_draw_blocks(), self.height.since(self.settings.origin));
         let turn = age.is_multiple_of(gap).then_some(age / gap)?;
         let shard = Shard((turn % self.settings.shards.count() as u64) as u16);
-        // An heir can claim to have filled, so no keeper makes way while keepers hold the only copies of some rows.
+        // No keeper could make way yet, and a drawn one could not fill from the archive.
         if self.registry.archive().began_with_rows && self.registry.vault(shard)?.snapshot.is_none() {
             return None;
         }

@@ -5,48 +5,64 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::places::WEAK_PLACES_MAX;
 use super::{Entry, Orders, Registry};
 use crate::bundle::Bundle;
 use crate::codec::List;
 use crate::committee::{SEATS, Seats};
-use crate::{Contact, Epoch, Hash, Height, PeerId, Shard, Shards};
+use crate::{BrokerId, Contact, Epoch, Hash, Height, PeerId, PeerKey, Shard, Shards};
 
 pub(super) const POSTS_MAX: usize = 4 * SEATS;
-/// Audits and inspections are made by a panel of this many places, of which most must agree.
+/// Audits are made by a panel of this many places, of which most must agree.
 pub(super) const PANEL: usize = 20;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Vault {
     /// Those that have not been relieved share out the places between them.
     pub posts: List<Post, POSTS_MAX>,
+    /// The broker that each place belongs to.
+    pub(super) owners: List<BrokerId, SEATS>,
     /// Where to find those holders that have been revoked, and so have no entry. Their heirs may need them.
     pub revoked: List<(PeerId, Contact), POSTS_MAX>,
     /// The digests of its epochs, oldest first.
     pub(super) epochs: List<Hash, { (1 << 24) - 1 }>,
     /// How many of them a quorum of places has held.
     pub safe: u32,
-    /// The newest snapshot that a quorum has held, and a panel has found to be right.
+    /// The newest snapshot that a quorum has held, and found to be right.
     pub snapshot: Option<(Height, Hash)>,
     pub renewal: Option<Renewal>,
     /// How many renewals running have not been finished in time.
     pub(super) lapses: u8,
+    /// The broker whose keeper was last asked for the next snapshot.
+    pub(super) asked: Option<BrokerId>,
+    /// Whether its renewal is one of the few that other shards' wait for.
+    pub(super) has_turn: bool,
     /// When the last audit began, and which of its panel have reported.
     pub audit: Option<(Height, Seats)>,
     /// How many places hold all that is safe, with a holder who is present and has not failed its audits.
     pub(super) sound: u8,
+    /// Whether too few of those would be left without one peer's disk.
+    pub(super) is_fragile: bool,
+    /// Whether a quorum still holds the snapshot, so that the shard's keepers may be let go.
+    pub can_rebuild: bool,
 }
 
 /// The places that one peer was given at once.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Post {
     pub peer: PeerId,
+    pub broker: BrokerId,
     pub since: Height,
     pub places: Seats,
+    /// Those of its places for which its word counts: its broker owns them, or stands in for an owner that is absent.
+    pub counted: Seats,
     pub epochs: Orders,
     pub has_snapshot: bool,
     pub has_renewal: bool,
     /// Its places have gone to others. It keeps what it has until they have it too.
     pub is_relieved: bool,
+    /// It was relieved for being weak, so it goes on filling, and may get its places back.
+    pub(super) may_return: bool,
     /// How many of the last audit's panel it failed, and whether it failed most of the one before.
     pub(super) faults: (u8, bool),
     /// Since when it has lacked something, and made no progress.
@@ -94,16 +110,64 @@ pub struct Health {
     /// The fewest sound places in a vault that has anything safe. It takes 50 to read one.
     pub weakest: Option<u8>,
     pub repairing: u16,
+    /// How many vaults the loss of one peer's disk would end.
+    pub fragile: u16,
     pub snapshots: u16,
     pub(super) renewals: u16,
     /// Whether there are rows that no block wrote.
-    pub(super) began_with_rows: bool,
+    pub began_with_rows: bool,
 }
 
-/// The places that inspect the snapshot, or make the audit, that began at `since`.
+/// The places that make the audit that began at `since`. Most of them must hold a snapshot that was asked for then.
 pub fn panel(since: Height) -> Seats {
     let step = SEATS / PANEL;
     (Hash::of("panel", &since).number() as usize % step..SEATS).step_by(step).collect()
+}
+
+pub(super) fn places(each: impl IntoIterator<Item = Seats>) -> Seats {
+    let mut places = Seats::default();
+    each.into_iter().for_each(|some| places |= some);
+    places
+}
+
+impl Post {
+    pub(super) fn new(peer: PeerId, broker: BrokerId, since: Height, places: Seats) -> Self {
+        let (counted, epochs, has_snapshot, has_renewal, is_relieved, may_return, faults, stalled) =
+            Default::default();
+        Self {
+            peer,
+            broker,
+            since,
+            places,
+            counted,
+            epochs,
+            has_snapshot,
+            has_renewal,
+            is_relieved,
+            may_return,
+            faults,
+            stalled,
+        }
+    }
+
+    /// Whether its peer is to fetch what it lacks.
+    pub fn is_filling(&self) -> bool {
+        !self.is_relieved || self.may_return
+    }
+
+    pub(super) fn has_failed(&self) -> bool {
+        usize::from(self.faults.0) > PANEL / 2
+    }
+
+    pub(super) fn is_whole(&self, vault: &Vault) -> bool {
+        self.epochs.lacking(0..vault.safe).next().is_none() && (self.has_snapshot || vault.snapshot.is_none())
+    }
+
+    /// How many bundles it has said that it holds.
+    pub(super) fn holdings(&self) -> usize {
+        let epochs = self.epochs.stretches(0..u32::MAX, true).into_iter().map(|stretch| stretch.len());
+        epochs.sum::<usize>() + usize::from(self.has_snapshot)
+    }
 }
 
 impl Duty {
@@ -116,6 +180,12 @@ impl Duty {
 impl Vault {
     pub fn epochs(&self) -> u32 {
         self.epochs.len() as u32
+    }
+
+    pub(super) fn edit_posts(&mut self, edit: impl FnMut(&mut Post)) {
+        let mut posts = std::mem::take(&mut self.posts).into_vec();
+        posts.iter_mut().for_each(edit);
+        self.posts = List::first_of(posts);
     }
 
     /// Its epoch that has `order` others before it. `own` is this vault's number.
@@ -159,6 +229,15 @@ impl Vault {
             _ if self.is_safe(bundle, shards) => post.has_snapshot,
             Bundle::Snapshot(..) => post.has_renewal,
         }
+    }
+
+    /// Whether the revoked peer that had `key` still has a post here, and so many places are weak without the revoked
+    /// that the vault is being repaired.
+    pub fn needs(&self, key: &PeerKey) -> bool {
+        let is_revoked = |post: &Post| self.revoked.iter().any(|(id, _)| *id == post.peer);
+        let whole = self.posts.iter().filter(|post| !is_revoked(post) && post.is_whole(self));
+        self.revoked.iter().any(|(_, contact)| contact.key == *key)
+            && places(whole.map(|post| post.counted)).count() + WEAK_PLACES_MAX <= SEATS
     }
 
     pub fn peers(&self) -> impl Iterator<Item = PeerId> {

@@ -198,7 +198,11 @@ fn those_who_never_leave_gain_no_places_by_it() {
     for generation in 0..8 {
         archive.dead.extend((12..60).filter(|id| id % 12 == generation).map(PeerId));
         archive.work(32);
+        assert!(archive.places_of(|id| !archive.registry.entry(id).unwrap().presence.is_present()) < 30);
+        assert_eq!(archive.places_of(is_stayer), 40);
     }
+    // Until the last of them have lapsed the log cannot know of them, and they have 32 places on average.
+    archive.work(32);
     assert!(archive.places_of(|id| archive.dead.contains(&id)) < 30);
     assert_eq!(archive.places_of(is_stayer), 40);
 }

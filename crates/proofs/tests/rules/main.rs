@@ -3,6 +3,7 @@
 mod archive;
 mod batches;
 mod certificates;
+mod custody;
 mod draw;
 mod outcomes;
 mod pieces;

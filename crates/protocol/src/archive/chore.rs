@@ -185,7 +185,9 @@ impl Chore {
         let (since, heard) = view.vault.audit?;
         let is_unheard =
             |post: &Post| (post.places & panel(since)).iter().any(|place| !heard.contains(place));
-        view.posts_of(me).any(|post| post.since < since && is_unheard(post)).then_some(since)
+        view.posts_of(me)
+            .any(|post| !post.is_relieved && post.since < since && is_unheard(post))
+            .then_some(since)
     }
 
     fn audit(&mut self, cx: &mut Context, tools: &mut Tools, view: &View, me: PeerId) -> bool {
@@ -231,7 +233,7 @@ impl Chore {
             .map(|(since, digest)| Report::Snapshot(since, digest));
         let missed = view.vault.renewal.filter(|renewal| {
             held.has_missed(Bundle::Snapshot(self.number, renewal.since))
-                && view.posts_of(me).any(|post| post.places & renewal.missed != post.places)
+                && view.posts_of(me).any(|post| post.counted & renewal.missed != post.counted)
         });
         let faults = self.faults.filter(|(since, _)| Self::open_audit(view, me) == Some(*since));
         view.posts_of(me)

@@ -15,7 +15,7 @@ use proofs::codec::{List, encode};
 use proofs::committee::Seats;
 use proofs::genesis::Settings;
 use proofs::pieces::{Coded, Gathered, PIECES_NEEDED};
-use proofs::registry::{Post, panel};
+use proofs::registry::Post;
 use proofs::{Hash, Key, PeerId, PeerKey};
 
 use super::disk::{Disk, Page, Volume};
@@ -211,9 +211,8 @@ impl Filling {
             (step, _) => return matches!(step, Step::Synced),
         }
         if self.lacking.is_empty() && matches!(self.stage, Stage::Receiving { .. }) {
-            let is_on_panel = |since| self.own.iter().any(|post| (post.places & panel(since)).count() > 0);
             self.stage = match self.bundle() {
-                Bundle::Snapshot(_, since) if !is_safe && is_on_panel(since) => {
+                Bundle::Snapshot(..) if !is_safe => {
                     Stage::Inspecting { stripe: 0, after: None, is_begun: false }
                 }
                 _ if is_safe => Stage::Syncing { at: now },
@@ -254,7 +253,7 @@ impl Filling {
     fn others(&self) -> impl Iterator<Item = &Post> {
         let (view, me) = (&self.view, self.own[0].peer);
         let lacks = |post: &&Post| {
-            !post.is_relieved && !view.holds(post, self.bundle()) && view.present(post.peer).is_some()
+            post.is_filling() && !view.holds(post, self.bundle()) && view.present(post.peer).is_some()
         };
         view.vault.posts.iter().filter(lacks).filter(move |post| post.peer != me)
     }

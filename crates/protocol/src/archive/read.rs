@@ -5,15 +5,15 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::body::Body;
-use proofs::bundle::Bundle;
+use proofs::bundle::{Bundle, Catalog, Contents};
 use proofs::chunk::ProvenChunk;
 use proofs::codec::decode;
 use proofs::run::Link;
-use proofs::{Height, Key, Shard};
+use proofs::{Epoch, Hash, Height, Key, Shard};
 
-use super::Done;
 use super::fetch::Fetcher;
 use super::snapshot::unpack;
+use super::{Done, View};
 use crate::effect::Urgency;
 use crate::keeper;
 use crate::ledger::State;
@@ -71,9 +71,7 @@ impl Reader {
         let settings = cx.federation().settings;
         let epoch = settings.epoch_of(first);
         let (bundle, start) = (Bundle::Epoch(epoch), settings.closing(epoch.previous()).next());
-        let least = lately(cx).max(settings.closing(epoch).next());
-        let view = fetcher.view(cx, state, bundle.vault(settings.shards), (least, least))?;
-        let catalog = fetcher.catalog(cx, &view, bundle)?;
+        let (view, catalog) = open_epoch(cx, fetcher, state, epoch)?;
         let items = catalog.stripe_of(first.since(start) as u32)?;
         let (lowest, last) = (start.plus(items.start.into()), start.plus(items.end.into()).previous());
         if let Some(gathered) = fetcher.stripe(cx, (&view, &catalog), &items, view.is_safe(bundle)) {
@@ -112,13 +110,16 @@ impl Reader {
         let bundle = Bundle::Snapshot(shard, since);
         let catalog = fetcher.catalog(cx, &view, bundle)?;
         let Some(items) = catalog.stripe_of(asked.item) else { return self.chunks.remove(&shard).map(drop) };
+        let table = table_at(cx, fetcher, state, catalog.entry()?.height)?;
         let gathered = fetcher.stripe(cx, (&view, &catalog), &items, true)?;
         fetcher.forget_stripe(bundle, &items);
         self.chunks.remove(&shard);
         cx.out.work(Urgency::Archive, move || {
             let chunk =
                 unpack(&catalog, &gathered[(asked.item - items.start) as usize], asked.after.as_ref());
-            Done::Read(Vec::from_iter(chunk.zip(catalog.entry()).map(|(chunk, proof)| {
+            // The keeper writes these rows over its own, so it takes no one's word for the tree that they are of.
+            let proof = catalog.entry().filter(|proof| proof.check(table).is_ok());
+            Done::Read(Vec::from_iter(chunk.zip(proof).map(|(chunk, proof)| {
                 let next = Bookmark { since: Some(since), item: asked.item + 1, after: chunk.next.clone() };
                 keeper::Input::Restored(Box::new(Restored {
                     shard,
@@ -131,6 +132,30 @@ impl Reader {
         });
         Some(())
     }
+}
+
+/// An epoch's vault and its contents, once it has closed.
+fn open_epoch(
+    cx: &mut Context,
+    fetcher: &mut Fetcher,
+    state: Option<&State>,
+    epoch: Epoch,
+) -> Option<(Arc<View>, Arc<Catalog>)> {
+    let (settings, bundle) = (cx.federation().settings, Bundle::Epoch(epoch));
+    let least = lately(cx).max(settings.closing(epoch).next());
+    let view = fetcher.view(cx, state, bundle.vault(settings.shards), (least, least))?;
+    let catalog = fetcher.catalog(cx, &view, bundle)?;
+    Some((view, catalog))
+}
+
+/// The root of the shard table in a certified header, from this peer's shelf or else from the archive.
+fn table_at(cx: &mut Context, fetcher: &mut Fetcher, state: Option<&State>, height: Height) -> Option<Hash> {
+    cx.chain.header(height).map(|header| header.table).or_else(|| {
+        let epoch = cx.federation().settings.epoch_of(height.min(cx.chain.tip().height));
+        let (_, catalog) = open_epoch(cx, fetcher, state, epoch)?;
+        let Contents::Epoch { blocks, .. } = catalog.contents() else { return None };
+        blocks.iter().find(|(header, ..)| header.height == height).map(|(header, ..)| header.table)
+    })
 }
 
 /// A height that moves seldom, and is recent enough that a vault's archivists have not all changed since.

@@ -53,9 +53,9 @@ impl View {
         self.contacts.get(&id).filter(|(_, is_present)| *is_present).map(|(contact, _)| contact)
     }
 
-    /// The posts that have not been relieved.
+    /// The posts that `id` is to fill.
     pub(super) fn posts_of(&self, id: PeerId) -> impl Iterator<Item = &Post> {
-        self.vault.posts.iter().filter(move |post| post.peer == id && !post.is_relieved)
+        self.vault.posts.iter().filter(move |post| post.peer == id && post.is_filling())
     }
 
     /// Whether `id` has the post that was given at `since`, or this record is too old to say.

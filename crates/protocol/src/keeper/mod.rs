@@ -68,6 +68,9 @@ pub enum Input {
     Assigned {
         me: PeerId,
         shards: Vec<(Shard, Vec<Contact>)>,
+        /// Whether that registry is from after this peer started, and has it present. An older one may lack a shard
+        /// that the peer has filled since, and one that has it absent is about to give it shards.
+        is_current: bool,
     },
     /// Asks which of these shards it serves by now. The answer is a [`Message::Filled`] to this same peer.
     Filling(Vec<Shard>),
@@ -133,6 +136,8 @@ pub struct Keeper {
     /// When to ask for the tip's feed, and how often that has been tried.
     unfed: Option<(Tick, usize)>,
     is_storing: bool,
+    /// Until its assignment is current it frees nothing, and cannot know that it has all its shards.
+    is_current: bool,
     must_free: bool,
     flush_at: Tick,
 }
@@ -167,6 +172,7 @@ impl Keeper {
             put_off: Vec::new(),
             unfed: None,
             is_storing: false,
+            is_current: false,
             must_free: false,
             // Reads are slower during a flush, so keepers that start together must not flush together.
             flush_at: Tick(FLUSH_PERIOD * key.0[0].into() / 256),
@@ -184,7 +190,7 @@ impl Keeper {
 
     /// Whether it knows its shards, and can answer for them all.
     pub fn is_serving(&self) -> bool {
-        self.holdings.is_some() && self.progress().all(|(_, progress)| progress == Progress::Serving)
+        self.is_current && self.progress().all(|(_, progress)| progress == Progress::Serving)
     }
 
     pub fn handle(&mut self, now: Now, input: Input, effects: &mut Vec<Effect>) {
@@ -236,7 +242,10 @@ impl Keeper {
                 std::mem::take(&mut self.put_off).into_iter().for_each(|request| self.asked(request))
             }
             Input::Pool(pool) => context.pool = pool,
-            Input::Assigned { me, shards } => self.assign(me, shards),
+            Input::Assigned { me, shards, is_current } => {
+                self.is_current = is_current;
+                self.assign(me, shards)
+            }
             Input::Filling(shards) => self.tell_filled(&shards),
             Input::Ran { height, table, runs } => {
                 for (shard, holding) in holdings {
@@ -409,7 +418,7 @@ impl Keeper {
                 context.wake_by(at);
             }
         }
-        let is_freed = std::mem::take(&mut self.must_free).then(|| {
+        let is_freed = (self.is_current && std::mem::take(&mut self.must_free)).then(|| {
             let (lane, kept) = (context.lane, BTreeSet::from_iter(holdings.keys().copied()));
             move |shard: &Shard| lane.holds(*shard) && !kept.contains(shard)
         });

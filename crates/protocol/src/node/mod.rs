@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 use proofs::bls::VotingSecret;
 use proofs::pool::Pool;
-use proofs::registry::{Action, Registry};
+use proofs::registry::{Action, Presence, Registry};
 use proofs::{Address, CertifiedHeader, Contact, Epoch, Genesis, Hash, Height, PeerKey, SecretKey};
 
 pub(crate) use self::context::Context;
@@ -374,7 +374,7 @@ impl Roles {
             cx.out.push(Effect::Keeper(keeper::Input::Pool(pool.clone())));
         }
         let state = self.seat.fresh_state(cx.chain.tip().height.minus(place::STALE_BLOCKS));
-        self.place.advance(cx, state);
+        self.place.advance(cx, state, self.seat.fresh_height());
         self.herald.advance(cx, &self.place);
         if has_moved {
             self.warmer.advance(cx, blocks, state);
@@ -385,13 +385,13 @@ impl Roles {
         if let Some(own) = &self.place.enrolled {
             let fresh = self.seat.fresh_height();
             self.mender.advance(cx, &self.rebuilder, &own.entry, (self.pruned, fresh));
-            // A peer that was never present before has nothing to mend, and needs no heartbeat for that.
+            // A peer that was never present before has nothing to mend.
             let fresh =
                 fresh.unwrap_or(self.mender.progress().map_or(Height(0), |_| cx.chain.tip().height.next()));
             for (vault, report, tries) in self.archivist.advance(cx, own, state, fresh) {
                 herald::tell(cx, &self.place, Action::Archive(vault, report), tries);
             }
-            if self.mender.progress().is_some() {
+            if own.entry.presence != Presence::Never {
                 self.seat.send_heartbeat(cx);
             }
         }

@@ -19,7 +19,7 @@ use crate::time::{Tick, ms};
 
 pub const PLACE_ASK: AskId = AskId(3);
 const ASK_AGAIN: Duration = ms(400);
-/// A registry this far behind the tip is not believed, since it might have us free a shard that is ours.
+/// A registry this far behind the tip is not believed.
 pub const STALE_BLOCKS: u64 = 8;
 /// No one feeds a peer that counts as absent, so one that goes unfed for this long asks how it stands.
 const UNFED_BLOCKS: u64 = 4;
@@ -42,6 +42,10 @@ pub struct Place {
     /// The height of the last registry that was read, and of the last change to the place by then.
     as_of: Height,
     changed: Height,
+    /// A block that was made after this peer started, once one is known.
+    fresh: Option<Height>,
+    /// Whether the place was read at that block or later.
+    is_fresh: bool,
     /// Who fed us last, with which block, and when it said that the place had last changed.
     feeder: Option<(PeerKey, Height, Height)>,
     feeds: BTreeSet<(Height, PeerKey)>,
@@ -101,9 +105,10 @@ impl Place {
     }
 
     /// `state` is the seat's, if it has one that is fresh.
-    pub fn advance(&mut self, cx: &mut Context, state: Option<&State>) {
+    pub fn advance(&mut self, cx: &mut Context, state: Option<&State>, fresh: Option<Height>) {
+        let is_news = std::mem::replace(&mut self.fresh, fresh) != fresh;
         if let Some(state) = state {
-            if self.learned.is_none_or(|(height, _)| height != state.id.height) {
+            if is_news || self.learned.is_none_or(|(height, _)| height != state.id.height) {
                 self.learn_keepers(cx, state);
                 self.read(cx, &state.registry, state.id.height);
             }
@@ -121,7 +126,7 @@ impl Place {
             Some((.., changed)) => changed <= self.as_of,
             None => tip.since(self.as_of) <= UNFED_BLOCKS,
         };
-        if self.enrolled.is_some() && is_current {
+        if self.enrolled.is_some() && is_current && (self.is_fresh || fresh.is_none_or(|fresh| tip < fresh)) {
             self.tries = 0;
         } else if !cx.chain.is_joining && (self.tries == 0 || cx.is_time(self.ask_at)) {
             self.asked = feeder.filter(|_| self.tries == 0).or(Some(cx.some_member().key));
@@ -151,8 +156,10 @@ impl Place {
         let (entry, broker) = (registry.entry(id)?, registry.broker(peer.broker)?);
         let changed = registry.place_changed(entry);
         (self.as_of, self.archive) = (height, registry.archive());
-        let is_same =
-            self.enrolled.as_ref().is_some_and(|old| old.broker == *broker) && changed == self.changed;
+        let is_fresh = self.fresh.is_some_and(|fresh| height >= fresh);
+        let is_same = std::mem::replace(&mut self.is_fresh, is_fresh) == is_fresh
+            && self.enrolled.as_ref().is_some_and(|old| old.broker == *broker)
+            && changed == self.changed;
         if is_same {
             return None;
         }
@@ -166,7 +173,8 @@ impl Place {
             let fellows =
                 shards.iter().flat_map(|(_, keepers)| keepers).filter(|fellow| met.insert(fellow.key));
             fellows.for_each(|fellow| cx.out.push(Effect::Learn(fellow.clone())));
-            cx.out.push(Effect::Keeper(keeper::Input::Assigned { me: id, shards }));
+            let is_current = is_fresh && entry.presence.is_present();
+            cx.out.push(Effect::Keeper(keeper::Input::Assigned { me: id, shards, is_current }));
         }
         Some(())
     }

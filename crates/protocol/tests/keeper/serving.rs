@@ -206,6 +206,19 @@ fn a_false_feed_changes_nothing() {
     assert_eq!(world.read(0, &key("dock/1/1"), At::AtLeast(height)), Ok(height));
 }
 
+/// It replays the log from before it was given the first shard, whose old keeper has let go since.
+#[test]
+fn a_keeper_frees_nothing_and_is_not_serving_on_a_registry_from_before_its_start() {
+    let mut world = World::new(1, Vec::new());
+    world.traffic(150);
+    world.give(0, Input::Assigned { me: proofs::PeerId(0), shards: Vec::new(), is_current: false });
+    world.wait(10);
+    assert_eq!((world.machines[0].disk.shards(), world.is_serving(0)), (Ok(vec![Shard(0), Shard(1)]), false));
+    world.assign(0, &[Shard(0)]);
+    world.wait(10);
+    assert_eq!(world.machines[0].disk.shards(), Ok(vec![Shard(0)]));
+}
+
 #[test]
 fn a_shard_is_freed_and_gained_again() {
     let mut world = World::new(2, Vec::new());

@@ -9,6 +9,7 @@ mod registry;
 mod rights;
 mod room;
 mod rotation;
+mod snapshots;
 mod window;
 
 use proofs::Height;

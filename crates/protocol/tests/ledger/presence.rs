@@ -8,13 +8,14 @@ use proofs::genesis::Settings;
 use proofs::registry::{Action, Order, Presence, Refusal, Registry};
 use proofs::{BrokerId, Epoch, PeerId, Round, Shard, Shards};
 
+use crate::snapshots::{archiving, with_snapshots};
 use crate::{COMMITTED, refused};
 
 /// Adds blocks in which every peer that `is_live` does as an honest one would.
 fn live(log: &mut Log, blocks: u64, is_live: impl Fn(&str) -> bool) {
     for _ in 0..blocks {
         let (registry, epoch) = (log.tip.registry.clone(), log.opening().0.epoch());
-        let mut said = Vec::new();
+        let mut said = archiving(log, &is_live);
         for (id, peer) in registry.peers().filter(|(_, peer)| is_live(&peer.name)) {
             let entry = registry.entry(id).unwrap();
             if entry.presence < Presence::Present(epoch.minus(3)) {
@@ -130,7 +131,7 @@ fn as_a_federation_grows_each_keeps_less_and_no_shard_ever_runs_short() {
     let settings = Settings { shards: Shards::new(128).unwrap(), keepers_per_shard: 4, ..settings() };
     let mut brokers = [(1, 0); 16];
     brokers[..2].fill((1, 2));
-    let mut log = Log::new(found(&brokers, settings));
+    let mut log = with_snapshots(&brokers, settings);
     for turn in 0..90 {
         // Broker 2 enrols far more peers than any other.
         let joining = [2, 3 + turn % 13].map(|broker| {
@@ -159,10 +160,10 @@ fn as_a_federation_grows_each_keeps_less_and_no_shard_ever_runs_short() {
 
 #[test]
 fn a_keeper_that_goes_is_replaced_though_the_first_choice_never_fills() {
-    let mut log = Log::new(found(
+    let mut log = with_snapshots(
         &[(1, 1); 6],
         Settings { shards: Shards::new(1).unwrap(), keepers_per_shard: 3, ..settings() },
-    ));
+    );
     let gone = log.tip.registry.find(&log.tip.registry.keepers(Shard(0)).next().unwrap().key).unwrap().0;
     log.submit(log.order(gone.0, Order::Revoke(gone)));
     let registry = log.tip.registry.clone();

@@ -9,6 +9,8 @@ use proofs::genesis::{Founding, Settings};
 use proofs::registry::{Action, Order, Registry};
 use proofs::{BrokerId, Epoch, Genesis, Hash, PeerId, Shard, Shards};
 
+use crate::snapshots::{archiving, with_snapshots};
+
 const TERM: u64 = 16;
 
 fn rotating(shards: usize, keepers_per_shard: u8) -> Settings {
@@ -30,7 +32,7 @@ fn fill(log: &mut Log) {
         let shards = List::first_of(registry.entry(id)?.filling.iter().map(|(shard, _)| *shard));
         (!shards.is_empty()).then(|| log.act(&peer.name, Action::Filled(shards)))
     });
-    log.add(&Vec::from_iter(said));
+    log.add(&Vec::from_iter(said.chain(archiving(log, |_| true))));
 }
 
 fn keepers(registry: &Registry, shard: Shard) -> BTreeSet<PeerId> {
@@ -55,7 +57,7 @@ fn enrol_idlers(log: &mut Log, numbers: Range<u32>) {
 
 /// Nine brokers have a tenth of the stake each, and ten more share the last tenth.
 fn with_ten_small_brokers(peers_of_the_small: u32, settings: Settings) -> Log {
-    Log::new(found(&[&[(10, 2); 9][..], &[(1, peers_of_the_small); 10]].concat(), settings))
+    with_snapshots(&[&[(10, 2); 9][..], &[(1, peers_of_the_small); 10]].concat(), settings)
 }
 
 /// They also give places up on purpose, so that their fellows can take those while they take others.

@@ -1,0 +1,214 @@
+//! Liars who have 55 seats, and most of an archive's panel.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use proofs::bundle::{Bundle, Contents};
+use proofs::chunk::Chunk;
+use proofs::codec::{List, encode};
+use proofs::pieces::{Coded, PIECES_NEEDED};
+use proofs::registry::{Action, Orders, Renewal, Report, Vault, panel};
+use proofs::row::{Kept, Path};
+use proofs::transaction::Offer;
+use proofs::tree::Tree;
+use proofs::{Epoch, PeerKey, Shard, Shards};
+use protocol::archive;
+use protocol::message::{Answer, Message, Question, Submission};
+use tokio::task::spawn_local;
+use tokio::time::sleep;
+
+use crate::brokers::Office;
+use crate::network::Place;
+use crate::world::{Sim, World};
+use crate::{Character, Plan, story};
+
+const PATIENCE: Duration = Duration::from_secs(30);
+
+/// Equal brokers with as many peers each, one shard, and no faults. Peer `p` is broker `p % brokers`'s.
+fn calm(brokers: usize, peers: usize, liars: &[Place]) -> Plan {
+    let mut plan = Plan::new(1);
+    (plan.settings.epoch_blocks, plan.settings.keepers_per_shard, plan.settings.crew) = (1000, 20, 5);
+    (plan.settings.shards, plan.settings.landmark_epochs) = (Shards::new(1).unwrap(), 2);
+    let peer =
+        |peer| Character { broker: peer % brokers, is_faulty: liars.contains(&peer), ..Character::default() };
+    Plan {
+        stakes: vec![1000; brokers],
+        peers: (0..peers).map(peer).collect(),
+        faults: Vec::new(),
+        latency_ms: 20,
+        slowness_ms: 5,
+        ..plan
+    }
+}
+
+fn play(plan: Plan, script: impl AsyncFnOnce(&Sim)) {
+    let played = proofs::memo::during(|| crate::catch(|| story::stage(plan, script)));
+    played.unwrap_or_else(|why| panic!("{why}"));
+}
+
+/// Waits up to `limit` seconds for `find` to find something.
+async fn within<T>(sim: &Sim, limit: u64, find: impl Fn(&mut World) -> Option<T>) -> Option<T> {
+    let deadline = sim.now_ms() + 1000 * limit;
+    while sim.with(&find).is_none() && sim.now_ms() < deadline {
+        sleep(Duration::from_millis(20)).await;
+    }
+    sim.with(&find)
+}
+
+/// Has the `liars` answer for themselves whenever `answer` gives them something to say. It is shown who asks.
+fn answer_as(
+    sim: &Sim,
+    liars: &[Place],
+    mut answer: impl FnMut(Place, &Message) -> Option<Message> + 'static,
+) {
+    let liars = Vec::from_iter(liars.iter().map(|liar| (*liar, sim.plan.secrets(*liar).0.peer_key())));
+    let (replies, sim) = (Rc::<RefCell<Vec<_>>>::default(), sim.clone());
+    let waiting = replies.clone();
+    let tap = move |from: Place, to: &[PeerKey], message: &Message| {
+        let liar = *liars.iter().find(|(_, key)| to.contains(key))?;
+        waiting.borrow_mut().push((liar, from, answer(from, message)?));
+        Some(vec![(Vec::from_iter(to.iter().copied().filter(|key| *key != liar.1)), message.clone())])
+    };
+    sim.with(|world| world.outside.tap = Some(Box::new(tap)));
+    spawn_local(async move {
+        loop {
+            sleep(Duration::from_millis(10)).await;
+            for (liar, asker, reply) in replies.take() {
+                sim.with(|World { outside, .. }| {
+                    let key = outside.places.iter().find(|(_, places)| places.contains(&asker));
+                    outside.send(liar, &Vec::from_iter(key.map(|(key, _)| *key)), &reply);
+                });
+            }
+        }
+    });
+}
+
+/// Sends the log a report in `liar`'s name.
+fn report(sim: &Sim, liar: Place, report: Report) {
+    sim.with(|World { hosts, outside, .. }| {
+        let (known, nonce) = (outside.oracle.saved, u128::from(outside.now).to_le_bytes());
+        let offer = Offer::to_act(nonce, known, Action::Archive(Shard(0), report));
+        let signed = offer.sign(outside.genesis.id(), &sim.plan.secrets(liar).0).unwrap();
+        let transactions =
+            List::first_of([Submission { transaction: signed.transaction().clone(), insist: true }]);
+        let key = hosts[liar].key;
+        outside.send((liar, key), &[key], &Message::Submit { known, transactions });
+    });
+}
+
+fn vault(world: &World) -> Vault {
+    world.outside.oracle.registry().vault(Shard(0)).cloned().unwrap_or_default()
+}
+
+/// Forty equal brokers have five seats and five places each, and a panel has every second one. So these eleven have
+/// 55 seats and 55 places, and are most of every second panel.
+fn eleven_of_forty() -> (Vec<Place>, Plan) {
+    let liars = Vec::from_iter((0..22).step_by(2));
+    let mut plan = Plan { imported: 50, ..calm(40, 40, &liars) };
+    (plan.settings.epoch_blocks, plan.settings.keepers_per_shard, plan.settings.crew) = (4, 3, 1);
+    (liars, plan)
+}
+
+/// The oracle fails the run as soon as the log calls a snapshot safe that is not the shard's rows.
+#[test]
+fn eleven_brokers_of_forty_cannot_replace_a_shards_snapshot_with_rubbish() {
+    let (liars, plan) = eleven_of_forty();
+    play(plan, async |sim| {
+        let office = Office::open(sim, 0, Rc::default(), PATIENCE);
+        let mut good = within(sim, 600, |world| vault(world).snapshot).await.expect("it has a snapshot");
+        let (Renewal { keeper, since, .. }, posts) = loop {
+            sim.with(|world| world.hosts.iter_mut().for_each(|host| host.hides_snapshots = true));
+            let asked = within(sim, 600, |world| vault(world).renewal).await.expect("another is asked for");
+            let mut posts = sim.with(|world| vault(world).posts.into_vec());
+            posts.retain(|post| liars.contains(&(post.peer.0 as usize)));
+            if posts.iter().filter(|post| (post.places & panel(asked.since)).count() > 0).count() > 10 {
+                break (asked, posts);
+            }
+            // The panel is known beforehand, so the keepers are honest until it is the liars'.
+            sim.with(|world| world.hosts.iter_mut().for_each(|host| host.hides_snapshots = false));
+            let newer = |world: &mut World| vault(world).snapshot.filter(|newer| *newer != good);
+            good = within(sim, 600, newer).await.expect("an honest keeper's snapshot becomes safe");
+        };
+
+        // The entry is true. The only chunk has none of the rows.
+        sleep(Duration::from_secs(2)).await;
+        let entry = Box::new(office.client.entries().await.unwrap().2.remove(0));
+        let chunk = Chunk::prove(&Tree::default(), &BTreeMap::<Path, Kept>::new(), None, 1).unwrap();
+        let coded = Coded::new(encode(&chunk));
+        let contents = Contents::Snapshot { entry, chunks: List::first_of([coded.coding()]) };
+        let (digest, bundle, keeper) =
+            (contents.digest(), Bundle::Snapshot(Shard(0), since), keeper.0 as Place);
+        answer_as(sim, &[keeper], move |_, message| {
+            let Message::Ask { id, question: Question::Archive(question), .. } = message else { return None };
+            let answer = match question {
+                archive::Question::Contents(asked) if *asked == bundle => {
+                    Answer::Contents(contents.clone().into())
+                }
+                archive::Question::Pieces { bundle: asked, .. } if *asked == bundle => {
+                    Answer::Pieces(List::first_of([(0, coded.share((0..PIECES_NEEDED).collect()))]))
+                }
+                _ => return None,
+            };
+            Some(Message::Answer { id: *id, advance: None, answer })
+        });
+        for _ in 0..20 {
+            report(sim, keeper, Report::Snapshot(since, digest));
+            for post in &posts {
+                let (epochs, snapshots) = (Orders::default(), List::first_of([since]));
+                report(sim, post.peer.0 as Place, Report::Held { post: post.since, epochs, snapshots });
+            }
+            sleep(Duration::from_secs(2)).await;
+        }
+        assert_ne!(
+            sim.with(|world| vault(world).snapshot),
+            Some((since, digest)),
+            "rubbish has replaced {good:?}"
+        );
+    });
+}
+
+/// Every honest peer is up and answers every audit. The liars' only lie is that the honest places have failed.
+#[test]
+fn eleven_brokers_of_forty_cannot_have_the_honest_delete_the_archive_by_failing_their_audits() {
+    let (liars, mut plan) = eleven_of_forty();
+    // With one vault, whoever had all of it would be relieved for having over twice its share.
+    (plan.settings.epoch_blocks, plan.settings.shards) = (6, Shards::new(4).unwrap());
+    play(plan, async |sim| {
+        let is_filled = |world: &mut World| (vault(world).safe >= 1).then_some(());
+        within(sim, 600, is_filled).await.expect("the first epoch is archived");
+        let own = liars.clone();
+        let tap = move |from: Place, _: &[PeerKey], message: &Message| {
+            let Message::Submit { transactions, .. } = message else { return None };
+            let is_mild = |each: &Submission| match each.transaction.action().map(|action| &**action) {
+                Some(Action::Archive(_, Report::Faults(_, faulty))) => faulty.count() < 100,
+                _ => false,
+            };
+            (own.contains(&from) && transactions.iter().any(is_mild)).then(Vec::new)
+        };
+        sim.with(|world| world.outside.tap = Some(Box::new(tap)));
+
+        let (mut last, first) = (None, Some(Bundle::Epoch(Epoch(1))));
+        let holders = |world: &mut World| {
+            let honest = world.hosts.iter().filter(|host| !host.is_faulty);
+            let disks = honest.map(|host| host.disks.archive(world.outside.genesis.id()));
+            disks.filter(|disk| !disk.volumes(Shard(0), first).is_empty()).count()
+        };
+        for _ in 0..6 {
+            let next = |world: &mut World| vault(world).audit.filter(|(since, _)| Some(*since) != last);
+            let (since, _) = within(sim, 600, next).await.expect("an audit begins");
+            let posts = sim.with(|world| vault(world).posts.into_vec());
+            let honest = posts.iter().filter(|post| !liars.contains(&(post.peer.0 as usize)));
+            let faulty = honest.flat_map(|post| post.places.iter()).collect();
+            sleep(Duration::from_millis(200)).await;
+            liars.iter().for_each(|liar| report(sim, *liar, Report::Faults(since, faulty)));
+            last = Some(since);
+            let (left, seats) = (sim.with(holders), sim.oracle().faulty_seats);
+            assert!(
+                5 * left >= PIECES_NEEDED,
+                "at height {since}, {left} of the 29 honest peers have any piece of epoch 1. The liars have {seats} seats"
+            );
+        }
+    });
+}
