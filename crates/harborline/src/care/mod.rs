@@ -22,7 +22,13 @@ pub enum Command {
     },
     /// Stop a peer, and wait until it has gone
     #[command(after_help = "Example:\n  harborline stop --dir ~/peer")]
-    Stop(Which),
+    Stop {
+        #[command(flatten)]
+        peer: Which,
+        /// Stop a revoked peer even if the archive still needs its pieces
+        #[arg(long)]
+        force: bool,
+    },
     /// Print a systemd unit that keeps a peer running
     #[command(
         after_help = "Example:\n  harborline service --dir ~/peer > ~/.config/systemd/user/harborline.service"
@@ -48,7 +54,13 @@ impl Which {
 pub async fn run(command: Command) -> Result<ExitCode> {
     match command {
         Command::Doctor { peer, json } => return Ok(doctor::run(&peer.home()?, json).await),
-        Command::Stop(peer) => crate::dev::stop_strays(vec![peer.home()?.dir()]).await,
+        Command::Stop { peer, force } => {
+            let home = peer.home()?;
+            if !force {
+                crate::roll::retire::check_may_stop(&home).await?;
+            }
+            crate::dev::stop_strays(vec![home.dir()]).await
+        }
         Command::Service(peer) => say!("{}", unit(&std::env::current_exe()?, peer.home()?.dir())?),
     }
     Ok(ExitCode::SUCCESS)

@@ -8,6 +8,7 @@ mod grant;
 pub mod join;
 mod passphrase;
 mod resolve;
+pub mod retire;
 pub mod root;
 
 use std::path::{Path, PathBuf};
@@ -62,6 +63,9 @@ pub enum Command {
     Revoke {
         /// Its name, or its number if two share the name
         peer: String,
+        /// Go ahead even if that may lose rows
+        #[arg(long)]
+        force: bool,
         #[command(flatten)]
         signer: Signer,
     },
@@ -118,10 +122,16 @@ pub async fn run(command: Command) -> Result<()> {
             };
             say!("{name} is enrolled, at height {}", root.order(order).await?);
         }
-        Command::Revoke { peer, signer } => {
+        Command::Revoke { peer, force, signer } => {
             let root = signer.open().await?;
-            let height = root.order(Order::Revoke(root.peer(&peer).await?)).await?;
+            let id = root.peer(&peer).await?;
+            let own = root.client.registry(Topic::Broker(root.broker)).await?;
+            if !force {
+                root.check_rows_outlive(&own, id).await?;
+            }
+            let height = root.order(Order::Revoke(id)).await?;
             say!("{peer} is revoked: nothing that it signs is saved after height {height}");
+            own.entry(id).and_then(retire::parting_words).inspect(|words| warn!("{words}"));
         }
         Command::Peers { json, signer } => {
             let root = signer.open().await?;

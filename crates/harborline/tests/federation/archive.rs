@@ -100,3 +100,28 @@ fn imported_rows_outlive_every_keeper_of_their_shard() {
     has(&others[0].read("dock/old/3999", &written), json!({"value": format!("{:>500}", 3999)}));
     federation.run("export snapshot").says(0, "all 4001 keys");
 }
+
+#[test]
+fn whoever_revokes_or_stops_a_peer_is_told_that_the_archive_still_needs_it() {
+    let federation = Federation::start("--peers 4 --shards 2 --epoch-blocks 8");
+    let peers = &federation.peers;
+    eventually("an epoch is archived", || {
+        peers[0].put(json!({"@b0/busy/key": "work"}));
+        (peers[0].get("/v1/status")["archive"]["archived_epoch"].as_u64() > Some(1)).then_some(())
+    });
+    // Nothing is handed on until the dead heir has lapsed.
+    federation.join("heir", "--broker b3").stop(rustix::process::Signal::KILL);
+    federation.run("revoke p3 --broker b3").says(0, "the archive's vaults");
+    federation.run("stop --dir p3").says(1, "still need its pieces");
+    eventually("it has handed them on", || {
+        (0..8).for_each(|_| _ = peers[0].put(json!({"@b0/busy/key": "work"})));
+        (federation.run("stop --dir p3").code == Some(0)).then_some(())
+    });
+}
+
+#[test]
+fn revoking_a_brokers_only_copy_of_imported_rows_takes_a_flag() {
+    let federation = Federation::start("--peers 5 --shards 2 --keys 32");
+    federation.run("revoke p4 --broker b4").says(1, "only copy of 2 shards");
+    federation.run("revoke p4 --broker b4 --force").says(0, "is revoked");
+}

@@ -1,0 +1,98 @@
+//! What the federation still needs of a peer that is being retired.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use client::{Client, Error};
+use futures::{StreamExt, TryStreamExt, stream};
+use proofs::registry::{Entry, Registry, Topic, Vault};
+use proofs::{PeerId, Shard};
+use tokio::time::timeout;
+
+use super::root::Root;
+use crate::desk::Remote;
+use crate::gateway::shapes::Status;
+use crate::home::Home;
+
+const VAULTS_AT_ONCE: usize = 16;
+/// How long `stop` waits to hear whether a peer is still enrolled.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// How many of `shards` have a vault that passes `test`.
+async fn count_vaults(
+    client: &Client,
+    shards: impl Iterator<Item = Shard>,
+    test: impl Fn(&Vault) -> bool,
+) -> Result<usize> {
+    let ask =
+        async |shard| anyhow::Ok(client.registry(Topic::Vault(shard)).await?.vault(shard).is_some_and(&test));
+    let passed: Vec<_> = stream::iter(shards).map(ask).buffered(VAULTS_AT_ONCE).try_collect().await?;
+    Ok(passed.into_iter().filter(|passed| *passed).count())
+}
+
+impl Root {
+    /// No one copies rows from a revoked peer, and another broker's word that it has them may be a lie.
+    pub async fn check_rows_outlive(&self, own: &Registry, peer: PeerId) -> Result<()> {
+        let holds = |entry: &Entry, shard: &Shard| {
+            entry.shards.contains(shard) && entry.filling.iter().all(|(other, _)| other != shard)
+        };
+        let is_alone = |shard: &&Shard| {
+            let mut fellows = own.peers_of(self.broker).filter(|(id, _)| *id != peer);
+            own.archive().began_with_rows
+                && !fellows.any(|(_, entry)| entry.presence.is_present() && holds(entry, shard))
+        };
+        let alone = own.shards_kept_by(peer).iter().filter(is_alone).copied();
+        let count = count_vaults(&self.client, alone, |vault| !vault.can_rebuild)
+            .await
+            .context("nothing changed: cannot tell whether its rows can be spared. --force goes ahead")?;
+        ensure!(
+            count == 0,
+            "nothing changed: this peer has your broker's only copy of {count} shards that the archive cannot rebuild \
+             yet. Wait until they have snapshots, or go ahead with --force and rely on other brokers' keepers"
+        );
+        Ok(())
+    }
+}
+
+/// What to tell whoever has just revoked the peer that had `entry`.
+pub fn parting_words(entry: &Entry) -> Option<String> {
+    let (places, vaults) =
+        (entry.duties.iter().map(|duty| usize::from(duty.places)).sum::<usize>(), entry.duties.len());
+    (places > 0).then(|| {
+        format!(
+            "It holds {places} places in {vaults} of the archive's vaults. Leave it running while it hands them on: \
+             `harborline stop` refuses until it has"
+        )
+    })
+}
+
+/// Refuses if the peer has been revoked, and the archive still needs its pieces.
+pub async fn check_may_stop(home: &Home) -> Result<()> {
+    let remote = Remote::to(home).map(Remote::impatient);
+    let status = tokio::task::spawn_blocking(|| remote?.get::<Status>("/v1/status", &[])).await?;
+    // A peer that is not running, or that has failed, is handing nothing on.
+    let Some(status) = status.ok().filter(|status| status.archive.bytes > 0 && status.trouble.is_none())
+    else {
+        return Ok(());
+    };
+    let ((client, _), key) = (super::connect(home.dir())?, home.secrets()?.key());
+    // The peer itself takes a few blocks to be sure.
+    let is_unknown = async || {
+        matches!(timeout(PATIENCE, client.registry(Topic::Peer(key))).await, Ok(Err(Error::NotHeld)))
+    };
+    if !(status.revoked || status.stuck.is_none() && is_unknown().await) {
+        return Ok(());
+    }
+    let count =
+        count_vaults(&client, client.genesis().federation().settings.shards.all(), |vault| vault.needs(&key))
+            .await
+            .context(
+                "nothing changed: this peer is revoked, and the archive may still need it. --force stops it",
+            )?;
+    ensure!(
+        count == 0,
+        "nothing changed: this peer is revoked, and {count} of the archive's vaults still need its pieces. Leave it \
+         running and try again later, or stop it with --force"
+    );
+    Ok(())
+}
