@@ -49,9 +49,13 @@ pub enum Command {
     Enrol {
         /// As `harborline apply` printed it
         card: String,
-        /// Give this peer the card's keys instead. It keeps its number and its shards
+        /// Give this peer the card's keys instead. It keeps its number, and fetches its shards anew. Leave the old
+        /// peer running until `harborline stop` no longer refuses
         #[arg(long, value_name = "PEER")]
         replacing: Option<String>,
+        /// Replace it even if that may lose rows
+        #[arg(long, requires = "replacing")]
+        force: bool,
         /// The peer may not write
         #[arg(long, conflicts_with = "replacing")]
         read_only: bool,
@@ -112,14 +116,21 @@ pub async fn run(command: Command) -> Result<()> {
         }
         Command::Join(args) => join::run(args).await?,
         Command::Apply(args) => join::apply(args).await?,
-        Command::Enrol { card, replacing, read_only, signer } => {
+        Command::Enrol { card, replacing, force, read_only, signer } => {
             let (card, root): (Card, _) = (code::read(&card)?, signer.open().await?);
             let name = card.name.clone();
-            root.grant(card.key).await?;
+            let key = card.key;
             let order = match replacing {
-                Some(old) => Order::Rotate(root.peer(&old).await?, card),
+                Some(old) => {
+                    let id = root.peer(&old).await?;
+                    if !force {
+                        root.check_rows_outlive(id).await?;
+                    }
+                    Order::Rotate(id, card)
+                }
                 None => Order::Enrol { card, may_write: !read_only },
             };
+            root.grant(key).await?;
             say!("{name} is enrolled, at height {}", root.order(order).await?);
         }
         Command::Revoke { peer, force, signer } => {
@@ -127,7 +138,7 @@ pub async fn run(command: Command) -> Result<()> {
             let id = root.peer(&peer).await?;
             let own = root.client.registry(Topic::Broker(root.broker)).await?;
             if !force {
-                root.check_rows_outlive(&own, id).await?;
+                root.check_rows_outlive(id).await?;
             }
             let height = root.order(Order::Revoke(id)).await?;
             say!("{peer} is revoked: nothing that it signs is saved after height {height}");

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use client::{Client, Error};
 use futures::{StreamExt, TryStreamExt, stream};
-use proofs::registry::{Entry, Registry, Topic, Vault};
+use proofs::registry::{Entry, Topic, Vault};
 use proofs::{PeerId, Shard};
 use tokio::time::timeout;
 
@@ -31,8 +31,9 @@ async fn count_vaults(
 }
 
 impl Root {
-    /// No one copies rows from a revoked peer, and another broker's word that it has them may be a lie.
-    pub async fn check_rows_outlive(&self, own: &Registry, peer: PeerId) -> Result<()> {
+    /// No one copies rows from a revoked or replaced peer, and another broker's word that it has them may be a lie.
+    pub async fn check_rows_outlive(&self, peer: PeerId) -> Result<()> {
+        let own = self.client.registry(Topic::Broker(self.broker)).await?;
         let holds = |entry: &Entry, shard: &Shard| {
             entry.shards.contains(shard) && entry.filling.iter().all(|(other, _)| other != shard)
         };

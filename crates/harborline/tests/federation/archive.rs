@@ -1,10 +1,11 @@
 //! History, receipts and rows in bulk, and what is left of them when peers are destroyed.
 
 use std::fs;
+use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 
-use crate::harness::{Federation, SLOT, eventually, has};
+use crate::harness::{Federation, Peer, Running, SLOT, eventually, has};
 
 /// Changes one bit in each of many places, one at a time. No such file may pass.
 fn refuses_every_forgery(federation: &Federation, name: &str) {
@@ -124,4 +125,36 @@ fn revoking_a_brokers_only_copy_of_imported_rows_takes_a_flag() {
     let federation = Federation::start("--peers 5 --shards 2 --keys 32");
     federation.run("revoke p4 --broker b4").says(1, "only copy of 2 shards");
     federation.run("revoke p4 --broker b4 --force").says(0, "is revoked");
+}
+
+#[test]
+fn rows_outlive_a_change_of_every_peers_keys_while_the_old_peers_keep_running() {
+    let federation = Federation::start("--peers 4 --shards 2 --epoch-blocks 30 --keys 32");
+    let (old, row) = (&federation.peers, "dock/past/000000001/0700");
+    eventually("each shard has a snapshot", || {
+        old[0].put(json!({"@b0/busy/key": "work"}));
+        (old[0].get("/v1/status")["archive"]["snapshots"] == 2).then_some(())
+    });
+    let contacts = fs::read_to_string(federation.path("contacts")).unwrap();
+    let contact = contacts.lines().next().unwrap();
+    let apply = |Peer { name, broker, .. }: &Peer| {
+        let apply =
+            format!("apply {broker} --genesis genesis --contact {contact} --dir new-{name} --name {name}");
+        format!("enrol {} --replacing {name} --broker {broker} --force", federation.out(&apply))
+    };
+    // Each does this at about the same time, and before the new peers have copied anything.
+    let orders = Vec::from_iter(old.iter().map(apply));
+    std::thread::scope(|scope| {
+        for order in &orders {
+            scope.spawn(|| federation.run(order).says(0, "is enrolled"));
+        }
+    });
+    let start =
+        |peer: &Peer| Running::start(&mut federation.command(&format!("peer --dir new-{}", peer.name)));
+    let _running = Vec::from_iter(old.iter().map(start));
+    let deadline = Instant::now() + Duration::from_secs(90);
+    while federation.run(&format!("get {row} --dir new-p0")).code != Some(0) {
+        assert!(Instant::now() < deadline, "the row is gone: {:?}", federation.run("status --dir new-p0"));
+        std::thread::sleep(Duration::from_millis(200));
+    }
 }

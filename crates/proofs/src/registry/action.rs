@@ -49,7 +49,7 @@ pub enum Order {
         may_write: bool,
     },
     Revoke(PeerId),
-    /// Gives a peer new keys. It keeps its number and its shards.
+    /// Gives a peer new keys. It keeps its number and its shards, but must say anew that it holds them.
     Rotate(PeerId, Card),
     /// Changes the broker's own keys. A new root key voids the invitations that the old one signed.
     Rekey {

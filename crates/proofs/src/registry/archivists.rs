@@ -110,6 +110,25 @@ impl Draft<'_> {
         Some(())
     }
 
+    /// `id` is getting new keys, and perhaps an empty disk with them, so its posts stay with the old ones until
+    /// heirs have what they do.
+    pub(super) fn leave_posts_behind(&mut self, id: PeerId) -> Option<()> {
+        let entry = self.registry.entry(id)?;
+        let contact = entry.peer.contact()?;
+        for Duty { vault: number, .. } in entry.duties.clone() {
+            let mut vault = self.registry.vault(number)?.clone();
+            vault.edit_posts(|post| {
+                if post.peer == id {
+                    (post.is_relieved, post.may_return, post.counted) = (true, false, Seats::default());
+                    post.former.get_or_insert_with(|| contact.clone());
+                }
+            });
+            vault.can_rebuild &= vault.vouching(|post| post.has_snapshot).is_quorum();
+            self.file(number, vault, [id].into());
+        }
+        Some(())
+    }
+
     /// Files the epoch that `last` closed, if it did, and looks at a few vaults in turn.
     pub(super) fn tend_archive(&mut self, last: &Leaf) {
         let (settings, epoch) = (self.settings, last.header.epoch);

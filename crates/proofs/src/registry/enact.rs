@@ -194,6 +194,13 @@ impl Draft<'_> {
             Order::Rotate(id, Card { name, key, address, voter, .. }) => {
                 let old = own(id)?.clone();
                 unless(old.key == *key || self.registry.find(key).is_none(), Refusal::Taken)?;
+                if old.key != *key {
+                    self.leave_posts_behind(*id);
+                    let height = self.height;
+                    self.edit(*id, |entry| {
+                        entry.filling = List::first_of(entry.shards.iter().map(|shard| (*shard, height)))
+                    })?;
+                }
                 let (name, voter, address) = (name.clone(), voter.clone(), address.clone().or(old.address));
                 self.readdress(*id, |peer| *peer = Peer { name, key: *key, address, voter, ..old })
             }

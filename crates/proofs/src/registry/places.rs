@@ -70,7 +70,7 @@ impl Draft<'_> {
 
     /// One audit may have come while it was restarting.
     pub(super) fn is_up(&self, post: &Post) -> bool {
-        self.is_present(post.peer) && !(post.has_failed() && post.faults.1)
+        post.former.is_none() && self.is_present(post.peer) && !(post.has_failed() && post.faults.1)
     }
 
     /// A post that has been relieved is not audited, so it stays weak until its last failure is two audits old.

@@ -63,6 +63,8 @@ pub struct Post {
     pub is_relieved: bool,
     /// It was relieved for being weak, so it goes on filling, and may get its places back.
     pub(super) may_return: bool,
+    /// Who was given it, if its peer has had new keys since. The pieces may be with that one alone.
+    pub former: Option<Contact>,
     /// How many of the last audit's panel it failed, and whether it failed most of the one before.
     pub(super) faults: (u8, bool),
     /// Since when it has lacked something, and made no progress.
@@ -132,7 +134,7 @@ pub(super) fn places(each: impl IntoIterator<Item = Seats>) -> Seats {
 
 impl Post {
     pub(super) fn new(peer: PeerId, broker: BrokerId, since: Height, places: Seats) -> Self {
-        let (counted, epochs, has_snapshot, has_renewal, is_relieved, may_return, faults, stalled) =
+        let (counted, epochs, has_snapshot, has_renewal, is_relieved, may_return, former, faults, stalled) =
             Default::default();
         Self {
             peer,
@@ -145,6 +147,7 @@ impl Post {
             has_renewal,
             is_relieved,
             may_return,
+            former,
             faults,
             stalled,
         }
@@ -231,12 +234,13 @@ impl Vault {
         }
     }
 
-    /// Whether the revoked peer that had `key` still has a post here, and so many places are weak without the revoked
+    /// Whether the revoked or replaced peer that had `key` still has a post here, and so many places are weak without the revoked
     /// that the vault is being repaired.
     pub fn needs(&self, key: &PeerKey) -> bool {
         let is_revoked = |post: &Post| self.revoked.iter().any(|(id, _)| *id == post.peer);
         let whole = self.posts.iter().filter(|post| !is_revoked(post) && post.is_whole(self));
-        self.revoked.iter().any(|(_, contact)| contact.key == *key)
+        let former = self.posts.iter().filter_map(|post| post.former.as_ref());
+        self.revoked.iter().map(|(_, contact)| contact).chain(former).any(|contact| contact.key == *key)
             && places(whole.map(|post| post.counted)).count() + WEAK_PLACES_MAX <= SEATS
     }
 

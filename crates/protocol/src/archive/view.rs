@@ -89,7 +89,8 @@ impl View {
         let source = |(id, (_, places)): (_, (_, usize))| {
             Some((self.contacts.get(&id)?.0.clone(), places.min(PIECES_NEEDED)))
         };
-        peers.into_iter().filter_map(source).collect()
+        let former = |post: &Post| Some((post.former.clone()?, post.places.count().min(PIECES_NEEDED)));
+        peers.into_iter().filter_map(source).chain(self.vault.posts.iter().filter_map(former)).collect()
     }
 
     /// The keeper that made `bundle`, if that is a snapshot and is still new.

@@ -287,9 +287,8 @@ fn an_absent_keeper_is_not_let_go_for_an_absent_heir_that_has_nothing() {
     assert!(world.has_snapshot(Shard(0)) && world.copies.contains(&first));
 }
 
-/// Each new peer starts with an empty folder, and the log has forgotten where the old ones are.
+/// Each new peer starts with an empty folder, and has no room yet.
 #[test]
-#[should_panic(expected = "the new peers are taken to hold what the old ones did")]
 fn a_peer_with_new_keys_is_not_taken_to_hold_what_the_old_one_did() {
     let mut world = World::new(&[(1, 1); 4], Settings { shards: Shards::new(1).unwrap(), ..usual() }, true);
     world.run(3 * usual().epoch_blocks);
@@ -304,4 +303,7 @@ fn a_peer_with_new_keys_is_not_taken_to_hold_what_the_old_one_did() {
         world.registry.archive().weakest < Some(50),
         "the new peers are taken to hold what the old ones did"
     );
+    let former = world.vaults().flat_map(|(_, vault)| &vault.posts).filter(|post| post.former.is_some());
+    assert_eq!(former.count(), 4);
+    assert_eq!(world.fewest_places(|_| true), 200);
 }
