@@ -21,6 +21,8 @@ no shelf is pruned, until they have room: others hold spare copies, but liars co
 
 `whatever_rogue_brokers_do_honest_disks_can_rebuild_every_shard_and_vault` tests the rules and not the attacks. Rogues with a quarter of the stake, and two with none, enrol, revoke, leave, claim and accuse at random,
 while honest peers restart, fill up, die and are replaced. It looks at the honest disks after every block, and at the end every repair must be made. It runs 64 seeds, or as many as `ROGUE_SEEDS` says.
+All of 1,000 passed. Seed 0 fails if keepers go without a snapshot, or if a full list stops a repair. Seed 29 fails if every post's word counts and holders go for any heir.
+On four real peers, six rounds of restarts, pruning and the loss of the fourth disk left the first booking's receipt and the audit of the first blocks whole.
 
 `those_who_never_leave_gain_no_places_by_it` was wrong. It wanted under 30 places with peers whose death the log could not yet know of, who are due 32, and so passed by the luck of one draw.
 It now waits until they have lapsed, and checks both of its claims after every generation too.
