@@ -75,9 +75,9 @@ impl View {
         self.contacts.get(&id).filter(|(_, is_present)| *is_present).map(|(contact, _)| contact)
     }
 
-    /// The posts that have not been relieved.
+    /// The posts that `id` is to fill.
     pub(super) fn posts_of(&self, id: PeerId) -> impl Iterator<Item = &Post> {
-        self.vault.posts.iter().filter(move |post| post.peer == id && !post.is_relieved)
+        self.vault.posts.iter().filter(move |post| post.peer == id && post.is_filling())
     }
 
     /// Whether `id` has the post that was given at `since`, or this record is too old to say.
@@ -111,7 +111,8 @@ impl View {
         let source = |(id, (_, places)): (_, (_, usize))| {
             Some((self.contacts.get(&id)?.0.clone(), places.min(PIECES_NEEDED)))
         };
-        peers.into_iter().filter_map(source).collect()
+        let former = |post: &Post| Some((post.former.clone()?, post.places.count().min(PIECES_NEEDED)));
+        peers.into_iter().filter_map(source).chain(self.vault.posts.iter().filter_map(former)).collect()
     }
 
     /// The keeper that made `bundle`, if that is a snapshot and is still new.

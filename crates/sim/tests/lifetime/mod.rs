@@ -72,12 +72,10 @@ fn imported_rows_outlive_the_moves_of_their_shards() {
     (1..=3).for_each(|seed| _ = pass(with_moving_shards(seed, false)));
 }
 
-/// It starts with a registry from before it was given the shard, and deletes the rows. The old keeper has done so too.
+/// It starts with a registry from before it was given the shard, and the old keeper may have deleted its rows by then.
 #[test]
 fn a_keeper_that_restarts_just_after_it_has_filled_a_shard_keeps_it() {
-    may_fail("does not serve its shards", || {
-        (1..=3).for_each(|seed| _ = pass(with_moving_shards(seed, true)));
-    });
+    (1..=3).for_each(|seed| _ = pass(with_moving_shards(seed, true)));
 }
 
 /// The last of ten peers is away for a while, with the only copies of some shards. If asked, the others restart in turn meanwhile.
@@ -93,12 +91,10 @@ fn imported_rows_outlive_their_keepers_absence() {
     pass(with_absent_keeper(false));
 }
 
-/// Of two absent keepers, the log keeps the one that went last, though that one never had the shard.
+/// Of two absent keepers, the one that went last never had the shard.
 #[test]
 fn an_absent_keeper_is_not_let_go_for_an_absent_heir_that_has_nothing() {
-    may_fail("does not serve its shards", || {
-        pass(with_absent_keeper(true));
-    });
+    pass(with_absent_keeper(true));
 }
 
 #[test]
