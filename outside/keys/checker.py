@@ -347,13 +347,13 @@ class Checker:
 
     def check_tickets(self):
         senders = {call["answer"]["ticket"]: call for call in self.answered if call["body"] and call["answer"].get("ticket")}
+        last_tries = {call["name"]: call for call in self.calls if call["route"] == "outcomes"}
         for call in self.calls:
             if call["route"] != "outcomes" or not (sender := senders.get(call["name"])):
                 continue
             commit, request = self.log.by_id.get(call["name"].split("@")[0]), sender["request"]
             if result(call) in (None, "unknown"):
-                # Under a request key, another call may yet be saved. Then it is a repeat that must settle it.
-                if call["client"] == "read-back" and not (request.key and any(each["client"] == "read-back" for each in request.calls)):
+                if call["client"] == "read-back" and (call is last_tries[call["name"]] or not self.is_patient):
                     self.broken("P27/never-settled", words(call), sender, call)
             elif commit and (result(call) not in SAVED or place_of(call) != commit.place):
                 self.broken("P27/wrong-outcome", f"saved at {commit.place}, but its ticket gives {words(call)}", sender, call)
@@ -465,7 +465,8 @@ def place_of(call):
 def is_stored(call):
     """Whether this refusal is only that which an earlier call under its request key was given."""
     earlier = [each for each in call["request"].calls if each["at"] < call["began"]] if "request" in call else []
-    return says_not_saved(call) and any(result(each) == result(call) for each in earlier)
+    ending = lambda call: (result(call), call["answer"].get("outcome"))
+    return says_not_saved(call) and ending(call) in map(ending, earlier)
 
 
 def words(call):

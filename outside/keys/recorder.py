@@ -90,7 +90,7 @@ def read_back(shared, seed):
     def ask(path, body=None, key=None, among=None):
         for _ in range(3 * federation.patience):
             call = federation.call(rng.choice(among or federation.honest), path, body, key, "read-back")
-            if call["status"] not in (None, 503):
+            if call["status"] not in (None, 503) and call["answer"].get("result") != "unknown":
                 break
         return call["answer"]
 

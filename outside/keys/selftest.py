@@ -264,6 +264,14 @@ def a_repeat_stays_unknown(record):
     record.call("bookings", lambda call: call["client"] == "read-back", result="booked")["answer"] = {"result": "unknown", "outcome": "unknown"}
 
 
+@plant("P27/never-settled")
+def the_ticket_of_a_request_that_is_settled_stays_unknown(record):
+    calls = [entry for entry in record.entries if entry["what"] == "call"]
+    repeated = {call["key"] for call in calls if call["client"] == "read-back"} - {None}
+    paths = {f"/v1/outcomes/{call['answer'].get('ticket')}" for call in calls if call["key"] in repeated}
+    record.call("outcomes", lambda call: call["client"] == "read-back" and call["path"] in paths)["answer"] = {"result": "unknown", "outcome": "unknown"}
+
+
 @plant("P32/not-fresh")
 def a_read_misses_what_another_gateway_confirmed(record):
     read = record.call("keys", lambda call: call["n"] > record.end and "?" not in call["path"])
