@@ -50,7 +50,7 @@ impl CheckedParts {
 struct Open {
     /// The weight that has been let in from each batcher, checked or not: of light transactions, and of heavy ones.
     weights: [BTreeMap<MemberId, usize>; 2],
-    /// A part is empty until it has been checked.
+    /// Of each part, those of its first transactions that have been checked.
     parts: BTreeMap<MemberId, BTreeMap<u8, Vec<SignedTransaction>>>,
     first_part_at: Option<Tick>,
     /// How many jobs had ended when the time came to seal it.
@@ -62,8 +62,9 @@ struct Open {
 pub struct Builder {
     open: BTreeMap<Round, Open>,
     sealed: BTreeSet<Round>,
-    /// Batchers take turns, so that what liars send first keeps no honest part waiting.
-    unchecked: FairQueue<MemberId, (PartId, Vec<Transaction>)>,
+    /// Batchers take turns, so that what liars send first keeps no honest part waiting. The turns are of single
+    /// transactions: by whole parts, a leader that is short of time would take nothing from those that have the most.
+    unchecked: FairQueue<MemberId, (PartId, Transaction)>,
     unchecked_folds: BTreeMap<(MemberId, Shard), FoldCertificate>,
     /// There is one job at a time, so the busier the leader is, the less each signature costs.
     is_checking: bool,
@@ -102,16 +103,16 @@ fn is_heavy(transaction: &Transaction) -> bool {
 
 impl Open {
     /// Charges `batcher` for the first of `transactions`, up to the one that fills its share or the part. Returns how
-    /// many that is, and their weight.
+    /// many that is.
     fn admit<'a>(
         &mut self,
         (batcher, number): (MemberId, u8),
         transactions: impl Iterator<Item = &'a Transaction>,
         cap: usize,
-    ) -> (usize, usize) {
+    ) -> usize {
         let (parts, mut transactions) = (self.parts.entry(batcher).or_default(), transactions.peekable());
         if usize::from(number) >= PARTS_MAX || parts.contains_key(&number) {
-            return (0, 0);
+            return 0;
         }
         parts.insert(number, Vec::new());
         let is_alone = transactions.peek().is_some_and(|first| is_heavy(first));
@@ -120,18 +121,17 @@ impl Open {
         let share = share(others.chain([cap]), cap);
         let used = weights.entry(batcher).or_default();
         // An honest part may run over by one broker's turn.
-        let (before, limit) = (*used, share.min(*used + 2 * PART_WEIGHT));
+        let limit = share.min(*used + 2 * PART_WEIGHT);
         let fitting = transactions
             .take(if is_alone { 1 } else { usize::MAX })
             .take_while(|each| is_heavy(each) == is_alone);
-        let count = fitting.map_while(|each| (*used < limit).then(|| *used += weight(each))).count();
-        (count, *used - before)
+        fitting.map_while(|each| (*used < limit).then(|| *used += weight(each))).count()
     }
 
     fn fill(&mut self, now: Tick, (batcher, number): (MemberId, u8), transactions: Vec<SignedTransaction>) {
         if !transactions.is_empty() {
             self.first_part_at.get_or_insert(now);
-            self.parts.entry(batcher).or_default().insert(number, transactions);
+            self.parts.entry(batcher).or_default().entry(number).or_default().extend(transactions);
         }
     }
 
@@ -189,10 +189,12 @@ impl Builder {
         if schedule.pool().is_batcher(from)
             && !self.shunned.contains(&from)
             && let Some(open) = self.open(schedule, round)
-            && let (count @ 1.., weight) = open.admit((from, number), transactions.iter(), cap)
         {
-            let part = ((round, from, number), transactions.into_iter().take(count).collect());
-            self.unchecked.push(from, part, weight);
+            let count = open.admit((from, number), transactions.iter(), cap);
+            for transaction in transactions.into_iter().take(count) {
+                let weight = weight(&transaction);
+                self.unchecked.push(from, ((round, from, number), transaction), weight);
+            }
         }
     }
 
@@ -206,9 +208,7 @@ impl Builder {
         mut part: Vec<SignedTransaction>,
     ) {
         if let Some(open) = self.open(schedule, round) {
-            part.truncate(
-                open.admit((schedule.me, number), part.iter().map(|each| each.transaction()), cap).0,
-            );
+            part.truncate(open.admit((schedule.me, number), part.iter().map(|each| each.transaction()), cap));
             open.fill(now, (schedule.me, number), part);
         }
     }
@@ -276,14 +276,21 @@ impl Builder {
         }
     }
 
-    fn start_checking(&mut self, cx: &mut Context, schedule: &Schedule) {
-        let mut parts = Vec::new();
+    /// What the next job checks: an equal weight from each batcher, as the next transactions of its parts.
+    fn take_unchecked(&mut self) -> BTreeMap<PartId, Vec<Transaction>> {
+        let mut parts = BTreeMap::<_, Vec<_>>::new();
         while parts.is_empty() && self.unchecked.weight() > 0 {
-            parts = self.unchecked.take(JOB_WEIGHT);
-            parts.retain(|((round, from, _), _)| {
-                self.open.contains_key(round) && !self.shunned.contains(from)
-            });
+            for (part @ (round, from, _), transaction) in self.unchecked.take(JOB_WEIGHT) {
+                if self.open.contains_key(&round) && !self.shunned.contains(&from) {
+                    parts.entry(part).or_default().push(transaction);
+                }
+            }
         }
+        parts
+    }
+
+    fn start_checking(&mut self, cx: &mut Context, schedule: &Schedule) {
+        let parts = self.take_unchecked();
         let folds = std::iter::from_fn(|| self.unchecked_folds.pop_first());
         let folds =
             Vec::from_iter(folds.filter(|((from, _), _)| !self.shunned.contains(from)).take(JOB_FOLDS));
@@ -335,6 +342,7 @@ impl Builder {
 #[cfg(test)]
 mod tests {
     use fixtures::Log;
+    use proofs::transaction::TransactionId;
 
     use super::*;
 
@@ -354,7 +362,7 @@ mod tests {
         let cap = 100 * weight(&light);
         let mut offer = |batcher, number, count| {
             let count =
-                open.admit((MemberId(batcher), number), vec![light.transaction(); count].into_iter(), cap).0;
+                open.admit((MemberId(batcher), number), vec![light.transaction(); count].into_iter(), cap);
             open.fill(Tick::default(), (MemberId(batcher), number), vec![light.clone(); count]);
             count
         };
@@ -383,21 +391,76 @@ mod tests {
         }
     }
 
+    /// The schedule of the first round's leader.
+    fn leading(log: &Log) -> Schedule {
+        let (committee, tip) = (log.opening().0.committee(Round(1)), State::genesis(&log.genesis));
+        let (me, timing) = (tip.leader(&committee), Pacemaker::default().enter(Tick::default()));
+        Schedule::new(committee, me, &tip, timing)
+    }
+
+    fn part(number: u8, transactions: impl IntoIterator<Item = Transaction>) -> Part {
+        Part { epoch: Epoch(1), round: Round(1), number, transactions: List::first_of(transactions) }
+    }
+
+    /// Checks one job, and returns what the payload then has of the first part of each of `batchers`.
+    fn run_job<const N: usize>(
+        log: &Log,
+        builder: &mut Builder,
+        batchers: [MemberId; N],
+    ) -> [Vec<TransactionId>; N] {
+        let (ids, parts): (Vec<_>, Vec<_>) = builder.take_unchecked().into_iter().unzip();
+        let parts = ids.into_iter().zip(check(log.genesis.id(), parts)).collect();
+        builder.checked(Tick::default(), CheckedParts { epoch: Epoch(1), parts, folds: Vec::new() });
+        let parts = &builder.open[&Round(1)].parts;
+        batchers.map(|batcher| parts[&batcher][&0].iter().map(|each| each.id()).collect())
+    }
+
+    /// Different transactions, of about 16 KB each.
+    fn padded(log: &Log, count: usize) -> Vec<Transaction> {
+        let sign = |nth| log.sign(0, &format!("dock/{nth:02}={}", "x".repeat(16_000))).transaction().clone();
+        (0..count).map(sign).collect()
+    }
+
+    #[test]
+    fn a_leader_that_is_short_of_time_takes_no_less_from_a_batcher_that_has_more() {
+        let (log, mut builder) = (Log::default(), Builder::default());
+        let (schedule, all, batchers) = (leading(&log), padded(&log, 15), [0, 1, 2, 3].map(MemberId));
+        for (batcher, count) in batchers.into_iter().zip([12, 12, 15, 12]) {
+            builder.hear_part(&schedule, BLOCK_WEIGHT_MAX, batcher, part(0, all[..count].to_vec()));
+        }
+        let counts = run_job(&log, &mut builder, batchers).map(|taken| taken.len());
+        assert!(counts.iter().all(|count| (8..=9).contains(count)), "{counts:?}");
+        let ids = Vec::from_iter(all.iter().map(|each| each.id(log.genesis.id())));
+        assert_eq!(run_job(&log, &mut builder, batchers), [12, 12, 15, 12].map(|count| &ids[..count]));
+    }
+
+    /// The leader tells a batcher only how many it took, so they must be the first.
+    #[test]
+    fn nothing_that_follows_a_forgery_is_taken_though_another_job_would_check_it() {
+        let (log, mut builder) = (Log::default(), Builder::default());
+        let (schedule, good, batchers) = (leading(&log), padded(&log, 15), [0, 1, 2, 3].map(MemberId));
+        let mut bad = good.clone();
+        bad[0] =
+            Transaction::new(log.genesis.id(), bad[0].signer(), &bad[0].offer(), bad[1].signature()).unwrap();
+        for (batcher, transactions) in batchers.into_iter().zip([&bad, &good, &good, &good]) {
+            builder.hear_part(&schedule, BLOCK_WEIGHT_MAX, batcher, part(0, transactions.clone()));
+        }
+        run_job(&log, &mut builder, batchers);
+        assert_eq!(run_job(&log, &mut builder, batchers).map(|taken| taken.len()), [0, 15, 15, 15]);
+    }
+
     #[test]
     fn a_light_part_does_not_wait_for_all_that_another_batcher_sent_before_it() {
         let (log, mut builder) = (Log::default(), Builder::default());
-        let (committee, tip) = (log.opening().0.committee(Round(1)), State::genesis(&log.genesis));
-        let (me, timing) = (tip.leader(&committee), Pacemaker::default().enter(Tick::default()));
-        let (schedule, booking) = (Schedule::new(committee, me, &tip, timing), log.sign(0, "dock/a=1"));
+        let (schedule, booking) = (leading(&log), log.sign(0, "dock/a=1"));
         let mut hear = |batcher, number, count| {
-            let transactions = List::first_of(vec![booking.transaction().clone(); count]);
-            let part = Part { epoch: Epoch(1), round: Round(1), number, transactions };
+            let part = part(number, vec![booking.transaction().clone(); count]);
             builder.hear_part(&schedule, BLOCK_WEIGHT_MAX, MemberId(batcher), part);
         };
         // Empty parts cost their sender nothing, and full ones cost the leader most.
         (0..=u8::MAX).for_each(|number| hear(0, number, usize::from(number % 2) * 200));
         hear(1, 0, 1);
-        let first_job = builder.unchecked.take(JOB_WEIGHT);
+        let first_job = builder.take_unchecked();
         assert!(first_job.iter().any(|((_, from, _), _)| *from == MemberId(1)));
         assert!(
             first_job.iter().all(|(_, part)| !part.is_empty()) && builder.unchecked.weight() > JOB_WEIGHT
