@@ -37,16 +37,25 @@ The cost is time: deltas that were dropped while tracing are fetched twice, 64 f
 | Parents are kept down to 128 blocks below the certified tip | Others keep only 48 certified deltas, and send a snapshot to whoever is further behind. Above the tip there is at most an epoch |
 | 48 certified deltas | A question for an older one is answered with a snapshot, which is sent ahead of the deltas |
 | One answer in 200 ms for each member | Questions to one member are further apart than that, or else are asked again. Only members count towards the 4,096 that are remembered |
-| A snapshot comes in parts of 2 MiB, and is given up after six questions in vain | Each part fills the first gap, and resets that count. What is given up is begun afresh, and while the log is stuck no source moves on |
+| A snapshot comes in parts of 2 MiB, and a fresh one is asked for after six questions in vain | Each part fills the first gap, [however late it is](snapshot-on-a-slow-link.md), and is carried over to the fresh one. While the log is stuck no source moves on |
 | 255 certificates | [A question starts near the first that is lacking](many-skipped-rounds.md). The 255 that a restarted peer is told are only a start, and it asks for the rest in the same way |
 | A proposal has 8 certificates, and rounds over 4 away are ignored | Those of a proposal are taken in before its round is judged. A seat asks for the rest, and proposals and votes are sent again until their round ends |
 | 64 headers, of one epoch | They start at the asker's tip, and it asks again after each answer that moved it. Beyond 128 it joins afresh |
 | A header needs its own block's notarization | The voters for the next block have that in their journals. Each member seals as far as it can, and takes the next header from whoever could |
 | 8 early messages of the next epoch | Proposals and votes are sent again, and shreds are asked for |
 
-Two limits remain, and both are by reading. An answer counts only from the last three members that were asked, so a link that cannot
-bring one part of a snapshot in about six seconds is too slow for a member. And each input costs a look at every round since the last certified one,
+One limit remains, by reading. Each input costs a look at every round since the last certified one,
 so a member slows down as a log that has been stuck for days goes on skipping.
+
+## What was tried against it
+
+A slow link broke it: see [the snapshot that never finished](snapshot-on-a-slow-link.md). These did not, by reading:
+
+- *A false parent.* A delta's frontier must have the shape that its height gives, so one identity has one parent.
+- *Filling the parents.* They are kept only on the way back from a notarized block.
+- *Crowding out an answer with many senders.* A sender's earliest offer goes first, so the last of an answer to go is its oldest block, which is applied next.
+
+`the_answers_of_members_that_were_asked_before_do_not_cut_short_the_latest` changed with the fix. It asserts the same of answers of 64 deltas as it did of 48, in the same room.
 
 ## Tests
 

@@ -16,6 +16,10 @@ question asks for. [A long chain that is only notarized](long-notarized-chain.md
 
 A member that is over 8 MiB behind now needs a question for each 8 MiB, and those are 0.3 to 1.2 s apart. One that lacks a block or two sees no change.
 
+## What was tried against it
+
+The same outage on a slow link, and long enough to need a snapshot, [stopped the log](snapshot-on-a-slow-link.md). That is fixed too.
+
 ## Tests
 
 `sim`: `the_log_resumes_when_a_peer_comes_back_to_more_deltas_than_a_link_holds`, which stood still for all of its 300 s before.

@@ -163,6 +163,14 @@ impl Snapshot {
         }
     }
 
+    /// Takes whatever it lacks and has come of an `earlier` snapshot.
+    pub fn carry_over(&mut self, earlier: &Self) {
+        self.fill_marks(earlier.window.iter().filter_map(|(_, marks)| marks.as_ref()));
+        for rows in earlier.frozen.iter().chain([&earlier.registry]) {
+            self.fill_rows(rows);
+        }
+    }
+
     /// Takes whatever it lacks and `part` has.
     pub fn fill(&mut self, part: &Patch) {
         match part {

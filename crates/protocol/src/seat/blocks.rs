@@ -33,7 +33,7 @@ const WHOLE_BLOCKS: usize = keeper::FEED_BLOCKS as usize * 3 / 2;
 const OPEN_WHOLE_BLOCKS: usize = 8;
 /// A member that is further behind than this is sent a snapshot.
 const STEPS_KEPT: usize = 48;
-/// A snapshot is given up once this many members running have sent no more of it.
+/// A fresh snapshot is asked for once this many members running have sent no more of the last.
 const PART_TRIES_MAX: u32 = 6;
 const OFFERED_MAX: usize = 128;
 /// An answer has at most this many steps, and the member that was last asked has room for them all.
@@ -153,7 +153,7 @@ impl Blocks {
 
     pub fn recover(&mut self, record: &Record) {
         match record {
-            Record::Snapshot(snapshot) => self.transfer.begin(snapshot.clone()),
+            Record::Snapshot(snapshot) => self.transfer.recover(snapshot.clone()),
             Record::Step(step) => _ = self.recovered.insert(step.leaf.id(), step.clone()),
             _ => {}
         }
@@ -244,19 +244,15 @@ impl Blocks {
         self.asked.iter().any(|(asked, ..)| *asked == member)
     }
 
-    pub fn hear_rows(&mut self, from: PeerKey, part: &Patch) {
-        if self.has_asked(from) && self.transfer.hear(part) {
+    /// A late part is kept, but does not put off giving up. Or liars could hold us to an old snapshot a row at a time.
+    pub fn hear_rows(&mut self, now: Tick, from: PeerKey, part: &Patch) {
+        if self.transfer.hear_part(now, from, part) && self.has_asked(from) {
             self.tries = u32::from(self.transfer.request().is_none());
         }
     }
 
     pub fn hear_snapshot(&mut self, cx: &mut Context, from: PeerKey, snapshot: Box<Snapshot>) {
-        if self.has_asked(from) {
-            if snapshot.height() > cx.chain.tip().height {
-                cx.catch_up(from);
-            }
-            self.transfer.begin(snapshot);
-        }
+        self.transfer.hear_snapshot(cx, from, snapshot);
     }
 
     /// Jumps to the waiting snapshot, once the chain has a header to check it by. Returns whether it did.
@@ -386,6 +382,7 @@ impl Blocks {
             // A step that is being applied may prove false, and must not start the grace again.
             if self.applying.is_empty() {
                 (self.gap, self.tries) = (None, 0);
+                self.transfer.stop_waiting();
             }
             return;
         };
@@ -395,8 +392,9 @@ impl Blocks {
         // A step or two are worth a quick second try. A member that lacks more would only add to what makes it late.
         let is_quick = self.tries == 1 && to.height.since(self.held_below(to)) <= 2;
         let wait = match is_far {
+            true => self.transfer.patience(ASK_AGAIN * (self.tries + 3)),
             false if is_quick => patience,
-            _ => ASK_AGAIN * (self.tries.min(4) + if is_far { 3 } else { 0 }),
+            false => ASK_AGAIN * self.tries.min(4),
         };
         let again = self.asked.back().filter(|_| self.tries > 0).map(|(_, at, _)| *at + wait);
         if cx.is_time(again.unwrap_or(self.gap.get_or_insert((to, cx.now.tick)).1 + grace)) {
@@ -414,7 +412,7 @@ impl Blocks {
             self.asked.drain(..self.asked.len().saturating_sub(3));
             // Asking for only what is missing keeps lateness from making work. Only the tip shows that a snapshot is due.
             let after = if is_far || self.tries > 2 { self.tip.id.height } else { self.held_below(to) };
-            let wanted = self.transfer.request().unwrap_or(SeatMessage::WantSteps { after, to });
+            let wanted = self.transfer.ask(cx.now.tick, holder, SeatMessage::WantSteps { after, to });
             cx.out.send(holder, wanted);
             cx.wake_by(cx.now.tick + patience);
         }

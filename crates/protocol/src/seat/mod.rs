@@ -157,7 +157,7 @@ impl Seat {
                 .for_each(|_| cx.catch_up(from)),
             SeatMessage::Step(step) if self.is_following => held.blocks.hear_step(cx, from, step),
             SeatMessage::Snapshot(snapshot) => held.blocks.hear_snapshot(cx, from, snapshot),
-            SeatMessage::Rows(rows) => held.blocks.hear_rows(from, &rows),
+            SeatMessage::Rows(rows) => held.blocks.hear_rows(cx.now.tick, from, &rows),
             SeatMessage::WantRows(height, gap) => held.blocks.serve_rows(cx, from, height, gap),
             SeatMessage::WantSteps { after, to } if cx.grants(from, "steps", SERVE_GAP) => {
                 held.blocks.serve(cx, from, after, to)

@@ -94,6 +94,8 @@ struct Machine {
     downlink: Line<(Place, Place), Packet>,
     /// How many threads have been offered a core, which says whose turn is next.
     turns: usize,
+    /// The speed of its links, if that is not the others'.
+    mbit_s: Option<u64>,
 }
 
 pub struct Machines {
@@ -163,19 +165,26 @@ impl Machines {
         }
     }
 
+    /// Gives the machine of the peer at `place` links of its own speed.
+    #[cfg(test)]
+    pub fn throttle(&mut self, place: Place, mbit_s: u64) {
+        self.machines[place % self.limits.machines].mbit_s = Some(mbit_s);
+    }
+
     pub fn kill(&mut self, place: Place) {
         self.peers[place].drop_jobs();
     }
 
     /// Runs every machine until `now_ms`, and returns what the peers and clients are to be told.
     pub fn advance(&mut self, now_ms: u64, network: &Network, rng: &mut ChaCha8Rng) -> Vec<(Place, Event)> {
-        let (mut events, bytes_a_tick) = (Vec::new(), self.limits.mbit_s * TICK_US / 8);
+        let mut events = Vec::new();
         while self.now_ms < now_ms {
             self.now_ms += 1;
             for packet in self.travelling.remove(&self.now_ms).unwrap_or_default() {
                 self.arrive(packet, &mut events);
             }
             for machine in 0..self.machines.len() {
+                let bytes_a_tick = self.machines[machine].mbit_s.unwrap_or(self.limits.mbit_s) * TICK_US / 8;
                 for packet in self.machines[machine].downlink.carry(bytes_a_tick) {
                     self.peers[packet.to.0].push_packet(Queue::Receive, packet);
                 }

@@ -67,10 +67,9 @@ fn keep_very_busy(sim: &Sim) -> JoinSet<()> {
     task
 }
 
-/// No one lies. One peer is down for 40 heavy blocks, and comes back as another goes down. Links are of 1 Gbit/s, and
-/// like real ones hold 16 MiB.
-#[test]
-fn the_log_resumes_when_a_peer_comes_back_to_more_deltas_than_a_link_holds() {
+/// No one lies. The first peer is down for so many heavy `blocks`, and comes back with a link of `mbit_s` as another
+/// goes down. The other links are of 1 Gbit/s, and all hold 16 MiB like real ones.
+fn come_back_to_heavy_blocks(blocks: u64, mbit_s: u64, limit: u64) {
     let limits = Limits { machines: 4, machine_cores: 16, sites: 1, scale: 1, ..Load::default().limits };
     let mut plan = Plan { limits: Some(limits), latency_ms: 1, ..calm(4) };
     (plan.settings.shards, plan.settings.fold_period) = (Shards::new(64).unwrap(), 32);
@@ -80,13 +79,25 @@ fn the_log_resumes_when_a_peer_comes_back_to_more_deltas_than_a_link_holds() {
         let busy = keep_very_busy(sim);
         reach(sim, 10).await;
         kill(sim, 0);
-        reach(sim, 10 + 40).await;
+        reach(sim, 10 + blocks).await;
         drop(busy);
         kill(sim, 3);
         seconds(1).await;
+        sim.with(|world| world.outside.machines.as_mut().unwrap().throttle(0, mbit_s));
         start(sim, 0);
-        expect_the_log_to_move_within(sim, 300).await;
+        expect_the_log_to_move_within(sim, limit).await;
     });
+}
+
+#[test]
+fn the_log_resumes_when_a_peer_comes_back_to_more_deltas_than_a_link_holds() {
+    come_back_to_heavy_blocks(40, 1000, 300);
+}
+
+/// The snapshot has 18 parts, and each takes four seconds when it has the link to itself.
+#[test]
+fn the_log_resumes_when_a_peer_on_a_slow_link_comes_back_to_a_large_snapshot() {
+    come_back_to_heavy_blocks(55, 5, 1800);
 }
 
 /// No one lies. Two clocks are a minute slow, and their operators put them right and restart, one after the other.
