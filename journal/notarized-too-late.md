@@ -13,19 +13,24 @@ round for a success and forgot its backoff. Its other way to grow more patient s
 ## The fix
 
 A round that is notarized after the seat has given up counts as a timeout, like a skip. A round in time halves a count of over three, and clears a
-smaller one. And patience that follows how long rounds take may now reach the longest timeout. A leader that is late on purpose gains nothing
-new, since it could always have its round skipped.
+smaller one. A leader that is late on purpose adds to that count, as it always could by having its round skipped.
 
 These are the longest stalls in ten minutes, in seconds, of eight honest peers in six simulated runs:
 
-| each job and sync takes | with only the higher limit | with the whole fix |
+| each job and sync takes | with only a higher limit on that other way | with the fix |
 | --- | --- | --- |
 | 0 to 2 s | 16 to 30 | 16 to 37 |
 | 0 to 4 s | 56 to 93 | 31 to 73 |
 | 0 to 6 s | 95 to 191 | 54 to 159 |
 
-So the higher limit alone, which we tried first and which passes the test, was not enough. The cost is that after a run of over three timeouts, a seat
+So the higher limit, which we tried first and which passes the test, was not enough. The cost is that after a run of over three timeouts, a seat
 stays more patient for a round or two. No rule of agreement changed.
+
+## What was tried against it
+
+The fix at first kept the higher limit too, and **that let liars slow the log.** Leaders who have their blocks notarized just after the seats give up drive that
+patience to its limit. In a model of the pacemaker alone, with a third of the leaders doing so, the slowest round in a hundred went from 5.8 s to 11.4 s.
+The limit is back at half of the longest timeout. The ranges in the table are the same with it and without.
 
 ## What is left
 
@@ -35,3 +40,6 @@ could make timeouts as long as they liked while an honest peer was down, and so 
 ## Tests
 
 `sim`: `seats_learn_to_wait_when_every_round_is_notarized_only_after_they_have_given_up`. `blocks_are_saved_though_every_vote_takes_twenty_seconds` is expected to fail.
+`protocol`: `leaders_that_are_late_on_purpose_get_at_most_half_of_the_longest_timeout`.
+
+The expected failure does not hang on its seed. A seat gives up 13 s after it has decided a block at the latest, and no quorum comes within 20 s. Three other seeds failed alike.

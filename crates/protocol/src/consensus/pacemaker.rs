@@ -241,7 +241,7 @@ impl Pacemaker {
     /// We gave up on a leader that turned out to be there. Liars can be late on purpose, so this never makes us
     /// wait much longer than rounds really take.
     pub fn was_hasty(&mut self) {
-        self.timeout = (self.timeout * 3 / 2).min(self.period * 3).clamp(TIMEOUT_MIN, TIMEOUT_MAX);
+        self.timeout = (self.timeout * 3 / 2).min(self.period * 3).clamp(TIMEOUT_MIN, TIMEOUT_MAX / 2);
     }
 
     /// A round was skipped for no reason that we know of. Returns how many have been in a row.
@@ -315,6 +315,20 @@ mod tests {
         assert!(pacemaker.timeout() > TIMEOUT_MIN);
         pacemaker.notarized(None, false);
         assert_eq!(pacemaker.timeout(), TIMEOUT_MIN);
+    }
+
+    /// Liars lead three rounds running by chance. Each has its block notarized just after the seats have given up.
+    #[test]
+    fn leaders_that_are_late_on_purpose_get_at_most_half_of_the_longest_timeout() {
+        let mut pacemaker = Pacemaker::default();
+        for is_late in [true, true, true, false].repeat(10) {
+            let took = if is_late { pacemaker.timeout() * 3 / 2 } else { BLOCK_GAP };
+            if is_late {
+                pacemaker.was_hasty();
+            }
+            pacemaker.notarized(Some(took), is_late);
+            assert!(pacemaker.timeout() <= TIMEOUT_MAX / 2, "seats wait for {:?}", pacemaker.timeout());
+        }
     }
 
     #[test]
