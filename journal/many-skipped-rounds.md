@@ -20,6 +20,11 @@ Someone does hold it. The seats that ended the next round had it in their journa
 
 It changes no rule of agreement and no format. While a round has been certified in the last 32, the question is what it was.
 
+## What was tried against it
+
+By reading, and in vain: a proposed parent whose round is far ahead, is before the last certified one, or notarized another block. None costs more than a look at the
+rounds up to the present one, or displaces the first question. A member that has pruned the round that is asked for sends its tip's certificate, which ends that round.
+
 ## Tests
 
 In `sim`, `the_log_resumes_when_wrong_clocks_are_put_right_after_300_skipped_rounds` and `the_log_resumes_when_a_peer_comes_back_to_300_skipped_rounds`.

@@ -24,6 +24,13 @@ We looked at two ways to end that:
 
 What would do is to leave those deltas on disk, and read one back when it is wanted. The journal is read only at a start, and is rewritten from memory, so that needs a new store.
 
+## What was tried against it
+
+A booking was put early in a chain of 140 blocks that were only notarized, so that no seat had its rows when it was certified. It could be read, and a rival was refused:
+`a_booking_early_in_a_long_chain_that_is_only_notarized_can_be_read_once_that_is_saved`.
+
+The expected failure does not hang on its seed. Memory grew by 33 to 35 MiB on three others, and the test allows under 10.
+
 ## Tests
 
 `sim`: `a_liar_cannot_fill_the_seats_memory_with_blocks_that_are_never_certified`. `a_liar_cannot_fill_the_seats_memory_with_the_deltas_of_skipped_rounds` is expected to fail.

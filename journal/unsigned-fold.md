@@ -45,6 +45,15 @@ a booking's path, in rounds that carry folds. The simulation's model of costs do
 
 The archive's panels are samples of another kind. They are no seats and no vote depends on them, and this file does not vouch for them.
 
+## What was tried against it
+
+The table's rows on payloads, folds, shreds and deltas were checked again against the code, by reading, in search of two proposals that make one block. None was found.
+
+- All else that a proposal has is in the header (round, time, lot, parent), or is checked by every seat for itself (the parent's round, the certificates, the payload's hash).
+- A batch that is encoded or ordered in another way, or has a transaction that gets no outcome, is another body.
+- A check with no seats cannot lead to a vote. It is made only of a round that is over, or of the leader's own bytes, and no such result outlives a restart or an epoch.
+- A late seat may decide a block with a false fold. That cannot make it panic, and no quorum notarizes that block.
+
 ## Tests
 
 - `sim`: `one_leader_of_four_cannot_have_a_slot_booked_twice_by_sending_each_seat_its_own_payload` gave `(Ok(false), Ok(Choice(0)))` for the

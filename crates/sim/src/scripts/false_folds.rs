@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use client::{Booked, Booking, Error};
+use client::Booked;
 use proofs::codec::{List, decode, encode};
 use proofs::fold::FoldResult;
 use proofs::{Height, Key, PeerKey};
@@ -15,18 +15,11 @@ use protocol::message::{Message, SeatMessage};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use super::{kill, play, propose, seconds, start, with_liar, within};
+use super::{PATIENCE, book, kill, play, propose, seconds, start, with_liar, within};
 use crate::brokers::Office;
 use crate::network::Place;
 use crate::plan::text;
 use crate::world::Sim;
-
-const PATIENCE: Duration = Duration::from_secs(30);
-
-async fn book(office: &Office, key: &Key) -> Result<Booked, Error> {
-    let booking = Booking::new(vec![vec![key.clone()]], office.fresh_value());
-    office.broker.request().book(&booking).await.map(|done| done.value)
-}
 
 /// Has the third broker book a new slot five times a second, until the result is dropped.
 fn keep_busy(sim: &Sim) -> JoinSet<()> {

@@ -7,15 +7,24 @@ mod uncertified;
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofs::{Height, Shards};
+use client::{Booked, Booking, Error};
+use proofs::{Height, Key, Shards};
 use protocol::dissemination::Sealed;
 use protocol::message::{Message, SeatMessage};
 use protocol::seat::{Content, Proposal};
 use tokio::time::sleep;
 
+use crate::brokers::Office;
 use crate::network::Place;
 use crate::world::{Sim, World};
 use crate::{Character, Plan, story};
+
+const PATIENCE: Duration = Duration::from_secs(30);
+
+async fn book(office: &Office, key: &Key) -> Result<Booked, Error> {
+    let booking = Booking::new(vec![vec![key.clone()]], office.fresh_value());
+    office.broker.request().book(&booking).await.map(|done| done.value)
+}
 
 /// Equal, honest peers with the usual length of epoch, and no faults.
 fn calm(peers: usize) -> Plan {

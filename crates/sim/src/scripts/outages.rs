@@ -5,17 +5,19 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use client::Booked;
 use futures::future::select;
 use proofs::certificate::Motion;
 use proofs::codec::List;
 use proofs::outcome::{Outcome, Outcomes, Verdict};
 use proofs::transaction::{Basis, Offer, Part, TransactionId, Write};
-use proofs::{Hash, PeerKey, Shards};
+use proofs::{Hash, Height, PeerKey, Shards};
 use protocol::message::{Message, SeatMessage, Submission};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use super::{calm, kill, play, reach, seconds, start, with_liar, within};
+use super::{PATIENCE, book, calm, kill, play, reach, seconds, start, with_liar, within};
+use crate::brokers::Office;
 use crate::network::Place;
 use crate::plan::text;
 use crate::world::{Event, Sim, World};
@@ -154,6 +156,27 @@ fn the_log_resumes_when_a_peer_comes_back_to_140_blocks_that_are_only_notarized(
         kill(sim, 3);
         start(sim, 0);
         expect_the_log_to_move(sim).await;
+    });
+}
+
+/// By the time that the booking's block is certified, no seat has its rows, and so no keeper is fed them.
+#[test]
+fn a_booking_early_in_a_long_chain_that_is_only_notarized_can_be_read_once_that_is_saved() {
+    play(with_liar(4, 3), async |sim| {
+        let (first, slot) = (Office::open(sim, 0, Rc::default(), PATIENCE), text("dock/door-1/0800"));
+        assert_eq!(book(&first, &text("dock/door-2/0800")).await, Ok(Booked::Choice(0)));
+        kill(sim, 0);
+        filter_votes(sim, |motion| !matches!(motion, Motion::Certify(_)));
+        assert!(book(&first, &slot).await.is_err());
+        drop(first);
+        assert!(within(sim, 3600, |world| uncertified_blocks(world) > 140).await);
+        kill(sim, 3);
+        start(sim, 0);
+        expect_the_log_to_move(sim).await;
+        let second = Office::open(sim, 1, Rc::default(), PATIENCE);
+        let read = second.client.get(std::slice::from_ref(&slot), Height(0)).await;
+        assert_eq!(read.map(|read| read.rows[0].row().is_some()), Ok(true));
+        assert_eq!(book(&second, &slot).await, Ok(Booked::Taken));
     });
 }
 
