@@ -5,17 +5,19 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use client::Booked;
 use futures::future::select;
 use proofs::certificate::Motion;
 use proofs::codec::List;
 use proofs::outcome::{Outcome, Outcomes, Verdict};
 use proofs::transaction::{Basis, Offer, Part, TransactionId, Write};
-use proofs::{Hash, PeerKey, Shards};
+use proofs::{Hash, Height, PeerKey, Shards};
 use protocol::message::{Message, SeatMessage, Submission};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use super::{calm, kill, play, reach, seconds, start, with_liar, within};
+use super::{PATIENCE, book, calm, kill, play, reach, seconds, start, with_liar, within};
+use crate::brokers::Office;
 use crate::network::Place;
 use crate::plan::text;
 use crate::world::{Event, Sim, World};
@@ -67,10 +69,9 @@ fn keep_very_busy(sim: &Sim) -> JoinSet<()> {
     task
 }
 
-/// No one lies. One peer is down for 40 heavy blocks, and comes back as another goes down. Links are of 1 Gbit/s, and
-/// like real ones hold 16 MiB.
-#[test]
-fn the_log_resumes_when_a_peer_comes_back_to_more_deltas_than_a_link_holds() {
+/// No one lies. The first peer is down for so many heavy `blocks`, and comes back with a link of `mbit_s` as another
+/// goes down. The other links are of 1 Gbit/s, and all hold 16 MiB like real ones.
+fn come_back_to_heavy_blocks(blocks: u64, mbit_s: u64, limit: u64) {
     let limits = Limits { machines: 4, machine_cores: 16, sites: 1, scale: 1, ..Load::default().limits };
     let mut plan = Plan { limits: Some(limits), latency_ms: 1, ..calm(4) };
     (plan.settings.shards, plan.settings.fold_period) = (Shards::new(64).unwrap(), 32);
@@ -80,13 +81,25 @@ fn the_log_resumes_when_a_peer_comes_back_to_more_deltas_than_a_link_holds() {
         let busy = keep_very_busy(sim);
         reach(sim, 10).await;
         kill(sim, 0);
-        reach(sim, 10 + 40).await;
+        reach(sim, 10 + blocks).await;
         drop(busy);
         kill(sim, 3);
         seconds(1).await;
+        sim.with(|world| world.outside.machines.as_mut().unwrap().throttle(0, mbit_s));
         start(sim, 0);
-        expect_the_log_to_move_within(sim, 300).await;
+        expect_the_log_to_move_within(sim, limit).await;
     });
+}
+
+#[test]
+fn the_log_resumes_when_a_peer_comes_back_to_more_deltas_than_a_link_holds() {
+    come_back_to_heavy_blocks(40, 1000, 300);
+}
+
+/// The snapshot has 18 parts, and each takes four seconds when it has the link to itself.
+#[test]
+fn the_log_resumes_when_a_peer_on_a_slow_link_comes_back_to_a_large_snapshot() {
+    come_back_to_heavy_blocks(55, 5, 1800);
 }
 
 /// No one lies. Two clocks are a minute slow, and their operators put them right and restart, one after the other.
@@ -143,6 +156,27 @@ fn the_log_resumes_when_a_peer_comes_back_to_140_blocks_that_are_only_notarized(
         kill(sim, 3);
         start(sim, 0);
         expect_the_log_to_move(sim).await;
+    });
+}
+
+/// By the time that the booking's block is certified, no seat has its rows, and so no keeper is fed them.
+#[test]
+fn a_booking_early_in_a_long_chain_that_is_only_notarized_can_be_read_once_that_is_saved() {
+    play(with_liar(4, 3), async |sim| {
+        let (first, slot) = (Office::open(sim, 0, Rc::default(), PATIENCE), text("dock/door-1/0800"));
+        assert_eq!(book(&first, &text("dock/door-2/0800")).await, Ok(Booked::Choice(0)));
+        kill(sim, 0);
+        filter_votes(sim, |motion| !matches!(motion, Motion::Certify(_)));
+        assert!(book(&first, &slot).await.is_err());
+        drop(first);
+        assert!(within(sim, 3600, |world| uncertified_blocks(world) > 140).await);
+        kill(sim, 3);
+        start(sim, 0);
+        expect_the_log_to_move(sim).await;
+        let second = Office::open(sim, 1, Rc::default(), PATIENCE);
+        let read = second.client.get(std::slice::from_ref(&slot), Height(0)).await;
+        assert_eq!(read.map(|read| read.rows[0].row().is_some()), Ok(true));
+        assert_eq!(book(&second, &slot).await, Ok(Booked::Taken));
     });
 }
 
