@@ -118,6 +118,8 @@ impl Request<'_> {
                 {
                     return marker.refuse(&tx, refusal.clone());
                 }
+                // They were left out above if there was a refusal to store, which has turned out not to stand.
+                tx.fetch(keys.iter()).await?;
                 // A body may write before it first awaits, so it is not even called until the marker is found empty.
                 let results = body.lock()(tx.clone());
                 let error = match results.await {

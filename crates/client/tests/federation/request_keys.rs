@@ -4,7 +4,7 @@ use std::future::ready;
 use std::time::Duration;
 
 use futures::future::join_all;
-use harborline_client::{Booked, Broker, Client, Config, Done, Ending, Error, Tx};
+use harborline_client::{Booked, Booking, Broker, Client, Config, Done, Ending, Error, Tx};
 use proofs::codec::List;
 use proofs::registry::{Card, Order};
 use proofs::transaction::Read;
@@ -180,6 +180,16 @@ async fn a_refusal_that_rests_on_an_old_read_is_not_stored() {
     delete(&rival, A).await;
     putting.request().key("put").put(&[(key(HELD), Some(value("L1")))]).await.unwrap();
     assert_eq!(adding.request().key("add").add(&[(key(A), 4)]).await.unwrap().value, Some(vec![4]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_booking_is_made_if_the_held_key_that_denied_it_has_been_freed_since() {
+    let federation = Federation::start().await;
+    let ((rival, _), (broker, wire)) = (federation.broker(1), federation.broker(0));
+    lag(&wire, put(&rival, HELD, "L2").await);
+    delete(&rival, HELD).await;
+    let booking = Booking { also: vec![(key(HELD), Some(value("L1")))], ..booking(&[A], "L1") };
+    assert_eq!(broker.request().key("order 7").book(&booking).await.unwrap().value, Booked::Choice(0));
 }
 
 #[tokio::test(start_paused = true)]
