@@ -27,5 +27,20 @@ before it looked its key up. And we first meant to leave a `submit`'s conflict u
 `test_a_saved_request_is_not_disowned_when_no_peer_answers`. The simulation and the judge of `torture --gateways` now hold a keyed refusal against every call of its request.
 
 **The cost.** A booking that succeeds costs what it did. A keyed refusal takes a block and a row, and a denial or an abort takes two blocks. Whoever mends the cause needs a new key.
-In an overload a keyed caller hears "unknown" where it heard "failed", and must ask again. A kiosk, or a revoked peer, can never tell, and says to ask another. So does a command that cannot look
-up the time zone of a facility, even one whose name is mistyped. Other brokers can read a stored refusal.
+In an overload a keyed caller hears "unknown" where it heard "failed", and must ask again. A kiosk, or a revoked peer, can never tell, and says to ask another. So does a command whose gateway
+cannot look up the time zone of a facility. Other brokers can read a stored refusal.
+
+**Tried against it.** Every step that a keyed call takes before or after `once` was read, at each door. One thing [panicked](panic-after-a-freed-key.md), and four more broke the rule. Each now has a test in `request_keys`.
+
+| the call | was told | now |
+| --- | --- | --- |
+| A saved appointment, repeated in a cut, at a facility whose owner is no founder | nothing changed | The owner's name was fetched only to choose what to prefetch. It is now used only if it is known |
+| A saved request whose repeat lost the end of its body | 400 | unknown |
+| A saved command with `tomorrow`, repeated after midnight | not saved: the key was used for a different request | unknown, and to run it with the date |
+| A command with a mistyped facility or appointment, and a time with no offset | unknown, for ever | It is sent with a start in 1970, which nothing can book, so the log stores that there is no such thing |
+
+We thought of trying earlier dates for `tomorrow` until one fits the key. But a script that uses one key every day would then be told "booked" of yesterday's door.
+If a mistyped facility is later made, its old command is told that the key was used, and is still not saved.
+
+These held, by reading: a marker lies where only its broker can write; a stored refusal has no load, and depends on the rows that it rests on; and no peer's unproved word is a
+kind of error that is stored. `book-csv` uses no request key.

@@ -16,3 +16,6 @@ A new appointment, or a new booking of trailer space, also reads its load's row 
 `no_library_takes_a_key_a_nonce_or_an_id_from_the_threads_generator`, which searches the source.
 
 **The cost.** A system call for each transaction, and four more for a sealed load. A freight booking reads one more key, in the round trip that it made already.
+
+**Tried against it.** The libraries were searched for any other use of the thread's generator. One is left, and only spreads the pauses between a link's tries. HPKE is handed the system's generator, and Python
+refuses a connection that was made before the fork.

@@ -8,3 +8,5 @@ booked it. The same call was made again. It answered with the first result, as a
 **The fix.** The body is called only once the marker has been found empty. We did not clear the draft instead, since a body may have other effects too.
 
 **The test.** In `client`, `a_repeat_writes_nothing_though_its_body_writes_before_it_awaits`. The fix costs nothing.
+
+**Tried against it,** by reading: a body that writes and then refuses has its writes and choices withdrawn, and every attempt reads the marker first, also the one that stores a refusal.

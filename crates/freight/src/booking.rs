@@ -135,13 +135,9 @@ impl Freight {
         let mut prefetch = vec![plan.clone(), keys::load(self.broker_name(), id)];
         if let Some(published) = self.recall(plan)
             && let Ok(candidates) = Candidates::new(&published.schedule, wish, self.now())
+            && let Some(owner) = self.client().known_name(published.row.writer.broker)
         {
-            prefetch.extend(
-                candidates
-                    .cells()
-                    .into_iter()
-                    .chain(self.announcements(&self.writer_of(&published.row).await?)),
-            );
+            prefetch.extend(candidates.cells().into_iter().chain(self.announcements(&owner)));
         }
 
         let body = |tx: Tx| async move {

@@ -44,6 +44,13 @@ pub struct NoAnswer(ureq::Error);
 #[derive(Debug)]
 pub struct Unsettled(pub String);
 
+/// The gateway has answered, and not with success.
+#[derive(Debug)]
+pub struct Refused {
+    pub status: StatusCode,
+    pub words: String,
+}
+
 /// The ending of a request that met `trouble` before a gateway could answer it.
 pub fn under_key(trouble: anyhow::Error, request_key: Option<&str>) -> anyhow::Error {
     match request_key {
@@ -190,7 +197,7 @@ fn refusal(response: Response<Body>, request_key: Option<&str>) -> anyhow::Error
     let status = response.status();
     match serde_json::from_reader(response.into_body().into_reader()) {
         Ok(Said { error, result: Some(Ending::Unknown) }) => Unsettled(error).into(),
-        Ok(Said { error, .. }) => anyhow!(error),
+        Ok(Said { error, .. }) => anyhow::Error::msg(Refused { status, words: error }),
         Err(why) => under_key(anyhow!("the peer said {status}: {why}"), request_key),
     }
 }
@@ -200,6 +207,12 @@ impl std::error::Error for Unsettled {}
 impl std::fmt::Display for Unsettled {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.write_str(&self.0)
+    }
+}
+
+impl std::fmt::Display for Refused {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&self.words)
     }
 }
 

@@ -141,11 +141,15 @@ impl<T: DeserializeOwned, S: Sync> FromRequest<S> for Body<T> {
     type Rejection = Refusal;
 
     async fn from_request(request: Request, _: &S) -> Result<Self, Refusal> {
+        let cut_short = match super::once::Once::of(request.headers()) {
+            Ok(once) if once.key.is_some() => client::Error::unsettled("the body was cut short").into(),
+            _ => Refusal::bad("the body was cut short: send it again"),
+        };
         let (mut chunks, mut bytes, mut len) = (request.into_body().into_data_stream(), Vec::new(), 0);
         while len <= DISCARD_BYTES_MAX
             && let Some(chunk) = chunks.next().await
         {
-            let chunk = chunk.map_err(|_| Refusal::bad("the body was cut short: send it again"))?;
+            let chunk = chunk.map_err(|_| cut_short.clone())?;
             len += chunk.len();
             if len <= BODY_BYTES_MAX {
                 bytes.extend(chunk);

@@ -1,6 +1,8 @@
 //! Under a request key, a gateway's answer and a command's exit code speak of the request, and not of one call.
 
 use std::fs;
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpStream};
 
 use serde_json::{Value, json};
 
@@ -80,4 +82,51 @@ fn a_transaction_that_was_refused_under_its_key_is_refused_again_once_the_cause_
     assert!(ask_both(&before).iter().all(|answer| answer["height"].is_u64()));
     let released = ann.post("/v1/releases", json!({"keys": [held], "value": "L1"}));
     ask_both(&bob.read(held, &released)["height"]);
+}
+
+#[test]
+fn a_saved_request_is_not_disowned_because_the_body_of_its_repeat_was_cut_short() {
+    let federation = Federation::start("");
+    let Peer { http, token, .. } = &federation.peers[0];
+    has(&book(&federation.peers[0], &[KEYED]).1, json!({"result": "booked"}));
+    let (mut socket, mut answer) = (TcpStream::connect(&http["http://".len()..]).unwrap(), String::new());
+    let head = format!("host: localhost\r\nauthorization: Bearer {token}\r\n{}: {}", KEYED.0, KEYED.1);
+    write!(socket, "POST /v1/bookings HTTP/1.1\r\n{head}\r\ncontent-length: 99\r\n\r\n{{").unwrap();
+    socket.shutdown(Shutdown::Write).unwrap();
+    socket.read_to_string(&mut answer).unwrap();
+    assert!(answer.contains(r#""result":"unknown""#), "{answer}");
+}
+
+#[test]
+fn a_saved_command_that_says_tomorrow_is_not_disowned_after_midnight() {
+    let federation = Federation::start("");
+    federation.run("facility put F --time-zone UTC --doors 1 --hours mon-sun=06:00-18:00").says(0, "Saved");
+    for (key, words) in [
+        ("run", "trailer put T DAY --pallets 4"),
+        ("space", "trailer book T DAY --pallets 1 --load L1"),
+        ("door", "appointment book F DAYT08:00 --minutes 60 --load L1"),
+    ] {
+        let run = |day| federation.run(&format!("{} --request-key {key}", words.replace("DAY", day)));
+        // To the gateway, this is a command whose `tomorrow` has come to mean another date.
+        run("2100-01-04").says(0, "");
+        run("tomorrow").says(4, "with the date");
+        run("2100-01-05").says(1, "used for a different request");
+        run("2100-01-04").says(0, "");
+    }
+}
+
+#[test]
+fn a_command_that_names_no_facility_or_appointment_is_refused_for_good_under_its_key() {
+    let federation = Federation::start("");
+    let book = |start| {
+        federation.run(&format!("appointment book F {start} --minutes 60 --load L1 --request-key in"))
+    };
+    let move_it = format!("appointment move {} 2100-01-04T08:00 --request-key move", "0".repeat(20));
+    for _ in 0..2 {
+        book("2100-01-04T08:00").says(1, "there is no facility F");
+        federation.run(&move_it).says(1, "has no appointment");
+    }
+    federation.run("facility put F --time-zone UTC --doors 1 --hours mon-sun=06:00-18:00").says(0, "Saved");
+    book("2100-01-04T08:00").says(1, "");
+    federation.run("appointment list 2100-01-04").says(0, "0 in all");
 }

@@ -100,19 +100,20 @@ pub fn run(command: Command) -> ExitCode {
     match command {
         Command::Book { facility, start, minutes, door, sealed: Sealed { load, details }, how } => {
             how.run(|gateway| {
-                let start = when::start(&start, || how.prepare(when::zone_of(gateway, &facility)))?;
-                let request = AppointmentRequest { facility, start, minutes, load, door, details };
-                how.book(gateway, ("POST", "/v1/appointments"), &request)
+                let zone = || when::zone_of(gateway, &facility);
+                how.at_time(&start, zone, |start| {
+                    let facility = facility.clone();
+                    let request = AppointmentRequest { facility, start, minutes, load, door, details };
+                    how.book(gateway, ("POST", "/v1/appointments"), &request)
+                })
             })
         }
         Command::Move { id, start, minutes, door, how } => how.run(|gateway| {
             let zone = || when::zone_of(gateway, &get(gateway, &id)?.facility);
-            let start = when::start(&start, || how.prepare(zone()))?;
-            how.book(
-                gateway,
-                ("POST", &target(&["appointments", &id, "move"])),
-                &MoveRequest { start, door, minutes },
-            )
+            let target = target(&["appointments", &id, "move"]);
+            how.at_time(&start, zone, |start| {
+                how.book(gateway, ("POST", &target), &MoveRequest { start, door, minutes })
+            })
         }),
         Command::Cancel { id, how } => {
             how.run(|gateway| how.book(gateway, ("DELETE", &target(&["appointments", &id])), &()))

@@ -9,10 +9,12 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use freight::Details;
+use jiff::tz::TimeZone;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::remote::{Refused, Unsettled};
 use super::{HowOnce, Remote};
 use crate::gateway::freight::FreightAnswer;
 use crate::gateway::shapes::Ending;
@@ -77,6 +79,47 @@ fn listing(lines: impl Iterator<Item = String>, height: u64) -> String {
 }
 
 impl HowOnce {
+    /// Has `send` make a request for the date that `typed` means here.
+    fn on_day(&self, typed: &str, send: impl FnOnce(&str) -> Result<ExitCode>) -> Result<ExitCode> {
+        self.unless_reworded(when::is_relative(typed), send(&when::day_here(typed)?))
+    }
+
+    /// Has `send` make a request for the time that `typed` means in `zone`.
+    fn at_time(
+        &self,
+        typed: &str,
+        zone: impl FnOnce() -> Result<TimeZone>,
+        send: impl FnOnce(String) -> Result<ExitCode>,
+    ) -> Result<ExitCode> {
+        let mut has_no_zone = false;
+        let start = when::start(typed, || {
+            let zone = zone();
+            let refused = zone.as_ref().err().and_then(anyhow::Error::downcast_ref::<Refused>);
+            has_no_zone = self.request_key.is_some()
+                && refused.is_some_and(|refused| matches!(refused.status.as_u16(), 404 | 422));
+            if has_no_zone { Ok(TimeZone::UTC) } else { self.prepare(zone) }
+        })?;
+        // Only the log can tell a request that has a key that there is no such facility or appointment. Should
+        // there be one after all, a time in a zone that was guessed must not be booked.
+        let start = if has_no_zone { when::LONG_AGO.into() } else { start };
+        self.unless_reworded(has_no_zone || when::is_relative(typed), send(start))
+    }
+
+    /// If this very command may have been sent before with another time, a key that is in use is no refusal of it.
+    fn unless_reworded(&self, may_differ: bool, ran: Result<ExitCode>) -> Result<ExitCode> {
+        let Some(key) = self.request_key.as_ref().filter(|_| may_differ) else { return ran };
+        let reused = client::Error::KeyReused { key: key.trim_matches([' ', '\t']).into() }.to_string();
+        ran.map_err(|error| match error.downcast_ref() {
+            Some(Refused { words, .. }) if *words == reused => Unsettled(format!(
+                "Not confirmed: request key {key:?} has been used, perhaps by this very command when its day or time \
+                 meant another. If so, it may have been saved: run it with the date that it meant then, and any \
+                 time with its offset. A new request needs a new key."
+            ))
+            .into(),
+            _ => error,
+        })
+    }
+
     /// Sends a write, and has `show` print the answer if one comes.
     fn send<T: DeserializeOwned>(
         &self,

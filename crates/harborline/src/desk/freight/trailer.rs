@@ -60,22 +60,23 @@ pub enum Command {
 pub fn run(command: Command) -> ExitCode {
     match command {
         Command::Put { trailer, day, pallets, how } => how.run(|gateway| {
-            let target = target(&["trailers", &trailer, &when::day_here(&day)?]);
             let show = |run: TrailerRun| how.how.show(&run, format!("Saved. {}", in_words(&run)));
-            how.send(gateway, ("PUT", &target), &Capacity { pallets }, show)
+            how.on_day(&day, |day| {
+                how.send(gateway, ("PUT", &target(&["trailers", &trailer, day])), &Capacity { pallets }, show)
+            })
         }),
         Command::Book { trailer, day, pallets, sealed: Sealed { load, details }, how } => {
             how.run(|gateway| {
-                let target = target(&["trailers", &trailer, &when::day_here(&day)?, "space"]);
-                how.book(gateway, ("POST", &target), &SpaceRequest { pallets, load, details })
+                how.on_day(&day, |day| {
+                    let target = target(&["trailers", &trailer, day, "space"]);
+                    how.book(gateway, ("POST", &target), &SpaceRequest { pallets, load, details })
+                })
             })
         }
         Command::Release { trailer, day, id, how } => how.run(|gateway| {
-            how.book(
-                gateway,
-                ("DELETE", &target(&["trailers", &trailer, &when::day_here(&day)?, "space", &id])),
-                &(),
-            )
+            how.on_day(&day, |day| {
+                how.book(gateway, ("DELETE", &target(&["trailers", &trailer, day, "space", &id])), &())
+            })
         }),
         Command::Show { trailer, day, how } => how.run(|gateway| {
             let run: TrailerRun =

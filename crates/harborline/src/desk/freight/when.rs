@@ -8,6 +8,14 @@ use jiff::tz::TimeZone;
 
 use crate::desk::Remote;
 
+/// A start that no facility can ever book.
+pub const LONG_AGO: &str = "1970-01-01T00:00:00Z";
+
+/// Whether a day or a time means another once midnight has passed.
+pub fn is_relative(text: &str) -> bool {
+    text.starts_with("today") || text.starts_with("tomorrow")
+}
+
 /// The clocks of a facility.
 pub fn zone_of(gateway: &Remote, facility: &str) -> Result<TimeZone> {
     let facility: Facility = gateway.get(&format!("/v1/facilities/{facility}"), &[])?;

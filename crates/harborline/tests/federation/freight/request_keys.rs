@@ -1,9 +1,10 @@
 //! What a freight request is told when it is sent again under its key.
 
+use std::fs;
 use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use client::Ending;
+use client::{Client, Config, Ending};
 use freight::{AppointmentRequest, Error};
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -56,6 +57,36 @@ async fn a_keyed_appointment_that_was_saved_is_not_called_failed_in_an_overload(
         let is_true = |error: &Error| matches!(error, Error::Client(why) if why.ending() == Ending::Unknown);
         assert!(answer.as_ref().err().is_none_or(is_true), "it was saved: {}", answer.unwrap_err());
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_keyed_appointment_that_was_saved_is_not_disowned_for_want_of_the_name_of_the_facilitys_owner() {
+    // A client must ask for the name of a broker that is no founder.
+    let federation = Federation::start("");
+    let card = federation.out("keygen acme.root --name acme");
+    federation.out(&format!("resolution propose change --admit {card}=1"));
+    for broker in ["b0", "b1", "b2"] {
+        federation.out(&format!("resolution sign change --broker {broker}"));
+    }
+    federation.out("resolution submit change");
+    let contacts = fs::read_to_string(federation.path("contacts")).unwrap();
+    let contact = contacts.lines().next().unwrap();
+    let card = federation.out(&format!("apply acme --genesis genesis --contact {contact} --dir ann"));
+    federation.out(&format!("enrol {card} --root acme.root --dir ann"));
+    let ann = federation.serving("peer --dir ann --progress");
+    federation
+        .out("facility put F --time-zone America/Chicago --doors A --hours mon-sun=06:00-18:00 --dir ann");
+
+    let request = AppointmentRequest::new("F", &at("08:00"), 60, "L1");
+    let (_, first) = federation.program(&Client::connect(federation.client_config()).unwrap(), 1).await;
+    let saved = first.book(&request, Some("L1 in")).await.unwrap();
+    let hasty = Config { patience: Duration::from_secs(10), ..federation.client_config() };
+    let (_, second) = federation.program(&Client::connect(hasty).unwrap(), 1).await;
+    second.at_least(saved.height.unwrap()).free("F", DAY, None).await.unwrap();
+    drop(ann);
+    federation.peers.iter().for_each(Peer::kill);
+    let error = second.book(&request, Some("L1 in")).await.unwrap_err();
+    assert!(matches!(&error, Error::Client(why) if why.ending() == Ending::Unknown), "it was saved: {error}");
 }
 
 #[test]
