@@ -13,5 +13,8 @@ To put the height first would have caught a ticket that is cut short, and not on
 
 **The cost.** A ticket is nine characters longer, and one in the old form is refused as cut short.
 
-**Still open.** Python and Rust call a ticket from before a recovery undecided, though a gateway can settle it. Only a gateway reads the inherited blocks, and peers answer no question from them.
-`test_a_ticket_from_before_a_recovery_is_settled` shows it, as an expected failure.
+**From before a recovery.** Python and Rust called such a ticket undecided for ever, since only a gateway read the blocks that were handed on. A peer now gives one whole, to an enrolled key
+that asks `Question::Inherited`, and the client checks it against the id that genesis names. That costs a new question and answer, and up to 65 blocks fetched for a ticket.
+The tests are `after_a_recovery_a_program_settles_old_tickets_without_a_gateway` and Python's `test_a_ticket_from_before_a_recovery_is_settled`.
+
+**Tried against it,** by reading: a write that is written over later in its own block still counts as a change, and a keyed answer shows only the ticket of a transaction that ended as its request did.

@@ -235,7 +235,6 @@ def test_lying_peers_are_not_believed(tmp_path, day):
                 assert [row.text for row in reader.list(day)] == [load]
 
 
-@pytest.mark.xfail(strict=True, raises=harborline.Undecided, reason="only a gateway searches the blocks that a recovery handed on")
 def test_a_ticket_from_before_a_recovery_is_settled(tmp_path):
     federation = Federation(tmp_path)
     with running("dev", "--dir", tmp_path, "--peers", "5") as dev:

@@ -100,6 +100,9 @@ impl Client {
     /// window is still open, is undecided.
     pub async fn look_up(&self, ticket: Ticket) -> Result<Fate, Error> {
         let (core, deadline) = (&self.core, self.core.deadline());
+        if ticket.read_height < core.settings().origin {
+            return core.search_inherited(ticket, deadline).await.ok_or(Error::Undecided { ticket });
+        }
         let doubt = Doubt { ticket, absent_through: ticket.read_height };
         let fate = match core.latest(deadline).await {
             Ok(tip) => core.search_to(tip.height, doubt, deadline).await,
@@ -172,6 +175,20 @@ impl Core {
             }
         }
         Ok(if doubt.is_out() { Fate::NeverIncluded } else { Fate::Undecided })
+    }
+
+    /// Settles a ticket from before a recovery, if all of its window was handed on. Its id names the old federation,
+    /// so it can be in no block of this one.
+    async fn search_inherited(&self, ticket: Ticket, deadline: Instant) -> Option<Fate> {
+        let old = self.config.genesis.predecessor()?;
+        for height in ticket.read_height.next().through(ticket.last_height().min(old.last.header.height)) {
+            let Some((header, body)) = self.inherited(height, deadline).await.ok()? else { continue };
+            let outcomes = body.outcomes(old.id);
+            if outcomes.get(&ticket.id).is_some() {
+                return outcomes.tree().prove(&[ticket.id]).receipts(&header).ok()?.pop().map(Fate::Included);
+            }
+        }
+        Some(Fate::NeverIncluded)
     }
 
     /// Tests a batcher's word that `offer` was doomed by height `by`.

@@ -152,7 +152,14 @@ impl Request<'_> {
 impl Client {
     /// Rebuilds the block for [`changed_anything`].
     pub async fn changed_anything(&self, position: Position) -> Result<bool, Error> {
-        Ok(changed_anything(&self.block(position.height).await?.1, position))
+        let (core, height) = (&self.core, position.height);
+        let (_, body) = match self.genesis().predecessor() {
+            Some(old) if height <= old.last.header.height => {
+                core.inherited(height, core.deadline()).await?.ok_or(Error::NotHeld)?
+            }
+            _ => self.block(height).await?,
+        };
+        Ok(changed_anything(&body, position))
     }
 }
 

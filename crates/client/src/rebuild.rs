@@ -12,15 +12,17 @@ use proofs::outcome::{Outcomes, Searched};
 use proofs::pieces::Gathered;
 use proofs::pool::{MemberId, Pool};
 use proofs::transaction::WINDOW_BLOCKS;
-use proofs::{CertifiedHeader, Height, codec};
+use proofs::{BadProof, CertifiedHeader, Height, codec};
 use protocol::message::{Answer, Question};
+use protocol::recovery::open_inherited;
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
-use crate::Error;
-use crate::ask::next_by;
+use crate::ask::{Pace, next_by};
 use crate::client::Core;
 use crate::fate::Doubt;
+use crate::remote::Remote;
+use crate::{Error, Trouble};
 
 const BLOCKS_AT_ONCE: usize = 8;
 /// How long holders get to send their pieces before others are asked as well.
@@ -76,6 +78,26 @@ impl Core {
         let from_archive = |deadline| self.archived_pieces(header.height, deadline);
         let pieces = self.pool_or_archive(header.height, deadline, from_seats, from_archive).await?;
         pieces.rebuild().and_then(|bytes| codec::decode(&bytes).ok()).ok_or(Error::NotHeld)
+    }
+
+    /// The block at `height`, if a recovery handed it on and it has any transaction.
+    pub async fn inherited(
+        &self,
+        height: Height,
+        deadline: Instant,
+    ) -> Result<Option<(CertifiedHeader, Body)>, Error> {
+        let handed_on = self.config.genesis.predecessor().into_iter().flat_map(|old| old.last_blocks.iter());
+        let &(block, has_any) =
+            { handed_on }.find(|(block, _)| block.height == height).ok_or(Error::NotHeld)?;
+        let ask = |from: Arc<Remote>| async move {
+            let Answer::Inherited(leaf, share) = self.ask(&from, Question::Inherited(block)).await?.answer
+            else {
+                return Err(Trouble::OFF_THE_POINT);
+            };
+            Ok(open_inherited(block, *leaf, share)
+                .ok_or(BadProof("that is not the block that was handed on"))?)
+        };
+        if has_any { self.ask_members(Pace::Slow, deadline, ask).await.map(Some) } else { Ok(None) }
     }
 
     /// Asks just enough of the block's committee, and more of it whenever some let us down.

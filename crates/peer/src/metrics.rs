@@ -85,8 +85,8 @@ impl Kind {
             Message::Feed { .. }
             | Message::Ask { question: Question::Feed { .. }, .. }
             | Message::Answer { answer: Answer::Feed { .. }, .. } => Self::Feeds,
-            Message::Ask { question: Question::Share(_), .. }
-            | Message::Answer { answer: Answer::Share(_), .. } => Self::Pieces,
+            Message::Ask { question: Question::Share(_) | Question::Inherited(_), .. }
+            | Message::Answer { answer: Answer::Share(_) | Answer::Inherited(..), .. } => Self::Pieces,
             Message::Ask { question: Question::Registry(_) | Question::Roster(_), .. }
             | Message::Answer { answer: Answer::Registry(..) | Answer::Roster(_), .. } => Self::Registry,
             Message::Ask { question: Question::Keeper(_), .. }

@@ -113,6 +113,8 @@ pub enum Question {
     /// The front of the genesis file, for one who has only the federation's id.
     Genesis,
     Archive(archive::Question),
+    /// All of a block that a recovery handed on.
+    Inherited(BlockId),
 }
 
 impl Question {
@@ -120,7 +122,7 @@ impl Question {
     pub fn needs_enrolment(&self) -> bool {
         use Question::*;
         match self {
-            Keeper(_) | Feed { .. } | Share(_) | Archive(_) => true,
+            Keeper(_) | Feed { .. } | Share(_) | Archive(_) | Inherited(_) => true,
             Tip | Header(_) | Headers { .. } | Next | Consistency { .. } | Roster(_) | Landmark { .. } => {
                 false
             }
@@ -155,6 +157,7 @@ pub enum Answer {
     Genesis(Vec<u8>),
     Contents(Box<Contents>),
     Pieces(archive::Pieces),
+    Inherited(Box<Leaf>, Share),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
@@ -293,6 +296,7 @@ impl Message {
                         | Answer::Genesis(_)
                         | Answer::Contents(_)
                         | Answer::Pieces(_)
+                        | Answer::Inherited(..)
                 )
             }
             _ => false,

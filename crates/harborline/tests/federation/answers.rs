@@ -3,6 +3,9 @@
 
 use std::fs;
 
+use client::{Client, Config, Fate, Ticket};
+use proofs::transaction::TransactionId;
+use proofs::{Genesis, Hash, SecretKey};
 use rustix::process::Signal;
 use serde_json::json;
 
@@ -111,6 +114,29 @@ fn after_a_recovery_the_ticket_of_a_booking_that_was_refused_does_not_say_saved(
     federation.resume();
     federation.run(&format!("get {SLOT}")).says(0, "written by b1");
     federation.run(&outcome).says(3, "changed nothing");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn after_a_recovery_a_program_settles_old_tickets_without_a_gateway() {
+    let mut federation = Federation::start("--peers 5");
+    let booked = federation.peers[1].book(SLOT, "L1");
+    let taken = federation.run(&format!("book {SLOT} L2 --request-key L2 --json")).json(3);
+    federation.peers[3..].iter().for_each(Peer::kill);
+    federation.stop(Signal::TERM);
+    federation.run("dev recover --drop-peer p3,p4").says(0, "resumes it");
+    federation.resume();
+
+    let genesis = Genesis::from_file(&fs::read(federation.path("genesis")).unwrap()).unwrap();
+    let reader = Some(SecretKey::from_seed(federation.peers[0].secret("identity")));
+    let client = Client::connect(Config { reader, ..Config::new(genesis.into()) }).unwrap();
+    for (answer, was_saved) in [(booked, true), (taken, false)] {
+        let ticket: Ticket = answer["ticket"].as_str().unwrap().parse().unwrap();
+        let Fate::Included(receipt) = client.look_up(ticket).await.unwrap() else { panic!("{answer}") };
+        assert_eq!(receipt.position().height.0, answer["height"]);
+        assert_eq!(client.changed_anything(receipt.position()).await, Ok(was_saved));
+        let never_sent = client.look_up(Ticket { id: TransactionId(Hash::ZERO), ..ticket }).await;
+        assert!(matches!(never_sent, Ok(Fate::NeverIncluded)), "{never_sent:?}");
+    }
 }
 
 #[test]

@@ -87,6 +87,7 @@ fn questions(genesis: &Genesis, at: At) -> Vec<Question> {
     ];
     let of_others = [
         Question::Share(CertifiedHeader::genesis(genesis).id()),
+        Question::Inherited(CertifiedHeader::genesis(genesis).id()),
         Question::Feed { height: Height(1), shards: List::first_of([shard]) },
         Question::Archive(protocol::archive::Question::Contents(Bundle::Epoch(Epoch(1)))),
     ];

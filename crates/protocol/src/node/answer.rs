@@ -116,6 +116,7 @@ fn from_memory(cx: &Context, seat: &Seat, known: Height, question: &Question) ->
         | Question::Registry(_)
         | Question::Landmark { .. }
         | Question::Genesis
+        | Question::Inherited(_)
         | Question::Archive(_) => {
             return None;
         }
@@ -191,6 +192,11 @@ impl Log {
             }
             Question::Archive(question) => crate::archive::answer(&self.stored, question),
             Question::Share(block) => self.stored.shelf.share(block).map(|(_, share)| Answer::Share(share)),
+            Question::Inherited(block) => {
+                let kept = self.genesis.predecessor().filter(|old| old.last_blocks.contains(&(block, true)));
+                let kept = kept.and_then(|_| self.stored.shelf.share(block));
+                kept.map(|(leaf, share)| Answer::Inherited(Box::new(leaf), share))
+            }
             _ => None,
         };
         answer.map(|answer| (None, answer)).ok_or(Cannot::NotHeld)

@@ -1,10 +1,11 @@
 //! The last blocks from before a recovery. Their committees are gone, so each peer was given all of each.
 
 use proofs::body::Body;
+use proofs::certificate::BlockId;
 use proofs::outcome::Searched;
-use proofs::pieces::Gathered;
+use proofs::pieces::{Gathered, Share};
 use proofs::transaction::TransactionId;
-use proofs::{CertifiedHeader, Genesis, Height, codec};
+use proofs::{CertifiedHeader, Genesis, Height, Leaf, codec};
 
 use crate::record::Shelf;
 
@@ -17,13 +18,18 @@ pub fn inherited(
     match genesis.predecessor()?.last_blocks.iter().find(|(block, _)| block.height == height) {
         Some((block, true)) => {
             let (leaf, share) = shelf.share(*block)?;
-            let header = CertifiedHeader::vouched(leaf, *block).ok()?;
-            let mut pieces = Gathered::new(header.body);
-            pieces.add(share).ok()?;
-            Some((Some(header), codec::decode(&pieces.rebuild()?).ok()?))
+            open_inherited(*block, leaf, share).map(|(header, body)| (Some(header), body))
         }
         empty => (empty.is_some() || height == genesis.federation().settings.origin).then(Default::default),
     }
+}
+
+/// Rebuilds `block`, which genesis must name, from what anyone has kept of it.
+pub fn open_inherited(block: BlockId, leaf: Leaf, share: Share) -> Option<(CertifiedHeader, Body)> {
+    let header = CertifiedHeader::vouched(leaf, block).ok()?;
+    let mut pieces = Gathered::new(header.body);
+    pieces.add(share).ok()?;
+    Some((header, codec::decode(&pieces.rebuild()?).ok()?))
 }
 
 /// Looks for one of the old federation's transactions after height `after` and up to `last`, if all of those

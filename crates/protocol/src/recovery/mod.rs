@@ -9,6 +9,6 @@ mod inherited;
 mod remains;
 mod salvage;
 
-pub use inherited::{inherited, search_inherited};
+pub use inherited::{inherited, open_inherited, search_inherited};
 pub use remains::{CannotRecover, LastBlocks, Remains};
 pub use salvage::Salvage;
