@@ -118,6 +118,8 @@ impl Request<'_> {
                 {
                     return marker.refuse(&tx, refusal.clone());
                 }
+                // They were left out above if there was a refusal to store, which has turned out not to stand.
+                tx.fetch(keys.iter()).await?;
                 // A body may write before it first awaits, so it is not even called until the marker is found empty.
                 let results = body.lock()(tx.clone());
                 let error = match results.await {
@@ -150,7 +152,14 @@ impl Request<'_> {
 impl Client {
     /// Rebuilds the block for [`changed_anything`].
     pub async fn changed_anything(&self, position: Position) -> Result<bool, Error> {
-        Ok(changed_anything(&self.block(position.height).await?.1, position))
+        let (core, height) = (&self.core, position.height);
+        let body = match self.genesis().predecessor() {
+            Some(old) if height <= old.last.header.height => {
+                core.inherited(height, core.deadline()).await?.ok_or(Error::NotHeld)?.2
+            }
+            _ => self.block(height).await?.1,
+        };
+        Ok(changed_anything(&body, position))
     }
 }
 

@@ -115,6 +115,8 @@ pub enum Question {
     /// The front of the genesis file, for one who has only the federation's id.
     Genesis,
     Archive(archive::Question),
+    /// All of a block that a recovery handed on.
+    Inherited(BlockId),
 }
 
 impl Question {
@@ -124,7 +126,7 @@ impl Question {
         match self {
             // These are only headers and a roster, which a newcomer needs where no landmark leads.
             Archive(archive::Question::Contents(Bundle::Epoch(_))) => false,
-            Keeper(_) | Feed { .. } | Share(_) | Archive(_) => true,
+            Keeper(_) | Feed { .. } | Share(_) | Archive(_) | Inherited(_) => true,
             Tip | Header(_) | Headers { .. } | Next | Consistency { .. } | Roster(_) | Landmark { .. } => {
                 false
             }
@@ -159,6 +161,7 @@ pub enum Answer {
     Genesis(Vec<u8>),
     Contents(Box<Contents>),
     Pieces(archive::Pieces),
+    Inherited(Box<Leaf>, Share),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
@@ -302,6 +305,7 @@ impl Message {
                         | Answer::Genesis(_)
                         | Answer::Contents(_)
                         | Answer::Pieces(_)
+                        | Answer::Inherited(..)
                 )
             }
             _ => false,

@@ -6,6 +6,7 @@ use proofs::body::Runs;
 use proofs::codec::List;
 use proofs::log::{ConsistencyProof, Subtree};
 use proofs::registry::Registry;
+use proofs::succession::Predecessor;
 use proofs::{CertifiedHeader, Contact, Genesis, Hash, Height};
 
 use super::Context;
@@ -116,6 +117,7 @@ fn from_memory(cx: &Context, seat: &Seat, known: Height, question: &Question) ->
         | Question::Registry(_)
         | Question::Landmark { .. }
         | Question::Genesis
+        | Question::Inherited(_)
         | Question::Archive(_) => {
             return None;
         }
@@ -194,6 +196,12 @@ impl Log {
             }
             Question::Archive(question) => crate::archive::answer(&self.stored, question),
             Question::Share(block) => self.stored.shelf.share(block).map(|(_, share)| Answer::Share(share)),
+            Question::Inherited(block) => {
+                let is_handed = |old: &&Predecessor| old.last_blocks.iter().any(|(each, _)| *each == block);
+                let kept = self.genesis.predecessor().filter(is_handed);
+                let kept = kept.and_then(|_| self.stored.shelf.share(block));
+                kept.map(|(leaf, share)| Answer::Inherited(Box::new(leaf), share))
+            }
             _ => None,
         };
         answer.map(|answer| (None, answer)).ok_or(Cannot::NotHeld)

@@ -24,7 +24,7 @@ impl LastBlocks {
         let find = |(block, _): &(BlockId, Handed)| {
             let mut named = claimed.iter().filter(|(leaf, _)| leaf.header.height == block.height);
             named
-                .find(|each| open(*block, (*each).clone()).is_some())
+                .find(|each| open_inherited(*block, (*each).clone()).is_some())
                 .cloned()
                 .ok_or(LacksBlock(block.height))
         };
@@ -37,7 +37,8 @@ impl LastBlocks {
     }
 }
 
-fn open(block: BlockId, (leaf, share): (Leaf, Share)) -> Option<(CertifiedHeader, Body)> {
+/// Rebuilds `block`, which genesis must name, from what anyone has kept of it.
+pub fn open_inherited(block: BlockId, (leaf, share): (Leaf, Share)) -> Option<(CertifiedHeader, Body)> {
     let header = CertifiedHeader::vouched(leaf, block).ok()?;
     let mut pieces = Gathered::new(header.body);
     pieces.add(share).ok()?;
@@ -52,7 +53,7 @@ pub fn inherited(
 ) -> Option<(Option<(CertifiedHeader, FederationId)>, Body)> {
     match genesis.predecessor()?.last_blocks.iter().find(|(block, _)| block.height == height) {
         Some((block, Handed::Whole(federation))) => {
-            let (header, body) = open(*block, shelf.share(*block)?)?;
+            let (header, body) = open_inherited(*block, shelf.share(*block)?)?;
             Some((Some((header, *federation)), body))
         }
         Some((_, Handed::Lost)) => None,

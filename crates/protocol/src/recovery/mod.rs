@@ -9,6 +9,6 @@ mod inherited;
 mod remains;
 mod salvage;
 
-pub use inherited::{LacksBlock, LastBlocks, inherited, search_inherited};
+pub use inherited::{LacksBlock, LastBlocks, inherited, open_inherited, search_inherited};
 pub use remains::{CannotRecover, Loss, Remains};
 pub use salvage::Salvage;

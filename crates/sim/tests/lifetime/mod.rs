@@ -1,6 +1,5 @@
 //! What a federation meets in its first month: lapses, draws of keepers, pruning, long sleeps, and new stakes and keys.
 
-use fixtures::may_fail;
 use harborline_sim::{Character, Episode, Life, Plan, Work, run_plans};
 
 use crate::pass;
