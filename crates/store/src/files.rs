@@ -15,6 +15,8 @@ pub struct Birth {
     pub inode: u64,
     /// In nanoseconds, or 0 where the system does not tell. An inode's number is soon used again.
     pub time: u128,
+    /// Its directory's, likewise. A backup that is made of hard links has the same file in another directory.
+    pub directory_time: u128,
 }
 
 /// The files of one directory. A missing file reads as an empty one, and changing it creates it.
@@ -102,8 +104,12 @@ impl Files for Directory {
         let inode = std::os::unix::fs::MetadataExt::ino(&metadata);
         #[cfg(not(unix))]
         let inode = 0;
-        let time = metadata.created().ok().and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok());
-        Ok(Birth { inode, time: time.unwrap_or_default().as_nanos() })
+        let born = |metadata: fs::Metadata| {
+            let time =
+                metadata.created().ok().and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok());
+            time.unwrap_or_default().as_nanos()
+        };
+        Ok(Birth { inode, time: born(metadata), directory_time: born(fs::metadata(&self.0)?) })
     }
 
     /// It goes by this directory's name, and not by where a link leads, which may be a disk that is restored whole.

@@ -232,7 +232,7 @@ impl Files for Simulated {
     fn birth(&self, name: &str) -> io::Result<Birth> {
         let folder = &self.0.lock().folders[self.1];
         let inode = *folder.names.get(name).ok_or(io::ErrorKind::NotFound)? as u64;
-        Ok(Birth { inode, time: folder.copies })
+        Ok(Birth { inode, time: folder.copies, directory_time: folder.copies })
     }
 
     fn beside(&self) -> io::Result<Arc<dyn Files>> {

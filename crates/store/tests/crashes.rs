@@ -319,6 +319,12 @@ fn data_that_lacks_a_vote_stays_in_doubt_through_crashes_and_later_votes() {
     }
 }
 
+/// A file's time of birth goes by a coarse clock.
+fn run_later(folder: &Path, script: &str) {
+    std::thread::sleep(std::time::Duration::from_millis(20));
+    assert!(Command::new("sh").args(["-c", script]).current_dir(folder).status().unwrap().success());
+}
+
 #[test]
 fn each_way_of_restoring_real_files_is_noticed() {
     let restores = [
@@ -331,16 +337,12 @@ fn each_way_of_restoring_real_files_is_noticed() {
     ];
     for (restore, expected) in restores {
         let folder = tempfile::tempdir().unwrap();
-        let run = |script| {
-            assert!(Command::new("sh").args(["-c", script]).current_dir(&folder).status().unwrap().success())
-        };
+        let run = |script| run_later(folder.path(), script);
         let files = data_in(&folder.path().join("peer"));
         Store::found(files.clone(), FEDERATION).unwrap();
         cast(files.clone(), 1);
         run("cp -a peer old");
         cast(files.clone(), 2);
-        // A file's time of birth goes by a coarse clock.
-        std::thread::sleep(std::time::Duration::from_millis(20));
         run(restore);
         assert_eq!([doubt(files.clone()), doubt(files.clone())], [expected; 2], "{restore}");
         run("rm -r peer/data && cp -a old/data peer");
@@ -361,4 +363,19 @@ fn a_peer_that_has_voted_is_not_made_a_founder_again_by_losing_its_data() {
     cast(Arc::new(disk.clone()), 1);
     assert!(!found_again(FEDERATION));
     assert!(found_again(FederationId(Hash([1; 32]))));
+}
+
+/// Its note is the very file that was written, under the name that it had then.
+#[test]
+fn a_backup_that_is_made_of_hard_links_is_noticed() {
+    let folder = tempfile::tempdir().unwrap();
+    let files = data_in(&folder.path().join("peer"));
+    Store::found(files.clone(), FEDERATION).unwrap();
+    cast(files.clone(), 1);
+    run_later(folder.path(), "cp -al peer old");
+    let (mut store, _) = Store::open(files.clone(), FEDERATION).unwrap();
+    store.apply(Disk::Replace(vec![Record::Complete])).unwrap();
+    cast(files.clone(), 2);
+    run_later(folder.path(), "rm -r peer && mv old peer");
+    assert_eq!(doubt(files), Some(Doubt::Copied));
 }
