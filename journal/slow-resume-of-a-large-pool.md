@@ -13,6 +13,9 @@ no later round has it again.
 **The test** is `a_large_pool_resumes_soon_after_a_power_cut_though_its_largest_member_stays_down`, in `sim`, with a limit of 15 s. Without the
 doubling it takes 43 s, and without the members off duty 27 s. In 20 more runs of 301 and 401 peers, the 18 with up to 66 dead seats took 8 to 14.5 s. The other two drew more, and waited.
 
+**Tried against it**, by reading: a liar that withholds its answer is a dead member, and one that answers at once can only speed up the doubling, which is capped at 200.
+No way was found to make the 8 s begin again.
+
 **The cost** is handshakes, when a restart takes over 4 s: twelve for each member off duty, and up to 200 for each member if much stake is dead.
 That has not been measured on many machines.
 

@@ -187,11 +187,16 @@ impl Seat {
             SeatMessage::Recall { epoch, nonce } => {
                 let certificates = duty.certificates(cx, &self.held, Round(0));
                 let yours = List::first_of(duty.collector.votes_of(from));
-                cx.out.send(key, SeatMessage::Recalled { epoch, nonce, certificates, yours });
+                let has_forgotten = self.standing.doubt(&self.held.journal) == Some(Doubt::Lost);
+                cx.out.send(key, SeatMessage::Recalled { epoch, nonce, certificates, yours, has_forgotten });
             }
-            SeatMessage::Recalled { nonce, certificates, yours, .. } => {
+            SeatMessage::Recalled { nonce, certificates, yours, has_forgotten, .. } => {
                 duty.hear_certificates(cx, &mut self.held, from, &certificates);
-                if let Standing::Unsure(unsure) = &mut self.standing {
+                // A copy relies on each seat to show all that it ever knew, so it asks such a one again.
+                let counts = !has_forgotten || self.standing.doubt(&self.held.journal).is_none();
+                if let Standing::Unsure(unsure) = &mut self.standing
+                    && counts
+                {
                     unsure.hear_recalled(cx, &mut self.held, duty, from, nonce, &yours);
                 }
             }
@@ -293,7 +298,12 @@ impl Seat {
 
     pub fn synced(&mut self, cx: &mut Context, id: SyncId) {
         for statement in self.held.journal.synced(id) {
-            if let Some(duty) = self.duty.as_mut().filter(|duty| duty.pool.epoch() == statement.epoch) {
+            // A journal in doubt may hold a vote that was never sent, and that the peer has contradicted since.
+            let may_send = self.standing.doubt(&self.held.journal).is_none()
+                || self.standing.first_round(statement.epoch).is_some_and(|first| first <= statement.round);
+            if may_send
+                && let Some(duty) = self.duty.as_mut().filter(|duty| duty.pool.epoch() == statement.epoch)
+            {
                 duty.send(cx, &self.held, statement);
             }
         }
@@ -467,11 +477,16 @@ impl Seat {
     }
 
     fn regain_standing(&mut self, cx: &mut Context) {
+        let doubt = self.standing.doubt(&self.held.journal);
         if let Standing::Unsure(unsure) = &mut self.standing {
             self.heartbeat.send(cx);
-            let doubt = unsure.doubt(&self.held.journal);
-            if let Some(standing) = self.duty.as_ref().and_then(|duty| unsure.recall(cx, duty, doubt)) {
+            if let Some(duty) = &mut self.duty
+                && let Some(standing) = unsure.recall(cx, duty, doubt)
+            {
                 self.standing = standing;
+                if doubt.is_some() {
+                    duty.recall_journal(cx, &mut self.held);
+                }
             }
         }
         if let Some(duty) = self.duty.as_mut().filter(|duty| !duty.agreement.is_voting())

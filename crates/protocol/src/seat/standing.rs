@@ -64,6 +64,11 @@ pub struct Unsure {
 }
 
 impl Standing {
+    /// Why `journal` may lack a vote, unless the operator has vouched for it.
+    pub fn doubt(&self, journal: &Journal) -> Option<Doubt> {
+        journal.doubt().filter(|_| !matches!(self, Self::Unsure(unsure) if unsure.is_trusted))
+    }
+
     /// The first round of `epoch` in which this peer may vote.
     pub fn first_round(&self, epoch: Epoch) -> Option<Round> {
         match *self {
@@ -141,10 +146,6 @@ impl Heartbeat {
 impl Unsure {
     pub fn new(is_trusted: bool) -> Self {
         Self { is_trusted, ..Self::default() }
-    }
-
-    pub fn doubt(&self, journal: &Journal) -> Option<Doubt> {
-        journal.doubt().filter(|_| !self.is_trusted)
     }
 
     /// Asks the collectors what they remember, if the log is stuck, and resumes once enough of them have answered.

@@ -34,10 +34,7 @@ impl Seat {
     pub fn status(&self, is_slow: bool) -> SeatStatus {
         let mut status = SeatStatus {
             may_vote: matches!(self.standing, Standing::Sure(..)),
-            doubt: match &self.standing {
-                Standing::Unsure(unsure) => unsure.doubt(&self.held.journal),
-                Standing::Sure(..) => self.held.journal.doubt(),
-            },
+            doubt: self.standing.doubt(&self.held.journal),
             window_bytes: self.held.blocks.tip.window.bytes(),
             evidence: self.held.journal.evidence.clone(),
             ..SeatStatus::default()

@@ -1,10 +1,16 @@
 //! Peers that restart in a stuck log, on their own disks or on old ones.
 
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use client::{Booked, Booking};
+use proofs::certificate::{Motion, Statement};
+use proofs::{Epoch, Round};
+use protocol::effect::Disk;
+use protocol::record::Record;
 use protocol::resume::Doubt;
+use store::Store;
 
 use super::{calm, kill, play, reach, seconds, start, within};
 use crate::brokers::Office;
@@ -64,6 +70,20 @@ async fn lose_a_booking(sim: &Sim, restore: Restore) {
     (1..4).for_each(|place| start(sim, place));
 }
 
+/// The same with copied folders, but peer 0 is up, and has lost the booking too: with its data, or to its own old folder.
+async fn lose_a_booking_everywhere(sim: &Sim, restore: Restore) {
+    reach(sim, 5).await;
+    kill(sim, 3);
+    reach(sim, 8).await;
+    let (backups, last) = (back_up(sim), sim.with(|world| world.hosts[0].disks.copy()));
+    assert!(book(sim, 0).await);
+    put_back(sim, backups, Restore::Folder);
+    put_back(sim, [(0, if restore == Restore::Data { Disks::default() } else { last })], restore);
+    sim.with(|world| world.outside.oracle.has_lost_a_block = true);
+    seconds(5).await;
+    (0..4).for_each(|place| start(sim, place));
+}
+
 /// Once the peer that has the booking is back, an operator may vouch for the others.
 async fn expect_to_wait_for_the_peer_that_has_the_booking(sim: &Sim) {
     assert!(!book(sim, 1).await, "two brokers have booked one slot");
@@ -104,12 +124,59 @@ fn peers_whose_folders_are_copies_do_not_vote_in_a_stuck_log_while_a_seat_has_no
 }
 
 #[test]
+fn copied_folders_do_not_resume_on_the_answer_of_a_peer_that_has_lost_its_data() {
+    play(calm(4), async |sim| {
+        lose_a_booking_everywhere(sim, Restore::Data).await;
+        assert!(!book(sim, 1).await, "two brokers have booked one slot");
+        assert!(!moves_within(sim, 30).await);
+        assert_eq!(doubts(sim), [Some(Doubt::Copied); 2]);
+    });
+}
+
+/// No rule can tell this from a move of the folders, as `journal/old-disks.md` shows.
+#[test]
+#[should_panic(expected = "voted for both")]
+fn restoring_the_folder_of_every_peer_that_has_a_booking_does_not_fork_the_log() {
+    play(calm(4), async |sim| {
+        lose_a_booking_everywhere(sim, Restore::Folder).await;
+        assert!(!book(sim, 1).await, "two brokers have booked one slot");
+    });
+}
+
+/// A backup of a running peer can hold a vote that a power cut then took from the peer itself, before it was sent.
+#[test]
+fn old_data_sends_no_vote_that_its_peer_never_sent() {
+    play(calm(4), async |sim| {
+        reach(sim, 5).await;
+        kill(sim, 3);
+        let backup = sim.with(|World { hosts, outside, .. }| {
+            let (backup, round) = (hosts[1].disks.copy(), hosts[1].status().unwrap().0.seat.round.unwrap());
+            let mut store = Store::open(Arc::new(backup.files.clone()), outside.genesis.id()).unwrap().0;
+            for round in round.through(Round(round.0 + 4)) {
+                let skip = Statement { epoch: Epoch(1), round, motion: Motion::Skip };
+                store.apply(Disk::Append(Record::Vote(skip))).unwrap();
+            }
+            store.commit().unwrap();
+            backup
+        });
+        reach(sim, 10).await;
+        put_back(sim, [(1, backup)], Restore::Data);
+        [0, 2].into_iter().for_each(|place| kill(sim, place));
+        start(sim, 1);
+        seconds(5).await;
+        [0, 2, 3].into_iter().for_each(|place| start(sim, place));
+        assert!(moves_within(sim, 15).await);
+    });
+}
+
+#[test]
 fn restored_images_wait_for_a_peer_that_is_slow_to_start() {
     play(calm(4), async |sim| {
         lose_a_booking(sim, Restore::Image).await;
         seconds(6).await;
         start(sim, 0);
         assert!(!book(sim, 1).await, "two brokers have booked one slot");
+        assert!(!moves_within(sim, 30).await);
         assert_eq!(doubts(sim), [Some(Doubt::Lost); 2]);
     });
 }
