@@ -1,6 +1,6 @@
 //! A leader that sends the seats different payloads, all of which make one block with a false fold in it.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ use protocol::message::{Message, SeatMessage};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use super::{PATIENCE, book, kill, play, propose, seconds, start, with_liar, within};
+use super::{PATIENCE, book, calm, kill, play, propose, reach, seconds, start, with_liar, within};
 use crate::brokers::Office;
 use crate::network::Place;
 use crate::plan::text;
@@ -94,17 +94,35 @@ fn keep_nothing(sim: &Sim, liar: Place, FoldResult { shard, to, .. }: FoldResult
     start(sim, liar);
 }
 
+/// The lot may give any other peer no term for minutes.
+fn first_leader(peers: usize) -> Place {
+    let leader = Rc::new(Cell::new(None));
+    play(calm(peers), async |sim| {
+        let seen = leader.clone();
+        let tap = move |from: Place, _: &[PeerKey], message: &Message| {
+            if let Message::Seat(SeatMessage::Proposal(_)) = message {
+                seen.set(seen.get().or(Some(from)));
+            }
+            None
+        };
+        sim.with(|world| world.outside.tap = Some(Box::new(tap)));
+        reach(sim, 1).await;
+    });
+    leader.get().unwrap()
+}
+
 fn one_leader_cannot_empty_a_shard(peers: usize, is_kept_empty: bool) {
-    play(with_liar(peers, 3), async |sim| {
+    let leader = first_leader(peers);
+    play(with_liar(peers, leader), async |sim| {
         let (first, slot) = (Office::open(sim, 0, Rc::default(), PATIENCE), text("dock/door-1/0800"));
         assert_eq!(book(&first, &slot).await, Ok(Booked::Choice(0)));
-        let (busy, liar) = (keep_busy(sim), forge_folds(sim, 3));
+        let (busy, liar) = (keep_busy(sim), forge_folds(sim, leader));
         within(sim, 60, |_| liar.borrow().forged.len() >= 5).await;
         assert!(!liar.borrow().forged.is_empty(), "the liar never had its chance");
         drop(busy);
         sim.with(|world| world.outside.tap = None);
         if is_kept_empty {
-            keep_nothing(sim, 3, *liar.borrow().forged.last().unwrap());
+            keep_nothing(sim, leader, *liar.borrow().forged.last().unwrap());
         }
         seconds(120).await;
 
