@@ -28,3 +28,8 @@ a shard table is always whole.
 | a shard's keepers, a vault's archivists, a peer's own place | the row that lists them must be shown, and so must each that it lists |
 | a key that is not found | that is never believed: others are asked |
 | a broker's peers, for `peers`, `revoke` and `rekey` | **Not sound.** The count is in no row, so a member can leave one out. That is a bug of its own |
+
+## Tried against it
+
+By reading: a route's drift cannot uncover or hide a row, since `Column::set` leaves a hidden one alone. A hidden part cannot pass for an empty
+one, nor can the table be cut short, since its length is under the root. `join`, `apply` and `verify` all read a genesis through `from_front`.

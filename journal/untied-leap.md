@@ -10,3 +10,6 @@ as the client does, from headers on any guide's shelf or in the archive. A peer 
 **Test.** `sim`: `a_peer_does_not_leap_to_a_log_that_leaves_out_its_own_blocks_though_every_other_vouches_for_it`.
 
 **What it costs.** Usually nothing, since the proof comes with the header. After a long sleep, an epoch's contents for each doubling of the gap.
+
+**Tried against it,** by reading. A false leaf or proof fails the check at the end, and so moves no peer. A lying guide can spoil each tie that needs a pruned
+header in that way. The peer then walks the archive, which is slower and still gets there.

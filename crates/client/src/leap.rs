@@ -105,7 +105,11 @@ impl Core {
         while !seconding.is_settled()
             && let Some((peer, reply)) = next_by(&mut asked, deadline).await
         {
-            seconding.hear(peer, reply.ok().and_then(|reply| reply.advance).as_deref());
+            match reply {
+                Ok(reply) => seconding.hear(peer, reply.advance.as_deref()),
+                Err(Trouble::Cannot(_)) => seconding.hear(peer, None),
+                Err(_) => seconding.miss(peer),
+            }
         }
         seconding.is_carried()
     }

@@ -18,7 +18,7 @@ use crate::standing::Standing;
 
 pub struct Remote {
     pub key: PeerKey,
-    pub address: RwLock<Address>,
+    pub address: RwLock<(Address, Source)>,
     pub standing: Standing,
     pub questions: Owed<AskId, Reply>,
     pub transactions: Owed<TransactionId, Word>,
@@ -39,6 +39,13 @@ pub enum Word {
     /// With the time that it arrived.
     Receipt(Receipt, Instant),
     TurnedBack(TurnedBack),
+}
+
+/// Where an address is from, with the better last.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub enum Source {
+    Hearsay,
+    Log,
 }
 
 /// Callers who each wait for one thing. One who stops waiting leaves nothing behind.
@@ -100,7 +107,7 @@ impl Remote {
     pub fn new(contact: Contact) -> Self {
         Self {
             key: contact.key,
-            address: RwLock::new(contact.address),
+            address: RwLock::new((contact.address, Source::Hearsay)),
             standing: Standing::new(),
             questions: Owed::new(),
             transactions: Owed::new(),
@@ -111,7 +118,7 @@ impl Remote {
     }
 
     pub fn contact(&self) -> Contact {
-        Contact { key: self.key, address: self.address.read().clone() }
+        Contact { key: self.key, address: self.address.read().0.clone() }
     }
 
     pub fn answered(&self, id: AskId, advance: Option<Box<Advance>>, answer: Answer) {

@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use crate::Trouble;
 use crate::client::Core;
-use crate::remote::Remote;
+use crate::remote::{Remote, Source};
 
 /// How long a batcher that has said that it is busy counts as that.
 const BUSY_SPELL: Duration = Duration::from_secs(5);
@@ -184,14 +184,24 @@ impl Remotes {
 
     /// For a contact that the log has proved, which replaces an older address.
     pub fn meet(&self, contact: Contact) -> Arc<Remote> {
-        let remote = self.meet_stranger(contact.clone());
-        *remote.address.write() = contact.address;
-        remote
+        self.note(contact, Source::Log)
     }
 
-    /// For one on someone's word, which does not.
+    /// For one on someone's word, which replaces only another's word. Were the first to stand, a liar could put any
+    /// peer out of reach by naming it early.
     pub fn meet_stranger(&self, contact: Contact) -> Arc<Remote> {
-        self.by_key.write().entry(contact.key).or_insert_with(|| Arc::new(Remote::new(contact))).clone()
+        self.note(contact, Source::Hearsay)
+    }
+
+    fn note(&self, contact: Contact, source: Source) -> Arc<Remote> {
+        let new = || Arc::new(Remote::new(contact.clone()));
+        let remote = self.by_key.write().entry(contact.key).or_insert_with(new).clone();
+        let mut address = remote.address.write();
+        if source >= address.1 {
+            *address = (contact.address, source);
+        }
+        drop(address);
+        remote
     }
 
     pub fn strangers(&self, contacts: &[Contact]) -> Order {

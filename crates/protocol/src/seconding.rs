@@ -2,7 +2,8 @@
 //!
 //! A few machines can sign a landmark, since each signs with all of its broker's stake. So it must also be
 //! *seconded*: holders of 67 seats in the verifier's own pool, of whom one is honest, each show a tip that extends
-//! it. Only where that pool has gone does the verifier take the word of the contacts that its operator named.
+//! it. Only where that pool has gone does the verifier take the word of most of the contacts that its operator named.
+//! Liars can make others slow or busy, so silence counts for no one.
 //! A verifier that gets neither walks, through the archive if it must, so to refuse a leap costs only time.
 
 use std::collections::BTreeMap;
@@ -29,6 +30,10 @@ pub struct Seconding {
     awaited: BTreeMap<PeerKey, Voice>,
     ayes: Weight,
     noes: Weight,
+    /// Those who are there, and cannot tell or are too busy to.
+    unsure: Weight,
+    /// How many have a say, whether or not they answer.
+    contacts: usize,
 }
 
 struct Voice {
@@ -52,21 +57,23 @@ impl Seconding {
             awaited: BTreeMap::new(),
             ayes: Weight::default(),
             noes: Weight::default(),
+            unsure: Weight::default(),
+            contacts: 0,
         }
     }
 
     /// For a verifier that is at `tip`. `pool` gives the pools that it has, of which only the tip's own or the next
-    /// will do: the members of an older one may have been retired.
+    /// will do: the members of an older one may have been retired. Without either it cannot tell that its pool has
+    /// gone, and must first walk an epoch.
     pub fn by_pool_or_contacts(
         mut self,
         (tip, now): (&CertifiedHeader, Time),
         pool: impl Fn(Epoch) -> Option<Arc<Pool>>,
         contacts: &[Contact],
     ) -> Self {
-        if let Some(pool) = pool(tip.epoch.next()).or_else(|| pool(tip.epoch)) {
-            for (member, seats) in pool.committee(Round(1)).seats_by_member() {
-                self.weight_of(&pool.member(member).contact).seats = seats.count();
-            }
+        let Some(pool) = pool(tip.epoch.next()).or_else(|| pool(tip.epoch)) else { return self };
+        for (member, seats) in pool.committee(Round(1)).seats_by_member() {
+            self.weight_of(&pool.member(member).contact).seats = seats.count();
         }
         if tip.epoch == Epoch(0) || now.since(tip.time) > WALK_MAX {
             self.by_contacts(contacts)
@@ -77,6 +84,7 @@ impl Seconding {
 
     pub fn by_contacts(mut self, contacts: &[Contact]) -> Self {
         contacts.iter().for_each(|contact| self.weight_of(contact).contacts = 1);
+        self.contacts = self.awaited.values().map(|voice| voice.weight.contacts).sum();
         self
     }
 
@@ -92,13 +100,18 @@ impl Seconding {
 
     /// The votes on `tip` are not looked at. What counts is who says that it is the tip.
     pub fn hear(&mut self, from: PeerKey, tip: Option<&Advance>) {
-        let (Some(Voice { weight, .. }), Some(tip)) = (self.awaited.remove(&from), tip) else { return };
-        let tally = match self.is_extended_by(tip) {
+        let Some(Voice { weight, .. }) = self.awaited.remove(&from) else { return };
+        let tally = match tip.and_then(|tip| self.is_extended_by(tip)) {
             Some(true) => &mut self.ayes,
             Some(false) => &mut self.noes,
-            None => return,
+            None => &mut self.unsure,
         };
         (tally.seats, tally.contacts) = (tally.seats + weight.seats, tally.contacts + weight.contacts);
+    }
+
+    /// `peer` cannot be reached.
+    pub fn miss(&mut self, peer: PeerKey) {
+        self.awaited.remove(&peer);
     }
 
     /// A peer that has joined since the landmark cannot tell.
@@ -124,12 +137,12 @@ impl Seconding {
     /// To be asked once it is settled, or has had its [`PATIENCE`]. Short of a quorum the contacts may object, since
     /// the disks of an old pool's retired members can speak for their seats.
     pub fn is_carried(&self) -> bool {
-        let Self { ayes, noes, .. } = self;
+        let Self { ayes, noes, unsure, contacts, .. } = self;
         match ayes.seats {
             QUORUM.. => true,
             _ if noes.seats >= ONE_HONEST => false,
             ONE_HONEST.. => ayes.contacts >= noes.contacts,
-            _ => ayes.contacts > noes.contacts,
+            _ => noes.seats + unsure.seats < ONE_HONEST && 2 * ayes.contacts > *contacts,
         }
     }
 }

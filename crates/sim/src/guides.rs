@@ -376,6 +376,18 @@ fn three_peers_of_sixteen_cannot_lead_an_empty_disk_to_a_forged_log_though_one_i
     });
 }
 
+#[test]
+fn one_contact_of_three_cannot_lead_an_empty_disk_to_a_forged_log_while_the_honest_are_slow() {
+    a_peer_keeps_to_the_true_log(|World { hosts, outside, .. }| {
+        hosts[VICTIM].disks = Disks::default();
+        outside.oracle.damage(VICTIM, false);
+        let contact = |peer: Place| Contact { key: hosts[peer].key, address: text(format!("p{peer}:1")) };
+        hosts[VICTIM].options.contacts = [0, 4, 5].map(contact).into();
+        let honest = hosts.iter_mut().filter(|host| !host.is_faulty && host.peer != VICTIM);
+        honest.for_each(|host| host.paused_until = outside.now + 5000);
+    });
+}
+
 /// That is more lying than any promise allows for, and the peer must still not go back on what it has seen saved.
 #[test]
 fn a_peer_does_not_leap_to_a_log_that_leaves_out_its_own_blocks_though_every_other_vouches_for_it() {

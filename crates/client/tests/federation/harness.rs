@@ -40,6 +40,8 @@ pub struct Federation {
 pub struct Wire {
     key: PeerKey,
     pub federation: Arc<Mutex<Federation>>,
+    /// What it has sent to any but the four peers, none of which arrives.
+    pub strays: Arc<Mutex<Vec<(Contact, Message)>>>,
     tamper: Arc<Mutex<Tamper>>,
     sent_back: mpsc::UnboundedSender<Post>,
 }
@@ -224,8 +226,13 @@ impl Federation {
         let seed = Hash::of("client", &self.mailboxes.lock().len()).0;
         let (sent_back, mail) = self.mailbox(PeerKey(seed));
         let tamper = Arc::new(Mutex::new(Box::new(|_, message| vec![message]) as Tamper));
-        let wire =
-            Wire { key: PeerKey(seed), federation: Arc::new(Mutex::new(self.clone())), tamper, sent_back };
+        let wire = Wire {
+            key: PeerKey(seed),
+            federation: Arc::new(Mutex::new(self.clone())),
+            strays: Arc::default(),
+            tamper,
+            sent_back,
+        };
         let (client, inbox) = Client::over(config, wire.clone(), seed).unwrap();
         tokio::spawn(wire.clone().deliver(mail, inbox));
         (client, wire)
@@ -267,6 +274,9 @@ impl Wire {
 
 impl Transport for Wire {
     fn send(&self, to: &Contact, message: Message) {
+        if (0..PEERS).all(|number| peer_key(number) != to.key) {
+            return self.strays.lock().push((to.clone(), message));
+        }
         for message in self.pass(to.key, message) {
             match message {
                 Message::Ask { .. } | Message::Submit { .. } => {

@@ -3,11 +3,13 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
-use proofs::{Height, codec};
+use harborline_client::Config;
+use proofs::codec::List;
+use proofs::{Contact, Height, PeerKey, codec};
 use protocol::Message;
 use protocol::message::{Answer, Cannot, Question};
 
-use crate::harness::{Federation, Wire, get, put};
+use crate::harness::{Federation, Wire, get, peer_key, put};
 
 /// Counts the rosters that arrive, while peers 0 and 1 point their landmarks at another header. No shelf has
 /// a header below `kept_from`.
@@ -55,6 +57,31 @@ async fn newcomers_and_sleepers_skip_the_epochs_before_a_landmark() {
         vec![message]
     });
     assert_eq!(get(napper.client(), "dock/a/1").await.as_deref(), Some("late"));
+}
+
+/// Otherwise a liar could silence those who would object to its landmark.
+#[tokio::test(start_paused = true)]
+async fn a_guide_cannot_change_the_address_at_which_a_landmark_is_to_be_seconded() {
+    let federation = Federation::with_epochs_of(12).await;
+    federation.reach(Height(6 * 12)).await;
+    let at = |key, address: &str| Contact { key, address: address.parse().unwrap() };
+    let own = at(PeerKey([7; 32]), "own:1");
+    let config = Config { own_peer: Some(own.clone()), ..Config::new(federation.genesis.clone()) };
+    let (newcomer, wire) = federation.client_with(config);
+    let mut referral = Some(List::first_of([at(own.key, "nowhere:1"), at(peer_key(0), "host0:1")]));
+    wire.tamper(move |_, mut message| {
+        if let Message::Answer { answer: answer @ Answer::Landmark { .. }, .. } = &mut message
+            && let Some(members) = referral.take()
+        {
+            *answer = Answer::Landmark { route: None, members };
+        }
+        vec![message]
+    });
+    newcomer.latest().await.unwrap();
+
+    let mut asked = wire.strays.lock().clone();
+    asked.retain(|(_, message)| matches!(message, Message::Ask { question: Question::Tip, .. }));
+    assert!(!asked.is_empty() && asked.iter().all(|(to, _)| *to == own), "{asked:?}");
 }
 
 /// Found by `torture --churn`: once the founders had gone, a gateway's first request failed.

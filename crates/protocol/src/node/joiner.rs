@@ -206,7 +206,9 @@ impl Joiner {
     }
 
     pub fn link_down(&mut self, cx: &mut Context, peer: PeerKey) {
-        self.hear_tip(peer, None);
+        if let Some(Journey { stage: Stage::Seconding(seconding, _), .. }) = &mut self.journey {
+            seconding.miss(peer);
+        }
         self.hear(cx, peer, None, Answer::Cannot(Cannot::Busy));
     }
 
@@ -307,7 +309,7 @@ impl Journey {
             |epoch| cx.chain.pool(epoch).cloned(),
             &cx.me.options.contacts,
         );
-        seconding.hear(cx.me.key, None);
+        seconding.miss(cx.me.key);
         let ask = Message::Ask { id: SECOND_ASK, known: landmark.height, question: Question::Tip };
         cx.out.send_all(seconding.awaited().map(|peer| peer.key), ask);
         let patience = if seconding.is_settled() { Duration::ZERO } else { seconding::PATIENCE };

@@ -5,7 +5,7 @@ use std::time::Duration;
 use fixtures::{Log, broker, card, found, secret, settings, voting};
 use harborline_protocol::message::Advance;
 use harborline_protocol::seconding::Seconding;
-use proofs::codec::{decode, encode};
+use proofs::codec::{List, decode, encode};
 use proofs::genesis::Founding;
 use proofs::landmark::{self, Route};
 use proofs::log::ConsistencyProof;
@@ -221,38 +221,113 @@ fn the_key_that_signs_landmarks_is_one_peers_and_is_withdrawn_with_that_peer() {
     assert_eq!(heirs, 6);
 }
 
-#[test]
-fn a_landmark_is_seconded_by_a_third_of_the_seats_and_by_contacts_only_where_those_have_gone() {
-    let mut log = Log::default();
-    to_landmark(&mut log);
-    let (genesis, hour) = (CertifiedHeader::genesis(&log.genesis), Duration::from_secs(3600));
-    // Each `m` is a member with 50 seats, and each `c` a contact that is no member. The rest are silent.
-    let is_carried = |(tip, asleep): (&CertifiedHeader, Duration), ayes: &str, noes: &str| {
+/// A verifier that asks about the landmark at the log's tip.
+#[derive(Clone)]
+struct Verifier<'a> {
+    log: &'a Log,
+    tip: CertifiedHeader,
+    hours_asleep: u64,
+    knows_its_pool: bool,
+    /// Those who answer that they are busy.
+    busy: &'a str,
+}
+
+impl<'a> Verifier<'a> {
+    fn new(log: &'a mut Log) -> Self {
+        to_landmark(log);
+        let tip = CertifiedHeader::genesis(&log.genesis);
+        Self { log, tip, hours_asleep: 0, knows_its_pool: true, busy: "" }
+    }
+
+    fn asleep_for(&self, hours_asleep: u64) -> Self {
+        Self { tip: self.log.certified(2), hours_asleep, ..self.clone() }
+    }
+
+    /// Each `m` is a member with 50 seats, and each of three `c`s a contact that is no member. The rest are silent.
+    fn leaps(&self, ayes: &str, noes: &str) -> bool {
+        let Self { log, tip, .. } = self;
         let contact = |name: &str| match name.strip_prefix('m') {
             Some(broker) => fixtures::peer(broker.parse().unwrap(), 0).contact().unwrap(),
             None => Contact { key: secret(name).peer_key(), address: "contact:1".parse().unwrap() },
         };
         let mut seconding = Seconding::of(log.tip.id, settings()).by_pool_or_contacts(
-            (tip, tip.time + asleep),
-            |_| Some(log.genesis.pool().clone()),
+            (tip, tip.time + Duration::from_secs(3600 * self.hours_asleep)),
+            |_| self.knows_its_pool.then(|| log.genesis.pool().clone()),
             &["c0", "c1", "c2"].map(contact),
         );
-        for (names, height) in [(ayes, PERIOD), (noes, PERIOD - 1)] {
-            let tip = Advance { header: log.sealed(height), consistency: None };
-            names.split_whitespace().for_each(|name| seconding.hear(contact(name).key, Some(&tip)));
+        for (names, height) in [(ayes, Some(PERIOD)), (noes, Some(PERIOD - 1)), (self.busy, None)] {
+            let tip = height.map(|height| Advance { header: log.sealed(height), consistency: None });
+            names.split_whitespace().for_each(|name| seconding.hear(contact(name).key, tip.as_ref()));
         }
         seconding.is_carried()
-    };
-    let (new, own) = ((&genesis, Duration::ZERO), log.certified(2));
-    assert!(!is_carried(new, "m0 m0 stranger", ""));
-    assert!(is_carried(new, "m0 m1", "m2"));
-    assert!(!is_carried(new, "m0 m1", "c0"));
-    assert!(is_carried(new, "m0 m1 m2", "m3 c0"));
-    assert!(is_carried(new, "c0 c1", "m0 c2"));
-    assert!(!is_carried(new, "c0", "c1"));
-    assert!(!is_carried(new, "c0 c1 c2", "m0 m1"));
-    assert!(!is_carried((&own, 23 * hour), "c0 c1 c2", ""));
-    assert!(is_carried((&own, 25 * hour), "c0", ""));
+    }
+}
+
+#[test]
+fn a_landmark_is_seconded_by_a_third_of_the_seats_and_by_contacts_only_where_those_have_gone() {
+    let mut log = Log::default();
+    let new = Verifier::new(&mut log);
+    assert!(!new.leaps("m0 m0 stranger", ""));
+    assert!(new.leaps("m0 m1", "m2"));
+    assert!(!new.leaps("m0 m1", "c0"));
+    assert!(new.leaps("m0 m1 m2", "m3 c0"));
+    assert!(new.leaps("c0 c1", "m0 c2"));
+    assert!(!new.leaps("c0", "c1"));
+    assert!(!new.leaps("c0 c1 c2", "m0 m1"));
+    assert!(!new.asleep_for(23).leaps("c0 c1 c2", ""));
+    assert!(new.asleep_for(25).leaps("c0 c1", ""));
+}
+
+#[test]
+fn one_contact_of_three_seconds_nothing_though_all_others_are_silent() {
+    let mut log = Log::default();
+    let new = Verifier::new(&mut log);
+    assert!(!new.leaps("c0", "") && !new.asleep_for(25).leaps("c0", ""));
+}
+
+/// A command starts from its invitation's pin, and a gateway from its header file. Neither has that epoch's roster.
+#[test]
+fn contacts_have_no_say_with_a_verifier_that_could_not_ask_its_own_pool() {
+    let mut log = Log::default();
+    let restarted = Verifier { knows_its_pool: false, ..Verifier::new(&mut log).asleep_for(25) };
+    assert!(!restarted.leaps("c0 c1 c2", ""));
+}
+
+/// Any stranger can keep a member busy.
+#[test]
+fn a_pool_that_is_busy_has_not_gone() {
+    let mut log = Log::default();
+    let new = Verifier::new(&mut log);
+    assert!(!Verifier { busy: "m0 m1", ..new.clone() }.leaps("c0 c1 c2", ""));
+    assert!(Verifier { busy: "m0", ..new.clone() }.leaps("c0 c1 c2", ""));
+    assert!(Verifier { busy: "m2 m3", ..new }.leaps("m0 m1", ""));
+}
+
+/// A pool that is slow looks like one that has gone.
+#[test]
+#[should_panic(expected = "no seat has vouched for it")]
+fn a_newcomer_whose_pool_is_silent_does_not_leap_on_the_word_of_its_contacts() {
+    let mut log = Log::default();
+    assert!(!Verifier::new(&mut log).leaps("c0 c1", ""), "no seat has vouched for it");
+}
+
+/// Nothing that the verifier has tells it that those keys were ever retired.
+#[test]
+#[should_panic(expected = "retired keys certified it")]
+fn the_disks_of_a_pool_that_has_been_retired_cannot_forge_a_branch_for_one_who_knows_no_later_pool() {
+    let mut real = Log::default();
+    for broker in 0..4 {
+        let successor = card(&real.genesis, broker, &format!("successor{broker}"));
+        for order in [Order::Enrol { card: successor, may_write: true }, Order::Revoke(PeerId(broker))] {
+            assert_eq!(real.submit(real.order(broker, order)), COMMITTED);
+        }
+    }
+    let mut forged = Log::new(real.genesis.clone());
+    forged.idle(2);
+    assert_ne!(forged.tip.id, real.block(2).state.id);
+    let epochs = List::first_of([(forged.pool(2).roster().clone(), forged.sealed(2))]);
+    let claim = Provenance { landmark: None, epochs, leaf: forged.tip.leaf.clone(), tie: Default::default() };
+    assert!(claim.verify(&real.genesis).is_err(), "retired keys certified it");
 }
 
 /// `verify` has only the genesis file, and no one to second a landmark.
