@@ -19,3 +19,7 @@ second, and meanwhile the peer asked no one else and said nothing to the log. Th
 `links`: `a_peer_that_is_only_introduced_can_be_dialled_and_stays_a_stranger`.
 
 **What it costs.** A guide drawn by lot may be down, which costs a second. Nothing on a booking's path.
+
+**Tried against it,** by reading. A guide that hands over one true header a journey, fills the list of guides with its own keys, or shows an old landmark, costs
+a turn and no more: contacts and members stay on the list, and every other journey shuffles it. An introduction never replaces an address in the book.
+What did work is in [the walk through the archive](unbridged-keys.md).

@@ -14,5 +14,15 @@ route can be missing. To stop pruning at the last landmark that can be reached w
 The list of questions that a stranger is refused now has a snapshot's contents and an epoch's pieces, in place of an epoch's contents.
 
 **What it costs.** Over half a megabyte for each epoch that is walked, by arithmetic. A route is shown only if its last landmark is still on a shelf, so a
-verifier with only genesis walks all the way to the change. An invitation's pin spares that. A peer takes at most 1 MiB in a message from an archivist that
-is neither a contact nor a member that it knows, which is too little for the contents of epochs of over about 1,500 blocks.
+verifier with only genesis walks all the way to the change. An invitation's pin spares that.
+
+**Tried against it.**
+
+- *A guide could crash any peer or client that walked the archive.* It named an archivist and a digest of its own, for contents whose roster had no crews. The closing
+  header's votes were checked against that roster before anything tied it to the verifier's header, and drawing the seats panicked. The tie now comes first, and no
+  roster with an empty seat is accepted from anyone. `protocol`: `contents_whose_roster_has_seats_without_members_are_refused`.
+- *A peer took at most 1 MiB from an archivist that it did not know,* which is too little for epochs of over about 1,500 blocks. The 64 strangers that were last introduced may now send
+  2 KiB more for each block of an epoch, within the strangers' budget, and get longer to do so. `links`: `only_a_stranger_that_was_introduced_may_send_as_much_as_an_epochs_contents`;
+  `protocol`: `the_largest_contents_of_a_long_epoch_fit_what_a_peer_takes_from_an_archivist`. No test walks such an epoch over real sockets.
+- By reading, an epoch's contents hold no key and no value. They are about as large as the front of a large genesis, which anyone could ask for already, and
+  share its bounds: 24 answers at a time, and the strangers' budget. Contents that hold the verifier's own leaf cannot have another opening, since that leaf's edge commits to it.

@@ -163,7 +163,13 @@ impl Connection {
             let read = poll_fn(|cx| {
                 // A stranger may have been entered in the address book since the last read.
                 budget = budget.take().and_then(|_| self.shared.table.lock().budget_of(&self.key));
-                let bytes_max = if budget.is_some() { STRANGER_MESSAGE_BYTES_MAX } else { MESSAGE_BYTES_MAX };
+                let bytes_max = match budget {
+                    None => MESSAGE_BYTES_MAX,
+                    Some(_) if self.shared.table.lock().address_of(&self.key).is_some() => {
+                        self.shared.introduced_bytes_max
+                    }
+                    Some(_) => STRANGER_MESSAGE_BYTES_MAX,
+                };
                 read_arrived(Pin::new(&mut reader), cx, &mut incoming, bytes_max, &mut messages)
             });
             let (bytes, ended) = match deadline {

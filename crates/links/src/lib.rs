@@ -33,7 +33,7 @@ pub use tcp::{CannotListen, Listener};
 
 /// The most that a message from a key in the address book may hold.
 pub const MESSAGE_BYTES_MAX: usize = 64 << 20;
-/// The most that a message from any other key may hold.
+/// The most that a message from any other key may hold, unless [`Config`] allows more to those who are introduced.
 pub const STRANGER_MESSAGE_BYTES_MAX: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -27,7 +27,7 @@ use crate::nat::{Nat, relays_of};
 use crate::relay::Relay;
 use crate::table::{Line, Table};
 use crate::tls::Tls;
-use crate::{Counters, Event, Fault, Lane, Listener, tcp};
+use crate::{Counters, Event, Fault, Lane, Listener, MESSAGE_BYTES_MAX, STRANGER_MESSAGE_BYTES_MAX, tcp};
 
 pub const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(10);
 /// Enough for a whole pool to call at once.
@@ -46,6 +46,8 @@ pub struct Config {
     pub relay: bool,
     /// How many keys outside the address book may be connected. One more displaces the quietest.
     pub strangers_max: usize,
+    /// The most that a message may hold from a stranger who has been [introduced](Links::introduce).
+    pub introduced_bytes_max: usize,
     /// How long a link rests after a short write, so that a busy sender's messages share the next.
     pub rest: Duration,
     /// The most to send, over all connections together.
@@ -61,6 +63,7 @@ impl Config {
             address: None,
             relay: false,
             strangers_max: 4096,
+            introduced_bytes_max: STRANGER_MESSAGE_BYTES_MAX,
             rest: Duration::ZERO,
             sent_bytes_per_s: None,
         }
@@ -78,6 +81,7 @@ pub struct Links {
 pub struct Shared {
     pub table: Mutex<Table>,
     pub greeting: Greeting,
+    pub introduced_bytes_max: usize,
     pub rest: Duration,
     pub limit: Option<Limit>,
     pub handler: Box<dyn Fn(Event) -> BoxFuture<'static, ()> + Send + Sync>,
@@ -102,6 +106,7 @@ impl Links {
         let shared = Arc::new_cyclic(|shared| Shared {
             table: Mutex::new(Table::new(own, local.clone(), config.strangers_max, news)),
             greeting: Greeting::new(&config.federation),
+            introduced_bytes_max: config.introduced_bytes_max.min(MESSAGE_BYTES_MAX),
             rest: config.rest,
             limit: config.sent_bytes_per_s.map(Limit::new),
             handler: Box::new(move |event| handler(event).boxed()),

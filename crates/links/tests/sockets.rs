@@ -236,6 +236,20 @@ async fn a_peer_that_is_only_introduced_can_be_dialled_and_stays_a_stranger() {
 }
 
 #[tokio::test]
+async fn only_a_stranger_that_was_introduced_may_send_as_much_as_an_epochs_contents() {
+    let introduced_bytes_max = 3 * STRANGER_MESSAGE_BYTES_MAX;
+    let mut peer = End::start(Config { introduced_bytes_max, ..listening(1) });
+    let [archivist, other] = [2, 3].map(|seed| End::start(listening(seed)).knowing(&peer));
+    peer.links.introduce(archivist.contact());
+    archivist.send(&peer, vec![0; introduced_bytes_max]);
+    assert_eq!(peer.hear(archivist.key).await.len(), introduced_bytes_max);
+    for (sender, bytes_max) in [(other, STRANGER_MESSAGE_BYTES_MAX), (archivist, introduced_bytes_max)] {
+        sender.send(&peer, vec![0; bytes_max + 1]);
+        assert!(matches!(peer.down().await, (key, Fault::Misbehaved(_)) if key == sender.key));
+    }
+}
+
+#[tokio::test]
 async fn one_stranger_too_many_displaces_the_quietest() {
     let mut peer = End::start(Config { strangers_max: 2, ..listening(1) });
     let strangers = [2, 3, 4].map(|seed| End::start(config(seed)).knowing(&peer));

@@ -108,6 +108,8 @@ impl Roles {
             address: config.options.address.clone(),
             relay: config.relay,
             sent_bytes_per_s: config.sent_bytes_per_s,
+            // A peer that walks the archive knows its archivists only by hearsay.
+            introduced_bytes_max: proofs::bundle::Contents::epoch_bytes_max(genesis.federation().settings),
             ..links::Config::new(config.secret.clone(), genesis.id())
         };
         let (stored, status) = (Stored::new(genesis, store.shelf()), node.status());

@@ -10,6 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::certificate::Aggregate;
 use crate::codec::List;
+use crate::genesis::Settings;
 use crate::log::ConsistencyProof;
 use crate::pieces::Coding;
 use crate::pool::{Pool, Roster};
@@ -88,6 +89,11 @@ impl std::fmt::Display for Bundle {
 }
 
 impl Contents {
+    /// Room for the largest roster, and for each block's header with its own votes and a descendant's.
+    pub fn epoch_bytes_max(settings: Settings) -> usize {
+        (1 << 20) + 2048 * settings.epoch_blocks as usize
+    }
+
     pub fn of_epoch(opening: Leaf, roster: Roster, headers: impl IntoIterator<Item = SealedHeader>) -> Self {
         let blocks = headers.into_iter().map(|sealed| (sealed.leaf.header, sealed.votes, sealed.descendant));
         Self::Epoch { opening: opening.into(), roster, blocks: List::first_of(blocks) }
@@ -111,11 +117,7 @@ impl Contents {
                     && opening.header.height == settings.closing(epoch.previous())
                     && blocks.len() as u64 == settings.epoch_blocks;
                 BadProof::unless(is_that_epoch, "these are not that epoch's blocks")?;
-                let pool = Pool::new(federation, roster.clone());
-                BadProof::unless(
-                    opening.header.next_pool == Some(pool.digest()),
-                    "the log names another pool",
-                )?;
+                let pool = Pool::named_by(federation, roster.clone(), &opening.header)?;
                 (Some(pool), blocks.iter().map(|(header, ..)| header.body).collect())
             }
             (Self::Snapshot { entry, chunks }, Bundle::Snapshot(shard, since)) => {
@@ -209,11 +211,11 @@ impl Catalog {
         let (Contents::Epoch { opening, .. }, Some(pool)) = (&self.contents, &self.pool) else {
             return Err(BadProof("the contents are not an epoch's"));
         };
-        let closing = self.headers().last().ok_or(BadProof("the epoch has no block"))?.verify(pool)?;
         let leaves =
             Vec::from_iter([(**opening).clone()].into_iter().chain(self.headers().map(|each| each.leaf)));
         let off_the_log = BadProof("that epoch is not on this log");
         BadProof::unless(leaves.contains(tip.leaf()), off_the_log.0)?;
+        let closing = self.headers().last().ok_or(BadProof("the epoch has no block"))?.verify(pool)?;
         let tie =
             ConsistencyProof::from_leaves(tip.height, closing.height, &leaves).map_err(|_| off_the_log)?;
         let opening = CertifiedHeader::vouched((**opening).clone(), opening.id())?;

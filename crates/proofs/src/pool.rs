@@ -14,7 +14,7 @@ use crate::bls::VotingKey;
 use crate::codec::List;
 use crate::committee::{Committee, SEATS, Seats, spread};
 use crate::registry::{Attendance, Name, Registry, Stake};
-use crate::{BadProof, BrokerId, CertifiedHeader, Contact, Epoch, Federation, Hash, PeerKey, Round};
+use crate::{BadProof, BrokerId, CertifiedHeader, Contact, Epoch, Federation, Hash, Header, PeerKey, Round};
 
 /// Enough to share 40,000 transactions a second, and few enough for a leader to hear from all in each round.
 pub const PRESENT_BATCHERS_MAX: usize = 64;
@@ -146,6 +146,20 @@ impl Pool {
         roster: Roster,
         header: &CertifiedHeader,
     ) -> Result<Arc<Self>, BadProof> {
+        Self::named_by(federation, roster, header)
+    }
+
+    /// Likewise, for a header that may be a liar's own, and so may name a roster that no draw could make.
+    pub(crate) fn named_by(
+        federation: Federation,
+        roster: Roster,
+        header: &Header,
+    ) -> Result<Arc<Self>, BadProof> {
+        let is_member = |id: &MemberId| usize::from(id.0) < roster.members.len();
+        BadProof::unless(
+            roster.crews.len() >= SEATS && roster.crews.iter().all(is_member),
+            "a seat has no crew",
+        )?;
         let pool = Self::new(federation, roster);
         BadProof::unless(header.next_pool == Some(pool.digest), "the log names another pool")?;
         Ok(pool)

@@ -33,7 +33,7 @@ const GUIDES_MAX: usize = 16;
 const MEMBERS_DRAWN: usize = 3;
 const ARCHIVISTS_ASKED: usize = 4;
 const PATIENCE: Duration = ms(1000);
-/// An epoch's contents are several times a roster's size.
+/// For each thousand blocks of an epoch's contents, which are several times a roster's size.
 const CONTENTS_PATIENCE: Duration = ms(4000);
 /// How long the others are waited for, once one has shown a landmark.
 const STRAGGLER_WAIT: Duration = ms(100);
@@ -343,7 +343,7 @@ impl Journey {
             }
             Stage::Contents(height, ..) => {
                 let contents = archive::Question::Contents(Bundle::Epoch(settings.epoch_of(height)));
-                (Question::Archive(contents), CONTENTS_PATIENCE)
+                (Question::Archive(contents), CONTENTS_PATIENCE * settings.epoch_blocks.div_ceil(1000) as u32)
             }
             _ => (Question::Roster(self.anchor.epoch.next()), PATIENCE),
         };

@@ -5,14 +5,18 @@ use std::time::Duration;
 use fixtures::{Log, broker, card, found, secret, settings, voting};
 use harborline_protocol::message::Advance;
 use harborline_protocol::seconding::Seconding;
+use proofs::bundle::{Bundle, Contents};
 use proofs::codec::{List, decode, encode};
-use proofs::genesis::Founding;
+use proofs::genesis::{Founding, Settings};
 use proofs::landmark::{self, Route};
 use proofs::log::ConsistencyProof;
+use proofs::pool::Roster;
 use proofs::provenance::Provenance;
 use proofs::registry::{Action, Decree, Order, Refusal, Topic, Voter};
 use proofs::transaction::SignedTransaction;
-use proofs::{BadProof, BrokerId, CertifiedHeader, Contact, Genesis, Header, Height, PeerId, Writer};
+use proofs::{
+    BadProof, BrokerId, CertifiedHeader, Contact, Epoch, Genesis, Hash, Header, Height, PeerId, Writer,
+};
 
 use crate::{COMMITTED, refused};
 
@@ -330,6 +334,26 @@ fn the_disks_of_a_pool_that_has_been_retired_cannot_forge_a_branch_for_one_who_k
     assert!(claim.verify(&real.genesis).is_err(), "retired keys certified it");
 }
 
+/// A verifier that walks the archive has the contents' digest only on a guide's word.
+#[test]
+fn contents_whose_roster_has_seats_without_members_are_refused() {
+    let mut log = Log::default();
+    log.idle(settings().epoch_blocks);
+    let walk = |roster: Roster| {
+        let mut opening = log.genesis.leaf();
+        opening.header.next_pool = Some(roster.digest());
+        let headers = (1..=settings().epoch_blocks).map(|height| log.sealed(height));
+        let contents = Contents::of_epoch(opening, roster, headers);
+        let digest = contents.digest();
+        let catalog = contents.check(log.genesis.federation(), Bundle::Epoch(Epoch(1)), digest)?;
+        catalog.walk_from(&CertifiedHeader::genesis(&log.genesis)).map(|walked| walked.closing.id())
+    };
+    let real = log.genesis.pool().roster();
+    assert_eq!(walk(real.clone()), Ok(log.tip.id));
+    assert!(walk(Roster { crews: List::default(), ..real.clone() }).is_err());
+    assert!(walk(Roster { members: List::default(), ..real.clone() }).is_err());
+}
+
 /// `verify` has only the genesis file, and no one to second a landmark.
 #[test]
 #[should_panic(expected = "it rests on three machines")]
@@ -343,4 +367,20 @@ fn a_receipt_that_only_the_witnesses_of_most_of_the_stake_vouch_for_is_refused()
     let claim =
         Provenance { landmark: Some((route, leaf.clone()).into()), epochs: Default::default(), leaf, tie };
     assert!(claim.verify(&forged.genesis).is_err(), "it rests on three machines, and on no seat's vote");
+}
+
+#[test]
+fn the_largest_contents_of_a_long_epoch_fit_what_a_peer_takes_from_an_archivist() {
+    let mut log = Log::default();
+    log.idle(2);
+    let (mut block, real) = (log.sealed_by(1, 2), log.genesis.pool().roster());
+    // As in a log of a million million blocks.
+    block.descendant.as_mut().unwrap().extends = ConsistencyProof(List::first_of([Hash::ZERO; 41]));
+    let mut member = real.members[0].clone();
+    (member.name, member.contact.address) =
+        ("n".repeat(64).parse().unwrap(), "a".repeat(255).parse().unwrap());
+    let roster = Roster { members: List::first_of(std::iter::repeat(member)), ..real.clone() };
+    let contents = Contents::of_epoch(log.genesis.leaf(), roster, std::iter::repeat_n(block, 20_000));
+    let bytes_max = Contents::epoch_bytes_max(Settings { epoch_blocks: 20_000, ..settings() });
+    assert!(proofs::codec::encoded_len(&contents) < bytes_max);
 }
