@@ -117,8 +117,11 @@ fn one_leader_cannot_empty_a_shard(peers: usize, is_kept_empty: bool) {
         let (first, slot) = (Office::open(sim, 0, Rc::default(), PATIENCE), text("dock/door-1/0800"));
         assert_eq!(book(&first, &slot).await, Ok(Booked::Choice(0)));
         let (busy, liar) = (keep_busy(sim), forge_folds(sim, leader));
+        assert!(
+            within(sim, 900, |_| !liar.borrow().forged.is_empty()).await,
+            "the liar never had its chance"
+        );
         within(sim, 60, |_| liar.borrow().forged.len() >= 5).await;
-        assert!(!liar.borrow().forged.is_empty(), "the liar never had its chance");
         drop(busy);
         sim.with(|world| world.outside.tap = None);
         if is_kept_empty {

@@ -51,7 +51,6 @@ fn an_empty_disk_catches_up_after_a_long_absence_and_one_brokers_new_keys() {
 
 /// The registry keeps only the first and the newest landmarks of each table of brokers, whoever signed them.
 #[test]
-#[should_panic(expected = "peer 3 is at height 0")]
 fn the_landmarks_that_bridge_one_brokers_new_keys_are_not_forgotten() {
     pass(with_one_rekey(true));
 }
