@@ -15,7 +15,6 @@ HIDE = """hidden => {
 }"""
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue)
 def test_an_edit_keeps_a_colleagues_closure(federation, desk, facility):
     ann, bob = desk("b3"), desk("b3")
     edit(ann, facility)
@@ -27,11 +26,9 @@ def test_an_edit_keeps_a_colleagues_closure(federation, desk, facility):
     field(ann, "Name").fill("A new name")
     button(ann, "Save").click()
     settled(ann)
-    with known_issue():
-        assert federation.ask("b3", f"GET /v1/facilities/{facility}")["closures"] == [{"start": DAY, "end": DAY, "door": "1"}], result(ann).inner_text()
+    assert federation.ask("b3", f"GET /v1/facilities/{facility}")["closures"] == [{"start": DAY, "end": DAY, "door": "1"}], result(ann).inner_text()
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue)
 def test_a_move_keeps_a_colleagues_new_length(federation, desk, facility):
     id = federation.book("b0", facility, at("08:00"), "L1", door="1")
     page = desk("b0")
@@ -48,11 +45,9 @@ def test_a_move_keeps_a_colleagues_new_length(federation, desk, facility):
         field(page, "Time").select_option(label="09:00")
         button(page, "Move it").click()
         settled(page)
-    with known_issue():
-        assert (ours(federation, "b0", facility)[0]["minutes"], "From 08:00" in said) == (180, False)
+    assert (ours(federation, "b0", facility)[0]["minutes"], "From 08:00" in said) == (180, False)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue)
 def test_an_offer_does_not_resize_a_colleagues_run(federation, desk):
     page = desk("b0")
     go(page, "Trailers")
@@ -62,11 +57,28 @@ def test_an_offer_does_not_resize_a_colleagues_run(federation, desk):
     expect(page.locator("#view")).to_contain_text("10 of 10 pallets free")
     button(page, "Offer it").click()
     settled(page)
-    with known_issue():
-        assert federation.ask("b0", f"GET /v1/trailers/T-7/{DAY}")["pallets"] == 10, result(page).inner_text()
+    assert federation.ask("b0", f"GET /v1/trailers/T-7/{DAY}")["pallets"] == 10, result(page).inner_text()
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue)
+def test_a_resize_keeps_a_colleagues_and_can_then_be_made_again(federation, desk):
+    run = f"/v1/trailers/T-6/{DAY}"
+    federation.ask("b0", f"PUT {run}", {"pallets": 10})
+    page = desk("b0")
+    go(page, "Trailers")
+    button(page, re.compile("^T-6")).click()
+    field(page, "Pallets in all").fill("26")
+    federation.ask("b0", f"PUT {run}", {"pallets": 8})
+    expect(page.locator("#panel")).to_contain_text("8 of 8 pallets free")
+    button(page, "Resize").click()
+    expect(result(page)).to_contain_text("has been changed since you read it")
+    expect(field(page, "Pallets in all")).to_have_value("8")
+    for pallets in [12, 14]:
+        field(page, "Pallets in all").fill(str(pallets))
+        button(page, "Resize").click()
+        expect(result(page)).to_contain_text("Resized T-6")
+        expect(page.locator("#panel")).to_contain_text(f"{pallets} of {pallets} pallets free")
+
+
 def test_an_added_facility_replaces_no_colleagues(federation, desk, facility):
     page, id = desk("b3"), f"{facility}-2"
     go(page, "Facilities")
@@ -79,8 +91,7 @@ def test_an_added_facility_replaces_no_colleagues(federation, desk, facility):
     federation.add_facility("b3", id, name="Bob's")
     request().continue_()
     settled(page)
-    with known_issue():
-        assert federation.ask("b3", f"GET /v1/facilities/{id}")["name"] == "Bob's", result(page).inner_text()
+    assert federation.ask("b3", f"GET /v1/facilities/{id}")["name"] == "Bob's", result(page).inner_text()
 
 
 @pytest.mark.xfail(strict=True, raises=KnownIssue)

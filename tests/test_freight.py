@@ -56,3 +56,18 @@ def test_a_feed_goes_on_from_its_height_and_a_receipt_verifies(federation, broke
     (tmp_path / "receipt").write_bytes(acme.receipt(booked.id, height=acme.history(booked.id)[0].height))
     verified = federation.run("verify", tmp_path / "receipt", "--genesis", federation.folder / "genesis")
     assert "2100-01-04T06:00Z a" in verified
+
+
+def test_an_edit_is_refused_if_what_it_replaces_has_changed(brokers):
+    owner = brokers[0].freight
+    for put in [lambda **how: owner.put_facility("edited", **PLAN, **how), lambda **how: owner.put_trailer("edited", DAY, 9, **how)]:
+        first = put(replaces="none")
+        assert put(replaces=first.version).version > first.version
+        for stale in ["none", first.version]:
+            with pytest.raises(harborline.Refused):
+                put(replaces=stale)
+    booked = owner.book("edited", at(6), 30, "L1")
+    owner.move(booked.id, at(7), replaces=booked.sequence)
+    with pytest.raises(harborline.Refused):
+        owner.move(booked.id, at(8), replaces=booked.sequence)
+    owner.cancel(booked.id)

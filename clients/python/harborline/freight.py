@@ -13,6 +13,8 @@ Time = datetime | str
 """A datetime that has a time zone, or RFC 3339."""
 Day = date | str
 Details = Mapping[str, Any]
+Replaces = int | Literal["none", "any"]
+"""The `version` that was read, or "none" to make something new. If that is no longer so, an edit raises `Refused`."""
 
 
 @dataclass(frozen=True)
@@ -44,6 +46,7 @@ class Facility(FacilityEntry):
     doors: Sequence[str]
     hours: Mapping[str, Sequence[str]]
     closures: Sequence[Mapping[str, str]]
+    version: int
     stranded: Sequence[Holding]
     """After an edit with `strand`, the appointments that the plan does not allow."""
 
@@ -101,6 +104,7 @@ class TrailerRun(TrailerEntry):
     day: str
     free: int
     bookings: Sequence[Space]
+    version: int
 
 
 class ChangeFeed:
@@ -144,6 +148,7 @@ class Freight:
         name: str | None = None,
         slot_minutes: int = 30,
         closures: Sequence[Mapping[str, Day | Time]] = (),
+        replaces: Replaces = "any",
         strand: bool = False,
         request_key: str | None = None,
     ) -> Facility:
@@ -154,7 +159,7 @@ class Freight:
         plan = _json(
             name=name or id, time_zone=time_zone, slot_minutes=slot_minutes, doors=doors, hours=hours, closures=closures
         )
-        return _one(Facility, self._core.put_facility(id, plan, strand, request_key))
+        return _one(Facility, self._core.put_facility(id, plan, str(replaces), strand, request_key))
 
     def facility(self, id: str) -> Facility:
         return _one(Facility, self._core.facility(id))
@@ -192,10 +197,15 @@ class Freight:
         *,
         door: str | None = None,
         minutes: int | None = None,
+        replaces: int | None = None,
         request_key: str | None = None,
     ) -> Appointment:
-        """If this raises `Taken`, the appointment stands where it was."""
-        return _one(Appointment, self._core.move_to(id, _json(start=start, door=door, minutes=minutes), request_key))
+        """If this raises `Taken`, the appointment stands where it was.
+
+        `replaces` is its `sequence` when it was read. If it has been moved since, this raises `Refused`.
+        """
+        to = _json(start=start, door=door, minutes=minutes, replaces=replaces)
+        return _one(Appointment, self._core.move_to(id, to, request_key))
 
     def cancel(self, id: str, *, request_key: str | None = None) -> None:
         self._core.cancel(id, request_key)
@@ -219,9 +229,11 @@ class Freight:
         """Follows this broker's appointments from just after a height, such as `Broker.height()`."""
         return ChangeFeed(self._core.changes(after))
 
-    def put_trailer(self, trailer: str, day: Day, pallets: int, *, request_key: str | None = None) -> TrailerRun:
+    def put_trailer(
+        self, trailer: str, day: Day, pallets: int, *, replaces: Replaces = "any", request_key: str | None = None
+    ) -> TrailerRun:
         """Offers a run that this broker will own, or changes its size."""
-        return _one(TrailerRun, self._core.put_trailer(trailer, str(day), pallets, request_key))
+        return _one(TrailerRun, self._core.put_trailer(trailer, str(day), pallets, str(replaces), request_key))
 
     def trailer(self, trailer: str, day: Day) -> TrailerRun:
         return _one(TrailerRun, self._core.trailer(trailer, str(day)))

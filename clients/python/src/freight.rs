@@ -71,13 +71,20 @@ impl Freight {
         py: Python,
         id: &str,
         plan: &str,
+        replaces: &str,
         strand: bool,
         request_key: Option<&str>,
     ) -> PyResult<String> {
         let stranding = if strand { Stranding::Allow } else { Stranding::Refuse };
         self.write(
             py,
-            self.open(py, request_key)?.put_facility(id, &parse::<Plan>(plan)?, stranding, request_key),
+            self.open(py, request_key)?.put_facility(
+                id,
+                &parse::<Plan>(plan)?,
+                replaces.parse().map_err(invalid)?,
+                stranding,
+                request_key,
+            ),
         )
     }
 
@@ -136,9 +143,19 @@ impl Freight {
         trailer: &str,
         day: &str,
         pallets: u16,
+        replaces: &str,
         request_key: Option<&str>,
     ) -> PyResult<String> {
-        self.write(py, self.open(py, request_key)?.put_trailer(trailer, day, pallets, request_key))
+        self.write(
+            py,
+            self.open(py, request_key)?.put_trailer(
+                trailer,
+                day,
+                pallets,
+                replaces.parse().map_err(invalid)?,
+                request_key,
+            ),
+        )
     }
 
     fn trailer(&self, py: Python, trailer: &str, day: &str) -> PyResult<String> {

@@ -9,6 +9,7 @@ use utoipa::ToSchema;
 use crate::load::Load;
 use crate::name::{Id, Name};
 use crate::time::{DAY_MINUTES, Span, parse_day};
+use crate::version::version_of;
 use crate::{Error, Facility, Freight, Holding, keys};
 
 /// A facility's doors against time, on one day by its own clocks.
@@ -73,7 +74,8 @@ impl Freight {
             closed.extend(doors.map(|door| DoorSlot { door: door.to_string(), start: start.clone() }));
             slots.push(start);
         }
-        let facility = Facility::new(schedule, self.writer_of(&published.row).await?);
+        let facility =
+            Facility::new(schedule, self.writer_of(&published.row).await?, version_of(&published.row));
         Ok(FacilityDay { height: height.0, facility, day: day.to_owned(), slots, closed, holdings })
     }
 

@@ -16,7 +16,7 @@ use crate::load::Load;
 use crate::name::{Id, Name};
 use crate::plan::Schedule;
 use crate::time::{Minute, Span};
-use crate::{Appointment, Details, Error, Freight, Saved, State, Taken, keys};
+use crate::{Appointment, Details, Error, Freight, Replaces, Saved, State, Taken, keys};
 
 /// How many free doors one transaction offers. Up to this many brokers who race for any door all win in one block.
 const DOORS_OFFERED_MAX: usize = 8;
@@ -59,6 +59,14 @@ pub struct MoveRequest {
     #[schema(minimum = 1, maximum = 1440)]
     #[serde(default, deserialize_with = "crate::number::whole_or_none")]
     pub minutes: Option<u32>,
+    /// The appointment's `sequence` when it was read. If it has been moved since, this move is refused.
+    #[schema(maximum = 4294967295u32)]
+    #[serde(
+        default,
+        deserialize_with = "crate::number::whole_or_none",
+        skip_serializing_if = "Option::is_none"
+    )]
+    pub replaces: Option<u32>,
 }
 
 impl AppointmentRequest {
@@ -177,6 +185,8 @@ impl Freight {
             if old.record.state == State::Cancelled {
                 return Err(Error::Conflict(format!("appointment {id} has been cancelled. Book a new one")));
             }
+            let replaces = to.replaces.map_or(Replaces::Any, |sequence| Replaces::Version(sequence.into()));
+            replaces.check(Some(old.record.sequence.into()), &format!("appointment {id}"))?;
             let mut places = old.cells();
             places.push(keys::plan(&old.facility));
             let plan = tx.rows(&places).await?.pop().flatten();

@@ -14,7 +14,8 @@ use crate::keyring::parse_recipient;
 use crate::name::Name;
 use crate::plan::{Schedule, is_title};
 use crate::time::{Minute, Span};
-use crate::{Closure, Error, Freight, Holding, Hours, Plan, Saved, keys};
+use crate::version::version_of;
+use crate::{Closure, Error, Freight, Holding, Hours, Plan, Replaces, Saved, keys};
 
 /// A facility's plan, with its id and its owner.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -28,6 +29,8 @@ pub struct Facility {
     pub doors: Vec<String>,
     pub hours: Hours,
     pub closures: Vec<Closure>,
+    /// What an edit of this plan `replaces`.
+    pub version: u64,
     /// In the answer to an edit that was allowed to strand appointments, those that the plan does not allow.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub stranded: Vec<Holding>,
@@ -91,10 +94,10 @@ impl Published {
 }
 
 impl Facility {
-    pub(crate) fn new(schedule: &Schedule, owner: String) -> Self {
+    pub(crate) fn new(schedule: &Schedule, owner: String, version: u64) -> Self {
         let Plan { name, time_zone, slot_minutes, doors, hours, closures } = schedule.plan.clone();
         let (id, stranded) = (schedule.id.to_string(), Vec::new());
-        Self { id, owner, name, time_zone, slot_minutes, doors, hours, closures, stranded }
+        Self { id, owner, name, time_zone, slot_minutes, doors, hours, closures, version, stranded }
     }
 }
 
@@ -104,6 +107,7 @@ impl Freight {
         &self,
         id: &str,
         plan: &Plan,
+        replaces: Replaces,
         stranding: Stranding,
         request_key: Option<&str>,
     ) -> Result<Saved<Facility>, Error> {
@@ -118,6 +122,7 @@ impl Freight {
                     owner: self.writer_of(row).await?,
                 });
             }
+            replaces.check(rows[0].as_ref().map(version_of), &format!("facility {id}"))?;
             let old = rows[0].clone().and_then(|row| Published::parse(id, row)).map(|old| old.schedule);
             let new = Schedule::new(old.as_ref().map_or(id, |old| &old.id).clone(), plan.clone())?;
             if let Some(old) = &old {
@@ -129,13 +134,16 @@ impl Freight {
             tx.put(places[1].clone(), to_value(&StoredEntry { id: id.clone(), name, time_zone })?);
             Ok(vec![id])
         };
-        let request = ("put facility", id.folded(), plan, stranding);
+        let request = (replaces.qualify("put facility"), id.folded(), plan, stranding);
         let saved = self.write(&request, request_key, places, body).await?;
-        let mut facility =
-            Facility { id: saved.value.clone(), ..Facility::new(&checked, self.broker_name().into()) };
+        let height = saved.height.unwrap_or_default();
+        let mut facility = Facility {
+            id: saved.value.clone(),
+            ..Facility::new(&checked, self.broker_name().into(), height.0)
+        };
         if stranding == Stranding::Allow {
             // The plan is saved, so a failure here must not read as "nothing changed". The day's view shows the same.
-            let at = At::AtLeast(saved.height.unwrap_or_default());
+            let at = At::AtLeast(height);
             facility.stranded = self.stranded(&checked, &checked, at, |_| true).await.unwrap_or_default();
         }
         Ok(saved.with(facility))
@@ -197,7 +205,11 @@ impl Freight {
     /// A facility, whoever owns it.
     pub async fn facility(&self, id: &str) -> Result<Facility, Error> {
         let (published, _) = self.look_up(id).await?;
-        Ok(Facility::new(&published.schedule, self.writer_of(&published.row).await?))
+        Ok(Facility::new(
+            &published.schedule,
+            self.writer_of(&published.row).await?,
+            version_of(&published.row),
+        ))
     }
 
     /// Every facility, whoever owns it.

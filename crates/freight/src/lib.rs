@@ -37,6 +37,7 @@ mod plan;
 mod sealing;
 mod time;
 mod trailer;
+mod version;
 
 pub use appointment::{Appointment, AppointmentHistory, Appointments, Revision, State};
 pub use board::{DoorSlot, FacilityDay, FreeDoors};
@@ -52,3 +53,4 @@ pub use load::Details;
 pub use plan::{Closure, Hours, Plan};
 pub use sealing::SealingKey;
 pub use trailer::{Capacity, Space, SpaceRequest, TrailerEntry, TrailerRun, TrailerRuns};
+pub use version::Replaces;

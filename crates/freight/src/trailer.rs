@@ -17,7 +17,8 @@ use crate::keyring::parse_recipient;
 use crate::load::Load;
 use crate::name::{Id, Name};
 use crate::time::parse_day;
-use crate::{Details, Error, Freight, Saved, Taken, keys};
+use crate::version::version_of;
+use crate::{Details, Error, Freight, Replaces, Saved, Taken, keys};
 
 const PALLETS_MAX: u16 = 1000;
 /// How many disjoint sets of positions one transaction offers, so that racing brokers can win in one block.
@@ -36,6 +37,8 @@ pub struct TrailerRun {
     /// How many of the pallets are unsold.
     pub free: u16,
     pub bookings: Vec<Space>,
+    /// What a change of the run's size `replaces`. Bookings leave it as it is.
+    pub version: u64,
 }
 
 /// A run's line in the list of a day's runs.
@@ -152,6 +155,7 @@ impl Freight {
         trailer: &str,
         day: &str,
         pallets: u16,
+        replaces: Replaces,
         request_key: Option<&str>,
     ) -> Result<Saved<TrailerRun>, Error> {
         let which = &Which::new(trailer, day)?;
@@ -162,6 +166,7 @@ impl Freight {
                 return Err(Error::NotOwner { what: which.title(), owner: self.writer_of(row).await? });
             }
             self.check_to_come(which)?;
+            replaces.check(row.as_ref().map(version_of), &which.title())?;
             let old = row.and_then(|row| Run::parse(which.day, &row));
             let (mut positions, mut sold) = (BTreeSet::new(), Vec::new());
             if let Some(old) = &old {
@@ -186,7 +191,7 @@ impl Freight {
             tx.put(which.key.clone(), to_value(&StoredRun { trailer: trailer.clone(), seal_to, positions })?);
             Ok(vec![(trailer, free)])
         };
-        let request = ("put trailer", which.key.as_str(), pallets);
+        let request = (replaces.qualify("put trailer"), which.key.as_str(), pallets);
         let saved = self.write(&request, request_key, std::slice::from_ref(&which.key), body).await?;
         let ((trailer, free), height) = (saved.value.clone(), saved.height.unwrap_or_default());
         // The run is saved, so failing to list its bookings must not read as "nothing changed".
@@ -198,6 +203,7 @@ impl Freight {
             pallets,
             free,
             bookings: Vec::new(),
+            version: height.0,
         });
         Ok(saved.with(run))
     }
@@ -318,6 +324,7 @@ impl Freight {
             pallets,
             free: pallets - bookings.iter().map(|space| space.pallets).sum::<u16>(),
             bookings,
+            version: version_of(&run.row),
         })
     }
 

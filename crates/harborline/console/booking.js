@@ -42,13 +42,23 @@ export function openBooking(wish) {
 export function openMove(appointment) {
   const { id, facility, start, minutes, load } = appointment;
   const finder = doorFinder({ facility, day: dayOf(start), minutes, moving: id });
+  // The board does not know an appointment's sequence, and gives -1. If 0 is wrong, the move is only refused.
+  let replaces = Math.max(appointment.sequence, 0);
+  function draw(now) {
+    if (now.sequence < replaces) return;
+    if (["state", "start", "minutes", "door"].every((name) => now[name] === appointment[name])) replaces = now.sequence;
+    else openAppointment(now, { keepsResult: true });
+  }
   async function move() {
-    const answer = await request("POST", url`/v1/appointments/${id}/move`, finder.chosen(), { doing: `Moving ${load}`, done: `Moved ${load}` });
+    const answer = await request("POST", url`/v1/appointments/${id}/move`, { ...finder.chosen(), replaces }, { doing: `Moving ${load}`, done: `Moved ${load}` });
     if (answer?.isSaved && content.isConnected) openAppointment(answer.appointment, { keepsResult: true });
   }
   const back = h("button", { type: "button", onclick: () => openAppointment(appointment) }, "Leave it");
   const content = form(move, heading(`Move ${load}`, `From ${where(appointment)}`), finder.fields, h("div.row", writeButton("Move it"), back), h("p.quiet", "If the new time is taken first, you keep the old one."));
-  openPanel(content, finder.run);
+  openPanel(content, (signal) => {
+    follow(signal, { read: (signal) => get(url`/v1/appointments/${id}`, signal), draw, everyMs: POLLED_MS });
+    finder.run(signal);
+  });
 }
 
 /** The fields that choose a facility, a day, a length, a door and a time. `run` keeps their choices true. */

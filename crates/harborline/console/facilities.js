@@ -1,7 +1,7 @@
 // Every facility, and the editor for those that the firm owns.
 
 import { arrowKeys, facts, field, fill, form, h } from "./dom.js";
-import { explain, get, url } from "./gateway.js";
+import { get, url } from "./gateway.js";
 import { POLLED_MS, beginView, drawView, follow } from "./live.js";
 import { closePanel, heading, openPanel } from "./panel.js";
 import { address, drawTools, newButton } from "./place.js";
@@ -69,10 +69,7 @@ function openEditor(old) {
 
   async function save(fields, strands = false) {
     const id = old?.id ?? fields.code.value;
-    // The same request edits a facility, so "add" must not be able to replace one that the firm has.
-    const clash = old ? null : await get(url`/v1/facilities/${id}`).then(() => `There is a facility ${id} already.`, (error) => error.status !== 404 && explain(error));
-    fill(asked, clash && h("p.note.bad", { role: "alert" }, clash));
-    if (clash) return;
+    fill(asked);
     const closure = (row) => Object.fromEntries([...row.querySelectorAll("input")].filter(({ value }) => value).map(({ name, value }) => [name, value]));
     const body = {
       name: fields.title.value,
@@ -83,7 +80,7 @@ function openEditor(old) {
       hours: Object.fromEntries(Object.keys(DAYS).map((day) => [day, fields[day].value.split(/[\s,–-]+/).filter(Boolean)])),
       closures: [...closures.children].map(closure),
     };
-    const answer = await request("PUT", url`/v1/facilities/${id}?strand=${strands}`, body, { doing: `Saving ${id}`, done: `Saved ${id}` });
+    const answer = await request("PUT", url`/v1/facilities/${id}?strand=${strands}&replaces=${old?.version ?? "none"}`, body, { doing: `Saving ${id}`, done: `Saved ${id}` });
     if (answer?.isSaved && content.isConnected) openFacility(answer.id, { keepsResult: true });
     if (answer?.status === 409 && answer.message.includes("would strand")) {
       const anyway = h("button", { type: "button", onclick: () => save(fields, true) }, "Save, and strand them");

@@ -47,7 +47,7 @@ const pallets = (name, value, min) => h("input", { name, value, min, max: 1000, 
 function openOffer(day) {
   async function offer({ trailer: { value: trailer }, size }) {
     const words = { doing: `Offering ${trailer}`, done: `Offered ${trailer}` };
-    const answer = await request("PUT", url`/v1/trailers/${trailer}/${day}`, { pallets: Number(size.value) }, words);
+    const answer = await request("PUT", url`/v1/trailers/${trailer}/${day}?replaces=none`, { pallets: Number(size.value) }, words);
     if (answer?.isSaved && content.isConnected) openRun(answer.trailer, day, { keepsResult: true });
   }
   const name = h("input", { name: "trailer", required: "", autocomplete: "off", autofocus: "" });
@@ -64,7 +64,17 @@ function openRun(trailer, day, how) {
     const answer = await request("POST", `${path}/space`, { pallets: Number(wanted.value), load: load.value }, { doing: `Booking ${what}`, done: `Booked ${what}` });
     if (answer?.isSaved) load.value = "";
   }
-  const resize = ({ size }) => request("PUT", path, { pallets: Number(size.value) }, { doing: `Resizing ${trailer}`, done: `Resized ${trailer}` });
+
+  let newest = null;
+  function drawSize({ version, pallets: all }) {
+    async function resize({ size }) {
+      const answer = await request("PUT", `${path}?replaces=${version}`, { pallets: Number(size.value) }, { doing: `Resizing ${trailer}`, done: `Resized ${trailer}` });
+      if (!answer) return;
+      if (owners.contains(document.activeElement)) owners.closest("#panel").focus();
+      drawSize(answer.version > newest.version ? answer : newest);
+    }
+    fill(owners, form(resize, h("div.pair", field("Pallets in all", pallets("size", all, 0)), h("div.row", writeButton("Resize")))));
+  }
 
   function booking({ id, holder, pallets, load }) {
     const [what, isOwn] = [`${count(pallets, "pallet")}${load ? ` for ${load}` : ""}`, holder === session.broker];
@@ -80,9 +90,8 @@ function openRun(trailer, day, how) {
     const hadFocus = standing.contains(document.activeElement);
     fill(standing, h("p.room", `${run.free} of ${count(run.pallets, "pallet")} free`, gauge(run)), h("ul.plain", run.bookings.map(booking)));
     if (hadFocus) standing.closest("#panel").focus();
-    if (run.owner === session.broker && session.mayWrite && !owners.contains(document.activeElement)) {
-      fill(owners, form(resize, h("div.pair", field("Pallets in all", pallets("size", run.pallets, 0)), h("div.row", writeButton("Resize")))));
-    }
+    newest = run;
+    if (run.owner === session.broker && session.mayWrite && !owners.contains(document.activeElement)) drawSize(run);
   }
 
   const load = h("input", { name: "load", required: "", autocomplete: "off", autofocus: "" });

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
 use client::{Client, Config};
-use freight::{AppointmentRequest, Error, Freight, Hours, Plan, Stranding};
+use freight::{AppointmentRequest, Error, Freight, Hours, Plan, Replaces, Stranding};
 use futures::future::try_join_all;
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
@@ -61,7 +61,7 @@ async fn tell(federation: &mut Federation, dir: &Path) -> Result<String> {
         rivals.push((Freight::open(broker, secrets.for_freight()).await?, client));
     }
     let owner = &rivals[0].0;
-    owner.put_facility(FACILITY, &plan(), Stranding::Refuse, None).await?;
+    owner.put_facility(FACILITY, &plan(), Replaces::Any, Stranding::Refuse, None).await?;
     let zone = TimeZone::get(TIME_ZONE)?;
     let day = zone.to_datetime(Timestamp::now()).date().tomorrow()?;
     try_join_all(rivals.iter().map(|(freight, _)| freight.facility(FACILITY))).await?;

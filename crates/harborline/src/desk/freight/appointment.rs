@@ -48,6 +48,9 @@ pub enum Command {
         /// [default: the same if it is free, and else the first that is]
         #[arg(long)]
         door: Option<String>,
+        /// Refuse unless its `sequence`, which `show --json` prints, is still this
+        #[arg(long, value_name = "SEQUENCE")]
+        replaces: Option<u32>,
         #[command(flatten)]
         how: HowOnce,
     },
@@ -108,11 +111,11 @@ pub fn run(command: Command) -> ExitCode {
                 })
             })
         }
-        Command::Move { id, start, minutes, door, how } => how.run(|gateway| {
+        Command::Move { id, start, minutes, door, replaces, how } => how.run(|gateway| {
             let zone = || when::zone_of(gateway, &get(gateway, &id)?.facility);
             let target = target(&["appointments", &id, "move"]);
             how.at_time(&start, zone, |start| {
-                how.book(gateway, ("POST", &target), &MoveRequest { start, door, minutes })
+                how.book(gateway, ("POST", &target), &MoveRequest { start, door, minutes, replaces })
             })
         }),
         Command::Cancel { id, how } => {

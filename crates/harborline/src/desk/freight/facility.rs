@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use freight::{Closure, Facilities, Facility, FacilityDay, FreeDoors, Holding, Hours, Plan};
 
-use super::{listing, load_in_words, target, when};
+use super::{Over, listing, load_in_words, target, when};
 use crate::desk::{How, HowOnce};
 
 const WEEK: [&str; 7] = ["mon", "tue", "wed", "thu", "fri", "sat", "sun"];
@@ -40,6 +40,8 @@ pub enum Command {
         /// Save the plan even if it does not allow some appointments that are booked, and list those
         #[arg(long)]
         strand: bool,
+        #[command(flatten)]
+        over: Over,
         #[command(flatten)]
         how: HowOnce,
     },
@@ -111,10 +113,11 @@ fn week(stretches: &[Stretch]) -> Hours {
 
 pub fn run(command: Command) -> ExitCode {
     match command {
-        Command::Put { id, name, time_zone, slot_minutes, doors, hours, closed, strand, how } => {
+        Command::Put { id, name, time_zone, slot_minutes, doors, hours, closed, strand, over, how } => {
             let name = name.unwrap_or_else(|| id.clone());
             let plan = Plan { name, time_zone, slot_minutes, doors, hours: week(&hours), closures: closed };
-            let target = format!("{}?strand={strand}", target(&["facilities", &id]));
+            let target =
+                format!("{}?strand={strand}&replaces={}", target(&["facilities", &id]), over.replaces);
             let show =
                 |facility: Facility| how.how.show(&facility, format!("Saved. {}", in_words(&facility)));
             how.run(|gateway| how.send(gateway, ("PUT", &target), &plan, show))
@@ -156,9 +159,10 @@ fn holding_in_words(holding: &Holding) -> String {
 }
 
 fn in_words(facility: &Facility) -> String {
-    let Facility { id, owner, name, time_zone, slot_minutes, doors, hours, closures, stranded } = facility;
+    let Facility { id, owner, name, time_zone, slot_minutes, doors, hours, closures, version, stranded } =
+        facility;
     let mut lines = vec![
-        format!("{id} is {name:?}, owned by {owner}."),
+        format!("{id} is {name:?}, owned by {owner}. This is version {version}."),
         format!(
             "Doors {}, in slots of {slot_minutes} minutes by the clocks of {time_zone}.",
             doors.join(", ")

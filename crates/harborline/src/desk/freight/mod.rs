@@ -8,7 +8,7 @@ mod when;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use freight::Details;
+use freight::{Details, Replaces};
 use jiff::tz::TimeZone;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
@@ -47,6 +47,14 @@ pub struct Sealed {
     /// Anything else that the owner should know, as a JSON object. It is sealed too
     #[arg(long, value_name = "JSON", value_parser = |text: &str| serde_json::from_str::<Details>(text))]
     details: Option<Details>,
+}
+
+/// What an edit expects to find.
+#[derive(Debug, clap::Args)]
+pub struct Over {
+    /// Refuse unless it is still at the version that `show` printed or, with `none`, does not exist yet
+    #[arg(long, value_name = "VERSION", default_value = "any")]
+    replaces: Replaces,
 }
 
 pub fn run(command: Command) -> ExitCode {

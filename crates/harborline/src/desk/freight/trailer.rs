@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use freight::{Capacity, SpaceRequest, TrailerRun, TrailerRuns};
 
-use super::{Sealed, listing, load_in_words, target, when};
+use super::{Over, Sealed, listing, load_in_words, target, when};
 use crate::desk::{How, HowOnce};
 
 #[derive(Debug, clap::Subcommand)]
@@ -16,6 +16,8 @@ pub enum Command {
         day: String,
         #[arg(long)]
         pallets: u16,
+        #[command(flatten)]
+        over: Over,
         #[command(flatten)]
         how: HowOnce,
     },
@@ -59,10 +61,11 @@ pub enum Command {
 
 pub fn run(command: Command) -> ExitCode {
     match command {
-        Command::Put { trailer, day, pallets, how } => how.run(|gateway| {
+        Command::Put { trailer, day, pallets, over, how } => how.run(|gateway| {
             let show = |run: TrailerRun| how.how.show(&run, format!("Saved. {}", in_words(&run)));
             how.on_day(&day, |day| {
-                how.send(gateway, ("PUT", &target(&["trailers", &trailer, day])), &Capacity { pallets }, show)
+                let target = format!("{}?replaces={}", target(&["trailers", &trailer, day]), over.replaces);
+                how.send(gateway, ("PUT", &target), &Capacity { pallets }, show)
             })
         }),
         Command::Book { trailer, day, pallets, sealed: Sealed { load, details }, how } => {
@@ -93,9 +96,10 @@ pub fn run(command: Command) -> ExitCode {
 }
 
 fn in_words(run: &TrailerRun) -> String {
-    let TrailerRun { trailer, day, owner, pallets, free, bookings, .. } = run;
-    let mut words =
-        format!("{trailer} on {day}, owned by {owner}, has {free} of its {pallets} pallets free.");
+    let TrailerRun { trailer, day, owner, pallets, free, bookings, version, .. } = run;
+    let mut words = format!(
+        "{trailer} on {day}, owned by {owner}, has {free} of its {pallets} pallets free. This is version {version}."
+    );
     for space in bookings {
         let load = load_in_words(space.load.as_deref(), space.details.as_ref());
         let id = space.id.as_deref().unwrap_or("(no id)");

@@ -12,7 +12,7 @@ use proofs::Height;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use super::OnDay;
+use super::{OnDay, Over};
 use crate::gateway::guard::{Body, Refusal};
 use crate::gateway::once::Once;
 use crate::gateway::shapes::Problem;
@@ -57,7 +57,7 @@ pub async fn get_facility(State(gateway): Shared, Path(id): Path<String>) -> Rep
 #[utoipa::path(
     put,
     path = "/v1/facilities/{id}",
-    params(Edit, Once),
+    params(Edit, Over, Once),
     request_body = Plan,
     responses(
         (status = 200, description = "The facility, saved", body = Facility),
@@ -68,12 +68,13 @@ pub async fn put_facility(
     State(gateway): Shared,
     Path(id): Path<String>,
     Query(edit): Query<Edit>,
+    Query(over): Query<Over>,
     headers: HeaderMap,
     Body(plan): Body<Plan>,
 ) -> Reply<Facility> {
     let (once, freight) = gateway.freight_for(&headers).await?;
     let stranding = if edit.strand { Stranding::Allow } else { Stranding::Refuse };
-    Ok(Json(freight.put_facility(&id, &plan, stranding, once.key.as_deref()).await?.value))
+    Ok(Json(freight.put_facility(&id, &plan, over.replaces, stranding, once.key.as_deref()).await?.value))
 }
 
 /// Each door and time at which an appointment could start on one day.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::http::{HeaderMap, StatusCode};
 use client::Ending as Kind;
-use freight::{Appointment, Error, Freight, Saved, Secret, Space};
+use freight::{Appointment, Error, Freight, Replaces, Saved, Secret, Space};
 use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
 use utoipa::{IntoParams, ToSchema};
@@ -54,6 +54,14 @@ pub struct OnDay {
     /// By each facility's own clocks.
     #[param(example = "2027-01-04")]
     day: String,
+}
+
+#[derive(Deserialize, IntoParams)]
+pub struct Over {
+    /// The `version` that was read, or `none` to make something new. If that is no longer so, the answer is 409.
+    #[serde(default)]
+    #[param(required = false, value_type = String, pattern = "^(any|none|[0-9]{1,19})$")]
+    replaces: Replaces,
 }
 
 impl Lazy {

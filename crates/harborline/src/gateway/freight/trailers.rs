@@ -5,7 +5,7 @@ use axum::extract::{Path, Query, State};
 use axum::http::HeaderMap;
 use freight::{Capacity, Space, SpaceRequest, TrailerRun, TrailerRuns};
 
-use super::{FreightAnswer, OnDay};
+use super::{FreightAnswer, OnDay, Over};
 use crate::gateway::guard::Body;
 use crate::gateway::once::Once;
 use crate::gateway::shapes::{Ending, Problem};
@@ -32,7 +32,7 @@ pub async fn get_trailer(
 #[utoipa::path(
     put,
     path = "/v1/trailers/{id}/{day}",
-    params(Once),
+    params(Over, Once),
     request_body = Capacity,
     responses(
         (status = 200, description = "The run, saved", body = TrailerRun),
@@ -42,11 +42,12 @@ pub async fn get_trailer(
 pub async fn put_trailer(
     State(gateway): Shared,
     Path((id, day)): Path<(String, String)>,
+    Query(over): Query<Over>,
     headers: HeaderMap,
     Body(Capacity { pallets }): Body<Capacity>,
 ) -> Reply<TrailerRun> {
     let (once, freight) = gateway.freight_for(&headers).await?;
-    Ok(Json(freight.put_trailer(&id, &day, pallets, once.key.as_deref()).await?.value))
+    Ok(Json(freight.put_trailer(&id, &day, pallets, over.replaces, once.key.as_deref()).await?.value))
 }
 
 /// Book pallets on a run, all or none.

@@ -71,7 +71,9 @@ fn an_edit_that_strands_an_appointment_does_not_answer_that_it_stranded_none() {
             let client = Client::connect_through(config, |network| Failing(network, false.into())).unwrap();
             let (_, owner) = federation.program(&client, 0).await;
             let without_a = serde_json::from_value(plan(&["B"])).unwrap();
-            if let Ok(saved) = owner.put_facility("F", &without_a, Stranding::Allow, None).await {
+            if let Ok(saved) =
+                owner.put_facility("F", &without_a, freight::Replaces::Any, Stranding::Allow, None).await
+            {
                 assert_eq!(saved.value.stranded.len(), 1, "it names no one: {}", json!(saved.value));
             }
         })

@@ -1,0 +1,17 @@
+# An edit that undid a colleague's
+
+**How it showed.** Ann opened a facility's editor. Bob closed a door and was told "Saved". Ann changed the name and was told "Saved", and the closure was gone. In the same way a move cut a
+colleague's longer appointment back, "Offer a trailer" resized a run that existed, and "Add a facility" replaced one that had just been made.
+
+**The cause.** A form sends back all that it read, and no request could say what that was. Looking again just before the save, as "Add a facility" did, only narrows the gap.
+
+**The fix** is one rule, in `freight/src/version.rs`: an edit names the version that it `replaces`, and its transaction is refused if that has changed. A plan's or a run's version is the
+height of its row, so nothing new is stored. An appointment's is its `sequence`. HTTP, the command line and Python all take it, and the console always sends it. The form of a move also
+gives way to the appointment's panel when a colleague changes it. What an edit replaces is part of what its request key knows it by, and a repeat is answered before the check, so it is
+never refused for its own change.
+
+**Tests.** `freight::versions`, which also races three edits of one version. In the browser, `test_an_edit_keeps_a_colleagues_closure`, `test_a_move_keeps_a_colleagues_new_length`,
+`test_an_offer_does_not_resize_a_colleagues_run` and `test_an_added_facility_replaces_no_colleagues`.
+
+**The cost.** No round trip and no key, since each edit read that row already. A dispatcher whose edit is refused types it again. A caller that names no version replaces whatever is
+there, as before. A cancellation names none: it gives up the appointment wherever it is.
