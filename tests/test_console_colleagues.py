@@ -94,7 +94,6 @@ def test_an_added_facility_replaces_no_colleagues(federation, desk, facility):
     assert federation.ask("b3", f"GET /v1/facilities/{id}")["name"] == "Bob's", result(page).inner_text()
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue)
 def test_a_second_tab_knows_of_an_unconfirmed_write(federation, desk, facility):
     def book_any_door(page):
         cell(page, "08:00", "3").click()
@@ -115,11 +114,35 @@ def test_a_second_tab_knows_of_an_unconfirmed_write(federation, desk, facility):
         settled(second)
     first.unroute_all(behavior="wait")
     expect(result(first)).not_to_contain_text("Not confirmed yet")
-    with known_issue():
-        assert [(each["load"], each["door"]) for each in ours(federation, "b0", facility)] == [("L1", "1")]
+    assert [(each["load"], each["door"]) for each in ours(federation, "b0", facility)] == [("L1", "1")]
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue)
+def test_an_open_tab_hears_of_an_unconfirmed_write_and_stops_asking_with_the_other(federation, desk, facility):
+    pages = first, second = desk("b0"), desk("b0")
+    expect(cell(second, "08:00", "3")).to_be_visible()
+    first.context.route("**/v1/appointments", lambda route: route.abort())
+    book(first, "08:00", "1", "L1")
+    expect(result(second)).to_contain_text("Not confirmed yet. Booking L1")
+    button(second, "Stop asking").click()
+    for page in pages:
+        expect(result(page)).to_contain_text("Look for it before you book elsewhere")
+    first.context.unroute_all(behavior="wait")
+    book(first, "10:00", "1", "L2")
+    expect(result(first)).to_contain_text("Booked L2")
+    assert [each["load"] for each in ours(federation, "b0", facility)] == ["L2"]
+
+
+def test_an_unconfirmed_write_outlasts_its_tab_and_a_sign_out(desk):
+    page = desk("b0")
+    page.route("**/v1/appointments", lambda route: route.abort())
+    book(page, "08:00", "1", "L1")
+    expect(result(page)).to_contain_text("Not confirmed yet")
+    button(page, "Sign out").click()
+    expect(page.get_by_label("Token")).to_be_visible()
+    page.close()
+    expect(result(desk("b0"))).to_contain_text("Booked L1 for 08:00")
+
+
 def test_a_form_books_what_it_shows(federation, desk, facility):
     page = desk("b0")
     request = hold(page, "**/v1/appointments")
@@ -135,8 +158,7 @@ def test_a_form_books_what_it_shows(federation, desk, facility):
     expect(field(page, "Notes")).to_have_value("Keep at -18 C")
     button(page, "Book").click()
     expect(result(page)).to_contain_text("Booked L2")
-    with known_issue():
-        assert ours(federation, "b0", facility)[1]["details"] == {"notes": "Keep at -18 C"}
+    assert ours(federation, "b0", facility)[1]["details"] == {"notes": "Keep at -18 C"}
 
 
 @pytest.mark.xfail(strict=True, raises=KnownIssue)

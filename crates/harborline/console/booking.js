@@ -18,13 +18,14 @@ const draft = { load: "", notes: "", minutes: 60 };
 export function openBooking(wish) {
   const finder = doorFinder({ ...wish, minutes: draft.minutes });
   const typed = (name, more) => h("input", { name, value: draft[name], autocomplete: "off", oninput: ({ target }) => (draft[name] = target.value), ...more });
-  async function book() {
-    const { load, notes } = draft;
+  async function book({ load: { value: load }, notes: { value: notes } }) {
     const body = { facility: finder.facility(), ...finder.chosen(), load, ...(notes && { details: { notes } }) };
     draft.minutes = body.minutes;
     const answer = await request("POST", "/v1/appointments", body, { doing: `Booking ${load}`, done: `Booked ${load}` });
     if (!answer?.isSaved) return;
-    draft.load = draft.notes = "";
+    // The next load may have been typed meanwhile.
+    if (draft.load === load) draft.load = "";
+    if (draft.notes === notes) draft.notes = "";
     if (content.isConnected) openAppointment(answer.appointment, { keepsResult: true });
   }
   const content = form(

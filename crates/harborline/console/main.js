@@ -62,7 +62,6 @@ $("sign-in").addEventListener("submit", (event) => {
 });
 $("sign-out").addEventListener("click", () => {
   token.forget();
-  sessionStorage.clear();
   location.reload();
 });
 addEventListener("hashchange", () => {

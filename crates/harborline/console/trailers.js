@@ -60,9 +60,10 @@ function openRun(trailer, day, how) {
   const [standing, owners] = [h("div.stack", h("p.quiet", "Reading…")), h("div")];
 
   async function book({ load, wanted }) {
-    const what = `${count(Number(wanted.value), "pallet")} for ${load.value}`;
-    const answer = await request("POST", `${path}/space`, { pallets: Number(wanted.value), load: load.value }, { doing: `Booking ${what}`, done: `Booked ${what}` });
-    if (answer?.isSaved) load.value = "";
+    const sent = load.value;
+    const what = `${count(Number(wanted.value), "pallet")} for ${sent}`;
+    const answer = await request("POST", `${path}/space`, { pallets: Number(wanted.value), load: sent }, { doing: `Booking ${what}`, done: `Booked ${what}` });
+    if (answer?.isSaved && load.value === sent) load.value = "";
   }
 
   let newest = null;
