@@ -189,7 +189,6 @@ def test_a_door_that_is_lost_is_not_shown_as_booked(federation, desk, facility):
         expect(page.locator("#view li", has_text="L-lost").filter(has_not=page.locator(".bad"))).to_have_count(0, timeout=LAG_MS)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue)
 def test_booked_goes_though_the_tab_was_long_hidden(federation, desk, facility):
     page = desk("b0")
     book(page, "08:00", "1", "L1")
@@ -203,11 +202,9 @@ def test_booked_goes_though_the_tab_was_long_hidden(federation, desk, facility):
         federation.run("put", "@b0/tick", "tock")
     page.evaluate(HIDE, False)
     expect(cell(page, "08:00", "1")).to_contain_text("b1")
-    with known_issue():
-        expect(result(page)).not_to_contain_text("Booked L1", timeout=LAG_MS)
+    expect(result(page)).not_to_contain_text("Booked L1", timeout=LAG_MS)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue)
 def test_booked_pallets_go_though_the_panel_is_closed(federation, desk):
     federation.ask("b3", f"PUT /v1/trailers/T-8/{DAY}", {"pallets": 8})
     page = desk("b0")
@@ -220,11 +217,9 @@ def test_booked_pallets_go_though_the_panel_is_closed(federation, desk):
     [space] = federation.ask("b0", f"GET /v1/trailers/T-8/{DAY}")["bookings"]
     federation.ask("b0", f"DELETE /v1/trailers/T-8/{DAY}/space/{space['id']}")
     expect(page.locator("#view")).to_contain_text("8 of 8 pallets free")
-    with known_issue():
-        expect(result(page)).not_to_contain_text("Booked 1 pallet", timeout=LAG_MS)
+    expect(result(page)).not_to_contain_text("Booked 1 pallet", timeout=LAG_MS)
 
 
-@pytest.mark.xfail(strict=False, reason="it depends on timing")
 def test_a_window_keeps_to_its_facility(federation, visit, facility):
     federation.add_facility("b3", f"{facility}-2", name="Second")
     link = federation.run("console")
@@ -245,7 +240,6 @@ def test_a_window_keeps_to_its_facility(federation, visit, facility):
     assert f"at {facility}." in result(page).inner_text()
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue)
 def test_an_hour_that_comes_twice_is_told_apart(federation, visit, dock):
     day = "2099-11-01"
     federation.add_facility("b0", dock, doors=["1"], hours={"sun": ["00:00", "04:00"]}, slot_minutes=60)
@@ -255,11 +249,11 @@ def test_an_hour_that_comes_twice_is_told_apart(federation, visit, dock):
     go(page, "Our day")
     times = page.locator("#view .when")
     expect(times).to_have_count(2)
-    with known_issue():
-        assert len(set(times.all_inner_texts())) == 2, times.all_inner_texts()
+    assert len(set(times.all_inner_texts())) == 2, times.all_inner_texts()
+    times.last.click()
+    expect(page.locator("#panel")).to_contain_text("01:00 (UTC-06:00) for 1 h")
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue)
 def test_a_free_time_in_another_zone_is_not_called_taken(federation, desk, facility):
     federation.add_facility("b3", f"{facility}-2", time_zone="America/New_York")
     page = desk("b0")
@@ -267,11 +261,9 @@ def test_a_free_time_in_another_zone_is_not_called_taken(federation, desk, facil
     expect(page.locator("#panel")).to_contain_text("Free at 08:00")
     field(page, "Facility").select_option(f"{facility}-2")
     expect(field(page, "Time").locator(f"[value='{DAY}T08:00:00-05:00']")).to_have_count(1)
-    with known_issue():
-        assert "08:00 is not free" not in page.locator("#panel").inner_text()
+    assert "08:00 is not free" not in page.locator("#panel").inner_text()
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue)
 def test_a_result_waits_for_one_who_looked_away(federation, desk, facility):
     page = desk("b0")
     request = hold(page, "**/v1/appointments")
@@ -285,22 +277,18 @@ def test_a_result_waits_for_one_who_looked_away(federation, desk, facility):
     if not result(page).is_visible():
         go(page, "Our day")
         expect(page.locator("#view")).to_contain_text("January 4")
-        with known_issue():
-            expect(result(page)).to_contain_text("Not booked", timeout=1000)
+        expect(result(page)).to_contain_text("Not booked", timeout=1000)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue)
 def test_an_appointment_comes_back_after_one_refusal(federation, desk, facility):
     id = federation.book("b0", facility, at("08:00"), "L1", door="1")
     page = desk("b0")
     page.route(f"**/v1/appointments/{id}", lambda route: route.fulfill(status=404, json={"error": "b0 has no appointment"}), times=1)
     cell(page, "08:00", "1").click()
     expect(page.locator("#panel")).to_contain_text("b0 has no appointment")
-    with known_issue():
-        expect(page.locator("#panel")).to_contain_text("08:00 for 1 h", timeout=2 * LAG_MS)
+    expect(page.locator("#panel")).to_contain_text("08:00 for 1 h", timeout=2 * LAG_MS)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue)
 def test_a_late_answer_is_not_told_as_the_present(federation, desk, facility):
     page = desk("b0")
 
@@ -318,5 +306,4 @@ def test_a_late_answer_is_not_told_as_the_present(federation, desk, facility):
     expect(cell(page, "08:00", "1")).to_contain_text("b1")
     page.unroute_all(behavior="wait")
     expect(result(page)).not_to_contain_text("Not confirmed yet")
-    with known_issue():
-        expect(result(page).locator(".good", has_text="Booked L1 for 08:00")).to_have_count(0, timeout=LAG_MS)
+    expect(result(page).locator(".good", has_text="Booked L1 for 08:00")).to_have_count(0, timeout=LAG_MS)

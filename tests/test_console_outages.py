@@ -2,14 +2,11 @@
 
 import re
 
-import pytest
-from conftest import KnownIssue, known_issue
 from console import LAG_MS, hold
 from playwright.sync_api import expect
 from test_console import DAY, PATIENCE_MS, at, book, browser, button, cell, desk, facility, result, size, visit  # noqa: F401
 
 
-@pytest.mark.xfail(strict=False, reason="it depends on timing")
 def test_a_read_that_hangs_is_not_called_live(federation, desk, facility):
     page = desk("b0")
     expect(cell(page, "08:00", "1")).to_have_attribute("aria-label", re.compile("free"))
@@ -19,14 +16,12 @@ def test_a_read_that_hangs_is_not_called_live(federation, desk, facility):
     expect(cell(page, "08:00", "1").filter(has_text="b1").or_(page.locator("#trouble:visible")).first).to_be_visible(timeout=2 * LAG_MS)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue)
 def test_a_write_that_hangs_is_asked_for_again(desk):
     page = desk("b0")
     request = hold(page, "**/v1/appointments")
     book(page, "08:00", "1", "L1")
     request()
-    with known_issue():
-        expect(result(page)).to_contain_text(re.compile("Booked L1|Not confirmed yet"), timeout=PATIENCE_MS)
+    expect(result(page)).to_contain_text(re.compile("Booked L1|Not confirmed yet"), timeout=PATIENCE_MS)
 
 
 def test_a_refusal_is_told_though_a_try_was_lost(federation, desk, facility):
@@ -39,7 +34,6 @@ def test_a_refusal_is_told_though_a_try_was_lost(federation, desk, facility):
     expect(result(page)).to_contain_text("closed", timeout=2 * LAG_MS)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue)
 def test_one_days_doors_are_not_shown_under_another(federation, desk, facility):
     federation.book("b0", facility, at("08:00", "2100-01-05"), "L1", door="1")
     page = desk("b0")
@@ -48,11 +42,9 @@ def test_one_days_doors_are_not_shown_under_another(federation, desk, facility):
         page.get_by_label("Day", exact=True).fill("2100-01-05")
         expect(page.locator("#trouble")).to_contain_text("does not answer")
         expect(page.get_by_label("Day", exact=True)).to_have_value("2100-01-05")
-        with known_issue():
-            expect(button(page, "08:00, door 1, free")).to_have_count(0, timeout=LAG_MS)
+        expect(button(page, "08:00, door 1, free")).to_have_count(0, timeout=LAG_MS)
 
 
-@pytest.mark.xfail(strict=False, reason="it depends on timing")
 def test_a_long_stall_is_not_blamed_on_the_peer(federation, desk):
     pages = [desk("b0"), desk("b0")]
     for page in pages:

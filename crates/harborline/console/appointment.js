@@ -6,19 +6,19 @@ import { get, url } from "./gateway.js";
 import { follow, onChange } from "./live.js";
 import { heading, openPanel } from "./panel.js";
 import { address } from "./place.js";
-import { outdate, request } from "./request.js";
+import { request } from "./request.js";
 import { session, writeButton } from "./session.js";
 import { story } from "./story.js";
-import { clock, dayInWords, dayOf, length } from "./time.js";
+import { dayInWords, dayOf, exactClock, length } from "./time.js";
 
 export function openAppointment(first, how) {
   const box = h("div.stack");
-  let shown = null;
+  let [shown, isRefused] = [null, false];
   function show(appointment) {
     // A read may be overtaken by news of a later change.
-    const isSame = shown && ["state", "start", "minutes", "door", "stranded"].every((name) => shown[name] === appointment[name]);
+    const isSame = shown && !isRefused && ["state", "start", "minutes", "door", "stranded"].every((name) => shown[name] === appointment[name]);
     if (appointment.sequence < shown?.sequence) return;
-    shown = appointment;
+    [shown, isRefused] = [appointment, false];
     if (isSame) return;
     const hadFocus = box.contains(document.activeElement);
     fill(box, describe(appointment), story(appointment));
@@ -27,11 +27,11 @@ export function openAppointment(first, how) {
   show(first);
   const run = (signal) => {
     onChange(({ appointment }) => appointment?.id === first.id && appointment.sequence > shown.sequence && show(appointment), signal);
-    const draw = (appointment) => {
-      show(appointment);
-      outdate(appointment);
-    };
-    follow(signal, { read: (signal) => get(url`/v1/appointments/${first.id}`, signal), draw, refused: (why) => fill(box, h("p", why)) });
+    function refused(why) {
+      isRefused = true;
+      fill(box, h("p", why));
+    }
+    follow(signal, { read: (signal) => get(url`/v1/appointments/${first.id}`, signal), draw: show, refused });
   };
   openPanel(box, run, how);
 }
@@ -43,7 +43,7 @@ function describe(appointment) {
   return [
     heading([load ?? "(sealed)", " ", h(`span.tag.${isBooked ? "good" : ""}`, isBooked ? "Booked" : "Cancelled")]),
     facts([
-      [isBooked ? "When" : "Was", `${clock(start)} for ${length(minutes)}, ${dayInWords(dayOf(start))}`],
+      [isBooked ? "When" : "Was", `${exactClock(start)} for ${length(minutes)}, ${dayInWords(dayOf(start))}`],
       ["Where", [doors, `, door ${door}`]],
       ...detailsIn(appointment),
       ["Id", h("code", id)],

@@ -7,7 +7,7 @@ import { POLLED_MS, follow } from "./live.js";
 import { heading, openPanel } from "./panel.js";
 import { request } from "./request.js";
 import { writeButton } from "./session.js";
-import { clock, clocks, dayOf, length, where } from "./time.js";
+import { clock, dayOf, exactClock, length, where } from "./time.js";
 
 const LENGTHS_MAX = 24;
 const DOORS_NAMED_MAX = 4;
@@ -66,7 +66,12 @@ export function openMove(appointment) {
 function doorFinder(wish) {
   let [reading, page, wanted] = [new AbortController(), null, wish.start];
   const select = (onchange, more) => h("select", { onchange, ...more });
-  const facility = select(() => search({ door: "" }), { required: "" });
+  function changeFacility() {
+    // Another facility's clocks may have another offset.
+    wanted = wanted?.slice(0, 16);
+    search({ door: "" });
+  }
+  const facility = select(changeFacility, { required: "" });
   const day = h("input", { type: "date", value: wish.day, required: "", onchange: () => day.value && search() });
   const [minutes, door] = [select(() => search({ minutes: Number(minutes.value) })), select(() => search({ door: door.value }))];
   const time = select(() => choose(time.value), { required: "", autofocus: wish.moving && "" });
@@ -86,16 +91,16 @@ function doorFinder(wish) {
     options(minutes, lengths.map((each) => [each, length(each)]), slots * plan.slot_minutes);
     options(door, [["", "First free"], ...plan.doors.map((each) => [each, each])], wish.door);
     const byStart = Map.groupBy(free.filter((each) => !door.value || each.door === door.value), (each) => each.start);
-    const name = clocks([...byStart.keys()]);
     // The earliest is offered once. After that the form never changes a time behind its user's back.
     if (!wish.moving) wanted ??= byStart.keys().next().value;
+    if (wanted) wanted = [...byStart.keys()].find((start) => start.startsWith(wanted)) ?? wanted;
     const chosen = byStart.has(wanted) ? wanted : "";
-    options(time, [["", "Choose a time"], ...[...byStart.keys()].map((start) => [start, name(start)])], chosen);
+    options(time, [["", "Choose a time"], ...[...byStart.keys()].map((start) => [start, exactClock(start)])], chosen);
     choose = (start) => {
       wanted = start;
       const doors = byStart.get(start)?.slice(0, DOORS_NAMED_MAX).map((each) => each.door);
       const lacking = start && dayOf(start) === day.value ? `${clock(start)} is not free for that long. Choose another time or door.` : "";
-      said.textContent = doors ? `Free at ${name(start)}: door ${doors.join(" or ")}.` : byStart.size ? lacking : "Nothing is free for that long on this day.";
+      said.textContent = doors ? `Free at ${exactClock(start)}: door ${doors.join(" or ")}.` : byStart.size ? lacking : "Nothing is free for that long on this day.";
     };
     choose(wanted);
   }

@@ -4,15 +4,14 @@ import { openAppointment } from "./appointment.js";
 import { openBooking } from "./booking.js";
 import { arrowKeys, count, h } from "./dom.js";
 import { get, url } from "./gateway.js";
-import { beginView, drawView, follow } from "./live.js";
+import { drawView, follow } from "./live.js";
 import { dayTools, drawTools, newButton, place } from "./place.js";
 import { session } from "./session.js";
-import { clock, dayInWords, length } from "./time.js";
+import { dayInWords, exactClock, length } from "./time.js";
 
 export function showDay(signal) {
   const { day, facility } = place();
   drawTools(dayTools, session.mayWrite && newButton("Find a door", () => openBooking({ facility, day })));
-  beginView();
   follow(signal, { read: (signal) => get(url`/v1/appointments?day=${day}`, signal), draw: (data) => draw(day, data), refused: drawView });
 }
 
@@ -23,7 +22,7 @@ function draw(day, { appointments }) {
       h(
         "button.line",
         { "data-key": each.id, onclick: () => openAppointment(each) },
-        h("span.when", h("b", clock(each.start)), " ", h("span.quiet", length(each.minutes))),
+        h("span.when", h("b", exactClock(each.start)), " ", h("span.quiet", length(each.minutes))),
         " ",
         h("span.what", h("b", each.load ?? "(sealed)"), " ", h("span.quiet", `${each.facility}, door ${each.door}`)),
         each.stranded && h("span.tag.bad", "Must be moved"),

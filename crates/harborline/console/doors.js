@@ -4,7 +4,7 @@ import { detailsOf, openAppointment } from "./appointment.js";
 import { openBooking } from "./booking.js";
 import { fill, h } from "./dom.js";
 import { get, url } from "./gateway.js";
-import { beginView, drawView, follow } from "./live.js";
+import { drawView, follow } from "./live.js";
 import { heading, openPanel } from "./panel.js";
 import { address, dayTools, drawTools, go, newButton, place } from "./place.js";
 import { session } from "./session.js";
@@ -20,7 +20,6 @@ let onDay = null;
 export function showDoors(signal) {
   const { day, facility } = place();
   drawTools(dayTools, chooser, session.mayWrite && newButton("Find a door", () => openBooking({ facility, day })));
-  beginView();
   follow(signal, { read: (signal) => get("/v1/facilities", signal), draw: ({ facilities }) => drawChooser(facilities, facility), everyMs: 60_000 });
   if (!facility) return;
   const read = async (signal) => {

@@ -2,7 +2,7 @@
 
 import { arrowKeys, facts, field, fill, form, h } from "./dom.js";
 import { get, url } from "./gateway.js";
-import { POLLED_MS, beginView, drawView, follow } from "./live.js";
+import { POLLED_MS, drawView, follow } from "./live.js";
 import { closePanel, heading, openPanel } from "./panel.js";
 import { address, drawTools, newButton } from "./place.js";
 import { request } from "./request.js";
@@ -13,7 +13,6 @@ const DAYS = { mon: "Monday", tue: "Tuesday", wed: "Wednesday", thu: "Thursday",
 
 export function showFacilities(signal) {
   drawTools(h("h2.title", "Facilities"), session.mayWrite && newButton("Add a facility", () => openEditor()));
-  beginView();
   follow(signal, { read: (signal) => get("/v1/facilities", signal), draw, everyMs: 3 * POLLED_MS });
 }
 

@@ -1,5 +1,9 @@
 // The peer's gateway, which verifies every answer before the page sees it. The token goes only in a header.
 
+/** A connection may go silent for good. A gateway answers within its patience of a minute, and speaks on a stream every 15 s. */
+export const ANSWER_MS_MAX = 70_000;
+const SILENCE_MS_MAX = 40_000;
+
 export const token = {
   get: () => localStorage.getItem("token"),
   set: (text) => localStorage.setItem("token", text.trim()),
@@ -14,9 +18,9 @@ export class Refusal extends Error {
   }
 }
 
-export async function send(path, { headers, ...options } = {}) {
+export async function send(path, { headers, signal = AbortSignal.timeout(ANSWER_MS_MAX), ...options } = {}) {
   headers = { ...headers, authorization: `Bearer ${token.get()}` };
-  const response = await fetch(path, { ...options, headers, cache: "no-store" });
+  const response = await fetch(path, { ...options, headers, signal, cache: "no-store" });
   if (!response.ok) throw new Refusal(response.status, await response.json());
   return response;
 }
@@ -36,9 +40,14 @@ export async function write({ method, path, body, name }) {
 
 /** The changes after a height. `EventSource` cannot send a header, so this reads the events itself. */
 export async function* changes(path, from, signal) {
-  const response = await send(`${path}?from=${from}`, { signal });
+  const silence = new AbortController();
+  async function soon(heard) {
+    const timer = setTimeout(() => silence.abort(), SILENCE_MS_MAX);
+    return heard.finally(() => clearTimeout(timer));
+  }
+  const response = await soon(send(`${path}?from=${from}`, { signal: AbortSignal.any([signal, silence.signal]) }));
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
-  for (let unread = "", chunk; !(chunk = await reader.read()).done; ) {
+  for (let unread = "", chunk; !(chunk = await soon(reader.read())).done; ) {
     const events = (unread + chunk.value).split("\n\n");
     unread = events.pop();
     for (const lines of events.map((event) => event.split("\n"))) {

@@ -1,13 +1,15 @@
 // Keeps a part of the page up to date. The page draws only what the log has proved, and never what it hopes is so.
 
 import { $, fill, h } from "./dom.js";
-import { changes, explain, pause, repeat } from "./gateway.js";
-import { doubt, session } from "./session.js";
+import { ANSWER_MS_MAX, changes, explain, pause, repeat } from "./gateway.js";
+import { doubt, session, untilStalled } from "./session.js";
 
 /** A part that no stream covers is read this often. */
 export const POLLED_MS = 2000;
 /** Any other is still read this often, since slots pass and a facility's plan may strand an appointment. */
 const WATCHED_MS = 15_000;
+/** A read that takes longer is doubted, and is made again with twice the time. */
+const READ_MS = 10_000;
 /** Keepers hold the last 64 blocks' changes. Older ones have to be rebuilt, and it is quicker to read afresh. */
 const RESUME_BLOCKS_MAX = 48;
 /** A browser opens six connections to a gateway, for all of its windows, and other requests need some. */
@@ -25,14 +27,20 @@ export const onChange = (listener, signal) => bus.addEventListener("changed", ({
  * `refused` is given a refusal that asking again will not mend. Without it, such a refusal is only a doubt.
  */
 export function follow(signal, { read, draw, refused, stream, everyMs = WATCHED_MS }) {
-  let [height, wanted, drawn, isReading] = [null, 0, null, false];
+  let [height, wanted, drawn, isReading, limitMs] = [null, 0, null, false, READ_MS];
   async function refresh(least = 0) {
     wanted = Math.max(wanted, least);
     if (isReading) return;
     isReading = true;
     while (!signal.aborted) {
+      if (height !== null && untilStalled().aborted) {
+        await pause(250);
+        continue;
+      }
+      const [late, began] = [AbortSignal.timeout(limitMs), performance.now()];
       try {
-        const data = await read(signal);
+        const data = await read(AbortSignal.any([signal, late]));
+        if (performance.now() - began < READ_MS) limitMs = READ_MS;
         const shown = JSON.stringify(data, (key, value) => (key === "height" ? 0 : value));
         if (signal.aborted) break;
         if (drawn !== shown) draw(data);
@@ -43,6 +51,7 @@ export function follow(signal, { read, draw, refused, stream, everyMs = WATCHED_
       } catch (error) {
         if (signal.aborted) break;
         drawn = null;
+        if (late.aborted) limitMs = Math.min(2 * limitMs, ANSWER_MS_MAX);
         if (refused && [404, 409, 422].includes(error.status)) {
           refused(error.message);
           doubt(refresh);
@@ -67,19 +76,19 @@ export function follow(signal, { read, draw, refused, stream, everyMs = WATCHED_
 export function listen(signal, path, from, heard, missed) {
   async function stream() {
     if (session.height - from() > RESUME_BLOCKS_MAX) missed(session.height);
-    for await (const event of changes(path, Math.max(from(), session.height - RESUME_BLOCKS_MAX), signal)) {
+    for await (const event of changes(path, Math.max(from(), session.height - RESUME_BLOCKS_MAX), AbortSignal.any([signal, untilStalled()]))) {
       doubt(heard);
       heard(event);
     }
   }
   repeat(signal, 250, async () => {
-    if (from() === null) return;
+    if (from() === null || untilStalled().aborted) return;
     try {
       if (await withSpareConnection(stream)) return;
       doubt(heard);
       missed(session.height);
     } catch (error) {
-      if (!signal.aborted) doubt(heard, explain(error));
+      if (!signal.aborted && !untilStalled().aborted) doubt(heard, explain(error));
     }
     await pause(POLLED_MS);
   });

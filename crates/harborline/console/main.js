@@ -5,11 +5,12 @@ import { $ } from "./dom.js";
 import { showDoors } from "./doors.js";
 import { showFacilities } from "./facilities.js";
 import { repeat, token } from "./gateway.js";
+import { beginView } from "./live.js";
 import { followAppointments } from "./news.js";
 import { showOperator } from "./operator.js";
 import { closePanel, runPanel } from "./panel.js";
 import { address, place } from "./place.js";
-import { clearResult, resumeRequest } from "./request.js";
+import { clearResult, followResult, resumeRequest } from "./request.js";
 import { forgetDoubts, pulse, session } from "./session.js";
 import { showTrailers } from "./trailers.js";
 
@@ -28,7 +29,9 @@ function route() {
     given.delete("token");
     history.replaceState(null, "", `#${given}`);
   }
-  const { view } = place();
+  const { view, facility } = place();
+  // Another window may change which facility is remembered, and this one must keep to its own.
+  if (view === "doors" && facility && !given.has("facility")) history.replaceState(null, "", address({ facility }));
   const page = !token.get() ? "sign-in" : view === "federation" ? "operator" : "work";
   for (const main of document.querySelectorAll("main")) main.hidden = main.id !== page;
   for (const link of document.querySelectorAll("nav a")) {
@@ -38,6 +41,7 @@ function route() {
   document.querySelector("nav").hidden = $("who").hidden = $("sign-out").hidden = page === "sign-in";
   if (page === "sign-in" || document.hidden) return;
 
+  if (page === "work") beginView();
   forgetDoubts();
   let isStarted = false;
   repeat(signal, 1000, async () => {
@@ -50,6 +54,7 @@ function route() {
     followAppointments(status.height, signal);
     (VIEWS[view] ?? showDay)(signal);
     runPanel(signal);
+    followResult(signal);
     resumeRequest();
   });
 }
@@ -65,9 +70,9 @@ $("sign-out").addEventListener("click", () => {
   location.reload();
 });
 addEventListener("hashchange", () => {
-  // What was said of one day or facility must not be read as being about the next.
+  // What was said of one day or facility must not be read as being about the next. What was out of sight is yet to be read.
   closePanel();
-  clearResult();
+  if (!$("work").hidden) clearResult();
   route();
 });
 // Another tab has signed in or out.

@@ -17,7 +17,7 @@ const latencies = new Map();
 
 export async function showOperator(status, signal) {
   // A peer that is not healthy says so with its status code, and still gives its figures.
-  const health = await get("/v1/health", signal).catch((error) => error.body?.shards && error.body);
+  const health = await get("/v1/health", AbortSignal.any([signal, AbortSignal.timeout(5000)])).catch((error) => error.body?.shards && error.body);
   if (!health) return;
   drawHealth(status, health);
   const now = Date.now();

@@ -4,17 +4,18 @@
 // it, and every tab that knows of it sends it again under its first name until it has the result. It takes effect once.
 
 import { $, fill, h, number } from "./dom.js";
-import { Refusal, explain, pause, write } from "./gateway.js";
-import { announce, onChange } from "./live.js";
+import { Refusal, explain, get, pause, url, write } from "./gateway.js";
+import { POLLED_MS, announce, follow, onChange } from "./live.js";
 import { session } from "./session.js";
-import { where } from "./time.js";
+import { dayOf, exactClock, where } from "./time.js";
 
 const RETRY_MS = 2000;
 
 /** The write that this tab is seeing through. */
 let sending = null;
-/** The appointment or the trailer space that the result on screen speaks of, as it then was. */
+/** The `path` of what the result on screen speaks of, how to tell that the result `isPast`, and what to do once it is `outdated`. */
 let subject = null;
+let [following, page] = [new AbortController(), AbortSignal.abort()];
 
 /** Another firm's peer may come to have this address, and must not be sent this firm's write. */
 const slot = () => `pending ${session.broker}`;
@@ -75,15 +76,19 @@ function abandon(sent) {
   say("wary", `${sent.words.doing} may still be saved. Look for it before you book elsewhere.`);
 }
 
-function conclude(answer, { words }) {
+function conclude(answer, { path, words }) {
   const [{ result, height, appointment }, isSaved] = [answer, ["booked", "done"].includes(answer.result)];
   if (isSaved) {
     say("good", [h("b", words.done), appointment && ` ${appointment.sequence ? "to" : "for"} ${where(appointment)}`, ".", height && ` Certified in block ${number(height)}.`]);
-    subject = appointment ?? (answer.space && { ...answer.space, height });
+    // The answer to a repeat tells of a time that may be long past, and its dispatcher has yet to hear of it.
+    const outdated = answer.repeat ? () => say("wary", `${words.done}, but it has been changed or given up since.`) : clearResult;
+    const { space } = answer;
+    if (appointment) speakOf({ outdated, path: url`/v1/appointments/${appointment.id}`, isPast: (now) => now.id === appointment.id && now.sequence > appointment.sequence });
+    if (space) speakOf({ outdated, path: path.replace(/\/space$/, ""), isPast: (run) => run.height >= height && run.bookings?.every(({ id }) => id !== space.id) });
     announce(height ?? 0, appointment);
   } else {
     // A dispatcher needs neither the offsets of the gateway's times nor the names of its parameters.
-    const words = answer.message.replace(/(\d{4}-\d\d-\d\d)T(\d\d:\d\d):00[+-]\d\d:\d\d/g, "$2 on $1");
+    const words = answer.message.replace(/\d{4}-\d\d-\d\dT\d\d:\d\d:00[+-]\d\d:\d\d/g, (time) => (Date.parse(time) ? `${exactClock(time)} on ${dayOf(time)}` : time));
     say(result === "taken" ? "wary" : "bad", words.replace("with `strand`", "all the same"));
   }
   return { ...answer, isSaved };
@@ -96,19 +101,38 @@ function sayUnconfirmed(sent) {
 }
 
 function say(tone, words, button) {
-  subject = null;
+  speakOf(null);
   const dismiss = !sending && h("button.close", { onclick: clearResult, "aria-label": "Dismiss" }, "×");
   fill($("result"), h(`div.note.${tone}`, h("p", words), button, dismiss));
 }
 
 /** A write that is not settled stays on screen. */
-export const clearResult = () => sending || fill($("result"));
+export function clearResult() {
+  if (sending) return;
+  speakOf(null);
+  fill($("result"));
+}
 
-/** "Booked" goes once a colleague has moved or cancelled that appointment. */
-export const outdate = (appointment) => subject && appointment?.id === subject.id && appointment.sequence > subject.sequence && clearResult();
+function speakOf(what) {
+  subject = what;
+  followResult(page);
+}
 
-/** Likewise once a colleague has given that trailer space back. */
-export const outdateSpace = (run) => subject?.pallets && run.height >= subject.height && !run.bookings.some(({ id }) => id === subject.id) && clearResult();
+/** "Booked" goes once a colleague has moved, cancelled or given back what was booked, whatever else is on screen. */
+export function followResult(signal) {
+  following.abort();
+  [following, page] = [new AbortController(), signal];
+  if (!subject) return;
+  const { path } = subject;
+  async function read(signal) {
+    const now = await get(path, signal);
+    if (!signal.aborted) outdate(now);
+    return now;
+  }
+  follow(AbortSignal.any([following.signal, page]), { read, draw() {}, refused() {}, everyMs: POLLED_MS });
+}
+
+const outdate = (now) => now && subject?.isPast(now) && subject.outdated();
 
 onChange(({ appointment }) => outdate(appointment));
 addEventListener("storage", () => !document.hidden && pending()?.isUnconfirmed && resumeRequest());

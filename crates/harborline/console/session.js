@@ -5,6 +5,10 @@ import { explain, get, token } from "./gateway.js";
 
 export const session = { broker: null, mayWrite: false, isHalted: false, height: 0 };
 
+let flowing = new AbortController();
+/** Aborts when the log stalls. Reads and streams would then only wait, on the connections that the status needs. */
+export const untilStalled = () => flowing.signal;
+
 /** For each part of the page that could not be kept up to date, why not. */
 const doubts = new Map();
 /** The tone, the state and the trouble that the last status gave. */
@@ -18,6 +22,8 @@ export async function pulse(signal) {
     const [status, me] = await Promise.all([get("/v1/status", soon), get("/v1/me", soon)]);
     if (session.broker && session.mayWrite !== me.may_write) location.reload();
     Object.assign(session, { broker: me.broker, mayWrite: me.may_write, height: status.height });
+    if (status.stuck) flowing.abort();
+    else if (flowing.signal.aborted) flowing = new AbortController();
     const whose = me.name === "owner" ? ` on ${status.name}` : `, as ${me.name}`;
     fill($("who"), h("b", status.broker), h("span.quiet", whose, !me.may_write && " (read only)"));
     const block = `block ${number(status.height)}`;

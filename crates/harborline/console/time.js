@@ -18,8 +18,24 @@ export function length(minutes) {
 /** Names each of a day's `starts`. When the clocks go back an hour comes twice, and only its offset tells which. */
 export function clocks(starts) {
   const isTwice = (start) => starts.some((other) => other !== start && other.slice(0, 16) === start.slice(0, 16));
-  return (start) => (isTwice(start) ? `${clock(start)} (UTC${start.slice(19)})` : clock(start));
+  return (start) => (isTwice(start) ? withOffset(start) : clock(start));
+}
+
+const withOffset = (start) => `${clock(start)} (UTC${start.slice(19)})`;
+
+let zones = null;
+const named = new Map();
+
+/** The same for a time that stands alone. It names no zone, so it keeps its offset if it comes twice in any that has that offset. */
+export function exactClock(start) {
+  // No zone puts its clocks back by day.
+  if (clock(start) >= "04:00" && clock(start) < "22:00") return clock(start);
+  zones ??= Intl.supportedValuesOf("timeZone").map((timeZone) => new Intl.DateTimeFormat("en-GB", { timeZone, timeStyle: "short" }));
+  const shows = (zone, minutes) => zone.format(Date.parse(start) + minutes * 60_000) === clock(start);
+  const isTwice = (zone) => shows(zone, 0) && [-120, -60, -30, 30, 60, 120].some((minutes) => shows(zone, minutes));
+  if (!named.has(start)) named.set(start, zones.some(isTwice) ? withOffset(start) : clock(start));
+  return named.get(start);
 }
 
 /** An appointment's door and time. */
-export const where = ({ facility, door, start }) => `${clock(start)} on ${dayInWords(dayOf(start))}, door ${door} at ${facility}`;
+export const where = ({ facility, door, start }) => `${exactClock(start)} on ${dayInWords(dayOf(start))}, door ${door} at ${facility}`;

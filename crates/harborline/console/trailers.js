@@ -2,10 +2,10 @@
 
 import { arrowKeys, count, field, fill, form, h } from "./dom.js";
 import { get, url } from "./gateway.js";
-import { POLLED_MS, beginView, drawView, follow } from "./live.js";
+import { POLLED_MS, drawView, follow } from "./live.js";
 import { heading, openPanel } from "./panel.js";
 import { dayTools, drawTools, newButton, place } from "./place.js";
-import { outdateSpace, request } from "./request.js";
+import { request } from "./request.js";
 import { session, writeButton } from "./session.js";
 import { dayInWords } from "./time.js";
 
@@ -15,7 +15,6 @@ const RUNS_READ_MAX = 12;
 export function showTrailers(signal) {
   const { day } = place();
   drawTools(dayTools, session.mayWrite && newButton("Offer a trailer", () => openOffer(day)));
-  beginView();
   async function read(signal) {
     const { height, trailers } = await get(url`/v1/trailers?day=${day}`, signal);
     const whole = (run, at) => (at < RUNS_READ_MAX ? get(url`/v1/trailers/${run.trailer}/${day}`, signal) : run);
@@ -87,7 +86,6 @@ function openRun(trailer, day, how) {
   }
 
   function draw(run) {
-    outdateSpace(run);
     const hadFocus = standing.contains(document.activeElement);
     fill(standing, h("p.room", `${run.free} of ${count(run.pallets, "pallet")} free`, gauge(run)), h("ul.plain", run.bookings.map(booking)));
     if (hadFocus) standing.closest("#panel").focus();
