@@ -1,6 +1,6 @@
 //! Days and times as people type them. The gateway is sent only dates, and times with an offset.
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use freight::Facility;
 use jiff::Timestamp;
 use jiff::civil::{Date, Time};
@@ -44,6 +44,11 @@ pub fn start(text: &str, zone: impl FnOnce() -> Result<TimeZone>) -> Result<Stri
     let malformed = || format!("{text:?} is not a time, as in '2027-01-04 08:00' or 'tomorrow 08:00'");
     let ((date, time), zone) = (text.split_once([' ', 'T']).with_context(malformed)?, zone()?);
     let date: Date = day(date, || Ok(zone.clone()))?.parse().ok().with_context(malformed)?;
+    if let Ok(instant) = format!("{date}T{time}").parse::<Timestamp>() {
+        return Ok(instant.display_with_offset(zone.to_offset(instant)).to_string());
+    }
+    // jiff would read a time of day, and drop whatever follows it.
+    ensure!(time.bytes().all(|byte| byte.is_ascii_digit() || byte == b':'), malformed());
     let wall = date.to_datetime(time.parse::<Time>().ok().with_context(malformed)?);
     let instant = zone.to_ambiguous_timestamp(wall).unambiguous().map_err(|_| {
         anyhow!("the clocks change then, so {wall} comes twice or never. Add the offset that you mean, as in -05:00")
@@ -60,6 +65,7 @@ mod tests {
         let start = |text| start(text, || Ok(TimeZone::get("America/Chicago")?)).ok();
         assert_eq!(start("2027-07-05 08:00").unwrap(), "2027-07-05T08:00:00-05:00");
         assert_eq!(start("2027-11-07T01:30-06:00").unwrap(), "2027-11-07T01:30-06:00");
+        assert!(start("tomorrow 09:00[Asia/Tokyo]").is_none());
         assert_eq!(
             [start("2027-11-07 01:30"), start("2027-03-14 02:30"), start("08:00")],
             [None, None, None]

@@ -6,7 +6,6 @@ use super::{DAY, always_open, columns, wish, with};
 use crate::harness::{Federation, run};
 
 #[test]
-#[should_panic(expected = "12:00+08:00 was booked as")]
 fn an_offset_after_tomorrow_is_obeyed_or_refused() {
     let federation = Federation::start("");
     federation.peers[0].expect(200, "PUT /v1/facilities/F", always_open("Asia/Tokyo", 30));
