@@ -13,7 +13,8 @@ Exit codes:
   2  a mistake in the command, which saved nothing
   3  taken, no longer yours to release or move, or proved by `outcome` not to be saved
   4  undecided: it may still be saved, so look up its ticket, or run it again under its request key, before booking elsewhere
-  5  denied; nothing was saved";
+  5  denied; nothing was saved
+  6  `book-csv` booked some rows, and others were invalid, failed or were denied";
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {

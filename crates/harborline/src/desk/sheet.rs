@@ -6,7 +6,7 @@ use std::io::stdout;
 use std::path::Path;
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use proofs::registry::{Registry, Right, Topic};
 use proofs::{BrokerId, Key, Value};
 use rayon::prelude::*;
@@ -51,7 +51,9 @@ struct Clerk<'a> {
 
 pub fn run(gateway: &Remote, file: &Path, is_dry_run: bool, how: &How) -> Result<ExitCode> {
     let unread = || format!("nothing changed: cannot read {}", file.display());
-    let mut reader = csv::ReaderBuilder::new().flexible(true).from_path(file).with_context(unread)?;
+    let text = std::fs::read(file).with_context(unread)?;
+    check_quotes(&text).with_context(unread)?;
+    let mut reader = csv::ReaderBuilder::new().flexible(true).from_reader(&text[..]);
     let headers = reader.headers().with_context(unread)?.clone();
     let column = |name: &str| headers.iter().position(|header| header.trim().eq_ignore_ascii_case(name));
     let columns = column("key").zip(column("value"));
@@ -87,10 +89,11 @@ pub fn run(gateway: &Remote, file: &Path, is_dry_run: bool, how: &How) -> Result
     };
 
     let threads = rayon::ThreadPoolBuilder::new().num_threads(ROWS_AT_ONCE).build()?;
-    let (mut out, mut worst) = (csv::Writer::from_writer(stdout()), Verdict::Booked);
+    let (mut out, mut worst, mut has_booked) = (csv::Writer::from_writer(stdout()), Verdict::Booked, false);
     for rows in rows.chunks(16 * ROWS_AT_ONCE) {
         for line in threads.install(|| rows.par_iter().with_max_len(1).map(judge).collect::<Vec<_>>()) {
             worst = worst.max(line.result);
+            has_booked |= line.result == Verdict::Booked;
             // The exit code must tell the truth even if no one reads the words.
             if how.json { say!("{}", serde_json::json!(line)) } else { _ = out.serialize(line) }
         }
@@ -98,11 +101,39 @@ pub fn run(gateway: &Remote, file: &Path, is_dry_run: bool, how: &How) -> Result
     }
     Ok(ExitCode::from(match worst {
         Verdict::Booked | Verdict::Already | Verdict::Free => 0,
+        Verdict::Invalid | Verdict::Failed | Verdict::Denied if has_booked => 6,
         Verdict::Invalid | Verdict::Failed => 1,
         Verdict::Taken => 3,
         Verdict::Unknown => 4,
         Verdict::Denied => 5,
     }))
+}
+
+/// The reader takes all that follows a stray quote for one value, up to the next quote or the end, rows and all.
+fn check_quotes(text: &[u8]) -> Result<()> {
+    let is_edge = |byte: &u8| b",\r\n".contains(byte);
+    let mut rest = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text);
+    while !rest.is_empty() {
+        let (mut is_quoted, opens) = (false, rest[0] == b'"');
+        let mut end = rest.len();
+        for (at, byte) in rest.iter().enumerate() {
+            if opens && *byte == b'"' {
+                is_quoted = !is_quoted;
+            } else if !is_quoted && is_edge(byte) {
+                end = at;
+                break;
+            } else if opens && !is_quoted {
+                is_quoted = true;
+                break;
+            }
+        }
+        if is_quoted {
+            let line = 1 + text[..text.len() - rest.len()].iter().filter(|byte| **byte == b'\n').count();
+            bail!("a quote opens a field on line {line}, and none closes it at that field's end");
+        }
+        rest = rest.get(end + 1..).unwrap_or_default();
+    }
+    Ok(())
 }
 
 fn rights(dir: &Path, broker: &str) -> Result<(Registry, BrokerId)> {
@@ -151,5 +182,20 @@ impl Clerk<'_> {
             (Ending::Unknown, _) => Verdict::Unknown,
         };
         Ok((verdict, answer.message))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_quote_that_opens_a_field_must_close_it() {
+        for sound in ["", "a,\"\"", "\u{feff}\"a\",\"b,\n\"\"c\"\"\"\r\n", "a,53\" trailer\n"] {
+            assert!(check_quotes(sound.as_bytes()).is_ok(), "{sound:?}");
+        }
+        for broken in ["a,\"b\nc,d\n", "a,\"b\nc,\"d\"\n", "\"a\"b", "\"a\"\""] {
+            assert!(check_quotes(broken.as_bytes()).is_err(), "{broken:?}");
+        }
     }
 }

@@ -110,9 +110,9 @@ fn each_row_of_a_csv_file_gets_its_own_result_and_a_dry_run_changes_nothing() {
     ];
     fs::write(federation.path("day.csv"), format!("\u{feff}note,Key,value\r\n{}\r\n", rows.join("\r\n")))
         .unwrap();
-    let results = |flags: &str| {
+    let results = |flags: &str, code| {
         let ran = federation.run(&format!("book-csv day.csv --json {flags}"));
-        assert_eq!(ran.code, Some(1), "{ran:?}");
+        assert_eq!(ran.code, Some(code), "{ran:?}");
         let lines = ran.out.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
         lines
             .map(|line| format!("{} {}", line["row"], line["result"].as_str().unwrap()))
@@ -126,7 +126,10 @@ fn each_row_of_a_csv_file_gets_its_own_result_and_a_dry_run_changes_nothing() {
         ("", "already"),
         ("--dry-run", "already"),
     ] {
-        assert_eq!(results(flags), format!("2 {first}, 3 taken, 4 denied, 5 invalid, 6 invalid, 7 invalid"));
+        assert_eq!(
+            results(flags, if first == "booked" { 6 } else { 1 }),
+            format!("2 {first}, 3 taken, 4 denied, 5 invalid, 6 invalid, 7 invalid")
+        );
     }
     has(&federation.peers[0].get("/v1/keys/dock/D/day/0900"), json!({"value": "L1, \"urgent\""}));
 }

@@ -5,7 +5,6 @@ use std::fs;
 use crate::harness::{Federation, SLOT};
 
 #[test]
-#[should_panic(expected = "rows were dropped")]
 fn a_csv_file_with_an_unclosed_quote_is_not_reported_as_all_booked() {
     let federation = Federation::start("");
     fs::write(federation.path("day.csv"), "key,value\ndock/D/0800,\"L1\ndock/D/0900,L2\ndock/D/1000,L3\n")
@@ -15,7 +14,6 @@ fn a_csv_file_with_an_unclosed_quote_is_not_reported_as_all_booked() {
 }
 
 #[test]
-#[should_panic(expected = "a row was booked, and its code means")]
 fn book_csv_exits_with_no_code_that_says_nothing_was_saved_once_it_has_booked_a_row() {
     let federation = Federation::start("");
     fs::write(federation.path("day.csv"), format!("key,value\n{SLOT},L1\nno-folder,L2\n")).unwrap();

@@ -1,0 +1,13 @@
+# Rows that `book-csv` dropped
+
+**How it showed.** After a quote that was never closed, the rest of the file was booked as one value, and the exit code was 0. And a file with one bad row exited with 1, "this command saved
+nothing", after it had booked the others.
+
+**The cause.** The CSV reader never fails on quotes. The exit code was the worst row's.
+
+**The fix.** The file is refused, before any row is booked, unless each quote that opens a field is closed at that field's end. That also catches a stray quote that a later row's quote closes.
+Where 1 or 5 would say that nothing was saved and a row was booked, the code is 6.
+
+**Tests.** `a_quote_that_opens_a_field_must_close_it`, and the module `sheets`. The test of `book-csv` in `laptops` expected the false 1, and now expects 6 of the run that books.
+
+**The cost.** A field such as `"a"b`, which was read as `ab`, is refused.
