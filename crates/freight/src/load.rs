@@ -33,8 +33,26 @@ fn depth(value: &serde_json::Value) -> usize {
     }
 }
 
+/// A whole number beyond 64 bits has been rounded by the time that it is parsed.
+fn may_be_rounded(value: &serde_json::Value) -> bool {
+    match value {
+        serde_json::Value::Array(items) => items.iter().any(may_be_rounded),
+        serde_json::Value::Object(fields) => fields.values().any(may_be_rounded),
+        _ => value.is_f64() && value.as_f64().is_some_and(|number| number.abs() >= 2f64.powi(63)),
+    }
+}
+
 impl Load {
     pub fn new(load: &str, details: Option<&Details>) -> Result<Self, Error> {
+        let load = Self::within_limits(load, details)?;
+        require!(
+            !load.details.values().any(may_be_rounded),
+            "a number in the details is too large to be kept exactly: put it in quotes"
+        );
+        Ok(load)
+    }
+
+    fn within_limits(load: &str, details: Option<&Details>) -> Result<Self, Error> {
         let load = Self { load: load.to_owned(), details: details.cloned().unwrap_or_default() };
         require!(
             !load.load.trim().is_empty() && load.load.len() <= LOAD_BYTES_MAX,
@@ -54,7 +72,7 @@ impl Load {
     /// A modified client can seal anything, so what is opened is held to the same limits.
     fn parse(text: &[u8]) -> Option<Self> {
         let Self { load, details } = serde_json::from_slice(text).ok()?;
-        Self::new(&load, Some(&details)).ok()
+        Self::within_limits(&load, Some(&details)).ok()
     }
 
     pub fn seal(&self, place: &Key, recipients: [PeerKey; 2]) -> Value {

@@ -236,6 +236,7 @@ impl Schedule {
         self.check_length(minutes)?;
         let (span, slot) = (Span::new(start, minutes), self.plan.slot_minutes);
         require!(start > now, "{} is in the past", start.in_zone(&self.zone));
+        require!(span.end <= Minute::HORIZON, "an appointment must end before the year 9000");
         require!(
             start.floor(self.cell_minutes()) == start
                 && self.since_opening(start).is_none_or(|since| since.is_multiple_of(slot)),

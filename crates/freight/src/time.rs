@@ -26,6 +26,9 @@ impl Minute {
     /// Later than any time that can be booked.
     pub const NEVER: Self = Self(3_700_000_000);
 
+    /// The start of the last year in `YEARS`. What ends by then lies within them, by any facility's clocks.
+    pub const HORIZON: Self = Self(3_697_423_200);
+
     /// Reads an RFC 3339 time.
     pub fn parse(text: &str) -> Result<Self, Error> {
         let instant = text.parse::<Timestamp>().ok();

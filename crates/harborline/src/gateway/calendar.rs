@@ -3,7 +3,7 @@
 use axum::extract::{Query, State};
 use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use axum::response::IntoResponse;
-use freight::Appointment;
+use freight::{Appointment, Error};
 use ics::components::Property;
 use ics::properties::{Description, DtEnd, DtStart, Location, Sequence, Summary};
 use ics::{Event, ICalendar};
@@ -41,8 +41,15 @@ pub async fn calendar(
     let mut feed = ICalendar::new("2.0", "-//Harborline//Appointments//EN");
     feed.push(Property::new("X-WR-CALNAME", text(&format!("{} appointments", freight.broker_name()))));
     feed.push(Property::new("X-PUBLISHED-TTL", "PT15M"));
+    let facility = match &wanted.facility {
+        Some(id) => match freight.facility(id).await {
+            Err(Error::Invalid(why)) => return Err(Error::NotFound(why).into()),
+            found => Some(found?.id),
+        },
+        None => None,
+    };
     for appointment in freight.appointments_on(&days).await?.appointments {
-        if wanted.facility.as_ref().is_none_or(|id| id.trim().eq_ignore_ascii_case(&appointment.facility))
+        if facility.as_ref().is_none_or(|id| id.eq_ignore_ascii_case(&appointment.facility))
             && let Some(event) = event(&appointment, now)
         {
             feed.add_event(event);

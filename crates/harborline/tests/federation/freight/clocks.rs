@@ -62,7 +62,6 @@ fn a_past_day_still_shows_its_appointments_after_the_slot_length_changes() {
 }
 
 #[test]
-#[should_panic(expected = "b1 has no appointment")]
 fn the_last_day_that_can_be_booked_loses_no_appointment() {
     let federation = Federation::start("");
     let [owner, acme, ..] = &federation.peers[..] else { panic!() };
@@ -76,7 +75,6 @@ fn the_last_day_that_can_be_booked_loses_no_appointment() {
 }
 
 #[test]
-#[should_panic(expected = "the request had no answer")]
 fn the_last_day_that_can_be_booked_makes_no_request_panic() {
     let federation = Federation::start("");
     let [owner, acme, rogue, _] = &federation.peers[..] else { panic!() };

@@ -81,7 +81,6 @@ fn an_edit_that_strands_an_appointment_does_not_answer_that_it_stranded_none() {
 }
 
 #[test]
-#[should_panic(expected = "the appointment is not in")]
 fn a_calendar_finds_its_facility_however_that_is_spaced() {
     let federation = Federation::start("");
     let acme = &federation.peers[1];
@@ -95,7 +94,6 @@ fn a_calendar_finds_its_facility_however_that_is_spaced() {
 }
 
 #[test]
-#[should_panic(expected = "it was rounded")]
 fn a_large_number_in_a_loads_details_is_kept_whole_or_refused() {
     const NUMBER: &str = "100614141123456789012";
     let federation = Federation::start("");
