@@ -15,7 +15,6 @@ HIDE = """hidden => {
 }"""
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue)
 def test_an_edit_keeps_a_colleagues_closure(federation, desk, facility):
     ann, bob = desk("b3"), desk("b3")
     edit(ann, facility)
@@ -27,11 +26,9 @@ def test_an_edit_keeps_a_colleagues_closure(federation, desk, facility):
     field(ann, "Name").fill("A new name")
     button(ann, "Save").click()
     settled(ann)
-    with known_issue():
-        assert federation.ask("b3", f"GET /v1/facilities/{facility}")["closures"] == [{"start": DAY, "end": DAY, "door": "1"}], result(ann).inner_text()
+    assert federation.ask("b3", f"GET /v1/facilities/{facility}")["closures"] == [{"start": DAY, "end": DAY, "door": "1"}], result(ann).inner_text()
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue)
 def test_a_move_keeps_a_colleagues_new_length(federation, desk, facility):
     id = federation.book("b0", facility, at("08:00"), "L1", door="1")
     page = desk("b0")
@@ -48,11 +45,9 @@ def test_a_move_keeps_a_colleagues_new_length(federation, desk, facility):
         field(page, "Time").select_option(label="09:00")
         button(page, "Move it").click()
         settled(page)
-    with known_issue():
-        assert (ours(federation, "b0", facility)[0]["minutes"], "From 08:00" in said) == (180, False)
+    assert (ours(federation, "b0", facility)[0]["minutes"], "From 08:00" in said) == (180, False)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue)
 def test_an_offer_does_not_resize_a_colleagues_run(federation, desk):
     page = desk("b0")
     go(page, "Trailers")
@@ -62,11 +57,28 @@ def test_an_offer_does_not_resize_a_colleagues_run(federation, desk):
     expect(page.locator("#view")).to_contain_text("10 of 10 pallets free")
     button(page, "Offer it").click()
     settled(page)
-    with known_issue():
-        assert federation.ask("b0", f"GET /v1/trailers/T-7/{DAY}")["pallets"] == 10, result(page).inner_text()
+    assert federation.ask("b0", f"GET /v1/trailers/T-7/{DAY}")["pallets"] == 10, result(page).inner_text()
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue)
+def test_a_resize_keeps_a_colleagues_and_can_then_be_made_again(federation, desk):
+    run = f"/v1/trailers/T-6/{DAY}"
+    federation.ask("b0", f"PUT {run}", {"pallets": 10})
+    page = desk("b0")
+    go(page, "Trailers")
+    button(page, re.compile("^T-6")).click()
+    field(page, "Pallets in all").fill("26")
+    federation.ask("b0", f"PUT {run}", {"pallets": 8})
+    expect(page.locator("#panel")).to_contain_text("8 of 8 pallets free")
+    button(page, "Resize").click()
+    expect(result(page)).to_contain_text("has been changed since you read it")
+    expect(field(page, "Pallets in all")).to_have_value("8")
+    for pallets in [12, 14]:
+        field(page, "Pallets in all").fill(str(pallets))
+        button(page, "Resize").click()
+        expect(result(page)).to_contain_text("Resized T-6")
+        expect(page.locator("#panel")).to_contain_text(f"{pallets} of {pallets} pallets free")
+
+
 def test_an_added_facility_replaces_no_colleagues(federation, desk, facility):
     page, id = desk("b3"), f"{facility}-2"
     go(page, "Facilities")
@@ -79,11 +91,9 @@ def test_an_added_facility_replaces_no_colleagues(federation, desk, facility):
     federation.add_facility("b3", id, name="Bob's")
     request().continue_()
     settled(page)
-    with known_issue():
-        assert federation.ask("b3", f"GET /v1/facilities/{id}")["name"] == "Bob's", result(page).inner_text()
+    assert federation.ask("b3", f"GET /v1/facilities/{id}")["name"] == "Bob's", result(page).inner_text()
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue)
 def test_a_second_tab_knows_of_an_unconfirmed_write(federation, desk, facility):
     def book_any_door(page):
         cell(page, "08:00", "3").click()
@@ -104,11 +114,35 @@ def test_a_second_tab_knows_of_an_unconfirmed_write(federation, desk, facility):
         settled(second)
     first.unroute_all(behavior="wait")
     expect(result(first)).not_to_contain_text("Not confirmed yet")
-    with known_issue():
-        assert [(each["load"], each["door"]) for each in ours(federation, "b0", facility)] == [("L1", "1")]
+    assert [(each["load"], each["door"]) for each in ours(federation, "b0", facility)] == [("L1", "1")]
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue)
+def test_an_open_tab_hears_of_an_unconfirmed_write_and_stops_asking_with_the_other(federation, desk, facility):
+    pages = first, second = desk("b0"), desk("b0")
+    expect(cell(second, "08:00", "3")).to_be_visible()
+    first.context.route("**/v1/appointments", lambda route: route.abort())
+    book(first, "08:00", "1", "L1")
+    expect(result(second)).to_contain_text("Not confirmed yet. Booking L1")
+    button(second, "Stop asking").click()
+    for page in pages:
+        expect(result(page)).to_contain_text("Look for it before you book elsewhere")
+    first.context.unroute_all(behavior="wait")
+    book(first, "10:00", "1", "L2")
+    expect(result(first)).to_contain_text("Booked L2")
+    assert [each["load"] for each in ours(federation, "b0", facility)] == ["L2"]
+
+
+def test_an_unconfirmed_write_outlasts_its_tab_and_a_sign_out(desk):
+    page = desk("b0")
+    page.route("**/v1/appointments", lambda route: route.abort())
+    book(page, "08:00", "1", "L1")
+    expect(result(page)).to_contain_text("Not confirmed yet")
+    button(page, "Sign out").click()
+    expect(page.get_by_label("Token")).to_be_visible()
+    page.close()
+    expect(result(desk("b0"))).to_contain_text("Booked L1 for 08:00")
+
+
 def test_a_form_books_what_it_shows(federation, desk, facility):
     page = desk("b0")
     request = hold(page, "**/v1/appointments")
@@ -124,8 +158,7 @@ def test_a_form_books_what_it_shows(federation, desk, facility):
     expect(field(page, "Notes")).to_have_value("Keep at -18 C")
     button(page, "Book").click()
     expect(result(page)).to_contain_text("Booked L2")
-    with known_issue():
-        assert ours(federation, "b0", facility)[1]["details"] == {"notes": "Keep at -18 C"}
+    assert ours(federation, "b0", facility)[1]["details"] == {"notes": "Keep at -18 C"}
 
 
 @pytest.mark.xfail(strict=True, raises=KnownIssue)
@@ -156,7 +189,6 @@ def test_a_door_that_is_lost_is_not_shown_as_booked(federation, desk, facility):
         expect(page.locator("#view li", has_text="L-lost").filter(has_not=page.locator(".bad"))).to_have_count(0, timeout=LAG_MS)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue)
 def test_booked_goes_though_the_tab_was_long_hidden(federation, desk, facility):
     page = desk("b0")
     book(page, "08:00", "1", "L1")
@@ -170,11 +202,9 @@ def test_booked_goes_though_the_tab_was_long_hidden(federation, desk, facility):
         federation.run("put", "@b0/tick", "tock")
     page.evaluate(HIDE, False)
     expect(cell(page, "08:00", "1")).to_contain_text("b1")
-    with known_issue():
-        expect(result(page)).not_to_contain_text("Booked L1", timeout=LAG_MS)
+    expect(result(page)).not_to_contain_text("Booked L1", timeout=LAG_MS)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue)
 def test_booked_pallets_go_though_the_panel_is_closed(federation, desk):
     federation.ask("b3", f"PUT /v1/trailers/T-8/{DAY}", {"pallets": 8})
     page = desk("b0")
@@ -187,11 +217,9 @@ def test_booked_pallets_go_though_the_panel_is_closed(federation, desk):
     [space] = federation.ask("b0", f"GET /v1/trailers/T-8/{DAY}")["bookings"]
     federation.ask("b0", f"DELETE /v1/trailers/T-8/{DAY}/space/{space['id']}")
     expect(page.locator("#view")).to_contain_text("8 of 8 pallets free")
-    with known_issue():
-        expect(result(page)).not_to_contain_text("Booked 1 pallet", timeout=LAG_MS)
+    expect(result(page)).not_to_contain_text("Booked 1 pallet", timeout=LAG_MS)
 
 
-@pytest.mark.xfail(strict=False, reason="it depends on timing")
 def test_a_window_keeps_to_its_facility(federation, visit, facility):
     federation.add_facility("b3", f"{facility}-2", name="Second")
     link = federation.run("console")
@@ -212,7 +240,6 @@ def test_a_window_keeps_to_its_facility(federation, visit, facility):
     assert f"at {facility}." in result(page).inner_text()
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue)
 def test_an_hour_that_comes_twice_is_told_apart(federation, visit, dock):
     day = "2099-11-01"
     federation.add_facility("b0", dock, doors=["1"], hours={"sun": ["00:00", "04:00"]}, slot_minutes=60)
@@ -222,11 +249,11 @@ def test_an_hour_that_comes_twice_is_told_apart(federation, visit, dock):
     go(page, "Our day")
     times = page.locator("#view .when")
     expect(times).to_have_count(2)
-    with known_issue():
-        assert len(set(times.all_inner_texts())) == 2, times.all_inner_texts()
+    assert len(set(times.all_inner_texts())) == 2, times.all_inner_texts()
+    times.last.click()
+    expect(page.locator("#panel")).to_contain_text("01:00 (UTC-06:00) for 1 h")
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue)
 def test_a_free_time_in_another_zone_is_not_called_taken(federation, desk, facility):
     federation.add_facility("b3", f"{facility}-2", time_zone="America/New_York")
     page = desk("b0")
@@ -234,11 +261,9 @@ def test_a_free_time_in_another_zone_is_not_called_taken(federation, desk, facil
     expect(page.locator("#panel")).to_contain_text("Free at 08:00")
     field(page, "Facility").select_option(f"{facility}-2")
     expect(field(page, "Time").locator(f"[value='{DAY}T08:00:00-05:00']")).to_have_count(1)
-    with known_issue():
-        assert "08:00 is not free" not in page.locator("#panel").inner_text()
+    assert "08:00 is not free" not in page.locator("#panel").inner_text()
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue)
 def test_a_result_waits_for_one_who_looked_away(federation, desk, facility):
     page = desk("b0")
     request = hold(page, "**/v1/appointments")
@@ -252,22 +277,18 @@ def test_a_result_waits_for_one_who_looked_away(federation, desk, facility):
     if not result(page).is_visible():
         go(page, "Our day")
         expect(page.locator("#view")).to_contain_text("January 4")
-        with known_issue():
-            expect(result(page)).to_contain_text("Not booked", timeout=1000)
+        expect(result(page)).to_contain_text("Not booked", timeout=1000)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue)
 def test_an_appointment_comes_back_after_one_refusal(federation, desk, facility):
     id = federation.book("b0", facility, at("08:00"), "L1", door="1")
     page = desk("b0")
     page.route(f"**/v1/appointments/{id}", lambda route: route.fulfill(status=404, json={"error": "b0 has no appointment"}), times=1)
     cell(page, "08:00", "1").click()
     expect(page.locator("#panel")).to_contain_text("b0 has no appointment")
-    with known_issue():
-        expect(page.locator("#panel")).to_contain_text("08:00 for 1 h", timeout=2 * LAG_MS)
+    expect(page.locator("#panel")).to_contain_text("08:00 for 1 h", timeout=2 * LAG_MS)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue)
 def test_a_late_answer_is_not_told_as_the_present(federation, desk, facility):
     page = desk("b0")
 
@@ -285,5 +306,4 @@ def test_a_late_answer_is_not_told_as_the_present(federation, desk, facility):
     expect(cell(page, "08:00", "1")).to_contain_text("b1")
     page.unroute_all(behavior="wait")
     expect(result(page)).not_to_contain_text("Not confirmed yet")
-    with known_issue():
-        expect(result(page).locator(".good", has_text="Booked L1 for 08:00")).to_have_count(0, timeout=LAG_MS)
+    expect(result(page).locator(".good", has_text="Booked L1 for 08:00")).to_have_count(0, timeout=LAG_MS)

@@ -7,7 +7,7 @@ import { POLLED_MS, follow } from "./live.js";
 import { heading, openPanel } from "./panel.js";
 import { request } from "./request.js";
 import { writeButton } from "./session.js";
-import { clock, clocks, dayOf, length, where } from "./time.js";
+import { clock, dayOf, exactClock, length, where } from "./time.js";
 
 const LENGTHS_MAX = 24;
 const DOORS_NAMED_MAX = 4;
@@ -18,13 +18,14 @@ const draft = { load: "", notes: "", minutes: 60 };
 export function openBooking(wish) {
   const finder = doorFinder({ ...wish, minutes: draft.minutes });
   const typed = (name, more) => h("input", { name, value: draft[name], autocomplete: "off", oninput: ({ target }) => (draft[name] = target.value), ...more });
-  async function book() {
-    const { load, notes } = draft;
+  async function book({ load: { value: load }, notes: { value: notes } }) {
     const body = { facility: finder.facility(), ...finder.chosen(), load, ...(notes && { details: { notes } }) };
     draft.minutes = body.minutes;
     const answer = await request("POST", "/v1/appointments", body, { doing: `Booking ${load}`, done: `Booked ${load}` });
     if (!answer?.isSaved) return;
-    draft.load = draft.notes = "";
+    // The next load may have been typed meanwhile.
+    if (draft.load === load) draft.load = "";
+    if (draft.notes === notes) draft.notes = "";
     if (content.isConnected) openAppointment(answer.appointment, { keepsResult: true });
   }
   const content = form(
@@ -42,20 +43,35 @@ export function openBooking(wish) {
 export function openMove(appointment) {
   const { id, facility, start, minutes, load } = appointment;
   const finder = doorFinder({ facility, day: dayOf(start), minutes, moving: id });
+  // The board does not know an appointment's sequence, and gives -1. If 0 is wrong, the move is only refused.
+  let replaces = Math.max(appointment.sequence, 0);
+  function draw(now) {
+    if (now.sequence < replaces) return;
+    if (["state", "start", "minutes", "door"].every((name) => now[name] === appointment[name])) replaces = now.sequence;
+    else openAppointment(now, { keepsResult: true });
+  }
   async function move() {
-    const answer = await request("POST", url`/v1/appointments/${id}/move`, finder.chosen(), { doing: `Moving ${load}`, done: `Moved ${load}` });
+    const answer = await request("POST", url`/v1/appointments/${id}/move`, { ...finder.chosen(), replaces }, { doing: `Moving ${load}`, done: `Moved ${load}` });
     if (answer?.isSaved && content.isConnected) openAppointment(answer.appointment, { keepsResult: true });
   }
   const back = h("button", { type: "button", onclick: () => openAppointment(appointment) }, "Leave it");
   const content = form(move, heading(`Move ${load}`, `From ${where(appointment)}`), finder.fields, h("div.row", writeButton("Move it"), back), h("p.quiet", "If the new time is taken first, you keep the old one."));
-  openPanel(content, finder.run);
+  openPanel(content, (signal) => {
+    follow(signal, { read: (signal) => get(url`/v1/appointments/${id}`, signal), draw, everyMs: POLLED_MS });
+    finder.run(signal);
+  });
 }
 
 /** The fields that choose a facility, a day, a length, a door and a time. `run` keeps their choices true. */
 function doorFinder(wish) {
   let [reading, page, wanted] = [new AbortController(), null, wish.start];
   const select = (onchange, more) => h("select", { onchange, ...more });
-  const facility = select(() => search({ door: "" }), { required: "" });
+  function changeFacility() {
+    // Another facility's clocks may have another offset.
+    wanted = wanted?.slice(0, 16);
+    search({ door: "" });
+  }
+  const facility = select(changeFacility, { required: "" });
   const day = h("input", { type: "date", value: wish.day, required: "", onchange: () => day.value && search() });
   const [minutes, door] = [select(() => search({ minutes: Number(minutes.value) })), select(() => search({ door: door.value }))];
   const time = select(() => choose(time.value), { required: "", autofocus: wish.moving && "" });
@@ -75,16 +91,16 @@ function doorFinder(wish) {
     options(minutes, lengths.map((each) => [each, length(each)]), slots * plan.slot_minutes);
     options(door, [["", "First free"], ...plan.doors.map((each) => [each, each])], wish.door);
     const byStart = Map.groupBy(free.filter((each) => !door.value || each.door === door.value), (each) => each.start);
-    const name = clocks([...byStart.keys()]);
     // The earliest is offered once. After that the form never changes a time behind its user's back.
     if (!wish.moving) wanted ??= byStart.keys().next().value;
+    if (wanted) wanted = [...byStart.keys()].find((start) => start.startsWith(wanted)) ?? wanted;
     const chosen = byStart.has(wanted) ? wanted : "";
-    options(time, [["", "Choose a time"], ...[...byStart.keys()].map((start) => [start, name(start)])], chosen);
+    options(time, [["", "Choose a time"], ...[...byStart.keys()].map((start) => [start, exactClock(start)])], chosen);
     choose = (start) => {
       wanted = start;
       const doors = byStart.get(start)?.slice(0, DOORS_NAMED_MAX).map((each) => each.door);
       const lacking = start && dayOf(start) === day.value ? `${clock(start)} is not free for that long. Choose another time or door.` : "";
-      said.textContent = doors ? `Free at ${name(start)}: door ${doors.join(" or ")}.` : byStart.size ? lacking : "Nothing is free for that long on this day.";
+      said.textContent = doors ? `Free at ${exactClock(start)}: door ${doors.join(" or ")}.` : byStart.size ? lacking : "Nothing is free for that long on this day.";
     };
     choose(wanted);
   }

@@ -71,7 +71,9 @@ fn an_edit_that_strands_an_appointment_does_not_answer_that_it_stranded_none() {
             let client = Client::connect_through(config, |network| Failing(network, false.into())).unwrap();
             let (_, owner) = federation.program(&client, 0).await;
             let without_a = serde_json::from_value(plan(&["B"])).unwrap();
-            if let Ok(saved) = owner.put_facility("F", &without_a, Stranding::Allow, None).await {
+            if let Ok(saved) =
+                owner.put_facility("F", &without_a, freight::Replaces::Any, Stranding::Allow, None).await
+            {
                 assert_eq!(saved.value.stranded.len(), 1, "it names no one: {}", json!(saved.value));
             }
         })
@@ -79,7 +81,6 @@ fn an_edit_that_strands_an_appointment_does_not_answer_that_it_stranded_none() {
 }
 
 #[test]
-#[should_panic(expected = "the appointment is not in")]
 fn a_calendar_finds_its_facility_however_that_is_spaced() {
     let federation = Federation::start("");
     let acme = &federation.peers[1];
@@ -93,7 +94,6 @@ fn a_calendar_finds_its_facility_however_that_is_spaced() {
 }
 
 #[test]
-#[should_panic(expected = "it was rounded")]
 fn a_large_number_in_a_loads_details_is_kept_whole_or_refused() {
     const NUMBER: &str = "100614141123456789012";
     let federation = Federation::start("");
