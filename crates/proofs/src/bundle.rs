@@ -124,6 +124,10 @@ impl Contents {
                 let is_that_shard = entry.shard == shard && entry.height >= since && !chunks.is_empty();
                 BadProof::unless(is_that_shard, "this is not that shard's snapshot")?;
                 BadProof::unless(
+                    since < settings.origin || entry.folded_through() >= settings.origin,
+                    "the snapshot is of no use without blocks from before the recovery",
+                )?;
+                BadProof::unless(
                     chunks.iter().all(|chunk| chunk.len <= CHUNK_BYTES_MAX),
                     "a chunk is too large",
                 )?;

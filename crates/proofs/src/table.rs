@@ -270,6 +270,11 @@ pub struct EntryProof {
 }
 
 impl EntryProof {
+    /// The height up to which the entry's tree has every write.
+    pub fn folded_through(&self) -> Height {
+        if self.entry.head == self.entry.folded { self.height } else { self.entry.folded.height }
+    }
+
     /// The root of the table of which the claim is true.
     pub fn table(&self) -> Result<Hash, BadProof> {
         let entries = self.path.root(self.entry.leaf(), self.shard.0.into(), self.shards.count() as u64)?;

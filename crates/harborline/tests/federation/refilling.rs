@@ -80,9 +80,7 @@ fn a_quiet_shard_comes_back_from_its_snapshot() {
 
 #[test]
 fn a_shard_that_was_quiet_across_a_recovery_comes_back_from_its_snapshot() {
-    may_fail("no peer holds what was asked for", || {
-        a_snapshot_refills_a_quiet_shard(true);
-    });
+    a_snapshot_refills_a_quiet_shard(true);
 }
 
 #[test]
@@ -127,16 +125,14 @@ fn a_booking_from_before_a_recovery_keeps_its_history_and_its_receipt() {
 
 #[test]
 fn a_recovered_federation_with_short_epochs_archives_its_first() {
-    may_fail("no epoch is archived", || {
-        let mut federation = Federation::start("--peers 4 --shards 2 --epoch-blocks 8");
-        let archived = |status: &Value| status["archive"]["archived_epoch"].as_u64().unwrap();
-        hurry_until(&federation.peers[0], "some epochs are archived", |status| archived(status) > 3);
-        let last = federation.peers[0].height();
-        federation.stop(Signal::TERM);
-        federation.run("dev recover").says(0, "resumes it");
-        federation.resume();
-        let peer = &federation.peers[0];
-        hurry_until(peer, "25 epochs have passed", |status| status["height"].as_u64().unwrap() > last + 200);
-        assert_ne!(archived(&peer.get("/v1/status")), 0, "no epoch is archived");
-    });
+    let mut federation = Federation::start("--peers 4 --shards 2 --epoch-blocks 8");
+    let archived = |status: &Value| status["archive"]["archived_epoch"].as_u64().unwrap();
+    hurry_until(&federation.peers[0], "some epochs are archived", |status| archived(status) > 3);
+    let last = federation.peers[0].height();
+    federation.stop(Signal::TERM);
+    federation.run("dev recover").says(0, "resumes it");
+    federation.resume();
+    let peer = &federation.peers[0];
+    hurry_until(peer, "25 epochs have passed", |status| status["height"].as_u64().unwrap() > last + 200);
+    assert_ne!(archived(&peer.get("/v1/status")), 0, "no epoch is archived");
 }

@@ -149,12 +149,16 @@ impl Draft<'_> {
         }
     }
 
-    /// Comes before any keeper is let go, since a recovered registry has the old federation's vaults.
-    pub(super) fn open_archive(&mut self, genesis: &Header) {
+    /// A recovered federation numbers its epochs afresh, so no peer may take the old vaults for its own.
+    pub(super) fn close_archive(&mut self) {
         let busy = self.registry.rows.vaults.iter().flat_map(|(_, vault)| vault.peers());
         BTreeSet::from_iter(busy)
             .into_iter()
             .for_each(|id| _ = self.edit(id, |entry| entry.duties = List::default()));
+        (self.registry.rows.vaults, self.registry.rows.head.archive) = Default::default();
+    }
+
+    pub(super) fn open_archive(&mut self, genesis: &Header) {
         let (rows, shards) = (&mut self.registry.rows, self.settings.shards);
         rows.vaults = shards.all().map(|_| Vault::default()).collect();
         rows.head.archive =

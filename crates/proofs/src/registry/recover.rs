@@ -25,6 +25,7 @@ impl Registry {
         let mut draft = self.draft(settings, last, last.header.time);
         dropped.peers.iter().for_each(|peer| draft.revoke(*peer));
         dropped.brokers.iter().try_for_each(|broker| draft.decree(&Decree::Remove(*broker)))?;
+        draft.close_archive();
         let (mut registry, origin) = (draft.registry, draft.height);
         for (id, entry) in registry.clone().rows.peers.iter() {
             let is_present = entry.peer.address.is_some() && alive(&entry.peer.key);

@@ -37,6 +37,8 @@ pub struct Restored {
     pub shard: Shard,
     pub asked: Bookmark,
     pub folded: Link,
+    /// There is no run after `folded` up to this height.
+    pub through: Height,
     pub chunk: ProvenChunk,
     pub next: Bookmark,
 }
@@ -125,6 +127,7 @@ impl Reader {
                     shard,
                     asked,
                     folded: proof.entry.folded,
+                    through: proof.folded_through(),
                     chunk,
                     next,
                 }))

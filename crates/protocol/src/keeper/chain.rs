@@ -47,6 +47,11 @@ impl Chain {
         (self.head, self.through) = (start, start.height);
     }
 
+    /// Takes a certified entry's word that there is no run after the head up to `height`.
+    pub fn pass(&mut self, height: Height) {
+        self.through = self.through.max(height);
+    }
+
     /// Takes back stored runs, if they lead from `start` to `head`.
     pub fn resume(&mut self, start: Link, runs: &[Run], head: Link, through: Height) {
         self.restart(start);

@@ -33,6 +33,8 @@ impl Restoring {
 impl Holding {
     pub fn take_snapshot(&self, commission: Arc<Commission>, context: &mut Context) -> Option<()> {
         let (Stage::Serving(versions), newest) = (&self.stage, self.newest()?) else { return None };
+        // The archive must be able to do without the blocks from before a recovery, so their runs are folded first.
+        (newest.folded_through() >= context.origin).then_some(())?;
         let job =
             Job::snapshot(&context.disk, self.spell, versions.of(&newest.entry)?, newest.clone(), commission);
         context.effects.push(Effect::Work(job));
@@ -62,12 +64,12 @@ impl Holding {
 
     pub fn restored(
         &mut self,
-        Restored { asked, folded, chunk, next, .. }: &Restored,
+        Restored { asked, folded, through, chunk, next, .. }: &Restored,
         context: &mut Context,
     ) {
         let restoring = &self.search.restoring;
         let is_first = !restoring.is_begun();
-        let is_no_help = is_first && self.mark.whole.is_some() && folded.height <= self.chain.through();
+        let is_no_help = is_first && self.mark.whole.is_some() && *through <= self.chain.through();
         if restoring.tries == 0 || restoring.next != *asked || is_no_help {
             return;
         }
@@ -76,6 +78,9 @@ impl Holding {
             return self.start_afresh(context);
         }
         if self.copy(*folded, is_first, chunk.clone(), context) {
+            if is_first {
+                self.chain.pass(*through);
+            }
             self.search.restoring = match chunk.next {
                 Some(_) => Restoring { next: next.clone(), ..Restoring::default() },
                 None => Restoring { ask_at: context.now + TRIES_MAX * PATIENCE, ..Restoring::default() },
