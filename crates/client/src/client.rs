@@ -74,6 +74,7 @@ pub struct Core {
     pub remotes: Remotes,
     pub keepers: Keepers,
     pub archive: Archive,
+    pub leaves: Mutex<protocol::archive::Leaves>,
     pub known: Known,
     pub outbox: Outbox,
     /// Bounds the searches for transactions that are overdue, since a partition makes them all so at once.
@@ -158,6 +159,7 @@ impl Client {
             remotes: Remotes::new(Hash(random.random())),
             keepers: Keepers::new(config.genesis.federation().settings.shards),
             archive: Archive::default(),
+            leaves: Mutex::default(),
             known: Known::new(&config.genesis),
             outbox: Outbox::default(),
             searches: Semaphore::new(32),

@@ -2,6 +2,7 @@
 //!
 //! Whatever a claim needs is asked of the peer that made it. So a liar can hold up only its own answers.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -14,6 +15,7 @@ use proofs::genesis::Settings;
 use proofs::log::ConsistencyProof;
 use proofs::pool::Pool;
 use proofs::{BadProof, CertifiedHeader, Epoch, Height};
+use protocol::archive::Part;
 use protocol::message::{Advance, Answer, Question};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -57,6 +59,11 @@ impl Client {
     pub async fn committee(&self, header: &CertifiedHeader) -> Result<Committee, Error> {
         if header.epoch == Epoch(0) {
             return Err(Error::BadRequest("genesis has no committee: ask for a later block"));
+        }
+        if header.height < self.core.settings().origin {
+            return Err(Error::BadRequest(
+                "a committee from before a recovery is gone: ask for a later block",
+            ));
         }
         let pool = self.core.pool(header.epoch, self.core.deadline()).await?;
         Ok(pool.committee(header.sealed().votes.statement.round))
@@ -129,6 +136,11 @@ impl Core {
     pub async fn header(&self, height: Height, deadline: Instant) -> Result<CertifiedHeader, Error> {
         if let Some(header) = self.trust.read().header(height) {
             return Ok(header.clone());
+        }
+        match height.cmp(&self.settings().origin) {
+            Ordering::Less => return Ok(Box::pin(self.former(height, Part::Header, deadline)).await?.0),
+            Ordering::Equal => return Ok(CertifiedHeader::genesis(&self.config.genesis)),
+            Ordering::Greater => {}
         }
         let ask = |from: Arc<Remote>| async move { self.certify(&from, height, None).await };
         let from_pool = |deadline| self.ask_members(Pace::Prompt, deadline, ask);

@@ -53,7 +53,9 @@ impl Client {
         let mut writes = Vec::new();
         while let Some((header, body)) = blocks.try_next().await? {
             writes.extend(body.rows(header.height).filter(|row| row.key == *key).map(|row| {
-                let id = body.transactions[row.position.index as usize].transaction.id(self.genesis().id());
+                let id = body.transactions[row.position.index as usize]
+                    .transaction
+                    .id(self.genesis().id_at(header.height));
                 Written { row, time: header.time, id }
             }));
         }
@@ -77,8 +79,14 @@ impl Client {
             let found = route.ok_or(Trouble::Cannot(Cannot::NotHeld))?;
             Ok((found.0.verify(self.genesis(), first, found.1.clone())?, Some(found)))
         };
-        let found =
-            core.ask_members(Pace::Prompt, deadline.min(Instant::now() + LANDMARK_TIME_MAX), ask).await;
+        let found = match block.height < first.height {
+            // A recovery's genesis vouches for every block before it.
+            true => None,
+            false => core
+                .ask_members(Pace::Prompt, deadline.min(Instant::now() + LANDMARK_TIME_MAX), ask)
+                .await
+                .ok(),
+        };
         let ((mut last, landmark), mut epochs) = (found.unwrap_or((first.clone(), None)), Vec::new());
         while last.height < block.height {
             let epoch: Epoch = last.epoch.next();

@@ -35,6 +35,7 @@ mod error;
 pub mod export;
 mod fate;
 mod follow;
+mod former;
 mod history;
 mod keepers;
 mod leap;

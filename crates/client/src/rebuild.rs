@@ -14,6 +14,7 @@ use proofs::pool::{MemberId, Pool};
 use proofs::succession::Handed;
 use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{BadProof, CertifiedHeader, FederationId, Height, codec};
+use protocol::archive::Part;
 use protocol::message::{Answer, Question};
 use protocol::recovery::open_inherited;
 use tokio::sync::OnceCell;
@@ -77,7 +78,10 @@ impl Core {
                 .ok_or(Error::NotHeld)
         };
         let from_archive = |deadline| self.archived_pieces(header.height, deadline);
-        let pieces = self.pool_or_archive(header.height, deadline, from_seats, from_archive).await?;
+        let pieces = match header.height < self.settings().origin {
+            true => Box::pin(self.former(header.height, Part::Body, deadline)).await?.1,
+            false => self.pool_or_archive(header.height, deadline, from_seats, from_archive).await?,
+        };
         pieces.rebuild().and_then(|bytes| codec::decode(&bytes).ok()).ok_or(Error::NotHeld)
     }
 
@@ -154,7 +158,7 @@ impl Core {
     ) -> Result<Searched, Error> {
         let rebuild = |height| async move {
             let (header, body) = self.body(height, deadline).await?;
-            Ok::<_, Error>((header, body.outcomes(self.config.genesis.id())))
+            Ok::<_, Error>((header, body.outcomes(self.config.genesis.id_at(height))))
         };
         let outcomes = |height| async move {
             self.rebuilt.at(height).get_or_try_init(|| rebuild(height)).await.cloned()

@@ -64,7 +64,7 @@ pub struct Appointments {
 pub struct AppointmentHistory {
     /// The certified height up to which the history is proved complete.
     pub height: u64,
-    /// Oldest first. Those from before the federation was founded or recovered are left out.
+    /// Oldest first. Those from before the federation was founded are left out.
     pub revisions: Vec<Revision>,
 }
 
@@ -209,12 +209,15 @@ impl Freight {
         self.client().receipt(&key, found.ok_or_else(none)?).await?.ok_or_else(none)
     }
 
-    /// The record's key, the blocks of this log that wrote the record, and the height up to which that is proved.
+    /// The record's key, the blocks that wrote the record, and the height up to which that is proved.
     async fn heights(&self, id: &str) -> Result<(Key, Vec<Height>, Height), Error> {
         let (key, (_, height)) = (self.record_key(id)?, self.placed(id).await?);
         let proven = self.client().history(&key, height).await?;
-        let origin = self.client().genesis().federation().settings.origin;
-        Ok((key, proven.heights().iter().copied().filter(|each| *each > origin).collect(), proven.height()))
+        Ok((
+            key,
+            proven.heights().iter().copied().filter(|each| *each > Height(0)).collect(),
+            proven.height(),
+        ))
     }
 
     /// Each record with its load.

@@ -18,7 +18,7 @@ export function story({ id }) {
 
 async function tell(id) {
   const { revisions, height } = await get(url`/v1/appointments/${id}/history`);
-  if (!revisions.length) return h("p.quiet", "It has not changed since the federation was founded or recovered.");
+  if (!revisions.length) return h("p.quiet", "It has not changed since the federation was founded.");
   const block = await get(`/v1/blocks/${revisions.at(-1).height}`);
   const line = ({ appointment, time, height }) => {
     const deed = appointment.state === "cancelled" ? [h("b", "Cancelled")] : [h("b", appointment.sequence ? "Moved" : "Booked"), appointment.sequence ? " to " : " for ", where(appointment)];

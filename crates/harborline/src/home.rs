@@ -143,7 +143,22 @@ impl Home {
     /// Where all that is left of its present federation goes, if that is recovered. Once this folder exists, the peer has
     /// retired for good: a salvage that it has given would otherwise vouch for the end of a log that has gone on.
     pub fn retired(&self) -> Result<PathBuf> {
-        Ok(self.0.join(format!("retired-{}", hex::encode(&read_front(&self.0)?.id().0.0[..4]))))
+        Ok(self.retired_from(read_front(&self.0)?.id()))
+    }
+
+    fn retired_from(&self, federation: FederationId) -> PathBuf {
+        self.0.join(format!("retired-{}", hex::encode(&federation.0.0[..4])))
+    }
+
+    /// What it has left of the federations that `genesis` was recovered from.
+    pub fn retired_before(&self, genesis: &Genesis) -> Vec<peer::Retired> {
+        let open = |(id, _)| {
+            let dir = Some(self.retired_from(id)).filter(|dir| dir.join("data").exists())?;
+            let old =
+                read_front(&dir).inspect_err(|why| tracing::warn!("cannot serve the old blocks: {why:#}"));
+            Some(peer::Retired { genesis: old.ok().filter(|old| old.id() == id)?, data: dir.join("data") })
+        };
+        genesis.lineage().filter_map(open).collect()
     }
 
     /// The file that it gives the other brokers when it retires.

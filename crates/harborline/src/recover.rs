@@ -18,7 +18,7 @@ use protocol::recovery::{CannotRecover, LastBlocks, Loss, Remains, Salvage};
 use crate::home::{self, Home};
 
 /// The files that brokers send each other start with this. The last byte is the format's version.
-const MAGIC: &[u8] = b"harborline recovery\0\x02";
+const MAGIC: &[u8] = b"harborline recovery\0\x03";
 
 /// This file lies in the `retired-` folder from when a peer retires to give a salvage until it has its new `data`. Without
 /// it, the peer's folder may be a backup from before the recovery, and the peer may have voted since.
@@ -72,7 +72,7 @@ enum LossKind {
     Notarized,
     /// Confirmed blocks that cannot be rebuilt
     Blocks,
-    /// Shards that no surviving keeper can serve
+    /// Shards that neither a surviving keeper nor the survivors' archive can supply
     Shards,
 }
 
@@ -109,7 +109,7 @@ pub fn salvage(home: &Home) -> Result<Salvage> {
     let (file, secrets) = (home.salvage()?, home.secrets()?);
     if !file.exists() {
         let genesis = home.genesis(&secrets.key())?;
-        let salvage = peer::salvage(&home.data(), &genesis, &SecretKey::from_seed(secrets.identity))?;
+        let salvage = gather(home, &genesis)?;
         let retired = home.retired()?;
         if !retired.exists() {
             fs::create_dir(&retired)?;
@@ -118,6 +118,11 @@ pub fn salvage(home: &Home) -> Result<Salvage> {
         write(&file, &salvage)?;
     }
     read_salvage(&file, &home::read_front(home.dir())?)
+}
+
+fn gather(home: &Home, genesis: &Genesis) -> Result<Salvage> {
+    let secret = SecretKey::from_seed(home.secrets()?.identity);
+    Ok(peer::salvage(&home.data(), &home.retired_before(genesis), genesis, &secret)?)
 }
 
 fn read_salvage(file: &Path, old: &Genesis) -> Result<Salvage> {
@@ -195,8 +200,8 @@ fn explain(loss: &Loss) -> (LossKind, String) {
         Loss::Shards(shards) => (
             LossKind::Shards,
             format!(
-                "These shards are on no surviving keeper's disk, whole and up to the blocks that are handed on, so \
-                 they cannot be read unless a keeper that has them comes back: {}.",
+                "These shards cannot be put together from the surviving keepers' disks, the last blocks and the \
+                 survivors' pieces of the archive, so they cannot be read unless a peer that has them comes back: {}.",
                 list(shards)
             ),
         ),
@@ -231,7 +236,7 @@ pub fn accept(home: &Home, genesis: &Genesis, blocks: Option<&Path>) -> Result<(
     home.check_secrets(&secrets, &old)?;
     let tip = match home.salvage()?.exists() {
         true => salvage(home)?.tip,
-        false => peer::salvage(&home.data(), &old, &SecretKey::from_seed(secrets.identity))?.tip,
+        false => gather(home, &old)?.tip,
     };
     let refused = "nothing changed: that genesis cannot be accepted";
     genesis.check_succeeds(old.id(), &tip).context(refused)?;

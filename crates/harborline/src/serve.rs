@@ -127,6 +127,7 @@ async fn serve(
         listen: settings.listen.clone(),
         relay: settings.relay,
         data: home.data(),
+        retired: home.retired_before(&genesis),
         threads: settings.threads.get(),
         sent_bytes_per_s: settings
             .upload_kb_per_s

@@ -278,6 +278,7 @@ pub fn samples() -> Vec<Message> {
         Question::Registry(Topic::Archivists(Shard(0))),
         Question::Archive(archive::Question::Contents(bundle)),
         Question::Archive(archive::Question::Pieces { bundle, first: 0, count: 2 }),
+        Question::Archive(archive::Question::Former { block: first, with_pieces: true }),
         Question::Outcome { id, after: Height(0) },
         Question::Feed { height: Height(1), shards: List::first_of([log.shard(KEY)]) },
     ];

@@ -30,6 +30,23 @@ pub enum CannotStart {
     Thread(io::Error),
 }
 
+/// The data that a recovery set aside, with the genesis of the federation that it is of.
+pub struct Retired {
+    pub genesis: Genesis,
+    pub data: PathBuf,
+}
+
+/// One that cannot be read is done without, as a lost one is.
+pub fn open_retired(all: &[Retired]) -> Vec<Stored> {
+    let open = |Retired { genesis, data }: &Retired| {
+        let opened = Store::open_retired(Arc::new(Directory(data.clone())), genesis);
+        opened
+            .inspect_err(|error| tracing::warn!("cannot serve the old blocks in {}: {error}", data.display()))
+            .ok()
+    };
+    all.iter().filter_map(open).collect()
+}
+
 /// Prepares a founder's folder. Do this once for a key: it lets the peer vote without asking how it voted before.
 pub fn found(data: &Path, federation: FederationId) -> Result<(), CannotStart> {
     let data = Data::lock(data)?;
@@ -47,9 +64,15 @@ pub fn rows_file(data: &Path) -> PathBuf {
 }
 
 /// Reads what a stopped peer holds of the end of the log.
-pub fn salvage(data: &Path, genesis: &Genesis, secret: &SecretKey) -> Result<Salvage, CannotStart> {
+pub fn salvage(
+    data: &Path,
+    retired: &[Retired],
+    genesis: &Genesis,
+    secret: &SecretKey,
+) -> Result<Salvage, CannotStart> {
     let data = Data::lock(data)?;
     let (store, journal) = data.store(genesis.id())?;
+    store.set_retired(open_retired(retired));
     Ok(Salvage::gather(genesis, secret, &Stored::new(genesis, store.shelf()), journal, &*data.rows()?))
 }
 

@@ -93,7 +93,9 @@ impl Kind {
             | Message::Answer { answer: Answer::Keeper(_), .. } => Self::Rows,
             Message::Parcel(_)
             | Message::Ask { question: Question::Archive(_), .. }
-            | Message::Answer { answer: Answer::Pieces(_) | Answer::Contents(_), .. } => Self::Archive,
+            | Message::Answer {
+                answer: Answer::Pieces(_) | Answer::Contents(_) | Answer::Former(_), ..
+            } => Self::Archive,
             Message::Submit { .. }
             | Message::Relay(_)
             | Message::Receipts { .. }

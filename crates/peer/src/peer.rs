@@ -23,7 +23,7 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 use crate::CannotStart;
-use crate::data::Data;
+use crate::data::{Data, Retired};
 use crate::inbox::Rank;
 use crate::metrics::Metrics;
 use crate::roles::{Machines, Roles};
@@ -44,6 +44,8 @@ pub struct Config {
     /// The folder for all that the peer stores. It is made if it is missing, and so is one beside it, whose name ends in
     /// `.note`, by which the peer can tell that this one is old.
     pub data: PathBuf,
+    /// It goes on serving the blocks and snapshots that it had before each recovery.
+    pub retired: Vec<Retired>,
     /// About how many cores the peer may keep busy.
     pub threads: usize,
     /// The most that it sends to others.

@@ -20,7 +20,7 @@ use protocol::node::{self, Node};
 use protocol::time::{Now, Tick};
 use store::Store;
 
-use crate::data::Data;
+use crate::data::{Data, open_retired};
 use crate::inbox::{Inbox, Rank, Taken};
 use crate::metrics::Metrics;
 use crate::post::{HOLD_BACK, Post};
@@ -84,6 +84,7 @@ impl Roles {
         let genesis: &Genesis = &config.genesis;
         let listener = Some(links::Listener::bind(&config.listen)?);
         let (store, journal) = data.store(genesis.id())?;
+        store.set_retired(open_retired(&config.retired));
         let rows = data.rows()?;
 
         let (started, mut effects) = (Instant::now(), Effects::default());

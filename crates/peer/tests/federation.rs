@@ -78,6 +78,7 @@ impl Federation {
             listen: self.addresses[number].clone(),
             relay: false,
             data: self.data(number),
+            retired: Vec::new(),
             threads: 1 + number,
             sent_bytes_per_s: None,
             trust_disk: false,

@@ -98,6 +98,11 @@ impl Leaf {
         self.before.is_well_formed() && self.before.size() == self.header.height.0
     }
 
+    /// Of the earlier blocks whose roots this leaf gives, the first that is at `height` or later.
+    pub fn towards(&self, height: Height) -> Option<BlockId> {
+        self.before.first_with(height.0).map(|(size, root)| BlockId { height: Height(size).previous(), root })
+    }
+
     /// A subtree that ends with this leaf, or that lies on the edge of the log before it.
     pub fn subtree(&self, subtree: Subtree) -> Option<Hash> {
         self.before.subtree(self.header.leaf_hash(), subtree)

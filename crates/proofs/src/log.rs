@@ -65,6 +65,12 @@ impl Frontier {
         Self { size: self.size.saturating_add(1), subtrees: List::first_of(subtrees) }
     }
 
+    /// The size and root of the smallest tree that has leaf `index` and ends with one of this edge's subtrees.
+    pub fn first_with(&self, index: u64) -> Option<(u64, Hash)> {
+        let (count, last) = (1..).zip(cover(0, self.size)).find(|(_, subtree)| subtree.end > index)?;
+        Some((last.end, join(self.subtrees.iter().take(count).copied())?))
+    }
+
     fn completed_by(&self, leaf: Hash, level: u32) -> Hash {
         self.subtrees.iter().rev().take(level as usize).fold(leaf, |right, left| node_hash(left, &right))
     }

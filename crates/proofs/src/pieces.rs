@@ -34,7 +34,7 @@ pub struct Coded {
 }
 
 /// One peer's pieces, with the hashes that tie them to the root.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Share {
     seats: Seats,
     pieces: List<Bytes, PIECES_NEEDED>,

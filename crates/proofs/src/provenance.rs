@@ -87,6 +87,7 @@ impl ReceiptFile {
         let writes: Vec<_> =
             body.rows(block.header.height).filter(|row| row.position.index == index).collect();
         BadProof::unless(!writes.is_empty(), "that transaction wrote nothing")?;
-        Ok(Committed { block, id: body.transactions[index as usize].transaction.id(genesis.id()), writes })
+        let id = body.transactions[index as usize].transaction.id(genesis.id_at(block.header.height));
+        Ok(Committed { block, id, writes })
     }
 }

@@ -162,6 +162,7 @@ pub enum Answer {
     Contents(Box<Contents>),
     Pieces(archive::Pieces),
     Inherited(Box<Leaf>, Share),
+    Former(Box<archive::FormerBlock>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
@@ -308,6 +309,7 @@ impl Message {
                         | Answer::Contents(_)
                         | Answer::Pieces(_)
                         | Answer::Inherited(..)
+                        | Answer::Former(_)
                 )
             }
             _ => false,

@@ -10,9 +10,9 @@ use proofs::pieces::Share;
 use proofs::pool::Roster;
 use proofs::{CertifiedHeader, Epoch, Height, Leaf, SealedHeader};
 
-use crate::archive;
 use crate::ledger::{Snapshot, Step};
 use crate::resume::Doubt;
+use crate::{Stored, archive};
 
 /// An entry in the journal.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -63,4 +63,8 @@ pub trait Shelf: Send + Sync {
     fn share(&self, block: BlockId) -> Option<(Leaf, Share)>;
     /// Where the archivist's jobs read and write, without going through the journal.
     fn archive(&self) -> &dyn archive::Disk;
+    /// What this peer had in the federations that this one was recovered from. It is only read.
+    fn retired(&self) -> &[Stored] {
+        &[]
+    }
 }

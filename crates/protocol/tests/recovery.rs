@@ -1,20 +1,25 @@
 //! What a recovery keeps, whatever the survivors happen to hold, and who can have one accepted.
 
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
 use fixtures::{Log, found, secret, settings};
 use harborline_protocol::Stored;
+use harborline_protocol::archive::{self, FormerBlock, Leaves, Page, Part, Trail, Volume};
 use harborline_protocol::keeper::MemoryDisk;
 use harborline_protocol::record::{Record, Shelf};
 use harborline_protocol::recovery::{CannotRecover, LacksBlock, LastBlocks, Loss, Remains, Salvage};
+use proofs::bundle::Bundle;
 use proofs::certificate::{Aggregate, BlockId, Motion};
+use proofs::codec::{List, decode, encode};
+use proofs::committee::SEATS;
 use proofs::genesis::{BadGenesis, Founding};
 use proofs::pieces::{Coded, Share};
 use proofs::pool::Roster;
 use proofs::registry::Dropped;
 use proofs::succession::{BadSuccession, Predecessor};
-use proofs::{BrokerId, Epoch, Genesis, Height, Leaf, SealedHeader};
+use proofs::{BrokerId, Epoch, Genesis, Height, Leaf, SealedHeader, Shard};
 
 /// Twelve blocks, the eighth of which closes an epoch.
 struct Stopped {
@@ -26,6 +31,38 @@ struct Disk {
     headers: Vec<SealedHeader>,
     rosters: Vec<Roster>,
     shares: Vec<(Leaf, Share)>,
+}
+
+struct NoVolumes;
+
+impl archive::Disk for NoVolumes {
+    fn bytes(&self) -> u64 {
+        0
+    }
+
+    fn vaults(&self) -> Vec<Shard> {
+        Vec::new()
+    }
+
+    fn volumes(&self, _: Shard, _: Option<Bundle>) -> Vec<Volume> {
+        Vec::new()
+    }
+
+    fn read(&self, _: Volume, _: Page) -> Option<Vec<u8>> {
+        None
+    }
+
+    fn write(&self, _: Volume, _: Page, _: Vec<u8>) -> io::Result<()> {
+        unreachable!("a salvage only reads")
+    }
+
+    fn sync(&self, _: Volume) -> io::Result<()> {
+        unreachable!("a salvage only reads")
+    }
+
+    fn remove(&self, _: Volume) -> io::Result<()> {
+        unreachable!("a salvage only reads")
+    }
 }
 
 impl Shelf for Disk {
@@ -45,8 +82,8 @@ impl Shelf for Disk {
         self.rosters.iter().find(|roster| roster.epoch == epoch).cloned()
     }
 
-    fn archive(&self) -> &dyn harborline_protocol::archive::Disk {
-        unreachable!("only a running peer uses its archive")
+    fn archive(&self) -> &dyn archive::Disk {
+        &NoVolumes
     }
 
     fn share(&self, block: BlockId) -> Option<(Leaf, Share)> {
@@ -262,4 +299,42 @@ fn a_broker_that_a_recovery_leaves_without_a_voter_has_no_empty_seats() {
     let old = Stopped::new();
     let genesis = old.successor(&[0, 1].map(|broker| old.salvage(broker, 9, 9, 0..50, &[])));
     assert_eq!((genesis.pool().members().len(), genesis.pool().roster().attendance.percent()), (2, 100));
+}
+
+#[test]
+fn the_headers_of_blocks_that_are_lost_are_handed_on_all_the_same() {
+    let old = Stopped::new();
+    let salvages = [old.salvage(0, 9, 9, 0..25, &[]), old.salvage(1, 7, 7, 25..50, &[])];
+    let taken = LastBlocks::check(&old.successor(&salvages), &old.remains(&salvages).last_blocks).unwrap();
+    let pieces = Vec::from_iter(
+        taken.into_shares().iter().map(|(leaf, share)| (leaf.header.height.0, share.seats().count())),
+    );
+    assert_eq!(pieces[pieces.len() - 3..], [(7, 50), (8, 0), (9, 0)]);
+}
+
+#[test]
+fn genesis_alone_leads_to_every_old_block_and_no_liar_leads_elsewhere() {
+    let old = Stopped::new();
+    let mut founding = old.successor(&[old.salvage(0, 12, 12, 0..50, &[])]).founding().clone();
+    founding.predecessor.as_mut().unwrap().last_blocks = Default::default();
+    let genesis = Genesis::new(founding).unwrap();
+    let answer = |height: u64, pieces_of: u64| {
+        let share = old.coded[pieces_of as usize - 1].share((0..50).collect());
+        let shares = List::<_, SEATS>::first_of([share]);
+        decode::<FormerBlock>(&encode(&(&old.log.block(height).state.leaf, shares))).unwrap()
+    };
+    for wanted in 1..=12 {
+        let known = &mut Leaves::default();
+        let mut trail = Trail::new(&genesis, known, Height(wanted), Part::Body).unwrap();
+        for _ in 0..4 {
+            let sought = trail.sought().height.0;
+            let other = sought % 12 + 1;
+            assert!(trail.hear(known, answer(other, other)).is_err());
+            assert_eq!(trail.hear(known, answer(sought, other)).is_err(), sought == wanted);
+            assert!(trail.end().is_none());
+        }
+        trail.hear(known, answer(wanted, wanted)).unwrap();
+        assert_eq!(trail.end().unwrap().0.id(), old.log.block(wanted).state.id);
+    }
+    assert!(Trail::new(&genesis, &Leaves::default(), Height(13), Part::Header).is_none());
 }

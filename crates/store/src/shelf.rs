@@ -6,14 +6,15 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::certificate::BlockId;
 use proofs::pieces::Share;
 use proofs::pool::Roster;
 use proofs::{CertifiedHeader, Epoch, FederationId, Hash, Height, Leaf, codec};
+use protocol::Stored;
 use protocol::record::{Shelf, Shelved};
 
 use crate::Files;
@@ -73,6 +74,7 @@ pub struct Reader {
     federation: FederationId,
     tip: AtomicU64,
     archive: Volumes,
+    pub retired: OnceLock<Vec<Stored>>,
 }
 
 impl Reader {
@@ -117,6 +119,10 @@ impl Shelf for Reader {
         &self.archive
     }
 
+    fn retired(&self) -> &[Stored] {
+        self.retired.get().map_or(&[], Vec::as_slice)
+    }
+
     fn share(&self, block: BlockId) -> Option<(Leaf, Share)> {
         if let Shelved::Share(leaf, share) = self.find(Title::Share(block))? {
             Some((*leaf, share))
@@ -137,7 +143,13 @@ impl Writer {
     /// Puts back those of `copies` that a crash took, and makes all that is there durable.
     pub fn open(files: Arc<dyn Files>, federation: FederationId, copies: &[Shelved]) -> io::Result<Self> {
         let archive = Volumes::open(files.clone(), federation)?;
-        let reader = Arc::new(Reader { files: files.clone(), federation, tip: AtomicU64::new(0), archive });
+        let reader = Arc::new(Reader {
+            files: files.clone(),
+            federation,
+            tip: AtomicU64::new(0),
+            archive,
+            retired: OnceLock::new(),
+        });
         let mut writer = Self {
             reader: reader.clone(),
             unsynced: BTreeSet::new(),

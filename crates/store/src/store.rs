@@ -10,7 +10,8 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofs::{FederationId, codec};
+use proofs::{FederationId, Genesis, codec};
+use protocol::Stored;
 use protocol::effect::{Disk, SyncId};
 use protocol::record::{Record, Shelf, Shelved};
 use protocol::resume::Doubt;
@@ -96,6 +97,16 @@ impl Store {
             },
             records,
         ))
+    }
+
+    /// Has the shelf show what this peer had in earlier federations. Only the first call counts.
+    pub fn set_retired(&self, retired: Vec<Stored>) {
+        _ = self.shelf.reader.retired.set(retired);
+    }
+
+    /// Opens the shelf of a store that has given its salvage, and so has all that its journal had copies of.
+    pub fn open_retired(files: Arc<dyn Files>, genesis: &Genesis) -> io::Result<Stored> {
+        Ok(Stored::new(genesis, shelf::Writer::open(files, genesis.id(), &[])?.reader))
     }
 
     pub fn shelf(&self) -> Arc<dyn Shelf> {

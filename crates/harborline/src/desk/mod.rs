@@ -189,11 +189,8 @@ fn history(gateway: &Remote, key: &Key, how: &How) -> Result<ExitCode> {
         let page: History = gateway.get(&path, &[("after", Some(after.to_string()))])?;
         all = History { writes: all.writes.into_iter().chain(page.writes).collect(), ..page };
     }
-    let mut words = String::from(if all.imported {
-        "It had a value when the federation was founded or recovered.\n"
-    } else {
-        ""
-    });
+    let mut words =
+        String::from(if all.imported { "It had a value when the federation was founded.\n" } else { "" });
     for Written { height, time, writer, value, .. } in &all.writes {
         let what = value.as_ref().map_or("deleted it".into(), |value| format!("wrote {value}"));
         words += &format!("{}  height {height}  {writer} {what}\n", crate::past::date(Time(*time)));

@@ -5,7 +5,7 @@ use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use proofs::{Epoch, Height};
+use proofs::Height;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -23,7 +23,7 @@ pub struct History {
     pub height: u64,
     /// False only for a key that has been written in over 10,000 blocks. Its oldest writes are then left out.
     pub complete: bool,
-    /// Whether the federation was founded or recovered with a value for this key.
+    /// Whether the federation was founded with a value for this key.
     pub imported: bool,
     /// Oldest first.
     pub writes: Vec<Written>,
@@ -69,8 +69,7 @@ pub async fn history(
     Query(page): Query<Page>,
 ) -> Reply<History> {
     let (key, client) = (shapes::key(&key)?, gateway.client().await?);
-    let (proven, origin) = (client.history(&key, gateway.floor()).await?, gateway.origin());
-    let after = page.after.map_or(origin, Height).max(origin);
+    let (proven, after) = (client.history(&key, gateway.floor()).await?, Height(page.after.unwrap_or(0)));
     let later = &proven.heights()[proven.heights().partition_point(|height| *height <= after)..];
     let writes = client.writes(&key, later.iter().copied().take(PAGE_BLOCKS).collect()).await?;
     gateway.meet_writers(Vec::from_iter(writes.iter().map(|write| &write.row))).await?;
@@ -86,7 +85,7 @@ pub async fn history(
         key: key.to_string(),
         height: proven.height().0,
         complete: proven.is_whole(),
-        imported: proven.heights().first().is_some_and(|first| *first <= origin),
+        imported: proven.heights().first() == Some(&Height(0)),
         writes: shown.collect(),
         next: (later.len() > PAGE_BLOCKS).then(|| later[PAGE_BLOCKS - 1].0),
     }))
@@ -114,8 +113,8 @@ pub async fn receipt(
     };
     let height = which.height.map(Height).or(proven.heights().last().copied());
     let height = height.filter(|height| *height <= proven.height()).ok_or_else(none)?;
-    if height <= gateway.origin() {
-        let why = "that is from before this federation was founded or recovered, so no receipt can be had for it: \
+    if height == Height(0) {
+        let why = "that is from before this federation was founded, so no receipt can be had for it: \
             read the key instead";
         return Err(Refusal(StatusCode::NOT_FOUND, why.into()));
     }
@@ -123,13 +122,6 @@ pub async fn receipt(
         [(CONTENT_TYPE, "application/octet-stream")],
         client.receipt(&key, height).await?.ok_or_else(none)?.to_file(),
     ))
-}
-
-impl super::Gateway {
-    /// The height of the rows that the federation was founded with.
-    fn origin(&self) -> Height {
-        self.config.genesis.federation().settings.closing(Epoch(0))
-    }
 }
 
 /// All in hex, and as RFC 9162 defines them. Block H is leaf H of a log of H + 1 leaves.

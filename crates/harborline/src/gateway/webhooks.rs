@@ -118,10 +118,8 @@ impl Sender {
     }
 
     async fn follow(&mut self) -> Result<std::convert::Infallible, String> {
-        // A recovered log has no history from before its origin.
-        let origin = self.gateway.config.genesis.federation().settings.origin;
         let freight = self.gateway.freight().await.map_err(|Refusal(_, why)| why)?;
-        let mut feed = freight.changes(Height(self.to.delivered_through).max(origin));
+        let mut feed = freight.changes(Height(self.to.delivered_through));
         loop {
             if let Ok(batch) = timeout(QUIET_MAX, feed.next()).await {
                 for change in batch.map_err(|why| why.to_string())?.changes {

@@ -87,6 +87,10 @@ fn questions(genesis: &Genesis, at: At) -> Vec<Question> {
     ];
     let of_others = [
         Question::Share(CertifiedHeader::genesis(genesis).id()),
+        Question::Archive(protocol::archive::Question::Former {
+            block: CertifiedHeader::genesis(genesis).id(),
+            with_pieces: true,
+        }),
         Question::Inherited(CertifiedHeader::genesis(genesis).id()),
         Question::Feed { height: Height(1), shards: List::first_of([shard]) },
         Question::Archive(protocol::archive::Question::Contents(Bundle::Snapshot(shard, Height(1)))),

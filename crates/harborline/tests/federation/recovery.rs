@@ -178,11 +178,12 @@ fn a_test_federation_is_recovered_twice_and_then_grows() {
     federation.bench("read-back", "read-back --rate 500 --history first.history --history second.history");
     federation.run("verify old.receipt --genesis old.genesis").says(0, "broker b1 saved");
     federation.run("verify old.receipt --genesis genesis").says(1, "proves nothing");
-    federation.run(&format!("receipt {SLOT} receipt")).says(1, "no receipt can be had");
+    federation.run(&format!("receipt {SLOT} receipt")).says(0, "Saved");
+    federation.run("verify receipt --genesis genesis").says(0, "broker b1 saved");
     federation.peers[0].put(json!({SLOT: "load L2"}));
     federation.run(&format!("receipt {SLOT} new.receipt")).says(0, "Saved");
     federation.run("verify new.receipt --genesis genesis").says(0, "broker b0 saved");
-    federation.run(&format!("history {SLOT}")).says(0, "or recovered");
+    federation.run(&format!("history {SLOT}")).says(0, "2 in all (proved complete");
     let is_archived =
         || federation.peers[0].get("/v1/status")["archive"]["archived_epoch"].as_u64() > Some(1);
     eventually("the new log is archived", || is_archived().then_some(()));

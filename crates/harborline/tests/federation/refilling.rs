@@ -3,8 +3,10 @@
 use std::fs;
 use std::time::{Duration, Instant};
 
+use client::{Client, Config};
 use fixtures::may_fail;
-use proofs::{Key, Shards};
+use proofs::read::Watched;
+use proofs::{Folder, Genesis, Height, Key, SecretKey, Shards};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -85,34 +87,31 @@ fn a_shard_that_was_quiet_across_a_recovery_comes_back_from_its_snapshot() {
 
 #[test]
 fn a_recovery_refills_a_shard_that_lost_its_keepers_from_the_archive_that_the_survivors_hold() {
-    may_fail("no peer holds what was asked for", || {
-        let mut federation =
-            Federation::start("--peers 8 --keepers 2 --shards 2 --epoch-blocks 4 --fold-period 4 --keys 32");
-        let peers = federation.peers.clone();
-        let booked = peers[0].book(SLOT, "load L1")["height"].as_u64().unwrap();
-        hurry_until(&peers[0], "all of that is archived", |status| {
-            status["archive"]["snapshots"] == 2
-                && 4 * status["archive"]["archived_epoch"].as_u64().unwrap() > booked
-        });
-        let shards = |peer: &Peer| peer.get("/v1/status")["shards"].as_array().unwrap().clone();
-        let keepers = peers.iter().filter(|peer| shards(peer).contains(&shard_of(SLOT).into()));
-        let lost = Vec::from_iter(keepers.chain(peers.iter().find(|peer| shards(peer).is_empty())));
-        let names = Vec::from_iter(lost.iter().map(|peer| peer.name.as_str())).join(",");
-        lost.iter().for_each(|peer| peer.kill());
-        federation.stop(Signal::TERM);
-        federation
-            .run(&format!("dev recover --drop-peer {names} --accept-loss shards,blocks,notarized"))
-            .says(0, "resumes it");
-
-        let _running = Vec::from_iter(federation.list().iter().map(Peer::restart));
-        let peer = &federation.peers[0];
-        eventually("it listens", || peer.is_up().then_some(()));
-        has(&read(peer, SLOT).expect("the booking is gone"), json!({"value": "load L1"}));
+    let mut federation =
+        Federation::start("--peers 8 --keepers 2 --shards 2 --epoch-blocks 4 --fold-period 4 --keys 32");
+    let peers = federation.peers.clone();
+    let booked = peers[0].book(SLOT, "load L1")["height"].as_u64().unwrap();
+    hurry_until(&peers[0], "all of that is archived", |status| {
+        status["archive"]["snapshots"] == 2
+            && 4 * status["archive"]["archived_epoch"].as_u64().unwrap() > booked
     });
+    let shards = |peer: &Peer| peer.get("/v1/status")["shards"].as_array().unwrap().clone();
+    let keepers = peers.iter().filter(|peer| shards(peer).contains(&shard_of(SLOT).into()));
+    let lost = Vec::from_iter(keepers.chain(peers.iter().find(|peer| shards(peer).is_empty())));
+    let names = Vec::from_iter(lost.iter().map(|peer| peer.name.as_str())).join(",");
+    lost.iter().for_each(|peer| peer.kill());
+    federation.stop(Signal::TERM);
+    federation
+        .run(&format!("dev recover --drop-peer {names} --accept-loss blocks,notarized"))
+        .says(0, "resumes it");
+
+    let _running = Vec::from_iter(federation.list().iter().map(Peer::restart));
+    let peer = &federation.peers[0];
+    eventually("it listens", || peer.is_up().then_some(()));
+    has(&read(peer, SLOT).expect("the booking is gone"), json!({"value": "load L1"}));
 }
 
 #[test]
-#[should_panic(expected = "0 in all (proved complete")]
 fn a_booking_from_before_a_recovery_keeps_its_history_and_its_receipt() {
     let mut federation = Federation::start("--peers 4 --shards 2");
     federation.peers[0].book(SLOT, "load L1");
@@ -121,6 +120,94 @@ fn a_booking_from_before_a_recovery_keeps_its_history_and_its_receipt() {
     federation.resume();
     federation.run(&format!("history {SLOT}")).says(0, "load L1");
     federation.run(&format!("receipt {SLOT} receipt")).says(0, "Saved");
+}
+
+/// The booking is in none of the blocks that either recovery hands on, and only the first federation's disks have it.
+#[test]
+fn an_old_booking_keeps_its_shard_its_history_and_its_receipt_through_two_recoveries() {
+    let mut federation = Federation::start("--peers 6 --shards 2 --epoch-blocks 8 --fold-period 4 --keys 32");
+    let peer = federation.peers[0].clone();
+    let first = peer.book(SLOT, "load L1");
+    hurry_until(&peer, "each shard has a snapshot", |status| status["archive"]["snapshots"] == 2);
+    let second = peer.put(json!({SLOT: "load L2"}));
+    let later = peer.height();
+    hurry_until(&peer, "the bookings are old", |status| status["height"].as_u64().unwrap() > later + 140);
+    federation.stop(Signal::TERM);
+    for each in &federation.peers {
+        fs::remove_file(each.data.join("rows")).unwrap();
+    }
+    for dropped in ["p5", "p4"] {
+        federation.run(&format!("dev recover --drop-peer {dropped}")).says(0, "resumes it");
+    }
+    let _running = Vec::from_iter(federation.list().iter().map(Peer::restart));
+    eventually("it listens", || peer.is_up().then_some(()));
+    has(&read(&peer, SLOT).expect("the booking is gone"), json!({"value": "load L2"}));
+
+    let history = peer.get(&format!("/v1/history/{SLOT}"));
+    has(&history, json!({"complete": true, "imported": false}));
+    assert_eq!(history["writes"].as_array().unwrap().len(), 2, "{history}");
+    for (written, saved) in history["writes"].as_array().unwrap().iter().zip([&first, &second]) {
+        has(written, json!({"height": saved["height"], "id": saved["id"]}));
+    }
+    federation.run(&format!("receipt {SLOT} receipt")).says(0, "Saved");
+    federation.run("verify receipt --genesis genesis").says(0, second["id"].as_str().unwrap());
+
+    // A folder's watch, which is what a webhook follows, goes through every block of all three federations.
+    let third = peer.put(json!({SLOT: "load L3"}));
+    let genesis = Genesis::from_file(&fs::read(federation.path("genesis")).unwrap()).unwrap();
+    let reader = Some(SecretKey::from_seed(peer.secret("identity")));
+    let heights = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::connect(Config { reader, ..Config::new(genesis.into()) }).unwrap();
+        let folder = Folder::new(&SLOT[..=SLOT.rfind('/').unwrap()]).unwrap();
+        let (mut watch, mut heights) = (client.watch(Watched::Folder(folder), Height(0)), Vec::new());
+        while watch.height().0 < third["height"].as_u64().unwrap() {
+            heights.extend(watch.next().await.unwrap().rows.iter().map(|row| row.position.height.0));
+        }
+        heights
+    });
+    assert_eq!(heights, [first, second, third].map(|saved| saved["height"].as_u64().unwrap()));
+}
+
+/// A stopped federation that has been recovered, with a booking that is in none of the blocks that were handed on.
+fn recovered_long_after_a_booking() -> Federation {
+    let mut federation = Federation::start("--peers 4 --shards 2");
+    let peer = &federation.peers[0];
+    let booked = peer.book(SLOT, "load L1")["height"].as_u64().unwrap();
+    hurry_until(peer, "the booking is old", |status| status["height"].as_u64().unwrap() > booked + 140);
+    federation.stop(Signal::TERM);
+    federation.run("dev recover").says(0, "resumes it");
+    federation
+}
+
+fn lose_retired_folder(peer: &Peer) {
+    let all = fs::read_dir(peer.data.with_file_name("")).unwrap().map(|entry| entry.unwrap().path());
+    all.filter(|path| path.join("genesis").exists()).for_each(|old| fs::remove_dir_all(old).unwrap());
+}
+
+#[test]
+fn a_history_whose_old_blocks_are_gone_is_refused() {
+    let mut federation = recovered_long_after_a_booking();
+    federation.peers.iter().for_each(lose_retired_folder);
+    federation.resume();
+    has(&read(&federation.peers[0], SLOT).unwrap(), json!({"value": "load L1"}));
+    federation.run(&format!("history {SLOT}")).says(1, "no peer holds");
+}
+
+#[test]
+fn a_history_from_before_a_recovery_outlives_the_loss_of_each_disk_in_turn() {
+    may_fail("no peer holds what was asked for", || {
+        let mut federation = recovered_long_after_a_booking();
+        federation.resume();
+        let replace = |peer: &Peer| {
+            peer.kill();
+            lose_retired_folder(peer);
+            let running = peer.restart();
+            peer.wait_until_serving();
+            running
+        };
+        let _running = Vec::from_iter(federation.peers.iter().map(replace));
+        federation.run(&format!("history {SLOT}")).says(0, "load L1");
+    });
 }
 
 #[test]

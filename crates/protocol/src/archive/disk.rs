@@ -7,7 +7,7 @@ use proofs::bundle::{Bundle, Contents, STRIPE_ITEMS_MAX};
 use proofs::codec::{List, decode};
 use proofs::{CertifiedHeader, Height, Shard};
 
-use super::{Pieces, Question};
+use super::{Pieces, Question, former};
 use crate::Stored;
 use crate::message::Answer;
 
@@ -47,7 +47,7 @@ impl Volume {
     }
 }
 
-fn volumes(stored: &Stored, bundle: Bundle) -> impl Iterator<Item = Volume> + use<> {
+pub(super) fn volumes(stored: &Stored, bundle: Bundle) -> impl Iterator<Item = Volume> + use<> {
     stored.shelf.archive().volumes(bundle.vault(stored.federation.settings.shards), Some(bundle)).into_iter()
 }
 
@@ -74,6 +74,15 @@ pub(super) fn contents(
 pub fn answer(stored: &Stored, question: Question) -> Option<Answer> {
     let (disk, settings) = (stored.shelf.archive(), stored.federation.settings);
     match question {
+        Question::Former { block, with_pieces } => {
+            former::answer(stored, block, with_pieces).map(|block| Answer::Former(block.into()))
+        }
+        Question::Contents(Bundle::Snapshot(_, since))
+        | Question::Pieces { bundle: Bundle::Snapshot(_, since), .. }
+            if since < settings.origin =>
+        {
+            stored.shelf.retired().iter().find_map(|old| answer(old, question))
+        }
         Question::Contents(bundle) => contents(stored, bundle, CertifiedHeader::is_sealed)
             .map(|contents| Answer::Contents(contents.into())),
         Question::Pieces { bundle, first, count } => {

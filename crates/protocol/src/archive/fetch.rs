@@ -10,9 +10,10 @@ use std::time::Duration;
 use proofs::bundle::{Bundle, Catalog};
 use proofs::pieces::Gathered;
 use proofs::registry::{Excerpt, Topic};
-use proofs::{Contact, Hash, Height, PeerKey, Shard};
+use proofs::{CertifiedHeader, Contact, Hash, Height, PeerKey, Shard};
 
 use super::disk::contents;
+use super::former::{ASKED_AT_ONCE, Leaves, Part, Trail, survivors};
 use super::gather::Gathering;
 use super::view::View;
 use super::{Done, FIRST_ASK, Question};
@@ -34,6 +35,8 @@ pub struct Fetcher {
     views: BTreeMap<Shard, Fetch<Viewing>>,
     catalogs: BTreeMap<Bundle, Fetch<Cataloguing>>,
     stripes: BTreeMap<(Bundle, u32), Fetch<Gathering>>,
+    trails: BTreeMap<(Height, Part), Fetch<Following>>,
+    leaves: Leaves,
 }
 
 struct Fetch<T> {
@@ -51,6 +54,16 @@ struct Viewing {
     asked: Option<(PeerKey, Topic)>,
     /// An answer that waits for its header.
     offered: Option<(Height, Topic, Excerpt)>,
+}
+
+struct Following {
+    trail: Trail,
+    /// Counts up through the survivors.
+    turn: usize,
+    /// How many of those who were last asked have yet to answer.
+    awaited: usize,
+    /// How many have been asked since the last step.
+    asked: usize,
 }
 
 struct Cataloguing {
@@ -215,6 +228,37 @@ impl Fetcher {
         None
     }
 
+    /// A block from before a recovery. Its pieces are forgotten once they have been returned.
+    pub fn former(
+        &mut self,
+        cx: &mut Context,
+        height: Height,
+        part: Part,
+    ) -> Option<(CertifiedHeader, Gathered)> {
+        let (trail, now) = (Trail::new(&cx.me.genesis, &self.leaves, height, part)?, cx.now.tick);
+        let new = || Following { trail, turn: cx.random() as u16 as usize, awaited: 0, asked: 0 };
+        let fetch = wanted((&mut self.trails, &mut self.serial), (height, part), now, new);
+        let own = &mut fetch.state;
+        if let Some(end) = own.trail.end().cloned() {
+            if part != Part::Header {
+                self.trails.remove(&(height, part));
+            }
+            return Some(end);
+        }
+        // Once everyone has been asked in vain, it goes on only slowly.
+        let has_more = own.asked < cx.me.genesis.pool().members().len();
+        if own.awaited == 0 && has_more || cx.is_time(fetch.ask_at) {
+            fetch.ask_at = cx.wake_by(now + ASK_AGAIN);
+            let all = survivors(&cx.me.genesis, cx.chain.latest_pool());
+            let next = all.iter().cycle().skip(own.turn % all.len().max(1));
+            let peers = Vec::from_iter(next.take(ASKED_AT_ONCE.min(all.len())).cloned());
+            (own.turn, own.asked, own.awaited) =
+                (own.turn + peers.len(), own.asked + peers.len(), peers.len());
+            ask(cx, peers, fetch.id, own.trail.question());
+        }
+        None
+    }
+
     pub fn forget_stripe(&mut self, bundle: Bundle, items: &Range<u32>) {
         self.stripes.remove(&(bundle, items.start));
     }
@@ -222,12 +266,22 @@ impl Fetcher {
     pub fn forget_unwanted(&mut self, now: Tick) {
         self.views.retain(|_, fetch| now.since(fetch.wanted_at) < UNWANTED);
         self.catalogs.retain(|_, fetch| now.since(fetch.wanted_at) < UNWANTED);
+        self.trails.retain(|_, fetch| now.since(fetch.wanted_at) < UNWANTED);
         self.stripes.retain(|_, fetch| now.since(fetch.wanted_at) < UNWANTED);
     }
 
     pub fn hear(&mut self, cx: &mut Context, from: PeerKey, id: AskId, answer: Answer) {
         if let Some(fetch) = self.stripes.values_mut().find(|fetch| fetch.id == id) {
             fetch.state.hear(from, if let Answer::Pieces(pieces) = answer { Some(pieces) } else { None });
+        } else if let Some(Fetch { state, .. }) = self.trails.values_mut().find(|fetch| fetch.id == id) {
+            let sought = state.trail.sought();
+            if let Answer::Former(block) = answer {
+                _ = state.trail.hear(&mut self.leaves, *block);
+            }
+            state.awaited = state.awaited.saturating_sub(1);
+            if state.trail.sought() != sought {
+                (state.awaited, state.asked) = (0, 0);
+            }
         } else if let Some(Fetch { state, .. }) = self.views.values_mut().find(|fetch| fetch.id == id) {
             if let (Some((_, topic)), Answer::Registry(height, excerpt)) =
                 (state.asked.take_if(|(of, _)| *of == from), answer)

@@ -9,6 +9,7 @@ mod chore;
 mod disk;
 mod fetch;
 mod fill;
+mod former;
 mod gather;
 mod parcels;
 mod read;
@@ -22,6 +23,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::bundle::{Bundle, Catalog};
+use proofs::certificate::BlockId;
 use proofs::codec::List;
 use proofs::pieces::Share;
 use proofs::registry::{Health, Report};
@@ -32,6 +34,7 @@ use self::chore::{Chore, Outcome};
 pub(crate) use self::disk::answer;
 pub use self::disk::{Disk, Page, Volume};
 use self::fetch::Fetcher;
+pub use self::former::{ASKED_AT_ONCE, FormerBlock, Inventory, Leaves, Part, Trail, survivors};
 pub use self::gather::Gathering;
 use self::parcels::Parcels;
 use self::read::Reader;
@@ -72,6 +75,11 @@ pub enum Question {
         bundle: Bundle,
         first: u32,
         count: u8,
+    },
+    /// A block from before a recovery.
+    Former {
+        block: BlockId,
+        with_pieces: bool,
     },
 }
 
@@ -186,6 +194,12 @@ impl Archivist {
     pub fn rebuild(&mut self, height: Height) {
         self.rest = None;
         self.reader.blocks.insert(height);
+    }
+
+    /// Likewise, for a block from before a recovery.
+    pub fn rebuild_former(&mut self, height: Height) {
+        self.rest = None;
+        self.reader.former.push_back((height, None));
     }
 
     pub fn restore(&mut self, cx: &Context, shard: Shard, from: Bookmark) {

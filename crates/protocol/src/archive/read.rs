@@ -1,7 +1,8 @@
 //! Reading the archive for this peer's keeper, when no other keeper has what it lacks.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::body::Body;
@@ -12,15 +13,20 @@ use proofs::run::Link;
 use proofs::{Epoch, Hash, Height, Key, Shard};
 
 use super::fetch::Fetcher;
+use super::former::{Part, survivors};
 use super::snapshot::unpack;
 use super::{Done, View};
 use crate::effect::Urgency;
 use crate::keeper;
 use crate::ledger::State;
 use crate::node::Context;
+use crate::time::{Tick, ms};
 
 /// How many stripes of blocks are gathered at once, and how many of snapshots.
 const STRIPES_MAX: usize = 4;
+/// How many blocks from before a recovery are, and for how long before others get their turn.
+const FORMER_MAX: usize = 8;
+const FORMER_TURN: Duration = ms(10_000);
 
 /// A place in a shard's snapshot.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -46,6 +52,8 @@ pub struct Restored {
 #[derive(Default)]
 pub struct Reader {
     pub blocks: BTreeSet<Height>,
+    /// Those from before a recovery. Each of the first few has the time at which its turn ends.
+    pub former: VecDeque<(Height, Option<Tick>)>,
     /// Each with the height at which it was asked for.
     pub chunks: BTreeMap<Shard, (Bookmark, Height)>,
 }
@@ -59,6 +67,30 @@ impl Reader {
         }
         for shard in Vec::from_iter(self.chunks.keys().copied().take(STRIPES_MAX)) {
             self.read_chunk(cx, fetcher, state, shard);
+        }
+        self.read_former(cx, fetcher);
+    }
+
+    fn read_former(&mut self, cx: &mut Context, fetcher: &mut Fetcher) {
+        let (shards, mut index) = (cx.federation().settings.shards, 0);
+        while let Some((height, until)) = self.former.get_mut(index).filter(|_| index < FORMER_MAX) {
+            let (height, until) = (*height, *until.get_or_insert(cx.now.tick + FORMER_TURN));
+            if let Some((header, pieces)) = fetcher.former(cx, height, Part::Transactions) {
+                self.former.remove(index);
+                cx.out.work(Urgency::Archive, move || {
+                    let body = match header.transactions {
+                        0 => Some(Body::default()),
+                        _ => pieces.rebuild().and_then(|bytes| decode::<Body>(&bytes).ok()),
+                    };
+                    let runs = body.map(|body| Arc::new(body.runs(height, shards)));
+                    Done::Read(Vec::from_iter(runs.map(|runs| keeper::Input::Rebuilt { height, runs })))
+                });
+            } else if until <= cx.now.tick {
+                self.former.remove(index);
+                self.former.push_back((height, None));
+            } else {
+                index += 1;
+            }
         }
     }
 
@@ -104,7 +136,12 @@ impl Reader {
     ) -> Option<()> {
         let (asked, at) = self.chunks.get(&shard)?.clone();
         let least = if asked.since.is_none() { at.previous() } else { lately(cx) };
-        let view = fetcher.view(cx, state, shard, (least, least))?;
+        let mut view = fetcher.view(cx, state, shard, (least, least))?;
+        if let Some(former) =
+            cx.me.genesis.beginning(shard).snapshot.filter(|_| view.vault.snapshot.is_none())
+        {
+            view = view.with_former(former, survivors(&cx.me.genesis, cx.chain.latest_pool())).into();
+        }
         let newest = view.vault.snapshot.map(|(since, _)| since);
         let Some(since) = newest.filter(|newest| asked.since.is_none_or(|since| since == *newest)) else {
             return self.chunks.remove(&shard).map(drop);
@@ -153,6 +190,9 @@ fn open_epoch(
 
 /// The root of the shard table in a certified header, from this peer's shelf or else from the archive.
 fn table_at(cx: &mut Context, fetcher: &mut Fetcher, state: Option<&State>, height: Height) -> Option<Hash> {
+    if height < cx.federation().settings.origin {
+        return fetcher.former(cx, height, Part::Header).map(|(header, _)| header.table);
+    }
     cx.chain.header(height).map(|header| header.table).or_else(|| {
         let epoch = cx.federation().settings.epoch_of(height.min(cx.chain.tip().height));
         let (_, catalog) = open_epoch(cx, fetcher, state, epoch)?;

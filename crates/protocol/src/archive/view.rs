@@ -20,6 +20,8 @@ pub struct View {
     pub(super) shards: Shards,
     /// With whether each is present.
     pub(super) contacts: BTreeMap<PeerId, (Contact, bool)>,
+    /// For a snapshot from before a recovery, which has no posts, those who may have its pieces.
+    survivors: Vec<Contact>,
 }
 
 /// A peer that may have pieces of a stripe, and how many.
@@ -35,7 +37,14 @@ impl View {
         };
         let revoked = vault.revoked.iter().map(|(id, contact)| (*id, (contact.clone(), false)));
         let contacts = vault.peers().filter_map(contact).chain(revoked).collect();
-        Some(Self { height, vault, number, shards, contacts })
+        Some(Self { height, vault, number, shards, contacts, survivors: Vec::new() })
+    }
+
+    /// This vault as if all that it had were `snapshot`, which is from before a recovery.
+    pub(super) fn with_former(&self, snapshot: (Height, Hash), survivors: Vec<Contact>) -> Self {
+        let mut vault = Vault::default();
+        vault.snapshot = Some(snapshot);
+        Self { vault, contacts: BTreeMap::new(), survivors, ..*self }
     }
 
     /// The digest of `epoch` and its archivists, by a member's answer about [`Self::topic`]. A verifier that is far
@@ -105,14 +114,19 @@ impl View {
             *places += post.places.count();
         }
         let mut peers = Vec::from_iter(peers);
-        let start = start % peers.len().max(1);
-        peers.rotate_left(start);
+        let first = start % peers.len().max(1);
+        peers.rotate_left(first);
         peers.sort_by_key(|(id, (holds, _))| (self.present(*id).is_none(), !holds));
         let source = |(id, (_, places)): (_, (_, usize))| {
             Some((self.contacts.get(&id)?.0.clone(), places.min(PIECES_NEEDED)))
         };
         let former = |post: &Post| Some((post.former.clone()?, post.places.count().min(PIECES_NEEDED)));
-        peers.into_iter().filter_map(source).chain(self.vault.posts.iter().filter_map(former)).collect()
+        let count = self.survivors.len();
+        let survivor = |nth: usize| {
+            (self.survivors[(start % count + nth) % count].clone(), SEATS.div_ceil(count).min(PIECES_NEEDED))
+        };
+        let posted = peers.into_iter().filter_map(source).chain(self.vault.posts.iter().filter_map(former));
+        posted.chain((0..count).map(survivor)).collect()
     }
 
     /// The keeper that made `bundle`, if that is a snapshot and is still new.
@@ -176,7 +190,8 @@ mod tests {
             let mut vault = Vault::default();
             (vault.renewal, vault.snapshot) = (renewal, snapshot);
             let (shards, contacts) = (Shards::new(1).unwrap(), BTreeMap::new());
-            View { height: Height(height), vault, number, shards, contacts }.needs(me, &volume)
+            View { height: Height(height), vault, number, shards, contacts, survivors: Vec::new() }
+                .needs(me, &volume)
         };
         let renewal = |digest| Some(Renewal { keeper: PeerId(1), since, digest, missed: Default::default() });
         assert!(is_kept(99, None, None));

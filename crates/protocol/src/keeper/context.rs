@@ -6,7 +6,6 @@ use std::sync::Arc;
 use proofs::codec::List;
 use proofs::committee::SEATS;
 use proofs::pool::{MemberId, Pool};
-use proofs::succession::LAST_BLOCKS_MAX;
 use proofs::{Contact, Height, PeerId, PeerKey, Shard, Shards};
 
 use super::disk::Disk;
@@ -160,11 +159,10 @@ impl Context {
 
     pub fn rebuild(&mut self, heights: impl Iterator<Item = Height>) {
         for height in heights {
-            // A block from before a recovery may never come, and must not take the place of one that would.
-            let has_room = match height > self.origin {
-                true => self.rebuilding.range(self.origin.next()..).count() < REBUILDS_MAX,
-                false => self.origin.since(height) <= LAST_BLOCKS_MAX as u64,
-            };
+            // A block from before a recovery may never come, and must not take the place of one that would. A chain
+            // asks for only a few blocks at once, which bounds those.
+            let has_room =
+                height <= self.origin || self.rebuilding.range(self.origin.next()..).count() < REBUILDS_MAX;
             if has_room && self.rebuilding.insert(height) {
                 self.effects.push(Effect::Rebuild(height));
             }

@@ -27,7 +27,7 @@ use proofs::codec::List;
 use proofs::pool::Pool;
 use proofs::table::Table;
 use proofs::tree::Damaged;
-use proofs::{CertifiedHeader, Contact, Genesis, Height, PeerId, PeerKey, Shard, trie};
+use proofs::{CertifiedHeader, Contact, Genesis, Height, PeerId, PeerKey, Shard};
 
 use self::context::Context;
 pub(crate) use self::context::{CARRIER_CREWS, crew_of};
@@ -146,7 +146,7 @@ impl Keeper {
     /// `key` is this peer's own.
     pub fn new(genesis: &Genesis, key: PeerKey, lane: Lane, disk: Arc<dyn Disk>) -> Self {
         let table = genesis.table();
-        let has_rows = |shard: &Shard| table.entry(*shard).is_some_and(|entry| entry.tree != trie::EMPTY);
+        let has_rows = |shard: &Shard| !genesis.beginning(*shard).was_empty;
         let context = Context {
             shards: table.shards(),
             lane,

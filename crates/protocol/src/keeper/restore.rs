@@ -45,7 +45,9 @@ impl Holding {
     /// may disturb. `gap` is how many blocks the shard is behind.
     pub fn restore(&mut self, is_deserted: bool, gap: u64, context: &mut Context) -> bool {
         let restoring = &mut self.search.restoring;
-        let is_needed = is_deserted && (self.mark.whole.is_none() || gap > NEAR_BLOCKS);
+        // The blocks from before a recovery may be lost, however few they are.
+        let is_far = gap > NEAR_BLOCKS || gap > 0 && self.chain.through() < context.origin;
+        let is_needed = is_deserted && (self.mark.whole.is_none() || is_far);
         let is_disk_behind =
             matches!(&self.stage, Stage::Filling { chunks } if chunks.len() >= UNWRITTEN_CHUNKS_MAX);
         if (is_needed || restoring.is_begun()) && !is_disk_behind {

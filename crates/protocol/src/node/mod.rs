@@ -102,6 +102,7 @@ pub(crate) enum Finished {
     Headers(PeerKey, Vec<CertifiedHeader>),
     Served(Served),
     Rebuilt(Box<rebuild::Rebuilt>),
+    NotInherited(Height),
     Scanned(mend::Scanned),
     Mended(Vec<CertifiedHeader>),
     Landmark(PeerKey, Option<CertifiedHeader>),
@@ -276,6 +277,7 @@ impl Roles {
             }
             Input::Done(Done(Finished::Mended(headers))) => self.mender.mended(cx, headers),
             Input::Done(Done(Finished::Landmark(from, landmark))) => self.joiner.checked(cx, from, landmark),
+            Input::Done(Done(Finished::NotInherited(height))) => self.archivist.rebuild_former(height),
             Input::Done(Done(Finished::Archive(done))) => self.archivist.done(cx, done),
             Input::Open => self.unopened.open(cx, &mut self.place),
             Input::Leave => {

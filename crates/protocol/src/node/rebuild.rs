@@ -148,13 +148,16 @@ impl Rebuilder {
     }
 }
 
-/// Rebuilds a block from before a recovery, which no one else is asked for.
+/// Rebuilds a block from before a recovery, if that handed it on. Any other is left to the archivist.
 pub fn inherited(cx: &mut Context, height: Height) {
     let (genesis, shelf) = (cx.me.genesis.clone(), cx.chain.stored.shelf.clone());
     cx.out.work(Urgency::Later, move || {
         let body = crate::recovery::inherited(&genesis, &*shelf, height).map(|(_, body)| body);
         let runs = body.map(|body| Arc::new(body.runs(height, genesis.federation().settings.shards)));
-        Done(Finished::Rebuilt(Box::new(Rebuilt { height, runs, share: None })))
+        Done(match runs {
+            Some(_) => Finished::Rebuilt(Box::new(Rebuilt { height, runs, share: None })),
+            None => Finished::NotInherited(height),
+        })
     });
 }
 

@@ -10,7 +10,8 @@ use proofs::{CertifiedHeader, FederationId, Genesis, Height, Leaf, codec};
 
 use crate::record::Shelf;
 
-/// Every block that a genesis hands on, each with enough of its pieces to rebuild it.
+/// Every block that a genesis hands on, each with enough of its pieces to rebuild it. The other last blocks come
+/// with no pieces, since a header that was only notarized is on no shelf, and it takes headers to prove older ones.
 pub struct LastBlocks(Vec<(Leaf, Share)>);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -21,15 +22,16 @@ impl LastBlocks {
     /// Takes from `claimed` the blocks that `genesis` hands on, and nothing else.
     pub fn check(genesis: &Genesis, claimed: &[(Leaf, Share)]) -> Result<Self, LacksBlock> {
         let blocks = genesis.predecessor().into_iter().flat_map(|old| &old.last_blocks);
-        let find = |(block, _): &(BlockId, Handed)| {
+        let find = |(block, handed): &(BlockId, Handed)| {
             let mut named = claimed.iter().filter(|(leaf, _)| leaf.header.height == block.height);
-            named
-                .find(|each| open_inherited(*block, (*each).clone()).is_some())
-                .cloned()
-                .ok_or(LacksBlock(block.height))
+            if let Handed::Whole(_) = handed {
+                let whole = named.find(|each| open_inherited(*block, (*each).clone()).is_some());
+                return Some(whole.cloned().ok_or(LacksBlock(block.height)));
+            }
+            let header = named.find_map(|(leaf, _)| CertifiedHeader::vouched(leaf.clone(), *block).ok())?;
+            Some(Ok((header.leaf().clone(), Share::default())))
         };
-        let whole = blocks.filter(|(_, handed)| matches!(handed, Handed::Whole(_)));
-        whole.map(find).collect::<Result<_, _>>().map(Self)
+        blocks.filter_map(find).collect::<Result<_, _>>().map(Self)
     }
 
     pub fn into_shares(self) -> Vec<(Leaf, Share)> {

@@ -8,6 +8,7 @@
 mod inherited;
 mod remains;
 mod salvage;
+mod stock;
 
 pub use inherited::{LacksBlock, LastBlocks, inherited, open_inherited, search_inherited};
 pub use remains::{CannotRecover, Loss, Remains};

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use proofs::bundle::Bundle;
 use proofs::certificate::BlockId;
 use proofs::codec::List;
 use proofs::committee::{Committee, ONE_HONEST};
@@ -10,10 +11,12 @@ use proofs::genesis::{BadGenesis, Founding, Settings};
 use proofs::pieces::{Coded, Gathered, PIECES_NEEDED, Share};
 use proofs::pool::Pool;
 use proofs::registry::{Dropped, Refusal};
-use proofs::succession::{Handed, LAST_BLOCKS_MAX, Predecessor};
-use proofs::{CertifiedHeader, Epoch, Genesis, Height, Leaf, PeerKey, Round, Shard, trie};
+use proofs::succession::{Beginning, Handed, LAST_BLOCKS_MAX, Predecessor};
+use proofs::{CertifiedHeader, Epoch, Genesis, Height, Leaf, PeerKey, Round, Shard};
 
 use super::Salvage;
+use super::stock::Stock;
+use crate::archive::Inventory;
 use crate::ledger::State;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -40,7 +43,7 @@ pub enum Loss {
     Notarized(Height),
     /// These are certified, and cannot be rebuilt.
     Blocks(Vec<Height>),
-    /// The disks of their surviving keepers and the last blocks do not add up to these.
+    /// The disks of their surviving keepers, the last blocks and what survives of the archive do not add up to these.
     Shards(Vec<Shard>),
 }
 
@@ -54,11 +57,12 @@ pub struct Remains {
     pub unrebuilt: Vec<Height>,
     /// The fewest seats that the salvages speak for in any of the last rounds. With 67, none was certified unseen.
     pub seats_heard: usize,
-    /// Each of the last blocks that has transactions and can be rebuilt, with enough of its pieces for that.
+    /// Each of the last blocks, with enough pieces to rebuild it if it has transactions and is not lost.
     pub last_blocks: Vec<(Leaf, Share)>,
     handed: Vec<(BlockId, Handed)>,
     /// Who gave a salvage, with the shards that each has whole and the height that it has them up to.
     alive: BTreeMap<PeerKey, BTreeMap<Shard, Height>>,
+    inventories: Vec<(PeerKey, Inventory)>,
 }
 
 struct Heap<'a> {
@@ -132,16 +136,16 @@ impl Remains {
         handed.truncate(LAST_BLOCKS_MAX);
         handed.reverse();
         let (mut last_blocks, mut unrebuilt) = (Vec::new(), Vec::new());
-        for (block, handed) in handed.iter_mut().filter(|(_, handed)| matches!(handed, Handed::Whole(_))) {
-            match heap.leaf(*block).and_then(|leaf| Some((leaf, heap.rebuild(leaf)?))) {
-                Some((leaf, body)) => {
-                    last_blocks.push((leaf.clone(), Coded::new(body).share((0..PIECES_NEEDED).collect())))
-                }
-                None => {
-                    *handed = Handed::Lost;
-                    unrebuilt.push(block.height);
-                }
+        // The founding has no writes, and proves nothing older.
+        for (block, handed) in handed.iter_mut().filter(|(block, _)| block.height > Height(0)) {
+            let (leaf, is_whole) = (heap.leaf(*block), matches!(handed, Handed::Whole(_)));
+            let body = leaf.filter(|_| is_whole).and_then(|leaf| heap.rebuild(leaf));
+            if is_whole && body.is_none() {
+                *handed = Handed::Lost;
+                unrebuilt.push(block.height);
             }
+            let share = body.map(|body| Coded::new(body).share((0..PIECES_NEEDED).collect()));
+            last_blocks.extend(leaf.map(|leaf| (leaf.clone(), share.unwrap_or_default())));
         }
         Ok(Self {
             abandoned: notarized.first().filter(|block| **block != kept.id).map(|block| block.height),
@@ -152,12 +156,17 @@ impl Remains {
             last_blocks,
             handed,
             alive: salvages.iter().map(|it| (it.peer, it.shards.iter().copied().collect())).collect(),
+            inventories: salvages.iter().map(|it| (it.peer, it.inventory.clone())).collect(),
         })
     }
 
     /// All that is lost, or may be, if `successor` is accepted.
     pub fn losses(&self, successor: &Genesis) -> Vec<Loss> {
-        let shards = self.kept.table.shards().all().filter(|shard| !self.keeps(*shard, successor));
+        // Only the members of the first pool are sure to be asked for their pieces.
+        let asked = self.inventories.iter().filter(|(peer, _)| successor.pool().find(peer).is_some());
+        let handed = self.handed.iter().filter(|(_, handed)| *handed != Handed::Lost);
+        let stock = Stock::new(asked.map(|(_, inventory)| inventory), handed.map(|(block, _)| block.height));
+        let shards = self.kept.table.shards().all().filter(|shard| !self.keeps(*shard, successor, &stock));
         let shards = Vec::from_iter(shards);
         let losses = [
             (self.seats_heard < ONE_HONEST).then_some(Loss::Unseen(self.seats_heard)),
@@ -168,18 +177,20 @@ impl Remains {
         losses.into_iter().flatten().collect()
     }
 
-    /// Whether one of its keepers has the shard up to some height, and each block from there to its last run is handed on.
-    fn keeps(&self, shard: Shard, successor: &Genesis) -> bool {
+    /// Whether the shard can be had as of some height, and so can each block from there to its last run.
+    fn keeps(&self, shard: Shard, successor: &Genesis, stock: &Stock) -> bool {
         let Some(entry) = self.kept.table.entry(shard) else { return false };
-        let keepers = successor.registry().keepers(shard);
+        let (keepers, beginning) = (successor.registry().keepers(shard), successor.beginning(shard));
         let held = keepers.filter_map(|keeper| self.alive.get(&keeper.key)?.get(&shard).copied()).max();
-        // An empty disk is merely an old one for a shard that has no tree yet.
-        held.or((entry.tree == trie::EMPTY).then_some(Height(0))).is_some_and(|held| {
-            let needed = |block: &BlockId| held < block.height && block.height <= entry.head.height;
-            let handed =
-                self.handed.iter().filter(|(block, handed)| needed(block) && *handed != Handed::Lost);
-            handed.count() as u64 == entry.head.height.since(held)
-        })
+        // An empty disk is merely an old one for a shard that began with no rows.
+        let held = held.or(beginning.was_empty.then_some(Height(0)));
+        // Only later headers prove an older block, as far as the first block that genesis names.
+        let unnamed = self.handed.first().map_or(Height(0), |(oldest, _)| oldest.height.previous());
+        let reaches = |first: Height| stock.has_blocks(first, entry.head.height.max(unnamed));
+        let snapshot =
+            beginning.snapshot.and_then(|(since, _)| stock.snapshot(Bundle::Snapshot(shard, since)));
+        held.is_some_and(|held| held >= entry.head.height || reaches(held.next()))
+            || snapshot.is_some_and(|through| reaches(through.max(Height(1))))
     }
 
     /// The genesis that follows from these remains. It is the same for everyone, and is yet to be signed.
@@ -187,11 +198,19 @@ impl Remains {
         let (last, settings) = (&self.kept.leaf, old.federation().settings);
         let registry =
             self.kept.registry.recovered(settings, last, |peer| self.alive.contains_key(peer), dropped)?;
+        let beginning = |shard| {
+            let (before, vault) = (old.beginning(shard), self.kept.registry.vault(shard));
+            Beginning { snapshot: vault.and_then(|vault| vault.snapshot).or(before.snapshot), ..before }
+        };
+        let earlier = List::new(old.lineage().collect())
+            .map_err(|_| BadGenesis::Setting("a log is recovered at most 4,096 times"))?;
         let predecessor = Predecessor {
             id: old.id(),
             last: last.clone(),
             last_blocks: List::first_of(self.handed.iter().copied()),
             table: self.kept.table.clone(),
+            beginnings: List::first_of(settings.shards.all().map(beginning)),
+            earlier,
             signers: Arc::new(self.certified.registry.only_brokers()),
         };
         Ok(Genesis::new(Founding {

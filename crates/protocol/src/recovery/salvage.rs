@@ -13,6 +13,7 @@ use proofs::{
     CertifiedHeader, FederationId, Genesis, Hash, Height, Leaf, PeerKey, SealedHeader, SecretKey, Shard,
 };
 
+use crate::archive::Inventory;
 use crate::ledger::{Snapshot, State, Step};
 use crate::record::Record;
 use crate::{Stored, keeper};
@@ -38,6 +39,8 @@ pub struct Salvage {
     pub(super) has_every_vote: bool,
     /// The shards that its disk has whole, each with the height that it has them up to.
     pub(super) shards: Vec<(Shard, Height)>,
+    /// What it will go on serving of the blocks and the snapshots.
+    pub(super) inventory: Inventory,
 }
 
 impl Salvage {
@@ -96,6 +99,7 @@ impl Salvage {
             shares: blocks.into_iter().filter_map(|id| stored.shelf.share(id)).collect(),
             has_every_vote,
             shards: rows.shards().unwrap_or_default().into_iter().filter_map(held).collect(),
+            inventory: Inventory::of(stored),
         };
         Self { signature: secret.sign(&unsigned.digest(genesis.id())), ..unsigned }
     }
@@ -113,9 +117,10 @@ impl Salvage {
             shares,
             has_every_vote,
             shards,
+            inventory,
         } = self;
         let contents = (tip, headers, rosters, snapshot, steps, certificates, shares, has_every_vote, shards);
-        Hash::of("salvage", &(federation, peer, contents))
+        Hash::of("salvage", &(federation, peer, contents, inventory))
     }
 
     /// Whether its peer has said that it is stopping in this federation, and that this is what it holds.

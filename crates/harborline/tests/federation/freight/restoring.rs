@@ -5,7 +5,6 @@ use std::io::{Read, Write};
 use std::net::TcpListener;
 use std::time::Duration;
 
-use fixtures::may_fail;
 use rustix::process::Signal;
 use serde_json::json;
 
@@ -14,37 +13,35 @@ use crate::harness::{Federation, Ran, Running, eventually, harborline, has, run}
 
 #[test]
 fn a_webhook_hears_of_an_appointment_that_was_booked_just_before_a_recovery() {
-    may_fail("it was never told", || {
-        let mut federation = Federation::start("--peers 4 --shards 2");
-        let receiver = TcpListener::bind("127.0.0.1:0").unwrap();
-        receiver.set_nonblocking(true).unwrap();
-        let call = || eventually("the webhook calls", || receiver.accept().ok()).0;
-        let url = format!("http://{}/", receiver.local_addr().unwrap());
-        let peer = federation.peers[0].clone();
-        peer.post("/v1/webhooks", json!({"name": "tms", "url": url}));
-        peer.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
-        let book = |load, clock| peer.appoint(wish("F", clock, 30, load));
-        // The receiver is too slow to answer this one before the federation stops.
-        book("before", "10:00");
-        drop(call());
-        federation.stop(Signal::TERM);
-        federation.run("dev recover --drop-peer p3").says(0, "resumes it");
-        while receiver.accept().is_ok() {}
-        federation.resume();
-        book("after", "11:00");
+    let mut federation = Federation::start("--peers 4 --shards 2");
+    let receiver = TcpListener::bind("127.0.0.1:0").unwrap();
+    receiver.set_nonblocking(true).unwrap();
+    let call = || eventually("the webhook calls", || receiver.accept().ok()).0;
+    let url = format!("http://{}/", receiver.local_addr().unwrap());
+    let peer = federation.peers[0].clone();
+    peer.post("/v1/webhooks", json!({"name": "tms", "url": url}));
+    peer.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+    let book = |load, clock| peer.appoint(wish("F", clock, 30, load));
+    // The receiver is too slow to answer this one before the federation stops.
+    book("before", "10:00");
+    drop(call());
+    federation.stop(Signal::TERM);
+    federation.run("dev recover --drop-peer p3").says(0, "resumes it");
+    while receiver.accept().is_ok() {}
+    federation.resume();
+    book("after", "11:00");
 
-        let mut taken = String::new();
-        while !taken.contains("\"after\"") {
-            let mut stream = call();
-            stream.set_nonblocking(false).unwrap();
-            stream.set_read_timeout(Some(Duration::from_millis(500))).unwrap();
-            let mut request = Vec::new();
-            _ = stream.read_to_end(&mut request);
-            stream.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 0\r\nconnection: close\r\n\r\n").unwrap();
-            taken += &String::from_utf8_lossy(&request);
-        }
-        assert!(taken.contains("\"before\""), "it was never told: {}", federation.run("webhook list").out);
-    });
+    let mut taken = String::new();
+    while !taken.contains("\"after\"") {
+        let mut stream = call();
+        stream.set_nonblocking(false).unwrap();
+        stream.set_read_timeout(Some(Duration::from_millis(500))).unwrap();
+        let mut request = Vec::new();
+        _ = stream.read_to_end(&mut request);
+        stream.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 0\r\nconnection: close\r\n\r\n").unwrap();
+        taken += &String::from_utf8_lossy(&request);
+    }
+    assert!(taken.contains("\"before\""), "it was never told: {}", federation.run("webhook list").out);
 }
 
 /// Founds a federation of b0 and b1 on an export of `old`. Both firms have new root keys, as `found` allows.

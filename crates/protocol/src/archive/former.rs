@@ -1,0 +1,236 @@
+//! The archive of the federations that this one was recovered from. Each survivor serves what its old disk has.
+//!
+//! Their registries and committees are gone, so nothing here rests on either. A recovery's genesis is a leaf of the same
+//! log, which proves every earlier header, and it names the last snapshots.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofs::bundle::{Bundle, Catalog, STRIPE_ITEMS_MAX};
+use proofs::certificate::BlockId;
+use proofs::codec::{List, decode};
+use proofs::committee::{SEATS, Seats};
+use proofs::pieces::{Gathered, Share};
+use proofs::pool::Pool;
+use proofs::succession::LAST_BLOCKS_MAX;
+use proofs::{BadProof, CertifiedHeader, Contact, Genesis, Height, Leaf};
+
+use super::disk::{Page, Volume, contents, volumes};
+use super::{Pieces, Question};
+use crate::Stored;
+
+/// How many peers are asked about one block at once.
+pub const ASKED_AT_ONCE: usize = 8;
+const LEAVES_MAX: usize = 256;
+/// A salvage looks through this many blocks on the shelf, or four epochs. Older ones have long been archived.
+const SHELVED_MIN: u64 = 4096;
+
+/// What one peer has of a block from before a recovery.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct FormerBlock {
+    leaf: Leaf,
+    shares: List<Share, SEATS>,
+}
+
+/// Headers from before a recovery that have been proved. Each shortens the way to those before it.
+#[derive(Default)]
+pub struct Leaves(BTreeMap<Height, Leaf>);
+
+/// The way to one block from before a recovery. Each header on it gives the root of one that is at most half as far off.
+pub struct Trail {
+    wanted: Height,
+    next: BlockId,
+    found: Option<(CertifiedHeader, Gathered)>,
+    part: Part,
+}
+
+/// How much of a block is wanted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Part {
+    Header,
+    Transactions,
+    Body,
+}
+
+/// The pieces that a stopped peer has, by its own word.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Inventory {
+    /// Of each of so many blocks from this one on.
+    pub blocks: Vec<(Height, u32, Seats)>,
+    /// Each with the height up to which it has every write.
+    pub snapshots: Vec<(Bundle, Height, Seats)>,
+}
+
+/// Who is asked: the first pool, all of whom are survivors, and then the others in `pool`.
+pub fn survivors(genesis: &Genesis, pool: &Pool) -> Vec<Contact> {
+    let (first, members) = (genesis.pool(), pool.members().map(|(_, member)| &member.contact));
+    let later = members.filter(|contact| first.find(&contact.key).is_none());
+    // The newer pool has the newer address.
+    let newest = |old: &Contact| pool.find(&old.key).map_or(old, |id| &pool.member(id).contact).clone();
+    first.members().map(|(_, member)| newest(&member.contact)).chain(later.cloned()).collect()
+}
+
+impl Trail {
+    /// Returns nothing unless `wanted` is from before `genesis`.
+    pub fn new(genesis: &Genesis, known: &Leaves, wanted: Height, part: Part) -> Option<Self> {
+        let old = genesis.predecessor().filter(|old| wanted <= old.last.header.height)?;
+        let mut trail = Self { wanted, next: old.last.id(), found: None, part };
+        trail.pass(known.0.range(wanted..).next().map_or(&old.last, |(_, leaf)| leaf))?;
+        let named = old.last_blocks.iter().map(|(block, _)| *block).find(|block| block.height >= wanted);
+        trail.next = named.filter(|named| named.height < trail.next.height).unwrap_or(trail.next);
+        Some(trail)
+    }
+
+    /// `leaf` must have been proved.
+    fn pass(&mut self, leaf: &Leaf) -> Option<()> {
+        if leaf.header.height > self.wanted {
+            self.next = leaf.towards(self.wanted)?;
+        } else if self.found.is_none() {
+            let header = CertifiedHeader::vouched(leaf.clone(), leaf.id()).ok()?;
+            (self.next, self.found) = (header.id(), Some((header, Gathered::new(leaf.header.body))));
+        }
+        Some(())
+    }
+
+    /// The block to ask about.
+    pub fn sought(&self) -> BlockId {
+        self.next
+    }
+
+    pub fn question(&self) -> Question {
+        Question::Former {
+            block: self.next,
+            with_pieces: self.part != Part::Header && self.next.height == self.wanted,
+        }
+    }
+
+    /// Takes anyone's answer. One about another block is late, or false.
+    pub fn hear(&mut self, known: &mut Leaves, answer: FormerBlock) -> Result<(), BadProof> {
+        let header = CertifiedHeader::vouched(answer.leaf, self.next)?;
+        self.pass(header.leaf());
+        if known.0.len() == LEAVES_MAX {
+            known.0.pop_first();
+        }
+        known.0.insert(header.height, header.leaf().clone());
+        let Some((_, pieces)) = &mut self.found else { return Ok(()) };
+        answer.shares.into_iter().try_for_each(|share| pieces.add(share))
+    }
+
+    /// The block's header, once that is here with as many pieces as are wanted.
+    pub fn end(&self) -> Option<&(CertifiedHeader, Gathered)> {
+        self.found
+            .as_ref()
+            .filter(|(header, pieces)| !self.part.needs_pieces(header) || pieces.missing() == 0)
+    }
+}
+
+impl Part {
+    fn needs_pieces(self, header: &CertifiedHeader) -> bool {
+        self == Self::Body || self == Self::Transactions && header.transactions > 0
+    }
+}
+
+fn disks(stored: &Stored) -> impl Iterator<Item = &Stored> {
+    std::iter::once(stored).chain(stored.shelf.retired())
+}
+
+/// Answers from the old disks, or from the blocks that the recovery handed on.
+pub(super) fn answer(stored: &Stored, block: BlockId, with_pieces: bool) -> Option<FormerBlock> {
+    let (mut leaf, mut shares) = (None, Vec::new());
+    for disk in disks(stored) {
+        let (shelved, share) = disk.shelf.share(block).unzip();
+        let shelved = shelved.or_else(|| Some(disk.header(block.height)?.leaf().clone()));
+        let shelved = shelved.filter(|leaf| leaf.id() == block);
+        let is_needed = with_pieces || shelved.is_none();
+        let (archived, more) = is_needed.then(|| archived(disk, block)).flatten().unzip();
+        if let Some(found) = shelved.or(archived) {
+            shares.extend(share.into_iter().chain(more.into_iter().flatten()).filter(|_| with_pieces));
+            leaf = Some(found);
+        }
+    }
+    shares.retain(|share| share.seats().count() > 0);
+    Some(FormerBlock { leaf: leaf?, shares: List::first_of(shares) })
+}
+
+fn archived(disk: &Stored, block: BlockId) -> Option<(Leaf, Vec<Share>)> {
+    let bundle = Bundle::Epoch(disk.federation.settings.epoch_of(block.height));
+    let catalog = volumes(disk, bundle).next().and_then(|_| catalog(disk, bundle))?;
+    let (item, sealed) =
+        (0..).zip(catalog.headers()).find(|(_, each)| each.leaf.header.height == block.height)?;
+    let first = catalog.stripe_of(item)?.start;
+    let pieces = volumes(disk, bundle).flat_map(|volume| stripe(disk, volume, first));
+    let shares = pieces.filter(|(nth, _)| u32::from(*nth) == item - first).map(|(_, share)| share);
+    (sealed.leaf.id() == block).then(|| (sealed.leaf, shares.collect()))
+}
+
+fn catalog(disk: &Stored, bundle: Bundle) -> Option<Catalog> {
+    let contents = contents(disk, bundle, |_| false)?;
+    let digest = contents.digest();
+    contents.check(disk.federation, bundle, digest).ok()
+}
+
+fn stripe(disk: &Stored, volume: Volume, first: u32) -> Pieces {
+    let page = disk.shelf.archive().read(volume, Page::Stripe(first));
+    page.and_then(|page| decode(&page).ok()).unwrap_or_default()
+}
+
+/// The places of which `volume` has a piece of every one of `items`.
+fn places(disk: &Stored, volume: Volume, items: &Range<u32>) -> Seats {
+    let mut held = [Seats::default(); STRIPE_ITEMS_MAX];
+    for (nth, share) in stripe(disk, volume, items.start) {
+        held.get_mut(usize::from(nth)).into_iter().for_each(|held| *held |= share.seats());
+    }
+    held.into_iter().take(items.len()).reduce(|all, held| all & held).unwrap_or_default()
+}
+
+impl Inventory {
+    /// Reads every piece on this peer's disk, and on those that earlier recoveries set aside.
+    pub fn of(stored: &Stored) -> Self {
+        let mut inventory = Self::default();
+        for disk in disks(stored) {
+            let archive = disk.shelf.archive();
+            for volume in archive.vaults().into_iter().flat_map(|vault| archive.volumes(vault, None)) {
+                inventory.add_volume(disk, volume);
+            }
+            let (settings, tip) = (disk.federation.settings, disk.tip().height);
+            let oldest = tip.minus(SHELVED_MIN.max(4 * settings.epoch_blocks)).max(settings.origin);
+            let first =
+                disk.header(settings.origin).map(|genesis| (genesis.leaf().clone(), Share::default()));
+            let handed = std::iter::successors(first, |(leaf, _)| disk.shelf.share(leaf.parent()))
+                .take(LAST_BLOCKS_MAX + 1);
+            let shelved = oldest.next().through(tip).filter_map(|height| disk.header(height)).map(|header| {
+                disk.shelf.share(header.id()).unwrap_or_else(|| (header.leaf().clone(), Share::default()))
+            });
+            for (Leaf { header, .. }, share) in handed.chain(shelved) {
+                let seats = if header.transactions == 0 { (0..SEATS).collect() } else { share.seats() };
+                inventory.add_blocks(header.height, 1, seats);
+            }
+        }
+        inventory
+    }
+
+    fn add_volume(&mut self, disk: &Stored, volume: Volume) -> Option<()> {
+        let catalog = catalog(disk, volume.bundle)?;
+        let held = catalog.stripes().iter().map(|items| (items, places(disk, volume, items)));
+        if let Bundle::Epoch(epoch) = volume.bundle {
+            let first = disk.federation.settings.closing(epoch.previous()).next();
+            held.for_each(|(items, seats)| {
+                self.add_blocks(first.plus(items.start.into()), items.len() as u32, seats)
+            });
+        } else {
+            let seats = held.map(|(_, seats)| seats).reduce(|all, seats| all & seats)?;
+            self.snapshots.push((volume.bundle, catalog.entry()?.folded_through(), seats));
+        }
+        Some(())
+    }
+
+    fn add_blocks(&mut self, first: Height, count: u32, seats: Seats) {
+        match self.blocks.last_mut() {
+            Some((start, more, same)) if start.plus((*more).into()) == first && *same == seats => {
+                *more += count
+            }
+            _ => self.blocks.push((first, count, seats)),
+        }
+    }
+}
