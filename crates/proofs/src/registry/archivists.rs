@@ -36,6 +36,10 @@ impl Vault {
         self.safe > 0 || self.snapshot.is_some()
     }
 
+    pub(super) fn is_snapshot_held(&self) -> bool {
+        self.vouching(|post| post.has_snapshot).is_quorum()
+    }
+
     /// The places whose word counts, and is that they hold something.
     fn vouching(&self, holds: impl Fn(&Post) -> bool) -> Seats {
         places(self.posts.iter().filter(|post| holds(post)).map(|post| post.counted))
@@ -123,7 +127,7 @@ impl Draft<'_> {
                     post.former.get_or_insert_with(|| contact.clone());
                 }
             });
-            vault.can_rebuild &= vault.vouching(|post| post.has_snapshot).is_quorum();
+            vault.can_rebuild &= vault.is_snapshot_held();
             self.file(number, vault, [id].into());
         }
         Some(())
@@ -232,7 +236,7 @@ impl Draft<'_> {
         let alone = peers.values().map(|held| held.count() - (*held & twice).count()).max().unwrap_or(0);
         vault.sound = once.count() as u8;
         vault.is_fragile = vault.is_filled() && once.count() - alone < PIECES_NEEDED;
-        vault.can_rebuild = vault.vouching(|post| post.has_snapshot).is_quorum();
+        vault.can_rebuild = vault.is_snapshot_held();
     }
 
     fn promote(&self, vault: &mut Vault) {

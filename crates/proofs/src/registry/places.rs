@@ -7,7 +7,7 @@
 //!
 //! Repair waits until 30 places are weak: most absences end before that, and each stripe is then rebuilt once for
 //! all 30. But where each archivist has many places, a revoked peer is replaced at once, and a broker that returns
-//! has its places back at once.
+//! has its places back at once. Nor does a vault wait while it is short of a quorum.
 
 use std::cell::OnceCell;
 use std::cmp::Reverse;
@@ -15,6 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::vault::{POSTS_MAX, places};
 use super::{Draft, Post, Vault};
+use crate::bundle::Bundle;
 use crate::codec::List;
 use crate::committee::{SEATS, Seats};
 use crate::{BrokerId, Hash, Header, PeerId, Shard};
@@ -232,7 +233,7 @@ impl Places<'_> {
             }
         }
 
-        let must_repair = is_thorough || SEATS - taken.count() >= WEAK_PLACES_MAX;
+        let must_repair = is_thorough || self.is_held_up(vault) || SEATS - taken.count() >= WEAK_PLACES_MAX;
         let are_few = BTreeSet::from_iter(serving().map(|(_, post)| post.peer)).len() <= FEW_ARCHIVISTS_MAX;
         for (index, post) in serving() {
             let is_revoked = draft.registry.entry(post.peer).is_none();
@@ -256,6 +257,16 @@ impl Places<'_> {
             repair.vacant.extend((!peers.is_empty()).then(|| (place, broker, peers.clone())));
         }
         repair
+    }
+
+    /// Whether the vault is short of a quorum for something. Liars can keep their own places from counting, so a few
+    /// more that are weak may be enough for that.
+    fn is_held_up(&self, vault: &Vault) -> bool {
+        let Draft { settings, height, .. } = self.draft;
+        let is_overdue = |epoch| height.since(settings.closing(epoch)) > settings.archive_patience();
+        matches!(Vault::epoch(self.number, vault.safe, settings.shards), Bundle::Epoch(next) if is_overdue(next))
+            || vault.lapses > 0
+            || vault.snapshot.is_some() && !vault.is_snapshot_held()
     }
 
     /// Whether a post's peer has over twice its share of all the places, as the first peers do once others have joined.

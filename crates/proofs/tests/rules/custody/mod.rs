@@ -248,6 +248,34 @@ fn false_audits_cost_no_honest_peer_its_pieces() {
     assert!(were_relieved && world.last.header.epoch.since(world.registry.archive().archived) <= 2);
 }
 
+/// Ten brokers of forty lie, and four have just died. The dead have 20 places, and a repair usually waits for 30.
+fn with_a_tenth_dead(lies: Lies) -> World {
+    let settings = Settings { shards: Shards::new(1).unwrap(), presence_epochs: 2, ..fixtures::settings() };
+    let mut world = World::new(&[(1, 1); 40], settings, false);
+    (world.liars, world.lies) = ((0..10).map(BrokerId).collect(), lies);
+    world.run(400);
+    world.away = (10..14).map(PeerId).collect();
+    world
+}
+
+#[test]
+fn liars_that_store_nothing_and_a_few_dead_peers_do_not_stop_the_archive() {
+    let mut world = with_a_tenth_dead(Lies::Nothing);
+    world.run(1200);
+    let lag = world.last.header.epoch.since(world.registry.archive().archived);
+    assert!(lag <= 2 && world.registry.vault(Shard(0)).unwrap().can_rebuild, "{lag} epochs wait");
+}
+
+#[test]
+fn liars_that_take_no_new_snapshot_and_a_few_dead_peers_do_not_stop_its_renewal() {
+    let mut world = with_a_tenth_dead(Lies::Stale);
+    let died = world.height();
+    while world.registry.vault(Shard(0)).unwrap().snapshot.is_none_or(|(since, _)| since < died) {
+        world.run(1);
+        assert!(world.height() < Height(8000), "the snapshot is never renewed");
+    }
+}
+
 #[test]
 fn a_peer_that_returns_before_its_heirs_are_full_has_its_places_back_without_a_copy() {
     let mut world = four_brokers();
@@ -293,11 +321,7 @@ fn a_peer_with_new_keys_is_not_taken_to_hold_what_the_old_one_did() {
     let mut world = World::new(&[(1, 1); 4], Settings { shards: Shards::new(1).unwrap(), ..usual() }, true);
     world.run(3 * usual().epoch_blocks);
     world.full = (0..4).map(PeerId).collect();
-    let orders = [0, 1, 2, 3].map(|id| match world.enrolment(BrokerId(id), true) {
-        (broker, Order::Enrol { card, .. }) => (broker, Order::Rotate(PeerId(id), card)),
-        _ => unreachable!(),
-    });
-    world.block(world.orders(orders));
+    world.block(world.orders((0..4).map(|id| world.rekeying(PeerId(id)))));
     world.run(2);
     assert!(
         world.registry.archive().weakest < Some(50),

@@ -7,7 +7,9 @@ use fixtures::{found, secret};
 use harborline_proofs::codec::List;
 use harborline_proofs::committee::Seats;
 use harborline_proofs::genesis::{Founding, Settings};
-use harborline_proofs::registry::{Action, Card, Deed, Order, Orders, Post, Registry, Report, Vault, panel};
+use harborline_proofs::registry::{
+    Action, Card, Deed, Order, Orders, Peer, Post, Registry, Report, Vault, panel,
+};
 use harborline_proofs::{BrokerId, CertifiedHeader, Genesis, Hash, Height, Leaf, PeerId, Shard, Shards};
 
 /// What the liars say of the archive. They never make a snapshot, and always say that they have filled their shards.
@@ -17,6 +19,8 @@ pub enum Lies {
     Claim,
     /// The same, and that all others fail every audit.
     Accuse,
+    /// That they hold whatever they are given, but for a snapshot that is not safe yet.
+    Stale,
     /// That they hold what they have just been relieved of.
     Hoard,
     Nothing,
@@ -130,6 +134,13 @@ impl World {
         (broker, Order::Enrol { card, may_write: false })
     }
 
+    /// Gives `id` new keys.
+    pub fn rekeying(&self, id: PeerId) -> (BrokerId, Order) {
+        let Peer { name, broker, address, voter, .. } = self.registry.peer(id).unwrap().clone();
+        let keys = secret(&format!("{id:?} at {}", self.height()));
+        (broker, Order::Rotate(id, Card::sign((self.genesis.id(), broker), &keys, name, address, voter)))
+    }
+
     /// Each of these brokers enrols a peer that cannot vote.
     pub fn enrol_kiosks(&mut self, brokers: &[BrokerId]) {
         let orders = Vec::from_iter(brokers.iter().map(|broker| self.enrolment(*broker, false)));
@@ -154,7 +165,7 @@ impl World {
                     && !(self.away.contains(&post.peer) || self.full.contains(&post.peer))
                     && self.height().since(post.since) >= self.fill_blocks
             }
-            Lies::Claim | Lies::Accuse => post.is_filling(),
+            Lies::Claim | Lies::Accuse | Lies::Stale => post.is_filling(),
             Lies::Hoard => post.is_relieved && post.epochs == Orders::default(),
             Lies::Nothing => false,
         }
@@ -163,8 +174,11 @@ impl World {
     /// Has the honest fill their posts in one vault, and returns what everyone says of it.
     fn reports(&mut self, number: Shard, vault: &Vault) -> Vec<(PeerId, Report)> {
         let mut reports = Vec::new();
-        let snapshots = Vec::from_iter(vault.snapshots().map(|(since, _)| since));
         for post in &vault.posts {
+            let mut snapshots = Vec::from_iter(vault.snapshots().map(|(since, _)| since));
+            if self.lies == Lies::Stale && self.is_liar(post.peer) {
+                snapshots.truncate(vault.snapshot.iter().len());
+            }
             let held = usize::from(post.has_snapshot) + usize::from(post.has_renewal);
             let lacks = post.epochs.lacking(0..vault.epochs()).next().is_some() || held < snapshots.len();
             if lacks && self.claims(post) {
@@ -172,7 +186,7 @@ impl World {
                     Volumes { places: post.places, epochs: vault.epochs(), snapshots: snapshots.clone() };
                 self.pieces
                     .extend((!self.is_liar(post.peer)).then_some(((number, post.peer, post.since), volumes)));
-                let (epochs, snapshots) = (Orders::of(0..vault.epochs()), List::first_of(snapshots.clone()));
+                let (epochs, snapshots) = (Orders::of(0..vault.epochs()), List::first_of(snapshots));
                 reports.push((post.peer, Report::Held { post: post.since, epochs, snapshots }));
             }
             if let Some((since, heard)) = vault.audit
