@@ -132,7 +132,8 @@ impl Places<'_> {
     }
 
     /// Lets go of each relieved post whose heirs hold all that it does, if a quorum does so without it. A holder
-    /// that is present goes only for heirs of the place's owner, or of its own broker.
+    /// that is present goes only for heirs of the place's owner, or of its own broker, and a voter not for its
+    /// own broker's kiosks.
     pub fn dismiss_relieved(&self, vault: &mut Vault) {
         let is_needed = |old: &&Post| {
             let is_present = self.draft.is_present(old.peer);
@@ -144,8 +145,10 @@ impl Places<'_> {
             let heirs = vault.posts.iter().filter(|post| !post.is_relieved).filter(has_all);
             let mut inherited = Seats::default();
             for heir in heirs.clone().filter(|heir| (heir.places & old.places).count() > 0) {
-                let is_rightful = |place: &usize| {
-                    !is_present || [Some(&old.broker), vault.owners.get(*place)].contains(&Some(&heir.broker))
+                let is_rightful = |place: &usize| match heir.broker == old.broker {
+                    _ if !is_present => true,
+                    true => self.draft.votes(heir.peer) || !self.draft.votes(old.peer),
+                    false => vault.owners.get(*place) == Some(&heir.broker),
                 };
                 inherited |=
                     heir.places.iter().filter(is_rightful).filter(|_| self.draft.is_up(heir)).collect();

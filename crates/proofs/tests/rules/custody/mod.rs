@@ -277,6 +277,18 @@ fn liars_that_take_no_new_snapshot_and_a_few_dead_peers_do_not_stop_its_renewal(
 }
 
 #[test]
+fn voters_whose_archives_are_full_do_not_hand_what_they_have_to_kiosks() {
+    let mut world = World::new(&[(1, 1); 4], Settings { shards: Shards::new(1).unwrap(), ..usual() }, false);
+    world.enrol_kiosks(&[0, 1, 2, 3].map(BrokerId));
+    world.run(2 * usual().epoch_blocks);
+    let before = Vec::from_iter(world.pieces.keys().copied());
+    world.full = (0..3).map(PeerId).collect();
+    world.run(3 * world.settings.archive_patience());
+    assert!(before.iter().all(|post| world.pieces.contains_key(post)), "a voter has freed its pieces");
+    assert!(world.last.header.epoch.since(world.registry.archive().archived) <= 2);
+}
+
+#[test]
 fn a_peer_that_returns_before_its_heirs_are_full_has_its_places_back_without_a_copy() {
     let mut world = four_brokers();
     let before = Vec::from_iter(world.pieces.keys().copied());
