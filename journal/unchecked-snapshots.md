@@ -9,4 +9,7 @@ A keeper holds the entry against the header too, which it takes from the archive
 
 **The cost.** Nothing with up to 20 archivists, who were all on the panel. With 200, a snapshot moves 205 copies and not 25. A new keeper that lacks the header waits until the snapshot's epoch has closed.
 
-**Test.** `sim`: `eleven_brokers_of_forty_cannot_replace_a_shards_snapshot_with_rubbish`. No test gives a keeper a safe snapshot with a false entry, since none can now be made within the promises.
+**Test.** `sim`: `eleven_brokers_of_forty_cannot_replace_a_shards_snapshot_with_rubbish`.
+In `a_keeper_takes_no_rows_from_a_safe_snapshot_whose_tree_no_header_certifies` every place lies, which is beyond the promises. Without the keeper's check it was handed the false chunk 393 times.
+
+**Tried against it,** by reading: a snapshot of no chunks, of another shard, or from before it was asked for, and a restart in the middle of the check. Each is refused, or checked anew.

@@ -1,4 +1,4 @@
-//! Liars who have 55 seats, and most of an archive's panel.
+//! What is left of the archive after false panels, false snapshots and a peer's change of number.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -9,11 +9,12 @@ use proofs::bundle::{Bundle, Contents};
 use proofs::chunk::Chunk;
 use proofs::codec::{List, encode};
 use proofs::pieces::{Coded, PIECES_NEEDED};
-use proofs::registry::{Action, Orders, Renewal, Report, Vault, panel};
+use proofs::registry::{Action, Orders, Post, Renewal, Report, Vault, panel};
 use proofs::row::{Kept, Path};
+use proofs::table::EntryProof;
 use proofs::transaction::Offer;
 use proofs::tree::Tree;
-use proofs::{Epoch, PeerKey, Shard, Shards};
+use proofs::{Epoch, Hash, Height, PeerId, PeerKey, Shard, Shards};
 use protocol::archive;
 use protocol::message::{Answer, Message, Question, Submission};
 use tokio::task::spawn_local;
@@ -102,6 +103,41 @@ fn vault(world: &World) -> Vault {
     world.outside.oracle.registry().vault(Shard(0)).cloned().unwrap_or_default()
 }
 
+/// Has `keeper` offer a snapshot of `entry` whose only chunk is empty, and `posts` say that they hold it.
+async fn offer_no_rows(
+    sim: &Sim,
+    (keeper, since): (PeerId, Height),
+    entry: Box<EntryProof>,
+    posts: &[Post],
+) -> Hash {
+    let chunk = Chunk::prove(&Tree::default(), &BTreeMap::<Path, Kept>::new(), None, 1).unwrap();
+    let coded = Coded::new(encode(&chunk));
+    let contents = Contents::Snapshot { entry, chunks: List::first_of([coded.coding()]) };
+    let (digest, bundle, keeper) = (contents.digest(), Bundle::Snapshot(Shard(0), since), keeper.0 as Place);
+    answer_as(sim, &[keeper], move |_, message| {
+        let Message::Ask { id, question: Question::Archive(question), .. } = message else { return None };
+        let answer = match question {
+            archive::Question::Contents(asked) if *asked == bundle => {
+                Answer::Contents(contents.clone().into())
+            }
+            archive::Question::Pieces { bundle: asked, .. } if *asked == bundle => {
+                Answer::Pieces(List::first_of([(0, coded.share((0..PIECES_NEEDED).collect()))]))
+            }
+            _ => return None,
+        };
+        Some(Message::Answer { id: *id, advance: None, answer })
+    });
+    for _ in 0..20 {
+        report(sim, keeper, Report::Snapshot(since, digest));
+        for post in posts {
+            let (epochs, snapshots) = (Orders::default(), List::first_of([since]));
+            report(sim, post.peer.0 as Place, Report::Held { post: post.since, epochs, snapshots });
+        }
+        sleep(Duration::from_secs(2)).await;
+    }
+    digest
+}
+
 /// Forty equal brokers have five seats and five places each, and a panel has every second one. So these eleven have
 /// 55 seats and 55 places, and are most of every second panel.
 fn eleven_of_forty() -> (Vec<Place>, Plan) {
@@ -135,37 +171,38 @@ fn eleven_brokers_of_forty_cannot_replace_a_shards_snapshot_with_rubbish() {
         // The entry is true. The only chunk has none of the rows.
         sleep(Duration::from_secs(2)).await;
         let entry = Box::new(office.client.entries().await.unwrap().2.remove(0));
-        let chunk = Chunk::prove(&Tree::default(), &BTreeMap::<Path, Kept>::new(), None, 1).unwrap();
-        let coded = Coded::new(encode(&chunk));
-        let contents = Contents::Snapshot { entry, chunks: List::first_of([coded.coding()]) };
-        let (digest, bundle, keeper) =
-            (contents.digest(), Bundle::Snapshot(Shard(0), since), keeper.0 as Place);
-        answer_as(sim, &[keeper], move |_, message| {
-            let Message::Ask { id, question: Question::Archive(question), .. } = message else { return None };
-            let answer = match question {
-                archive::Question::Contents(asked) if *asked == bundle => {
-                    Answer::Contents(contents.clone().into())
-                }
-                archive::Question::Pieces { bundle: asked, .. } if *asked == bundle => {
-                    Answer::Pieces(List::first_of([(0, coded.share((0..PIECES_NEEDED).collect()))]))
-                }
-                _ => return None,
-            };
-            Some(Message::Answer { id: *id, advance: None, answer })
-        });
-        for _ in 0..20 {
-            report(sim, keeper, Report::Snapshot(since, digest));
-            for post in &posts {
-                let (epochs, snapshots) = (Orders::default(), List::first_of([since]));
-                report(sim, post.peer.0 as Place, Report::Held { post: post.since, epochs, snapshots });
-            }
-            sleep(Duration::from_secs(2)).await;
-        }
+        let digest = offer_no_rows(sim, (keeper, since), entry, &posts).await;
         assert_ne!(
             sim.with(|world| vault(world).snapshot),
             Some((since, digest)),
             "rubbish has replaced {good:?}"
         );
+    });
+}
+
+/// Only a quorum of places can make such a snapshot safe, so here all of them lie.
+#[test]
+fn a_keeper_takes_no_rows_from_a_safe_snapshot_whose_tree_no_header_certifies() {
+    let mut plan = Plan { imported: 50, ..calm(4, 4, &[]) };
+    plan.settings.epoch_blocks = 4;
+    play(plan, async |sim| {
+        let office = Office::open(sim, 0, Rc::default(), PATIENCE);
+        sim.with(|world| world.hosts.iter_mut().for_each(|host| host.hides_snapshots = true));
+        let Renewal { keeper, since, .. } = within(sim, 600, |world| vault(world).renewal).await.unwrap();
+        sim.oracle().expect_forgery(Bundle::Snapshot(Shard(0), since));
+        sleep(Duration::from_secs(2)).await;
+        let mut entry = Box::new(office.client.entries().await.unwrap().2.remove(0));
+        entry.entry.tree = Tree::default().root();
+        let digest = offer_no_rows(sim, (keeper, since), entry, &sim.with(|world| vault(world).posts)).await;
+        assert_eq!(sim.with(|world| vault(world).snapshot), Some((since, digest)));
+
+        sim.with(|World { hosts, outside, .. }| {
+            hosts.iter_mut().for_each(|host| host.lose_shard(outside, Shard(0)))
+        });
+        sleep(2 * PATIENCE).await;
+        let count = |what| sim.with(|world| world.outside.report.count(what));
+        assert!(count("chunks sought in the archive") > 0);
+        assert_eq!(count("chunks restored"), 0);
     });
 }
 
