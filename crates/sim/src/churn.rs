@@ -77,7 +77,7 @@ pub async fn reform_keepers(sim: &Sim) {
 }
 
 /// A newcomer's code, its invitation and its card.
-fn invite(sim: &Sim, client: &Client, peer: usize) -> (SecretKey, Invitation, Card) {
+pub fn invite(sim: &Sim, client: &Client, peer: usize) -> (SecretKey, Invitation, Card) {
     let broker = sim.plan.peers[peer].broker;
     let (federation, (secret, voting)) = (client.genesis().federation(), sim.plan.secrets(peer));
     let (code, id) = (SecretKey::from_seed(Hash::of("code", &(peer as u64)).0), BrokerId(broker as u32));

@@ -9,19 +9,21 @@ use proofs::bundle::{Bundle, Contents};
 use proofs::chunk::Chunk;
 use proofs::codec::{List, encode};
 use proofs::pieces::{Coded, PIECES_NEEDED};
-use proofs::registry::{Action, Orders, Post, Renewal, Report, Vault, panel};
+use proofs::registry::{Action, Order, Orders, Post, Renewal, Report, Vault, panel};
 use proofs::row::{Kept, Path};
 use proofs::table::EntryProof;
 use proofs::transaction::Offer;
 use proofs::tree::Tree;
-use proofs::{Epoch, Hash, Height, PeerId, PeerKey, Shard, Shards};
+use proofs::{BrokerId, Epoch, Hash, Height, PeerId, PeerKey, Shard, Shards};
 use protocol::archive;
 use protocol::message::{Answer, Message, Question, Submission};
 use tokio::task::spawn_local;
 use tokio::time::sleep;
 
 use crate::brokers::Office;
+use crate::churn::invite;
 use crate::network::Place;
+use crate::plan::WRITERS;
 use crate::world::{Sim, World};
 use crate::{Character, Plan, story};
 
@@ -247,5 +249,39 @@ fn eleven_brokers_of_forty_cannot_have_the_honest_delete_the_archive_by_failing_
                 "at height {since}, {left} of the 29 honest peers have any piece of epoch 1. The liars have {seats} seats"
             );
         }
+    });
+}
+
+/// It has a new number then, while the vault lists its pieces under the old one. No heir has room for them.
+#[test]
+fn a_revoked_peer_that_is_enrolled_again_keeps_the_pieces_that_it_has_yet_to_hand_on() {
+    let mut plan = calm(4, 4, &[]);
+    plan.settings.epoch_blocks = 8;
+    play(plan, async |sim| {
+        let is_held = |world: &mut World| {
+            let vault = vault(world);
+            (vault.safe > 0 && vault.posts.iter().all(|post| post.epochs.has(0))).then_some(())
+        };
+        within(sim, 600, is_held).await.expect("the first epoch is archived");
+        sim.with(|World { hosts, outside, .. }| {
+            for host in hosts {
+                host.kill(outside, false);
+                host.options.archive_bytes_max = Some(0);
+                host.release(outside, 0);
+            }
+        });
+        let client = sim.connect(WRITERS, PATIENCE);
+        client.broker(sim.plan.root(3)).order(BrokerId(3), Order::Revoke(PeerId(3))).await.unwrap();
+        let (code, invitation, card) = invite(sim, &client, 3);
+        client.broker(code).join(invitation, card).await.unwrap();
+        let is_back = |world: &mut World| {
+            vault(world).posts.iter().find(|post| post.broker.0 == 3 && post.peer.0 != 3).cloned()
+        };
+        within(sim, 600, is_back).await.expect("it is given its broker's places");
+        sleep(PATIENCE).await;
+        let kept = sim.with(|World { hosts, outside, .. }| {
+            hosts[3].disks.archive(outside.genesis.id()).volumes(Shard(0), Some(Bundle::Epoch(Epoch(1))))
+        });
+        assert!(!kept.is_empty(), "it has freed the first epoch");
     });
 }

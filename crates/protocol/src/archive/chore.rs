@@ -152,7 +152,8 @@ impl Chore {
 
     fn sweep(&mut self, cx: &mut Context, view: &View, me: PeerId) {
         let mut spent = cx.chain.stored.shelf.archive().volumes(self.number, None);
-        spent.retain(|volume| !view.needs(me, volume));
+        let ids = Vec::from_iter(view.ids_of(cx.me.key).chain([me]));
+        spent.retain(|volume| !ids.iter().any(|id| view.needs(*id, volume)));
         self.swept = view.height;
         if !spent.is_empty() {
             self.work(cx, |disk| {

@@ -7,7 +7,7 @@ use proofs::bundle::{Bundle, Catalog, Contents};
 use proofs::committee::SEATS;
 use proofs::pieces::PIECES_NEEDED;
 use proofs::registry::{Post, Registry, Vault};
-use proofs::{Contact, Hash, Height, PeerId, Shard, Shards};
+use proofs::{Contact, Hash, Height, PeerId, PeerKey, Shard, Shards};
 
 use super::Volume;
 
@@ -61,6 +61,13 @@ impl View {
     /// Whether `id` has the post that was given at `since`, or this record is too old to say.
     pub(super) fn may_have_post(&self, id: PeerId, since: Height) -> bool {
         since > self.height || self.vault.posts.iter().any(|post| (post.peer, post.since) == (id, since))
+    }
+
+    /// The numbers under which `key` has posts here. A revoked peer that is enrolled again gets a new one.
+    pub(super) fn ids_of(&self, key: PeerKey) -> impl Iterator<Item = PeerId> {
+        let known = self.contacts.iter().map(|(id, (contact, _))| (id, contact));
+        let revoked = self.vault.revoked.iter().map(|(id, contact)| (id, contact));
+        known.chain(revoked).filter(move |(_, contact)| contact.key == key).map(|(id, _)| *id)
     }
 
     /// Whether `id` must keep `volume`. Nothing is freed on the word of a record that is older than it.

@@ -1,0 +1,11 @@
+# A revoked peer that was enrolled again freed its pieces
+
+**How it showed.** A peer was revoked, and its card enrolled again before any heir had filled. It deleted its part of the archive, which the vault still listed.
+
+**The cause.** It had a new number, and kept only what the vault listed under that one.
+
+**The fix.** An archivist keeps what is listed under any number that has its key.
+
+**The cost.** If it has no new post in a vault, nothing calls it when the old one goes, and it frees those pieces at its next start.
+
+**Test.** `sim`: `a_revoked_peer_that_is_enrolled_again_keeps_the_pieces_that_it_has_yet_to_hand_on`.
