@@ -9,3 +9,5 @@
 **The cost.** A false audit costs one copy. A holder that truly stores nothing is given its places back too, and so costs a copy in every few audits of its vault, where it used to cost one.
 
 **Tests.** `proofs`: `false_audits_cost_no_honest_peer_its_pieces`. `sim`: `eleven_brokers_of_forty_cannot_have_the_honest_delete_the_archive_by_failing_their_audits`.
+
+**Tried against it,** by reading: an accused voter's places go to its broker's kiosk, and the voter was then let go. [That is fixed](full-voter-and-its-kiosk.md), as it is for a voter that is full.

@@ -18,3 +18,6 @@ A block in which a peer finishes filling looks at 64 shards, and not 4.
 `a_broker_that_keeps_changing_its_keepers_leaves_room_for_the_others`. Four older tests of who keeps what now begin with snapshots.
 
 **Not taken.** Counting the spare keepers against a shard's places is simpler, but then an honest broker's successor gets nothing, and retiring its old peer loses the copy.
+
+**Tried against it.** The rogues' seeds were run with changes of keys as well, and nothing was lost. By reading, nothing came of a "filled" that arrives late, or of filling a shard's list from many brokers.
+The four older tests keep all their assertions. A fifth, `a_drawn_keeper_has_long_to_fill_and_no_one_makes_way_until_it_has`, could no longer fail, since without a snapshot no one makes way. It now begins with one too.

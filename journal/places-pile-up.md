@@ -26,6 +26,10 @@ On four real peers, six rounds of restarts, pruning and the loss of the fourth d
 
 `those_who_never_leave_gain_no_places_by_it` was wrong. It wanted under 30 places with peers whose death the log could not yet know of, who are due 32, and so passed by the luck of one draw.
 It now waits until they have lapsed, and checks both of its claims after every generation too.
+The rules from before this fix passed the old test with only 7 of 40 other lots, on which the dead had from 26 to 66 places.
+
+**Tried against it.** Two attacks worked: [liars beside a few dead peers](few-dead-places-beside-liars.md), and [a full voter with a kiosk](full-voter-and-its-kiosk.md).
+By reading, nothing came of liars as deputies while one peer after another restarts, or of a change of owners.
 
 **Not taken.**
 

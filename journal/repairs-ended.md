@@ -10,3 +10,5 @@ A post that is no longer to fill can claim nothing more.
 **The cost.** A broker that goes through four peers, faster than any of them fills, loses the relieved post that holds least.
 
 **Tests.** In `proofs`, `tests/rules/custody/`: `a_broker_that_keeps_revoking_its_archivist_does_not_end_a_vaults_repair`, `a_liar_cannot_put_an_end_to_a_vaults_repairs`, and [the rogues' seeds](places-pile-up.md).
+
+**Tried against it.** Rogues that change their keys, and so have their posts relieved at will, stopped no repair. Liars that store nothing [did, beside a few dead peers](few-dead-places-beside-liars.md).

@@ -10,3 +10,5 @@ and has 170 whole places or fewer without it. `--force` goes ahead with either.
 **The cost.** `stop` asks the federation whether a running peer is still enrolled, for two seconds at most. A signal, and so systemd, stops the peer as before.
 
 **Tests.** `harborline`: `whoever_revokes_or_stops_a_peer_is_told_that_the_archive_still_needs_it` and `revoking_a_brokers_only_copy_of_imported_rows_takes_a_flag`.
+
+**Tried against it.** Both tests fail with the program from before the fix, which revokes without a word. A revoked peer that was [enrolled again](enrolled-again.md) freed what it had yet to hand on.

@@ -10,3 +10,6 @@ The archivist needs no such wait: a post that is gone from an old record is gone
 **The cost.** A peer outside the pool asks for its place once more at each start, and a newcomer sends one heartbeat. Rows stay on disk for a few blocks longer.
 
 **Tests.** `protocol`: `a_keeper_frees_nothing_and_is_not_serving_on_a_registry_from_before_its_start`. `proofs`: `an_absent_keeper_is_not_let_go_for_an_absent_heir_that_has_nothing`.
+
+**Tried against it.** Without the wait, the first test's keeper frees both of its shards and says that it is serving. By reading, a member that answers with an old place only delays the peer, which asks another.
+Outside a pool of over 64, a peer's heartbeat waits for its turn, and so "serving" can come up to 64 blocks later.

@@ -9,3 +9,5 @@
 **The cost.** Large honest snapshots can overlap. A liar's turn still holds up its own shard, for two heartbeats' lives.
 
 **Tests.** In `proofs`, `tests/rules/custody/`: `a_liar_that_withholds_snapshots_does_not_keep_every_shard_from_its_first` and `a_liar_with_one_peer_delays_the_first_snapshots_by_no_more_than_two_of_its_turns`.
+
+**Tried against it,** by reading: new keys, or leaving and coming back, give a broker no second turn. Each lying broker's turn is still four times as long as the last, up to 64 times the first.

@@ -107,7 +107,7 @@ fn draws_go_by_stake_and_cost_a_copy_each_and_the_drawn_keep_their_places() {
 #[test]
 fn a_drawn_keeper_has_long_to_fill_and_no_one_makes_way_until_it_has() {
     let settings = Settings { epoch_blocks: 8, presence_epochs: 2, ..rotating(1, 2) };
-    let mut log = Log::new(found(&[(1, 1); 12], settings));
+    let mut log = with_snapshots(&[(1, 1); 12], settings);
     let founders = keepers(&log.tip.registry, Shard(0));
     let mut ever = BTreeSet::new();
     for _ in 0..2 * settings.presence_blocks() / 8 {

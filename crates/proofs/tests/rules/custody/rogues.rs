@@ -37,6 +37,8 @@ impl Dice {
 struct Run {
     world: World,
     dice: Dice,
+    /// Says when a peer gets new keys, if any do.
+    rekeys: Option<Dice>,
     /// How seldom a rogue's peer comes or goes, and how seldom one claims all that it was given and is revoked.
     restlessness: (u64, u64),
     /// Each honest broker's voter, and its successor if it has one.
@@ -48,7 +50,7 @@ struct Run {
 
 impl Run {
     /// A quarter of the stake is with one rogue or several, and two more rogues have none.
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, has_rekeys: bool) -> Self {
         let mut dice = Dice(seed, 0);
         let (honest, rogues) = dice.pick(&[(3, 1), (3, 1), (3, 4), (6, 1), (9, 3), (30, 10)]);
         let mut brokers =
@@ -71,11 +73,12 @@ impl Run {
         (world.copy_blocks, world.fill_blocks) = (dice.pick(&[2, 20, 50]), dice.pick(&[0, 10, 100]));
         let honest = world.registry.peers().filter(|(id, _)| !world.is_liar(*id));
         let voters = honest.map(|(id, peer)| (peer.broker, (id, None))).collect();
-        Self { world, dice, restlessness: (20, 50), voters, restarting: None, dead: Vec::new() }
+        let rekeys = has_rekeys.then_some(Dice(!seed, 0));
+        Self { world, dice, rekeys, restlessness: (20, 50), voters, restarting: None, dead: Vec::new() }
     }
 
     fn misbehave(&mut self) -> Vec<Deed> {
-        let (Self { world, dice, restlessness, .. }, mut deeds, mut orders) =
+        let (Self { world, dice, rekeys, restlessness, .. }, mut deeds, mut orders) =
             (&mut *self, Vec::new(), Vec::new());
         if dice.one_in(200) {
             world.lies = dice.pick(&[Lies::Claim, Lies::Accuse, Lies::Accuse, Lies::Hoard, Lies::Nothing]);
@@ -100,6 +103,8 @@ impl Run {
                         }
                     }
                     orders.push((broker, Order::Revoke(id)));
+                } else if rekeys.as_mut().is_some_and(|dice| dice.one_in(2 * revocations)) {
+                    orders.push(world.rekeying(id));
                 } else if dice.one_in(comings) && !world.away.remove(&id) {
                     world.away.insert(id);
                     deeds.push(world.deed(id, Action::Leave));
@@ -111,7 +116,8 @@ impl Run {
 
     /// One voter restarts at a time, or the log would stop.
     fn live(&mut self) -> Vec<Deed> {
-        let (Self { world, dice, voters, restarting, dead, .. }, mut deeds) = (&mut *self, Vec::new());
+        let (Self { world, dice, rekeys, voters, restarting, dead, .. }, mut deeds) =
+            (&mut *self, Vec::new());
         let (broker, registry) = (dice.pick(&Vec::from_iter(voters.keys().copied())), world.registry.clone());
         let ((voter, successor), next) = (voters[&broker], PeerId(world.enrolled));
         let is_present = |id| registry.entry(id).is_some_and(|entry| entry.presence.is_present());
@@ -155,6 +161,10 @@ impl Run {
                 dead.push(next);
                 Some(world.enrolment(broker, false))
             }
+            // The old peer is left running, as the runbook says.
+            None if !world.away.contains(&voter) && rekeys.as_mut().is_some_and(|dice| dice.one_in(200)) => {
+                Some(world.rekeying(voter))
+            }
             _ => None,
         };
         // A kiosk dies as soon as it has been given something to do.
@@ -182,8 +192,8 @@ impl Run {
     }
 }
 
-fn run(seed: u64) {
-    let mut run = Run::new(seed);
+fn run(mut run: Run) {
+    let seed = run.dice.0;
     let shards =
         Vec::from_iter(run.world.settings.shards.all().filter(|shard| run.world.has_honest_copy(*shard)));
     let block = |run: &mut Run, deeds| {
@@ -212,14 +222,23 @@ fn run(seed: u64) {
     }
 }
 
-#[test]
-fn whatever_rogue_brokers_do_honest_disks_can_rebuild_every_shard_and_vault() {
+fn run_seeds(usual: u64, has_rekeys: bool) {
     let (seeds, next) =
-        (std::env::var("ROGUE_SEEDS").map_or(64, |count| count.parse().unwrap()), AtomicU64::new(0));
+        (std::env::var("ROGUE_SEEDS").map_or(usual, |count| count.parse().unwrap()), AtomicU64::new(0));
     let work = || {
         std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed))
             .take_while(|seed| *seed < seeds)
-            .for_each(run)
+            .for_each(|seed| run(Run::new(seed, has_rekeys)))
     };
     std::thread::scope(|scope| (0..4).for_each(|_| _ = scope.spawn(work)));
+}
+
+#[test]
+fn whatever_rogue_brokers_do_honest_disks_can_rebuild_every_shard_and_vault() {
+    run_seeds(64, false);
+}
+
+#[test]
+fn every_shard_and_vault_can_be_rebuilt_though_rogues_and_the_honest_keep_changing_their_keys() {
+    run_seeds(16, true);
 }
