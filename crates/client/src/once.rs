@@ -166,11 +166,13 @@ impl Client {
 /// Whether the transaction that committed at `position`, in `body`, changed the registry or wrote anything but a
 /// marker. One that did not has only certified that its request was refused, or had been done already.
 pub fn changed_anything(body: &Body, position: Position) -> bool {
-    let is_marker = |key: &Key| {
-        key.namespace().starts_with('@') && key.as_str()[key.namespace().len()..].starts_with(MARKERS)
-    };
     body.transactions.get(position.index as usize).is_some_and(|each| each.transaction.action().is_some())
         || body.rows(position.height).any(|row| row.position == position && !is_marker(&row.key))
+}
+
+/// Whether `key` lies where some broker's request keys leave their markers.
+pub fn is_marker(key: &Key) -> bool {
+    key.namespace().starts_with('@') && key.as_str()[key.namespace().len()..].starts_with(MARKERS)
 }
 
 impl<'a> Marker<'a> {

@@ -21,7 +21,8 @@ use crate::{Broker, Client, Error, Ticket, Trouble};
 /// What can never change once it is in the registry, and so need be asked for only once.
 pub struct Known {
     namespaces: RwLock<Vec<Namespace>>,
-    names: RwLock<BTreeMap<BrokerId, Name>>,
+    /// Each broker's name and first sealing key.
+    brokers: RwLock<BTreeMap<BrokerId, (Name, PeerKey)>>,
     /// Only this client's own signers are looked up.
     signers: RwLock<BTreeMap<PeerKey, BrokerId>>,
 }
@@ -29,7 +30,7 @@ pub struct Known {
 impl Known {
     pub fn new(genesis: &Genesis) -> Self {
         let namespaces = RwLock::new(genesis.registry().namespaces().to_vec());
-        Self { namespaces, names: RwLock::default(), signers: RwLock::default() }
+        Self { namespaces, brokers: RwLock::default(), signers: RwLock::default() }
     }
 }
 
@@ -46,15 +47,29 @@ impl Client {
 
     /// The name of a broker that this client has had proof of.
     pub fn known_name(&self, broker: BrokerId) -> Option<Name> {
-        let founder = self.genesis().registry().broker(broker).map(|broker| broker.name.clone());
-        founder.or_else(|| self.core.known.names.read().get(&broker).cloned())
+        Some(self.known_broker(broker)?.0)
     }
 
     pub async fn broker_name(&self, broker: BrokerId) -> Result<Name, Error> {
-        if self.known_name(broker).is_none() {
+        Ok(self.meet(broker).await?.0)
+    }
+
+    /// The sealing key that `broker` was founded or admitted with.
+    pub async fn first_sealing_key(&self, broker: BrokerId) -> Result<PeerKey, Error> {
+        Ok(self.meet(broker).await?.1)
+    }
+
+    fn known_broker(&self, broker: BrokerId) -> Option<(Name, PeerKey)> {
+        let founder =
+            self.genesis().registry().broker(broker).map(|broker| (broker.name.clone(), broker.sealing));
+        founder.or_else(|| self.core.known.brokers.read().get(&broker).cloned())
+    }
+
+    async fn meet(&self, broker: BrokerId) -> Result<(Name, PeerKey), Error> {
+        if self.known_broker(broker).is_none() {
             Box::pin(self.registry(Topic::Writer(Writer { broker, peer: PeerId::default() }))).await?;
         }
-        self.known_name(broker).ok_or(Error::BadRequest("there is no such broker"))
+        self.known_broker(broker).ok_or(Error::BadRequest("there is no such broker"))
     }
 
     /// The names of the broker that wrote a row, and of the peer that signed for it unless that has been revoked.
@@ -160,7 +175,8 @@ impl Core {
         if namespaces.len() < registry.namespaces().len() {
             *namespaces = registry.namespaces().to_vec();
         }
-        self.known.names.write().extend(registry.brokers().map(|(id, broker)| (id, broker.name.clone())));
+        let lasting = registry.brokers().map(|(id, broker)| (id, (broker.name.clone(), broker.sealing)));
+        self.known.brokers.write().extend(lasting);
         Ok((registry, header))
     }
 

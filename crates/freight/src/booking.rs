@@ -156,7 +156,8 @@ impl Freight {
             tx.prefetch(&[&candidates.cells()[..], &self.announcements(&owner)].concat()).await?;
             let offered = self.offer_doors(&tx, &candidates, id, None).await;
             if offered.is_ok() {
-                self.put_load(&tx, id, load, self.recipients(&tx, &owner, published.seal_to).await?).await?;
+                self.put_load(&tx, id, load, self.recipients(&tx, published.row.writer.broker).await?)
+                    .await?;
             }
             Self::settle(offered, request_key)
         };

@@ -3,14 +3,13 @@
 use std::sync::Arc;
 
 use client::{At, Tx};
+use proofs::Height;
 use proofs::row::Row;
-use proofs::{Height, PeerKey};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::freight::{from_row, to_value};
 use crate::holding::Stretch;
-use crate::keyring::parse_recipient;
 use crate::name::Name;
 use crate::plan::{Schedule, is_title};
 use crate::time::{Minute, Span};
@@ -64,8 +63,6 @@ pub enum Stranding {
 #[derive(Serialize, Deserialize)]
 struct StoredPlan {
     id: String,
-    /// The owner's first public sealing key, in hex.
-    seal_to: String,
     plan: Plan,
 }
 
@@ -80,7 +77,6 @@ struct StoredEntry {
 #[derive(Clone)]
 pub struct Published {
     pub schedule: Arc<Schedule>,
-    pub seal_to: PeerKey,
     pub row: Row,
 }
 
@@ -89,7 +85,7 @@ impl Published {
         let stored: StoredPlan = from_row(&row)?;
         let spelled = Name::new("facility", &stored.id).ok().filter(|spelled| spelled == id)?;
         let schedule = Arc::new(Schedule::new(spelled, stored.plan).ok()?);
-        Some(Self { schedule, seal_to: parse_recipient(&stored.seal_to)?, row })
+        Some(Self { schedule, row })
     }
 }
 
@@ -129,8 +125,7 @@ impl Freight {
                 self.check_edit(&tx, old, &new, stranding).await?;
             }
             let (id, Plan { name, time_zone, .. }) = (new.id.to_string(), new.plan.clone());
-            let seal_to = self.keyring().first().to_string();
-            tx.put(places[0].clone(), to_value(&StoredPlan { id: id.clone(), seal_to, plan: new.plan })?);
+            tx.put(places[0].clone(), to_value(&StoredPlan { id: id.clone(), plan: new.plan })?);
             tx.put(places[1].clone(), to_value(&StoredEntry { id: id.clone(), name, time_zone })?);
             Ok(vec![id])
         };

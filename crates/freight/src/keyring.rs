@@ -3,9 +3,10 @@
 //! Each root key that the broker has had yields one sealing key. Founding and invitations hand a peer the key of
 //! the day. Every other key reaches a peer as a *grant*: a row in the broker's namespace that holds the whole
 //! keyring, sealed to a key that the peer has. Another row says which key loads are sealed to from now on.
+//! Only the root key can write those rows, so no token and no peer decides who reads a load.
 
 use client::{Client, Tx};
-use proofs::{Hash, Key, PeerKey, SecretKey, Value};
+use proofs::{BrokerId, Hash, Key, PeerKey, SecretKey, Value};
 
 use crate::error::require;
 use crate::{Error, Freight, SealingKey, keys, sealing};
@@ -66,11 +67,6 @@ impl Keyring {
         Ok((place, sealed))
     }
 
-    /// The key that loads are sealed to until the broker announces another.
-    pub(crate) fn first(&self) -> PeerKey {
-        self.0[0].public()
-    }
-
     /// A digest that only this broker can compute, so that a rival cannot test a guess at `text` against it. It
     /// stays the same when a key is added, so request keys outlive a change of root.
     pub(crate) fn digest(&self, text: &str) -> Hash {
@@ -90,26 +86,30 @@ impl SealingKey {
 }
 
 /// A public key in hex, if anything can be sealed to it.
-pub fn parse_recipient(hex: &str) -> Option<PeerKey> {
+fn parse_recipient(hex: &str) -> Option<PeerKey> {
     Some(PeerKey(hex.parse::<Hash>().ok()?.0)).filter(sealing::is_recipient)
 }
 
 impl Freight {
-    /// The rows that [`Self::recipients`] reads.
+    /// The rows that [`Self::recipients`] reads, for a caller to prefetch.
     pub(crate) fn announcements(&self, owner: &str) -> [Key; 2] {
         [self.broker_name(), owner].map(keys::seal_to)
     }
 
-    /// The present keys of this broker and of `owner`, whose first key is `owners_first`. The transaction depends
-    /// on both, so nothing that commits after an announcement is sealed to an earlier key.
-    pub(crate) async fn recipients(
-        &self,
-        tx: &Tx,
-        owner: &str,
-        owners_first: PeerKey,
-    ) -> Result<[PeerKey; 2], Error> {
-        let announced = tx.get_all(&self.announcements(owner)).await?;
-        let parse = |place: usize| parse_recipient(&announced[place].as_ref()?.to_string());
-        Ok([parse(0).unwrap_or(self.keyring().first()), parse(1).unwrap_or(owners_first)])
+    /// The present keys of this broker and of `owner`. The transaction depends on both, so nothing that commits
+    /// after an announcement is sealed to an earlier key.
+    pub(crate) async fn recipients(&self, tx: &Tx, owner: BrokerId) -> Result<[PeerKey; 2], Error> {
+        Ok([self.recipient(tx, self.broker_id()).await?, self.recipient(tx, owner).await?])
+    }
+
+    async fn recipient(&self, tx: &Tx, broker: BrokerId) -> Result<PeerKey, Error> {
+        let name = self.client().broker_name(broker).await?;
+        let key = match tx.get(&keys::seal_to(&name)).await? {
+            Some(announced) => parse_recipient(&announced.to_string()),
+            None => Some(self.client().first_sealing_key(broker).await?).filter(sealing::is_recipient),
+        };
+        key.ok_or_else(|| {
+            Error::Conflict(format!("nothing can be sealed to {name}'s key. Ask it to run `rekey`"))
+        })
     }
 }

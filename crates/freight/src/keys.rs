@@ -86,10 +86,11 @@ pub fn load(broker: &str, id: Id) -> Key {
     key(format!("@{broker}/.freight/loads/{id}"))
 }
 
+/// The seats let only the broker's root key write under `.keys/`.
 pub fn seal_to(broker: &str) -> Key {
-    key(format!("@{broker}/.freight/seal-to"))
+    key(format!("@{broker}/.keys/seal-to"))
 }
 
 pub fn grant(broker: &str, to: proofs::PeerKey) -> Key {
-    key(format!("@{broker}/.freight/grants/{to}"))
+    key(format!("@{broker}/.keys/grants/{to}"))
 }

@@ -5,15 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use client::{Choice, Tx};
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
+use proofs::Key;
 use proofs::row::Row;
-use proofs::{Key, PeerKey};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::booking::KEYS_OFFERED_MAX;
 use crate::error::{quoted, require};
 use crate::freight::{from_row, to_value};
-use crate::keyring::parse_recipient;
 use crate::load::Load;
 use crate::name::{Id, Name};
 use crate::time::parse_day;
@@ -96,8 +95,6 @@ pub struct SpaceRequest {
 #[derive(Serialize, Deserialize)]
 struct StoredRun {
     trailer: String,
-    /// The owner's first public sealing key, in hex.
-    seal_to: String,
     /// A run that shrinks gives up whichever positions are unsold, so these need not be consecutive.
     positions: BTreeSet<u16>,
 }
@@ -105,7 +102,6 @@ struct StoredRun {
 /// A stored run that has passed every check that its owner's client should have made.
 struct Run {
     trailer: Name,
-    seal_to: PeerKey,
     positions: BTreeSet<u16>,
     row: Row,
 }
@@ -130,16 +126,11 @@ impl Which {
 
 impl Run {
     fn parse(day: Date, row: &Row) -> Option<Self> {
-        let StoredRun { trailer, seal_to, positions } = from_row(row)?;
+        let StoredRun { trailer, positions } = from_row(row)?;
         let trailer = Name::new("trailer", &trailer).ok()?;
         let is_sound = keys::trailer_run(&trailer, day) == row.key
             && positions.last().is_none_or(|last| *last <= PALLETS_MAX);
-        Some(Self {
-            trailer,
-            seal_to: parse_recipient(&seal_to).filter(|_| is_sound)?,
-            positions,
-            row: row.clone(),
-        })
+        is_sound.then(|| Self { trailer, positions, row: row.clone() })
     }
 
     fn pallets(&self) -> Vec<Key> {
@@ -187,8 +178,7 @@ impl Freight {
                 positions.insert(spare.next().expect("there are enough positions"));
             }
             let trailer = old.as_ref().map_or(&which.trailer, |old| &old.trailer).to_string();
-            let seal_to = self.keyring().first().to_string();
-            tx.put(which.key.clone(), to_value(&StoredRun { trailer: trailer.clone(), seal_to, positions })?);
+            tx.put(which.key.clone(), to_value(&StoredRun { trailer: trailer.clone(), positions })?);
             Ok(vec![(trailer, free)])
         };
         let request = (replaces.qualify("put trailer"), which.key.as_str(), pallets);
@@ -244,7 +234,7 @@ impl Freight {
                     BTreeSet::from_iter(self.spaces(&sold).await?.into_iter().map(|(_, space)| space.holder));
                 return Err(Error::Taken(Taken::new(why, holders)));
             }
-            self.put_load(tx, id, load, self.recipients(tx, &owner, run.seal_to).await?).await?;
+            self.put_load(tx, id, load, self.recipients(tx, run.row.writer.broker).await?).await?;
             Ok(vec![id.to_string(); sets])
         };
         let offer = &offer;

@@ -43,6 +43,7 @@ impl Federation {
                 Broker {
                     name: format!("b{number}").parse().unwrap(),
                     root: peer.key,
+                    sealing: peer.key,
                     stake: 1,
                     witness: None,
                 },

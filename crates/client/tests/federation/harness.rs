@@ -75,6 +75,7 @@ fn genesis(epoch_blocks: u64) -> Genesis {
     let broker = |number| registry::Broker {
         name: format!("b{number}").parse().unwrap(),
         root: secret("root", number).peer_key(),
+        sealing: secret("root", number).peer_key(),
         stake: u32::from(number < PEERS),
         witness: Some(Voter::of(&witness(number))),
     };

@@ -34,6 +34,7 @@ pub async fn transact(
     };
     let reads = body.reads.iter().map(read).collect::<Result<Vec<_>, Refusal>>()?;
     let writes = shapes::writes(body.writes)?;
+    check_no_markers(writes.iter().map(|(key, _)| key))?;
     let mut call = Call::deciding_nothing(&gateway, &headers).await?;
     let done = match body.read_height {
         Some(height) => call.request().submit(Height(height), &reads, &writes).await,
@@ -52,6 +53,7 @@ pub async fn book(State(gateway): Shared, headers: HeaderMap, Body(body): Body<B
         also: shapes::writes(body.also)?,
         replaces: body.replaces.map(won).transpose()?,
     };
+    check_no_markers(booking.any_of.iter().flatten().chain(booking.also.iter().map(|(key, _)| key)))?;
     let mut call = Call::new(&gateway, &headers).await?;
     let done = call.request().book(&booking).await;
     let holders = match &done {
@@ -189,7 +191,18 @@ async fn inherited_fate(gateway: &Gateway, ticket: Ticket) -> Fate {
 }
 
 fn won(held: Held) -> Result<Won, Refusal> {
-    Ok(Won { keys: shapes::keys(&held.keys)?, value: held.value.into_value()? })
+    let keys = shapes::keys(&held.keys)?;
+    check_no_markers(&keys)?;
+    Ok(Won { keys, value: held.value.into_value()? })
+}
+
+/// A marker that a token planted or deleted would change what a request key does, long after the token's revocation.
+fn check_no_markers<'a>(keys: impl IntoIterator<Item = &'a Key>) -> Result<(), Refusal> {
+    keys.into_iter().find(|key| client::is_marker(key)).map_or(Ok(()), |key| {
+        Err(Refusal::bad(format!(
+            "nothing changed: {key} is where request keys are kept. Choose another key"
+        )))
+    })
 }
 
 /// Who had the keys that were asked for, at the height where the booking found them taken.

@@ -1,20 +1,23 @@
 //! Handing the broker's sealing keys to those whom no invitation reaches, and moving to a new root's sealing key.
 
 use anyhow::{Context, Result};
-use client::Broker;
+use client::{Broker, Error};
 use freight::{Keyring, Secret};
-use proofs::registry::{Card, Order, Topic};
+use proofs::registry::{Card, Order, Refusal, Topic};
 use proofs::transaction::WRITES_MAX;
-use proofs::{Height, Key, PeerKey, SecretKey, Value};
+use proofs::{Height, Key, PeerId, PeerKey, Value};
 
 use super::root::{Keys, Root};
+
+/// How often a command starts over, because another that was run beside it has finished first.
+const RESTARTS_MAX: usize = 8;
 
 impl Root {
     /// Leaves the broker's keyring in its namespace, sealed to a peer's key.
     pub async fn grant(&self, to: PeerKey) -> Result<()> {
-        self.with_enrolled_key(async |writer| {
+        self.as_writer(async |writer| {
             let (name, keyring) = self.keyring(writer).await?;
-            write(writer, vec![keyring.grant(&name, to)?]).await
+            write(writer, &[keyring.grant(&name, to)?]).await
         })
         .await
     }
@@ -26,11 +29,9 @@ impl Root {
             let (name, mut keyring) = self.keyring(writer).await?;
             keyring.add(keys.sealing());
             // The new root can open old loads before the old root is gone, however this ends.
-            write(writer, vec![keyring.grant(&name, keys.sealing().public())?])
-                .await
-                .map(|()| (name, keyring))
+            write(writer, &[keyring.grant(&name, keys.sealing().public())?]).await.map(|()| (name, keyring))
         };
-        let (name, keyring) = self.with_enrolled_key(hand_over).await?;
+        let (name, keyring) = self.as_writer(hand_over).await?;
         let height = self.order(Order::Rekey { root: keys.root().peer_key(), witness: None }).await?;
 
         let announce = async {
@@ -38,8 +39,8 @@ impl Root {
             let grants = registry
                 .peers_of(self.broker)
                 .filter_map(|(_, entry)| keyring.grant(&name, entry.peer.key).ok());
-            let rows = grants.chain([keys.sealing().announcement(&name)]).collect();
-            Self { keys, ..self.clone() }.with_enrolled_key(async |writer| write(writer, rows).await).await
+            let rows: Vec<_> = grants.chain([keys.sealing().announcement(&name)]).collect();
+            Self { keys, ..self.clone() }.as_writer(async |writer| write(writer, &rows).await).await
         };
         announce.await.map(|()| height).context(
             "the root key is replaced, but loads may still be sealed to the old key. Run this again, with the new \
@@ -54,25 +55,50 @@ impl Root {
         Ok((name, keyring))
     }
 
-    /// A root key can neither read nor write rows, and the broker may have no peer left, so a key is enrolled for
-    /// just this `work`.
-    async fn with_enrolled_key<T>(&self, work: impl AsyncFnOnce(&Broker) -> Result<T>) -> Result<T> {
-        let (secret, whose) =
-            (SecretKey::from_seed(rand::random()), (self.client.genesis().id(), self.broker));
-        let (key, name) = (secret.peer_key(), format!("grant-{:08x}", rand::random::<u32>()));
-        let card = Card::sign(whose, &secret, name.parse()?, None, None);
-        let writer = self.client.twin_reading_as(secret.clone())?.broker(secret);
-        self.order(Order::Enrol { card, may_write: true }).await?;
-        let done = work(&writer).await;
-        let registry = self.client.registry(Topic::Peer(key)).await?;
-        self.order(Order::Revoke(registry.find(&key).context("the key for the grant has gone")?.0)).await?;
-        done
+    /// Only the root key may write grants, and only an enrolled key can read or write rows. So the root key is
+    /// enrolled for just this `work`, which must be safe to repeat.
+    async fn as_writer<T>(&self, work: impl AsyncFn(&Broker) -> Result<T>) -> Result<T> {
+        let (root, whose) = (self.keys.root(), (self.client.genesis().id(), self.broker));
+        let card = Card::sign(whose, &root, "grant".parse()?, None, None);
+        let writer = self.client.twin_reading_as(root.clone())?.broker(root);
+        let mut restarts = 0;
+        loop {
+            // Another command may be doing the same, or may have been interrupted.
+            self.order_unless(Refusal::Taken, Order::Enrol { card: card.clone(), may_write: true }).await?;
+            let done = work(&writer).await;
+            match self.enrolled_as().await? {
+                Some(id) => self.order_unless(Refusal::NoSuch, Order::Revoke(id)).await?,
+                None if done.is_err() && restarts < RESTARTS_MAX => {
+                    restarts += 1;
+                    continue;
+                }
+                None => {}
+            }
+            return done;
+        }
+    }
+
+    /// The root key's number among the peers, while it has one.
+    async fn enrolled_as(&self) -> Result<Option<PeerId>> {
+        let key = self.keys.root().peer_key();
+        match self.client.registry(Topic::Peer(key)).await {
+            Err(Error::NotHeld) => Ok(None),
+            registry => Ok(registry?.find(&key).map(|(id, _)| id)),
+        }
+    }
+
+    /// Gives an order that may have been obeyed already, which the refusal `needless` would show.
+    async fn order_unless(&self, needless: Refusal, order: Order) -> Result<()> {
+        match self.client.broker(self.keys.root()).order(self.broker, order).await {
+            Err(Error::Refused(why)) if why == needless => Ok(()),
+            done => Ok(done.map(drop)?),
+        }
     }
 }
 
 /// Writes `rows` in order.
-async fn write(writer: &Broker, rows: Vec<(Key, Value)>) -> Result<()> {
-    let rows = Vec::from_iter(rows.into_iter().map(|(key, value)| (key, Some(value))));
+async fn write(writer: &Broker, rows: &[(Key, Value)]) -> Result<()> {
+    let rows = Vec::from_iter(rows.iter().cloned().map(|(key, value)| (key, Some(value))));
     for rows in rows.chunks(WRITES_MAX / 8) {
         writer.request().put(rows).await?;
     }

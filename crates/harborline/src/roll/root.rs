@@ -86,7 +86,13 @@ impl Keys {
 
     /// Its stake is for the other brokers to say, and its first voter will be its witness.
     pub fn card(self, name: Name) -> Broker {
-        Broker { name, root: self.root().peer_key(), stake: 0, witness: None }
+        Broker {
+            name,
+            root: self.root().peer_key(),
+            sealing: self.sealing().public(),
+            stake: 0,
+            witness: None,
+        }
     }
 }
 

@@ -101,7 +101,7 @@ impl Registry {
         self.rows.landmarks.is_signed_by(writer.broker, *height)
     }
 
-    fn is_root(&self, broker: BrokerId, key: &PeerKey) -> bool {
+    pub fn is_root(&self, broker: BrokerId, key: &PeerKey) -> bool {
         self.broker(broker).is_some_and(|broker| broker.root == *key)
             && self.account(broker).is_some_and(|account| !account.is_removed)
     }

@@ -225,7 +225,10 @@ impl Registry {
     pub fn right(&self, broker: BrokerId, key: &[u8]) -> Right {
         let is_own = |owner| self.broker(broker).is_some_and(|broker| is_in(owner, broker.name.as_bytes()));
         match key.strip_prefix(b"@") {
-            Some(owner) if is_own(owner) => Right::Own,
+            Some(owner) if is_own(owner) => {
+                let mut folders = owner.split(|byte| *byte == b'/');
+                if folders.nth(1) == Some(b".keys") { Right::Root } else { Right::Own }
+            }
             Some(_) => Right::None,
             None => self.sharing(key).map_or(Right::None, Right::Shared),
         }

@@ -18,6 +18,8 @@ pub type Name = Text<64>;
 pub struct Broker {
     pub name: Name,
     pub root: PeerKey,
+    /// What secrets are sealed to for it, until its root key announces another key. This never changes.
+    pub sealing: PeerKey,
     pub stake: u32,
     /// The key that it cosigns landmarks with, which is the voting key of one of its peers.
     pub witness: Option<Voter>,
@@ -60,6 +62,8 @@ pub enum Sharing {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Right {
     Own,
+    /// The key is its own, under `.keys/`, where only its root key may write.
+    Root,
     Shared(Sharing),
     None,
 }

@@ -379,6 +379,9 @@ impl Judge<'_> {
             self.parts().flat_map(|(first, part)| (first + part.read_count()..).zip(part.writes()));
         writes.find_map(|(name, write)| match self.parent.registry.right(self.broker, write.key) {
             Right::None => Some(Denial::Key { name }),
+            Right::Root if !self.parent.registry.is_root(self.broker, &self.transaction.signer()) => {
+                Some(Denial::Key { name })
+            }
             Right::Shared(Sharing::Held { steward }) if steward != Some(self.broker) => {
                 let holder = holders.get_or_insert_with(|| self.holders()).get(write.key);
                 let may_write =

@@ -41,7 +41,7 @@ pub fn row(key: Key, value: Option<String>, height: Height, index: u32) -> Row {
 
 fn genesis(shards: Shards, imported: Vec<proofs::Hash>) -> Genesis {
     let voting = VotingSecret::from_seed([1; 32]);
-    let broker = Broker { name: "b0".parse().unwrap(), root: SEAT, stake: 1, witness: None };
+    let broker = Broker { name: "b0".parse().unwrap(), root: SEAT, sealing: SEAT, stake: 1, witness: None };
     let seat = Peer {
         name: "seat".parse().unwrap(),
         key: SEAT,

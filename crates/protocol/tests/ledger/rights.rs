@@ -1,8 +1,9 @@
 //! Who may write what.
 
-use fixtures::{Draft, Log, STEWARD, damaged, secret};
+use fixtures::{Draft, Log, STEWARD, card, damaged, secret};
 use proofs::outcome::{Denial, Verdict};
 use proofs::read::HolderProof;
+use proofs::registry::Order;
 
 use crate::{COMMITTED, conflict};
 
@@ -18,6 +19,21 @@ fn one_forbidden_key_denies_the_whole_transaction() {
     let last_resort = log.draft(0, "").choosing(["dock/a=1", "@b1/note=1"]).sign();
     assert_eq!(log.submit(last_resort), Some(Verdict::Denied(Denial::Key { name: 1 })));
     assert_eq!(["@b0/note", "dock/a", "@b1/note"].map(|key| log.get(key)), [None, None, None]);
+}
+
+#[test]
+fn only_a_brokers_root_key_may_write_its_sealing_keys() {
+    let mut log = Log::default();
+    let denied = Some(Verdict::Denied(Denial::Key { name: 0 }));
+    let by_root = |log: &Log, writes| Draft { signer: secret("b0"), ..log.draft(0, writes) }.sign();
+    let card = card(&log.genesis, 0, "b0");
+    assert_eq!(log.submit(log.order(0, Order::Enrol { card, may_write: true })), COMMITTED);
+    assert_eq!(log.submit(by_root(&log, "@b0/.keys/seal-to=1")), COMMITTED);
+    assert_eq!(log.submit(by_root(&log, "@b1/.keys/seal-to=1")), denied);
+    for forbidden in ["@b0/.keys/seal-to=2", "@b0/.keys/seal-to=", "@b0/.keys/grants/a=1"] {
+        assert_eq!(log.submit(log.sign(0, forbidden)), denied, "{forbidden}");
+    }
+    assert_eq!(log.submit(log.sign(0, "@b0/.keyset/a=1 @b0/a/.keys/a=1")), COMMITTED);
 }
 
 #[test]

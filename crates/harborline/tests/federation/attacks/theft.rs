@@ -178,15 +178,15 @@ fn a_card_that_is_refused_is_not_given_the_sealing_keys() {
 }
 
 #[test]
-#[should_panic(expected = "what the broker reads, and what the thief does")]
 fn a_token_that_books_cannot_choose_who_reads_the_loads_that_are_booked_after_its_revocation() {
     let federation = Federation::start("");
     let [acme, owner, ..] = &federation.peers[..] else { panic!() };
     add_facility(owner);
     federation.settle();
     let (thief, key) = (federation.token("stolen", "book"), SealingKey::from_seed(rand::random()));
-    let redirect = json!({"writes": {"@b0/.freight/seal-to": key.public().to_string()}});
-    println!("{:?}", thief.ask("POST /v1/transactions", &[], &redirect.to_string()));
+    let (place, announcement) = key.announcement("b0");
+    let redirect = json!({"writes": {place.as_str(): announcement.to_string()}});
+    has(&thief.post("/v1/transactions", redirect), json!({"outcome": "denied"}));
     federation.run("token revoke stolen").says(0, "revoked");
 
     let booked = appoint(acme, "quinces-4471");
@@ -207,7 +207,42 @@ fn a_token_that_books_cannot_choose_who_reads_the_loads_that_are_booked_after_it
 }
 
 #[test]
-#[should_panic(expected = "a broker can have 500 sealing keys")]
+fn a_token_can_neither_redirect_the_loads_at_its_brokers_facility_nor_touch_a_request_keys_marker() {
+    let federation = Federation::start("--peers 2");
+    let [acme, owner] = &federation.peers[..] else { panic!() };
+    add_facility(owner);
+    let thief = Peer {
+        token: owner.post("/v1/tokens", json!({"name": "stolen", "scope": "admin"}))["token"]
+            .as_str()
+            .unwrap()
+            .into(),
+        ..owner.clone()
+    };
+    let (place, key) = ("facility/ord-9/plan", SealingKey::from_seed(rand::random()));
+    let mut plan: Value =
+        serde_json::from_str(thief.get(&format!("/v1/keys/{place}"))["value"].as_str().unwrap()).unwrap();
+    plan["seal_to"] = key.public().to_string().into();
+    thief.put(json!({place: plan.to_string()}));
+    let marker = "@b1/.requests/00/00";
+    for (request, body) in [
+        ("POST /v1/transactions", json!({"writes": {marker: null}})),
+        ("POST /v1/bookings", json!({"any_of": [[marker]], "value": "x"})),
+        ("POST /v1/bookings", json!({"any_of": [[SLOT]], "value": "x", "also": {marker: null}})),
+        ("POST /v1/releases", json!({"keys": [marker], "value": "x"})),
+    ] {
+        let answer = thief.ask(request, &[], &body.to_string()).1.to_string();
+        assert!(answer.contains("where request keys are kept"), "{request} {body}: {answer}");
+    }
+    federation.run("token revoke stolen --broker b1").says(0, "revoked");
+    federation.settle();
+
+    appoint(acme, "quinces-4471");
+    federation.settle();
+    let day = owner.get(&format!("/v1/facilities/ORD-9/day?day={DAY}"));
+    assert_eq!(day["holdings"][0]["load"], "quinces-4471", "as the owner reads it");
+}
+
+#[test]
 fn a_stolen_peer_cannot_stop_its_broker_from_changing_its_keys() {
     let federation = Federation::start("");
     let sealing = SealingKey::of_root(&line(&federation, "roots", 1));

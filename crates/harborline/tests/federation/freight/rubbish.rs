@@ -54,7 +54,7 @@ fn rubbish_takes_no_held_door_and_fails_no_honest_request() {
         format!("@b2/.freight/loads/{id}"): rogue.get(&format!("/v1/keys/{load}"))["value"],
         // Facilities and runs that make no sense.
         "facility/g": "{", "facility/g/plan": binary, "facility/F": json!({"id": "F", "name": "x", "time_zone": "UTC"}).to_string(),
-        "facility/h/plan": forged("H", json!({"seal_to": "00".repeat(32)})), "facility/i/plan": forged("I", no_slots),
+        "facility/h/plan": forged("H", json!({"plan": with(plan(&["A"]), json!({"time_zone": "Nowhere"}))})), "facility/i/plan": forged("I", no_slots),
         "facility/j/plan": forged("F", json!({})), format!("space/{DAY}/u"): "-6",
         pallet("0003"): binary, pallet("3"): "x", pallet("0007"): "x", pallet("free"): "-6",
     }));
