@@ -31,12 +31,13 @@ pub struct Listed(Vec<Option<Mutex<Scratch>>>);
 /// A file, and how many rows it has.
 type Scratch = (BufWriter<File>, u32);
 
-fn parse(line: &str, owners: &Owners) -> Result<Row> {
+fn parse(line: &str, owners: &Owners) -> Result<Option<Row>> {
     let line: Line = serde_json::from_str(line)?;
     let name = line.broker.as_ref().map(|name| name.as_str().context("give the broker by its name"));
     let key = Key::new(&line.key)?;
     let broker = owners.place(&key, name.transpose()?)?;
-    Ok(first_row(key, Some(Value::new(line.value)?), broker))
+    let value = Value::new(line.value)?;
+    Ok(owners.keeps(&key, broker)?.then(|| first_row(key, Some(value), broker)))
 }
 
 /// Its broker matters in a held namespace, where no other may write over it.
@@ -45,7 +46,7 @@ fn first_row(key: Key, value: Option<Value>, broker: BrokerId) -> Row {
 }
 
 impl Listed {
-    pub fn new(path: &Path, shards: Shards, wanted: &[bool], owners: &Owners) -> Result<Self> {
+    pub fn new(path: &Path, shards: Shards, wanted: &[bool], owners: &mut Owners) -> Result<Self> {
         let scratch = || tempfile::tempfile().map(|file| Mutex::new((BufWriter::new(file), 0)));
         let files = wanted.iter().map(|wanted| wanted.then(scratch).transpose());
         let mut listed = Self(files.collect::<Result<_, _>>().context("cannot make a scratch file")?);
@@ -59,18 +60,21 @@ impl Listed {
         for (number, line) in (1u64..).zip(BufReader::new(file).lines()) {
             let row = line.map_err(Into::into).and_then(|line| parse(&line, owners));
             let row = row.with_context(|| format!("cannot import line {number} of {}", path.display()))?;
-            listed.add(&row, shards)?;
+            row.iter().try_for_each(|row| listed.add(row, shards))?;
         }
         Ok(listed)
     }
 
-    fn add_snapshot(&mut self, path: &Path, shards: Shards, owners: &Owners) -> Result<()> {
+    fn add_snapshot(&mut self, path: &Path, shards: Shards, owners: &mut Owners) -> Result<()> {
         let old = snapshot::brokers(path)?;
         owners.check_same_firms(&old)?;
         let add = |Row { key, value, writer, .. }| {
             let was = old.broker(writer.broker).with_context(|| format!("{key} has no broker"))?;
             let broker = owners.place(&key, Some(&was.name))?;
-            self.add(&first_row(key, value, broker), shards)
+            if owners.keeps(&key, broker)? {
+                self.add(&first_row(key, value, broker), shards)?;
+            }
+            Ok(())
         };
         snapshot::read(path, add).map(drop)
     }

@@ -13,7 +13,6 @@ use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use proofs::registry::Registry;
 use proofs::row::Kept;
 use proofs::{Hash, Shard, Shards};
 use protocol::keeper::{self, Disk};
@@ -22,7 +21,7 @@ use store::rows::RowFile;
 
 use self::listed::Listed;
 use self::made::Made;
-use self::owners::Owners;
+pub use self::owners::{LostRoots, Owners};
 pub use self::roots::{Args as RootsArgs, run as print_roots};
 
 /// Where the first rows come from.
@@ -54,10 +53,9 @@ impl Source {
     /// Stores each founder's shards, and returns the root of every shard, or none if there are no rows.
     ///
     /// The shards that no one here keeps are hashed too, unless `roots` names a file that has their roots.
-    /// Imported rows go to the brokers in `registry` or, without one, to those of a test federation.
     pub fn preload(
         &self,
-        registry: Option<&Registry>,
+        mut owners: Owners,
         shards: Shards,
         founders: &[Founder],
         roots: Option<&PathBuf>,
@@ -72,7 +70,7 @@ impl Source {
         alike.keys().copied().flatten().for_each(|shard| wanted[usize::from(shard.0)] = true);
         let source: Box<dyn ByShard> = match (self.keys, &self.import) {
             (Some(keys @ 1..), _) => Box::new(Made::new(keys, shards, &wanted)),
-            (_, Some(path)) => Box::new(Listed::new(path, shards, &wanted, &Owners::new(registry))?),
+            (_, Some(path)) => Box::new(Listed::new(path, shards, &wanted, &mut owners)?),
             _ => return Ok(Vec::new()),
         };
 

@@ -1,10 +1,10 @@
 //! Whose each imported row becomes. A broker's number means nothing outside its own federation, so rows go by its
 //! name, as its own keys under `@name/` do. A row that has no place here stops the import.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, Result, bail, ensure};
-use proofs::registry::{Registry, Right, Sharing};
+use proofs::registry::{Broker, Name, Registry, Right, Sharing};
 use proofs::{BrokerId, Key};
 
 /// The brokers of the federation that is being founded.
@@ -12,12 +12,28 @@ pub struct Owners<'a> {
     /// Without one, broker number N is `bN`, as in any test federation.
     registry: Option<&'a Registry>,
     numbers: HashMap<&'a str, BrokerId>,
+    lost_roots: LostRoots<'a>,
+    /// The brokers that a snapshot shows to have kept their root keys. Lines of JSON show nothing of that.
+    kept_roots: Option<HashSet<BrokerId>>,
+}
+
+/// Which firms may come back under a new root key, and so without their sealing keys.
+#[derive(Clone, Copy)]
+pub enum LostRoots<'a> {
+    Only(&'a [Name]),
+    /// The founders have agreed already, or this is a test federation, whose keys are all new.
+    Any,
 }
 
 impl<'a> Owners<'a> {
-    pub fn new(registry: Option<&'a Registry>) -> Self {
+    pub fn new(registry: Option<&'a Registry>, lost_roots: LostRoots<'a>) -> Self {
         let brokers = registry.into_iter().flat_map(Registry::brokers);
-        Self { registry, numbers: brokers.map(|(id, broker)| (&*broker.name, id)).collect() }
+        Self {
+            registry,
+            numbers: brokers.map(|(id, broker)| (&*broker.name, id)).collect(),
+            lost_roots,
+            kept_roots: None,
+        }
     }
 
     fn number(&self, name: &str) -> Option<BrokerId> {
@@ -28,16 +44,20 @@ impl<'a> Owners<'a> {
     }
 
     /// Holds the names in a snapshot against the root keys, which say who a broker really is.
-    pub fn check_same_firms(&self, old: &Registry) -> Result<()> {
+    pub fn check_same_firms(&mut self, old: &Registry) -> Result<()> {
         let Some(new) = self.registry else { return Ok(()) };
+        let mut kept = HashSet::new();
         let names: HashMap<_, _> = new.brokers().map(|(_, broker)| (broker.root, &broker.name)).collect();
         for (_, was) in old.brokers() {
             match names.get(&was.root) {
-                Some(name) => ensure!(
-                    **name == was.name,
-                    "{name} has the root key that {0} had, and rows go by name: make its card as {0}",
-                    was.name.escape_debug()
-                ),
+                Some(name) => {
+                    ensure!(
+                        **name == was.name,
+                        "{name} has the root key that {0} had, and rows go by name: make its card as {0}",
+                        was.name.escape_debug()
+                    );
+                    kept.extend(self.number(name));
+                }
                 None if self.number(&was.name).is_some() => warn!(
                     "Warning: {0} gets the rows of the old {0}, whose root key was another. Check that they are one firm.",
                     was.name
@@ -45,7 +65,32 @@ impl<'a> Owners<'a> {
                 None => {}
             }
         }
+        self.kept_roots = Some(kept);
         Ok(())
+    }
+
+    /// Whether the row under `key`, which is `broker`'s, is to be imported. A firm's sealing keys follow from its root
+    /// key, and its loads and the request keys of freight rest on them. So a firm whose root key is new is refused,
+    /// unless that loss has been accepted, and the rows that name its old keys are then left out.
+    pub fn keeps(&self, key: &Key, broker: BrokerId) -> Result<bool> {
+        let folder = key.as_str().strip_prefix('@').and_then(|own| own.split('/').nth(1));
+        let rests_on_sealing = matches!(folder, Some(".keys" | ".freight" | ".requests"))
+            || self.kept_roots.is_some() && freight::NAMESPACES.contains(&key.namespace());
+        if !rests_on_sealing || self.kept_roots.as_ref().is_some_and(|kept| kept.contains(&broker)) {
+            return Ok(true);
+        }
+        if let (LostRoots::Only(lost), Some(Broker { name, .. })) =
+            (self.lost_roots, self.registry.and_then(|all| all.broker(broker)))
+        {
+            ensure!(
+                lost.contains(name),
+                "{name} has {key}, and this file does not show that {name} has kept its root key. Under a new one, it \
+                 cannot read the old loads, and its old request keys for freight can book again. Import a snapshot, make \
+                 its card with the root key that it had then, and run `rekey` afterwards. If that key is gone, \
+                 `--lost-root {name}` accepts the loss"
+            );
+        }
+        Ok(folder != Some(".keys"))
     }
 
     /// The number here of the broker that `key` belongs to, which is `named` or else follows from the key.

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use proofs::{Hash, Shards};
 use serde::{Deserialize, Serialize};
 
-use super::Source;
+use super::{LostRoots, Owners, Source};
 
 /// Print the roots of a federation's first rows, for `dev --roots`
 #[derive(Debug, clap::Args)]
@@ -27,7 +27,7 @@ struct Roots {
 
 pub fn run(args: &Args) -> Result<()> {
     let shards = Shards::new(args.shards).context("--shards must be a power of two, up to 4096")?;
-    let roots = args.source.preload(None, shards, &[], None)?;
+    let roots = args.source.preload(Owners::new(None, LostRoots::Any), shards, &[], None)?;
     ensure!(!roots.is_empty(), "there are no rows: give --keys or --import");
     let roots = Roots { keys: args.source.keys, roots: roots.iter().map(Hash::to_string).collect() };
     say!("{}", serde_json::to_string_pretty(&roots)?);

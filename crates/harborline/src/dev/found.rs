@@ -16,7 +16,7 @@ use rayon::prelude::*;
 
 use super::ports::Claims;
 use super::{Args, peer_home};
-use crate::bulk::Founder;
+use crate::bulk::{Founder, LostRoots, Owners};
 use crate::home::{Secrets, Settings, write_private};
 use crate::roll::root::{Keys, ROOTS};
 
@@ -90,7 +90,7 @@ pub fn found(args: &Args, dir: &Path, claims: &mut Claims) -> Result<()> {
     };
     let founders = local.iter().map(founder).collect::<Result<Vec<_>>>()?;
     let imported = List::first_of(args.rows.preload(
-        Some(&registry),
+        Owners::new(Some(&registry), LostRoots::Any),
         settings.shards,
         &founders,
         args.roots.as_ref(),

@@ -11,7 +11,7 @@ use proofs::genesis::{Founding, Settings};
 use proofs::registry::{Broker, Name, Namespace, Peer, Registry, Sharing, Voter};
 use proofs::{BrokerId, FederationId, Genesis, Hash, Shards, Time};
 
-use crate::bulk::Source;
+use crate::bulk::{LostRoots, Owners, Source};
 use crate::home::{self, Home, Secrets};
 use crate::roll::code;
 use crate::roll::join::Newcomer;
@@ -59,6 +59,10 @@ pub struct Found {
     /// {"key": ..., "value": ...}, with "broker": NAME for each row in a held namespace
     #[arg(long, value_name = "FILE")]
     import: Option<PathBuf>,
+    /// Import this broker's rows though its root key is new. It cannot read the old loads, and its old request keys for
+    /// freight can book again
+    #[arg(long, value_name = "BROKER", requires = "import")]
+    lost_root: Vec<Name>,
     /// Blocks in an epoch
     #[arg(long, default_value_t = Settings::default().epoch_blocks)]
     epoch_blocks: u64,
@@ -161,7 +165,8 @@ pub fn found(args: &Found) -> Result<()> {
     let settings = Settings { shards, epoch_blocks: args.epoch_blocks, ..Settings::default() };
     let registry = Registry::found(brokers, peers, namespaces, shards, settings.keepers_per_shard)?;
     let rows = Source { keys: None, import: args.import.clone() };
-    let imported = List::first_of(rows.preload(Some(&registry), shards, &[], None)?);
+    let owners = Owners::new(Some(&registry), LostRoots::Only(&args.lost_root));
+    let imported = List::first_of(rows.preload(owners, shards, &[], None)?);
     let genesis = Genesis::new(Founding {
         name: args.name.clone(),
         // The founders do not share a clock, and their new keys make the identity unique.

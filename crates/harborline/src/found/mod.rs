@@ -13,7 +13,7 @@ use proofs::{Genesis, Hash};
 use rayon::prelude::*;
 
 pub use self::describe::describe;
-use crate::bulk::{Founder, Source};
+use crate::bulk::{Founder, LostRoots, Owners, Source};
 use crate::home::{self, Home, Secrets};
 use crate::roll::root::Signer;
 
@@ -159,7 +159,7 @@ fn accept(home: &Home, genesis: &Genesis, import: Option<PathBuf>) -> Result<()>
         peer::found(data, genesis.id())?;
         let founder = Founder { data: data.into(), shards: genesis.registry().shards_kept_by(id) };
         let roots = Source { keys: None, import }.preload(
-            Some(genesis.registry()),
+            Owners::new(Some(genesis.registry()), LostRoots::Any),
             genesis.federation().settings.shards,
             &[founder],
             None,

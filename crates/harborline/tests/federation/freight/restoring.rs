@@ -44,8 +44,9 @@ fn a_webhook_hears_of_an_appointment_that_was_booked_just_before_a_recovery() {
     assert!(taken.contains("\"before\""), "it was never told: {}", federation.run("webhook list").out);
 }
 
-/// Founds a federation of b0 and b1 on an export of `old`. Both firms have new root keys, as `found` allows.
-fn restore(old: &Federation) -> (impl Fn(&str) -> Ran, [Running; 2]) {
+/// Founds a federation of b0 and b1 on an export of `old`. The firms that have `lost` their root keys, which
+/// `found` must refuse until it is told so, have new ones. The others have theirs in `b0.root` and `b1.root`.
+fn restore<'a>(old: &'a Federation, lost: &[&str]) -> (impl Fn(&str) -> Ran + use<'a>, [Running; 2]) {
     old.settle();
     old.out("export snapshot");
     let command = |words: &str| {
@@ -58,7 +59,12 @@ fn restore(old: &Federation) -> (impl Fn(&str) -> Ran, [Running; 2]) {
         let card = ran(&format!("card {firm} --root {firm}.root --dir {firm} --name {firm}-office"));
         fs::write(old.path(&format!("{firm}.card")), card.out).unwrap();
     }
-    ran("found west b0.card b1.card --shards 2 --out all --import snapshot").says(0, "");
+    let mut found = "found west b0.card b1.card --shards 2 --out all --import snapshot".to_owned();
+    for firm in lost {
+        ran(&found).says(1, "old request keys for freight can book again");
+        found += &format!(" --lost-root {firm}");
+    }
+    ran(&found).says(0, "");
     firms.iter().for_each(|firm| ran(&format!("sign all --root {firm}.root")).says(0, "has signed"));
     let peers = firms.map(|firm| {
         ran(&format!("accept all --import snapshot --dir {firm}")).says(0, "Accepted");
@@ -69,13 +75,12 @@ fn restore(old: &Federation) -> (impl Fn(&str) -> Ran, [Running; 2]) {
 }
 
 #[test]
-#[should_panic(expected = "as the owner and the holder read it")]
 fn a_firm_that_is_restored_under_a_new_root_key_can_read_the_loads_that_it_books_from_then_on() {
     let old = Federation::start("--peers 2 --shards 2");
     old.peers[0].expect(200, "PUT /v1/facilities/F", plan(&["A"]));
     old.out("keygen lost.root --name b1");
     old.out("rekey lost.root --broker b1");
-    let (ran, _peers) = restore(&old);
+    let (ran, _peers) = restore(&old, &["b0", "b1"]);
     let booked = ran(&format!("appointment book F {} --minutes 30 --load L1 --dir b1 --json", at("08:00")));
     has(&booked.json(0)["appointment"], json!({"load": "L1"}));
     let seen_by = |firm| {
@@ -87,16 +92,30 @@ fn a_firm_that_is_restored_under_a_new_root_key_can_read_the_loads_that_it_books
 }
 
 #[test]
-#[should_panic(expected = "it was booked again")]
-fn a_request_key_books_once_though_its_firm_is_restored_under_a_new_root_key() {
+fn a_request_key_books_once_though_its_firm_is_restored_and_takes_a_new_root_key() {
     let old = Federation::start("--peers 2 --shards 2");
     old.peers[0].expect(200, "PUT /v1/facilities/F", plan(&["A", "B"]));
     old.settle();
     let book = format!("appointment book F {} --minutes 30 --load L1 --request-key L1 --json", at("08:00"));
     let first = old.run(&format!("{book} --broker b1")).json(0);
-    let (ran, _peers) = restore(&old);
-    let again = ran(&format!("{book} --dir b1"));
-    if again.code == Some(0) {
-        assert_eq!(again.json(0)["appointment"], first["appointment"], "it was booked again");
-    }
+    old.out("keygen b1.root --name b1");
+    old.out("rekey b1.root --broker b1");
+    let (ran, _peers) = restore(&old, &["b0"]);
+    let repeat = || ran(&format!("{book} --dir b1")).json(0)["appointment"].clone();
+    assert_eq!(repeat(), first["appointment"], "it was booked again");
+    ran("keygen new.root --name b1").says(0, "");
+    ran("rekey new.root --root b1.root --dir b1").says(0, "the keys are replaced");
+    assert_eq!(repeat(), first["appointment"], "it was booked again");
+}
+
+#[test]
+fn a_restore_under_a_new_root_key_that_would_let_a_request_key_book_again_is_refused() {
+    let old = Federation::start("--peers 2 --shards 2");
+    old.peers[1].expect(200, "PUT /v1/facilities/F", plan(&["A", "B"]));
+    old.out(&format!(
+        "appointment book F {} --minutes 30 --load L1 --request-key L1 --broker b1",
+        at("08:00")
+    ));
+    // The firm that has nothing that rests on its sealing key needs no flag.
+    drop(restore(&old, &["b1"]));
 }
