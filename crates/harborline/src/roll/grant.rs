@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use client::{Broker, Error};
 use freight::{Keyring, Secret};
-use proofs::registry::{Card, Order, Refusal, Topic};
+use proofs::registry::{Card, NewRoot, Order, Refusal, Topic};
 use proofs::transaction::WRITES_MAX;
 use proofs::{Height, Key, PeerId, PeerKey, Value};
 
@@ -32,7 +32,8 @@ impl Root {
             write(writer, &[keyring.grant(&name, keys.sealing().public())?]).await.map(|()| (name, keyring))
         };
         let (name, keyring) = self.as_writer(hand_over).await?;
-        let height = self.order(Order::Rekey { root: keys.root().peer_key(), witness: None }).await?;
+        let root = Some(NewRoot::sign((self.client.genesis().id(), self.broker), &keys.root()));
+        let height = self.order(Order::Rekey { root, witness: None }).await?;
 
         let announce = async {
             let registry = self.client.registry(Topic::Broker(self.broker)).await?;

@@ -18,7 +18,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use client::Client;
 use futures::{StreamExt, TryStreamExt, stream};
-use proofs::registry::{Card, Order, Stake, Topic};
+use proofs::registry::{Applicant, Card, Order, Stake, Topic};
 use proofs::{BrokerId, Contact, PeerId, SecretKey};
 
 use self::code::Rights;
@@ -164,7 +164,10 @@ pub async fn run(command: Command) -> Result<()> {
                 }
             }
         }
-        Command::Keygen { file, name } => say!("{}", code::write(&root::Keys::create(&file)?.card(name))),
+        Command::Keygen { file, name } => {
+            let keys = root::Keys::create(&file)?;
+            say!("{}", code::write(&Applicant::sign(keys.card(name), &keys.root())));
+        }
         Command::Rekey { file, signer } => {
             let (keys, root) = (root::Keys::read(&file)?, signer.open().await?);
             say!("the keys are replaced, at height {}", root.rekey(keys).await?);

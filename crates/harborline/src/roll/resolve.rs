@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use client::Client;
 use proofs::codec::List;
 use proofs::registry::{
-    Action, Approval, BROKERS_MAX, Broker, Decree, Name, Namespace, Resolution, Sharing, Topic,
+    Action, Applicant, Approval, BROKERS_MAX, Broker, Decree, Name, Namespace, Resolution, Sharing, Topic,
 };
 use proofs::{BrokerId, SecretKey};
 
@@ -83,7 +83,9 @@ pub async fn run(command: Command) -> Result<()> {
             home::check_absent(&file)?;
             let ((client, _), mut decrees) = (super::connect(&at.dir)?, Vec::new());
             for (card, stake) in admit {
-                decrees.push(Decree::Admit(Broker { stake, ..code::read(&card)? }));
+                let mut applicant: Applicant = code::read(&card)?;
+                applicant.broker.stake = stake;
+                decrees.push(Decree::Admit(applicant));
             }
             for (name, stake) in stake {
                 decrees.push(Decree::Stake(broker_named(&client, &name).await?, stake));
@@ -138,7 +140,7 @@ async fn show(client: &Client, (resolution, approvals): &Paper) -> Result<()> {
     let name = |id: &BrokerId| crate::broker_name(&registry, *id);
     for decree in &resolution.decrees {
         let words = match decree {
-            Decree::Admit(Broker { name, root, stake, .. }) => {
+            Decree::Admit(Applicant { broker: Broker { name, root, stake, .. }, .. }) => {
                 format!("admit {name}, whose root key is {root}, with stake {stake}")
             }
             Decree::Remove(id) => format!("remove {}", name(id)),

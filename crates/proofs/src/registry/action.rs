@@ -53,10 +53,26 @@ pub enum Order {
     Rotate(PeerId, Card),
     /// Changes the broker's own keys. A new root key voids the invitations that the old one signed.
     Rekey {
-        root: PeerKey,
+        /// If none is named, the root key stays.
+        root: Option<NewRoot>,
         /// If none is named, the peer that signs its landmarks goes on doing so. Any other key is withdrawn.
         witness: Option<Voter>,
     },
+}
+
+/// A key that has agreed to be one broker's root key.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct NewRoot {
+    pub key: PeerKey,
+    signature: Signature,
+}
+
+/// A broker that asks to be admitted. Its root key has signed its name and its sealing key, and its stake is for the
+/// others to say.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Applicant {
+    pub broker: Broker,
+    signature: Signature,
 }
 
 /// What a peer says of itself, to join one broker. Signing it shows that the key is the peer's own.
@@ -95,7 +111,7 @@ pub struct Resolution {
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Decree {
-    Admit(Broker),
+    Admit(Applicant),
     /// Revokes its peers and takes its stake. Its name and its keys' values stay.
     Remove(BrokerId),
     Stake(BrokerId, u32),
@@ -167,6 +183,26 @@ impl Card {
     }
 }
 
+impl NewRoot {
+    pub fn sign((federation, broker): (FederationId, BrokerId), root: &SecretKey) -> Self {
+        Self { key: root.peer_key(), signature: root.sign(&Self::digest(federation, broker)) }
+    }
+
+    fn digest(federation: FederationId, broker: BrokerId) -> Hash {
+        Hash::of("new root", &(federation, broker))
+    }
+}
+
+impl Applicant {
+    pub fn sign(broker: Broker, root: &SecretKey) -> Self {
+        Self { signature: root.sign(&Self::digest(&broker)), broker }
+    }
+
+    fn digest(broker: &Broker) -> Hash {
+        Hash::of("applicant", &(&broker.name, broker.sealing))
+    }
+}
+
 impl Terms {
     pub fn sign(self, federation: FederationId, root: &SecretKey) -> Invitation {
         Invitation { terms: self, root: root.peer_key(), signature: root.sign(&self.digest(federation)) }
@@ -178,6 +214,12 @@ impl Terms {
 }
 
 impl Resolution {
+    fn applicants(&self) -> impl Iterator<Item = &Applicant> {
+        self.decrees
+            .iter()
+            .filter_map(|decree| if let Decree::Admit(applicant) = decree { Some(applicant) } else { None })
+    }
+
     pub fn approve(&self, federation: FederationId, broker: BrokerId, root: &SecretKey) -> Approval {
         Approval { broker, root: root.peer_key(), signature: root.sign(&self.digest(federation)) }
     }
@@ -202,11 +244,9 @@ impl Action {
     fn new_keys(&self) -> Vec<&Voter> {
         match self {
             Self::Order { order: Order::Rekey { witness, .. }, .. } => witness.iter().collect(),
-            Self::Resolve(resolution, _) => (resolution.decrees.iter())
-                .filter_map(
-                    |decree| if let Decree::Admit(broker) = decree { broker.witness.as_ref() } else { None },
-                )
-                .collect(),
+            Self::Resolve(resolution, _) => {
+                resolution.applicants().flat_map(|each| &each.broker.witness).collect()
+            }
             _ => self.card().into_iter().flat_map(|(_, card)| &card.voter).collect(),
         }
     }
@@ -222,6 +262,13 @@ impl Action {
             Self::Resolve(resolution, approvals) => {
                 let digest = resolution.digest(federation);
                 claims.extend(approvals.iter().map(|approval| (approval.root, digest, approval.signature)));
+                let claim = |Applicant { broker, signature }: &_| {
+                    (broker.root, Applicant::digest(broker), *signature)
+                };
+                claims.extend(resolution.applicants().map(claim));
+            }
+            Self::Order { broker, order: Order::Rekey { root: Some(root), .. }, .. } => {
+                claims.push((root.key, NewRoot::digest(federation, *broker), root.signature));
             }
             _ => {}
         }
@@ -232,7 +279,9 @@ impl Action {
     pub fn checks(&self) -> usize {
         let besides_keys = match self {
             Self::Cosign(..) => BLS_CHECKS,
-            Self::Resolve(_, approvals) => BLS_CHECKS + approvals.len(),
+            Self::Resolve(resolution, approvals) => {
+                BLS_CHECKS + approvals.len() + resolution.applicants().count()
+            }
             // A revocation changes the keepers of each of a peer's shards, and the rest look through a broker's peers.
             Self::Order { .. } | Self::Join(..) => BLS_CHECKS,
             Self::Filled(shards) => 2 + shards.len() / 8,

@@ -7,8 +7,8 @@ use std::collections::BTreeSet;
 
 use super::rows::{BROKER_PEERS_MAX, PEERS_MAX, is_plain};
 use super::{
-    Account, Action, Approval, BROKERS_MAX, Broker, Card, Decree, Deed, Entry, Invitation, Order, Peer,
-    Presence, Refusal, Registry, Resolution, Voter,
+    Account, Action, Applicant, Approval, BROKERS_MAX, Broker, Card, Decree, Deed, Entry, Invitation, Order,
+    Peer, Presence, Refusal, Registry, Resolution, Voter,
 };
 use crate::codec::List;
 use crate::genesis::Settings;
@@ -208,18 +208,21 @@ impl Draft<'_> {
                 self.readdress(*id, |peer| *peer = Peer { name, key: *key, address, voter, ..old })?;
                 self.tend_witness(broker, old.voter)
             }
-            Order::Rekey { root, witness } => self.rekey(broker, *root, witness),
+            Order::Rekey { root, witness } => self.rekey(broker, root.map(|root| root.key), witness),
         }
     }
 
     /// The keys that are replaced stay on record, since a client that trusts an old header checks landmarks by that
     /// header's keys. So changes are rationed, and an order that changes nothing leaves no record.
-    fn rekey(&mut self, id: BrokerId, root: PeerKey, witness: &Option<Voter>) -> Result<(), Refusal> {
+    fn rekey(&mut self, id: BrokerId, root: Option<PeerKey>, witness: &Option<Voter>) -> Result<(), Refusal> {
+        let root = root.or(self.registry.broker(id).map(|broker| broker.root)).ok_or(Refusal::NoSuch)?;
         let witness = witness.clone().or_else(|| Some(self.registry.fittest_witness(id)?.1));
         if self.registry.broker(id).is_some_and(|broker| broker.root == root && broker.witness == witness) {
             return Ok(());
         }
         let account = self.account(id)?;
+        // Commands know a broker by its root key, so no two may share one.
+        unless(self.registry.brokers().all(|(other, it)| other == id || it.root != root), Refusal::Taken)?;
         let rekeys_earned = self.ration(account.rekeys_earned).ok_or(Refusal::TooOften)?;
         self.put_account(id, Account { rekeys_earned, ..account });
         self.amend(id, |broker| (broker.root, broker.witness) = (root, witness))
@@ -296,8 +299,11 @@ impl Draft<'_> {
     pub(super) fn decree(&mut self, decree: &Decree) -> Result<(), Refusal> {
         let rows = &mut self.registry.rows;
         match decree {
-            Decree::Admit(broker) => {
-                let is_new = rows.brokers.iter().all(|(_, other)| other.name != broker.name);
+            Decree::Admit(Applicant { broker, .. }) => {
+                let is_new = rows
+                    .brokers
+                    .iter()
+                    .all(|(_, other)| other.name != broker.name && other.root != broker.root);
                 unless(is_new && is_plain(&broker.name), Refusal::Taken)?;
                 unless((rows.brokers.len() as usize) < BROKERS_MAX, Refusal::NoRoom)?;
                 rows.accounts.push(Account { amended: self.height, ..Account::default() });

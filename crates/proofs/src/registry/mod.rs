@@ -26,7 +26,9 @@ use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-pub use self::action::{Action, Approval, Card, Decree, Deed, Invitation, Order, Refusal, Resolution, Terms};
+pub use self::action::{
+    Action, Applicant, Approval, Card, Decree, Deed, Invitation, NewRoot, Order, Refusal, Resolution, Terms,
+};
 pub(crate) use self::column::Column;
 pub use self::enact::Draft;
 pub use self::excerpt::{Excerpt, Topic};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use fixtures::{Log, broker, card, found, secret, settings, voting};
+use fixtures::{Log, card, found, secret, settings, voting};
 use harborline_protocol::message::Advance;
 use harborline_protocol::seconding::Seconding;
 use proofs::bundle::{Bundle, Contents};
@@ -51,10 +51,7 @@ fn reach(log: &Log) -> Option<u64> {
 }
 
 fn rekey(log: &mut Log, broker: u32, key: &str) {
-    let order = Order::Rekey {
-        root: secret(&format!("b{broker}")).peer_key(),
-        witness: Some(Voter::of(&voting(key))),
-    };
+    let order = Order::Rekey { root: None, witness: Some(Voter::of(&voting(key))) };
     assert_eq!(log.submit(log.order(broker, order)), COMMITTED);
 }
 
@@ -104,7 +101,7 @@ fn where_every_witness_key_has_changed_the_jump_is_made_in_hops() {
 fn a_broker_that_keeps_changing_its_keys_adds_few_records_and_strands_no_client() {
     let mut log = Log::default();
     let change = |log: &Log, key: &str| {
-        log.order(3, Order::Rekey { root: secret("b3").peer_key(), witness: Some(Voter::of(&voting(key))) })
+        log.order(3, Order::Rekey { root: None, witness: Some(Voter::of(&voting(key))) })
     };
     (0..8).for_each(|turn| rekey(&mut log, 3, &format!("k{turn}")));
     assert_eq!(log.submit(change(&log, "k8")), refused(Refusal::TooOften));
@@ -130,7 +127,7 @@ fn a_history_that_a_minority_or_retired_keys_have_forged_is_refused() {
     let genesis = found(&[(1, 1); 5], settings());
     let (mut real, mut forged) = (Log::new(genesis.clone()), Log::new(genesis.clone()));
     // The forgers can certify anything, as if they had every voting key. In their history two brokers have all the stake.
-    let coup = [Decree::Stake(BrokerId(0), 100), Decree::Admit(broker(5, 1))];
+    let coup = [Decree::Stake(BrokerId(0), 100), Decree::Admit(fixtures::applicant(5, 1))];
     assert_eq!(forged.submit(forged.resolve(&[0, 1, 2, 3], &coup)), COMMITTED);
     (0..2).for_each(|_| landmark(&mut forged, &["b0", "b1"]));
     let coup = forged.block(1).state.header();
@@ -201,7 +198,7 @@ fn the_key_that_signs_landmarks_is_one_peers_and_is_withdrawn_with_that_peer() {
 
     // A new root key leaves a peer's key in place, and withdraws any other.
     for _ in 0..2 {
-        obey(&mut log, Order::Rekey { root: secret("b0").peer_key(), witness: None });
+        obey(&mut log, Order::Rekey { root: None, witness: None });
         assert_eq!(witness(&log), key_of("b0.1"));
         enrol(&mut log, "passing");
         revoke(&mut log, "passing");

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use fixtures::{Log, broker, card, found, secret, settings};
 use proofs::outcome::{Denial, Verdict};
-use proofs::registry::{Action, Decree, Namespace, Order, Refusal, Sharing, Terms, Topic, Voter};
+use proofs::registry::{
+    Action, Applicant, Decree, Namespace, NewRoot, Order, Refusal, Sharing, Terms, Topic, Voter,
+};
 use proofs::transaction::{BadTransaction, SignedTransaction};
 use proofs::{BrokerId, PeerId, Shard};
 
@@ -104,7 +106,7 @@ fn a_resolution_needs_over_two_thirds_of_the_stake_and_is_made_whole_or_not_at_a
             refused(Refusal::TooFewApprovals)
         );
     }
-    let clash = [gate.clone(), Decree::Admit(broker(3, 1))];
+    let clash = [gate.clone(), Decree::Admit(fixtures::applicant(3, 1))];
     assert_eq!(log.submit(log.resolve(&[0, 1, 2], &clash)), refused(Refusal::Taken));
     let ruin = [0, 1, 2, 3].map(|id| Decree::Stake(BrokerId(id), 0));
     assert_eq!(log.submit(log.resolve(&[0, 1, 2], &ruin)), refused(Refusal::NoVoters));
@@ -177,10 +179,40 @@ fn an_excerpt_can_neither_change_a_row_nor_leave_one_out() {
 fn a_member_cannot_leave_a_peer_out_of_its_brokers_list() {
     let mut log = Log::default();
     let (before, topic) = (log.tip.registry.all_rows(), proofs::registry::Topic::Broker(BrokerId(0)));
-    let order = Order::Rekey { root: secret("b0").peer_key(), witness: None };
+    let order = Order::Rekey { root: None, witness: None };
     assert_eq!(log.submit(log.order(0, order)), COMMITTED);
     // This hides whatever the order did not change, which is every peer.
     let answer = log.tip.registry.excerpt(topic).without(&before);
     let shown = answer.check(log.tip.header(), topic).map(|it| it.peers_of(BrokerId(0)).count());
     assert_ne!(shown, Ok(0), "the broker has a peer, and the proof that it has none is taken");
+}
+
+#[test]
+fn a_root_key_is_registered_only_by_its_holder_and_for_one_broker() {
+    let mut log = Log::default();
+    let federation = log.genesis.id();
+    let new_root = |broker, key| NewRoot::sign((federation, BrokerId(broker)), &secret(key));
+    let rekey = |root| Order::Rekey { root: Some(root), witness: None };
+    let check = |log: &Log, action| {
+        let sifted =
+            SignedTransaction::sift(federation, vec![log.act("b0", action).transaction().clone()]).remove(0);
+        sifted.err().map(|(_, why)| why)
+    };
+    let order = |root| Action::Order { broker: BrokerId(0), sequence: 0, order: rekey(root) };
+    let admit = |applicant| {
+        let decrees = proofs::codec::List::first_of([Decree::Admit(applicant)]);
+        Action::Resolve(proofs::registry::Resolution { sequence: 0, decrees }, Default::default())
+    };
+    let (mut named, mut resealed) = (new_root(0, "b0"), fixtures::applicant(5, 1));
+    (named.key, resealed.broker.sealing) = (secret("b1").peer_key(), secret("b0").peer_key());
+    let unheld = Applicant::sign(broker(5, 1), &secret("b0"));
+    for forged in [order(named), order(new_root(1, "on its way in")), admit(resealed), admit(unheld)] {
+        assert_eq!(check(&log, forged), Some(BadTransaction::BadAction));
+    }
+
+    assert_eq!(log.submit(log.order(0, rekey(new_root(0, "b1")))), refused(Refusal::Taken));
+    let twin = proofs::registry::Broker { root: secret("b1").peer_key(), ..broker(5, 1) };
+    let twin = [Decree::Admit(Applicant::sign(twin, &secret("b1")))];
+    assert_eq!(log.submit(log.resolve(&[0, 1, 2, 3], &twin)), refused(Refusal::Taken));
+    assert_eq!(log.submit(log.order(0, rekey(new_root(0, "new")))), COMMITTED);
 }

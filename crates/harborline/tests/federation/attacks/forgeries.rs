@@ -140,7 +140,7 @@ fn a_voting_key_is_taken_only_from_whoever_holds_its_secret() {
             for (signer, action) in [
                 (&root, order(Order::Enrol { card: card.clone(), may_write: true })),
                 (&root, order(Order::Rotate(PeerId(ROGUE as u32), card.clone()))),
-                (&root, order(Order::Rekey { root: root.peer_key(), witness: Some(voter) })),
+                (&root, order(Order::Rekey { root: None, witness: Some(voter) })),
                 (&code, Action::Join(siege.terms(ROGUE, &code).sign(siege.genesis.id(), &root), card)),
             ] {
                 assert_eq!(siege.verdict(0, &siege.act(signer, action)), invalid(BadTransaction::BadAction));

@@ -11,7 +11,7 @@ use std::time::Duration;
 use client::{Client, Config};
 use fixtures::may_fail;
 use freight::{Freight, SealingKey, Secret};
-use proofs::registry::{Card, Order};
+use proofs::registry::{Card, NewRoot, Order};
 use proofs::{BrokerId, Genesis, Hash, SecretKey};
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -96,21 +96,21 @@ fn a_request_that_was_begun_before_its_token_was_revoked_does_nothing() {
     });
 }
 
-/// Broker b0 names b1's public root key as its own, which needs nothing of b1's.
+/// Broker b0 names b1's public root key as its own.
 fn take_anothers_root_key(federation: &Federation, first: Option<Order>) {
     Runtime::new().unwrap().block_on(async {
         let rogue = connect(federation).broker(root(federation, 0));
         if let Some(order) = first {
             rogue.order(BrokerId(0), order).await.unwrap();
         }
-        let taken = Order::Rekey { root: root(federation, 1).peer_key(), witness: None };
-        _ = rogue.order(BrokerId(0), taken).await;
+        // It is refused even if b1's key should sign it.
+        let signed = NewRoot::sign((rogue.client().genesis().id(), BrokerId(0)), &root(federation, 1));
+        _ = rogue.order(BrokerId(0), Order::Rekey { root: Some(signed), witness: None }).await;
     });
     federation.settle();
 }
 
 #[test]
-#[should_panic(expected = "the key still writes as b1")]
 fn a_revocation_bites_though_a_rival_has_named_the_same_root_key_as_its_own() {
     let federation = Federation::start("");
     let whose = Genesis::from_file(&fs::read(federation.path("genesis")).unwrap()).unwrap().id();
@@ -127,7 +127,6 @@ fn a_revocation_bites_though_a_rival_has_named_the_same_root_key_as_its_own() {
 }
 
 #[test]
-#[should_panic(expected = "b0's keyring has b1's key")]
 fn a_rival_that_names_a_brokers_root_key_as_its_own_is_not_given_its_sealing_keys() {
     let federation = Federation::start("");
     let [_, acme, owner, _] = &federation.peers[..] else { panic!() };
