@@ -6,6 +6,7 @@ use freight::{Keyring, Secret};
 use proofs::registry::{Card, NewRoot, Order, Refusal, Topic};
 use proofs::transaction::WRITES_MAX;
 use proofs::{Height, Key, PeerId, PeerKey, Value};
+use tokio::sync::OnceCell;
 
 use super::root::{Keys, Root};
 
@@ -13,13 +14,24 @@ use super::root::{Keys, Root};
 const RESTARTS_MAX: usize = 8;
 
 impl Root {
-    /// Leaves the broker's keyring in its namespace, sealed to a peer's key.
-    pub async fn grant(&self, to: PeerKey) -> Result<()> {
+    /// Gives `order`, which enrols `key`, and then leaves the broker's keyring in its namespace, sealed to that key.
+    /// Returns the height that saved the order. A key that is enrolled already needs none.
+    pub async fn enrol(&self, key: PeerKey, order: Option<Order>) -> Result<Option<Height>> {
+        let ordered = OnceCell::new();
         self.as_writer(async |writer| {
+            // The order may replace the keepers that have the keyring, so that is read first.
             let (name, keyring) = self.keyring(writer).await?;
-            write(writer, &[keyring.grant(&name, to)?]).await
+            let grant = keyring.grant(&name, key)?;
+            // The log keeps a grant for good, so only a key that is enrolled gets one.
+            if let Some(order) = &order {
+                ordered.get_or_try_init(|| self.order(order.clone())).await?;
+            }
+            write(writer, &[grant])
+                .await
+                .context("it is enrolled, but may lack the sealing keys. Run this again, without --replacing")
         })
-        .await
+        .await?;
+        Ok(ordered.into_inner())
     }
 
     /// Replaces the broker's root key, and with it the key that loads are sealed to. Peers that are enrolled now

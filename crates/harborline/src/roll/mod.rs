@@ -18,7 +18,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use client::Client;
 use futures::{StreamExt, TryStreamExt, stream};
-use proofs::registry::{Applicant, Card, Order, Stake, Topic};
+use proofs::registry::{Applicant, Card, Order, Peer, Stake, Topic};
 use proofs::{BrokerId, Contact, PeerId, SecretKey};
 
 use self::code::Rights;
@@ -122,20 +122,30 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Apply(args) => join::apply(args).await?,
         Command::Enrol { card, replacing, force, read_only, signer } => {
             let (card, root): (Card, _) = (code::read(&card)?, signer.open().await?);
-            let name = card.name.clone();
-            let key = card.key;
+            let (name, key) = (card.name.clone(), card.key);
+            ensure!(
+                card.is_for(root.client.genesis().id(), root.broker),
+                "nothing changed: that card was made for another broker or another federation"
+            );
+            let own = root.client.registry(Topic::Broker(root.broker)).await?;
+            let is_enrolled = |(_, peer): (_, &Peer)| {
+                peer.broker == root.broker && peer.voter == card.voter && !(read_only && peer.may_write)
+            };
             let order = match replacing {
                 Some(old) => {
                     let id = root.peer(&old).await?;
                     if !force {
                         root.check_rows_outlive(id).await?;
                     }
-                    Order::Rotate(id, card)
+                    Some(Order::Rotate(id, card))
                 }
-                None => Order::Enrol { card, may_write: !read_only },
+                None if own.find(&key).is_some_and(is_enrolled) => None,
+                None => Some(Order::Enrol { card, may_write: !read_only }),
             };
-            root.grant(key).await?;
-            say!("{name} is enrolled, at height {}", root.order(order).await?);
+            match root.enrol(key, order).await? {
+                Some(height) => say!("{name} is enrolled, at height {height}"),
+                None => say!("{name} is enrolled already, and has the sealing keys"),
+            }
         }
         Command::Revoke { peer, force, signer } => {
             let root = signer.open().await?;

@@ -178,6 +178,11 @@ impl Card {
         Self { signature: secret.sign(&card.digest(federation, broker)), ..card }
     }
 
+    /// Whether its key signed it to join this broker.
+    pub fn is_for(&self, federation: FederationId, broker: BrokerId) -> bool {
+        all_signed(&[(self.key, self.digest(federation, broker), self.signature)])
+    }
+
     fn digest(&self, federation: FederationId, broker: BrokerId) -> Hash {
         Hash::of("card", &(federation, broker, &self.name, self.key, &self.address, &self.voter))
     }

@@ -152,7 +152,6 @@ fn a_rival_that_names_a_brokers_root_key_as_its_own_is_not_given_its_sealing_key
 }
 
 #[test]
-#[should_panic(expected = "a key that b1 never enrolled has b1's sealing keys")]
 fn a_card_that_is_refused_is_not_given_the_sealing_keys() {
     let federation = Federation::start("");
     // The card of a rival's new peer, which reaches the wrong broker.

@@ -115,6 +115,7 @@ fn a_broker_with_only_its_root_key_reads_its_loads_again_and_shuts_a_thief_out()
         let card = federation
             .out(&format!("apply b1 --genesis genesis --contact {contact} --dir {name} --name {name}"));
         federation.out(&format!("enrol {card} {root}"));
+        federation.run(&format!("enrol {card} {root}")).says(0, "is enrolled already");
         federation.serving(&format!("peer --dir {name} --progress"))
     };
 
