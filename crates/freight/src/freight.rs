@@ -7,14 +7,16 @@ use client::{Broker, Client, Tx};
 use parking_lot::Mutex;
 use proofs::registry::{Namespace, Sharing, Topic};
 use proofs::row::Row;
-use proofs::{BrokerId, Height, Key, Value};
+use proofs::{BrokerId, Height, Key, PeerKey, Value};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::facility::Published;
 use crate::name::Id;
 use crate::time::Minute;
-use crate::{Error, Keyring, NAMESPACES, Secret, Taken};
+use crate::{Error, Keyring, NAMESPACES, SealingKey, Secret, Taken, keys};
+
+const LACKS_KEY: &str = "this peer has not been granted its broker's present sealing key";
 
 /// Books for one broker. Cheap to clone.
 #[derive(Clone)]
@@ -102,6 +104,14 @@ impl Freight {
         Ok(())
     }
 
+    /// The newest `wanted` key, for a request that has a request key. It may have been granted only just now.
+    async fn find_key(&self, wanted: impl Fn(PeerKey) -> bool) -> Result<Option<SealingKey>, Error> {
+        if self.keyring().find(&wanted).is_none() {
+            self.refresh_keyring().await.map_err(client::Error::unsettled)?;
+        }
+        Ok(self.keyring().find(wanted))
+    }
+
     pub(crate) fn floor(&self) -> Height {
         self.floor
     }
@@ -183,11 +193,23 @@ impl Freight {
         T: Serialize + DeserializeOwned,
         F: Future<Output = Result<Vec<T>, Error>>,
     {
-        let digest = self.keyring().digest(&json(request));
-        let name = request_key.map(|key| self.keyring().digest(key).to_string());
-        let (body, refused) = (&body, &Mutex::new(None));
-        let attempt = |tx: Tx| async move {
-            match body(tx.clone()).await {
+        let (request, name) = (json(request), request_key.map(|key| self.keyring().marker_name(key)));
+        let announcement = request_key.map(|_| keys::seal_to(self.broker_name()));
+        let prefetch = &Vec::from_iter(prefetch.iter().cloned().chain(announcement));
+        let (body, refused, announced) = (&body, &Mutex::new(None), &Mutex::new(None));
+        // A new marker's digest is keyed with the key that is announced, which the thief of an earlier one lacks.
+        let checked = |tx: Tx, keyed_with| async move {
+            if request_key.is_some() {
+                let present = self.recipient(&tx, self.broker_id()).await?;
+                if present != keyed_with {
+                    *announced.lock() = Some(present);
+                    return Err(client::Error::unsettled(LACKS_KEY).into());
+                }
+            }
+            body(tx).await
+        };
+        let attempt = |tx: Tx, keyed_with| async move {
+            match checked(tx.clone(), keyed_with).await {
                 Ok(results) => Ok(results.iter().map(json).collect()),
                 Err(Error::Client(error)) => Err(error),
                 Err(refusal) if request_key.is_some() => Err(client::Error::Declined(refusal.into_stored())),
@@ -197,10 +219,23 @@ impl Freight {
                 }
             }
         };
-        let mut has_caught_up = false;
+        let (mut has_caught_up, mut unmatched) = (false, Vec::new());
+        let mut key = self.keyring().find(|_| true).expect("a keyring is never empty");
         loop {
+            let (digest, keyed_with) = (key.digest(&request), key.public());
             let request = name.iter().fold(self.shared.broker.request(), |request, name| request.key(name));
-            let done = request.min_height(self.floor).offer::<String, _>(&digest, prefetch, attempt).await;
+            let done = request
+                .min_height(self.floor)
+                .offer::<String, _>(&digest, prefetch, |tx| attempt(tx, keyed_with))
+                .await;
+            let present = announced.lock().take();
+            if let Some(present) = present {
+                key = self
+                    .find_key(|key| key == present)
+                    .await?
+                    .ok_or_else(|| client::Error::unsettled(LACKS_KEY))?;
+                continue;
+            }
             let refusal = refused.lock().take();
             let reused = || client::Error::KeyReused { key: request_key.unwrap_or_default().to_owned() };
             match (done, refusal) {
@@ -211,7 +246,11 @@ impl Freight {
                     }
                     has_caught_up = true;
                 }
-                (Err(client::Error::KeyReused { .. }), _) => return Err(reused().into()),
+                // The marker may have been written while another key was announced.
+                (Err(client::Error::KeyReused { .. }), _) => {
+                    unmatched.push(keyed_with);
+                    key = self.find_key(|key| !unmatched.contains(&key)).await?.ok_or_else(reused)?;
+                }
                 (Err(client::Error::Declined(stored)), _) => {
                     return Err(
                         serde_json::from_str(&stored).unwrap_or(client::Error::Declined(stored).into())

@@ -67,10 +67,14 @@ impl Keyring {
         Ok((place, sealed))
     }
 
-    /// A digest that only this broker can compute, so that a rival cannot test a guess at `text` against it. It
-    /// stays the same when a key is added, so request keys outlive a change of root.
-    pub(crate) fn digest(&self, text: &str) -> Hash {
-        Hash::of("sealed digest", &(self.0[0].seed(), text))
+    /// The name of a request key's marker. It stays the same when a key is added, so request keys outlive a change of root.
+    pub(crate) fn marker_name(&self, request_key: &str) -> String {
+        self.0[0].digest(request_key).to_string()
+    }
+
+    /// The newest key whose public half is `wanted`.
+    pub(crate) fn find(&self, wanted: impl Fn(PeerKey) -> bool) -> Option<SealingKey> {
+        self.0.iter().rev().find(|key| wanted(key.public())).cloned()
     }
 
     pub(crate) fn open(&self, place: &Key, sealed: &Value) -> Option<Vec<u8>> {
@@ -79,6 +83,11 @@ impl Keyring {
 }
 
 impl SealingKey {
+    /// A digest that only this key's holders can compute, so that no one else can test a guess at `text` against it.
+    pub(crate) fn digest(&self, text: &str) -> Hash {
+        Hash::of("sealed digest", &(self.seed(), text))
+    }
+
     /// The row that has every broker seal to this key from now on. Grant the key to the broker's peers first.
     pub fn announcement(&self, broker: &str) -> (Key, Value) {
         (keys::seal_to(broker), Value::new(self.public().to_string()).expect("a key is short"))
@@ -102,7 +111,7 @@ impl Freight {
         Ok([self.recipient(tx, self.broker_id()).await?, self.recipient(tx, owner).await?])
     }
 
-    async fn recipient(&self, tx: &Tx, broker: BrokerId) -> Result<PeerKey, Error> {
+    pub(crate) async fn recipient(&self, tx: &Tx, broker: BrokerId) -> Result<PeerKey, Error> {
         let name = self.client().broker_name(broker).await?;
         let key = match tx.get(&keys::seal_to(&name)).await? {
             Some(announced) => parse_recipient(&announced.to_string()),

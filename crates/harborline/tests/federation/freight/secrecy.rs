@@ -7,6 +7,7 @@ use std::time::Duration;
 use client::Client;
 use freight::{AppointmentRequest, Freight, MoveRequest, SealingKey, Secret, SpaceRequest};
 use proofs::codec::encode;
+use proofs::row::Row;
 use proofs::{Hash, SecretKey};
 use serde_json::{Value, json};
 
@@ -162,23 +163,25 @@ fn a_broker_with_only_its_root_key_reads_its_loads_again_and_shuts_a_thief_out()
     });
 }
 
-#[test]
-#[should_panic(expected = "the thief found the load")]
-fn a_thief_cannot_test_guesses_at_a_load_that_is_booked_after_rekey() {
+/// Books under the request key L4471 after `rekey`, and returns what a thief then has: the old sealing key, and the marker.
+fn after_a_theft() -> ([u8; 32], Row) {
     let federation = Federation::start("--peers 5 --brokers 4 --epoch-blocks 10000");
     let (acme, owner, stolen) = (&federation.peers[0], &federation.peers[1], &federation.peers[4]);
     owner.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
     let sealing = stolen.secret("sealing");
+    let book = |key, clock, load| {
+        acme.ask(
+            "POST /v1/appointments",
+            &[("idempotency-key", key)],
+            &wish("F", clock, 60, load).to_string(),
+        )
+    };
+    federation.settle();
+    let before = book("before", "12:00", "L1").1;
     for words in ["revoke p4 --broker b0", "keygen new.root --name b0", "rekey new.root --broker b0"] {
         federation.out(words);
     }
-    let booked = acme
-        .ask(
-            "POST /v1/appointments",
-            &[("idempotency-key", "L4471")],
-            &wish("F", "08:00", 60, "L4471").to_string(),
-        )
-        .1;
+    let booked = book("L4471", "08:00", "L4471").1;
     has(&booked, json!({"result": "booked"}));
 
     // Any member can give the thief the block, and so the keys that it wrote.
@@ -189,6 +192,34 @@ fn a_thief_cannot_test_guesses_at_a_load_that_is_booked_after_rekey() {
         Vec::from_iter(client.block(height).await.unwrap().1.rows(height))
     });
     let marker = written.iter().find(|row| row.key.as_str().contains("/.requests/")).unwrap();
+
+    // Request keys hold on both sides of the change.
+    has(&book("before", "12:00", "L1").1, json!({"appointment": before["appointment"]}));
+    has(&book("L4471", "08:00", "L4471").1, json!({"appointment": booked["appointment"]}));
+    for key in ["before", "L4471"] {
+        assert!(book(key, "14:00", "L2").1.to_string().contains("was used for a different request"));
+    }
+    (sealing, marker.clone())
+}
+
+#[test]
+#[should_panic(expected = "the thief found the request key")]
+fn a_thief_cannot_test_guesses_at_a_request_key_that_is_used_after_rekey() {
+    let (sealing, marker) = after_a_theft();
+    let is_the_key = |key: &String| {
+        let name = Hash::of("sealed digest", &(sealing, key)).to_string();
+        marker.key.as_str().ends_with(&Hash::of("request key", &name).to_string()[2..32])
+    };
+    assert_eq!(
+        (0..10_000).map(|number| format!("L{number}")).find(is_the_key),
+        None,
+        "the thief found the request key"
+    );
+}
+
+#[test]
+fn a_thief_cannot_test_guesses_at_a_load_that_is_booked_after_rekey() {
+    let (sealing, marker) = after_a_theft();
     // The request's other fields are public, so this works even if the request key is random, as the console's is.
     let is_the_load = |load: &String| {
         let request =
