@@ -2,6 +2,8 @@
 //!
 //! Every refusal is JSON that says what to change, whichever layer made it.
 
+use std::pin::pin;
+
 use axum::body::to_bytes;
 use axum::extract::{Extension, FromRequest, Query, Request, State};
 use axum::http::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, HOST, ORIGIN, WWW_AUTHENTICATE};
@@ -17,7 +19,7 @@ use serde::de::DeserializeOwned;
 use super::calendar::{self, Subscriber};
 use super::door::Caller;
 use super::shapes::Problem;
-use super::tokens::Scope;
+use super::tokens::{Grant, Scope};
 use super::{DOCUMENT, Shared, console};
 
 /// JSON may spell one byte with six, so this fits any transaction that is within the limits.
@@ -29,6 +31,10 @@ const DISCARD_BYTES_MAX: usize = 256 << 20;
 pub struct Refusal(pub StatusCode, pub String);
 
 impl Refusal {
+    pub fn revoked() -> Self {
+        Self(StatusCode::UNAUTHORIZED, "this token has been revoked: ask for a new one".into())
+    }
+
     pub fn bad(why: impl ToString) -> Self {
         Self(StatusCode::BAD_REQUEST, why.to_string())
     }
@@ -145,7 +151,11 @@ impl<T: DeserializeOwned, S: Sync> FromRequest<S> for Body<T> {
             Ok(once) if once.key.is_some() => client::Error::unsettled("the body was cut short").into(),
             _ => Refusal::bad("the body was cut short: send it again"),
         };
-        let (mut chunks, mut bytes, mut len) = (request.into_body().into_data_stream(), Vec::new(), 0);
+        // A sender can hold its body back for as long as it likes, so a token must still be good at the last byte.
+        let revoked =
+            request.extensions().get::<Grant>().map(|grant| grant.revoked.clone()).unwrap_or_default();
+        let mut chunks = pin!(request.into_body().into_data_stream().take_until(revoked.cancelled()));
+        let (mut bytes, mut len) = (Vec::new(), 0);
         while len <= DISCARD_BYTES_MAX
             && let Some(chunk) = chunks.next().await
         {
@@ -154,6 +164,9 @@ impl<T: DeserializeOwned, S: Sync> FromRequest<S> for Body<T> {
             if len <= BODY_BYTES_MAX {
                 bytes.extend(chunk);
             }
+        }
+        if revoked.is_cancelled() {
+            return Err(Refusal::revoked());
         }
         if len > BODY_BYTES_MAX {
             let advice = format!("a transaction holds at most {} KiB: split it", TRANSACTION_BYTES_MAX >> 10);

@@ -176,6 +176,9 @@ pub async fn create_token(
     let secret = PREFIX.to_owned() + &hex::encode(rand::random::<[u8; 24]>());
     gateway.tokens.by_digest.change(|all| {
         let refuse = |why| Err(Refusal(StatusCode::CONFLICT, why));
+        if by.revoked.is_cancelled() {
+            return Err(Refusal::revoked());
+        }
         if name == OWNER || all.values().any(|grant| grant.token.name == name) {
             return refuse(format!("there is a token named {name} already: choose another name"));
         }

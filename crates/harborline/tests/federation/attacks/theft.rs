@@ -73,27 +73,25 @@ fn finish(mut socket: TcpStream) -> String {
 
 #[test]
 fn a_request_that_was_begun_before_its_token_was_revoked_does_nothing() {
-    may_fail("the tokens and the booking", || {
-        let federation = Federation::start("--peers 1");
-        let (owner, thief) = (&federation.peers[0], federation.token("stolen", "admin"));
-        owner.book(SLOT, "load L1");
-        let held = [
-            begin(&thief, "/v1/tokens", &json!({"name": "heir", "scope": "admin"})),
-            begin(&thief, "/v1/transactions", &json!({"writes": {SLOT: null}})),
-        ];
-        thread::sleep(Duration::from_secs(1));
-        federation.run("token revoke stolen").says(0, "revoked");
-        assert_eq!(thief.ask("GET /v1/me", &[], "").0, 401);
-        thread::sleep(Duration::from_secs(5));
+    let federation = Federation::start("--peers 1");
+    let (owner, thief) = (&federation.peers[0], federation.token("stolen", "admin"));
+    owner.book(SLOT, "load L1");
+    let held = [
+        begin(&thief, "/v1/tokens", &json!({"name": "heir", "scope": "admin"})),
+        begin(&thief, "/v1/transactions", &json!({"writes": {SLOT: null}})),
+    ];
+    thread::sleep(Duration::from_secs(1));
+    federation.run("token revoke stolen").says(0, "revoked");
+    assert_eq!(thief.ask("GET /v1/me", &[], "").0, 401);
+    thread::sleep(Duration::from_secs(5));
 
-        held.map(finish).iter().for_each(|answer| println!("{answer}"));
-        let now = owner.put(json!({"@b0/clock/tick": "tock"}));
-        assert_eq!(
-            (&owner.get("/v1/tokens")["tokens"], &owner.read(SLOT, &now)["value"]),
-            (&json!([]), &json!("load L1")),
-            "the tokens and the booking"
-        );
-    });
+    held.map(finish).iter().for_each(|answer| println!("{answer}"));
+    let now = owner.put(json!({"@b0/clock/tick": "tock"}));
+    assert_eq!(
+        (&owner.get("/v1/tokens")["tokens"], &owner.read(SLOT, &now)["value"]),
+        (&json!([]), &json!("load L1")),
+        "the tokens and the booking"
+    );
 }
 
 /// Broker b0 names b1's public root key as its own.
