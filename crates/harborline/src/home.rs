@@ -202,6 +202,20 @@ impl Home {
         filled.and(unmarked.with_context(|| format!("cannot remove {}", mark.display())))
     }
 
+    /// For a peer that has its gateway's port, to hold for as long as it has.
+    pub fn say_listening(&self) -> Result<File> {
+        let path = self.0.join("listening");
+        let file = OpenOptions::new().create(true).truncate(false).write(true).mode(0o600).open(&path);
+        let file = file.with_context(|| format!("cannot open {}", path.display()))?;
+        once_let_go(|| file.try_lock()).with_context(|| format!("cannot lock {}", path.display()))?;
+        Ok(file)
+    }
+
+    /// Whether this peer has its gateway's port. While it has not, any user of the machine may.
+    pub fn is_listening(&self) -> bool {
+        File::open(self.0.join("listening")).is_ok_and(|file| file.try_lock_shared().is_err())
+    }
+
     pub fn log(&self) -> PathBuf {
         self.0.join("peer.log")
     }
@@ -388,7 +402,7 @@ fn check_private(path: &Path) -> Result<()> {
     Ok(())
 }
 
-fn make_private(dir: &Path) -> Result<()> {
+pub fn make_private(dir: &Path) -> Result<()> {
     DirBuilder::new()
         .recursive(true)
         .mode(0o700)

@@ -68,12 +68,6 @@ impl Misbehaviour {
     }
 }
 
-impl Args {
-    pub fn showing_progress(dir: PathBuf) -> Self {
-        Self { dir, trust_disk: false, lie: None, log_level: LevelFilter::INFO, progress: true }
-    }
-}
-
 pub fn run(args: &Args) -> Result<()> {
     let home = Home::at(&args.dir);
     let (mut settings, secrets) = (home.settings()?, home.secrets()?);
@@ -114,6 +108,7 @@ async fn serve(
         TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))
     };
     let (http, https) = (listen(&address).await?, Https::read(home)?);
+    let _listening = home.say_listening()?;
     let office = match &https {
         Some(https) => Some((listen(&https.listen.to_string()).await?, Certificate::open(home, https)?)),
         None => None,

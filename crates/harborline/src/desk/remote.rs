@@ -30,6 +30,7 @@ pub struct Whose {
 
 pub struct Remote {
     agent: Agent,
+    home: Home,
     url: String,
     authorization: String,
     /// How long a gateway that is not paused or hung takes at most.
@@ -87,6 +88,7 @@ impl Remote {
         let settings = home.settings()?;
         Ok(Self {
             agent: Agent::config_builder().http_status_as_error(false).proxy(None).build().into(),
+            home: Home::at(home.dir()),
             url: settings.gateway_url(),
             authorization: format!("Bearer {}", home.secrets()?.token),
             wait: 2 * settings.patience() + Duration::from_secs(5),
@@ -119,6 +121,7 @@ impl Remote {
         query: &[(&str, Option<String>)],
         wait: Option<Duration>,
     ) -> Result<impl Read + use<>> {
+        self.check_listening()?;
         let request = self.agent.get(format!("{}{}", self.url, utf8_percent_encode(path, IN_URL)));
         let query = query.iter().filter_map(|(name, value)| Some((name, value.as_ref()?)));
         let request = request.query_pairs(query).header("authorization", &self.authorization);
@@ -142,6 +145,7 @@ impl Remote {
         request_key: Option<&str>,
         body: &impl Serialize,
     ) -> Result<Result<T, NoAnswer>> {
+        self.check_listening().map_err(|why| under_key(why.context("Nothing changed"), request_key))?;
         let request = Request::builder().method(method).uri(format!("{}{target}", self.url));
         let request =
             request.header("authorization", &self.authorization).header("content-type", "application/json");
@@ -158,7 +162,7 @@ impl Remote {
                 .map_err(|why| NoAnswer(io::Error::from(why).into())),
             Ok(response) => return Err(refusal(response, request_key)),
             Err(ureq::Error::Io(why)) if why.kind() == io::ErrorKind::ConnectionRefused => {
-                return Err(under_key(self.unreachable(why.into()).context("Nothing changed"), request_key));
+                return Err(under_key(self.unreachable(why).context("Nothing changed"), request_key));
             }
             Err(ureq::Error::Http(_)) => bail!("a request key cannot hold control characters: remove them"),
             Err(why) => Err(NoAnswer(why)),
@@ -175,7 +179,12 @@ impl Remote {
         answer.map_err(|why| anyhow!("{why}: list them to see whether the change was made"))
     }
 
-    fn unreachable(&self, why: ureq::Error) -> anyhow::Error {
+    /// The token can do everything, so it is sent to no one else who listens on the port.
+    fn check_listening(&self) -> Result<()> {
+        if self.home.is_listening() { Ok(()) } else { Err(self.unreachable("it is not running")) }
+    }
+
+    fn unreachable(&self, why: impl std::fmt::Display) -> anyhow::Error {
         anyhow!("the peer does not answer at {} ({why}): start it, or ask another", self.url)
     }
 }

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::num::NonZero;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
+use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,11 +30,11 @@ const THREADS_MAX: NonZero<usize> = NonZero::new(8).unwrap();
 #[derive(Debug, clap::Args)]
 #[command(
     after_help = "Given no address, it takes itself to be behind NAT, and finds relays among the code's peers.\n\n\
-    Examples:\n  harborline join \"$CODE\" --dir ~/peer --name ann-laptop\n  \
-    harborline join \"$CODE\" --dir ~/peer --name acme-depot --listen 0.0.0.0:7400 --address depot.example:7400"
+    Examples:\n  HARBORLINE_CODE=$CODE harborline join --dir ~/peer --name ann-laptop\n  \
+    HARBORLINE_CODE=$CODE harborline join --dir ~/peer --name acme-depot --listen 0.0.0.0:7400 --address depot.example:7400"
 )]
 pub struct Args {
-    /// As `harborline invite` printed it
+    /// As `harborline invite` printed it. Other users of the machine can see an argument, and not the environment
     #[arg(env = "HARBORLINE_CODE", hide_env_values = true)]
     code: String,
     #[command(flatten)]
@@ -160,8 +162,10 @@ pub async fn run(mut args: Args) -> Result<()> {
     let settings = args.new.settings(code.invitation.terms.broker, &code.contacts)?;
     redeem(&code, &home, &settings).await?;
     say!("enrolled. From now on, start this peer with `harborline peer --dir {}`", home.dir().display());
-    let serve = crate::serve::Args::showing_progress(home.dir().into());
-    tokio::task::spawn_blocking(move || crate::serve::run(&serve)).await?
+    // Other users can see a command's arguments, and the code holds a sealing key even once it is spent.
+    let mut peer = Command::new(std::env::current_exe()?);
+    peer.args(["peer", "--progress", "--dir"]).arg(home.dir()).env_remove("HARBORLINE_CODE");
+    Err(peer.exec()).context("it is enrolled, but cannot start the peer")
 }
 
 pub async fn apply(mut args: Apply) -> Result<()> {
@@ -211,6 +215,7 @@ pub async fn redeem(code: &Code, home: &Home, settings: &Settings) -> Result<()>
 fn create(home: &Home, genesis: &Genesis, settings: &Settings, code: Option<&Code>) -> Result<()> {
     let secrets = Secrets::new(genesis.id(), rand::random(), rand::random())
         .with_sealing(code.map(|code| code.sealing));
+    home::make_private(&home.data())?;
     // Its keys are new, so they have signed nothing that a journal could lack.
     peer::found(&home.data(), genesis.id())?;
     home.create(&genesis.to_front(), settings, &secrets)

@@ -9,7 +9,6 @@ use std::thread;
 use std::time::Duration;
 
 use client::{Client, Config};
-use fixtures::may_fail;
 use freight::{Freight, SealingKey, Secret};
 use proofs::registry::{Card, NewRoot, Order};
 use proofs::{BrokerId, Genesis, Hash, SecretKey};
@@ -258,7 +257,6 @@ fn a_stolen_peer_cannot_stop_its_broker_from_changing_its_keys() {
 }
 
 #[test]
-#[should_panic(expected = "was sent to the port")]
 fn another_user_who_listens_on_a_stopped_peers_port_is_not_given_its_token() {
     let mut federation = Federation::start("--peers 1");
     let ann = federation.peers[0].clone();
@@ -289,7 +287,6 @@ fn a_rivals_key_cannot_command_a_terminal() {
 
 /// The code holds the broker's keys for sealed loads and for landmarks, even once it has been used.
 #[test]
-#[should_panic(expected = "`ps` shows the code")]
 fn a_peer_that_has_joined_does_not_show_its_code_to_other_users() {
     let federation = Federation::start("--peers 1");
     let code = federation.out("invite");
@@ -302,15 +299,12 @@ fn a_peer_that_has_joined_does_not_show_its_code_to_other_users() {
 /// This passes by luck under a umask that shuts others out.
 #[test]
 fn other_users_cannot_read_a_new_peers_rows() {
-    may_fail("open to others", || {
-        let federation = Federation::start("--peers 1");
-        let contacts = fs::read_to_string(federation.path("contacts")).unwrap();
-        federation
-            .out(&format!("apply b0 --genesis genesis --contact {} --dir bob --name bob", contacts.trim()));
-        let _ann = federation.join("ann", "");
-        let is_open =
-            |path: String| fs::metadata(federation.path(&path)).unwrap().permissions().mode() & 0o005 != 0;
-        let open = ["ann", "bob"].map(|name| is_open(name.into()) && is_open(format!("{name}/data")));
-        assert_eq!((open, is_open("ann/data/rows".into()) && open[0]), ([false; 2], false), "open to others");
-    });
+    let federation = Federation::start("--peers 1");
+    let contacts = fs::read_to_string(federation.path("contacts")).unwrap();
+    federation.out(&format!("apply b0 --genesis genesis --contact {} --dir bob --name bob", contacts.trim()));
+    let _ann = federation.join("ann", "");
+    let is_open =
+        |path: String| fs::metadata(federation.path(&path)).unwrap().permissions().mode() & 0o005 != 0;
+    let open = ["ann", "bob"].map(|name| is_open(name.into()) && is_open(format!("{name}/data")));
+    assert_eq!((open, is_open("ann/data/rows".into()) && open[0]), ([false; 2], false), "open to others");
 }
