@@ -78,14 +78,15 @@ impl Root {
         loop {
             // Another command may be doing the same, or may have been interrupted.
             self.order_unless(Refusal::Taken, Order::Enrol { card: card.clone(), may_write: true }).await?;
+            let before = self.enrolled_as().await?;
             let done = work(&writer).await;
-            match self.enrolled_as().await? {
-                Some(id) => self.order_unless(Refusal::NoSuch, Order::Revoke(id)).await?,
-                None if done.is_err() && restarts < RESTARTS_MAX => {
-                    restarts += 1;
-                    continue;
-                }
-                None => {}
+            let after = self.enrolled_as().await?;
+            if done.is_err() && (before.is_none() || before != after) && restarts < RESTARTS_MAX {
+                restarts += 1;
+                continue;
+            }
+            if let Some(id) = after {
+                self.order_unless(Refusal::NoSuch, Order::Revoke(id)).await?;
             }
             return done;
         }

@@ -233,3 +233,20 @@ fn a_thief_cannot_test_guesses_at_a_load_that_is_booked_after_rekey() {
         "the thief found the load"
     );
 }
+
+#[test]
+fn cards_that_are_enrolled_at_once_are_all_granted_and_the_root_key_is_left_no_peer() {
+    let federation = &Federation::start("--peers 2");
+    let contacts = fs::read_to_string(federation.path("contacts")).unwrap();
+    let apply = format!("apply b1 --genesis genesis --contact {}", contacts.lines().next().unwrap());
+    let cards =
+        ["ann", "bob", "cat"].map(|name| federation.out(&format!("{apply} --dir {name} --name {name}")));
+    std::thread::scope(|scope| {
+        for card in &cards {
+            scope.spawn(move || federation.out(&format!("enrol {card} --broker b1")));
+        }
+    });
+    federation.settle();
+    assert_eq!(federation.out("list @b1/.keys/grants/ --json").matches(r#""key":"#).count(), 3);
+    assert!(!federation.out("peers --broker b1").contains("grant"));
+}
