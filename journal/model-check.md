@@ -55,5 +55,5 @@ It found none in the real code.
 ## What it does not cover
 
 Progress, signatures, whether a block's contents are valid, and the code around `Agreement`. When a peer may vote
-again is written out a second time in the model, from `seat/standing.rs`. Whether it may fall back on its journal
-is the rule that ships, from `resume.rs`, but the note is only assumed to work. The check finds the two forks that [are still possible](old-disks.md#what-no-rule-can-close).
+again is written out a second time in the model, from `seat/standing.rs`. So is that a journal in doubt never resumes.
+What proves a disk old is the rule that ships, from `resume.rs`, but the note is only assumed to work. The check finds the fork that [is still possible](old-disks.md#what-no-rule-can-close).

@@ -12,13 +12,13 @@ backup has that record too. Nothing looked at the peer's own votes in what other
 
 ## The rule now
 
-It is in `protocol/src/resume.rs`. A journal is sound, *copied* or *lost*, and a doubt is written into it, so a restart does not end one.
+It is in `protocol/src/resume.rs` and `seat/standing.rs`. A journal is sound, *copied* or *lost*, and a doubt is written into it, so a restart does not end one.
 
 | what the peer finds | its journal is | in a stuck log it votes |
 | --- | --- | --- |
 | the journal lacks the vote that the note names | lost | only with `--trust-disk` |
 | a header, a certificate or a recalled vote has a vote of its own that the disk lacked, after the disk's last certified round | lost | the same |
-| the note is missing, damaged, or in another file than it was written to | copied | once every seat has answered, none with a lost journal; or with `--trust-disk` |
+| the note is missing, damaged, or in another file than it was written to | copied | the same |
 | none of these | sound | once all whom it asked have answered; or two-thirds, 8 s after its start |
 
 In each case it first fetches every header that it has heard of. While the log moves, the heartbeat ends any doubt, as before.
@@ -37,6 +37,18 @@ and of the stamp before. The journal is synced, the file is renamed after the st
 **`status`.** A seat in doubt tells twelve others a second why it abstains. So every seat names it, says to start whoever is down before
 using `--trust-disk`, and no longer points to `recover` for a peer that is up.
 
+## Copies once resumed when every seat had answered
+
+That was meant to let a federation be moved, and it lost confirmed bookings in three ways. A peer with an empty disk answered, and had nothing to show. A liar answered, and hid what it held.
+Or *every* peer that had the booking went back to a copy of its folder: all answered, and all that they knew was what they would after a move. We patched the first, with a
+field in the answer that said that its sender had forgotten. No answer can close the other two, so the rule and the field are gone, and a copy waits as old data does.
+
+`old_folders_are_safe_beside_a_liar` (the model check) and `restoring_the_folder_of_every_peer_that_has_a_booking_does_not_fork_the_log` (`sim`) both forked under that rule, and pass now.
+
+**`dev`** is the operator of its test federation, whose folder may be copied whole. If every peer's folder is a copy, it says so, and gives `--trust-disk` to those whose journals are not also lost.
+That is for one start, and never goes into `peers.json`. If any folder is the original, the copies may be backups, and it vouches for none. Nor does it with `--hosts`, where it sees only
+its own machine's folders. It cannot tell a copy from an old backup of the whole, nor from a copy that was made while the peers ran. What was booked since the copy began may be missing from those.
+
 ## What no rule can close
 
 An image of a whole machine, or a file system's snapshot, brings the note back with its inode. Take two histories.
@@ -54,18 +66,10 @@ that are cut off, or restored). Each either is in the image, or is an answer tha
 
 So it takes images *and* liars with over 66 seats between them, a stuck log, and that no honest peer that knows better is heard in time.
 
-A liar that answers and shows nothing hides as much as a dead peer. So a *copied* folder is not safe beside one either, if the two have over
-66 seats and the copy lacks only votes that no honest peer can show. The same argument holds, with A as an honest move of the folder. Here
-there is a way out, which is never to resume on a copy. We did not take it: a federation that was made in one place and copied out would not start.
-Nor does it take a liar, if *every* peer that had the booking goes back to a copy of its folder: all answer, and all that they know is what they would after a move.
-By reading, the same goes for a large pool if only members outside the stuck round's committee have it, since they are not asked.
-
 Two more things look like an image. One is the folder that a peer left behind when it was copied elsewhere, and that is started again after the copy has
 voted: it *is* the original, and nothing has touched it. The other is a copy that gets the same inode, or is made of hard links, on a file system with no birth times.
 
-The expected failures are `restored_images_beside_a_dead_peer_do_not_fork_the_log` and
-`restoring_the_folder_of_every_peer_that_has_a_booking_does_not_fork_the_log` (`sim`), and `old_images_are_safe_beside_a_dead_peer` and
-`old_folders_are_safe_beside_a_liar` (the model check).
+The expected failures are `restored_images_beside_a_dead_peer_do_not_fork_the_log` (`sim`) and `old_images_are_safe_beside_a_dead_peer` (the model check).
 
 ## Tests
 
@@ -73,15 +77,15 @@ The expected failures are `restored_images_beside_a_dead_peer_do_not_fork_the_lo
   The seeds' `OldDisk` now restores the data, the folder or the image, and the oracle excuses no vote after the first kind.
   It also fails any run in which a peer doubts a journal that no one has touched.
 - `store`: `each_way_of_restoring_real_files_is_noticed`, `data_that_lacks_a_vote_stays_in_doubt_through_crashes_and_later_votes`.
-- `harborline`: `peers_whose_data_was_restored_book_no_slot_twice_and_every_status_says_what_to_do`, on real processes.
-- [The model check](model-check.md) runs `may_resume` and `Remembered` themselves, and finds a fork without the note or its birth.
+- `harborline`: `peers_whose_data_was_restored_book_no_slot_twice_and_every_status_says_what_to_do`, on real processes. So are
+  `it_vouches_for_one_start_for_a_federation_that_was_copied_whole_but_not_for_lost_data` and `it_vouches_for_no_copy_while_any_folder_is_the_original`, of `dev`.
+- [The model check](model-check.md) runs `Remembered` itself, and finds a fork without the note or its birth.
 
 ## What was tried against it
 
 Three attacks worked on the first version. Each test failed before its fix.
 
 - **An empty disk's answer counted.** p1 and p2 come back from copied folders, and p0, which had the booking, with no data. Every seat answered, and the log forked with no liar.
-  An answer now says whether its sender's journal is lost, and a copy does not count such a one.
   The test is `copied_folders_do_not_resume_on_the_answer_of_a_peer_that_has_lost_its_data`. The model check does not have this case.
 - **Old data still sent its votes again.** A backup of a running peer can hold a vote that was written and not yet synced. If a power cut takes that vote from the peer, it may
   cast the opposite one, and the restored backup then sent the first. A peer in doubt now sends nothing from its journal until it resumes.
@@ -90,8 +94,8 @@ Three attacks worked on the first version. Each test failed before its fix.
   inode, which an overlay file system does not keep. The test is `a_backup_that_is_made_of_hard_links_is_noticed`.
 
 Reading found nothing in: a crash at each step of renewing the note; a second restore after a doubt; a note that is wiped alone, or while the peer runs; a full disk; a recovery;
-a new voting key; or a liar's certificates and recalled votes, which are verified before they count. A liar that withholds its answer delays a sound peer by 8 s, and holds a copy up
-until the log moves or an operator acts. A container that keeps only `data` loses the note each time that it is made anew, and so counts as a copy.
+a new voting key; or a liar's certificates and recalled votes, which are verified before they count. A liar that withholds its answer delays a sound peer by 8 s.
+A container that keeps only `data` loses the note each time that it is made anew, and so counts as a copy.
 The scripts of four peers, and their expected failures, end the same way on each of 100 seeds.
 
 ## What it costs
@@ -99,5 +103,6 @@ The scripts of four peers, and their expected failures, end the same way on each
 - A second sync for each vote, so two more in a booking. On a busy machine a rename and its sync took 0.4 ms or more.
 - After a restart of all, a dead peer among those asked makes the log wait 8 s, where it was 2.5 s.
 - Old data on more than 66 seats stops the log until an operator acts, as empty disks already did.
-- Copied folders beside an empty disk stop the log until an operator acts, if it needs their seats.
+- So do copied or moved folders, however fresh, whenever the log needs their seats. A federation that moves all at once, or whose founders copy their folders before its first block,
+  starts only once peers with 134 seats are sound or have `--trust-disk`. Moving up to 66 seats at a time costs nothing.
 - The journal's format is now version 2, and there is one new message.

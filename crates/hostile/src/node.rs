@@ -78,7 +78,7 @@ impl Memory {
                 let (certificates, yours) = Default::default();
                 return Some(Input::Heard(
                     to,
-                    SeatMessage::Recalled { epoch, nonce, certificates, yours, has_forgotten: false }.into(),
+                    SeatMessage::Recalled { epoch, nonce, certificates, yours }.into(),
                 ));
             }
             _ => {}

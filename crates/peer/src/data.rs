@@ -10,6 +10,7 @@ use proofs::{CertifiedHeader, FederationId, Genesis, SecretKey};
 use protocol::effect::Disk;
 use protocol::record::{Record, Shelved};
 use protocol::recovery::{LastBlocks, Salvage};
+use protocol::resume::Doubt;
 use protocol::{Stored, keeper};
 use store::{CannotOpen, Directory, Files, Store};
 
@@ -56,6 +57,15 @@ pub fn found(data: &Path, federation: FederationId) -> Result<(), CannotStart> {
 /// Fails if the folder is another federation's.
 pub fn check(data: &Path, federation: FederationId) -> Result<(), CannotStart> {
     Data::lock(data)?.store(federation).map(drop)
+}
+
+/// If a stopped peer's folder is a copy that has yet to regain its standing, what doubt its journal is in.
+pub fn doubt_if_copied(data: &Path, federation: FederationId) -> Result<Option<Doubt>, CannotStart> {
+    let data = Data::lock(data)?;
+    let has_copied_note =
+        Store::has_copied_note(&*data.files(), federation).map_err(|error| unusable(&data.path, error))?;
+    let doubt = Doubt::of(&data.store(federation)?.1);
+    Ok(doubt.filter(|doubt| has_copied_note || *doubt == Doubt::Copied))
 }
 
 /// Where a peer keeps its rows. A founder's may be put there before it first starts.

@@ -276,8 +276,6 @@ pub enum SeatMessage {
         nonce: u64,
         certificates: List<Aggregate, 255>,
         yours: List<Vote, 255>,
-        /// The sender's own journal is lost, so it may once have known more than this.
-        has_forgotten: bool,
     },
     /// The next part of the snapshot at this height.
     WantRows(Height, Gap),

@@ -2,12 +2,17 @@
 //!
 //! The peer can show no round to be new then, so it needs a journal that lacks none of its votes. The store holds the
 //! journal against a note that is kept outside the data, and the seat holds it against what others show.
+//!
+//! A journal that is in any [`Doubt`] never resumes such a log, whoever answers: a liar can hide what it holds, and an
+//! honest peer may have gone back too. Only an operator can vouch for it.
 
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::certificate::Statement;
 use proofs::{Epoch, Round};
+
+use crate::record::Record;
 
 /// Why a journal may lack a vote that was sent. The worse comes later.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -18,21 +23,18 @@ pub enum Doubt {
     Lost,
 }
 
-/// Who has told a restarted peer what they remember. The more come later.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Answered {
-    Few,
-    /// Two-thirds of the seats that were asked, and the rest have had time to start.
-    Most,
-    AllAsked,
-    EverySeat,
-}
-
-pub fn may_resume(doubt: Option<Doubt>, answered: Answered) -> bool {
-    match doubt {
-        None => answered >= Answered::Most,
-        Some(Doubt::Copied) => answered == Answered::EverySeat,
-        Some(Doubt::Lost) => false,
+impl Doubt {
+    /// What a journal of these `records` says of itself.
+    pub fn of(records: &[Record]) -> Option<Self> {
+        let mut doubt = Some(Self::Lost);
+        for record in records {
+            match record {
+                Record::Complete => doubt = None,
+                Record::Doubted(more) => doubt = doubt.max(Some(*more)),
+                _ => {}
+            }
+        }
+        doubt
     }
 }
 

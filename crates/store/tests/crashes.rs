@@ -269,15 +269,7 @@ fn mending_an_old_header_does_not_hide_a_later_leap() {
 
 /// Opens the store, and says what its journal is worth.
 fn doubt(files: Arc<dyn Files>) -> Option<Doubt> {
-    let mut doubt = Some(Doubt::Lost);
-    for record in Store::open(files, FEDERATION).unwrap().1 {
-        match record {
-            Record::Complete => doubt = None,
-            Record::Doubted(more) => doubt = doubt.max(Some(more)),
-            _ => {}
-        }
-    }
-    doubt
+    Doubt::of(&Store::open(files, FEDERATION).unwrap().1)
 }
 
 fn cast(files: Arc<dyn Files>, height: u64) {

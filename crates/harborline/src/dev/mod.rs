@@ -19,6 +19,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use clap::value_parser;
 use proofs::{BrokerId, Genesis, Height, SecretKey};
+use protocol::resume::Doubt;
 
 pub use self::grow::Grower;
 pub use self::list::Listed;
@@ -163,7 +164,7 @@ impl Federation {
 
         let (mut local, files) = (homes(&dir)?, [genesis.to_file(), genesis.to_front()]);
         // A founder's folder that lacks its settings is damaged. A newcomer's was never finished, or its key never enrolled.
-        let founders = found::Share::read(&dir)?.founders;
+        let found::Share { founders, machines, .. } = found::Share::read(&dir)?;
         local.retain(|(number, home)| *number < founders || home.exists() && !grow::joining(home).exists());
         let (liars, mut peers) = (lying_brokers(&genesis, args.liars)?, Vec::new());
         for (_, home) in &local {
@@ -182,10 +183,14 @@ impl Federation {
         }
         claims.renew(&ports);
 
+        // The folders on other machines cannot be seen from here, and may hold bookings that these lack.
+        let vouched = if machines == 1 { vouch_for_copies(&peers, &genesis) } else { BTreeSet::new() };
         let processes = Processes::default();
         let mut federation = Self { genesis, peers, dir, processes, _claims: claims };
         let started = federation.peers.iter_mut().try_for_each(|peer| {
-            peer.pid = federation.processes.start(&peer.name, &peer.command, peer.home().log())?;
+            let mut command = peer.command.clone();
+            command.extend(vouched.contains(&peer.name).then(|| "--trust-disk".into()));
+            peer.pid = federation.processes.start(&peer.name, &command, peer.home().log())?;
             Ok(())
         });
         match started.and_then(|()| list::write(&federation.dir, &federation.peers)) {
@@ -226,6 +231,26 @@ impl Federation {
             process::stop_strays(added.iter().map(|(_, home)| home.dir()).collect())
         );
     }
+}
+
+/// Names the peers to start with `--trust-disk`. If every folder is a copy, the federation was copied whole, and goes on
+/// from there. If any is not, the copies may be backups that lack a booking.
+fn vouch_for_copies(peers: &[Listed], genesis: &Genesis) -> BTreeSet<String> {
+    // A peer whose data cannot be opened says why when it starts.
+    let doubt =
+        |peer: &Listed| Some((peer.name.clone(), peer::doubt_if_copied(&peer.data, genesis.id()).ok()??));
+    let doubts: Vec<_> = peers.iter().map(doubt).collect::<Option<_>>().unwrap_or_default();
+    let copies: BTreeSet<_> =
+        doubts.into_iter().filter_map(|(name, doubt)| (doubt == Doubt::Copied).then_some(name)).collect();
+    if !copies.is_empty() {
+        say!(
+            "every peer's folder is a copy, so {} of {} get --trust-disk, for this start only. \
+             Whatever was booked after the copy was made is not in it",
+            copies.len(),
+            peers.len()
+        );
+    }
+    copies
 }
 
 fn lying_brokers(genesis: &Genesis, percent: f64) -> Result<BTreeSet<BrokerId>> {

@@ -188,14 +188,13 @@ fn stuck(seat: SeatStatus) -> Stuck {
     }
     unheard.sort();
     abstaining.sort();
-    for (doubt, reason) in [
-        (Doubt::Copied, "until every seat has answered, because the folder was copied or moved"),
-        (Doubt::Lost, "until the log has moved, because the data is old or was lost"),
-    ] {
+    for (doubt, reason) in
+        [(Doubt::Copied, "the folder was copied or moved"), (Doubt::Lost, "the data is old or was lost")]
+    {
         let names = abstaining.iter().filter(|each| each.1 == doubt).map(|(name, _)| name.to_string());
         let names = Vec::from_iter(names).join(", ");
         if !names.is_empty() {
-            why += &format!(". Up, but not voting {reason}: {names}");
+            why += &format!(". Up, but not voting until the log has moved, because {reason}: {names}");
         }
     }
     if !abstaining.is_empty() {

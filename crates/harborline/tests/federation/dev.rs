@@ -3,11 +3,12 @@
 use std::fs;
 use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
 
 use rustix::process::Signal;
 use serde_json::json;
 
-use crate::harness::{Federation, Peer, SLOT, has, signal};
+use crate::harness::{Federation, Peer, SLOT, eventually, has, run, signal};
 
 #[test]
 fn it_lists_its_peers_and_stops_them_all_even_a_paused_one() {
@@ -64,6 +65,61 @@ fn peers_outlive_a_killed_dev_and_the_next_takes_over_on_the_same_ports() {
     assert!(!before.iter().any(Peer::is_up));
 }
 
+/// Stops the federation, and puts a copy in the place of each of these peers' folders.
+fn copy_folders(federation: &mut Federation, names: &[&str]) {
+    assert!(federation.stop(Signal::TERM).success());
+    for name in names {
+        let (folder, copy) = (federation.path(name), federation.path("copy"));
+        run(Command::new("cp").arg("-a").args([&folder, &copy])).says(0, "");
+        fs::remove_dir_all(&folder).unwrap();
+        fs::rename(copy, folder).unwrap();
+    }
+}
+
+/// Waits until `peer` says that the log is stuck without just these, which are copies.
+fn expect_to_abstain(peer: &Peer, names: &[&str]) {
+    let why = format!("because the folder was copied or moved: {}.", names.join(", "));
+    eventually("it says why it waits", || {
+        let stuck = &peer.is_up().then(|| peer.get("/v1/status"))?["stuck"];
+        (stuck["abstaining"] == json!(names) && stuck["why"].as_str()?.contains(&why)).then_some(())
+    });
+}
+
+#[test]
+fn it_vouches_for_one_start_for_a_federation_that_was_copied_whole_but_not_for_lost_data() {
+    let mut federation = Federation::start("--shards 2");
+    let booked = federation.peers[0].book(SLOT, "load L1");
+    for wiped in [0, 1] {
+        copy_folders(&mut federation, &["p0", "p1", "p2", "p3"]);
+        federation.peers[..wiped].iter().for_each(|peer| fs::remove_dir_all(&peer.data).unwrap());
+        federation.begin_again().line_with(&format!("so {} of 4 get --trust-disk", 4 - wiped));
+        federation.wait_until_ready();
+        for peer in &federation.peers {
+            assert_eq!(peer.command[1..], ["peer", "--dir", federation.path(&peer.name).to_str().unwrap()]);
+            has(&peer.read(SLOT, &booked), json!({"value": "load L1"}));
+            has(&peer.book(SLOT, "load L2"), json!({"result": "taken"}));
+        }
+    }
+    federation.stop(Signal::TERM);
+    assert!(federation.begin_again().line_with("").starts_with("ready"));
+}
+
+#[test]
+fn it_vouches_for_no_copy_while_any_folder_is_the_original() {
+    let mut federation = Federation::start("--shards 2");
+    let booked = federation.peers[0].book(SLOT, "load L1");
+    copy_folders(&mut federation, &["p1", "p2", "p3"]);
+    federation.begin_again();
+    federation.peers.iter().for_each(|peer| expect_to_abstain(peer, &["p1", "p2", "p3"]));
+    federation.run("status").says(0, "--trust-disk");
+
+    // The three have new notes by now, and are copies all the same.
+    copy_folders(&mut federation, &["p0"]);
+    federation.begin_again().line_with("so 4 of 4 get --trust-disk");
+    federation.wait_until_ready();
+    has(&federation.peers[1].read(SLOT, &booked), json!({"value": "load L1"}));
+}
+
 /// Only on Linux is every address in 127/8 this machine's own.
 #[cfg(target_os = "linux")]
 #[test]
@@ -80,6 +136,13 @@ fn machines_that_share_a_seed_make_one_federation() {
     }
     machines[2].bench("all", "bookings --rate 20 --seconds 2 --brokers 6");
     machines[2].check(&["all"]);
+
+    // No machine can see that the folders on the others are copies too.
+    for (machine, name) in machines.iter_mut().zip(["p0", "p1"]) {
+        copy_folders(machine, &[name]);
+    }
+    machines[..2].iter_mut().for_each(|machine| _ = machine.begin_again());
+    expect_to_abstain(&machines[2].peers[0], &["p0", "p1"]);
 }
 
 #[test]

@@ -191,8 +191,13 @@ impl Federation {
     }
 
     pub fn resume(&mut self) {
-        self.dev = Self::dev(self.dir.path(), "");
+        self.begin_again();
         self.wait_until_ready();
+    }
+
+    pub fn begin_again(&mut self) -> &Running {
+        self.dev = Self::dev(self.dir.path(), "");
+        &self.dev
     }
 
     pub fn path(&self, name: &str) -> PathBuf {

@@ -96,14 +96,10 @@ impl Duty {
         let recovered: Vec<_> =
             held.journal.recovered.extract_if(.., |each| each.statement.epoch == epoch).collect();
         duty.hear_certificates(cx, held, me, &recovered);
-        duty.recall_journal(cx, held);
-        Some(duty)
-    }
-
-    pub fn recall_journal(&mut self, cx: &mut Context, held: &mut Held) {
-        for statement in held.journal.votes(self.pool.epoch()).collect::<Vec<_>>() {
-            self.recall(cx, held, statement);
+        for statement in held.journal.votes(epoch).collect::<Vec<_>>() {
+            duty.recall(cx, held, statement);
         }
+        Some(duty)
     }
 
     /// Takes in a vote that we cast before a restart. It is synced afresh, since it may have been read from a cache.

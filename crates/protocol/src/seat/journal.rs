@@ -33,15 +33,13 @@ pub struct Journal {
 impl Journal {
     /// Takes in what was read back at start, with the shelf's `tip`.
     pub fn recover(records: Vec<Record>, tip: &CertifiedHeader) -> Self {
-        let mut journal = Self { doubt: Some(Doubt::Lost), ..Self::default() };
+        let mut journal = Self { doubt: Doubt::of(&records), ..Self::default() };
         for record in records {
             match record {
-                Record::Complete => journal.doubt = None,
-                Record::Doubted(doubt) => journal.doubt = journal.doubt.max(Some(doubt)),
                 Record::Vote(statement) => _ = journal.votes.insert(statement),
                 Record::Certificate(aggregate) => journal.recovered.push(aggregate),
                 Record::Evidence(evidence) => journal.evidence.push(*evidence),
-                Record::Snapshot(_) | Record::Step(_) => {}
+                Record::Complete | Record::Doubted(_) | Record::Snapshot(_) | Record::Step(_) => {}
             }
         }
         let Statement { epoch, round, .. } = tip.certified_by().statement;

@@ -187,16 +187,11 @@ impl Seat {
             SeatMessage::Recall { epoch, nonce } => {
                 let certificates = duty.certificates(cx, &self.held, Round(0));
                 let yours = List::first_of(duty.collector.votes_of(from));
-                let has_forgotten = self.standing.doubt(&self.held.journal) == Some(Doubt::Lost);
-                cx.out.send(key, SeatMessage::Recalled { epoch, nonce, certificates, yours, has_forgotten });
+                cx.out.send(key, SeatMessage::Recalled { epoch, nonce, certificates, yours });
             }
-            SeatMessage::Recalled { nonce, certificates, yours, has_forgotten, .. } => {
+            SeatMessage::Recalled { nonce, certificates, yours, .. } => {
                 duty.hear_certificates(cx, &mut self.held, from, &certificates);
-                // A copy relies on each seat to show all that it ever knew, so it asks such a one again.
-                let counts = !has_forgotten || self.standing.doubt(&self.held.journal).is_none();
-                if let Standing::Unsure(unsure) = &mut self.standing
-                    && counts
-                {
+                if let Standing::Unsure(unsure) = &mut self.standing {
                     unsure.hear_recalled(cx, &mut self.held, duty, from, nonce, &yours);
                 }
             }
@@ -480,13 +475,8 @@ impl Seat {
         let doubt = self.standing.doubt(&self.held.journal);
         if let Standing::Unsure(unsure) = &mut self.standing {
             self.heartbeat.send(cx);
-            if let Some(duty) = &mut self.duty
-                && let Some(standing) = unsure.recall(cx, duty, doubt)
-            {
+            if let Some(standing) = self.duty.as_ref().and_then(|duty| unsure.recall(cx, duty, doubt)) {
                 self.standing = standing;
-                if doubt.is_some() {
-                    duty.recall_journal(cx, &mut self.held);
-                }
             }
         }
         if let Some(duty) = self.duty.as_mut().filter(|duty| !duty.agreement.is_voting())

@@ -19,7 +19,7 @@ use super::journal::Journal;
 use super::{Held, route};
 use crate::message::{Message, SeatMessage, Submission};
 use crate::node::Context;
-use crate::resume::{Answered, Doubt, may_resume};
+use crate::resume::Doubt;
 use crate::time::{Tick, ms};
 
 /// An idle log with a dead leader moves more often than this.
@@ -149,7 +149,7 @@ impl Unsure {
     }
 
     /// Asks the collectors what they remember, if the log is stuck, and resumes once enough of them have answered.
-    /// Members off duty do so too, or each round's new seats would start from nothing.
+    /// Members off duty do so too, or each round's new seats would start from nothing. A peer in `doubt` only says so.
     pub fn recall(&mut self, cx: &mut Context, duty: &Duty, doubt: Option<Doubt>) -> Option<Standing> {
         let (committee, epoch) = (&duty.schedule.committee, duty.pool.epoch());
         let (started, is_on_duty) = (*self.started.get_or_insert(cx.now.tick), duty.schedule.is_on_duty());
@@ -168,17 +168,12 @@ impl Unsure {
         };
         let (seats_heard, seats_unheard) = (seats(&heard), seats(&unheard));
         let has_most = seats_heard > 2 * seats_unheard;
-        let answered = match (seats_heard, seats_unheard) {
-            (SEATS, _) => Answered::EverySeat,
-            (_, 0) => Answered::AllAsked,
-            _ if has_most && cx.is_time(started + STRAGGLERS_WAIT) => Answered::Most,
-            _ => Answered::Few,
-        };
+        let has_enough = seats_unheard == 0 || has_most && cx.is_time(started + STRAGGLERS_WAIT);
         // The headers that we still lack may show that our disk is old.
         let has_caught_up = duty.agreement.certified().1.height <= cx.chain.tip().height;
-        if may_resume(doubt, answered) && has_caught_up {
+        if doubt.is_none() && has_enough && has_caught_up {
             tracing::info!(
-                ?answered,
+                seats_unheard,
                 "the log was stuck, so this peer votes again on the word of its journal"
             );
             return Some(Standing::Sure(epoch, Round(1)));
@@ -195,8 +190,8 @@ impl Unsure {
             let to = turn.take(route::COLLECTORS_MAX.min(all.len())).map(|member| duty.pool.key(*member));
             cx.out.send_all(to, SeatMessage::Abstaining { epoch, doubt });
         }
-        if may_resume(doubt, Answered::EverySeat) {
-            if !has_most || doubt.is_some() {
+        if doubt.is_none() {
+            if !has_most {
                 self.widen(heard.len() > unheard.len() || seats_heard > seats_unheard);
             }
             let nonce = *self.nonce.get_or_insert_with(|| cx.random());

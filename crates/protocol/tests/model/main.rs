@@ -82,28 +82,36 @@ fn restoring_with_no_liar(backup: Backup) -> World {
     World { has_no_liar: true, is_split: true, ..restoring(backup) }
 }
 
-#[test]
-fn old_data_is_safe_beside_a_liar() {
+fn expect_safety_beside_a_liar(backup: Backup) {
     let both = Property::sometimes("both go back", |_, state: &State| {
         state.certified().count() > 0 && state.journals[1..3].iter().all(|journal| journal.is_restored)
     });
-    check(World { reaches: vec![both], ..restoring(Backup::Data) }).assert_properties();
+    check(World { reaches: vec![both], ..restoring(backup) }).assert_properties();
 }
 
 #[test]
-fn old_folders_and_images_are_safe_if_they_resume_only_once_every_seat_has_answered() {
-    for (backup, may_be_dead) in [(Backup::Folder, true), (Backup::Image, false)] {
-        let resumes = Property::sometimes("both resume, and a block is certified", |_, state: &State| {
-            state.certified().count() > state.receipts.len()
-                && state.journals[1..3]
-                    .iter()
-                    .all(|journal| journal.is_restored && journal.standing.is_some())
-        });
-        let world =
-            || World { reaches: vec![resumes.clone()], may_be_dead, ..restoring_with_no_liar(backup) };
-        check(world()).assert_properties();
-        check(World { rounds: &[1], is_split: false, waiting_max: None, ..world() }).assert_properties();
-    }
+fn old_data_is_safe_beside_a_liar() {
+    expect_safety_beside_a_liar(Backup::Data);
+}
+
+#[test]
+fn old_folders_are_safe_beside_a_liar() {
+    expect_safety_beside_a_liar(Backup::Folder);
+}
+
+#[test]
+fn old_images_are_safe_if_every_seat_answers_and_none_lies() {
+    let resumes = Property::sometimes("both resume, and a block is certified", |_, state: &State| {
+        state.certified().count() > state.receipts.len()
+            && state.journals[1..3].iter().all(|journal| journal.is_restored && journal.standing.is_some())
+    });
+    let world = || World {
+        reaches: vec![resumes.clone()],
+        may_be_dead: false,
+        ..restoring_with_no_liar(Backup::Image)
+    };
+    check(world()).assert_properties();
+    check(World { rounds: &[1], is_split: false, waiting_max: None, ..world() }).assert_properties();
 }
 
 #[test]
@@ -118,11 +126,4 @@ fn without_the_note_or_its_birth_old_disks_reverse_a_certified_block() {
 #[should_panic(expected = "a certified block is never reversed")]
 fn old_images_are_safe_beside_a_dead_peer() {
     check(restoring_with_no_liar(Backup::Image)).assert_properties();
-}
-
-/// A liar that answers and shows nothing hides as much as a dead peer does.
-#[test]
-#[should_panic(expected = "a certified block is never reversed")]
-fn old_folders_are_safe_beside_a_liar() {
-    check(restoring(Backup::Folder)).assert_properties();
 }

@@ -112,7 +112,7 @@ fn peers_whose_data_is_old_do_not_vote_in_a_stuck_log_however_often_they_restart
 }
 
 #[test]
-fn peers_whose_folders_are_copies_do_not_vote_in_a_stuck_log_while_a_seat_has_not_answered() {
+fn peers_whose_folders_are_copies_do_not_vote_in_a_stuck_log_however_often_they_restart() {
     play(calm(4), async |sim| {
         lose_a_booking(sim, Restore::Folder).await;
         assert!(!moves_within(sim, 30).await);
@@ -133,13 +133,13 @@ fn copied_folders_do_not_resume_on_the_answer_of_a_peer_that_has_lost_its_data()
     });
 }
 
-/// No rule can tell this from a move of the folders, as `journal/old-disks.md` shows.
 #[test]
-#[should_panic(expected = "voted for both")]
 fn restoring_the_folder_of_every_peer_that_has_a_booking_does_not_fork_the_log() {
     play(calm(4), async |sim| {
         lose_a_booking_everywhere(sim, Restore::Folder).await;
         assert!(!book(sim, 1).await, "two brokers have booked one slot");
+        assert!(!moves_within(sim, 30).await);
+        assert_eq!(doubts(sim), [Some(Doubt::Copied); 2]);
     });
 }
 
@@ -216,27 +216,46 @@ fn peers_that_are_shown_that_their_disks_are_old_do_not_vote_on_their_word_and_r
     });
 }
 
+fn start_moved(sim: &Sim, place: Place) {
+    sim.with(|World { hosts, outside, .. }| {
+        outside.oracle.swap_disk(place);
+        hosts[place].disks.files.renumber();
+    });
+    start(sim, place);
+}
+
 #[test]
-fn a_federation_whose_folders_were_all_moved_resumes_once_every_seat_has_answered() {
+fn a_federation_whose_folders_were_all_moved_waits_and_says_why_until_operators_vouch_for_a_quorum() {
     play(calm(16), async |sim| {
         reach(sim, 5).await;
         (0..16).for_each(|place| kill(sim, place));
-        let start_moved = async |place: Place| {
-            sim.with(|World { hosts, outside, .. }| {
-                outside.oracle.swap_disk(place);
-                hosts[place].disks.files.renumber();
-            });
-            start(sim, place);
+        for place in 0..16 {
+            start_moved(sim, place);
             seconds(1).await;
-        };
-        for place in 1..16 {
-            start_moved(place).await;
         }
         assert!(!moves_within(sim, 60).await);
-        start_moved(0).await;
+        let seat = sim.with(|world| world.hosts[1].status().unwrap().0.seat);
+        assert_eq!(Vec::from_iter(seat.abstaining.iter().map(|each| each.1)), [Doubt::Copied; 16]);
+        for place in 4..16 {
+            sim.with(|world| world.hosts[place].trusts_disk = true);
+            restart(sim, place);
+        }
         assert!(moves_within(sim, 15).await);
         seconds(5).await;
         assert_eq!(doubts(sim), [None; 2]);
+    });
+}
+
+#[test]
+fn a_folder_that_is_moved_while_the_log_moves_votes_again_unaided() {
+    play(calm(4), async |sim| {
+        reach(sim, 5).await;
+        kill(sim, 1);
+        start_moved(sim, 1);
+        seconds(10).await;
+        kill(sim, 0);
+        assert!(moves_within(sim, 15).await);
+        assert!(cut_power(sim, 1).await <= 15);
     });
 }
 
