@@ -26,6 +26,13 @@ The tests are `revoking_a_brokers_only_peer_does_not_give_another_the_seats_to_f
 `empty_seats_are_kept_only_where_an_absent_brokers_would_be` on the ledger, and
 `the_log_goes_on_beside_empty_seats_and_revoke_refuses_to_leave_too_many` on real peers.
 
+## Restarted peers waited for them
+
+A restarted peer asked the empty member what it remembered, like any collector, and so the log stood still for 9 s after a power cut from which every peer came back. `status` said that it
+was waiting for "the empty seats of broker 0", as if that could be started. Now no one asks an empty member, and `status` counts its seats and names only peers.
+Those asked are then fewer than 200, so two-thirds of them still share 67 seats with any quorum. We had also feared that two-thirds might never answer, but 134 seats always are that.
+The test is `no_restarted_peer_waits_for_empty_seats_and_no_status_names_them`, in `sim`.
+
 ## What it costs
 
 Among four brokers, the log spares no second failure until the successor is drawn, just as if the peer had died. Two sets of empty

@@ -159,8 +159,17 @@ pub fn status_of(gateway: &Gateway) -> Status {
 
 /// All that this peer can tell from the votes that have reached it.
 fn stuck(seat: SeatStatus) -> Stuck {
-    let SeatStatus { round, may_vote, doubt, is_on_duty, seats_heard, mut unheard, mut abstaining, .. } =
-        seat;
+    let SeatStatus {
+        round,
+        may_vote,
+        doubt,
+        is_on_duty,
+        seats_heard,
+        seats_empty,
+        mut unheard,
+        mut abstaining,
+        ..
+    } = seat;
     let Some(round) = round else {
         let why = "this peer hears of no new block, and is not in the pool: check its connection, and ask one that is";
         return Stuck { why: why.into(), ..Stuck::default() };
@@ -182,6 +191,12 @@ fn stuck(seat: SeatStatus) -> Stuck {
             "enough seats are up in round {round}, but they agree on no block: run `harborline doctor` on each"
         )
     };
+    if seats_empty > 0 {
+        why += &format!(". {seats_empty} seats are empty, since their brokers have no voting peer left");
+    }
+    if seats_empty > SEATS - QUORUM {
+        why += ". That is too many: see `harborline recover`";
+    }
     if !may_vote && doubt.is_none() {
         why +=
             ". This peer has just started, and will vote once enough seats have told it how it voted before";

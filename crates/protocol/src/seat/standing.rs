@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use proofs::certificate::Vote;
 use proofs::codec::List;
-use proofs::committee::SEATS;
+use proofs::committee::{Committee, SEATS};
 use proofs::outcome::OutcomeProof;
 use proofs::pool::MemberId;
 use proofs::transaction::{Offer, SignedTransaction, WINDOW_BLOCKS};
@@ -159,8 +159,7 @@ impl Unsure {
         if self.recalled.0 != epoch {
             self.recalled = (epoch, vec![duty.me]);
         }
-        // Votes go only to collectors, so they are who might remember ours. In the end that is the whole committee.
-        let asked = committee.collectors(route::COLLECTORS_MAX + self.widened);
+        let asked = self.asked(committee);
         let (heard, unheard): (Vec<_>, Vec<_>) =
             asked.into_iter().partition(|member| self.recalled.1.contains(member));
         let seats = |members: &[MemberId]| {
@@ -195,12 +194,19 @@ impl Unsure {
                 self.widen(heard.len() > unheard.len() || seats_heard > seats_unheard);
             }
             let nonce = *self.nonce.get_or_insert_with(|| cx.random());
-            let asked = committee.collectors(route::COLLECTORS_MAX + self.widened).into_iter();
+            let asked = self.asked(committee).into_iter();
             let unheard = asked.filter(|member| !self.recalled.1.contains(member));
             cx.out
                 .send_all(unheard.map(|member| duty.pool.key(member)), SeatMessage::Recall { epoch, nonce });
         }
         None
+    }
+
+    /// Votes go only to collectors, so they are who might remember ours. In the end that is every seat that someone holds.
+    fn asked(&self, committee: &Committee) -> Vec<MemberId> {
+        let mut asked = committee.collectors(route::COLLECTORS_MAX + self.widened);
+        asked.retain(|member| !committee.pool().member(*member).is_empty());
+        asked
     }
 
     /// Each member that is asked costs a handshake. So their number doubles only while most are answering, which shows

@@ -21,6 +21,8 @@ pub struct SeatStatus {
     pub is_on_duty: bool,
     /// The seats of the present round that this peer knows to be up, once the log has stood still for a second.
     pub seats_heard: usize,
+    /// The seats of brokers that have no voter left. No one is waited for in those.
+    pub seats_empty: usize,
     /// The round's members that it waits for, each with the number of seats that it holds.
     pub unheard: Vec<(Name, usize)>,
     /// Those of them, this peer included, that are up but may have forgotten a vote.
@@ -44,6 +46,10 @@ impl Seat {
             (status.round, status.is_on_duty) = (Some(committee.round()), duty.schedule.is_on_duty());
             let holders = if is_slow { committee.seats_by_member() } else { Default::default() };
             for (member, seats) in holders {
+                if duty.pool.member(member).is_empty() {
+                    status.seats_empty += seats.count();
+                    continue;
+                }
                 let key = duty.pool.key(member);
                 let has_voted =
                     duty.collector.votes_of(member).any(|vote| vote.statement.round == committee.round());

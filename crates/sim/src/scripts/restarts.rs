@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use client::{Booked, Booking};
 use proofs::certificate::{Motion, Statement};
-use proofs::{Epoch, Round};
+use proofs::registry::Order;
+use proofs::{BrokerId, Epoch, PeerId, Round};
 use protocol::effect::Disk;
 use protocol::record::Record;
 use protocol::resume::Doubt;
@@ -146,6 +147,15 @@ fn restoring_the_folder_of_every_peer_that_has_a_booking_does_not_fork_the_log()
 /// A backup of a running peer can hold a vote that a power cut then took from the peer itself, before it was sent.
 #[test]
 fn old_data_sends_no_vote_that_its_peer_never_sent() {
+    restore_votes_that_were_never_sent(Restore::Data);
+}
+
+#[test]
+fn an_old_folder_sends_no_vote_that_its_peer_never_sent() {
+    restore_votes_that_were_never_sent(Restore::Folder);
+}
+
+fn restore_votes_that_were_never_sent(restore: Restore) {
     play(calm(4), async |sim| {
         reach(sim, 5).await;
         kill(sim, 3);
@@ -160,11 +170,15 @@ fn old_data_sends_no_vote_that_its_peer_never_sent() {
             backup
         });
         reach(sim, 10).await;
-        put_back(sim, [(1, backup)], Restore::Data);
+        put_back(sim, [(1, backup)], restore);
         [0, 2].into_iter().for_each(|place| kill(sim, place));
         start(sim, 1);
         seconds(5).await;
         [0, 2, 3].into_iter().for_each(|place| start(sim, place));
+        assert!(moves_within(sim, 15).await);
+        // The votes are still in the file once the doubt has ended.
+        assert!(within(sim, 15, |world| world.hosts[1].status().unwrap().0.seat.doubt.is_none()).await);
+        restart(sim, 1);
         assert!(moves_within(sim, 15).await);
     });
 }
@@ -278,6 +292,26 @@ fn after_a_power_cut_the_log_resumes_at_once_if_all_are_back_and_within_15_s_if_
             assert!(took <= limit, "the log stood still for {took} s");
         });
     }
+}
+
+#[test]
+fn no_restarted_peer_waits_for_empty_seats_and_no_status_names_them() {
+    let mut plan = calm(4);
+    plan.settings.epoch_blocks = 6;
+    play(plan, async |sim| {
+        reach(sim, 3).await;
+        let root = sim.connect(0, Duration::from_secs(60)).broker(sim.plan.root(0));
+        root.order(BrokerId(0), Order::Revoke(PeerId(0))).await.unwrap();
+        let saved = sim.oracle().saved;
+        reach(sim, saved.0 + 24).await;
+        let took = cut_power(sim, 1).await;
+        assert!(took <= 5, "the log stood still for {took} s");
+
+        kill(sim, 3);
+        seconds(10).await;
+        let seat = sim.with(|world| world.hosts[1].status().unwrap().0.seat);
+        assert_eq!((seat.unheard, seat.seats_empty), (vec![(text("p3"), 50)], 50));
+    });
 }
 
 #[test]
