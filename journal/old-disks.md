@@ -93,6 +93,12 @@ Three attacks worked on the first version. Each test failed before its fix.
 - **A backup of hard links** (`cp -al`) holds the note's very file under its old name, and passed for sound. The note now has its directory's birth time too, but not its
   inode, which an overlay file system does not keep. The test is `a_backup_that_is_made_of_hard_links_is_noticed`.
 
+That fix fell in its turn. Linking or moving the backup's files into the emptied `data.note` keeps the directory, and passed for sound. A linked journal is only ever old if it has been
+replaced since, and a linked note shares its contents. So the note now also holds the birth time of the journal's file, and an earlier journal is lost. That costs one more sync each time that the
+journal is replaced, and none in a vote. If the clock has gone back, and the power fails between those two writes, a sound journal is doubted. The same test has six such restores.
+
+Nothing made a doubted journal send an old vote: not a restored folder, and not a restart after the doubt has ended, when the votes are still in the file but their rounds are over.
+
 Reading found nothing in: a crash at each step of renewing the note; a second restore after a doubt; a note that is wiped alone, or while the peer runs; a full disk; a recovery;
 a new voting key; or a liar's certificates and recalled votes, which are verified before they count. A liar that withholds its answer delays a sound peer by 8 s.
 A container that keeps only `data` loses the note each time that it is made anew, and so counts as a copy.

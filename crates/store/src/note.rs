@@ -4,7 +4,9 @@
 //! file that is named after the last stamp, and is renamed before those votes leave. A rename cannot be torn, and a
 //! backup that is copied over the folder leaves the newer name in place.
 //!
-//! The file holds its own [`Birth`], by which a copy is told from the original.
+//! The file holds its own [`Birth`], by which a copy is told from the original. It also holds when the journal's
+//! file was born. A backup of hard links can bring back the note's old name, and a journal that has been replaced
+//! since, but it shares the note's contents.
 
 use std::io;
 use std::sync::Arc;
@@ -12,11 +14,13 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::{FederationId, codec};
 
-use crate::checksum::{checksum, seal, unseal};
+use crate::checksum::{CHECKSUM_BYTES, checksum, seal, unseal};
 use crate::{Birth, Files};
 
 const NEXT: &str = "next";
-const BYTES_MAX: u64 = 256;
+const BIRTH_BYTES: u64 = (8 + 2 * 16 + CHECKSUM_BYTES) as u64;
+/// In a page of its own, so that a torn write spares the note's birth.
+const JOURNAL_BORN_AT: u64 = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Stamp(u128);
@@ -62,7 +66,7 @@ impl Found {
 
     /// The birth that a file of this federation's says that it had.
     fn written_birth(&self, stamp: Stamp) -> io::Result<Option<Birth>> {
-        let bytes = self.files.read(&stamp.name(), 0, BYTES_MAX)?;
+        let bytes = self.files.read(&stamp.name(), 0, BIRTH_BYTES)?;
         Ok(unseal(&self.federation.0.0, &bytes).and_then(|birth| codec::decode(birth).ok()))
     }
 
@@ -97,6 +101,26 @@ impl Found {
 impl Note {
     pub fn stamp(&self) -> Stamp {
         self.stamp
+    }
+
+    fn journal_born(&self) -> io::Result<u128> {
+        let bytes = self.files.read(&self.stamp.name(), JOURNAL_BORN_AT, (16 + CHECKSUM_BYTES) as u64)?;
+        Ok(unseal(b"journal", &bytes).and_then(|time| codec::decode(time).ok()).unwrap_or(0))
+    }
+
+    /// Whether the journal with this birth has been replaced by a later one.
+    pub fn has_outlived(&self, journal: Birth) -> io::Result<bool> {
+        Ok((1..self.journal_born()?).contains(&journal.time))
+    }
+
+    /// Notes the birth of the journal that is in use.
+    pub fn follow(&self, journal: Birth) -> io::Result<()> {
+        if self.journal_born()? == journal.time {
+            return Ok(());
+        }
+        let name = self.stamp.name();
+        self.files.write(&name, JOURNAL_BORN_AT, &seal(b"journal", codec::encode(&journal.time)))?;
+        self.files.sync(&name)
     }
 
     /// The journal must have synced `stamp`, or a crash would make a sound journal look old.

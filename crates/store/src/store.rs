@@ -89,6 +89,7 @@ impl Store {
             }
         }
         let note = compare(Found::read(files.beside()?, federation)?, &stamps, &mut journal, &mut records)?;
+        note.follow(journal.birth()?)?;
         let shelf = shelf::Writer::open(files, federation, &copies)?;
         Ok((
             Self {
@@ -145,6 +146,7 @@ impl Store {
                     store.sync_shelf()?;
                     let noted = codec::encode(&Entry::Stamp(store.note.stamp()));
                     store.journal.replace(records.into_iter().map(encode).chain([noted]))?;
+                    store.note.follow(store.journal.birth()?)?;
                 }
                 Disk::Prune(height, epoch) => store.shelf.prune(height, epoch)?,
                 Disk::Sync(id) => {
@@ -202,7 +204,9 @@ fn compare(
     journal: &mut Journal,
     records: &mut Vec<Record>,
 ) -> io::Result<Note> {
-    let is_old = found.stamps.iter().any(|noted| !stamps.contains(noted));
+    let (original, birth) = (found.original()?, journal.birth()?);
+    let is_old = found.stamps.iter().any(|noted| !stamps.contains(noted))
+        || original.as_ref().map_or(Ok(false), |note| note.has_outlived(birth))?;
     let mut write_down = |stamp| {
         if !records.is_empty() {
             let doubted = Record::Doubted(if is_old { Doubt::Lost } else { Doubt::Copied });
@@ -215,7 +219,7 @@ fn compare(
         }
         sync_with(journal, stamp).map(|()| stamp)
     };
-    match found.original()? {
+    match original {
         Some(note) if is_old => write_down(note.stamp()).map(|_| note),
         Some(note) => Ok(note),
         // The stamp is a new one, or restoring the data once more would undo what is written down.

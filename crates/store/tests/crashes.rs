@@ -360,14 +360,32 @@ fn a_peer_that_has_voted_is_not_made_a_founder_again_by_losing_its_data() {
 /// Its note is the very file that was written, under the name that it had then.
 #[test]
 fn a_backup_that_is_made_of_hard_links_is_noticed() {
-    let folder = tempfile::tempdir().unwrap();
-    let files = data_in(&folder.path().join("peer"));
-    Store::found(files.clone(), FEDERATION).unwrap();
-    cast(files.clone(), 1);
-    run_later(folder.path(), "cp -al peer old");
-    let (mut store, _) = Store::open(files.clone(), FEDERATION).unwrap();
-    store.apply(Disk::Replace(vec![Record::Complete])).unwrap();
-    cast(files.clone(), 2);
-    run_later(folder.path(), "rm -r peer && mv old peer");
-    assert_eq!(doubt(files), Some(Doubt::Copied));
+    let restores = [
+        ("true", None),
+        ("rm -r peer && mv old peer", Some(Doubt::Copied)),
+        ("rm -r peer && cp -al old peer", Some(Doubt::Copied)),
+        ("rm -r peer/data && mv old/data peer", Some(Doubt::Lost)),
+        ("cp -alfT old peer", Some(Doubt::Lost)),
+        ("rm peer/*/* && cp -alT old peer", Some(Doubt::Lost)),
+        (
+            "rm -r peer/data peer/data.note/* && mv old/data peer && mv old/*/* peer/data.note",
+            Some(Doubt::Lost),
+        ),
+    ];
+    for (restore, expected) in restores {
+        let folder = tempfile::tempdir().unwrap();
+        let files = data_in(&folder.path().join("peer"));
+        Store::found(files.clone(), FEDERATION).unwrap();
+        cast(files.clone(), 1);
+        run_later(folder.path(), "cp -al peer old");
+        let (mut store, _) = Store::open(files.clone(), FEDERATION).unwrap();
+        store.apply(Disk::Replace(vec![Record::Complete])).unwrap();
+        cast(files.clone(), 2);
+        run_later(folder.path(), restore);
+        assert_eq!([doubt(files.clone()), doubt(files.clone())], [expected; 2], "{restore}");
+
+        let (mut store, _) = Store::open(files.clone(), FEDERATION).unwrap();
+        store.apply(Disk::Append(Record::Complete)).and_then(|()| store.commit()).unwrap();
+        assert_eq!(doubt(files), None, "a doubt outlasts the peer's standing: {restore}");
+    }
 }
