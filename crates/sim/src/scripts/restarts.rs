@@ -190,6 +190,7 @@ fn restored_images_wait_for_a_peer_that_is_slow_to_start() {
         seconds(6).await;
         start(sim, 0);
         assert!(!book(sim, 1).await, "two brokers have booked one slot");
+        assert_eq!(doubts(sim), [Some(Doubt::Lost); 2]);
         assert!(!moves_within(sim, 30).await);
         assert_eq!(doubts(sim), [Some(Doubt::Lost); 2]);
     });
