@@ -69,6 +69,12 @@ impl Store {
         Ok(writes.try_for_each(|write| store.apply(write))?)
     }
 
+    /// Whether there is a note, and it is not the file that was written. [`Self::open`] writes a new one then.
+    pub fn has_copied_note(files: &dyn Files, federation: FederationId) -> io::Result<bool> {
+        let found = Found::read(files.beside()?, federation)?;
+        Ok(!found.stamps.is_empty() && found.original()?.is_none())
+    }
+
     /// Returns the journal's records too: none if it was missing or damaged. If the note gives reason to doubt them,
     /// the last one says so.
     pub fn open(files: Arc<dyn Files>, federation: FederationId) -> Result<(Self, Vec<Record>), CannotOpen> {
@@ -83,6 +89,7 @@ impl Store {
             }
         }
         let note = compare(Found::read(files.beside()?, federation)?, &stamps, &mut journal, &mut records)?;
+        note.follow(journal.birth()?)?;
         let shelf = shelf::Writer::open(files, federation, &copies)?;
         Ok((
             Self {
@@ -139,6 +146,7 @@ impl Store {
                     store.sync_shelf()?;
                     let noted = codec::encode(&Entry::Stamp(store.note.stamp()));
                     store.journal.replace(records.into_iter().map(encode).chain([noted]))?;
+                    store.note.follow(store.journal.birth()?)?;
                 }
                 Disk::Prune(height, epoch) => store.shelf.prune(height, epoch)?,
                 Disk::Sync(id) => {
@@ -196,7 +204,9 @@ fn compare(
     journal: &mut Journal,
     records: &mut Vec<Record>,
 ) -> io::Result<Note> {
-    let is_old = found.stamps.iter().any(|noted| !stamps.contains(noted));
+    let (original, birth) = (found.original()?, journal.birth()?);
+    let is_old = found.stamps.iter().any(|noted| !stamps.contains(noted))
+        || original.as_ref().map_or(Ok(false), |note| note.has_outlived(birth))?;
     let mut write_down = |stamp| {
         if !records.is_empty() {
             let doubted = Record::Doubted(if is_old { Doubt::Lost } else { Doubt::Copied });
@@ -209,7 +219,7 @@ fn compare(
         }
         sync_with(journal, stamp).map(|()| stamp)
     };
-    match found.original()? {
+    match original {
         Some(note) if is_old => write_down(note.stamp()).map(|_| note),
         Some(note) => Ok(note),
         // The stamp is a new one, or restoring the data once more would undo what is written down.

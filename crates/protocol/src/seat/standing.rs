@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use proofs::certificate::Vote;
 use proofs::codec::List;
-use proofs::committee::SEATS;
+use proofs::committee::{Committee, SEATS};
 use proofs::outcome::OutcomeProof;
 use proofs::pool::MemberId;
 use proofs::transaction::{Offer, SignedTransaction, WINDOW_BLOCKS};
@@ -19,7 +19,7 @@ use super::journal::Journal;
 use super::{Held, route};
 use crate::message::{Message, SeatMessage, Submission};
 use crate::node::Context;
-use crate::resume::{Answered, Doubt, may_resume};
+use crate::resume::Doubt;
 use crate::time::{Tick, ms};
 
 /// An idle log with a dead leader moves more often than this.
@@ -149,7 +149,7 @@ impl Unsure {
     }
 
     /// Asks the collectors what they remember, if the log is stuck, and resumes once enough of them have answered.
-    /// Members off duty do so too, or each round's new seats would start from nothing.
+    /// Members off duty do so too, or each round's new seats would start from nothing. A peer in `doubt` only says so.
     pub fn recall(&mut self, cx: &mut Context, duty: &Duty, doubt: Option<Doubt>) -> Option<Standing> {
         let (committee, epoch) = (&duty.schedule.committee, duty.pool.epoch());
         let (started, is_on_duty) = (*self.started.get_or_insert(cx.now.tick), duty.schedule.is_on_duty());
@@ -159,8 +159,7 @@ impl Unsure {
         if self.recalled.0 != epoch {
             self.recalled = (epoch, vec![duty.me]);
         }
-        // Votes go only to collectors, so they are who might remember ours. In the end that is the whole committee.
-        let asked = committee.collectors(route::COLLECTORS_MAX + self.widened);
+        let asked = self.asked(committee);
         let (heard, unheard): (Vec<_>, Vec<_>) =
             asked.into_iter().partition(|member| self.recalled.1.contains(member));
         let seats = |members: &[MemberId]| {
@@ -168,17 +167,12 @@ impl Unsure {
         };
         let (seats_heard, seats_unheard) = (seats(&heard), seats(&unheard));
         let has_most = seats_heard > 2 * seats_unheard;
-        let answered = match (seats_heard, seats_unheard) {
-            (SEATS, _) => Answered::EverySeat,
-            (_, 0) => Answered::AllAsked,
-            _ if has_most && cx.is_time(started + STRAGGLERS_WAIT) => Answered::Most,
-            _ => Answered::Few,
-        };
+        let has_enough = seats_unheard == 0 || has_most && cx.is_time(started + STRAGGLERS_WAIT);
         // The headers that we still lack may show that our disk is old.
         let has_caught_up = duty.agreement.certified().1.height <= cx.chain.tip().height;
-        if may_resume(doubt, answered) && has_caught_up {
+        if doubt.is_none() && has_enough && has_caught_up {
             tracing::info!(
-                ?answered,
+                seats_unheard,
                 "the log was stuck, so this peer votes again on the word of its journal"
             );
             return Some(Standing::Sure(epoch, Round(1)));
@@ -195,17 +189,24 @@ impl Unsure {
             let to = turn.take(route::COLLECTORS_MAX.min(all.len())).map(|member| duty.pool.key(*member));
             cx.out.send_all(to, SeatMessage::Abstaining { epoch, doubt });
         }
-        if may_resume(doubt, Answered::EverySeat) {
-            if !has_most || doubt.is_some() {
+        if doubt.is_none() {
+            if !has_most {
                 self.widen(heard.len() > unheard.len() || seats_heard > seats_unheard);
             }
             let nonce = *self.nonce.get_or_insert_with(|| cx.random());
-            let asked = committee.collectors(route::COLLECTORS_MAX + self.widened).into_iter();
+            let asked = self.asked(committee).into_iter();
             let unheard = asked.filter(|member| !self.recalled.1.contains(member));
             cx.out
                 .send_all(unheard.map(|member| duty.pool.key(member)), SeatMessage::Recall { epoch, nonce });
         }
         None
+    }
+
+    /// Votes go only to collectors, so they are who might remember ours. In the end that is every seat that someone holds.
+    fn asked(&self, committee: &Committee) -> Vec<MemberId> {
+        let mut asked = committee.collectors(route::COLLECTORS_MAX + self.widened);
+        asked.retain(|member| !committee.pool().member(*member).is_empty());
+        asked
     }
 
     /// Each member that is asked costs a handshake. So their number doubles only while most are answering, which shows

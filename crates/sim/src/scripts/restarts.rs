@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use client::{Booked, Booking};
 use proofs::certificate::{Motion, Statement};
-use proofs::{Epoch, Round};
+use proofs::registry::Order;
+use proofs::{BrokerId, Epoch, PeerId, Round};
 use protocol::effect::Disk;
 use protocol::record::Record;
 use protocol::resume::Doubt;
@@ -112,7 +113,7 @@ fn peers_whose_data_is_old_do_not_vote_in_a_stuck_log_however_often_they_restart
 }
 
 #[test]
-fn peers_whose_folders_are_copies_do_not_vote_in_a_stuck_log_while_a_seat_has_not_answered() {
+fn peers_whose_folders_are_copies_do_not_vote_in_a_stuck_log_however_often_they_restart() {
     play(calm(4), async |sim| {
         lose_a_booking(sim, Restore::Folder).await;
         assert!(!moves_within(sim, 30).await);
@@ -133,19 +134,28 @@ fn copied_folders_do_not_resume_on_the_answer_of_a_peer_that_has_lost_its_data()
     });
 }
 
-/// No rule can tell this from a move of the folders, as `journal/old-disks.md` shows.
 #[test]
-#[should_panic(expected = "voted for both")]
 fn restoring_the_folder_of_every_peer_that_has_a_booking_does_not_fork_the_log() {
     play(calm(4), async |sim| {
         lose_a_booking_everywhere(sim, Restore::Folder).await;
         assert!(!book(sim, 1).await, "two brokers have booked one slot");
+        assert!(!moves_within(sim, 30).await);
+        assert_eq!(doubts(sim), [Some(Doubt::Copied); 2]);
     });
 }
 
 /// A backup of a running peer can hold a vote that a power cut then took from the peer itself, before it was sent.
 #[test]
 fn old_data_sends_no_vote_that_its_peer_never_sent() {
+    restore_votes_that_were_never_sent(Restore::Data);
+}
+
+#[test]
+fn an_old_folder_sends_no_vote_that_its_peer_never_sent() {
+    restore_votes_that_were_never_sent(Restore::Folder);
+}
+
+fn restore_votes_that_were_never_sent(restore: Restore) {
     play(calm(4), async |sim| {
         reach(sim, 5).await;
         kill(sim, 3);
@@ -160,11 +170,15 @@ fn old_data_sends_no_vote_that_its_peer_never_sent() {
             backup
         });
         reach(sim, 10).await;
-        put_back(sim, [(1, backup)], Restore::Data);
+        put_back(sim, [(1, backup)], restore);
         [0, 2].into_iter().for_each(|place| kill(sim, place));
         start(sim, 1);
         seconds(5).await;
         [0, 2, 3].into_iter().for_each(|place| start(sim, place));
+        assert!(moves_within(sim, 15).await);
+        // The votes are still in the file once the doubt has ended.
+        assert!(within(sim, 15, |world| world.hosts[1].status().unwrap().0.seat.doubt.is_none()).await);
+        restart(sim, 1);
         assert!(moves_within(sim, 15).await);
     });
 }
@@ -176,6 +190,7 @@ fn restored_images_wait_for_a_peer_that_is_slow_to_start() {
         seconds(6).await;
         start(sim, 0);
         assert!(!book(sim, 1).await, "two brokers have booked one slot");
+        assert_eq!(doubts(sim), [Some(Doubt::Lost); 2]);
         assert!(!moves_within(sim, 30).await);
         assert_eq!(doubts(sim), [Some(Doubt::Lost); 2]);
     });
@@ -216,27 +231,46 @@ fn peers_that_are_shown_that_their_disks_are_old_do_not_vote_on_their_word_and_r
     });
 }
 
+fn start_moved(sim: &Sim, place: Place) {
+    sim.with(|World { hosts, outside, .. }| {
+        outside.oracle.swap_disk(place);
+        hosts[place].disks.files.renumber();
+    });
+    start(sim, place);
+}
+
 #[test]
-fn a_federation_whose_folders_were_all_moved_resumes_once_every_seat_has_answered() {
+fn a_federation_whose_folders_were_all_moved_waits_and_says_why_until_operators_vouch_for_a_quorum() {
     play(calm(16), async |sim| {
         reach(sim, 5).await;
         (0..16).for_each(|place| kill(sim, place));
-        let start_moved = async |place: Place| {
-            sim.with(|World { hosts, outside, .. }| {
-                outside.oracle.swap_disk(place);
-                hosts[place].disks.files.renumber();
-            });
-            start(sim, place);
+        for place in 0..16 {
+            start_moved(sim, place);
             seconds(1).await;
-        };
-        for place in 1..16 {
-            start_moved(place).await;
         }
         assert!(!moves_within(sim, 60).await);
-        start_moved(0).await;
+        let seat = sim.with(|world| world.hosts[1].status().unwrap().0.seat);
+        assert_eq!(Vec::from_iter(seat.abstaining.iter().map(|each| each.1)), [Doubt::Copied; 16]);
+        for place in 4..16 {
+            sim.with(|world| world.hosts[place].trusts_disk = true);
+            restart(sim, place);
+        }
         assert!(moves_within(sim, 15).await);
         seconds(5).await;
         assert_eq!(doubts(sim), [None; 2]);
+    });
+}
+
+#[test]
+fn a_folder_that_is_moved_while_the_log_moves_votes_again_unaided() {
+    play(calm(4), async |sim| {
+        reach(sim, 5).await;
+        kill(sim, 1);
+        start_moved(sim, 1);
+        seconds(10).await;
+        kill(sim, 0);
+        assert!(moves_within(sim, 15).await);
+        assert!(cut_power(sim, 1).await <= 15);
     });
 }
 
@@ -259,6 +293,26 @@ fn after_a_power_cut_the_log_resumes_at_once_if_all_are_back_and_within_15_s_if_
             assert!(took <= limit, "the log stood still for {took} s");
         });
     }
+}
+
+#[test]
+fn no_restarted_peer_waits_for_empty_seats_and_no_status_names_them() {
+    let mut plan = calm(4);
+    plan.settings.epoch_blocks = 6;
+    play(plan, async |sim| {
+        reach(sim, 3).await;
+        let root = sim.connect(0, Duration::from_secs(60)).broker(sim.plan.root(0));
+        root.order(BrokerId(0), Order::Revoke(PeerId(0))).await.unwrap();
+        let saved = sim.oracle().saved;
+        reach(sim, saved.0 + 24).await;
+        let took = cut_power(sim, 1).await;
+        assert!(took <= 5, "the log stood still for {took} s");
+
+        kill(sim, 3);
+        seconds(10).await;
+        let seat = sim.with(|world| world.hosts[1].status().unwrap().0.seat);
+        assert_eq!((seat.unheard, seat.seats_empty), (vec![(text("p3"), 50)], 50));
+    });
 }
 
 #[test]
