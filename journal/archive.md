@@ -64,8 +64,8 @@ good, so now it takes two running.
 ## Mending old pieces
 
 The first version, which was never committed, stopped mending a seat's own pieces once their epoch was safe. That is sound, but the simulation holds
-honest seats to having every block, and we did not want to weaken that. So they are mended until they are pruned, and are given
-up only if the archive has them and their seats do not answer.
+honest seats to having every block, and we did not want to weaken that. So they are mended until they are pruned, and
+[from the archive](mending-without-seats.md) if their seats do not answer.
 
 ## Handing on, and going on after a loss
 

@@ -502,10 +502,8 @@ fn a_fifth_of_the_peers_are_destroyed_three_times_and_lose_their_seats_with_no_r
 /// Churn takes every fault of a disk out of a plan. With them, this peer owes pieces of blocks whose other seats have gone.
 #[test]
 fn an_empty_disk_is_mended_though_the_other_seats_of_its_old_blocks_have_gone() {
-    may_fail("is mending", || {
-        let plan = Plan::new(234);
-        pass(Plan { faults: plan.faults.clone(), ..plan.with_churn() });
-    });
+    let plan = Plan::new(234);
+    pass(Plan { faults: plan.faults.clone(), ..plan.with_churn() });
 }
 
 #[test]

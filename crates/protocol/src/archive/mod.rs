@@ -28,7 +28,7 @@ use proofs::codec::List;
 use proofs::pieces::Share;
 use proofs::registry::{Health, Report};
 use proofs::transaction::WINDOW_BLOCKS;
-use proofs::{Height, PeerKey, Shard};
+use proofs::{Epoch, Height, PeerKey, Shard};
 
 use self::chore::{Chore, Outcome};
 pub(crate) use self::disk::answer;
@@ -46,7 +46,7 @@ use crate::effect::Effect;
 use crate::keeper;
 use crate::ledger::State;
 use crate::message::{Answer, AskId};
-use crate::node::{self, Context, Enrolled, Finished};
+use crate::node::{self, Context, Enrolled, Finished, Wanted};
 use crate::time::{Tick, ms};
 
 /// What a peer fetches and sends to fill the archive. At 40,000 bookings a second a courier needs a twentieth.
@@ -190,10 +190,20 @@ impl Archivist {
         self.vaults.values().any(|standing| standing.is_in_doubt)
     }
 
-    /// The keeper wants this block's runs. Its epoch has closed.
-    pub fn rebuild(&mut self, height: Height) {
+    /// This block's epoch has closed.
+    pub fn rebuild(&mut self, height: Height, Wanted { by_keeper, to_mend }: Wanted) {
         self.rest = None;
-        self.reader.blocks.insert(height);
+        let wanted = self.reader.blocks.entry(height).or_default();
+        wanted.by_keeper |= by_keeper;
+        wanted.to_mend = to_mend.or(wanted.to_mend.take());
+    }
+
+    /// The shelf needs nothing up to `pruned`, and lacks the headers or the roster of `epoch`, which has closed.
+    pub fn mend(&mut self, pruned: Height, epoch: Option<Epoch>) {
+        self.reader.blocks.retain(|height, wanted| wanted.outlasts(*height, pruned));
+        if self.reader.unshelved.map(|(epoch, _)| epoch) != epoch {
+            (self.reader.unshelved, self.rest) = (epoch.map(|epoch| (epoch, Tick::default())), None);
+        }
     }
 
     /// Likewise, for a block from before a recovery.

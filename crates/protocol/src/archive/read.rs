@@ -1,6 +1,6 @@
-//! Reading the archive for this peer's keeper, when no other keeper has what it lacks.
+//! Reading the archive for this peer's keeper or its shelf, when no other keeper or seat has what it lacks.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,23 +10,26 @@ use proofs::bundle::{Bundle, Catalog, Contents};
 use proofs::chunk::ProvenChunk;
 use proofs::codec::decode;
 use proofs::run::Link;
-use proofs::{Epoch, Hash, Height, Key, Shard};
+use proofs::{CertifiedHeader, Epoch, Hash, Height, Key, Shard};
 
 use super::fetch::Fetcher;
 use super::former::{Part, survivors};
 use super::snapshot::unpack;
 use super::{Done, View};
+use crate::Stored;
 use crate::effect::Urgency;
 use crate::keeper;
 use crate::ledger::State;
-use crate::node::Context;
+use crate::node::{self, Context, Finished, Wanted};
+use crate::record::Shelved;
 use crate::time::{Tick, ms};
 
-/// How many stripes of blocks are gathered at once, and how many of snapshots.
+/// How many stripes of blocks are gathered at once for the keeper, how many for the shelf, and how many of snapshots.
 const STRIPES_MAX: usize = 4;
 /// How many blocks from before a recovery are, and for how long before others get their turn.
 const FORMER_MAX: usize = 8;
 const FORMER_TURN: Duration = ms(10_000);
+const SHELVE_AGAIN: Duration = ms(2000);
 
 /// A place in a shard's snapshot.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -51,7 +54,9 @@ pub struct Restored {
 
 #[derive(Default)]
 pub struct Reader {
-    pub blocks: BTreeSet<Height>,
+    pub blocks: BTreeMap<Height, Wanted>,
+    /// An epoch whose headers or roster the shelf lacks, and when they may next be read.
+    pub unshelved: Option<(Epoch, Tick)>,
     /// Those from before a recovery. Each of the first few has the time at which its turn ends.
     pub former: VecDeque<(Height, Option<Tick>)>,
     /// Each with the height at which it was asked for.
@@ -60,10 +65,26 @@ pub struct Reader {
 
 impl Reader {
     pub fn advance(&mut self, cx: &mut Context, fetcher: &mut Fetcher, state: Option<&State>) {
-        let mut next = self.blocks.first().copied();
-        for _ in 0..STRIPES_MAX {
-            let last = next.and_then(|first| self.read_blocks(cx, fetcher, state, first));
-            next = last.and_then(|last| self.blocks.range(last.next()..).next().copied());
+        // The keeper does not wait behind older blocks that are being mended.
+        for by_keeper in [true, false] {
+            let mut last = Some(Height(0));
+            for _ in 0..STRIPES_MAX {
+                last = last.and_then(|last| {
+                    let mut later = self.blocks.range(last.next()..);
+                    let (&first, _) = later.find(|(_, wanted)| wanted.by_keeper == by_keeper)?;
+                    self.read_blocks(cx, fetcher, state, first)
+                });
+            }
+        }
+        if let Some((epoch, read_at)) = &mut self.unshelved
+            && cx.is_time(*read_at)
+            && let Some((_, catalog)) = open_epoch(cx, fetcher, state, *epoch)
+        {
+            *read_at = cx.wake_by(cx.now.tick + SHELVE_AGAIN);
+            let stored = cx.chain.stored.clone();
+            cx.out.work(Urgency::Archive, move || {
+                node::Done(Finished::Unarchived(unshelved(&stored, &catalog)))
+            });
         }
         for shard in Vec::from_iter(self.chunks.keys().copied().take(STRIPES_MAX)) {
             self.read_chunk(cx, fetcher, state, shard);
@@ -109,19 +130,15 @@ impl Reader {
         let items = catalog.stripe_of(first.since(start) as u32)?;
         let (lowest, last) = (start.plus(items.start.into()), start.plus(items.end.into()).previous());
         if let Some(gathered) = fetcher.stripe(cx, (&view, &catalog), &items, view.is_safe(bundle)) {
-            let heights: Vec<_> = self.blocks.extract_if(lowest..=last, |_| true).collect();
-            if heights.last() == Some(&last) {
+            let blocks: Vec<_> = self.blocks.extract_if(lowest..=last, |_, _| true).collect();
+            if blocks.last().is_some_and(|(height, _)| *height == last) {
                 fetcher.forget_stripe(bundle, &items);
             }
             cx.out.work(Urgency::Archive, move || {
-                let rebuilt = |height: Height| {
-                    let body: Body = decode(&gathered[height.since(lowest) as usize].rebuild()?).ok()?;
-                    Some(keeper::Input::Rebuilt {
-                        height,
-                        runs: Arc::new(body.runs(height, settings.shards)),
-                    })
+                let rebuild = |(height, wanted): (Height, Wanted)| {
+                    wanted.rebuild(height, &gathered[height.since(lowest) as usize], settings.shards)
                 };
-                Done::Read(heights.into_iter().filter_map(rebuilt).collect())
+                node::Done(Finished::Rebuilt(blocks.into_iter().map(rebuild).collect()))
             });
         }
         Some(last)
@@ -172,6 +189,20 @@ impl Reader {
         });
         Some(())
     }
+}
+
+/// An epoch's roster, and those of its headers that are not sealed on the shelf. The fetcher has checked their votes.
+fn unshelved(stored: &Stored, catalog: &Catalog) -> Vec<Shelved> {
+    let Contents::Epoch { opening, roster, .. } = catalog.contents() else { return Vec::new() };
+    let opening = CertifiedHeader::vouched((**opening).clone(), opening.id()).ok();
+    let opening = opening.filter(|opening| stored.header(opening.height).is_none());
+    let is_sealed = |height| stored.header(height).is_some_and(|header| header.is_sealed());
+    let headers = catalog.headers().filter(|header| !is_sealed(header.leaf.header.height));
+    let headers = opening.map(|opening| opening.sealed().clone()).into_iter().chain(headers);
+    headers
+        .map(|header| Shelved::Header(header.into()))
+        .chain([Shelved::Roster(roster.clone().into())])
+        .collect()
 }
 
 /// An epoch's vault and its contents, once it has closed.

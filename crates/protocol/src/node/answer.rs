@@ -143,24 +143,20 @@ impl Log {
             .then(|| self.recent.get(height).cloned().or_else(|| self.stored.header(height)))?
     }
 
-    /// One that ends in a gap may still be on the edge of a header after it.
-    fn subtree(&self, subtree: Subtree) -> Option<Hash> {
-        let own = self.header(Height(subtree.end).previous());
-        let on_an_edge = || {
-            self.recent
-                .subtree(subtree)
-                .or_else(|| self.header(self.stored.federation.settings.origin)?.leaf().subtree(subtree))
-        };
-        own.map_or_else(on_an_edge, |header| header.leaf().subtree(subtree))
+    /// One that ends in a gap, or in what the shelf has dropped, may still be on the edge of a header after it, such
+    /// as either of the two `ends` that a proof is to tie.
+    fn subtree(&self, subtree: Subtree, ends: [Height; 2]) -> Option<Hash> {
+        let on_edge = |height| self.header(height)?.leaf().subtree(subtree);
+        on_edge(Height(subtree.end).previous())
+            .or_else(|| self.recent.subtree(subtree))
+            .or_else(|| ends.into_iter().chain([self.stored.federation.settings.origin]).find_map(on_edge))
     }
 
     fn answer(&self, checker: &mut VoteChecker, known: Height, question: Question) -> Reply {
         let mut sealed = |height| checker.seal(self.header(height)?);
         let mut with_header = |height| {
             let header = sealed(height).ok_or(Cannot::NotHeld)?;
-            // What the shelf has dropped may still be on the edge of the asker's own header.
-            let find =
-                |subtree| self.subtree(subtree).or_else(|| self.header(known)?.leaf().subtree(subtree));
+            let find = |subtree| self.subtree(subtree, [known, height]);
             Ok((Some(advance(known, &header, find)), Answer::Header))
         };
         let answer = match question {
@@ -188,8 +184,10 @@ impl Log {
             }
             Question::Genesis => Some(Answer::Genesis(self.genesis.to_front())),
             Question::Consistency { old, new } => {
-                ConsistencyProof::prove(old.next().0, new.next().0, |subtree| self.subtree(subtree))
-                    .map(Answer::Consistency)
+                ConsistencyProof::prove(old.next().0, new.next().0, |subtree| {
+                    self.subtree(subtree, [old, new])
+                })
+                .map(Answer::Consistency)
             }
             Question::Roster(epoch) => {
                 self.stored.pool(epoch).map(|pool| Answer::Roster(Box::new(pool.roster().clone())))

@@ -5,10 +5,11 @@
 
 use std::time::Duration;
 
+use proofs::committee::Seats;
 use proofs::genesis::Settings;
-use proofs::pool::{Pool, Roster};
-use proofs::registry::{Entry, Presence};
-use proofs::{CertifiedHeader, Height, PeerKey, SealedHeader};
+use proofs::pool::{Member, MemberId, Pool, Roster};
+use proofs::registry::{Entry, Peer, Presence};
+use proofs::{CertifiedHeader, Epoch, Height, Leaf, PeerKey, SealedHeader};
 
 use super::rebuild::Rebuilder;
 use super::{Context, Done, Finished};
@@ -24,6 +25,8 @@ const SETTLING_BLOCKS: u64 = 2;
 /// How many blocks are rebuilt at once. One at a time is slower than the log grows.
 const MENDING_MAX: usize = 16;
 const ASK_AGAIN: Duration = ms(500);
+/// After this many questions in a row that did not help, the archive is asked as well.
+const MISSES_MAX: u32 = 4;
 /// About how long it takes for what was fetched to be read back.
 const SHELVING: Duration = ms(30);
 pub const MEND_ASK: AskId = AskId(1);
@@ -39,7 +42,7 @@ enum Lack {
     /// The header that names the epoch's pool.
     Opening,
     Roster,
-    Share,
+    Share(Box<Leaf>, Seats),
 }
 
 pub struct Mender {
@@ -49,11 +52,12 @@ pub struct Mender {
     scan_at: Tick,
     /// Who was asked last, and whether that helped. Every epoch takes questions, and one that fails costs a long wait.
     source: Option<(PeerKey, bool)>,
+    misses: u32,
 }
 
 impl Default for Mender {
     fn default() -> Self {
-        Self { next: Some(Height(1)), is_scanning: false, scan_at: Tick::default(), source: None }
+        Self { next: Some(Height(1)), is_scanning: false, scan_at: Tick::default(), source: None, misses: 0 }
     }
 }
 
@@ -61,6 +65,12 @@ impl Mender {
     /// The height that it has got to, unless it has finished.
     pub fn progress(&self) -> Option<Height> {
         self.next
+    }
+
+    /// A closed epoch whose headers or roster no member gives. All who had them may have left the pool.
+    pub fn stuck_in(&self, cx: &Context) -> Option<Epoch> {
+        let epoch = cx.federation().settings.epoch_of(self.next?);
+        (self.misses > MISSES_MAX && epoch < cx.chain.tip().epoch).then_some(epoch)
     }
 
     /// A peer can have held no seats before it was first present, and owes nothing of the blocks up to `pruned`.
@@ -81,25 +91,26 @@ impl Mender {
         let Some(first) = self.next.filter(|first| *first <= last) else { return };
         if !self.is_scanning && rebuilder.mending().count() < MENDING_MAX && cx.is_time(self.scan_at) {
             self.is_scanning = true;
-            let (stored, me) = (cx.chain.stored.clone(), cx.me.key);
+            let (stored, me) = (cx.chain.stored.clone(), own.peer.clone());
             let last = last.min(first.plus(SCAN_BLOCKS));
-            cx.out.work(Urgency::Later, move || Done(Finished::Scanned(scan(&stored, me, first, last))));
+            cx.out.work(Urgency::Later, move || Done(Finished::Scanned(scan(&stored, &me, first, last))));
         }
     }
 
     pub fn scanned(&mut self, cx: &mut Context, rebuilder: &mut Rebuilder, Scanned { next, lacks }: Scanned) {
         (self.is_scanning, self.next) = (false, Some(next));
+        let misses = std::mem::take(&mut self.misses);
         let question = match lacks {
             None => return,
-            Some(Lack::Share) => {
-                rebuilder.want(next).to_mend = true;
+            Some(Lack::Share(leaf, seats)) => {
+                rebuilder.mend(leaf, seats);
                 return self.next = Some(next.next());
             }
             Some(Lack::Header) => Question::Headers { from: next },
             Some(Lack::Opening) => Question::Header(opening(&cx.federation().settings, next)),
             Some(Lack::Roster) => Question::Roster(cx.federation().settings.epoch_of(next)),
         };
-        self.scan_at = cx.now.tick + ASK_AGAIN;
+        (self.scan_at, self.misses) = (cx.now.tick + ASK_AGAIN, misses.saturating_add(1));
         let helpful = self.source.and_then(|(source, has_helped)| has_helped.then_some(source));
         let source = helpful.or_else(|| Some(cx.some_member().key));
         self.source = source.map(|source| (source, false));
@@ -108,8 +119,13 @@ impl Mender {
 
     fn shelve(&mut self, cx: &mut Context, found: Shelved) {
         cx.out.disk(Disk::Shelve(found));
-        self.scan_at = cx.now.tick + SHELVING;
+        (self.scan_at, self.misses) = (cx.now.tick + SHELVING, 0);
         self.source = self.source.map(|(source, _)| (source, true));
+    }
+
+    pub fn unarchived(&mut self, cx: &mut Context, found: Vec<Shelved>) {
+        found.into_iter().for_each(|found| cx.out.disk(Disk::Shelve(found)));
+        (self.scan_at, self.misses) = (cx.now.tick + SHELVING, 0);
     }
 
     pub fn hear_headers(&mut self, cx: &mut Context, headers: Vec<SealedHeader>) -> Option<()> {
@@ -155,7 +171,14 @@ fn opening(settings: &Settings, height: Height) -> Height {
     settings.closing(settings.epoch_of(height).previous())
 }
 
-fn scan(stored: &Stored, me: PeerKey, first: Height, last: Height) -> Scanned {
+/// A peer that has been given new keys is in older pools under its name.
+fn find(pool: &Pool, me: &Peer) -> Option<MemberId> {
+    let is_namesake = |member: &Member| (member.broker, &member.name) == (me.broker, &me.name);
+    pool.find(&me.key)
+        .or_else(|| pool.find(&pool.roster().members.iter().find(|each| is_namesake(each))?.contact.key))
+}
+
+fn scan(stored: &Stored, me: &Peer, first: Height, last: Height) -> Scanned {
     let mut pool = None;
     for next in first.through(last) {
         let stop = |lack| Scanned { next, lacks: Some(lack) };
@@ -170,9 +193,11 @@ fn scan(stored: &Stored, me: PeerKey, first: Height, last: Height) -> Scanned {
         let Some(header) = stored.header(next).filter(has_votes) else {
             return stop(Lack::Header);
         };
-        let held_seats = pool.find(&me).is_some_and(|me| pool.committee(header.round).has(me));
-        if held_seats && stored.shelf.share(header.id()).is_none() {
-            return stop(Lack::Share);
+        let seats = find(pool, me).map(|me| pool.committee(header.round).seats_of(me));
+        if let Some(seats) = seats.filter(|seats| seats.count() > 0)
+            && stored.shelf.share(header.id()).is_none()
+        {
+            return stop(Lack::Share(Box::new(header.leaf().clone()), seats));
         }
     }
     Scanned { next: last.next(), lacks: None }

@@ -28,6 +28,7 @@ use self::mend::{MEND_ASK, Mender};
 pub use self::place::Enrolled;
 use self::place::{PLACE_ASK, Place};
 use self::rebuild::Rebuilder;
+pub(crate) use self::rebuild::Wanted;
 use self::unopened::{Fed, Unopened};
 use self::warm::Warmer;
 use crate::archive::{self, Archivist};
@@ -101,10 +102,12 @@ pub(crate) enum Finished {
     Archive(archive::Done),
     Headers(PeerKey, Vec<CertifiedHeader>),
     Served(Served),
-    Rebuilt(Box<rebuild::Rebuilt>),
+    Rebuilt(Vec<rebuild::Rebuilt>),
     NotInherited(Height),
     Scanned(mend::Scanned),
     Mended(Vec<CertifiedHeader>),
+    /// An epoch's roster and headers, from the archive.
+    Unarchived(Vec<Shelved>),
     Landmark(PeerKey, Option<CertifiedHeader>),
 }
 
@@ -271,11 +274,14 @@ impl Roles {
                 }
                 messages.into_iter().for_each(|(to, message)| cx.out.send(to, message));
             }
-            Input::Done(Done(Finished::Rebuilt(rebuilt))) => self.rebuilder.deliver(cx, *rebuilt),
+            Input::Done(Done(Finished::Rebuilt(rebuilt))) => {
+                rebuilt.into_iter().for_each(|each| self.rebuilder.deliver(cx, each))
+            }
             Input::Done(Done(Finished::Scanned(scanned))) => {
                 self.mender.scanned(cx, &mut self.rebuilder, scanned)
             }
             Input::Done(Done(Finished::Mended(headers))) => self.mender.mended(cx, headers),
+            Input::Done(Done(Finished::Unarchived(found))) => self.mender.unarchived(cx, found),
             Input::Done(Done(Finished::Landmark(from, landmark))) => self.joiner.checked(cx, from, landmark),
             Input::Done(Done(Finished::NotInherited(height))) => self.archivist.rebuild_former(height),
             Input::Done(Done(Finished::Archive(done))) => self.archivist.done(cx, done),
@@ -386,10 +392,14 @@ impl Roles {
         }
         let archived = cx.federation().settings.closing(self.place.archive.archived);
         self.pruned = prune(cx, self.pruned, archived);
-        self.rebuilder.hand_over(cx, archived).into_iter().for_each(|height| self.archivist.rebuild(height));
+        self.rebuilder.prune(self.pruned);
+        for (height, wanted) in self.rebuilder.hand_over(cx, archived) {
+            self.archivist.rebuild(height, wanted);
+        }
         if let Some(own) = &self.place.enrolled {
             let fresh = self.seat.fresh_height();
             self.mender.advance(cx, &self.rebuilder, &own.entry, (self.pruned, fresh));
+            self.archivist.mend(self.pruned, self.mender.stuck_in(cx));
             // A peer that was never present before has nothing to mend.
             let fresh =
                 fresh.unwrap_or(self.mender.progress().map_or(Height(0), |_| cx.chain.tip().height.next()));

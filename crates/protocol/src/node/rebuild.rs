@@ -8,7 +8,7 @@ use proofs::body::{Body, Runs};
 use proofs::committee::{Committee, Seats};
 use proofs::pieces::{Gathered, Share};
 use proofs::pool::MemberId;
-use proofs::{CertifiedHeader, Height, Leaf, PeerKey, codec};
+use proofs::{CertifiedHeader, Height, Leaf, PeerKey, Shards, codec};
 
 use super::{Context, Done, Finished};
 use crate::effect::{Disk, Effect, Urgency};
@@ -22,15 +22,29 @@ const ASK_AGAIN: Duration = ms(700);
 const FIRST_ASK: u64 = 1 << 62;
 /// After this many tries, a block whose epoch has closed is looked for in the archive.
 const TRIES_MAX: u32 = 3;
-/// After this many, its seats seem to have gone, and our own pieces are done without if the archive has the block.
-const MENDING_TRIES_MAX: u32 = 32;
 
 /// Why a block is being rebuilt.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Wanted {
     pub by_keeper: bool,
-    /// To put back our own pieces of it.
-    pub to_mend: bool,
+    /// To put back our own pieces of it, which are those of these seats.
+    pub to_mend: Option<(Box<Leaf>, Seats)>,
+}
+
+impl Wanted {
+    /// Makes what is wanted of a block, once enough of its pieces are here.
+    pub fn rebuild(self, height: Height, pieces: &Gathered, shards: Shards) -> Rebuilt {
+        let body = pieces.rebuild().and_then(|bytes| codec::decode::<Body>(&bytes).ok());
+        let runs = body.as_ref().filter(|_| self.by_keeper).map(|body| Arc::new(body.runs(height, shards)));
+        let share = body.zip(self.to_mend).map(|(body, (leaf, seats))| (leaf, body.code().share(seats)));
+        Rebuilt { height, runs, share }
+    }
+
+    /// Nothing is owed of a block that the shelf may drop. Returns whether the block is still wanted.
+    pub fn outlasts(&mut self, height: Height, pruned: Height) -> bool {
+        self.to_mend.take_if(|_| height <= pruned);
+        self.by_keeper || self.to_mend.is_some()
+    }
 }
 
 #[derive(Default)]
@@ -55,14 +69,14 @@ struct Gathering {
 pub struct Rebuilt {
     height: Height,
     runs: Option<Arc<Runs>>,
-    share: Option<(Leaf, Share)>,
+    share: Option<(Box<Leaf>, Share)>,
 }
 
 #[derive(Default)]
 pub struct Rebuilder {
     blocks: BTreeMap<Height, Rebuilding>,
-    /// Blocks whose pieces are all here, and from which our own are being made.
-    recoding: BTreeSet<Height>,
+    /// Blocks whose pieces are not back on our shelf yet, be they sought from their seats or from the archive.
+    mending: BTreeSet<Height>,
 }
 
 impl Rebuilder {
@@ -70,24 +84,29 @@ impl Rebuilder {
         &mut self.blocks.entry(height).or_default().wanted
     }
 
-    /// The blocks whose pieces are not back on our shelf yet.
-    pub fn mending(&self) -> impl Iterator<Item = Height> {
-        let gathering = self.blocks.iter().filter(|(_, each)| each.wanted.to_mend).map(|(height, _)| height);
-        self.recoding.iter().chain(gathering).copied()
+    pub fn mend(&mut self, leaf: Box<Leaf>, seats: Seats) {
+        let height = leaf.header.height;
+        self.mending.insert(height);
+        self.want(height).to_mend = Some((leaf, seats));
     }
 
-    /// Gives up the blocks that the archive is the better source of, and returns those that the keeper wants.
-    pub fn hand_over(&mut self, cx: &Context, archived: Height) -> Vec<Height> {
+    pub fn mending(&self) -> impl Iterator<Item = Height> {
+        self.mending.iter().copied()
+    }
+
+    pub fn prune(&mut self, pruned: Height) {
+        self.mending.retain(|height| *height > pruned);
+        self.blocks.retain(|height, each| each.wanted.outlasts(*height, pruned));
+    }
+
+    /// Gives up the blocks that the archive is the better source of. To mend, their seats are tried once in any case.
+    pub fn hand_over(&mut self, cx: &Context, archived: Height) -> Vec<(Height, Wanted)> {
         let is_for_archive = |height: &Height, each: &mut Rebuilding| {
             let is_closed = cx.federation().settings.epoch_of(*height) < cx.chain.tip().epoch;
             let has_failed = each.tries.0 > if each.gathering.is_some() { TRIES_MAX } else { 0 };
-            match each.wanted.to_mend {
-                true => *height <= archived && each.tries.0 > MENDING_TRIES_MAX,
-                false => *height <= archived || is_closed && has_failed,
-            }
+            *height <= archived && (each.wanted.by_keeper || each.tries.0 > 1) || is_closed && has_failed
         };
-        let given = self.blocks.extract_if(.., is_for_archive);
-        given.filter(|(_, each)| each.wanted.by_keeper).map(|(height, _)| height).collect()
+        self.blocks.extract_if(.., is_for_archive).map(|(height, each)| (height, each.wanted)).collect()
     }
 
     pub fn advance(&mut self, cx: &mut Context) {
@@ -120,18 +139,9 @@ impl Rebuilder {
         gathering.holders.retain(|other| *other != holder);
         if gathering.pieces.missing() == 0 {
             let Rebuilding { wanted, gathering, .. } = self.blocks.remove(&height)?;
-            self.recoding.extend(wanted.to_mend.then_some(height));
-            let (Gathering { header, committee, pieces, .. }, me) = (gathering?, cx.me.key);
+            let (pieces, shards) = (gathering?.pieces, cx.federation().settings.shards);
             cx.out.work(Urgency::Later, move || {
-                let pool = committee.pool();
-                let body = pieces.rebuild().and_then(|bytes| codec::decode::<Body>(&bytes).ok());
-                let body = |is_wanted| body.as_ref().filter(|_| is_wanted);
-                let runs = body(wanted.by_keeper)
-                    .map(|body| Arc::new(body.runs(height, pool.federation().settings.shards)));
-                let seats = pool.find(&me).map_or(Seats::default(), |me| committee.seats_of(me));
-                let share =
-                    body(wanted.to_mend).map(|body| (header.leaf().clone(), body.code().share(seats)));
-                Done(Finished::Rebuilt(Box::new(Rebuilt { height, runs, share })))
+                Done(Finished::Rebuilt(vec![wanted.rebuild(height, &pieces, shards)]))
             });
         }
         Some(())
@@ -142,8 +152,8 @@ impl Rebuilder {
             cx.out.push(Effect::Keeper(keeper::Input::Rebuilt { height, runs }));
         }
         if let Some((leaf, share)) = share {
-            self.recoding.remove(&height);
-            cx.out.disk(Disk::Shelve(Shelved::Share(Box::new(leaf), share)));
+            self.mending.remove(&height);
+            cx.out.disk(Disk::Shelve(Shelved::Share(leaf, share)));
         }
     }
 }
@@ -155,7 +165,7 @@ pub fn inherited(cx: &mut Context, height: Height) {
         let body = crate::recovery::inherited(&genesis, &*shelf, height).map(|(_, body)| body);
         let runs = body.map(|body| Arc::new(body.runs(height, genesis.federation().settings.shards)));
         Done(match runs {
-            Some(_) => Finished::Rebuilt(Box::new(Rebuilt { height, runs, share: None })),
+            Some(_) => Finished::Rebuilt(vec![Rebuilt { height, runs, share: None }]),
             None => Finished::NotInherited(height),
         })
     });

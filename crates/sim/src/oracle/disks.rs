@@ -47,6 +47,13 @@ impl Disks {
         self.0[&place].shares.contains_key(&block)
     }
 
+    /// Whether the store has not even been handed the pieces of a block that it was not told to drop.
+    pub fn lacks_share(&self, place: Place, block: BlockId) -> bool {
+        let Stored { unsynced, pruned, .. } = &self.0[&place];
+        let is_it = |written: &Written| matches!(written, Written::Share(other, _) if *other == block);
+        block.height > *pruned && !self.has_share(place, block) && !unsynced.iter().any(is_it)
+    }
+
     pub fn has_journal(&self, place: Place) -> bool {
         self.0[&place].has_journal
     }

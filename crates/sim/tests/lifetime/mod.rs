@@ -24,15 +24,33 @@ fn calm(peers: usize, episodes: &[(u64, Episode)]) -> Plan {
 }
 
 /// With the default epochs and landmarks. The peer must be shown that the tip extends block 3,000. That takes the
-/// hash of the first 2,048 blocks. It is on the edge of block 3,000 itself, but is looked for only in block 2,047,
+/// hash of the first 2,048 blocks. It is on the edge of block 3,000 itself, but was looked for only in block 2,047,
 /// which every shelf has dropped.
 #[test]
-#[should_panic(expected = "peer 0 is mending")]
 fn an_empty_disk_is_mended_after_the_others_have_pruned_their_shelves() {
     let mut plan =
         calm(4, &[(9300, Episode::Sleep { peer: 0, blocks: 1, is_polite: false, loses_disk: true })]);
     (plan.settings.epoch_blocks, plan.settings.landmark_epochs) = (1000, 2);
     pass(plan);
+}
+
+/// Each of `rotated` is given new keys in turn, and then the first peer loses its disk.
+fn with_new_keys(rotated: &[usize]) -> Plan {
+    let loss = Episode::Sleep { peer: 0, blocks: 1, is_polite: false, loses_disk: true };
+    let rotations = rotated.iter().map(|&peer| Episode::Rotate { peer });
+    let mut plan = calm(4, &Vec::from_iter((80..).step_by(80).zip(rotations.chain([loss]))));
+    plan.settings.epoch_blocks = 20;
+    plan
+}
+
+#[test]
+fn an_empty_disk_is_mended_with_the_pieces_that_its_peer_held_under_its_old_keys() {
+    pass(with_new_keys(&[0]));
+}
+
+#[test]
+fn an_empty_disk_is_mended_from_the_archive_when_no_other_seat_of_its_old_blocks_answers() {
+    pass(with_new_keys(&[1, 2, 3]));
 }
 
 /// One broker replaces its keys, and the last peer is down for the first three landmarks after that, if `misses_first`.
