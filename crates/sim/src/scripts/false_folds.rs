@@ -64,6 +64,7 @@ fn forge_folds(sim: &Sim, liar: Place) -> Rc<RefCell<FalseFolder>> {
             SeatMessage::Proposal(proposal) if spent.is_current(proposal.round) => proposal,
             _ => return None,
         };
+        assert_eq!(proposal.epoch, pool.epoch(), "the script has outlasted the pool that it knows");
         let committee = pool.committee(proposal.round);
         let result = FoldResult { tree: proofs::trie::EMPTY, ..pending.result };
         forged.push(result);
