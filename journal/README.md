@@ -45,6 +45,96 @@ wrong guesses. "The prototypes" were small programs, measured on AMD EPYC machin
 | [freight](freight.md) | Doors and pallets as held keys, and sealed loads |
 | [founding](founding.md), [nat](nat.md) | Rivals' first day, and laptops that cannot be dialled |
 
+## Bugs
+
+Each file says how a bug showed, what caused it, how it was fixed, what that cost, and what was tried against the fix.
+
+**The log**
+
+- [One leader could put an unsigned fold into a block](unsigned-fold.md)
+- [Old disks forked a stuck log](old-disks.md)
+- [A damaged vote passed for a torn tail](vote-in-a-torn-tail.md)
+- [A revocation gave the other brokers the seats to forge a fold](empty-seats.md)
+- [Stale heartbeats kept dead peers in the draw](stale-heartbeats.md)
+- [A member that lacked over 16 MiB of deltas could not fetch them](more-deltas-than-a-link-holds.md)
+- [After 255 skipped rounds the log could stop for good](many-skipped-rounds.md)
+- [After 128 blocks that were only notarized the log could stop for good](long-notarized-chain.md)
+- [Blocks that were never certified filled the seats' memory](uncertified-blocks-in-memory.md)
+- [On slow machines blocks were notarized and never saved](notarized-too-late.md)
+- [A member on a slow link never finished a snapshot](snapshot-on-a-slow-link.md)
+- [A large pool took minutes to resume](slow-resume-of-a-large-pool.md)
+- [A busy leader took nothing from the batchers that had the most](whole-parts.md)
+
+**Catching up**
+
+- [Three peers of sixteen could sign a landmark](forged-landmark.md)
+- [A genesis with brokers hidden](hidden-brokers.md)
+- [A peer leapt with no proof that the new log extended its own](untied-leap.md)
+- [A stranger could keep a peer from catching up](stranger-as-guide.md)
+- [No one could catch up after half of the stake changed its keys](unbridged-keys.md)
+- [Once shelves were pruned, a wiped peer could not mend for hours](mending-after-pruning.md)
+- [A wiped peer said that it was mended, and lacked its pieces](mending-without-seats.md)
+
+**Keepers and the archive**
+
+- [Keepers were let go on a liar's word](keepers-let-go-on-a-word.md)
+- [The archive's places piled up on one broker](places-pile-up.md)
+- [Two false audits made every honest peer delete a vault](false-audits.md)
+- [Archivists vouched for a snapshot that they had not checked](unchecked-snapshots.md)
+- [One broker could end a vault's repairs](repairs-ended.md)
+- [A keeper freed a shard on a registry from before its start](rows-freed-on-an-old-registry.md)
+- [One keeper held up every shard's first snapshot](snapshots-held-up.md)
+- [A peer with new keys was taken to hold what the old one did](new-keys-empty-disk.md)
+- [A revoked peer was switched off while it was still needed](retired-too-soon.md)
+- [Liars and a few dead peers stopped the archive for good](few-dead-places-beside-liars.md)
+- [A full voter handed its pieces to a kiosk](full-voter-and-its-kiosk.md)
+- [A revoked peer that was enrolled again freed its pieces](enrolled-again.md)
+
+**Recovery and restore**
+
+- [A draft left out confirmed blocks, in silence or with only a warning](silent-draft.md)
+- [`accept` took a file of last blocks that lacked them](last-blocks-withheld.md)
+- [A second recovery dropped the blocks that the first had handed on](second-recovery.md)
+- [A peer that had given its salvage could vote again](retired-peer-voted-again.md)
+- [`accept` erased the data of a peer that had lost its genesis file](accept-erased-data.md)
+- [A shard that was quiet across a recovery could not be refilled from its snapshot](quiet-across-a-recovery.md)
+- [A recovery abandoned the old archive](abandoned-archive.md)
+- [A recovered federation with short epochs never archived its first](old-vaults.md)
+- [A restore under a new root key](restored-under-a-new-root.md)
+- [An import dropped one of two holders of a key, and an export did not sync its folder](import-and-export.md)
+
+**Requests and their answers**
+
+- [A release that took a rival's booking](release-of-a-rivals-booking.md)
+- [Forked workers that shared their random numbers](forked-random-numbers.md)
+- [A repeat that wrote again](repeat-that-wrote-again.md)
+- [Answers under a request key](answers-under-a-request-key.md)
+- [A panic when a held key was freed](panic-after-a-freed-key.md)
+- [False answers from `outcome`](false-outcomes.md)
+
+**Freight and the console**
+
+- [An edit that undid a colleague's](edit-over-a-colleagues.md)
+- [A second tab booked a load again](second-tab.md)
+- [The console showed what was not so](console-showed-what-was-not-so.md)
+- [An offset that was dropped](dropped-offset.md)
+- [Rows that `book-csv` dropped](dropped-rows.md)
+- [Freight's input at its edges](freight-at-its-edges.md)
+
+**Keys and tokens**
+
+- [A rival named a broker's root key as its own](a-rivals-root-key.md)
+- [A thief chose who reads a broker's loads](redirected-sealing-keys.md)
+- [A request outlived its token](begun-before-revocation.md)
+- [Other users of the machine got a peer's secrets](other-users.md)
+- [`enrol` gave the sealing keys to a card that it refused](granted-before-enrolled.md)
+- [A thief tested guesses at loads after `rekey`](guesses-after-rekey.md)
+
+**Tests and costs**
+
+- [Known issues](known-issues.md)
+- [Tests that failed now and then](flaky-tests.md)
+
 ## The baseline
 
 The baseline is commit 5ffd827. Its highest rates with p99 <= 2 s and nothing failed, in 15 s runs of `bookings` on fresh
