@@ -14,4 +14,8 @@ never refused for its own change.
 `test_an_offer_does_not_resize_a_colleagues_run` and `test_an_added_facility_replaces_no_colleagues`.
 
 **The cost.** No round trip and no key, since each edit read that row already. A dispatcher whose edit is refused types it again. A caller that names no version replaces whatever is
-there, as before. A cancellation names none: it gives up the appointment wherever it is.
+there, as before.
+
+**What was tried against it.** A cancellation named no version, so one that was slow, or was sent again, gave up the door that a colleague had moved the load to meanwhile. It now names the
+`sequence` too: `test_a_cancellation_keeps_an_appointment_that_a_colleague_has_moved`. By reading, these hold: a change and its reversal raise the version, two edits in one block conflict
+on the row that both read, and a repeat under a key answers with the version of its own write, so an edit that builds on that answer is refused if a colleague came between.

@@ -29,10 +29,10 @@ def ours(federation, broker, facility):
     return [each for each in federation.ask(broker, f"GET /v1/appointments?day={DAY}")["appointments"] if each["facility"] == facility]
 
 
-def hold(page, pattern):
+def hold(page, pattern, method=None):
     """Keeps the next such request in the browser. The function that is returned waits for it."""
     held = []
-    page.route(pattern, lambda route: route.continue_() if held else held.append(route))
+    page.route(pattern, lambda route: route.continue_() if held or method not in (None, route.request.method) else held.append(route))
 
     def wait():
         while not held:

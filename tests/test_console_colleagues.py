@@ -48,6 +48,27 @@ def test_a_move_keeps_a_colleagues_new_length(federation, desk, facility):
     assert (ours(federation, "b0", facility)[0]["minutes"], "From 08:00" in said) == (180, False)
 
 
+def test_a_cancellation_keeps_an_appointment_that_a_colleague_has_moved(federation, desk, facility):
+    id = federation.book("b0", facility, at("08:00"), "L1", door="1")
+    page = desk("b0")
+
+    def cancel():
+        button(page, "Cancel appointment…").click()
+        button(page, "Cancel it").click()
+
+    cell(page, "08:00", "1").click()
+    request = hold(page, f"**/v1/appointments/{id}*", "DELETE")
+    cancel()
+    request()
+    federation.ask("b0", f"POST /v1/appointments/{id}/move", {"start": at("14:00")})
+    request().continue_()
+    settled(page)
+    assert [each["start"] for each in ours(federation, "b0", facility)] == [at("14:00")], result(page).inner_text()
+    expect(page.locator("#panel")).to_contain_text("14:00 for 1 h")
+    cancel()
+    expect(result(page)).to_contain_text("Cancelled L1")
+
+
 def test_an_offer_does_not_resize_a_colleagues_run(federation, desk):
     page = desk("b0")
     go(page, "Trailers")

@@ -207,8 +207,9 @@ class Freight:
         to = _json(start=start, door=door, minutes=minutes, replaces=replaces)
         return _one(Appointment, self._core.move_to(id, to, request_key))
 
-    def cancel(self, id: str, *, request_key: str | None = None) -> None:
-        self._core.cancel(id, request_key)
+    def cancel(self, id: str, *, replaces: int | None = None, request_key: str | None = None) -> None:
+        """`replaces` is as for a move."""
+        self._core.cancel(id, replaces, request_key)
 
     def appointment(self, id: str) -> Appointment:
         return _one(Appointment, self._core.appointment(id))

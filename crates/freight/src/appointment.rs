@@ -20,7 +20,7 @@ use crate::freight::from_row;
 use crate::load::Load;
 use crate::name::{Id, Name};
 use crate::time::{DAY_MINUTES, Minute, Span, parse_day};
-use crate::{Details, Error, Freight, keys};
+use crate::{Details, Error, Freight, Replaces, keys};
 
 /// One of this broker's appointments.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -125,6 +125,11 @@ impl Placed {
             day: parse_day(record.start.get(..10)?).ok()?,
             record,
         })
+    }
+
+    /// Refuses a move or a cancellation that was decided on at another `sequence`.
+    pub fn check_sequence(&self, read: Option<u32>) -> Result<(), Error> {
+        Replaces::sequence(read).check(Some(self.record.sequence.into()), &format!("appointment {}", self.id))
     }
 
     pub fn cells(&self) -> Vec<Key> {

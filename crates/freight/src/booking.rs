@@ -185,8 +185,7 @@ impl Freight {
             if old.record.state == State::Cancelled {
                 return Err(Error::Conflict(format!("appointment {id} has been cancelled. Book a new one")));
             }
-            let replaces = to.replaces.map_or(Replaces::Any, |sequence| Replaces::Version(sequence.into()));
-            replaces.check(Some(old.record.sequence.into()), &format!("appointment {id}"))?;
+            old.check_sequence(to.replaces)?;
             let mut places = old.cells();
             places.push(keys::plan(&old.facility));
             let plan = tx.rows(&places).await?.pop().flatten();
@@ -214,11 +213,19 @@ impl Freight {
     }
 
     /// Gives up an appointment's door. Cancelling a cancelled appointment writes nothing, and is no error.
-    pub async fn cancel(&self, id: &str, request_key: Option<&str>) -> Result<Saved<()>, Error> {
+    ///
+    /// `replaces` is its `sequence` when it was read. If it has been moved since, it is not cancelled.
+    pub async fn cancel(
+        &self,
+        id: &str,
+        replaces: Option<u32>,
+        request_key: Option<&str>,
+    ) -> Result<Saved<()>, Error> {
         let key = &self.record_key(id)?;
         let body = |tx: Tx| async move {
             let old = self.read_record(&tx, id).await?;
             if old.record.state == State::Booked {
+                old.check_sequence(replaces)?;
                 self.own_cells(&tx, &old).await?.into_iter().for_each(|cell| tx.delete(cell));
                 tx.delete(keys::day_entry(self.broker_name(), old.day, old.id));
                 let sequence = old.record.sequence.saturating_add(1);
@@ -226,7 +233,8 @@ impl Freight {
             }
             Ok(vec![()])
         };
-        self.write(&("cancel", key.as_str()), request_key, std::slice::from_ref(key), body).await
+        let request = (Replaces::sequence(replaces).qualify("cancel"), key.as_str());
+        self.write(&request, request_key, std::slice::from_ref(key), body).await
     }
 
     async fn read_record(&self, tx: &Tx, id: &str) -> Result<Placed, Error> {

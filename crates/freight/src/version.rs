@@ -30,6 +30,10 @@ pub(crate) fn version_of(row: &Row) -> u64 {
 }
 
 impl Replaces {
+    pub(crate) fn sequence(read: Option<u32>) -> Self {
+        read.map_or(Self::Any, |sequence| Self::Version(sequence.into()))
+    }
+
     /// `found` is the version that `what` has now, if it exists.
     pub(crate) fn check(self, found: Option<u64>, what: &str) -> Result<(), Error> {
         let why = match (self, found) {

@@ -21,7 +21,7 @@ export function openAppointment(first, how) {
     [shown, isRefused] = [appointment, false];
     if (isSame) return;
     const hadFocus = box.contains(document.activeElement);
-    fill(box, describe(appointment), story(appointment));
+    fill(box, describe(appointment, () => shown.sequence), story(appointment));
     if (hadFocus) box.parentElement.focus();
   }
   show(first);
@@ -36,7 +36,8 @@ export function openAppointment(first, how) {
   openPanel(box, run, how);
 }
 
-function describe(appointment) {
+/** `sequence` gives the newest at which the appointment was as it is described. */
+function describe(appointment, sequence) {
   const { load, state, facility, door, start, minutes, stranded, id } = appointment;
   const isBooked = state === "booked";
   const doors = h("a", { href: address({ view: "doors", facility, day: dayOf(start) }) }, facility);
@@ -49,7 +50,7 @@ function describe(appointment) {
       ["Id", h("code", id)],
     ]),
     stranded && h("p.note.bad", `The facility's plan no longer allows this: ${stranded}. Move or cancel it.`),
-    isBooked && session.mayWrite && actions(appointment),
+    isBooked && session.mayWrite && actions(appointment, sequence),
   ];
 }
 
@@ -58,13 +59,14 @@ const detailsIn = ({ details }) =>
 
 export const detailsOf = (holding) => holding.details && facts(detailsIn(holding));
 
-function actions(appointment) {
+function actions(appointment, sequence) {
   const box = h("div");
   const show = (content) => fill(box, content).querySelector("button").focus();
   const buttons = () => h("div.row", h("button", { onclick: () => openMove(appointment) }, "Move…"), h("button", { onclick: confirm }, "Cancel appointment…"));
   function confirm() {
     const words = { doing: `Cancelling ${appointment.load}`, done: `Cancelled ${appointment.load}` };
-    const cancel = () => request("DELETE", url`/v1/appointments/${appointment.id}`, undefined, words);
+    // The board gives -1, as for a move.
+    const cancel = () => request("DELETE", url`/v1/appointments/${appointment.id}?replaces=${Math.max(sequence(), 0)}`, undefined, words);
     const keep = h("button", { type: "button", onclick: () => show(buttons()) }, "Keep it");
     show(form(cancel, h("p", "Any broker may then take the door."), h("div.row", keep, writeButton("Cancel it"))));
   }

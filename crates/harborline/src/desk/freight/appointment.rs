@@ -57,6 +57,9 @@ pub enum Command {
     /// Cancel an appointment
     Cancel {
         id: String,
+        /// Refuse unless its `sequence`, which `show --json` prints, is still this
+        #[arg(long, value_name = "SEQUENCE")]
+        replaces: Option<u32>,
         #[command(flatten)]
         how: HowOnce,
     },
@@ -118,8 +121,9 @@ pub fn run(command: Command) -> ExitCode {
                 how.book(gateway, ("POST", &target), &MoveRequest { start, door, minutes, replaces })
             })
         }),
-        Command::Cancel { id, how } => {
-            how.run(|gateway| how.book(gateway, ("DELETE", &target(&["appointments", &id])), &()))
+        Command::Cancel { id, replaces, how } => {
+            let query = replaces.map(|sequence| format!("?replaces={sequence}")).unwrap_or_default();
+            how.run(|gateway| how.book(gateway, ("DELETE", &(target(&["appointments", &id]) + &query)), &()))
         }
         Command::List { day, how } => how.run(|gateway| {
             let all: Appointments =

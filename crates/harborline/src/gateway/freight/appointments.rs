@@ -62,15 +62,23 @@ pub async fn move_appointment(
     })
 }
 
+#[derive(Deserialize, IntoParams)]
+pub struct Cancelling {
+    /// The appointment's `sequence` when it was read. If it has been moved since, the answer is 409.
+    #[param(maximum = 4294967295u32)]
+    replaces: Option<u32>,
+}
+
 /// Cancel an appointment. Its history stays.
-#[utoipa::path(delete, path = "/v1/appointments/{id}", params(Once), responses((status = 200, description = "What became of it", body = FreightAnswer)))]
+#[utoipa::path(delete, path = "/v1/appointments/{id}", params(Cancelling, Once), responses((status = 200, description = "What became of it", body = FreightAnswer)))]
 pub async fn cancel_appointment(
     State(gateway): Shared,
     Path(id): Path<String>,
+    Query(Cancelling { replaces }): Query<Cancelling>,
     headers: HeaderMap,
 ) -> Reply<FreightAnswer> {
     let (once, freight) = gateway.freight_for(&headers).await?;
-    let cancelled = freight.cancel(&id, once.key.as_deref()).await;
+    let cancelled = freight.cancel(&id, replaces, once.key.as_deref()).await;
     FreightAnswer::of(cancelled, |()| FreightAnswer::new(Ending::Done, format!("Cancelled {id}")))
 }
 

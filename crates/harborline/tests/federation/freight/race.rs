@@ -89,7 +89,7 @@ async fn race(freight: &Freight, wave: u32, mut random: ChaCha12Rng) -> Told {
         assert_eq!(booked.start.parse::<Timestamp>().unwrap(), start.parse().unwrap());
         let id = &booked.id;
         if cancels {
-            definite(async || freight.cancel(id, Some(&key("cancel"))).await).await.unwrap();
+            definite(async || freight.cancel(id, None, Some(&key("cancel"))).await).await.unwrap();
             return None;
         }
         let moved = if moves {

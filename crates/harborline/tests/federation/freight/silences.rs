@@ -34,7 +34,7 @@ fn a_confirmed_appointment_is_not_said_not_to_exist_by_one_who_is_cut_off() {
             let (_, freight) = federation.program(&Client::connect(config).unwrap(), 1).await;
             let answers = [
                 freight.appointment(&id).await.map(drop),
-                freight.cancel(&id, Some("L1 off")).await.map(drop),
+                freight.cancel(&id, None, Some("L1 off")).await.map(drop),
             ];
             assert!(!answers.iter().any(|answer| matches!(answer, Err(Error::NotFound(_)))), "{answers:?}");
         })

@@ -3,6 +3,7 @@
 use std::thread;
 
 use super::*;
+use crate::harness::has;
 
 const CHANGED: &str = "has been changed since you read it";
 
@@ -51,7 +52,7 @@ fn an_edit_that_is_sent_again_under_its_key_is_not_refused_for_its_own_change() 
 }
 
 #[test]
-fn a_move_of_an_appointment_that_has_moved_since_it_was_read_is_refused() {
+fn a_move_or_a_cancellation_of_an_appointment_that_has_moved_since_it_was_read_is_refused() {
     let federation = Federation::start("");
     let acme = &federation.peers[0];
     acme.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
@@ -60,5 +61,10 @@ fn a_move_of_an_appointment_that_has_moved_since_it_was_read_is_refused() {
     acme.expect(200, &request, json!({"start": at("14:00"), "minutes": 180, "replaces": 0}));
     acme.refuses(409, &request, json!({"start": at("09:00"), "minutes": 60, "replaces": 0}), CHANGED);
     federation.run(&format!("appointment move {id} {} --replaces 0", at("09:00"))).says(1, CHANGED);
-    assert_eq!(acme.get(&format!("/v1/appointments/{id}"))["start"], at("14:00"));
+    federation.run(&format!("appointment cancel {id} --replaces 0")).says(1, CHANGED);
+    has(&acme.get(&format!("/v1/appointments/{id}")), json!({"start": at("14:00"), "state": "booked"}));
+    // The second finds it cancelled, which is what it asks for.
+    for _ in 0..2 {
+        acme.expect(200, &format!("DELETE /v1/appointments/{id}?replaces=1"), json!(null));
+    }
 }
