@@ -11,4 +11,12 @@ Each such tab asks until it has the result itself, which the request key makes s
 **Tests.** `test_a_second_tab_knows_of_an_unconfirmed_write`, `test_an_open_tab_hears_of_an_unconfirmed_write_and_stops_asking_with_the_other`,
 `test_an_unconfirmed_write_outlasts_its_tab_and_a_sign_out` and `test_a_form_books_what_it_shows`.
 
-**The cost.** A load's name stays on the browser's disk until its write is settled. Whoever signs in next for that firm, and may write, sends it on. Another browser knows nothing of it.
+**The cost.** A load's name stays on the browser's disk until its write is settled. Another browser knows nothing of it.
+
+**What was tried against it.** Two things broke it.
+
+- Whoever opened the console next for that firm sent the write on unasked: a day later, when its load had long been booked from another desk, or to another federation with a firm of that name.
+  The browser now notes when and where it was last tried. After five minutes, or elsewhere, it still holds up other writes, but waits for "Send it again" or "Forget it". A recovery makes
+  another federation, in which the key still counts, so the write is not simply dropped. `test_a_write_that_was_left_behind_is_sent_on_only_when_asked` shows both.
+- A link with another token, opened in the same tab, had the next try sent under that token, which may be another firm's. A write now keeps the token that it was taken up with, and the
+  page is loaded afresh: `test_an_unconfirmed_write_is_not_sent_under_another_token`.

@@ -164,6 +164,43 @@ def test_an_unconfirmed_write_outlasts_its_tab_and_a_sign_out(desk):
     expect(result(desk("b0"))).to_contain_text("Booked L1 for 08:00")
 
 
+@pytest.mark.parametrize("dock", ["later", "elsewhere"])
+def test_a_write_that_was_left_behind_is_sent_on_only_when_asked(federation, desk, facility):
+    def rename(route):
+        route.fulfill(json=federation.ask("b0", "GET /v1/status") | {"federation": "another"})
+
+    page = desk("b0")
+    page.route("**/v1/appointments", lambda route: route.abort())
+    book(page, "08:00", "1", "L1")
+    expect(result(page)).to_contain_text("Not confirmed yet")
+    page.close()
+    if facility == "later":
+        page.context.add_init_script("{ const now = Date.now; Date.now = () => now() + 86_400_000 }")
+    else:
+        page.context.route("**/v1/status", rename)
+
+    page = desk("b0")
+    settled(page)
+    page.wait_for_timeout(3000)
+    assert ours(federation, "b0", facility) == []
+    expect(result(page)).to_contain_text("Booking L1")
+    button(page, "Send it again").click()
+    expect(result(page)).to_contain_text("Booked L1 for 08:00")
+    page.context.unroute_all(behavior="wait")
+
+
+def test_an_unconfirmed_write_is_not_sent_under_another_token(federation, desk):
+    page, tokens = desk("b0"), set()
+    page.route("**/v1/appointments", lambda route: (tokens.add(route.request.headers["authorization"]), route.abort()))
+    book(page, "08:00", "1", "L1")
+    expect(result(page)).to_contain_text("Not confirmed yet")
+    # Another firm's peer is about to have this address.
+    page.route(re.compile("/v1/(?!appointments$)"), lambda route: route.abort())
+    page.evaluate("location.hash = 'token=another'")
+    page.wait_for_timeout(5000)
+    assert "Bearer another" not in tokens
+
+
 def test_a_form_books_what_it_shows(federation, desk, facility):
     page = desk("b0")
     request = hold(page, "**/v1/appointments")

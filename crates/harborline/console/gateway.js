@@ -18,8 +18,8 @@ export class Refusal extends Error {
   }
 }
 
-export async function send(path, { headers, signal = AbortSignal.timeout(ANSWER_MS_MAX), ...options } = {}) {
-  headers = { ...headers, authorization: `Bearer ${token.get()}` };
+export async function send(path, { headers, bearer = token.get(), signal = AbortSignal.timeout(ANSWER_MS_MAX), ...options } = {}) {
+  headers = { ...headers, authorization: `Bearer ${bearer}` };
   const response = await fetch(path, { ...options, headers, signal, cache: "no-store" });
   if (!response.ok) throw new Refusal(response.status, await response.json());
   return response;
@@ -33,9 +33,9 @@ export const url = (parts, ...values) => String.raw({ raw: parts }, ...values.ma
 export const explain = (error) => (error instanceof Refusal ? error.message : "Your peer does not answer.");
 
 /** However often it is sent under one `name`, a write takes effect once. */
-export async function write({ method, path, body, name }) {
+export async function write({ method, path, body, name }, bearer) {
   const headers = { "content-type": "application/json", "idempotency-key": name };
-  return (await send(path, { method, headers, body: JSON.stringify(body) })).json();
+  return (await send(path, { method, headers, bearer, body: JSON.stringify(body) })).json();
 }
 
 /** The changes after a height. `EventSource` cannot send a header, so this reads the events itself. */

@@ -25,9 +25,12 @@ function route() {
   // A browser sends no one what follows the `#`. From here on it is not in the address bar either.
   const given = new URLSearchParams(location.hash.slice(1));
   if (given.has("token")) {
+    const before = token.get();
     token.set(given.get("token"));
     given.delete("token");
     history.replaceState(null, "", `#${given}`);
+    // What the page holds was read, or typed, for whoever had the last token.
+    if (session.broker && token.get() !== before) return location.reload();
   }
   const { view, facility } = place();
   // Another window may change which facility is remembered, and this one must keep to its own.

@@ -2,14 +2,17 @@
 //
 // While one is unconfirmed no other begins in any tab, since that could give one load two doors. The browser remembers
 // it, and every tab that knows of it sends it again under its first name until it has the result. It takes effect once.
+// One that was left behind may have been booked in another way since, so only a dispatcher sends that on.
 
 import { $, fill, h, number } from "./dom.js";
-import { Refusal, explain, get, pause, url, write } from "./gateway.js";
+import { Refusal, explain, get, pause, token, url, write } from "./gateway.js";
 import { POLLED_MS, announce, follow, onChange } from "./live.js";
 import { session } from "./session.js";
 import { dayOf, exactClock, where } from "./time.js";
 
 const RETRY_MS = 2000;
+/** Longer than a try can take, with the wait that follows it in a hidden tab. */
+const LEFT_MS = 300_000;
 
 /** The write that this tab is seeing through. */
 let sending = null;
@@ -25,6 +28,14 @@ const isPending = ({ name }) => pending()?.name === name;
 /** A write that another tab has settled is still asked for here, to learn its result. One that was given up is not. */
 const isWanted = (sent) => sending === sent && (isPending(sent) || localStorage.getItem("settled") === sent.name);
 
+const noteTry = () => localStorage.setItem(`tried ${session.broker}`, JSON.stringify({ federation: session.federation, at: Date.now() }));
+
+/** Whether no tab has asked for the write for long, or it was last sent to another federation than this one. */
+function isLeft(sent) {
+  const { federation, at } = JSON.parse(localStorage.getItem(`tried ${session.broker}`)) ?? {};
+  return isPending(sent) && (federation !== session.federation || Math.abs(Date.now() - at) > LEFT_MS);
+}
+
 /**
  * `words` has what to say while `doing` it, and once it is `done`. Returns the answer, with `isSaved`, or nothing if
  * the result is not known.
@@ -33,6 +44,7 @@ export async function request(method, path, body, words) {
   resumeRequest();
   if (sending) return void $("result").querySelector("button")?.focus();
   const sent = { method, path, body, words, name: crypto.randomUUID() };
+  noteTry();
   remember(sent);
   return settle(sent, true);
 }
@@ -44,8 +56,16 @@ async function settle(sent, isFirst) {
   sending = sent;
   if (isFirst) say("", [h("b", `${sent.words.doing}…`), " Waiting for the federation to sign."]);
   else sayUnconfirmed(sent);
+  // The next token may be another firm's.
+  const bearer = token.get();
   while (isWanted(sent)) {
-    const answer = await write(sent).then(
+    if (isLeft(sent)) {
+      sayLeft(sent);
+      await pause(RETRY_MS);
+      continue;
+    }
+    if (isPending(sent)) noteTry();
+    const answer = await write(sent, bearer).then(
       (answer) => ({ result: "done", ...answer }),
       (error) => ({ result: error instanceof Refusal ? (error.body.result ?? "failed") : "unknown", message: explain(error), status: error.status }),
     );
@@ -98,6 +118,16 @@ function sayUnconfirmed(sent) {
   if ($("result").querySelector(".unconfirmed")) return;
   const said = [h("b", `Not confirmed yet. ${sent.words.doing}`), " may still be saved, so do not book elsewhere. The console keeps asking.", h("span.why")];
   say("wary.unconfirmed", said, h("button", { onclick: () => abandon(sent) }, "Stop asking"));
+}
+
+function sayLeft(sent) {
+  if ($("result").querySelector(".left")) return;
+  const said = [h("b", `Never confirmed. ${sent.words.doing}`), " was begun earlier in this browser, and may have been saved. Send it again only if it is still wanted."];
+  function resend() {
+    noteTry();
+    sayUnconfirmed(sent);
+  }
+  say("wary.left", said, [h("button", { onclick: resend }, "Send it again"), h("button", { onclick: () => abandon(sent) }, "Forget it")]);
 }
 
 function say(tone, words, button) {

@@ -3,7 +3,7 @@
 import { $, fill, h, number } from "./dom.js";
 import { explain, get, token } from "./gateway.js";
 
-export const session = { broker: null, mayWrite: false, isHalted: false, height: 0 };
+export const session = { federation: null, broker: null, mayWrite: false, isHalted: false, height: 0 };
 
 let flowing = new AbortController();
 /** Aborts when the log stalls. Reads and streams would then only wait, on the connections that the status needs. */
@@ -21,7 +21,7 @@ export async function pulse(signal) {
     const soon = AbortSignal.any([signal, AbortSignal.timeout(5000)]);
     const [status, me] = await Promise.all([get("/v1/status", soon), get("/v1/me", soon)]);
     if (session.broker && session.mayWrite !== me.may_write) location.reload();
-    Object.assign(session, { broker: me.broker, mayWrite: me.may_write, height: status.height });
+    Object.assign(session, { federation: status.federation, broker: me.broker, mayWrite: me.may_write, height: status.height });
     if (status.stuck) flowing.abort();
     else if (flowing.signal.aborted) flowing = new AbortController();
     const whose = me.name === "owner" ? ` on ${status.name}` : `, as ${me.name}`;
