@@ -15,3 +15,6 @@
 **Tests.** `tests/test_console_outages.py` and `tests/test_console_colleagues.py`, in Chromium. None silences a stream.
 
 **The cost.** One more read every 2 s while "Booked" is on screen. A read that takes over 10 s shows "Not live", and is made twice or more. On the night that a neighbouring zone puts its clocks back, a time may show an offset that it does not need.
+
+**What was tried against it.** By reading: a stall that begins or ends during a read, a hidden tab, a repeat that is out of date, and a result that two tabs learn. None showed what is not so.
+A long number in a load's details did, as [freight-at-its-edges.md](freight-at-its-edges.md) tells.

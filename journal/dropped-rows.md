@@ -11,3 +11,6 @@ Where 1 or 5 would say that nothing was saved and a row was booked, the code is 
 **Tests.** `a_quote_that_opens_a_field_must_close_it`, and the module `sheets`. The test of `book-csv` in `laptops` expected the false 1, and now expects 6 of the run that books.
 
 **The cost.** A field such as `"a"b`, which was read as `ab`, is refused.
+
+**What was tried against it.** By reading: quotes after a byte order mark, doubled, and at the file's end, and each mix of verdicts. A stray quote that a later field *ends* with, as `53"` does, is
+a sound field of several lines, and no reader can tell otherwise. The test in `laptops` still asks for one exact code of every run, and for the same rows.

@@ -7,3 +7,6 @@
 | A whole number of 21 digits in a load's details was saved rounded | It is parsed as a float | A float of 2^63 or more is refused, with the advice to quote it. Loads that were sealed before still open | `a_large_number_in_a_loads_details_is_kept_whole_or_refused` |
 
 **The cost.** One more read for a calendar of one facility. A fraction still keeps only a float's 17 digits.
+
+**What was tried against it.** A number of 18 digits was kept whole, and the console then showed it rounded, since a script's numbers have 53 bits. The console now keeps its digits:
+`test_a_long_number_in_a_loads_details_is_shown_whole`. By reading, negative and nested numbers are refused as the others are, and a move is held to the same last year as a booking.

@@ -201,6 +201,14 @@ def test_an_unconfirmed_write_is_not_sent_under_another_token(federation, desk):
     assert "Bearer another" not in tokens
 
 
+def test_a_long_number_in_a_loads_details_is_shown_whole(federation, desk, facility):
+    federation.book("b0", facility, at("08:00"), "L1", door="1", details={"sscc": 106141411234567897})
+    page = desk("b0")
+    cell(page, "08:00", "1").click()
+    expect(page.locator("#panel")).to_contain_text("Sscc")
+    assert "106141411234567897" in page.locator("#panel").inner_text()
+
+
 def test_a_form_books_what_it_shows(federation, desk, facility):
     page = desk("b0")
     request = hold(page, "**/v1/appointments")

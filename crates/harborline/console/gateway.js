@@ -25,7 +25,10 @@ export async function send(path, { headers, bearer = token.get(), signal = Abort
   return response;
 }
 
-export const get = async (path, signal) => (await send(path, { signal })).json();
+/** A load's details may have a whole number that is longer than a script's numbers are. It is kept as its digits. */
+const parse = (text) => JSON.parse(text, (_, value, read) => (Number.isInteger(value) && !Number.isSafeInteger(value) ? (read?.source ?? `about ${value}`) : value));
+
+export const get = async (path, signal) => parse(await (await send(path, { signal })).text());
 
 /** Makes a path of a template, with every value escaped. */
 export const url = (parts, ...values) => String.raw({ raw: parts }, ...values.map(encodeURIComponent));
@@ -35,7 +38,7 @@ export const explain = (error) => (error instanceof Refusal ? error.message : "Y
 /** However often it is sent under one `name`, a write takes effect once. */
 export async function write({ method, path, body, name }, bearer) {
   const headers = { "content-type": "application/json", "idempotency-key": name };
-  return (await send(path, { method, headers, bearer, body: JSON.stringify(body) })).json();
+  return parse(await (await send(path, { method, headers, bearer, body: JSON.stringify(body) })).text());
 }
 
 /** The changes after a height. `EventSource` cannot send a header, so this reads the events itself. */
@@ -53,7 +56,7 @@ export async function* changes(path, from, signal) {
     for (const lines of events.map((event) => event.split("\n"))) {
       const field = (name) => lines.find((line) => line.startsWith(`${name}: `))?.slice(name.length + 2);
       if (field("event") === "error") throw new Refusal(503, JSON.parse(field("data")));
-      if (field("event") === "changes") yield JSON.parse(field("data"));
+      if (field("event") === "changes") yield parse(field("data"));
     }
   }
 }
