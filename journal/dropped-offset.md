@@ -3,3 +3,7 @@
 `appointment book F 'tomorrow 12:00+08:00'` booked noon by the facility's clocks, whatever their offset. The text was no RFC 3339 time, so its second half was read as a time of day, and
 jiff drops an offset there. Now the offset is obeyed, on the day that "tomorrow" is at the facility, and anything else after the time is refused.
 `an_offset_after_tomorrow_is_obeyed_or_refused` shows it. It cost nothing.
+
+**What was tried against it.** `'tomorrow 14:00-15:00'`, which anyone would type for an hour's appointment, was now obeyed as an offset of -15:00, and booked 23:00 in Chicago. With a date it always
+had been. A time without seconds that is followed by a later one is refused, unless that is the facility's own offset, when both readings start alike. The error says how to mean either.
+`a_stretch_of_time_is_not_read_as_a_time_and_an_offset` shows it. A stretch across midnight, such as `23:00-01:00`, cannot be told from an offset, and is read as one.

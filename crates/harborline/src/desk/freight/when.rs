@@ -36,15 +36,27 @@ pub fn day_here(text: &str) -> Result<String> {
     day(text, || Ok(TimeZone::system()))
 }
 
+/// Whether `text` ends as `14:00-15:00` does, which jiff would read as 14:00 at an offset of -15:00.
+fn may_be_range(text: &str) -> bool {
+    let ends = text.rsplit([' ', 'T']).next().and_then(|time| time.split_once('-'));
+    ends.is_some_and(|(from, to)| from.len() == to.len() && from < to)
+}
+
 /// A time with an offset stands. A day and a time of day are read by the clocks of `zone`.
 pub fn start(text: &str, zone: impl FnOnce() -> Result<TimeZone>) -> Result<String> {
-    if text.parse::<Timestamp>().is_ok() {
+    let is_range = may_be_range(text);
+    if text.parse::<Timestamp>().is_ok() && !is_range {
         return Ok(text.to_owned());
     }
     let malformed = || format!("{text:?} is not a time, as in '2027-01-04 08:00' or 'tomorrow 08:00'");
     let ((date, time), zone) = (text.split_once([' ', 'T']).with_context(malformed)?, zone()?);
     let date: Date = day(date, || Ok(zone.clone()))?.parse().ok().with_context(malformed)?;
     if let Ok(instant) = format!("{date}T{time}").parse::<Timestamp>() {
+        ensure!(
+            !is_range || time.parse::<Time>().is_ok_and(|time| time == zone.to_datetime(instant).time()),
+            "{text:?} may mean from one time to another. Give the start alone, and its length with --minutes. If that \
+             is an offset, give the seconds too, as in 04:00:00-05:00"
+        );
         return Ok(instant.display_with_offset(zone.to_offset(instant)).to_string());
     }
     // jiff would read a time of day, and drop whatever follows it.
@@ -64,11 +76,22 @@ mod tests {
     fn a_time_that_the_clocks_skip_or_repeat_needs_its_offset() {
         let start = |text| start(text, || Ok(TimeZone::get("America/Chicago")?)).ok();
         assert_eq!(start("2027-07-05 08:00").unwrap(), "2027-07-05T08:00:00-05:00");
-        assert_eq!(start("2027-11-07T01:30-06:00").unwrap(), "2027-11-07T01:30-06:00");
+        assert_eq!(start("2027-11-07T01:30-06:00").unwrap(), "2027-11-07T01:30:00-06:00");
         assert!(start("tomorrow 09:00[Asia/Tokyo]").is_none());
         assert_eq!(
             [start("2027-11-07 01:30"), start("2027-03-14 02:30"), start("08:00")],
             [None, None, None]
         );
+    }
+
+    #[test]
+    fn a_stretch_of_time_is_not_read_as_a_time_and_an_offset() {
+        let start = |text| start(text, || Ok(TimeZone::get("America/Chicago")?)).ok();
+        for stretch in ["tomorrow 14:00-15:00", "2027-07-05 09:00-10:00", "2027-07-05 0900-1030"] {
+            assert_eq!(start(stretch), None, "{stretch}");
+        }
+        for time in ["2027-07-05 04:00-05:00", "2027-07-05 09:00-04:00", "2027-07-05 09:00:00-10:00"] {
+            assert!(start(time).is_some(), "{time}");
+        }
     }
 }
