@@ -4,7 +4,6 @@ import re
 from contextlib import suppress
 
 import pytest
-from conftest import KnownIssue, known_issue
 from console import LAG_MS, close_door, edit, go, hold, ours, settled
 from playwright.sync_api import expect
 from test_console import DAY, PATIENCE_MS, at, book, browser, button, cell, desk, facility, field, result, size, visit  # noqa: F401
@@ -227,7 +226,6 @@ def test_a_form_books_what_it_shows(federation, desk, facility):
     assert ours(federation, "b0", facility)[1]["details"] == {"notes": "Keep at -18 C"}
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue)
 def test_only_those_named_are_stranded(federation, desk, facility):
     federation.book("b0", facility, at("08:00"), "L1", door="1")
     page = desk("b3")
@@ -238,11 +236,9 @@ def test_only_those_named_are_stranded(federation, desk, facility):
     federation.book("b1", facility, at("12:00"), "L2", door="1")
     button(page, "Save, and strand them").click()
     settled(page)
-    with known_issue():
-        assert not ours(federation, "b1", facility)[0]["stranded"] or "b1" in result(page).inner_text(), result(page).inner_text()
+    assert not ours(federation, "b1", facility)[0]["stranded"] or "b1" in result(page).inner_text(), result(page).inner_text()
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue)
 def test_a_door_that_is_lost_is_not_shown_as_booked(federation, desk, facility):
     federation.book("b0", facility, at("08:00"), "L-lost", 30, door="1")
     page = desk("b0")
@@ -251,8 +247,7 @@ def test_a_door_that_is_lost_is_not_shown_as_booked(federation, desk, facility):
     for minute in ["00", "15"]:
         federation.run("delete", f"facility/{facility}/{DAY}T14:{minute}Z 1")
     federation.book("b1", facility, at("08:00"), "L2", door="1")
-    with known_issue():
-        expect(page.locator("#view li", has_text="L-lost").filter(has_not=page.locator(".bad"))).to_have_count(0, timeout=LAG_MS)
+    expect(page.locator("#view li", has_text="L-lost").filter(has_not=page.locator(".bad"))).to_have_count(0, timeout=LAG_MS)
 
 
 def test_booked_goes_though_the_tab_was_long_hidden(federation, desk, facility):

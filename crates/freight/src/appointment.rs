@@ -38,7 +38,8 @@ pub struct Appointment {
     pub state: State,
     /// 0 when it is booked, and one more with each move and with its cancellation.
     pub sequence: u32,
-    /// In a listing or a look-up, why the facility's present plan no longer allows the appointment.
+    /// In a listing or a look-up, why the appointment must be moved: its facility's plan no longer allows it, or its
+    /// door has been lost.
     pub stranded: Option<String>,
 }
 
@@ -230,7 +231,7 @@ impl Freight {
         Ok(placed.iter().zip(loads).map(|(each, load)| each.record.clone().show(load)).collect())
     }
 
-    /// The same, with each appointment to come held to its facility's present plan.
+    /// The same, with each appointment to come held to its facility's present plan and to its cells.
     async fn check_and_open(&self, placed: &[Placed], since: Height) -> Result<Vec<Appointment>, Error> {
         let facilities: BTreeMap<_, _> =
             placed.iter().map(|each| (keys::plan(&each.facility), &each.facility)).collect();
@@ -238,15 +239,37 @@ impl Freight {
         let plans: BTreeMap<_, _> = (facilities.values().zip(rows))
             .filter_map(|(id, row)| Some((id.folded(), Published::parse(id, row?)?)))
             .collect();
+        let now = self.now();
+        let is_to_come = |each: &&Placed| each.record.state == State::Booked && each.span.end > now;
+        let lost = self.lost(placed.iter().filter(is_to_come), since).await?;
         let mut appointments = self.open_all(placed, since).await?;
         for (appointment, each) in appointments.iter_mut().zip(placed) {
-            if appointment.state == State::Booked && each.span.end > self.now() {
+            if is_to_come(&each) {
                 appointment.stranded = match plans.get(each.facility.folded()) {
+                    _ if lost.contains(&each.id) => {
+                        Some(format!("door {} is no longer held for it", each.door))
+                    }
                     Some(published) => published.schedule.strands(&each.door, each.span),
                     None => Some(format!("{} no longer has a usable plan", each.facility)),
                 };
             }
         }
         Ok(appointments)
+    }
+
+    /// Those of `placed` that lack a cell at `height`, which is where their records were read. A raw write of this
+    /// broker's, or of a steward's, can take one.
+    async fn lost(&self, placed: impl Iterator<Item = &Placed>, height: Height) -> Result<Vec<Id>, Error> {
+        let (ids, cells): (Vec<_>, Vec<_>) =
+            placed.flat_map(|each| each.cells().into_iter().map(|cell| (each.id, cell))).unzip();
+        if cells.is_empty() {
+            return Ok(Vec::new());
+        }
+        let read = self.client().get_at(&cells, height).await?;
+        let held = ids.into_iter().zip(&read.rows);
+        Ok(held
+            .filter(|(id, cell)| !cell.row().is_some_and(|row| self.holds(row, *id)))
+            .map(|(id, _)| id)
+            .collect())
     }
 }

@@ -45,6 +45,12 @@ impl Error {
         }
     }
 
+    /// The ending of an edit that is saved, and whose answer would leave out `what`. It must not read as "nothing
+    /// changed", and the same edit made again gives the whole answer.
+    pub(crate) fn unlisted(what: &str) -> Self {
+        client::Error::unsettled(format!("the edit is saved, but {what} could not be listed")).into()
+    }
+
     /// What a request key's row keeps of this refusal. That is in the clear, and must fit in a value.
     pub(crate) fn into_stored(mut self) -> String {
         if let Self::Strands(stranded) = &mut self {

@@ -142,9 +142,8 @@ impl Freight {
             ..Facility::new(&checked, self.broker_name().into(), height.0)
         };
         if stranding == Stranding::Allow {
-            // The plan is saved, so a failure here must not read as "nothing changed". The day's view shows the same.
-            let at = At::AtLeast(height);
-            facility.stranded = self.stranded(&checked, &checked, at, |_| true).await.unwrap_or_default();
+            let stranded = self.stranded(&checked, &checked, At::AtLeast(height), |_| true).await;
+            facility.stranded = stranded.map_err(|_| Error::unlisted("the appointments that it strands"))?;
         }
         Ok(saved.with(facility))
     }

@@ -194,17 +194,20 @@ impl Freight {
         let request = (replaces.qualify("put trailer"), which.key.as_str(), pallets);
         let saved = self.write(&request, request_key, std::slice::from_ref(&which.key), body).await?;
         let ((trailer, free), height) = (saved.value.clone(), saved.height.unwrap_or_default());
-        // The run is saved, so failing to list its bookings must not read as "nothing changed".
-        let run = self.at_least(height).trailer(&trailer, day).await.unwrap_or_else(|_| TrailerRun {
-            height: height.0,
-            trailer,
-            day: day.to_owned(),
-            owner: self.broker_name().into(),
-            pallets,
-            free,
-            bookings: Vec::new(),
-            version: height.0,
-        });
+        let run = match self.at_least(height).trailer(&trailer, day).await {
+            Ok(run) => run,
+            Err(_) if free < pallets => return Err(Error::unlisted("the run's bookings")),
+            Err(_) => TrailerRun {
+                height: height.0,
+                trailer,
+                day: day.to_owned(),
+                owner: self.broker_name().into(),
+                pallets,
+                free,
+                bookings: Vec::new(),
+                version: height.0,
+            },
+        };
         Ok(saved.with(run))
     }
 

@@ -49,7 +49,7 @@ function describe(appointment, sequence) {
       ...detailsIn(appointment),
       ["Id", h("code", id)],
     ]),
-    stranded && h("p.note.bad", `The facility's plan no longer allows this: ${stranded}. Move or cancel it.`),
+    stranded && h("p.note.bad", `This appointment no longer stands: ${stranded}. Move or cancel it.`),
     isBooked && session.mayWrite && actions(appointment, sequence),
   ];
 }

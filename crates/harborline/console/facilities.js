@@ -103,5 +103,7 @@ function openEditor(old) {
     h("div.row", writeButton("Save"), h("button", { type: "button", onclick: () => (old ? openFacility(old.id) : closePanel()) }, "Discard")),
     asked,
   );
+  // Those who were named are stranded by the plan as it was sent, and another may strand others.
+  content.addEventListener("input", () => fill(asked));
   openPanel(content);
 }

@@ -97,9 +97,11 @@ function abandon(sent) {
 }
 
 function conclude(answer, { path, words }) {
-  const [{ result, height, appointment }, isSaved] = [answer, ["booked", "done"].includes(answer.result)];
+  const [{ result, height, appointment, stranded }, isSaved] = [answer, ["booked", "done"].includes(answer.result)];
   if (isSaved) {
-    say("good", [h("b", words.done), appointment && ` ${appointment.sequence ? "to" : "for"} ${where(appointment)}`, ".", height && ` Certified in block ${number(height)}.`]);
+    // A door may have been booked since the owner was told whom the edit would strand.
+    const strands = stranded?.map(({ holder, door, start }) => `${holder} at ${exactClock(start)} on ${dayOf(start)}, door ${door}`).join("; ");
+    say("good", [h("b", words.done), appointment && ` ${appointment.sequence ? "to" : "for"} ${where(appointment)}`, ".", height && ` Certified in block ${number(height)}.`, strands && ` Stranded: ${strands}.`]);
     // The answer to a repeat tells of a time that may be long past, and its dispatcher has yet to hear of it.
     const outdated = answer.repeat ? () => say("wary", `${words.done}, but it has been changed or given up since.`) : clearResult;
     const { space } = answer;

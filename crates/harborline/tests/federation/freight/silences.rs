@@ -61,23 +61,21 @@ impl Transport for Failing {
 
 #[test]
 fn an_edit_that_strands_an_appointment_does_not_answer_that_it_stranded_none() {
-    may_fail("it names no one", || {
-        Runtime::new().unwrap().block_on(async {
-            let federation = Federation::start("");
-            federation.peers[0].expect(200, "PUT /v1/facilities/F", plan(&["A"]));
-            federation.peers[1].appoint(wish("F", "08:00", 60, "L1"));
-            federation.settle();
-            let config = Config { patience: Duration::from_secs(10), ..federation.client_config() };
-            let client = Client::connect_through(config, |network| Failing(network, false.into())).unwrap();
-            let (_, owner) = federation.program(&client, 0).await;
-            let without_a = serde_json::from_value(plan(&["B"])).unwrap();
-            if let Ok(saved) =
-                owner.put_facility("F", &without_a, freight::Replaces::Any, Stranding::Allow, None).await
-            {
-                assert_eq!(saved.value.stranded.len(), 1, "it names no one: {}", json!(saved.value));
-            }
-        })
-    });
+    Runtime::new().unwrap().block_on(async {
+        let federation = Federation::start("");
+        federation.peers[0].expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+        federation.peers[1].appoint(wish("F", "08:00", 60, "L1"));
+        federation.settle();
+        let config = Config { patience: Duration::from_secs(10), ..federation.client_config() };
+        let client = Client::connect_through(config, |network| Failing(network, false.into())).unwrap();
+        let (_, owner) = federation.program(&client, 0).await;
+        let without_a = serde_json::from_value(plan(&["B"])).unwrap();
+        if let Ok(saved) =
+            owner.put_facility("F", &without_a, freight::Replaces::Any, Stranding::Allow, None).await
+        {
+            assert_eq!(saved.value.stranded.len(), 1, "it names no one: {}", json!(saved.value));
+        }
+    })
 }
 
 #[test]

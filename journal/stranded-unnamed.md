@@ -1,0 +1,11 @@
+# Appointments that were stranded, and not named
+
+| how it showed | the cause | the fix | the test |
+| --- | --- | --- | --- |
+| An edit with `strand` answered that it had stranded no one, and a resized run that it had no bookings | The listing after the write had failed, and an empty list stood in for it | The answer is "unknown", and says that the edit is saved and what could not be listed. The same edit, sent again, gives the list | `an_edit_that_strands_an_appointment_does_not_answer_that_it_stranded_none` |
+| "Save, and strand them" stranded one who had booked after the owner was asked | The console dropped the answer's list | It shows the list, and the button goes when the form is changed | `test_only_those_named_are_stranded` |
+| An appointment whose cells had been deleted, and booked by a rival, was shown as booked | A record was held to the plan, and never to its cells | The cells of appointments to come are read at the record's height, and one that lacks any is `stranded` | `test_a_door_that_is_lost_is_not_shown_as_booked` |
+
+To list inside the transaction would make the edit depend on the whole folder, and `strand` is the owner's way past a rival who keeps writing there. A list made before it would miss a booking that races it.
+
+**The cost.** A listing or a look-up of appointments to come takes one more round trip, with a key for each cell. A booking takes none.
