@@ -3,10 +3,11 @@
 //! A record is written in the same transaction as the appointment's cells, and a copy of the record goes in the
 //! folder of the appointment's day. A cancelled appointment keeps its record.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use client::At;
 use futures::future::try_join_all;
+use jiff::ToSpan;
 use jiff::civil::Date;
 use proofs::provenance::ReceiptFile;
 use proofs::row::Row;
@@ -99,9 +100,12 @@ pub struct Placed {
     pub facility: Name,
     pub door: Name,
     pub span: Span,
-    /// By the facility's clocks.
+    /// The day that it is filed under, by the clocks that the facility had when the record was written.
     pub day: Date,
 }
+
+/// The usable plans of some facilities, by their folded ids.
+type Plans = BTreeMap<String, Published>;
 
 impl Record {
     pub fn show(self, load: Option<Load>) -> Appointment {
@@ -131,6 +135,12 @@ impl Placed {
     /// Refuses a move or a cancellation that was decided on at another `sequence`.
     pub fn check_sequence(&self, read: Option<u32>) -> Result<(), Error> {
         Replaces::sequence(read).check(Some(self.record.sequence.into()), &format!("appointment {}", self.id))
+    }
+
+    /// The day on which it starts, by its facility's present clocks.
+    fn day_by(&self, plans: &Plans) -> Date {
+        let plan = plans.get(self.facility.folded());
+        plan.map_or(self.day, |published| self.span.start.wall_clock(&published.schedule.zone).date())
     }
 
     pub fn cells(&self) -> Vec<Key> {
@@ -167,21 +177,31 @@ impl Freight {
                 }
             }
         };
+        // A record is filed by the clocks that its facility had then, and two zones may be 26 hours apart.
+        let around = |day: Date| (-2..=2).filter_map(move |more: i32| day.checked_add(more.days()).ok());
+        let filed = Vec::from_iter(days.iter().copied().flat_map(around).collect::<BTreeSet<_>>());
         let (first, later) =
-            days.split_first().ok_or_else(|| Error::Invalid("name at least one day".into()))?;
+            filed.split_first().ok_or_else(|| Error::Invalid("name at least one day".into()))?;
         let (mut placed, height) = list(*first, At::AtLeast(self.floor())).await?;
         for some in later.chunks(DAYS_AT_ONCE) {
             let listed = try_join_all(some.iter().map(|day| list(*day, At::Exactly(height)))).await?;
             placed.extend(listed.into_iter().flat_map(|(more, _)| more));
         }
+        let plans = self.plans_of(&placed, height).await?;
+        placed.retain(|each| days.contains(&each.day_by(&plans)));
         placed.sort_by_key(|each| (each.span.start, each.cells().first().cloned()));
-        Ok(Appointments { height: height.0, appointments: self.check_and_open(&placed, height).await? })
+        Ok(Appointments {
+            height: height.0,
+            appointments: self.check_and_open(&placed, &plans, height).await?,
+        })
     }
 
     /// One of this broker's appointments, which may have been cancelled.
     pub async fn appointment(&self, id: &str) -> Result<Appointment, Error> {
         let (placed, height) = self.placed(id).await?;
-        Ok(self.check_and_open(&[placed], height).await?.remove(0))
+        let placed = &[placed];
+        let plans = self.plans_of(placed, height).await?;
+        Ok(self.check_and_open(placed, &plans, height).await?.remove(0))
     }
 
     pub(crate) async fn placed(&self, id: &str) -> Result<(Placed, Height), Error> {
@@ -231,21 +251,33 @@ impl Freight {
         Ok(placed.iter().zip(loads).map(|(each, load)| each.record.clone().show(load)).collect())
     }
 
-    /// The same, with each appointment to come held to its facility's present plan and to its cells.
-    async fn check_and_open(&self, placed: &[Placed], since: Height) -> Result<Vec<Appointment>, Error> {
+    async fn plans_of(&self, placed: &[Placed], since: Height) -> Result<Plans, Error> {
         let facilities: BTreeMap<_, _> =
             placed.iter().map(|each| (keys::plan(&each.facility), &each.facility)).collect();
         let rows = self.rows(&Vec::from_iter(facilities.keys().cloned()), since).await?;
-        let plans: BTreeMap<_, _> = (facilities.values().zip(rows))
-            .filter_map(|(id, row)| Some((id.folded(), Published::parse(id, row?)?)))
-            .collect();
+        Ok((facilities.values().zip(rows))
+            .filter_map(|(id, row)| Some((id.folded().to_owned(), Published::parse(id, row?)?)))
+            .collect())
+    }
+
+    /// Each record with its load, by its facility's present clocks. One to come is held to the plan and to its cells.
+    async fn check_and_open(
+        &self,
+        placed: &[Placed],
+        plans: &Plans,
+        since: Height,
+    ) -> Result<Vec<Appointment>, Error> {
         let now = self.now();
         let is_to_come = |each: &&Placed| each.record.state == State::Booked && each.span.end > now;
         let lost = self.lost(placed.iter().filter(is_to_come), since).await?;
         let mut appointments = self.open_all(placed, since).await?;
         for (appointment, each) in appointments.iter_mut().zip(placed) {
+            let plan = plans.get(each.facility.folded());
+            if let Some(published) = plan {
+                appointment.start = each.span.start.in_zone(&published.schedule.zone);
+            }
             if is_to_come(&each) {
-                appointment.stranded = match plans.get(each.facility.folded()) {
+                appointment.stranded = match plan {
                     _ if lost.contains(&each.id) => {
                         Some(format!("door {} is no longer held for it", each.door))
                     }

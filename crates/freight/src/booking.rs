@@ -312,8 +312,9 @@ impl Freight {
             });
             holders.insert(holding.holder);
         }
-        let (_, first) =
-            words.into_iter().min_by_key(|(is_rivals, _)| *is_rivals).expect("some cell is held");
+        // A modified owner can say that the cells to come have another length, and then none is understood.
+        let first = words.into_iter().min_by_key(|(is_rivals, _)| *is_rivals);
+        let first = first.map_or("the door is held".into(), |(_, words)| words);
         let why =
             if candidates.doors.len() > 1 { format!("every door is taken, and {first}") } else { first };
         Ok(Taken::new(why, holders))

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use client::{At, Tx};
+use jiff::tz::TimeZone;
 use proofs::row::Row;
 use proofs::{Height, PeerKey};
 use serde::{Deserialize, Serialize};
@@ -16,6 +17,9 @@ use crate::plan::{Schedule, is_title};
 use crate::time::{Minute, Span};
 use crate::version::version_of;
 use crate::{Closure, Error, Freight, Holding, Hours, Plan, Replaces, Saved, keys};
+
+/// A plan must fit in a value, so it keeps only its newest changes of a cell's length.
+const RECUTS_MAX: usize = 32;
 
 /// A facility's plan, with its id and its owner.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -67,6 +71,9 @@ struct StoredPlan {
     /// The owner's first public sealing key, in hex.
     seal_to: String,
     plan: Plan,
+    /// The schedule's `recuts`, oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    recuts: Vec<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -88,8 +95,10 @@ impl Published {
     pub fn parse(id: &Name, row: Row) -> Option<Self> {
         let stored: StoredPlan = from_row(&row)?;
         let spelled = Name::new("facility", &stored.id).ok().filter(|spelled| spelled == id)?;
-        let schedule = Arc::new(Schedule::new(spelled, stored.plan).ok()?);
-        Some(Self { schedule, seal_to: parse_recipient(&stored.seal_to)?, row })
+        let mut schedule = Schedule::new(spelled, stored.plan).ok()?;
+        let recuts = stored.recuts.iter().take(RECUTS_MAX).map(|recut| Minute::parse(recut).ok());
+        schedule.recuts = recuts.collect::<Option<_>>()?;
+        Some(Self { schedule: Arc::new(schedule), seal_to: parse_recipient(&stored.seal_to)?, row })
     }
 }
 
@@ -125,12 +134,23 @@ impl Freight {
             replaces.check(rows[0].as_ref().map(version_of), &format!("facility {id}"))?;
             let old = rows[0].clone().and_then(|row| Published::parse(id, row)).map(|old| old.schedule);
             let new = Schedule::new(old.as_ref().map_or(id, |old| &old.id).clone(), plan.clone())?;
+            let mut recuts = Vec::new();
             if let Some(old) = &old {
+                recuts.clone_from(&old.recuts);
                 self.check_edit(&tx, old, &new, stranding).await?;
+                if old.cell_minutes() != new.cell_minutes() {
+                    // The check has found no appointment from here on.
+                    recuts.push(self.future(old).start);
+                }
             }
+            let newest = &recuts[recuts.len().saturating_sub(RECUTS_MAX)..];
+            let recuts = newest.iter().map(|recut| recut.in_zone(&TimeZone::UTC)).collect();
             let (id, Plan { name, time_zone, .. }) = (new.id.to_string(), new.plan.clone());
             let seal_to = self.keyring().first().to_string();
-            tx.put(places[0].clone(), to_value(&StoredPlan { id: id.clone(), seal_to, plan: new.plan })?);
+            tx.put(
+                places[0].clone(),
+                to_value(&StoredPlan { id: id.clone(), seal_to, plan: new.plan, recuts })?,
+            );
             tx.put(places[1].clone(), to_value(&StoredEntry { id: id.clone(), name, time_zone })?);
             Ok(vec![id])
         };

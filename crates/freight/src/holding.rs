@@ -42,13 +42,13 @@ pub struct Stretch {
 
 /// Joins cells into stretches, in order of start. `rows` are in the order of their keys.
 pub fn stretches<'a>(schedule: &Schedule, rows: impl IntoIterator<Item = &'a Row>) -> Vec<Stretch> {
-    let cell_minutes = schedule.cell_minutes();
     let (mut stretches, mut last_at_door) = (Vec::<Stretch>::new(), std::collections::HashMap::new());
     for row in rows {
-        let cell = keys::parse_cell(&schedule.id, &row.key);
-        let Some((door, start)) = cell.filter(|(_, start)| start.floor(cell_minutes) == *start) else {
+        let Some((door, start)) = keys::parse_cell(&schedule.id, &row.key) else { continue };
+        let cell_minutes = schedule.cell_minutes_at(start);
+        if start.floor(cell_minutes) != start {
             continue;
-        };
+        }
         let (holder, id) = (row.writer.broker, row.value.as_ref().and_then(Id::held_in));
         let (span, last) = (Span::new(start, cell_minutes), last_at_door.get(door.folded()));
         match last.and_then(|last: &usize| stretches.get_mut(*last)) {

@@ -83,6 +83,8 @@ pub struct Schedule {
     /// From Monday on: when each stretch opens and closes, in minutes after midnight.
     hours: Vec<Vec<(u32, u32)>>,
     closures: Vec<(Span, Option<Name>)>,
+    /// When the length of a cell has changed, from 5 minutes to 15 or back. The cells before each were left as they were.
+    pub recuts: Vec<Minute>,
 }
 
 /// Every time zone's offset is a multiple of a quarter of an hour, so every facility's slots are whole cells.
@@ -172,7 +174,13 @@ impl Schedule {
             plan.closures.iter().map(|each| each.parse(&zone, &doors)).collect::<Result<_, _>>()?;
         plan.doors = doors.iter().map(Name::to_string).collect();
         plan.time_zone = zone.iana_name().unwrap_or_default().to_owned();
-        Ok(Self { id, plan, zone, doors, hours, closures })
+        Ok(Self { id, plan, zone, doors, hours, closures, recuts: Vec::new() })
+    }
+
+    /// How long a cell is that starts at `start`.
+    pub fn cell_minutes_at(&self, start: Minute) -> u32 {
+        let is_as_now = self.recuts.iter().filter(|recut| start < **recut).count().is_multiple_of(2);
+        if is_as_now == (self.cell_minutes() == 15) { 15 } else { 5 }
     }
 
     pub fn cell_minutes(&self) -> u32 {

@@ -18,7 +18,6 @@ fn an_offset_after_tomorrow_is_obeyed_or_refused() {
 }
 
 #[test]
-#[should_panic(expected = "the holder's list and the facility's differ")]
 fn an_appointment_is_listed_by_its_facilitys_clocks_after_the_time_zone_is_put_right() {
     let federation = Federation::start("");
     let [owner, acme, ..] = &federation.peers[..] else { panic!() };
@@ -41,7 +40,6 @@ fn an_appointment_is_listed_by_its_facilitys_clocks_after_the_time_zone_is_put_r
 }
 
 #[test]
-#[should_panic(expected = "the past has changed")]
 fn a_past_day_still_shows_its_appointments_after_the_slot_length_changes() {
     let federation = Federation::start("");
     let [owner, acme, ..] = &federation.peers[..] else { panic!() };
