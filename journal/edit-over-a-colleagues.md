@@ -17,5 +17,8 @@ never refused for its own change.
 there, as before.
 
 **What was tried against it.** A cancellation named no version, so one that was slow, or was sent again, gave up the door that a colleague had moved the load to meanwhile. It now names the
-`sequence` too: `test_a_cancellation_keeps_an_appointment_that_a_colleague_has_moved`. By reading, these hold: a change and its reversal raise the version, two edits in one block conflict
-on the row that both read, and a repeat under a key answers with the version of its own write, so an edit that builds on that answer is refused if a colleague came between.
+`sequence` too: `test_a_cancellation_keeps_an_appointment_that_a_colleague_has_moved`. By reading, these hold: a change and its reversal raise the version, and two edits in one block conflict
+on the row that both read.
+
+The freight recorder found that a resize, sent again under its key, answered with the version of a colleague's later resize, so that an edit which built on that answer undid the colleague's.
+An edit's answer now has its own version: `a_repeat_does_not_answer_with_the_version_of_a_colleagues_later_edit`.

@@ -37,7 +37,8 @@ pub struct TrailerRun {
     /// How many of the pallets are unsold.
     pub free: u16,
     pub bookings: Vec<Space>,
-    /// What a change of the run's size `replaces`. Bookings leave it as it is.
+    /// What a change of the run's size `replaces`. Bookings leave it as it is. In the answer to a change, it is that
+    /// change's own.
     pub version: u64,
 }
 
@@ -195,7 +196,8 @@ impl Freight {
         let saved = self.write(&request, request_key, std::slice::from_ref(&which.key), body).await?;
         let ((trailer, free), height) = (saved.value.clone(), saved.height.unwrap_or_default());
         let run = match self.at_least(height).trailer(&trailer, day).await {
-            Ok(run) => run,
+            // The run may have been resized since, and an edit that builds on this answer must not undo that.
+            Ok(run) => TrailerRun { version: height.0, ..run },
             Err(_) if free < pallets => return Err(Error::unlisted("the run's bookings")),
             Err(_) => TrailerRun {
                 height: height.0,

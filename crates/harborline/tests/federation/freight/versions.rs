@@ -68,3 +68,20 @@ fn a_move_or_a_cancellation_of_an_appointment_that_has_moved_since_it_was_read_i
         acme.expect(200, &format!("DELETE /v1/appointments/{id}?replaces=1"), json!(null));
     }
 }
+
+#[test]
+fn a_repeat_does_not_answer_with_the_version_of_a_colleagues_later_edit() {
+    let federation = Federation::start("");
+    let owner = &federation.peers[0];
+    for (path, own, colleagues) in [
+        ("/v1/facilities/F".to_owned(), plan(&["A"]), plan(&["B"])),
+        (format!("/v1/trailers/T/{DAY}"), json!({"pallets": 10}), json!({"pallets": 20})),
+    ] {
+        let request = format!("PUT {path}");
+        let version =
+            || owner.ask(&request, &[("idempotency-key", &path)], &own.to_string()).1["version"].as_u64();
+        let first = version().unwrap();
+        owner.expect(200, &request, colleagues);
+        assert_eq!(version(), Some(first), "{path}");
+    }
+}
