@@ -4,7 +4,6 @@ import re
 from contextlib import suppress
 
 import pytest
-from conftest import KnownIssue, known_issue
 from console import LAG_MS, close_door, edit, go, hold, ours, settled
 from playwright.sync_api import expect
 from test_console import DAY, PATIENCE_MS, at, book, browser, button, cell, desk, facility, field, result, size, visit  # noqa: F401
@@ -46,6 +45,27 @@ def test_a_move_keeps_a_colleagues_new_length(federation, desk, facility):
         button(page, "Move it").click()
         settled(page)
     assert (ours(federation, "b0", facility)[0]["minutes"], "From 08:00" in said) == (180, False)
+
+
+def test_a_cancellation_keeps_an_appointment_that_a_colleague_has_moved(federation, desk, facility):
+    id = federation.book("b0", facility, at("08:00"), "L1", door="1")
+    page = desk("b0")
+
+    def cancel():
+        button(page, "Cancel appointment…").click()
+        button(page, "Cancel it").click()
+
+    cell(page, "08:00", "1").click()
+    request = hold(page, f"**/v1/appointments/{id}*", "DELETE")
+    cancel()
+    request()
+    federation.ask("b0", f"POST /v1/appointments/{id}/move", {"start": at("14:00")})
+    request().continue_()
+    settled(page)
+    assert [each["start"] for each in ours(federation, "b0", facility)] == [at("14:00")], result(page).inner_text()
+    expect(page.locator("#panel")).to_contain_text("14:00 for 1 h")
+    cancel()
+    expect(result(page)).to_contain_text("Cancelled L1")
 
 
 def test_an_offer_does_not_resize_a_colleagues_run(federation, desk):
@@ -143,6 +163,51 @@ def test_an_unconfirmed_write_outlasts_its_tab_and_a_sign_out(desk):
     expect(result(desk("b0"))).to_contain_text("Booked L1 for 08:00")
 
 
+@pytest.mark.parametrize("dock", ["later", "elsewhere"])
+def test_a_write_that_was_left_behind_is_sent_on_only_when_asked(federation, desk, facility):
+    def rename(route):
+        route.fulfill(json=federation.ask("b0", "GET /v1/status") | {"federation": "another"})
+
+    page = desk("b0")
+    page.route("**/v1/appointments", lambda route: route.abort())
+    book(page, "08:00", "1", "L1")
+    expect(result(page)).to_contain_text("Not confirmed yet")
+    page.close()
+    if facility == "later":
+        page.context.add_init_script("{ const now = Date.now; Date.now = () => now() + 86_400_000 }")
+    else:
+        page.context.route("**/v1/status", rename)
+
+    page = desk("b0")
+    settled(page)
+    page.wait_for_timeout(3000)
+    assert ours(federation, "b0", facility) == []
+    expect(result(page)).to_contain_text("Booking L1")
+    button(page, "Send it again").click()
+    expect(result(page)).to_contain_text("Booked L1 for 08:00")
+    page.context.unroute_all(behavior="wait")
+
+
+def test_an_unconfirmed_write_is_not_sent_under_another_token(federation, desk):
+    page, tokens = desk("b0"), set()
+    page.route("**/v1/appointments", lambda route: (tokens.add(route.request.headers["authorization"]), route.abort()))
+    book(page, "08:00", "1", "L1")
+    expect(result(page)).to_contain_text("Not confirmed yet")
+    # Another firm's peer is about to have this address.
+    page.route(re.compile("/v1/(?!appointments$)"), lambda route: route.abort())
+    page.evaluate("location.hash = 'token=another'")
+    page.wait_for_timeout(5000)
+    assert "Bearer another" not in tokens
+
+
+def test_a_long_number_in_a_loads_details_is_shown_whole(federation, desk, facility):
+    federation.book("b0", facility, at("08:00"), "L1", door="1", details={"sscc": 106141411234567897})
+    page = desk("b0")
+    cell(page, "08:00", "1").click()
+    expect(page.locator("#panel")).to_contain_text("Sscc")
+    assert "106141411234567897" in page.locator("#panel").inner_text()
+
+
 def test_a_form_books_what_it_shows(federation, desk, facility):
     page = desk("b0")
     request = hold(page, "**/v1/appointments")
@@ -161,7 +226,6 @@ def test_a_form_books_what_it_shows(federation, desk, facility):
     assert ours(federation, "b0", facility)[1]["details"] == {"notes": "Keep at -18 C"}
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue)
 def test_only_those_named_are_stranded(federation, desk, facility):
     federation.book("b0", facility, at("08:00"), "L1", door="1")
     page = desk("b3")
@@ -172,11 +236,9 @@ def test_only_those_named_are_stranded(federation, desk, facility):
     federation.book("b1", facility, at("12:00"), "L2", door="1")
     button(page, "Save, and strand them").click()
     settled(page)
-    with known_issue():
-        assert not ours(federation, "b1", facility)[0]["stranded"] or "b1" in result(page).inner_text(), result(page).inner_text()
+    assert not ours(federation, "b1", facility)[0]["stranded"] or "b1" in result(page).inner_text(), result(page).inner_text()
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue)
 def test_a_door_that_is_lost_is_not_shown_as_booked(federation, desk, facility):
     federation.book("b0", facility, at("08:00"), "L-lost", 30, door="1")
     page = desk("b0")
@@ -185,8 +247,7 @@ def test_a_door_that_is_lost_is_not_shown_as_booked(federation, desk, facility):
     for minute in ["00", "15"]:
         federation.run("delete", f"facility/{facility}/{DAY}T14:{minute}Z 1")
     federation.book("b1", facility, at("08:00"), "L2", door="1")
-    with known_issue():
-        expect(page.locator("#view li", has_text="L-lost").filter(has_not=page.locator(".bad"))).to_have_count(0, timeout=LAG_MS)
+    expect(page.locator("#view li", has_text="L-lost").filter(has_not=page.locator(".bad"))).to_have_count(0, timeout=LAG_MS)
 
 
 def test_booked_goes_though_the_tab_was_long_hidden(federation, desk, facility):

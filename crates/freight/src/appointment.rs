@@ -3,10 +3,11 @@
 //! A record is written in the same transaction as the appointment's cells, and a copy of the record goes in the
 //! folder of the appointment's day. A cancelled appointment keeps its record.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use client::At;
 use futures::future::try_join_all;
+use jiff::ToSpan;
 use jiff::civil::Date;
 use proofs::provenance::ReceiptFile;
 use proofs::row::Row;
@@ -20,7 +21,7 @@ use crate::freight::from_row;
 use crate::load::Load;
 use crate::name::{Id, Name};
 use crate::time::{DAY_MINUTES, Minute, Span, parse_day};
-use crate::{Details, Error, Freight, keys};
+use crate::{Details, Error, Freight, Replaces, keys};
 
 /// One of this broker's appointments.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -38,7 +39,8 @@ pub struct Appointment {
     pub state: State,
     /// 0 when it is booked, and one more with each move and with its cancellation.
     pub sequence: u32,
-    /// In a listing or a look-up, why the facility's present plan no longer allows the appointment.
+    /// In a listing or a look-up, why the appointment must be moved: its facility's plan no longer allows it, or its
+    /// door has been lost.
     pub stranded: Option<String>,
 }
 
@@ -98,9 +100,12 @@ pub struct Placed {
     pub facility: Name,
     pub door: Name,
     pub span: Span,
-    /// By the facility's clocks.
+    /// The day that it is filed under, by the clocks that the facility had when the record was written.
     pub day: Date,
 }
+
+/// The usable plans of some facilities, by their folded ids.
+type Plans = BTreeMap<String, Published>;
 
 impl Record {
     pub fn show(self, load: Option<Load>) -> Appointment {
@@ -125,6 +130,17 @@ impl Placed {
             day: parse_day(record.start.get(..10)?).ok()?,
             record,
         })
+    }
+
+    /// Refuses a move or a cancellation that was decided on at another `sequence`.
+    pub fn check_sequence(&self, read: Option<u32>) -> Result<(), Error> {
+        Replaces::sequence(read).check(Some(self.record.sequence.into()), &format!("appointment {}", self.id))
+    }
+
+    /// The day on which it starts, by its facility's present clocks.
+    fn day_by(&self, plans: &Plans) -> Date {
+        let plan = plans.get(self.facility.folded());
+        plan.map_or(self.day, |published| self.span.start.wall_clock(&published.schedule.zone).date())
     }
 
     pub fn cells(&self) -> Vec<Key> {
@@ -161,21 +177,31 @@ impl Freight {
                 }
             }
         };
+        // A record is filed by the clocks that its facility had then, and two zones may be 26 hours apart.
+        let around = |day: Date| (-2..=2).filter_map(move |more: i32| day.checked_add(more.days()).ok());
+        let filed = Vec::from_iter(days.iter().copied().flat_map(around).collect::<BTreeSet<_>>());
         let (first, later) =
-            days.split_first().ok_or_else(|| Error::Invalid("name at least one day".into()))?;
+            filed.split_first().ok_or_else(|| Error::Invalid("name at least one day".into()))?;
         let (mut placed, height) = list(*first, At::AtLeast(self.floor())).await?;
         for some in later.chunks(DAYS_AT_ONCE) {
             let listed = try_join_all(some.iter().map(|day| list(*day, At::Exactly(height)))).await?;
             placed.extend(listed.into_iter().flat_map(|(more, _)| more));
         }
+        let plans = self.plans_of(&placed, height).await?;
+        placed.retain(|each| days.contains(&each.day_by(&plans)));
         placed.sort_by_key(|each| (each.span.start, each.cells().first().cloned()));
-        Ok(Appointments { height: height.0, appointments: self.check_and_open(&placed, height).await? })
+        Ok(Appointments {
+            height: height.0,
+            appointments: self.check_and_open(&placed, &plans, height).await?,
+        })
     }
 
     /// One of this broker's appointments, which may have been cancelled.
     pub async fn appointment(&self, id: &str) -> Result<Appointment, Error> {
         let (placed, height) = self.placed(id).await?;
-        Ok(self.check_and_open(&[placed], height).await?.remove(0))
+        let placed = &[placed];
+        let plans = self.plans_of(placed, height).await?;
+        Ok(self.check_and_open(placed, &plans, height).await?.remove(0))
     }
 
     pub(crate) async fn placed(&self, id: &str) -> Result<(Placed, Height), Error> {
@@ -228,23 +254,57 @@ impl Freight {
         Ok(placed.iter().zip(loads).map(|(each, load)| each.record.clone().show(load)).collect())
     }
 
-    /// The same, with each appointment to come held to its facility's present plan.
-    async fn check_and_open(&self, placed: &[Placed], since: Height) -> Result<Vec<Appointment>, Error> {
+    async fn plans_of(&self, placed: &[Placed], since: Height) -> Result<Plans, Error> {
         let facilities: BTreeMap<_, _> =
             placed.iter().map(|each| (keys::plan(&each.facility), &each.facility)).collect();
         let rows = self.rows(&Vec::from_iter(facilities.keys().cloned()), since).await?;
-        let plans: BTreeMap<_, _> = (facilities.values().zip(rows))
-            .filter_map(|(id, row)| Some((id.folded(), Published::parse(id, row?)?)))
-            .collect();
+        Ok((facilities.values().zip(rows))
+            .filter_map(|(id, row)| Some((id.folded().to_owned(), Published::parse(id, row?)?)))
+            .collect())
+    }
+
+    /// Each record with its load, by its facility's present clocks. One to come is held to the plan and to its cells.
+    async fn check_and_open(
+        &self,
+        placed: &[Placed],
+        plans: &Plans,
+        since: Height,
+    ) -> Result<Vec<Appointment>, Error> {
+        let now = self.now();
+        let is_to_come = |each: &&Placed| each.record.state == State::Booked && each.span.end > now;
+        let lost = self.lost(placed.iter().filter(is_to_come), since).await?;
         let mut appointments = self.open_all(placed, since).await?;
         for (appointment, each) in appointments.iter_mut().zip(placed) {
-            if appointment.state == State::Booked && each.span.end > self.now() {
-                appointment.stranded = match plans.get(each.facility.folded()) {
+            let plan = plans.get(each.facility.folded());
+            if let Some(published) = plan {
+                appointment.start = each.span.start.in_zone(&published.schedule.zone);
+            }
+            if is_to_come(&each) {
+                appointment.stranded = match plan {
+                    _ if lost.contains(&each.id) => {
+                        Some(format!("door {} is no longer held for it", each.door))
+                    }
                     Some(published) => published.schedule.strands(&each.door, each.span),
                     None => Some(format!("{} no longer has a usable plan", each.facility)),
                 };
             }
         }
         Ok(appointments)
+    }
+
+    /// Those of `placed` that lack a cell at `height`, which is where their records were read. A raw write of this
+    /// broker's, or of a steward's, can take one.
+    async fn lost(&self, placed: impl Iterator<Item = &Placed>, height: Height) -> Result<Vec<Id>, Error> {
+        let (ids, cells): (Vec<_>, Vec<_>) =
+            placed.flat_map(|each| each.cells().into_iter().map(|cell| (each.id, cell))).unzip();
+        if cells.is_empty() {
+            return Ok(Vec::new());
+        }
+        let read = self.client().get_at(&cells, height).await?;
+        let held = ids.into_iter().zip(&read.rows);
+        Ok(held
+            .filter(|(id, cell)| !cell.row().is_some_and(|row| self.holds(row, *id)))
+            .map(|(id, _)| id)
+            .collect())
     }
 }

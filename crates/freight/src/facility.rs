@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use client::{At, Tx};
+use jiff::tz::TimeZone;
 use proofs::Height;
 use proofs::row::Row;
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,9 @@ use crate::plan::{Schedule, is_title};
 use crate::time::{Minute, Span};
 use crate::version::version_of;
 use crate::{Closure, Error, Freight, Holding, Hours, Plan, Replaces, Saved, keys};
+
+/// A plan must fit in a value, so it keeps only its newest changes of a cell's length.
+const RECUTS_MAX: usize = 32;
 
 /// A facility's plan, with its id and its owner.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -64,6 +68,9 @@ pub enum Stranding {
 struct StoredPlan {
     id: String,
     plan: Plan,
+    /// The schedule's `recuts`, oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    recuts: Vec<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -84,8 +91,10 @@ impl Published {
     pub fn parse(id: &Name, row: Row) -> Option<Self> {
         let stored: StoredPlan = from_row(&row)?;
         let spelled = Name::new("facility", &stored.id).ok().filter(|spelled| spelled == id)?;
-        let schedule = Arc::new(Schedule::new(spelled, stored.plan).ok()?);
-        Some(Self { schedule, row })
+        let mut schedule = Schedule::new(spelled, stored.plan).ok()?;
+        let recuts = stored.recuts.iter().take(RECUTS_MAX).map(|recut| Minute::parse(recut).ok());
+        schedule.recuts = recuts.collect::<Option<_>>()?;
+        Some(Self { schedule: Arc::new(schedule), row })
     }
 }
 
@@ -121,11 +130,19 @@ impl Freight {
             replaces.check(rows[0].as_ref().map(version_of), &format!("facility {id}"))?;
             let old = rows[0].clone().and_then(|row| Published::parse(id, row)).map(|old| old.schedule);
             let new = Schedule::new(old.as_ref().map_or(id, |old| &old.id).clone(), plan.clone())?;
+            let mut recuts = Vec::new();
             if let Some(old) = &old {
+                recuts.clone_from(&old.recuts);
                 self.check_edit(&tx, old, &new, stranding).await?;
+                if old.cell_minutes() != new.cell_minutes() {
+                    // The check has found no appointment from here on.
+                    recuts.push(self.future(old).start);
+                }
             }
+            let newest = &recuts[recuts.len().saturating_sub(RECUTS_MAX)..];
+            let recuts = newest.iter().map(|recut| recut.in_zone(&TimeZone::UTC)).collect();
             let (id, Plan { name, time_zone, .. }) = (new.id.to_string(), new.plan.clone());
-            tx.put(places[0].clone(), to_value(&StoredPlan { id: id.clone(), plan: new.plan })?);
+            tx.put(places[0].clone(), to_value(&StoredPlan { id: id.clone(), plan: new.plan, recuts })?);
             tx.put(places[1].clone(), to_value(&StoredEntry { id: id.clone(), name, time_zone })?);
             Ok(vec![id])
         };
@@ -137,9 +154,8 @@ impl Freight {
             ..Facility::new(&checked, self.broker_name().into(), height.0)
         };
         if stranding == Stranding::Allow {
-            // The plan is saved, so a failure here must not read as "nothing changed". The day's view shows the same.
-            let at = At::AtLeast(height);
-            facility.stranded = self.stranded(&checked, &checked, at, |_| true).await.unwrap_or_default();
+            let stranded = self.stranded(&checked, &checked, At::AtLeast(height), |_| true).await;
+            facility.stranded = stranded.map_err(|_| Error::unlisted("the appointments that it strands"))?;
         }
         Ok(saved.with(facility))
     }

@@ -34,7 +34,7 @@ fn a_confirmed_appointment_is_not_said_not_to_exist_by_one_who_is_cut_off() {
             let (_, freight) = federation.program(&Client::connect(config).unwrap(), 1).await;
             let answers = [
                 freight.appointment(&id).await.map(drop),
-                freight.cancel(&id, Some("L1 off")).await.map(drop),
+                freight.cancel(&id, None, Some("L1 off")).await.map(drop),
             ];
             assert!(!answers.iter().any(|answer| matches!(answer, Err(Error::NotFound(_)))), "{answers:?}");
         })
@@ -61,23 +61,21 @@ impl Transport for Failing {
 
 #[test]
 fn an_edit_that_strands_an_appointment_does_not_answer_that_it_stranded_none() {
-    may_fail("it names no one", || {
-        Runtime::new().unwrap().block_on(async {
-            let federation = Federation::start("");
-            federation.peers[0].expect(200, "PUT /v1/facilities/F", plan(&["A"]));
-            federation.peers[1].appoint(wish("F", "08:00", 60, "L1"));
-            federation.settle();
-            let config = Config { patience: Duration::from_secs(10), ..federation.client_config() };
-            let client = Client::connect_through(config, |network| Failing(network, false.into())).unwrap();
-            let (_, owner) = federation.program(&client, 0).await;
-            let without_a = serde_json::from_value(plan(&["B"])).unwrap();
-            if let Ok(saved) =
-                owner.put_facility("F", &without_a, freight::Replaces::Any, Stranding::Allow, None).await
-            {
-                assert_eq!(saved.value.stranded.len(), 1, "it names no one: {}", json!(saved.value));
-            }
-        })
-    });
+    Runtime::new().unwrap().block_on(async {
+        let federation = Federation::start("");
+        federation.peers[0].expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+        federation.peers[1].appoint(wish("F", "08:00", 60, "L1"));
+        federation.settle();
+        let config = Config { patience: Duration::from_secs(10), ..federation.client_config() };
+        let client = Client::connect_through(config, |network| Failing(network, false.into())).unwrap();
+        let (_, owner) = federation.program(&client, 0).await;
+        let without_a = serde_json::from_value(plan(&["B"])).unwrap();
+        if let Ok(saved) =
+            owner.put_facility("F", &without_a, freight::Replaces::Any, Stranding::Allow, None).await
+        {
+            assert_eq!(saved.value.stranded.len(), 1, "it names no one: {}", json!(saved.value));
+        }
+    })
 }
 
 #[test]
