@@ -93,7 +93,11 @@ impl Shelf for Disk {
 
 impl Stopped {
     fn new() -> Self {
-        let (mut log, mut coded) = (Log::default(), Vec::new());
+        Self::of(Log::default())
+    }
+
+    fn of(mut log: Log) -> Self {
+        let mut coded = Vec::new();
         for _ in 0..12 {
             let ran = log.decide(&log.traffic());
             log.push(ran.block);
@@ -337,4 +341,21 @@ fn genesis_alone_leads_to_every_old_block_and_no_liar_leads_elsewhere() {
         assert_eq!(trail.end().unwrap().0.id(), old.log.block(wanted).state.id);
     }
     assert!(Trail::new(&genesis, &Leaves::default(), Height(13), Part::Header).is_none());
+}
+
+#[test]
+fn a_survivor_that_claims_more_pieces_than_its_stake_gives_hides_no_lost_shard() {
+    let mut old = Stopped::of(Log::new(found(&[(1, 1); 8], settings())));
+    let (ann, bob) = (old.salvage(0, 9, 9, 0..20, &[]), old.salvage(1, 9, 9, 25..50, &[]));
+    let cat = old.salvage(2, 9, 9, 50..75, &[]);
+    // Its pieces are those of other blocks, and it has twice as many as are its due.
+    old.coded.rotate_left(1);
+    let liar = old.salvage(3, 9, 9, 100..150, &[]);
+    let names_shards = |salvages: &[Salvage]| {
+        let losses = old.remains(salvages).losses(&old.successor(salvages));
+        losses.iter().any(|loss| matches!(loss, Loss::Shards(_)))
+    };
+    assert!(!names_shards(&[bob, cat, liar.clone()]));
+    assert!(names_shards(std::slice::from_ref(&ann)));
+    assert!(names_shards(&[ann, liar]), "one survivor's word hid the loss");
 }

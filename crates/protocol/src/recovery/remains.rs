@@ -6,7 +6,7 @@ use std::sync::Arc;
 use proofs::bundle::Bundle;
 use proofs::certificate::BlockId;
 use proofs::codec::List;
-use proofs::committee::{Committee, ONE_HONEST};
+use proofs::committee::{Committee, ONE_HONEST, SEATS};
 use proofs::genesis::{BadGenesis, Founding, Settings};
 use proofs::pieces::{Coded, Gathered, PIECES_NEEDED, Share};
 use proofs::pool::Pool;
@@ -163,9 +163,14 @@ impl Remains {
     /// All that is lost, or may be, if `successor` is accepted.
     pub fn losses(&self, successor: &Genesis) -> Vec<Loss> {
         // Only the members of the first pool are sure to be asked for their pieces.
-        let asked = self.inventories.iter().filter(|(peer, _)| successor.pool().find(peer).is_some());
+        let (pool, registry) = (successor.pool(), &self.kept.registry);
+        let broker = |peer| Some(pool.member(pool.find(peer)?).broker);
+        let asked = self.inventories.iter().filter_map(|(peer, inventory)| Some((broker(peer)?, inventory)));
+        let total: u64 = registry.line().iter().map(|each| u64::from(each.stake)).sum();
+        let stake = |broker| registry.broker(broker).map_or(0, |broker| u64::from(broker.stake));
+        let due = |broker| (stake(broker) * SEATS as u64).div_ceil(total.max(1)) as usize;
         let handed = self.handed.iter().filter(|(_, handed)| *handed != Handed::Lost);
-        let stock = Stock::new(asked.map(|(_, inventory)| inventory), handed.map(|(block, _)| block.height));
+        let stock = Stock::new(asked, handed.map(|(block, _)| block.height), due);
         let shards = self.kept.table.shards().all().filter(|shard| !self.keeps(*shard, successor, &stock));
         let shards = Vec::from_iter(shards);
         let losses = [
