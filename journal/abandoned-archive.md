@@ -32,6 +32,16 @@ Salvages are of version 3, and making one reads the peer's whole archive once. A
 count towards `archive_megabytes`. An old header takes up to one round trip for each doubling of its distance from the recovery, each with eight peers.
 A keeper that needs a lost block goes on asking eight peers a second for it, and likewise for up to seven more.
 
+## Tried against it
+
+- **A salvage that lists pieces which it lacks.** One member of the first pool could claim them all, and the draft then named no lost shard. A broker is now believed for only as many
+  places as its stake gives it, so survivors with under a quarter of the stake must accept a loss that may not be one. The test is `a_survivor_that_claims_more_pieces_than_its_stake_gives_hides_no_lost_shard`.
+  Within its due a liar is still believed, as a keeper is about its own shard. A proof would not help, since it could prove its pieces and then withhold them.
+- **A salvage with very many stretches that overlap.** Adding them up took time with the square of their number. It is one sweep now: `a_hundred_thousand_stretches_that_overlap_do_not_hang_a_draft`.
+- **The console** showed an error in place of an old appointment's history and receipt, since it asked who had signed the block. It now does without that:
+  `test_an_appointment_from_before_a_recovery_shows_its_history_and_its_receipt`.
+- By reading, these held: a false leaf or piece on a trail, ids across two recoveries, a snapshot from the second of three federations, a watch that meets a lost block, and a key that is not enrolled.
+
 ## What is left
 
 The old archive is not audited or repaired. Rows stop depending on it once their shard has a new snapshot, but old histories and receipts last only while 50 pieces do.

@@ -20,3 +20,7 @@ Nothing. The genesis file is smaller.
 ## Turned down
 
 Dropping a request when its digest changes. That cures the one symptom, and leaves peers acting on vaults that are not their federation's.
+
+## Tried against it
+
+By reading: each shard's last snapshot is taken from the registry before its vaults are cleared, and a second recovery keeps the first one's if there is no newer.

@@ -22,3 +22,8 @@ The test is `a_shard_that_was_quiet_across_a_recovery_comes_back_from_its_snapsh
 ## What it costs
 
 A shard's first snapshot after a recovery may wait for a fold. Any quiet shard now rebuilds fewer blocks after it is restored.
+
+## Tried against it
+
+By reading: a keeper passes over blocks only on the word of an entry that a certified header has, only if that has no unfolded run, and only as its chain restarts at that entry's fold.
+A chain that had passed over a run would not hash to the next certified head.

@@ -558,3 +558,23 @@ def test_the_demo_stays_up_and_its_consoles_show_the_race(visit, tmp_path):
         link = next(line.split()[-1] for line in demo.stdout if "http://" in line)
         expect(cell(visit(link), "08:.0", "3A").filter(has_text="L10")).to_be_visible()
     assert (demo.returncode, list(tmp_path.iterdir())) == (0, [])
+
+
+def test_an_appointment_from_before_a_recovery_shows_its_history_and_its_receipt(visit, tmp_path):
+    federation = Federation(tmp_path / "federation")
+    with running("dev", "--dir", federation.folder) as dev:
+        assert any(line.startswith("ready") for line in dev.stdout)
+        federation.add_facility("b0", "F")
+        federation.book("b0", "F", at("08:00"), "L1", door="1")
+    federation.run("dev", "recover")
+    with running("dev", "--dir", federation.folder) as dev:
+        assert any(line.startswith("ready") for line in dev.stdout)
+        page = visit(federation.run("console", "--facility", "F", "--day", DAY))
+        cell(page, "08:00", "1").click()
+        page.get_by_text("History and receipt").click()
+        story = page.locator("#panel details")
+        expect(story.get_by_role("button")).to_be_visible()
+        assert "Booked for 08:00" in story.inner_text()
+        with page.expect_download() as receipt:
+            button(page, "Save the receipt.").click()
+        assert at("08:00") in federation.run("verify", receipt.value.path(), "--genesis", federation.folder / "genesis")

@@ -19,7 +19,8 @@ export function story({ id }) {
 async function tell(id) {
   const { revisions, height } = await get(url`/v1/appointments/${id}/history`);
   if (!revisions.length) return h("p.quiet", "It has not changed since the federation was founded.");
-  const block = await get(`/v1/blocks/${revisions.at(-1).height}`);
+  // The seats that signed a block from before a recovery are not on record.
+  const block = await get(`/v1/blocks/${revisions.at(-1).height}`).catch((error) => (error.status === 404 ? null : Promise.reject(error)));
   const line = ({ appointment, time, height }) => {
     const deed = appointment.state === "cancelled" ? [h("b", "Cancelled")] : [h("b", appointment.sequence ? "Moved" : "Booked"), appointment.sequence ? " to " : " for ", where(appointment)];
     return h("li", h("div", deed), h("div.quiet", `${moment(time)}, block ${number(height)}`));
@@ -27,8 +28,8 @@ async function tell(id) {
   return [
     h("ul.plain", revisions.map(line).reverse()),
     h("p.quiet", `Nothing is left out: that is proved up to block ${number(height)}.`),
-    h("p", `${block.signed_seats} of the ${block.seats.length} seats drawn from all the brokers signed the last change. It takes ${QUORUM}, and then it cannot be erased.`),
-    seatDots(block),
+    block && h("p", `${block.signed_seats} of the ${block.seats.length} seats drawn from all the brokers signed the last change. It takes ${QUORUM}, and then it cannot be erased.`),
+    block && seatDots(block),
     receipt(id),
   ];
 }
