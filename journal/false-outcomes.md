@@ -17,4 +17,8 @@ To put the height first would have caught a ticket that is cut short, and not on
 that asks `Question::Inherited`, and the client checks it against the id that genesis names. That costs a new question and answer, and up to 65 blocks fetched for a ticket.
 The tests are `after_a_recovery_a_program_settles_old_tickets_without_a_gateway` and Python's `test_a_ticket_from_before_a_recovery_is_settled`.
 
-**Tried against it,** by reading: a write that is written over later in its own block still counts as a change, and a keyed answer shows only the ticket of a transaction that ended as its request did.
+**From another log.** A federation that was founded on an export called the ticket of an imported booking "not saved, and it never will be", since the transaction was in none of its own blocks.
+A ticket now names its federation, in eight more digits, and one of another log is unknown. The test is `a_federation_that_imported_a_booking_does_not_disown_its_ticket`.
+
+**Tried against it,** by reading: a ticket whose window spans two recoveries, or has a block that is lost or was not handed on, is found or stays undecided. A read from before a recovery cannot commit after it.
+Also, a write that is written over later in its own block still counts as a change, and a keyed answer shows only the ticket of a transaction that ended as its request did.

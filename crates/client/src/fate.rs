@@ -9,7 +9,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use proofs::outcome::{Receipt, Searched};
 use proofs::transaction::{Offer, Part, Read, TransactionId, WINDOW_BLOCKS};
-use proofs::{Hash, Height, Key};
+use proofs::{FederationId, Genesis, Hash, Height, Key};
 use protocol::message::{Answer, Cannot, Question};
 use tokio::time::Instant;
 
@@ -24,6 +24,8 @@ use crate::{At, Client, Error, Trouble};
 pub struct Ticket {
     pub id: TransactionId,
     pub read_height: Height,
+    /// The start of the id of the federation that it was sent to.
+    pub federation: u32,
 }
 
 #[derive(Clone, Debug)]
@@ -41,15 +43,25 @@ pub enum Fate {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadTicket {
-    #[error(
-        "a ticket is a transaction's id, a height and eight digits, with '@' between them: copy all of it"
-    )]
+    #[error("a ticket is a transaction's id, a height and 16 digits, with '@' between them: copy all of it")]
     Malformed,
     #[error("that ticket is mistyped or cut short, since its last digits do not fit the rest: copy it again")]
     Mistyped,
 }
 
 impl Ticket {
+    pub fn new(federation: FederationId, id: TransactionId, read_height: Height) -> Self {
+        let [a, b, c, d, ..] = federation.0.0;
+        Self { id, read_height, federation: u32::from_be_bytes([a, b, c, d]) }
+    }
+
+    /// Whether it was sent to this log. Another's transaction is in none of the blocks, though its rows may have been
+    /// imported.
+    pub fn is_of(&self, genesis: &Genesis) -> bool {
+        let mut federations = genesis.lineage().map(|(id, _)| id).chain([genesis.id()]);
+        federations.any(|federation| Self::new(federation, self.id, self.read_height) == *self)
+    }
+
     /// The last height at which it can commit.
     pub fn last_height(&self) -> Height {
         self.read_height.plus(WINDOW_BLOCKS + 1)
@@ -59,8 +71,8 @@ impl Ticket {
 impl fmt::Display for Ticket {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         // With one wrong digit it would name another transaction, which can be proved never to have been saved.
-        let check = Hash::of("ticket", &(self.id, self.read_height));
-        write!(f, "{}@{}@{}", self.id, self.read_height, &check.to_string()[..8])
+        let check = Hash::of("ticket", &(self.id, self.read_height, self.federation));
+        write!(f, "{}@{}@{:08x}{}", self.id, self.read_height, self.federation, &check.to_string()[..8])
     }
 }
 
@@ -68,9 +80,13 @@ impl FromStr for Ticket {
     type Err = BadTicket;
 
     fn from_str(text: &str) -> Result<Self, BadTicket> {
-        let [id, height, _] = Vec::from_iter(text.split('@'))[..] else { return Err(BadTicket::Malformed) };
+        let [id, height, digits] = Vec::from_iter(text.split('@'))[..] else {
+            return Err(BadTicket::Malformed);
+        };
         let (id, height) = id.parse().ok().zip(height.parse().ok()).ok_or(BadTicket::Malformed)?;
-        let ticket = Self { id: TransactionId(id), read_height: Height(height) };
+        let federation = digits.get(..8).and_then(|start| u32::from_str_radix(start, 16).ok());
+        let federation = federation.ok_or(BadTicket::Mistyped)?;
+        let ticket = Self { id: TransactionId(id), read_height: Height(height), federation };
         if ticket.to_string().eq_ignore_ascii_case(text) { Ok(ticket) } else { Err(BadTicket::Mistyped) }
     }
 }
@@ -97,9 +113,12 @@ impl Doubt {
 
 impl Client {
     /// Proves what became of a transaction, however long ago it was sent. One that is in no block yet, and whose
-    /// window is still open, is undecided.
+    /// window is still open, is undecided. So is one that was sent to another log.
     pub async fn look_up(&self, ticket: Ticket) -> Result<Fate, Error> {
         let (core, deadline) = (&self.core, self.core.deadline());
+        if !ticket.is_of(self.genesis()) {
+            return Err(Error::Undecided { ticket });
+        }
         if ticket.read_height < core.settings().origin {
             return core.search_inherited(ticket, deadline).await.ok_or(Error::Undecided { ticket });
         }

@@ -72,7 +72,8 @@ impl Broker {
         let read_height = core.latest(deadline).await?.height;
         let offer = Offer::to_act(core.nonce(), read_height, action);
         let signed = offer.sign(self.client.genesis().id(), &self.pen.secret)?;
-        let doubt = Doubt { ticket: Ticket { id: signed.id(), read_height }, absent_through: core.height() };
+        let ticket = Ticket::new(core.config.genesis.id(), signed.id(), read_height);
+        let doubt = Doubt { ticket, absent_through: core.height() };
         let (fate, _) = core.see_through(&signed, doubt, true, deadline).await;
         committed(fate, &offer, doubt.ticket)
     }

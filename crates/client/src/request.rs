@@ -192,7 +192,8 @@ impl<'a> Request<'a> {
         }
         let (sent, read_height) = (Instant::now(), offer.read_height);
         // Its nonce is new, so it cannot be in any block that is certified already.
-        let doubt = Doubt { ticket: Ticket { id: signed.id(), read_height }, absent_through: core.height() };
+        let ticket = Ticket::new(core.config.genesis.id(), signed.id(), read_height);
+        let doubt = Doubt { ticket, absent_through: core.height() };
         // A caller whose abort is final gets it certified, even if a batcher could see it coming.
         let (fate, answered) = core
             .see_through(&signed, doubt, !self.retries, deadline.max(sent + core.config.patience / 4))

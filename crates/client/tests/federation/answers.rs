@@ -193,7 +193,7 @@ async fn a_liar_that_is_always_busy_cannot_keep_a_lookup_from_the_pieces() {
 #[tokio::test(start_paused = true)]
 async fn nor_can_one_that_alone_remembers_and_gives_a_block_at_a_time() {
     let federation = Federation::start().await;
-    let ticket = Ticket { id: TransactionId(Hash::ZERO), read_height: Height(2) };
+    let ticket = Ticket::new(federation.genesis.id(), TransactionId(Hash::ZERO), Height(2));
     federation.reach(ticket.last_height()).await;
     let (client, wire) = federation.client();
     client.latest().await.unwrap();

@@ -9,7 +9,8 @@ use crate::harness::{Federation, PEERS, booking, root_of, spoil};
 
 #[test]
 fn a_ticket_that_is_cut_short_or_mistyped_is_refused() {
-    let ticket = Ticket { id: TransactionId(Hash::of("id", &7u8)), read_height: Height(1234) };
+    let ticket =
+        Ticket { id: TransactionId(Hash::of("id", &7u8)), read_height: Height(1234), federation: 0xabc };
     let whole = ticket.to_string();
     assert_eq!(whole.parse(), Ok(ticket));
     for place in 0..whole.len() {

@@ -121,6 +121,11 @@ pub async fn outcome(State(gateway): Shared, Path(ticket): Path<String>) -> Repl
         BadTicket::Malformed => Refusal::bad(why),
         BadTicket::Mistyped => Refusal(StatusCode::CONFLICT, why.to_string()),
     })?;
+    if !ticket.is_of(&gateway.config.genesis) {
+        let words = "Not known: that ticket is of another federation, such as one that this was restored from. \
+            Read the key.";
+        return Ok(Json(Answer::unknown(words.into())));
+    }
     let is_inherited = ticket.read_height < gateway.config.genesis.federation().settings.origin;
     let fate = if is_inherited {
         inherited_fate(&gateway, ticket).await

@@ -139,6 +139,23 @@ async fn after_a_recovery_a_program_settles_old_tickets_without_a_gateway() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_federation_that_imported_a_booking_does_not_disown_its_ticket() {
+    let old = Federation::start("--peers 2 --shards 2");
+    let ticket: Ticket = old.peers[0].book(SLOT, "L1")["ticket"].as_str().unwrap().parse().unwrap();
+    old.run("export snapshot").says(0, "");
+    let heir = Federation::start(&format!("--shards 2 --import {}", old.path("snapshot").display()));
+    while heir.peers[0].put(json!({"dock/busy": "work"}))["height"].as_u64() <= Some(ticket.last_height().0) {
+    }
+    heir.run(&format!("get {SLOT}")).says(0, "L1");
+    heir.run(&format!("outcome {ticket}")).says(4, "another federation");
+
+    let genesis = Genesis::from_file(&fs::read(heir.path("genesis")).unwrap()).unwrap();
+    let reader = Some(SecretKey::from_seed(heir.peers[0].secret("identity")));
+    let client = Client::connect(Config { reader, ..Config::new(genesis.into()) }).unwrap();
+    assert_eq!(client.look_up(ticket).await.err(), Some(client::Error::Undecided { ticket }));
+}
+
 #[test]
 fn a_listing_and_a_watch_say_that_they_leave_out_the_folders_beneath() {
     let federation = Federation::start("");

@@ -128,8 +128,11 @@ fn brokers_with_two_thirds_of_the_stake_recover_every_confirmed_booking_and_fewe
         &outcome(booked["ticket"].as_str().unwrap()),
         json!({"outcome": "committed", "root": booked["root"]}),
     );
-    let never_sent =
-        client::Ticket { id: TransactionId(proofs::Hash::ZERO), read_height: proofs::Height(start) };
+    let never_sent = client::Ticket {
+        id: TransactionId(proofs::Hash::ZERO),
+        read_height: proofs::Height(start),
+        ..booked["ticket"].as_str().unwrap().parse().unwrap()
+    };
     has(&outcome(&never_sent.to_string()), json!({"result": "failed"}));
     // The new window knows nothing of the old log's writes, so it must not judge a read from then.
     let stale = left[1].transact(&(start + 20).into(), &[SLOT], json!({SLOT: "load L3"}));
