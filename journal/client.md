@@ -28,9 +28,9 @@ meanwhile, and a fork can extend an earlier header as well as the log does. That
 ## The header on disk
 
 A report waits until the file holds its height. Writing behind would be faster and would break promise 3 after a
-crash. The file has two slots, so a write is one `fdatasync` where a rename needs two, and one write a block serves
+crash. The file has two slots, which are written and synced in turn, and one write a block serves
 every caller. A booking's read is not reported, so only its receipt waits. If the disk fails, reads fail, but a
-receipt is still returned. A bit that flips in the newer slot takes a restarted client back by one write.
+receipt is still returned.
 
 ## Choosing peers
 

@@ -283,7 +283,7 @@ def test_a_result_waits_for_one_who_looked_away(federation, desk, facility):
 def test_an_appointment_comes_back_after_one_refusal(federation, desk, facility):
     id = federation.book("b0", facility, at("08:00"), "L1", door="1")
     page = desk("b0")
-    page.route(f"**/v1/appointments/{id}", lambda route: route.fulfill(status=404, json={"error": "b0 has no appointment"}), times=1)
+    page.route(f"**/v1/appointments/{id}?*", lambda route: route.fulfill(status=404, json={"error": "b0 has no appointment"}), times=1)
     cell(page, "08:00", "1").click()
     expect(page.locator("#panel")).to_contain_text("b0 has no appointment")
     expect(page.locator("#panel")).to_contain_text("08:00 for 1 h", timeout=2 * LAG_MS)

@@ -118,7 +118,11 @@ class Broker:
         return self._core.height()
 
     def get(self, key: str, *, min_height: int = 0) -> Row | None:
-        """The key's newest value. That it has none is proved too."""
+        """The key's newest value. That it has none is proved too.
+
+        It reflects every write that was confirmed before this call, which takes a block to prove. With a
+        `min_height` it is of that height or a later one, and is answered at once, also while the log is stalled.
+        """
         return next(iter(_rows(self._core.get([key], min_height, False))), None)
 
     def list(self, folder: str, *, min_height: int = 0) -> Rows:

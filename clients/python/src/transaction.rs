@@ -50,10 +50,11 @@ pub fn run(waiter: Waiter, request: Request, has_key: bool, body: &Bound<PyAny>)
         match waiter.wait(py, step)? {
             Step::Attempt(tx, answer) => {
                 let result = attempt(waiter, tx, has_key, body).or_else(|raised| {
-                    if !has_key || !raised.is_instance_of::<PyException>(py) {
+                    if !raised.is_instance_of::<PyException>(py) {
                         return Err(raised);
                     }
-                    // Other brokers can read what is stored, so the exception's own words are left out.
+                    // A refusal may rest on an old read, so the client decides whether it stands. Other brokers can read
+                    // what is stored, so the exception's own words are left out.
                     let class = raised.get_type(py).name()?;
                     let refusal =
                         Error::Declined(format!("Nothing changed: this request's function raised {class}."));
@@ -73,7 +74,7 @@ pub fn run(waiter: Waiter, request: Request, has_key: bool, body: &Bound<PyAny>)
 }
 
 /// A failed read goes back to the client, which knows whether it may pass. Under a request key so does whatever the
-/// body raises after one, since that must not be stored as a refusal. Any other exception ends the request.
+/// body raises after one, since that must not be stored as a refusal. Any other exception is the body's refusal.
 fn attempt(waiter: Waiter, tx: Tx, has_key: bool, body: &Bound<PyAny>) -> PyResult<Result<Vec<u8>, Error>> {
     let py = body.py();
     let transaction = Bound::new(py, Transaction { waiter, tx: Some(tx).into(), failure: None.into() })?;

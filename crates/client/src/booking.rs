@@ -1,20 +1,14 @@
 //! What brokers ask for: to book, move and release slots, to add to counters, and to write rows.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::OptionFuture;
 use proofs::row::Row;
 use proofs::transaction::{CHOICES_MAX, Read};
 use proofs::{Height, Key, Position, Value};
-use protocol::consensus::{BLOCK_GAP, CLOCK_SKEW_MAX};
-use tokio::time::Instant;
 
 use crate::{Broker, Done, Error, Request, Tx};
-
-/// How long peers get to show a height that a caller has seen elsewhere.
-const REACH_TIME_MAX: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, BorshSerialize)]
 pub struct Booking {
@@ -39,7 +33,7 @@ pub struct Won {
 pub enum Booked {
     /// A place in [`Booking::any_of`].
     Choice(usize),
-    /// No choice was free, and nothing has changed. Without a request key, that is as of the height that was read.
+    /// No choice was free, and nothing has changed.
     Taken,
     /// The broker no longer has all of [`Booking::replaces`], and nothing has changed.
     Gone,
@@ -185,8 +179,7 @@ impl Request<'_> {
     }
 
     /// Adds to decimal counters, where an absent one is 0. The result is their new values, or nothing if one
-    /// would have gone below 0, in which case none has changed. Without a request key, that refusal is as of the
-    /// height that was read.
+    /// would have gone below 0, in which case none has changed.
     pub async fn add(self, deltas: &[(Key, i64)]) -> Result<Done<Option<Vec<i64>>>, Error> {
         let keys: &Vec<_> = &deltas.iter().map(|(key, _)| key.clone()).collect();
         let distinct = keys.iter().collect::<BTreeSet<_>>().len();
@@ -249,20 +242,10 @@ impl Request<'_> {
 
     /// Brings the client up to a height that the caller has read at.
     async fn reach(&self, read_height: Height) -> Result<(), Error> {
-        let core = &self.broker.client.core;
+        let client = &self.broker.client;
         // The tip tells whether the window has closed already, which saves searching it.
-        let tip = core.recent(core.deadline()).await?;
+        client.core.recent(client.core.deadline()).await?;
         // One that names a height to come would get no outcome until the log reached it.
-        if read_height <= tip.height
-            || core.header(read_height, Instant::now() + REACH_TIME_MAX).await.is_ok()
-        {
-            return Ok(());
-        }
-        // We may only be cut off. So the height is called wrong only if the log has had no time to reach it.
-        let blocks_max = (core.age(&tip) + 2 * CLOCK_SKEW_MAX).div_duration_f64(BLOCK_GAP) as u64;
-        Err(match read_height.since(tip.height) > blocks_max {
-            true => Error::TooNew { read_height },
-            false => Error::Stale { height: tip.height },
-        })
+        client.reach(read_height).await
     }
 }

@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep};
 use crate::admission::Admission;
 use crate::archive::Archive;
 use crate::ask::HEDGES_MAX;
+use crate::fresh::Freshness;
 use crate::keepers::Keepers;
 use crate::reader::Reader;
 use crate::rebuild::Rebuilt;
@@ -34,8 +35,6 @@ pub struct Config {
     pub header_file: Option<PathBuf>,
     /// How long an operation goes on trying. A transaction that was sent late gets a quarter as long again.
     pub patience: Duration,
-    /// A read fails if the newest block that anyone can show is older than this.
-    pub age_max: Duration,
     /// Peers to ask the way, since those that the client knows of may all have gone. If they have, and the client is
     /// new or has slept for a day, it takes the word of most of these for a landmark.
     pub contacts: Vec<Contact>,
@@ -70,6 +69,7 @@ pub struct Core {
     /// How far ahead of our clock the tip was dated when it came, in milliseconds.
     pub lead_ms: AtomicU64,
     pub fork: OnceLock<Error>,
+    pub freshness: Freshness,
     pub stored: Option<Stored>,
     pub remotes: Remotes,
     pub keepers: Keepers,
@@ -93,12 +93,10 @@ pub struct Core {
 
 impl Config {
     pub fn new(genesis: Arc<Genesis>) -> Self {
-        let minute = Duration::from_secs(60);
         Self {
             genesis,
             header_file: None,
-            patience: minute,
-            age_max: minute,
+            patience: Duration::from_secs(60),
             contacts: Vec::new(),
             own_peer: None,
             pin: None,
@@ -155,6 +153,7 @@ impl Client {
             canvassed: Default::default(),
             lead_ms: AtomicU64::new(0),
             fork: OnceLock::new(),
+            freshness: Freshness::default(),
             stored,
             remotes: Remotes::new(Hash(random.random())),
             keepers: Keepers::new(config.genesis.federation().settings.shards),
@@ -182,6 +181,7 @@ impl Client {
         chores.spawn(core.clone().keep_pools());
         chores.spawn(core.clone().keep_storing());
         chores.spawn(core.clone().keep_keepers());
+        chores.spawn(core.clone().keep_proving());
         Ok(Self { core, _chores: Arc::new(chores) })
     }
 

@@ -70,8 +70,8 @@ pub enum Error {
     #[error("Nothing changed: no peer holds what was asked for. Ask again at a later height.")]
     NotHeld,
     #[error(
-        "Nothing changed: the peers that answered are stale, at height {height}. Check your clock and your \
-         connection, and whether the log has stopped."
+        "Nothing changed: the peers that answered may be stale, at height {height}. Check your connection, and \
+         whether the log has stopped. A read that names a height that they have is still answered."
     )]
     Stale { height: Height },
     #[error(

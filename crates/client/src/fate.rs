@@ -84,6 +84,11 @@ pub struct Doubt {
 }
 
 impl Doubt {
+    /// For a transaction that writes nothing, so that any receipt will do and no block need be searched.
+    pub fn none(ticket: Ticket) -> Self {
+        Self { ticket, absent_through: ticket.last_height() }
+    }
+
     /// Whether its window has closed without it.
     pub fn is_out(&self) -> bool {
         self.absent_through >= self.ticket.last_height()

@@ -43,7 +43,7 @@ impl Client {
     /// The heights at which `key` was written, as of `min_height` or later, with none left out.
     pub async fn history(&self, key: &Key, min_height: Height) -> Result<ProvenHistory, Error> {
         let (core, deadline) = (&self.core, self.core.deadline());
-        let at = At::AtLeast(min_height.max(core.height()));
+        let at = At::AtLeast(core.floor(min_height, deadline).await?);
         persist(deadline, || core.history(key, at, deadline)).await
     }
 

@@ -1,7 +1,8 @@
 //! Reads, transactions, bookings and watches, with every answer verified.
 //!
 //! A [`Client`] trusts its genesis file and nothing else. Its certified height only rises, a read is at least
-//! as high as the client was when it began, and a transaction that has been sent is decided only by a proof.
+//! as high as the client was when it began, and a transaction that has been sent is decided only by a proof. A read
+//! that names no height reflects every write that was confirmed before it began, or fails.
 //!
 //! ```no_run
 //! # use harborline_client as client;
@@ -29,13 +30,13 @@ mod archive;
 mod ask;
 mod attempt;
 mod booking;
-mod catch_up;
 mod client;
 mod error;
 pub mod export;
 mod fate;
 mod follow;
 mod former;
+mod fresh;
 mod history;
 mod keepers;
 mod leap;

@@ -1,4 +1,5 @@
-//! Reads and listings. Each is of one certified height, no lower than the client was when it began.
+//! Reads and listings. Each is of one certified height, no lower than the client was when it began. One that
+//! names no height, or a `min_height` of 0, is also proved fresh.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -42,9 +43,9 @@ pub struct ShardRead {
 }
 
 impl Client {
+    /// What `keys` hold at `min_height` or later. With 0, that is after every write that has been confirmed to anyone.
     pub async fn get(&self, keys: &[Key], min_height: Height) -> Result<Rows, Error> {
-        let at = At::AtLeast(min_height.max(self.core.height()));
-        let rows = self.admit(|deadline| self.core.read(keys, at, deadline)).await?;
+        let rows = self.admit(min_height, |at, deadline| self.core.read(keys, at, deadline)).await?;
         Ok(Rows { header: self.core.report(rows.header).await?, ..rows })
     }
 
@@ -56,8 +57,7 @@ impl Client {
 
     /// Every key directly in `folder`.
     pub async fn list(&self, folder: &Folder, min_height: Height) -> Result<Listing, Error> {
-        let at = At::AtLeast(min_height.max(self.core.height()));
-        let listing = self.admit(|deadline| self.core.list(folder, at, deadline)).await?;
+        let listing = self.admit(min_height, |at, deadline| self.core.list(folder, at, deadline)).await?;
         Ok(Listing { header: self.core.report(listing.header).await?, ..listing })
     }
 
@@ -72,22 +72,22 @@ impl Client {
     ) -> Result<Listing, Error> {
         let page = match at {
             At::AtLeast(height) => {
-                let at = At::AtLeast(height.max(self.core.height()));
-                self.admit(|deadline| self.core.page(folder, after, at, limit, deadline)).await?
+                self.admit(height, |at, deadline| self.core.page(folder, after, at, limit, deadline)).await?
             }
             At::Exactly(_) => self.core.page(folder, after, at, limit, self.core.deadline()).await?,
         };
         Ok(Listing { header: self.core.report(page.header).await?, ..page })
     }
 
-    async fn admit<T, F>(&self, read: impl Fn(Instant) -> F) -> Result<T, Error>
+    async fn admit<T, F>(&self, min_height: Height, read: impl Fn(At, Instant) -> F) -> Result<T, Error>
     where
         F: Future<Output = Result<T, Error>>,
     {
+        let at = At::AtLeast(self.core.floor(min_height, self.core.deadline()).await?);
         // Reads are no broker's, so they share one queue.
         let _permit = self.core.reads.enter(PeerKey([0; 32])).await?;
         let deadline = self.core.deadline();
-        Box::pin(persist(deadline, || read(deadline))).await
+        Box::pin(persist(deadline, || read(at, deadline))).await
     }
 }
 
@@ -248,9 +248,6 @@ impl Core {
                 At::Exactly(_) => return Ok((header, proven)),
                 _ if !is_second_try && Box::pin(self.is_outdated(&header, &from, &keepers)).await => {
                     (at, is_second_try) = (At::AtLeast(self.height()), true);
-                }
-                _ if self.age(&header) > self.config.age_max => {
-                    return Err(Error::Stale { height: header.height });
                 }
                 _ => return Ok((header, proven)),
             }

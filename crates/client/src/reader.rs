@@ -9,7 +9,7 @@ use proofs::pass::Pass;
 use proofs::{FederationId, PeerKey, SecretKey, codec};
 use protocol::message::Message;
 
-/// Only real peers ask who reads, so only the real network uses this.
+/// Only real peers ask who reads, so only the real network shows the pass.
 #[derive(Default)]
 pub struct Reader {
     secret: OnceLock<SecretKey>,
@@ -21,6 +21,10 @@ impl Reader {
     /// Reads as `secret` from now on, unless an earlier call named another key.
     pub fn read_as(&self, secret: &SecretKey) {
         self.secret.get_or_init(|| secret.clone());
+    }
+
+    pub fn secret(&self) -> Option<&SecretKey> {
+        self.secret.get()
     }
 
     /// Queues the pass for `peer`, unless `peer` has it already.

@@ -35,8 +35,28 @@ impl Known {
 }
 
 impl Client {
-    /// The registry, with only the rows of `topic` in sight. It is no older than this client's height.
+    /// The registry, with only the rows of `topic` in sight. It is proved fresh.
     pub async fn registry(&self, topic: Topic) -> Result<Registry, Error> {
+        self.core.fresh_height(self.core.deadline()).await?;
+        self.known_registry(topic).await
+    }
+
+    /// A registry in which `is_found`, which may be an old one, or else a fresh one. So what is there is found
+    /// in a stall too, and nothing is called missing on one member's word.
+    pub async fn registry_showing(
+        &self,
+        topic: Topic,
+        is_found: impl Fn(&Registry) -> bool,
+    ) -> Result<Registry, Error> {
+        match self.known_registry(topic).await {
+            Ok(known) if is_found(&known) => Ok(known),
+            Ok(_) | Err(Error::NotHeld) => self.registry(topic).await,
+            Err(error) => Err(error),
+        }
+    }
+
+    /// The registry as of this client's height or later, which may be long ago. It sends no transaction.
+    pub async fn known_registry(&self, topic: Topic) -> Result<Registry, Error> {
         let deadline = self.core.deadline();
         match topic {
             // That no one can show the key is an answer in itself.
@@ -67,7 +87,7 @@ impl Client {
 
     async fn meet(&self, broker: BrokerId) -> Result<(Name, PeerKey), Error> {
         if self.known_broker(broker).is_none() {
-            Box::pin(self.registry(Topic::Writer(Writer { broker, peer: PeerId::default() }))).await?;
+            Box::pin(self.known_registry(Topic::Writer(Writer { broker, peer: PeerId::default() }))).await?;
         }
         self.known_broker(broker).ok_or(Error::BadRequest("there is no such broker"))
     }
@@ -75,7 +95,7 @@ impl Client {
     /// The names of the broker that wrote a row, and of the peer that signed for it unless that has been revoked.
     pub async fn names(&self, writer: Writer) -> Result<(Name, Option<Name>), Error> {
         let peer =
-            self.registry(Topic::Writer(writer)).await?.peer(writer.peer).map(|peer| peer.name.clone());
+            self.known_registry(Topic::Writer(writer)).await?.peer(writer.peer).map(|peer| peer.name.clone());
         Ok((self.broker_name(writer.broker).await?, peer))
     }
 }
@@ -100,7 +120,7 @@ impl Broker {
         };
         match self.act(Action::Join(invitation, card)).await {
             // If an earlier try was saved, this one is refused, or amid a flood of strangers is not even let in.
-            Err(_) if self.client.registry(Topic::Peer(key)).await.is_ok_and(is_enrolled) => Ok(()),
+            Err(_) if self.client.known_registry(Topic::Peer(key)).await.is_ok_and(is_enrolled) => Ok(()),
             done => done.map(drop),
         }
     }
@@ -109,7 +129,7 @@ impl Broker {
     pub async fn order(&self, broker: BrokerId, order: Order) -> Result<Receipt, Error> {
         let deadline = self.client.core.deadline();
         loop {
-            let registry = self.client.registry(Topic::Broker(broker)).await?;
+            let registry = self.client.known_registry(Topic::Broker(broker)).await?;
             let sequence = registry.account(broker).ok_or(Error::Refused(Refusal::NoSuch))?.sequence;
             match self.act(Action::Order { broker, sequence, order: order.clone() }).await {
                 Err(Error::Refused(Refusal::OutOfTurn)) if Instant::now() < deadline => {}
@@ -125,7 +145,7 @@ impl Broker {
         if let Some(known) = founder.or_else(|| signers.read().get(&self.key).copied()) {
             return Ok(known);
         }
-        let registry = match Box::pin(self.client.registry(Topic::Peer(self.key))).await {
+        let registry = match Box::pin(self.client.registry_showing(Topic::Peer(self.key), |_| true)).await {
             Err(Error::NotHeld) => Err(Error::SignerDenied),
             found => found,
         }?;

@@ -13,7 +13,7 @@ use crate::admission::OVERLOADED;
 use crate::client::RESPITE;
 use crate::fate::Doubt;
 use crate::pen::Pen;
-use crate::{Attempt, Client, Error, Fate, Ticket, Tx};
+use crate::{Attempt, Client, Ending, Error, Fate, Ticket, Tx};
 
 const BACKOFF_MIN: Duration = Duration::from_millis(25);
 /// After this many lost races a request no longer backs off, which puts it ahead of those that have lost fewer.
@@ -36,6 +36,8 @@ pub struct Request<'a> {
     pub(crate) retries: bool,
     pub(crate) is_literal: bool,
     min_height: Height,
+    /// Whether the client has had a receipt of a transaction that was made since this request began.
+    is_fresh: bool,
     attempts: Option<&'a mut Vec<Attempt>>,
     think: Duration,
     /// Fixed when it is first admitted.
@@ -76,13 +78,15 @@ impl Broker {
             retries: true,
             is_literal: false,
             min_height: Height(0),
+            is_fresh: false,
             attempts: None,
             think: Duration::ZERO,
             deadline: None,
         }
     }
 
-    /// Runs `body` and commits what it wrote, running it afresh after each conflict.
+    /// Runs `body` and commits what it wrote, running it afresh after each conflict. If it reads and then writes
+    /// nothing, or refuses, it is run again on a state that is proved fresh, and that is the answer.
     pub async fn transact<T, F>(&self, body: impl FnMut(Tx) -> F) -> Result<Done<T>, Error>
     where
         F: Future<Output = Result<T, Error>>,
@@ -117,12 +121,14 @@ impl<'a> Request<'a> {
 
     /// Books and releases exactly as a trace says. A choice is then free only if all of its keys are absent, even
     /// if this very booking has them. A key is released if it holds the value, whoever wrote it. A booking is made
-    /// though what it replaces is gone, and a release that finds nothing to delete sends nothing.
+    /// though what it replaces is gone, and a release that finds nothing to delete sends nothing. No read is
+    /// proved fresh.
     pub fn literal(self) -> Self {
         Self { is_literal: true, ..self }
     }
 
-    /// Reads no lower than `min_height`, which the caller has seen elsewhere.
+    /// Reads no lower than `min_height`, which the caller has seen elsewhere. An answer that sends nothing is then as
+    /// of that height or a later one, and is not proved fresh. 0 names no height.
     pub fn min_height(self, min_height: Height) -> Self {
         Self { min_height, ..self }
     }
@@ -144,6 +150,12 @@ impl<'a> Request<'a> {
             // Reading takes far more memory than the wait that follows, so that is given back at once.
             let prepared = Box::pin(Self::prepare(self.broker, &tx, &mut body)).await;
             permit.has_read();
+            let may_be_stale = self.may_be_stale();
+            if may_be_stale && is_unchecked(&tx, &prepared) {
+                core.fresh_height(deadline).await?;
+                self.is_fresh = true;
+                continue;
+            }
             let error = match self.attempt(&tx, prepared, deadline).await {
                 Ok(done) => return Ok(done),
                 Err(error) => error,
@@ -154,6 +166,8 @@ impl<'a> Request<'a> {
                     core.up_to(BACKOFF_MIN * ((1 << losses) - 1))
                 }
                 Error::Overloaded { .. } => RESPITE + core.up_to(RESPITE),
+                // The seats judge who holds a key as of the read, and their denial has proved a fresh height.
+                Error::Held { .. } if may_be_stale && self.retries => continue,
                 _ if error.may_pass() => RESPITE,
                 _ => return Err(error),
             };
@@ -166,6 +180,12 @@ impl<'a> Request<'a> {
             losses += 1;
             was_late |= matches!(error, Error::TooOld { .. });
         }
+    }
+
+    /// Whether an attempt's reads may be older than its caller can accept. Under a request key every answer is one
+    /// that the log holds, however old the read that led to it.
+    fn may_be_stale(&self) -> bool {
+        !self.is_fresh && !self.is_literal && self.key.is_none() && self.min_height == Height(0)
     }
 
     async fn attempt<T>(
@@ -198,6 +218,7 @@ impl<'a> Request<'a> {
             .see_through(&signed, doubt, !self.retries, deadline.max(sent + core.config.patience / 4))
             .await;
         if let Fate::Included(receipt) = &fate {
+            self.is_fresh = true;
             core.report_receipt(receipt).await;
         }
         if let Some(attempts) = &mut self.attempts {
@@ -219,6 +240,16 @@ impl<'a> Request<'a> {
         let Some(offer) = offer else { return Ok((value, None)) };
         let signed = pen.sign(client.genesis().id(), &offer).await?;
         Ok((value, Some((offer, signed))))
+    }
+}
+
+/// Whether an attempt would end on reads that the seats do not check. They check none if nothing is sent. And they
+/// pass over a choice that has changed, though the change may be this very booking, made through another client.
+fn is_unchecked<T>(tx: &Tx, prepared: &Prepared<T>) -> bool {
+    match prepared {
+        Ok((_, Some((offer, _)))) => offer.choices.len() > 1,
+        Ok((_, None)) => tx.header().is_some(),
+        Err(error) => tx.header().is_some() && matches!(error.ending(), Ending::Invalid | Ending::Denied),
     }
 }
 

@@ -1,7 +1,7 @@
 //! The certified header on disk. Nothing is reported at a height until the file holds at least that height.
 //!
-//! The file has two slots, and a write replaces the lower. So a torn write loses only what was never reported,
-//! and one sync a block serves every caller. Several processes may share the file.
+//! The file has two slots, and a write fills one and then the other. So neither a torn write nor damage to a slot
+//! loses what was reported, and two syncs a block serve every caller. Several processes may share the file.
 
 use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom, Write};
@@ -30,26 +30,38 @@ pub struct Stored {
 impl Stored {
     pub fn open(path: PathBuf, genesis: &Genesis) -> Result<(Self, Option<CertifiedHeader>), Error> {
         let federation = genesis.id();
-        let slots = create(&path).and_then(|mut file| {
+        let newest = create(&path).and_then(|mut file| {
             leave_predecessor(&mut file, genesis)?;
-            read_slots(&mut file, federation)
+            let newest = newest(&read_slots(&mut file, federation)?).cloned();
+            // It can be reported at once, and a write may have been cut short between the slots.
+            newest.iter().try_for_each(|header| fill(&mut file, federation, header)).map(|()| newest)
         });
-        let newest =
-            slots.map_err(|error| failed(&path, error))?.into_iter().flatten().max_by_key(|h| h.height);
+        let newest = newest.map_err(|error| failed(&path, error))?;
         let tried = Mutex::new((newest.as_ref().map_or(Height(0), |header| header.height), Ok(())));
         Ok((Self { path, federation, tried, changed: Notify::new() }, newest))
     }
 
     fn write(&self, header: &CertifiedHeader) -> io::Result<()> {
-        let mut file = lock(&self.path)?;
-        let heights = read_slots(&mut file, self.federation)?.map(|slot| slot.map(|header| header.height));
-        if heights.iter().all(|height| *height < Some(header.height)) {
-            let content = (self.federation, header.sealed());
-            file.seek(SeekFrom::Start(u64::from(heights[1] < heights[0]) * SLOT_BYTES))?;
+        fill(&mut lock(&self.path)?, self.federation, header)
+    }
+}
+
+fn newest(slots: &[Option<CertifiedHeader>; 2]) -> Option<&CertifiedHeader> {
+    slots.iter().flatten().max_by_key(|header| header.height)
+}
+
+/// Brings both slots up to `header`. The lower goes first, so that the other is sound if that write is torn.
+fn fill(file: &mut File, federation: FederationId, header: &CertifiedHeader) -> io::Result<()> {
+    let heights = read_slots(file, federation)?.map(|slot| slot.map(|header| header.height));
+    let (lower, content) = (usize::from(heights[1] < heights[0]), (federation, header.sealed()));
+    for slot in [lower, 1 - lower] {
+        if heights[slot] < Some(header.height) {
+            file.seek(SeekFrom::Start(slot as u64 * SLOT_BYTES))?;
             file.write_all(&codec::encode(&(content, Hash::of("stored header", &content))))?;
         }
-        file.sync_data()
+        file.sync_data()?;
     }
+    Ok(())
 }
 
 fn failed(path: &Path, error: impl ToString) -> Error {
@@ -74,7 +86,7 @@ fn create(path: &Path) -> io::Result<File> {
 fn leave_predecessor(file: &mut File, genesis: &Genesis) -> io::Result<()> {
     let Some(old) = genesis.predecessor() else { return Ok(()) };
     let slots = read_slots(file, old.id).unwrap_or_default();
-    if let Some(last) = slots.into_iter().flatten().max_by_key(|header| header.height) {
+    if let Some(last) = newest(&slots) {
         let refused = |why: &dyn ToString| {
             io::Error::other(format!("the new genesis is refused, since {}", why.to_string()))
         };
@@ -82,11 +94,12 @@ fn leave_predecessor(file: &mut File, genesis: &Genesis) -> io::Result<()> {
         genesis.check_signed().map_err(|why| refused(&why))?;
         file.set_len(0)?;
     }
-    file.rewind()
+    Ok(())
 }
 
 fn read_slots(file: &mut File, federation: FederationId) -> io::Result<[Option<CertifiedHeader>; 2]> {
     let mut bytes = Vec::new();
+    file.rewind()?;
     file.take(2 * SLOT_BYTES).read_to_end(&mut bytes)?;
     let slots = [0, SLOT_BYTES as usize].map(|start| {
         let (content, digest) =

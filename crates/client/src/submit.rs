@@ -353,7 +353,8 @@ impl Chase<'_> {
             TurnedBack::Busy { retry_after_ms } => {
                 from.standing.note_busy();
                 let pause = self.pause(from, Duration::from_millis(retry_after_ms.into()));
-                if !self.core.batchers().is_busy() {
+                // A proof of freshness has no doubt to settle. It is the only one, so the limiter has no say in it.
+                if !self.core.batchers().is_busy() || self.doubt.is_out() {
                     return (None, pause);
                 }
                 if !std::mem::replace(&mut self.is_aside, true) {

@@ -202,9 +202,14 @@ impl Freight {
     /// Proves the appointment's newest revision, or the one at `height`, to anyone who has the genesis file. The
     /// receipt shows the door and the time. The load stays sealed.
     pub async fn receipt(&self, id: &str, height: Option<Height>) -> Result<ReceiptFile, Error> {
-        let (key, heights, _) = self.heights(id).await?;
         let none =
             || Error::NotFound("the appointment has no such revision: its history shows those it has".into());
+        let named = height.unwrap_or_default();
+        match self.client().reach(named).await {
+            Err(client::Error::TooNew { .. }) => return Err(none()),
+            reached => reached?,
+        }
+        let (key, heights, _) = self.at_least(named).heights(id).await?;
         let found = heights.into_iter().rfind(|each| height.is_none_or(|height| height == *each));
         self.client().receipt(&key, found.ok_or_else(none)?).await?.ok_or_else(none)
     }

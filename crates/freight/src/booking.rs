@@ -211,7 +211,8 @@ impl Freight {
     }
 
     async fn with_load(&self, id: &str) -> Result<Appointment, Error> {
-        Ok(self.open_all(&[self.placed(id).await?.0], self.floor()).await?.remove(0))
+        let (placed, height) = self.placed(id).await?;
+        Ok(self.open_all(&[placed], height).await?.remove(0))
     }
 
     /// Gives up an appointment's door. Cancelling a cancelled appointment writes nothing, and is no error.

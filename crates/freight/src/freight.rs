@@ -18,6 +18,8 @@ use crate::{Error, Keyring, NAMESPACES, SealingKey, Secret, Taken, keys};
 
 const LACKS_KEY: &str = "this peer has not been granted its broker's present sealing key";
 
+const REFUSED: client::Error = client::Error::BadRequest("the freight layer refused it");
+
 /// Books for one broker. Cheap to clone.
 #[derive(Clone)]
 pub struct Freight {
@@ -62,7 +64,7 @@ impl Freight {
             NAMESPACES.iter().all(|name| declared.iter().filter(is_held).any(|each| *each.name == **name))
         };
         if !are_held(client.genesis().registry().namespaces())
-            && !are_held(client.registry(Topic::Writer(Default::default())).await?.namespaces())
+            && !are_held(client.known_registry(Topic::Writer(Default::default())).await?.namespaces())
         {
             let names = NAMESPACES.join("/ and ");
             return Err(Error::Conflict(format!(
@@ -75,7 +77,7 @@ impl Freight {
         Ok(Self { shared, floor: Height(0) })
     }
 
-    /// The same handle, whose reads are no lower than `height`.
+    /// The same handle, whose reads are no lower than `height`. They then need no proof of freshness, and go on in a stall.
     pub fn at_least(&self, height: Height) -> Self {
         Self { shared: self.shared.clone(), floor: self.floor.max(height) }
     }
@@ -155,14 +157,9 @@ impl Freight {
         Ok(read.rows.iter().map(|proven| proven.value().and(proven.row().cloned())).collect())
     }
 
-    /// One key's row, and the height read. The caller may just have heard of the row through another peer, so
-    /// an absence is confirmed at the newest height.
+    /// One key's row, and the height read.
     pub(crate) async fn row(&self, key: &Key) -> Result<(Option<Row>, Height), Error> {
-        let (client, keys) = (self.client(), std::slice::from_ref(key));
-        let mut read = client.get(keys, self.floor).await?;
-        if read.rows[0].value().is_none() {
-            read = client.get(keys, client.latest().await?.height).await?;
-        }
+        let read = self.client().get(std::slice::from_ref(key), self.floor).await?;
         Ok((read.rows[0].value().and(read.rows[0].row().cloned()), read.header.height))
     }
 
@@ -209,17 +206,17 @@ impl Freight {
             body(tx).await
         };
         let attempt = |tx: Tx, keyed_with| async move {
-            match checked(tx.clone(), keyed_with).await {
+            match checked(tx, keyed_with).await {
                 Ok(results) => Ok(results.iter().map(json).collect()),
                 Err(Error::Client(error)) => Err(error),
                 Err(refusal) if request_key.is_some() => Err(client::Error::Declined(refusal.into_stored())),
                 Err(refusal) => {
-                    *refused.lock() = Some((refusal, tx.height()));
-                    Err(client::Error::BadRequest("the freight layer refused it"))
+                    *refused.lock() = Some(refusal);
+                    Err(REFUSED)
                 }
             }
         };
-        let (mut has_caught_up, mut unmatched) = (false, Vec::new());
+        let mut unmatched = Vec::new();
         let mut key = self.keyring().find(|_| true).expect("a keyring is never empty");
         loop {
             let (digest, keyed_with) = (key.digest(&request), key.public());
@@ -239,13 +236,8 @@ impl Freight {
             let refusal = refused.lock().take();
             let reused = || client::Error::KeyReused { key: request_key.unwrap_or_default().to_owned() };
             match (done, refusal) {
-                // The caller may be acting on a write that it has just made through another peer.
-                (_, Some((refusal, read_height))) => {
-                    if has_caught_up || Some(self.client().latest().await?.height) <= read_height {
-                        return Err(refusal);
-                    }
-                    has_caught_up = true;
-                }
+                // An earlier attempt's refusal is no answer, since it may rest on an old read.
+                (Err(error), Some(refusal)) if error == REFUSED => return Err(refusal),
                 // The marker may have been written while another key was announced.
                 (Err(client::Error::KeyReused { .. }), _) => {
                     unmatched.push(keyed_with);
@@ -256,7 +248,7 @@ impl Freight {
                         serde_json::from_str(&stored).unwrap_or(client::Error::Declined(stored).into())
                     );
                 }
-                (done, None) => {
+                (done, _) => {
                     let done = done?;
                     let value = serde_json::from_str(&done.value).map_err(|_| reused())?;
                     let height = done.position.map(|position| position.height);

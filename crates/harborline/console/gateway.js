@@ -25,7 +25,15 @@ export async function send(path, { headers, signal = AbortSignal.timeout(ANSWER_
   return response;
 }
 
-export const get = async (path, signal) => (await send(path, { signal })).json();
+/** The routes that would have the log prove each read fresh, unless it names a height. */
+const READS = /^\/v1\/(appointments|facilities|trailers)\b/;
+
+/** The page reads all the time, and says which block it shows. So it names a height, and goes on in a stall.
+ * The lowest will do, since a gateway reads no lower than any that it has shown. */
+export async function get(path, signal) {
+  if (READS.test(path)) path += `${path.includes("?") ? "&" : "?"}min_height=1`;
+  return (await send(path, { signal })).json();
+}
 
 /** Makes a path of a template, with every value escaped. */
 export const url = (parts, ...values) => String.raw({ raw: parts }, ...values.map(encodeURIComponent));

@@ -93,9 +93,18 @@ impl Office {
         tip.height
     }
 
+    /// What a read that names no height must reach: every block that is saved, whoever has heard of it.
+    fn fresh_floor(&self) -> Height {
+        self.height().max(self.sim.oracle().saved)
+    }
+
     fn check_header(&self, header: &CertifiedHeader, floor: Height) {
         self.sim.oracle().expect_certified(header.id(), "a client took an answer");
-        assert!(header.height >= floor, "a read at {} began when its client was at {floor}", header.height);
+        assert!(
+            header.height >= floor,
+            "a read at {} began when its client or the log was at {floor}",
+            header.height
+        );
         assert!(header.height <= self.height(), "a client is lower than an answer that it gave");
     }
 
@@ -109,7 +118,7 @@ impl Office {
     }
 
     pub async fn get(&self, keys: &[Key]) -> Result<(), Error> {
-        let floor = self.height();
+        let floor = self.fresh_floor();
         let result = self.client.get(keys, Height(0)).await;
         self.note("read", &result);
         let read = result?;
@@ -122,7 +131,7 @@ impl Office {
     }
 
     pub async fn list(&self, folder: &Folder) -> Result<(), Error> {
-        let floor = self.height();
+        let floor = self.fresh_floor();
         let result = self.client.list(folder, Height(0)).await;
         self.note("listing", &result);
         let listing = result?;

@@ -40,7 +40,8 @@ fn with_liar(seed: u64, lies: &[Lie]) -> Plan {
 }
 
 fn with_lying_keepers(seed: u64, count: usize) -> Plan {
-    let mut plan = Plan { work: vec![Work::Book, Work::Read], ..calm(seed) };
+    // A read waits for a block of its own, so it takes this many to make enough of them.
+    let mut plan = Plan { work: vec![Work::Book, Work::Read], blocks: 120, ..calm(seed) };
     let lies = vec![Lie::OldValue, Lie::FalseAbsence, Lie::StaleFork];
     plan.peers[..count]
         .iter_mut()

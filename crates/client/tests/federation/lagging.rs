@@ -129,7 +129,6 @@ async fn a_move_may_overlap_its_old_slot_and_then_writes_all_of_the_new() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "one load has two slots")]
 async fn asking_again_through_a_client_that_has_not_seen_the_booking_takes_no_second_slot() {
     let (federation, ahead) = start().await;
     let behind = lagging(&federation).await;

@@ -205,7 +205,7 @@ async fn a_client_walks_epochs_and_keeps_its_place_across_a_restart() {
         let old = client.header(Height(3)).await.unwrap();
         assert_eq!(client.committee(&old).await.unwrap().pool().epoch(), old.epoch);
     }
-    // A torn write spoils one slot, and the other still holds a header.
+    // A torn write spoils one slot, and the other still holds all that was reported.
     let whole = std::fs::read(dir.path().join("header")).unwrap();
     let restart_with_flips = |places: &[usize]| {
         let mut bytes = whole.clone();
@@ -216,7 +216,7 @@ async fn a_client_walks_epochs_and_keeps_its_place_across_a_restart() {
     };
     let (first, second) = (40, whole.len() - 40);
     let heights = [first, second].map(|place| restart_with_flips(&[place]).unwrap());
-    assert!(heights[0] != heights[1] && heights.iter().all(|height| *height > Height(20)));
+    assert!(heights.iter().all(|height| *height >= reported));
     assert!(matches!(restart_with_flips(&[first, second]), Err(Error::HeaderFile { .. })));
 
     let other = Federation::with_epochs_of(7).await;

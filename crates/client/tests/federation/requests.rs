@@ -140,7 +140,7 @@ async fn a_listing_in_a_transaction_has_no_phantoms() {
 #[tokio::test(start_paused = true)]
 async fn a_submission_says_why_it_was_not_saved() {
     let federation = Federation::start().await;
-    let (broker, _) = federation.broker(0);
+    let (broker, wire) = federation.broker(0);
     let changed_at = put(&broker, "dock/a/0800", "L1").await;
     let submit = async |height, name| {
         let (reads, mut attempts) = ([Read::Key(key("dock/a/0800"))], Vec::new());
@@ -153,8 +153,13 @@ async fn a_submission_says_why_it_was_not_saved() {
     assert_eq!(submit(changed_at, "@b1/a").await, (Some(denied), Some(Outcome::Denied)));
     assert_eq!(submit(changed_at, "@b0/a").await, (None, Some(Outcome::Committed)));
     assert_eq!(submit(Height(999), "@b0/a").await, (Some(Error::TooNew { read_height: Height(999) }), None));
-    // A client that is cut off would see the same of a height that the log has reached.
-    assert!(matches!(submit(changed_at.plus(40), "@b0/a").await, (Some(Error::Stale { .. }), None)));
+    assert!(matches!(submit(changed_at.plus(40), "@b0/a").await, (Some(Error::TooNew { .. }), None)));
+    // A client that can get no receipt would see the same of a height that the log has reached.
+    wire.tamper(|_, message| {
+        Vec::from_iter(Some(message).filter(|it| !matches!(it, protocol::Message::Submit { .. })))
+    });
+    assert!(matches!(submit(Height(999), "@b0/a").await, (Some(Error::Stale { .. }), None)));
+    wire.tamper(|_, message| vec![message]);
     federation.reach(changed_at.plus(66)).await;
     let too_old = Error::TooOld { read_height: changed_at };
     assert_eq!(submit(changed_at, "held/a/b").await, (Some(too_old), Some(Outcome::TooOld)));

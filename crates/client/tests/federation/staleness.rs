@@ -1,15 +1,17 @@
 //! Old state is not served as the present, and a client's height does not go back.
 
+use std::collections::BTreeSet;
 use std::sync::{OnceLock, mpsc};
 use std::time::Duration;
 
+use futures::future::join_all;
 use harborline_client::{Booked, Client, Config, Won};
 use proofs::registry::{Card, Excerpt, Order, Topic};
 use proofs::{BrokerId, Hash, Height, SecretKey, codec};
 use protocol::Message;
 use protocol::keeper::{self, At};
 use protocol::message::{Advance, Answer, Question};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::harness::{Federation, Wire, booking, broker_of, get, key, put, value};
 
@@ -49,7 +51,6 @@ fn freeze(wire: &Wire, height: Height, is_stale: impl Fn(u32) -> bool + Send + '
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "45 s after it was confirmed")]
 async fn a_client_that_is_cut_off_does_not_say_that_a_confirmed_key_is_absent() {
     let federation = Federation::start().await;
     let (broker, wire) = federation.broker(0);
@@ -63,7 +64,6 @@ async fn a_client_that_is_cut_off_does_not_say_that_a_confirmed_key_is_absent() 
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "its own broker has the slot")]
 async fn a_client_that_is_cut_off_does_not_say_that_a_slot_which_its_broker_has_won_is_taken() {
     let federation = Federation::start().await;
     let ((behind, wire), (ahead, _), (rival, _)) =
@@ -81,7 +81,6 @@ async fn a_client_that_is_cut_off_does_not_say_that_a_slot_which_its_broker_has_
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "45 s after it was confirmed")]
 async fn one_stale_keeper_is_not_believed_because_the_others_take_a_moment_to_answer() {
     let federation = Federation::start().await;
     let before = put(&federation.broker(0).0, A, "L1").await.previous();
@@ -100,23 +99,61 @@ async fn one_stale_keeper_is_not_believed_because_the_others_take_a_moment_to_an
     assert_eq!(get(&client, A).await.as_deref(), Some("L1"), "45 s after it was confirmed");
 }
 
+#[tokio::test(start_paused = true)]
+async fn readers_share_a_proof_and_one_who_comes_later_waits_for_the_next() {
+    let federation = Federation::start().await;
+    let ((broker, wire), (sent, ids)) = (federation.broker(0), mpsc::channel());
+    let (client, id) = (broker.client(), federation.genesis.id());
+    wire.tamper(move |_, message| {
+        if let Message::Submit { transactions, .. } = &message {
+            transactions.iter().for_each(|each| sent.send(each.transaction.id(id)).unwrap());
+        }
+        vec![message]
+    });
+    let proofs = || BTreeSet::from_iter(ids.try_iter()).len();
+    let height = client.latest().await.unwrap().height;
+    join_all((0..100).map(|_| get(client, A))).await;
+    assert_eq!(proofs(), 1);
+    let later = async {
+        sleep(Duration::from_millis(100)).await;
+        client.fresh_height().await
+    };
+    let (first, second) = futures::join!(client.fresh_height(), later);
+    assert!(first.unwrap() < second.unwrap() && proofs() == 2);
+
+    client.get(&[key(A)], height).await.unwrap();
+    sleep(Duration::from_secs(30)).await;
+    assert_eq!(proofs(), 0, "neither a read that names a height nor an idle client sends any");
+    broker.request().book(&booking(&[A], "L1")).await.unwrap();
+    assert_eq!(proofs(), 1, "a booking is its own proof");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_that_was_released_after_an_old_read_is_not_said_to_be_held() {
+    let federation = Federation::start().await;
+    let ((behind, _), (rival, _), slot) = (federation.broker(0), federation.broker(1), "held/d/0800");
+    let held_at = put(&rival, slot, "L2").await;
+    behind.client().header(held_at).await.unwrap();
+    rival.request().release(&won(slot, "L2")).await.unwrap();
+    put(&behind, slot, "L1").await;
+}
+
 /// A client has seen a height, loses its header file, and then reaches only peers that are far behind.
 async fn restart_among_stale_peers(federation: &Federation) {
     let (broker, _) = federation.broker(0);
     let old = put(&broker, B, "L0").await;
     federation.reach(old.plus(20)).await;
     let shown = put(&broker, A, "L1").await;
-    let ((restarted, wire), started) = (federation.broker(0), Instant::now());
+    let (restarted, wire) = federation.broker(0);
     freeze(&wire, old, |_| true);
     sleep(Duration::from_secs(11)).await;
-    if restarted.catch_up(started).await.is_ok() {
+    if restarted.client().fresh_height().await.is_ok() {
         let height = restarted.client().tip().height;
         assert!(height >= shown, "it had shown height {shown}, and has caught up to {height}");
     }
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "and has caught up to")]
 async fn catching_up_does_not_rest_on_the_clients_clock() {
     let federation = Federation::start().await;
     *federation.fast_by.lock() = Duration::from_secs(3600);
@@ -124,7 +161,6 @@ async fn catching_up_does_not_rest_on_the_clients_clock() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "and has caught up to")]
 async fn catching_up_is_sound_after_fast_clocks_have_been_put_right() {
     let federation = Federation::start().await;
     *federation.fast_by.lock() = Duration::from_secs(3600);
@@ -134,7 +170,6 @@ async fn catching_up_is_sound_after_fast_clocks_have_been_put_right() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it had reported")]
 async fn a_flipped_bit_in_the_header_file_takes_no_client_back() {
     let federation = Federation::start().await;
     let dir = tempfile::tempdir().unwrap();
@@ -182,7 +217,6 @@ async fn overhear(federation: &Federation, topic: Topic) -> (Option<Box<Advance>
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a peer was hidden")]
 async fn one_member_cannot_hide_a_brokers_peers() {
     let (federation, topic) = (Federation::start().await, Topic::Broker(BrokerId(0)));
     let ((advance, height, shown), (.., hidden)) =
@@ -205,7 +239,6 @@ async fn one_member_cannot_hide_a_brokers_peers() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it lacks a peer that was enrolled")]
 async fn a_registry_that_is_minutes_old_is_not_believed() {
     let (federation, topic) = (Federation::start().await, Topic::Broker(BrokerId(0)));
     let (advance, height, old) = overhear(&federation, topic).await;

@@ -14,6 +14,7 @@ use utoipa::IntoParams;
 
 use super::Shared;
 use super::guard::Refusal;
+use super::reads::Since;
 
 /// The one path that takes a token in its query, since a calendar program cannot send a header.
 pub const PATH: &str = "/v1/calendar.ics";
@@ -30,12 +31,13 @@ pub struct Subscriber {
 }
 
 /// This broker's appointments, from a week ago to 60 days ahead. One that is cancelled leaves the feed.
-#[utoipa::path(get, path = "/v1/calendar.ics", params(Subscriber), responses((status = 200, description = "The feed", content_type = "text/calendar", body = String)))]
+#[utoipa::path(get, path = "/v1/calendar.ics", params(Subscriber, Since), responses((status = 200, description = "The feed", content_type = "text/calendar", body = String)))]
 pub async fn calendar(
     State(gateway): Shared,
+    Query(since): Query<Since>,
     Query(wanted): Query<Subscriber>,
 ) -> Result<impl IntoResponse, Refusal> {
-    let (freight, now) = (gateway.freight().await?, Timestamp::now());
+    let (freight, now) = (gateway.freight_since(since).await?, Timestamp::now());
     let today = TimeZone::UTC.to_datetime(now).date();
     let days = Vec::from_iter((-DAYS_BACK..=DAYS_AHEAD).map(|days| today + days.days()));
     let mut feed = ICalendar::new("2.0", "-//Harborline//Appointments//EN");

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::guard::Refusal;
+use super::reads::Since;
 use super::shapes::{self, Content};
 use super::{Reply, Shared};
 
@@ -48,6 +49,8 @@ pub struct Written {
 pub struct Page {
     /// Start after this height.
     after: Option<u64>,
+    /// Read no lower than this height. Without it, or with 0, the read is proved fresh or is refused.
+    min_height: Option<u64>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -69,7 +72,8 @@ pub async fn history(
     Query(page): Query<Page>,
 ) -> Reply<History> {
     let (key, client) = (shapes::key(&key)?, gateway.client().await?);
-    let (proven, after) = (client.history(&key, gateway.floor()).await?, Height(page.after.unwrap_or(0)));
+    let proven = client.history(&key, gateway.least(page.min_height).await?).await?;
+    let after = Height(page.after.unwrap_or(0));
     let later = &proven.heights()[proven.heights().partition_point(|height| *height <= after)..];
     let writes = client.writes(&key, later.iter().copied().take(PAGE_BLOCKS).collect()).await?;
     gateway.meet_writers(Vec::from_iter(writes.iter().map(|write| &write.row))).await?;
@@ -95,24 +99,27 @@ pub async fn history(
 #[utoipa::path(
     get,
     path = "/v1/receipts/{*key}",
-    params(("key" = String, Path, example = "dock/ORD-17/2027-01-04/0800"), Which),
+    params(("key" = String, Path, example = "dock/ORD-17/2027-01-04/0800"), Which, Since),
     responses((status = 200, description = "The file", content_type = "application/octet-stream"))
 )]
 pub async fn receipt(
     State(gateway): Shared,
     Path(key): Path<String>,
     Query(which): Query<Which>,
+    Query(since): Query<Since>,
 ) -> Result<impl IntoResponse, Refusal> {
     let (key, client) = (shapes::key(&key)?, gateway.client().await?);
-    let proven = client.history(&key, gateway.floor()).await?;
     let none = || {
         Refusal(
             StatusCode::NOT_FOUND,
             format!("no such write to {key} was made: its history shows those that were"),
         )
     };
-    let height = which.height.map(Height).or(proven.heights().last().copied());
-    let height = height.filter(|height| *height <= proven.height()).ok_or_else(none)?;
+    if !gateway.has_reached(Height(which.height.unwrap_or(0))).await? {
+        return Err(none());
+    }
+    let proven = client.history(&key, gateway.least(which.height.max(since.min_height)).await?).await?;
+    let height = which.height.map(Height).or(proven.heights().last().copied()).ok_or_else(none)?;
     if height == Height(0) {
         let why = "that is from before this federation was founded, so no receipt can be had for it: \
             read the key instead";

@@ -3,7 +3,7 @@
 //! It believes nothing that it serves: every row, block and outcome has been through the client library's
 //! checks, and that client's certified height is on disk. The client starts with the first request that needs
 //! it, so a gateway that no one uses holds one socket and does no work. The disk may have been lost or rolled
-//! back, so after each start that client catches up with the log before anything is read through it.
+//! back, so after each start nothing is read until a receipt has shown how far the log has got.
 
 mod calendar;
 mod console;
@@ -29,15 +29,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use axum::extract::State;
-use axum::http::StatusCode;
 use axum::routing::get;
 use axum::{Json, Router, middleware};
 use client::Client;
 use peer::Peer;
-use proofs::{BrokerId, Key, SecretKey};
+use proofs::{BrokerId, Height, Key, SecretKey};
 use tokio::net::TcpListener;
 use tokio::sync::OnceCell;
-use tokio::time::{Instant, timeout};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{ContentBuilder, OpenApi, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
@@ -56,7 +54,8 @@ const DOCUMENT: &str = "/openapi.json";
     info(
         title = "Harborline",
         description = "Reads and bookings for one broker's programs, verified by that broker's own peer. A key goes \
-            in a path as it is, slashes and all. A write that is well formed is answered with 200 whatever became \
+            in a path as it is, slashes and all. A read that names no height reflects every write that was \
+            confirmed before it began, or is refused. A write that is well formed is answered with 200 whatever became \
             of it, and its `result` says whether it was saved. A token of scope `metrics` may ask for `/metrics`, \
             `/v1/health`, `/v1/status` and `/v1/me`. `read` adds every other GET, `book` every write, and `admin` tokens \
             and webhooks."
@@ -78,8 +77,8 @@ pub struct Gateway {
     client: OnceCell<Client>,
     /// All writes go through one, so that they can share signatures.
     writer: OnceCell<client::Broker>,
-    started: Instant,
-    caught_up: OnceCell<()>,
+    /// The height that the client proved fresh, if a read came before the peer's heartbeat had a receipt.
+    proved: OnceCell<Height>,
     freight: freight::Lazy,
 }
 
@@ -96,8 +95,8 @@ impl Gateway {
         sealing: ::freight::Secret,
     ) -> Self {
         let (name, broker) = (settings.name.clone(), BrokerId(settings.broker));
-        let (metrics, client, writer, caught_up) = Default::default();
-        let (started, freight) = (Instant::now(), freight::Lazy::new(sealing));
+        let (metrics, client, writer, proved) = Default::default();
+        let freight = freight::Lazy::new(sealing);
         Self {
             peer,
             name,
@@ -109,8 +108,7 @@ impl Gateway {
             config,
             client,
             writer,
-            started,
-            caught_up,
+            proved,
             freight,
         }
     }
@@ -131,19 +129,18 @@ impl Gateway {
         door::serve(loopback, None, router).await;
     }
 
-    /// The client, once it is past every height that this gateway can have shown before it started.
+    /// The client, once [`Self::floor`] is past every height that this gateway can have shown before it started.
     async fn client(&self) -> Result<&Client, Refusal> {
-        let writer = self.writer().await?;
-        let catch_up = self.caught_up.get_or_try_init(|| Box::pin(writer.catch_up(self.started)));
-        let why = match timeout(self.config.patience, catch_up).await {
-            Ok(Ok(())) => return Ok(writer.client()),
-            Ok(Err(client::Error::Stale { .. })) | Err(_) => {
-                "Nothing changed: this peer has seen no new block since it started, so what it knows may be out of \
-                 date. Try again, and see `harborline status`."
-            }
-            Ok(Err(error)) => return Err(error.into()),
-        };
-        Err(Refusal(StatusCode::SERVICE_UNAVAILABLE, why.into()))
+        let client = self.writer().await?.client();
+        if self.first_height().is_none() {
+            _ = self.proved.set(client.fresh_height().await?);
+        }
+        Ok(client)
+    }
+
+    /// A block that is proved to have been made since this gateway started.
+    fn first_height(&self) -> Option<Height> {
+        self.proved.get().copied().or_else(|| self.peer.status().node.fresh_height)
     }
 
     /// Its client may not have caught up. That does not matter to an answer that is a transaction's own verdict.

@@ -12,7 +12,7 @@ use proofs::{Folder, Height};
 use protocol::resume::Doubt;
 use protocol::seat::SeatStatus;
 use serde::Deserialize;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep};
 use utoipa::IntoParams;
 
 use super::guard::Refusal;
@@ -21,12 +21,18 @@ use super::{Gateway, Reply, Shared};
 
 /// Even an idle log, with a dead leader or two, has a newer block than this.
 pub const STUCK_AFTER: Duration = Duration::from_secs(5);
-/// How long peers get to show a height that a caller has seen elsewhere.
-const REACH_TIME_MAX: Duration = Duration::from_secs(2);
+/// How long a status waits for the peer to get a block that its gateway has shown already.
+const LAG_MAX: Duration = Duration::from_secs(1);
+
+#[derive(Deserialize, IntoParams)]
+pub struct Since {
+    /// Read no lower than this height. Without it, or with 0, the read is proved fresh or is refused.
+    pub min_height: Option<u64>,
+}
 
 #[derive(Deserialize, IntoParams)]
 pub struct Fresh {
-    /// Read no lower than this height.
+    /// Read no lower than this height. Without it, or with 0, the read is proved fresh or is refused.
     min_height: Option<u64>,
     /// Read at exactly this height, which must be one of the last 64.
     height: Option<u64>,
@@ -34,7 +40,7 @@ pub struct Fresh {
 
 #[derive(Deserialize, IntoParams)]
 pub struct Page {
-    /// Read no lower than this height.
+    /// Read no lower than this height. Without it, or with 0, the read is proved fresh or is refused.
     min_height: Option<u64>,
     /// Read at exactly this height, which must be one of the last 64.
     height: Option<u64>,
@@ -46,10 +52,19 @@ pub struct Page {
 }
 
 impl Gateway {
-    /// A read is no lower than this peer's own height or its client's, so it is never behind what either has shown.
-    pub fn floor(&self) -> Height {
-        let own = self.peer.status().node.tip.height;
+    /// The highest that this peer or its client has shown. No read is lower.
+    fn floor(&self) -> Height {
+        let own = self.peer.status().node.tip.height.max(self.first_height().unwrap_or_default());
         self.client.get().map_or(own, |client| client.tip().height.max(own))
+    }
+
+    /// The `min_height` to give the client for a read whose caller named `height`. If that names none then nor does
+    /// this, and the client proves the read fresh.
+    pub async fn least(&self, height: Option<u64>) -> Result<Height, Refusal> {
+        match height.map(Height) {
+            None | Some(Height(0)) => Ok(Height(0)),
+            Some(height) => Ok(self.soon(height).await?.max(self.floor())),
+        }
     }
 
     /// Makes a read at the height that was asked for.
@@ -58,10 +73,11 @@ impl Gateway {
         Fresh { min_height, height }: Fresh,
         read: impl AsyncFnOnce(&Client, At) -> Result<T, client::Error>,
     ) -> Result<T, Refusal> {
-        let (wanted, client) = (self.soon(height.or(min_height)).await?, self.client().await?);
-        if height.is_none() {
-            return Ok(read(client, At::AtLeast(wanted.max(self.floor()))).await?);
-        }
+        let client = self.client().await?;
+        let Some(exact) = height else {
+            return Ok(read(client, At::AtLeast(self.least(min_height).await?)).await?);
+        };
+        let wanted = self.soon(Height(exact)).await?;
         if height < min_height {
             return Err(Refusal(StatusCode::CONFLICT, "height is below min_height: give only one".into()));
         }
@@ -81,33 +97,40 @@ impl Gateway {
         })
     }
 
-    /// A read waits for a height that the log will soon reach, and for no other.
-    async fn soon(&self, height: Option<u64>) -> Result<Height, Refusal> {
-        let height = Height(height.unwrap_or(0));
-        let advice = format!("the log is far from height {height}: name one that an answer gave");
-        self.client().await?;
-        self.reached(height.minus(WINDOW_BLOCKS)).await.map_err(|_| Refusal(StatusCode::CONFLICT, advice))?;
-        Ok(height)
+    /// A read waits a moment for its height, which no answer can have given if the log is then proved to be below it.
+    async fn soon(&self, height: Height) -> Result<Height, Refusal> {
+        let advice = format!("the log is too far from height {height} to wait: name one that an answer gave");
+        if self.has_reached(height).await? { Ok(height) } else { Err(Refusal(StatusCode::CONFLICT, advice)) }
     }
 
-    /// Refuses a height that no peer can show yet, which would otherwise be waited for.
+    /// Refuses a height that the log has not reached, which would otherwise be waited for.
     pub async fn reached(&self, height: Height) -> Result<(), Refusal> {
+        let advice = format!("the log has not reached height {height}: ask again later");
+        if self.has_reached(height).await? { Ok(()) } else { Err(Refusal(StatusCode::NOT_FOUND, advice)) }
+    }
+
+    /// A gateway that is only behind cannot tell, and refuses.
+    pub async fn has_reached(&self, height: Height) -> Result<bool, Refusal> {
         let client = self.client().await?;
-        if height <= self.floor() || matches!(timeout(REACH_TIME_MAX, client.header(height)).await, Ok(Ok(_)))
-        {
-            return Ok(());
+        if height <= self.floor() {
+            return Ok(true);
         }
-        Err(Refusal(
-            StatusCode::NOT_FOUND,
-            format!("the log has not reached height {height}: ask again later"),
-        ))
+        match client.reach(height).await {
+            Err(client::Error::TooNew { .. }) => Ok(false),
+            reached => Ok(reached.map(|()| true)?),
+        }
     }
 }
 
 /// How far this peer has got, and why the log is stuck if it is.
 #[utoipa::path(get, path = "/v1/status", responses((status = 200, description = "The status", body = Status)))]
 pub async fn status(State(gateway): Shared) -> Json<Status> {
-    Json(status_of(&gateway))
+    let (shown, deadline) = (gateway.floor(), Instant::now() + LAG_MAX);
+    while gateway.peer.status().node.tip.height < shown && Instant::now() < deadline {
+        sleep(LAG_MAX / 100).await;
+    }
+    let status = status_of(&gateway);
+    Json(Status { serving: status.serving && status.height >= shown.0, ..status })
 }
 
 /// What `/v1/status` says now.
@@ -125,7 +148,7 @@ pub fn status_of(gateway: &Gateway) -> Status {
         epoch: node.tip.epoch.0,
         round: node.tip.round.0,
         // A disk that was rolled back has every shard, as of some old block.
-        serving: serving && age <= gateway.started.elapsed(),
+        serving: serving && gateway.first_height().is_some_and(|first| first <= node.tip.height),
         mending: node.mending.is_some() || (node.seat.round.is_some() && !node.seat.may_vote),
         revoked: node.seems_revoked,
         present_percent: attendance.percent(),

@@ -34,8 +34,10 @@ impl Start {
         if self.from.is_some_and(|from| i64::try_from(from).is_err()) {
             return Err(Refusal::bad("`from` is a height: copy it from an event"));
         }
-        let from = last.transpose()?.or(self.from).map_or_else(|| gateway.floor(), Height);
-        gateway.reached(from).await.map(|()| from)
+        match last.transpose()?.or(self.from).map(Height) {
+            Some(from) => gateway.reached(from).await.map(|()| from),
+            None => Ok(gateway.client().await?.fresh_height().await?),
+        }
     }
 }
 

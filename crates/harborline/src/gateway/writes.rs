@@ -18,7 +18,6 @@ use super::{Gateway, Reply, Shared};
 struct Call {
     once: Once,
     broker: Broker,
-    floor: Height,
     attempts: Vec<Attempt>,
 }
 
@@ -35,7 +34,7 @@ pub async fn transact(
     let reads = body.reads.iter().map(read).collect::<Result<Vec<_>, Refusal>>()?;
     let writes = shapes::writes(body.writes)?;
     check_no_markers(writes.iter().map(|(key, _)| key))?;
-    let mut call = Call::deciding_nothing(&gateway, &headers).await?;
+    let mut call = Call::new(&gateway, &headers).await?;
     let done = match body.read_height {
         Some(height) => call.request().submit(Height(height), &reads, &writes).await,
         None if reads.is_empty() => call.request().put(&writes).await,
@@ -219,21 +218,12 @@ async fn holders(gateway: &Gateway, call: &Call, any_of: &[Vec<Key>]) -> Vec<sha
 
 impl Call {
     async fn new(gateway: &Gateway, headers: &HeaderMap) -> Result<Self, Refusal> {
-        // Under a key every answer is one that the log holds, however old the read that led to it.
-        if Once::of(headers)?.key.is_none() {
-            gateway.client().await?;
-        }
-        Self::deciding_nothing(gateway, headers).await
-    }
-
-    /// For a transaction that the caller has made up, so that no read of this gateway's decides it.
-    async fn deciding_nothing(gateway: &Gateway, headers: &HeaderMap) -> Result<Self, Refusal> {
         let (once, broker) = (Once::of(headers)?, gateway.writer().await?.clone());
-        Ok(Self { once, broker, floor: gateway.floor(), attempts: Vec::new() })
+        Ok(Self { once, broker, attempts: Vec::new() })
     }
 
     fn request(&mut self) -> Request<'_> {
-        let request = self.broker.request().min_height(self.floor).record(&mut self.attempts);
+        let request = self.broker.request().record(&mut self.attempts);
         self.once.key.iter().fold(request, |request, key| request.key(key))
     }
 

@@ -18,8 +18,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use client::Client;
 use futures::{StreamExt, TryStreamExt, stream};
-use proofs::registry::{Applicant, Card, Order, Peer, Stake, Topic};
+use proofs::registry::{Applicant, Card, Order, Peer, Registry, Stake, Topic};
 use proofs::{BrokerId, Contact, PeerId, SecretKey};
+use tokio::time::timeout;
 
 use self::code::Rights;
 use self::root::{Root, Signer};
@@ -27,6 +28,9 @@ use crate::home::{self, Home};
 
 /// How many brokers' rows are asked for at once.
 const ASKED_AT_ONCE: usize = 16;
+
+/// How long `peers` waits for the log to prove its list fresh.
+const PROOF_TIME_MAX: Duration = Duration::from_secs(5);
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -150,7 +154,7 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Revoke { peer, force, signer } => {
             let root = signer.open().await?;
             let id = root.peer(&peer).await?;
-            let own = root.client.registry(Topic::Broker(root.broker)).await?;
+            let own = root.client.known_registry(Topic::Broker(root.broker)).await?;
             if !force {
                 root.check_log_outlives(id).await?;
                 root.check_rows_outlive(id).await?;
@@ -161,13 +165,25 @@ pub async fn run(command: Command) -> Result<()> {
         }
         Command::Peers { json, signer } => {
             let root = signer.open().await?;
-            for (id, entry) in root.client.registry(Topic::Broker(root.broker)).await?.peers_of(root.broker) {
+            let height = match timeout(PROOF_TIME_MAX, root.client.fresh_height()).await {
+                Ok(Ok(height)) => height,
+                _ => {
+                    let height = root.client.latest().await?.height;
+                    warn!(
+                        "the log has not been seen to move. This list is of height {height}, and may be out of date"
+                    );
+                    height
+                }
+            };
+            for (id, entry) in
+                root.client.known_registry(Topic::Broker(root.broker)).await?.peers_of(root.broker)
+            {
                 let (name, present, shards) =
                     (&*entry.peer.name, entry.presence.is_present(), entry.shards.len());
                 if json {
                     say!(
                         "{}",
-                        serde_json::json!({"id": id.0, "name": name, "present": present, "shards": shards})
+                        serde_json::json!({"id": id.0, "name": name, "present": present, "shards": shards, "height": height.0})
                     );
                 } else {
                     say!("{id}\t{name}\t{}\t{shards} shards", if present { "present" } else { "absent" });
@@ -217,14 +233,14 @@ async fn broker_named(client: &Client, name: &str) -> Result<BrokerId> {
 impl Root {
     /// A broker keeps its seats when its last voter is revoked, and no one can fill them.
     async fn check_log_outlives(&self, peer: PeerId) -> Result<()> {
-        let own = self.client.registry(Topic::Broker(self.broker)).await?;
+        let own = self.client.known_registry(Topic::Broker(self.broker)).await?;
         let voters = own.stake_of(self.broker).map_or_else(Vec::new, |stake| stake.voters);
         if !matches!(voters[..], [last] if own.peer(peer) == Some(last)) {
             return Ok(());
         }
         // A pool tells only who was present an epoch or two ago, and others may have been revoked since.
-        let brokers = self.client.registry(Topic::Brokers).await?;
-        let ask = async |id| anyhow::Ok((id, self.client.registry(Topic::Broker(id)).await?));
+        let brokers = self.client.known_registry(Topic::Brokers).await?;
+        let ask = async |id| anyhow::Ok((id, self.client.known_registry(Topic::Broker(id)).await?));
         let staked = Vec::from_iter(brokers.brokers().filter(|(_, it)| it.stake > 0).map(|(id, _)| id));
         let rows: Vec<_> = (stream::iter(staked).map(ask).buffered(ASKED_AT_ONCE).try_collect().await)
             .context(
@@ -242,11 +258,18 @@ impl Root {
     }
 
     pub async fn peer(&self, name: &str) -> Result<PeerId> {
-        let registry = self.client.registry(Topic::Broker(self.broker)).await?;
-        let mut found = registry
-            .peers_of(self.broker)
-            .filter(|(id, entry)| *entry.peer.name == *name || id.to_string() == name);
-        let Some((id, _)) = found.next() else {
+        let named = |registry: &Registry| {
+            let peers = registry.peers_of(self.broker);
+            Vec::from_iter(
+                peers
+                    .filter(|(id, entry)| *entry.peer.name == *name || id.to_string() == name)
+                    .map(|(id, _)| id),
+            )
+        };
+        let registry =
+            self.client.registry_showing(Topic::Broker(self.broker), |it| !named(it).is_empty()).await?;
+        let mut found = named(&registry).into_iter();
+        let Some(id) = found.next() else {
             bail!("nothing changed: this broker has no peer named {name}. `harborline peers` lists them")
         };
         ensure!(

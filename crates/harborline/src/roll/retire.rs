@@ -24,8 +24,9 @@ async fn count_vaults(
     shards: impl Iterator<Item = Shard>,
     test: impl Fn(&Vault) -> bool,
 ) -> Result<usize> {
-    let ask =
-        async |shard| anyhow::Ok(client.registry(Topic::Vault(shard)).await?.vault(shard).is_some_and(&test));
+    let ask = async |shard| {
+        anyhow::Ok(client.known_registry(Topic::Vault(shard)).await?.vault(shard).is_some_and(&test))
+    };
     let passed: Vec<_> = stream::iter(shards).map(ask).buffered(VAULTS_AT_ONCE).try_collect().await?;
     Ok(passed.into_iter().filter(|passed| *passed).count())
 }
@@ -33,7 +34,7 @@ async fn count_vaults(
 impl Root {
     /// No one copies rows from a revoked or replaced peer, and another broker's word that it has them may be a lie.
     pub async fn check_rows_outlive(&self, peer: PeerId) -> Result<()> {
-        let own = self.client.registry(Topic::Broker(self.broker)).await?;
+        let own = self.client.known_registry(Topic::Broker(self.broker)).await?;
         let holds = |entry: &Entry, shard: &Shard| {
             entry.shards.contains(shard) && entry.filling.iter().all(|(other, _)| other != shard)
         };
@@ -79,7 +80,7 @@ pub async fn check_may_stop(home: &Home) -> Result<()> {
     let ((client, _), key) = (super::connect(home.dir())?, home.secrets()?.key());
     // The peer itself takes a few blocks to be sure.
     let is_unknown = async || {
-        matches!(timeout(PATIENCE, client.registry(Topic::Peer(key))).await, Ok(Err(Error::NotHeld)))
+        matches!(timeout(PATIENCE, client.known_registry(Topic::Peer(key))).await, Ok(Err(Error::NotHeld)))
     };
     if !(status.revoked || status.stuck.is_none() && is_unknown().await) {
         return Ok(());

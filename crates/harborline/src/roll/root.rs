@@ -112,9 +112,10 @@ impl Signer {
 
     pub async fn open(&self) -> Result<Root> {
         let (client, contacts) = super::connect(&self.dir)?;
-        let registry = client.registry(Topic::Brokers).await?;
-        let keys = self.keys(&registry)?;
+        let keys = self.keys(&client.known_registry(Topic::Brokers).await?)?;
         let root = keys.root().peer_key();
+        let has_root = |registry: &Registry| registry.brokers().any(|(_, broker)| broker.root == root);
+        let registry = client.registry_showing(Topic::Brokers, has_root).await?;
         let found = registry.brokers().find(|(_, broker)| broker.root == root);
         let (broker, _) = found
             .context("that is no broker's root key here: it may have been replaced, or not yet admitted")?;

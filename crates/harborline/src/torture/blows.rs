@@ -37,7 +37,7 @@ impl<'a> Blows<'a> {
         let client = &self.grower.client;
         for key in &self.destroyed {
             let is_missed = async || {
-                let registry = client.registry(Topic::Peer(*key)).await.ok()?;
+                let registry = client.known_registry(Topic::Peer(*key)).await.ok()?;
                 (!registry.entry(registry.find(key)?.0)?.presence.is_present()).then_some(())
             };
             until("a destroyed peer still counts as present", is_missed).await?;
@@ -59,7 +59,7 @@ impl<'a> Blows<'a> {
         let client = &self.grower.client;
         let usual = usize::from(client.genesis().federation().settings.keepers_per_shard);
         let listed = async || {
-            let registry = client.registry(Topic::Keepers(Shard(0))).await.ok()?;
+            let registry = client.known_registry(Topic::Keepers(Shard(0))).await.ok()?;
             Some(Vec::from_iter(registry.keepers(Shard(0)).map(|each| each.key)))
                 .filter(|all| all.len() <= usual)
         };

@@ -322,7 +322,7 @@ async fn await_archive(client: &Client, what: &str, has_it: impl Fn(Health) -> b
 }
 
 async fn archive(client: &Client) -> Result<Health> {
-    Ok(client.registry(Topic::Vault(Shard(0))).await?.archive())
+    Ok(client.known_registry(Topic::Vault(Shard(0))).await?.archive())
 }
 
 /// With no side at two-thirds, nothing that is sent can be saved until the cut heals.

@@ -29,7 +29,7 @@ async fn revoke_one(root: &Root) -> Option<Result<()>> {
     let card = Card::sign((client.genesis().id(), root.broker), &secret, name.parse().ok()?, None, None);
     root.order(Order::Enrol { card, may_write: true }).await.ok()?;
     let key = secret.peer_key();
-    let (id, _) = client.registry(Topic::Peer(key)).await.ok()?.find(&key)?;
+    let (id, _) = client.known_registry(Topic::Peer(key)).await.ok()?.find(&key)?;
 
     let own = Key::new(&format!("@{}/outcasts/{name}", client.known_name(root.broker)?)).ok()?;
     let (outcast, writes) = (client.broker(secret), [(own.clone(), name.parse().ok())]);

@@ -72,7 +72,7 @@ pub async fn change(client: &Client, federation: &Path, seed: u64, changed: &mut
 
 async fn brokers(client: &Client) -> Registry {
     loop {
-        match client.registry(Topic::Brokers).await {
+        match client.known_registry(Topic::Brokers).await {
             Ok(registry) => return registry,
             Err(_) => sleep(PAUSE).await,
         }

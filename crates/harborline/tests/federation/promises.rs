@@ -109,16 +109,6 @@ fn a_held_key_is_its_holders_until_it_is_released() {
     has(&bob.book(key, "load L2"), json!({"result": "booked"}));
 }
 
-/// A gateway that is cut off sees the same of a height that others have reached, and at which the key may have been saved.
-#[test]
-fn a_keyed_transaction_is_not_called_failed_by_a_gateway_that_cannot_show_its_height() {
-    let federation = Federation::start("");
-    let ann = &federation.peers[0];
-    let body = json!({"read_height": ann.height() + 90, "writes": {SLOT: "early"}}).to_string();
-    let (_, answer) = ann.ask("POST /v1/transactions", &[("idempotency-key", "order-7")], &body);
-    has(&answer, json!({"result": "unknown"}));
-}
-
 #[test]
 fn a_transaction_that_read_too_long_ago_is_refused_cleanly() {
     let federation = Federation::start("");

@@ -103,43 +103,74 @@ fn watch(peer: &Peer, headers: &[(&str, &str)]) -> mpsc::Receiver<String> {
 
 #[test]
 fn a_gateway_that_is_cut_off_does_not_say_that_a_confirmed_key_is_absent() {
-    may_fail("20 s after", || {
-        let mut wired = Wired::start();
-        let (behind, booked) = wired.leave_behind(book_under_a_key);
-        thread::sleep(Duration::from_secs(20));
-        let (status, read) = behind.ask(&format!("GET /v1/keys/{SLOT}"), &[], "");
-        assert!(status != 200 || read["value"] == "L1", "{read}, 20 s after {booked}");
-    });
+    let mut wired = Wired::start();
+    let (behind, booked) = wired.leave_behind(book_under_a_key);
+    thread::sleep(Duration::from_secs(20));
+    let (status, read) = behind.ask(&format!("GET /v1/keys/{SLOT}"), &[], "");
+    assert!(status != 200 || read["value"] == "L1", "{read}, 20 s after {booked}");
 }
 
 #[test]
 fn a_gateway_that_is_behind_does_not_deny_a_write_whose_height_it_is_given() {
-    may_fail("no such write", || {
-        let mut wired = Wired::start();
-        let (behind, booked) = wired.leave_behind(book_under_a_key);
-        let height = &booked["height"];
-        let paths = [
-            format!("receipts/{SLOT}?height={height}"),
-            format!("blocks/{height}"),
-            format!("watch/{DAY}?from={height}"),
-        ];
-        let ask =
-            |path| Some(behind.ask(&format!("GET /v1/{path}"), &[], "")).filter(|(status, _)| *status != 503);
-        let denials = Vec::from_iter(paths.iter().filter_map(ask));
-        assert!(denials.is_empty(), "{denials:?}, after {booked}");
+    let mut wired = Wired::start();
+    let (behind, booked) = wired.leave_behind(book_under_a_key);
+    let height = &booked["height"];
+    let paths = [
+        format!("receipts/{SLOT}?height={height}"),
+        format!("blocks/{height}"),
+        format!("watch/{DAY}?from={height}"),
+    ];
+    let ask =
+        |path| Some(behind.ask(&format!("GET /v1/{path}"), &[], "")).filter(|(status, _)| *status != 503);
+    let denials = Vec::from_iter(paths.iter().filter_map(ask));
+    assert!(denials.is_empty(), "{denials:?}, after {booked}");
+}
+
+/// Others have reached that height, and the request may have been saved there.
+#[test]
+fn a_keyed_transaction_is_not_called_failed_by_a_gateway_that_cannot_show_its_height() {
+    let mut wired = Wired::start();
+    let (behind, booked) = wired.leave_behind(book_under_a_key);
+    let body = json!({"read_height": booked["height"].as_u64().unwrap() + 90, "writes": {SLOT: "early"}});
+    let (_, answer) =
+        behind.ask("POST /v1/transactions", &[("idempotency-key", "order-8")], &body.to_string());
+    assert_eq!(answer["result"], "unknown", "{answer}");
+}
+
+#[test]
+fn in_a_stall_every_route_answers_a_read_that_names_a_height_and_refuses_one_that_does_not() {
+    let mut wired = Wired::start();
+    let behind = wired.federation.peers[3].clone();
+    assert_eq!(behind.ask("GET /v1/facilities", &[], "").0, 200);
+    let height = book_under_a_key(&behind)["height"].as_u64().unwrap();
+    eventually("it has the block", || (behind.height() >= height).then_some(()));
+    wired.leave_behind(|_| Value::Null);
+    let paths = [
+        format!("keys/{SLOT}?"),
+        format!("folders/{DAY}?"),
+        format!("history/{SLOT}?after={height}&"),
+        "facilities?".into(),
+        "appointments?day=2030-01-07&".into(),
+        "trailers?day=2030-01-07&".into(),
+    ];
+    thread::scope(|scope| {
+        for path in &paths {
+            let behind = &behind;
+            let status =
+                move |least: u64| behind.ask(&format!("GET /v1/{path}min_height={least}"), &[], "").0;
+            scope.spawn(move || assert_eq!([status(height), status(0)], [200, 503], "{path}"));
+        }
     });
 }
 
 #[test]
 fn status_shows_no_height_below_one_that_its_gateway_has_confirmed() {
-    may_fail("it says that it serves", || {
-        let mut wired = Wired::start();
-        wired.tell(json!({"Cuts": [[[LAST], OTHERS], [OTHERS, [LAST]]]}));
-        let behind = &wired.federation.peers[3];
-        let (booked, status) = (book_under_a_key(behind), behind.get("/v1/status"));
-        let is_old = status["height"].as_u64() < booked["height"].as_u64();
-        assert!(!is_old || status["serving"] == false, "it says that it serves: {status} after {booked}");
-    });
+    let mut wired = Wired::start();
+    wired.tell(json!({"Cuts": [[[LAST], OTHERS], [OTHERS, [LAST]]]}));
+    let behind = &wired.federation.peers[3];
+    let (booked, status) = (book_under_a_key(behind), behind.get("/v1/status"));
+    let is_old = status["height"].as_u64() < booked["height"].as_u64();
+    assert!(!is_old || status["serving"] == false, "it says that it serves: {status} after {booked}");
 }
 
 #[test]

@@ -91,14 +91,18 @@ impl Registry {
 }
 
 impl Excerpt {
-    /// Rows are found by number, so that a key is *not* enrolled cannot be proved, and nor can it that a
-    /// broker has no more peers. Every other row of the topic is shown, or is shown not to exist.
+    /// Rows are found by number, so that a key is *not* enrolled cannot be proved.
+    /// Every other row of the topic is shown, or is shown not to exist.
     pub fn check(self, header: &Header, topic: Topic) -> Result<Registry, BadProof> {
         let registry = Registry::of(self.0);
         BadProof::unless(registry.root() == header.registry, "these rows are of another registry")?;
         let (wanted, rows) = (registry.wanted(topic), &registry.rows);
+        let has_all_peers = |id: &u32| {
+            let count = registry.account(BrokerId(*id)).map_or(0, |account| account.peers);
+            registry.peers_of(BrokerId(*id)).count() == count as usize
+        };
         let is_all_there = wanted.brokers.iter().all(|id| !rows.brokers.hides(*id))
-            && wanted.accounts.iter().all(|id| !rows.accounts.hides(*id))
+            && wanted.accounts.iter().all(|id| !rows.accounts.hides(*id) && has_all_peers(id))
             && wanted.peers.iter().all(|id| !rows.peers.hides(id.0))
             && wanted.vault.is_none_or(|vault| !rows.vaults.hides(vault))
             && wanted.shards.iter().all(|shard| !rows.keepers.hides(shard.0.into()));

@@ -61,12 +61,23 @@ impl Registry {
 
     pub(super) fn add(&mut self, entry: Entry) {
         self.index.change(PeerId(self.rows.peers.len()), [None, Some(&entry)]);
+        let broker = entry.peer.broker;
         self.rows.peers.push(entry);
+        self.count_peers(broker, 1);
     }
 
     pub(super) fn put(&mut self, id: PeerId, entry: Option<Entry>) {
         self.index.change(id, [self.rows.peers.get(id.0), entry.as_ref()]);
+        let left = self.peer(id).filter(|_| entry.is_none()).map(|peer| peer.broker);
         self.rows.peers.set(id.0, entry);
+        left.into_iter().for_each(|broker| self.count_peers(broker, -1));
+    }
+
+    fn count_peers(&mut self, broker: BrokerId, change: i32) {
+        if let Some(mut account) = self.account(broker).cloned() {
+            account.peers = account.peers.saturating_add_signed(change);
+            self.rows.accounts.set(broker.0, Some(account));
+        }
     }
 
     pub fn peers_of(&self, broker: BrokerId) -> impl Iterator<Item = (PeerId, &Entry)> {

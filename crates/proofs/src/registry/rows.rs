@@ -74,6 +74,8 @@ pub struct Account {
     /// The number that its next order must bear.
     pub sequence: u64,
     pub is_removed: bool,
+    /// How many peers it has, so that none can be left out of a list of them.
+    pub(super) peers: u32,
     /// The block that last changed its card.
     pub(crate) amended: Height,
     /// The latest that any voter that it has given up was present, since the latest genesis.

@@ -122,6 +122,8 @@ pub struct Status {
     pub tip: CertifiedHeader,
     /// When the tip last moved.
     pub moved_at: Tick,
+    /// The block that holds its heartbeat, and so comes after all that it can have known before it started.
+    pub fresh_height: Option<Height>,
     /// The pool that makes the next block or, until that is known, the one that made the last.
     pub pool: Arc<Pool>,
     /// How far it has got in checking and mending its shelf and its part of the archive, unless it has finished.
@@ -217,6 +219,7 @@ impl Node {
         Status {
             tip: self.chain.tip().clone(),
             moved_at: self.chain.moved_at,
+            fresh_height: self.roles.seat.fresh_height(),
             pool: self.chain.latest_pool().clone(),
             mending: (self.roles.rebuilder.mending().next().or(self.roles.mender.progress())).or(self
                 .roles

@@ -175,7 +175,6 @@ fn an_excerpt_can_neither_change_a_row_nor_leave_one_out() {
 
 /// `revoke`, `peers` and `rekey` go by the first member's answer, and a stolen peer may be that member.
 #[test]
-#[should_panic(expected = "the proof that it has none is taken")]
 fn a_member_cannot_leave_a_peer_out_of_its_brokers_list() {
     let mut log = Log::default();
     let (before, topic) = (log.tip.registry.all_rows(), proofs::registry::Topic::Broker(BrokerId(0)));

@@ -196,7 +196,9 @@ async fn book(office: Rc<Office>, all: Rc<RefCell<Vec<Measurement>>>, nth: usize
     let (door, began) = (sim.within(0..DOORS), sim.now_ms());
     let choices = (0..3).map(|choice| vec![text(format!("dock/door-{door}/{value}-{choice}"))]).collect();
     let booking = Booking::new(choices, text(limits.pad(&value.to_string())));
-    let booked = office.request("booking", None, async |request| request.book(&booking).await).await;
+    // As in `bench`, so that each booking is one read and one offer.
+    let booked =
+        office.request("booking", None, async |request| request.literal().book(&booking).await).await;
     let all = &mut *all.borrow_mut();
     match booked.map(|done| done.value) {
         Ok(Booked::Choice(_)) => {

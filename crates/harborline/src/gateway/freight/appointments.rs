@@ -19,6 +19,7 @@ use utoipa::IntoParams;
 use super::{FreightAnswer, OnDay};
 use crate::gateway::guard::{Body, Refusal};
 use crate::gateway::once::Once;
+use crate::gateway::reads::Since;
 use crate::gateway::shapes::{Ending, Problem};
 use crate::gateway::watch::{Start, event};
 use crate::gateway::{Reply, Shared};
@@ -75,34 +76,44 @@ pub async fn cancel_appointment(
 }
 
 /// This broker's appointments that start on one day, at every facility.
-#[utoipa::path(get, path = "/v1/appointments", params(OnDay), responses((status = 200, description = "Earliest first", body = Appointments)))]
-pub async fn list_appointments(State(gateway): Shared, Query(on): Query<OnDay>) -> Reply<Appointments> {
-    Ok(Json(gateway.freight().await?.appointments(&on.day).await?))
+#[utoipa::path(get, path = "/v1/appointments", params(OnDay, Since), responses((status = 200, description = "Earliest first", body = Appointments)))]
+pub async fn list_appointments(
+    State(gateway): Shared,
+    Query(since): Query<Since>,
+    Query(on): Query<OnDay>,
+) -> Reply<Appointments> {
+    Ok(Json(gateway.freight_since(since).await?.appointments(&on.day).await?))
 }
 
 /// One of this broker's appointments, which may have been cancelled.
-#[utoipa::path(get, path = "/v1/appointments/{id}", responses((status = 200, description = "The appointment", body = Appointment)))]
-pub async fn get_appointment(State(gateway): Shared, Path(id): Path<String>) -> Reply<Appointment> {
-    Ok(Json(gateway.freight().await?.appointment(&id).await?))
+#[utoipa::path(get, path = "/v1/appointments/{id}", params(Since), responses((status = 200, description = "The appointment", body = Appointment)))]
+pub async fn get_appointment(
+    State(gateway): Shared,
+    Query(since): Query<Since>,
+    Path(id): Path<String>,
+) -> Reply<Appointment> {
+    Ok(Json(gateway.freight_since(since).await?.appointment(&id).await?))
 }
 
 /// When an appointment was booked, moved and cancelled, with nothing left out.
-#[utoipa::path(get, path = "/v1/appointments/{id}/history", responses((status = 200, description = "Oldest first", body = AppointmentHistory)))]
+#[utoipa::path(get, path = "/v1/appointments/{id}/history", params(Since), responses((status = 200, description = "Oldest first", body = AppointmentHistory)))]
 pub async fn appointment_history(
     State(gateway): Shared,
+    Query(since): Query<Since>,
     Path(id): Path<String>,
 ) -> Reply<AppointmentHistory> {
-    Ok(Json(gateway.freight().await?.history(&id).await?))
+    Ok(Json(gateway.freight_since(since).await?.history(&id).await?))
 }
 
 /// A file that proves an appointment's door and time to anyone who has the genesis file. `harborline verify` checks it.
-#[utoipa::path(get, path = "/v1/appointments/{id}/receipt", params(WhichRevision), responses((status = 200, description = "The file", content_type = "application/octet-stream")))]
+#[utoipa::path(get, path = "/v1/appointments/{id}/receipt", params(WhichRevision, Since), responses((status = 200, description = "The file", content_type = "application/octet-stream")))]
 pub async fn appointment_receipt(
     State(gateway): Shared,
+    Query(since): Query<Since>,
     Path(id): Path<String>,
     Query(which): Query<WhichRevision>,
 ) -> Result<impl IntoResponse, Refusal> {
-    let receipt = gateway.freight().await?.receipt(&id, which.height.map(Height)).await?;
+    let receipt = gateway.freight_since(since).await?.receipt(&id, which.height.map(Height)).await?;
     Ok(([(CONTENT_TYPE, "application/octet-stream")], receipt.to_file()))
 }
 

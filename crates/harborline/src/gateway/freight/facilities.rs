@@ -15,6 +15,7 @@ use utoipa::IntoParams;
 use super::{OnDay, Over};
 use crate::gateway::guard::{Body, Refusal};
 use crate::gateway::once::Once;
+use crate::gateway::reads::Since;
 use crate::gateway::shapes::Problem;
 use crate::gateway::watch::{Start, event};
 use crate::gateway::{Reply, Shared};
@@ -40,15 +41,19 @@ pub struct Wanted {
 }
 
 /// Every facility, whoever owns it.
-#[utoipa::path(get, path = "/v1/facilities", responses((status = 200, description = "All of them", body = Facilities)))]
-pub async fn list_facilities(State(gateway): Shared) -> Reply<Facilities> {
-    Ok(Json(gateway.freight().await?.facilities().await?))
+#[utoipa::path(get, path = "/v1/facilities", params(Since), responses((status = 200, description = "All of them", body = Facilities)))]
+pub async fn list_facilities(State(gateway): Shared, Query(since): Query<Since>) -> Reply<Facilities> {
+    Ok(Json(gateway.freight_since(since).await?.facilities().await?))
 }
 
 /// A facility's plan.
-#[utoipa::path(get, path = "/v1/facilities/{id}", responses((status = 200, description = "The facility", body = Facility)))]
-pub async fn get_facility(State(gateway): Shared, Path(id): Path<String>) -> Reply<Facility> {
-    Ok(Json(gateway.freight().await?.facility(&id).await?))
+#[utoipa::path(get, path = "/v1/facilities/{id}", params(Since), responses((status = 200, description = "The facility", body = Facility)))]
+pub async fn get_facility(
+    State(gateway): Shared,
+    Query(since): Query<Since>,
+    Path(id): Path<String>,
+) -> Reply<Facility> {
+    Ok(Json(gateway.freight_since(since).await?.facility(&id).await?))
 }
 
 /// Make a facility, or replace its plan.
@@ -78,25 +83,31 @@ pub async fn put_facility(
 }
 
 /// Each door and time at which an appointment could start on one day.
-#[utoipa::path(get, path = "/v1/facilities/{id}/free", params(Wanted), responses((status = 200, description = "Earliest first", body = FreeDoors)))]
+#[utoipa::path(get, path = "/v1/facilities/{id}/free", params(Wanted, Since), responses((status = 200, description = "Earliest first", body = FreeDoors)))]
 pub async fn free_doors(
     State(gateway): Shared,
+    Query(since): Query<Since>,
     Path(id): Path<String>,
     Query(wanted): Query<Wanted>,
 ) -> Reply<FreeDoors> {
     Ok(Json(
-        gateway.freight().await?.free_for(&id, &wanted.day, wanted.minutes, wanted.moving.as_deref()).await?,
+        gateway
+            .freight_since(since)
+            .await?
+            .free_for(&id, &wanted.day, wanted.minutes, wanted.moving.as_deref())
+            .await?,
     ))
 }
 
 /// Who holds a facility's doors on one day.
-#[utoipa::path(get, path = "/v1/facilities/{id}/day", params(OnDay), responses((status = 200, description = "Doors against time", body = FacilityDay)))]
+#[utoipa::path(get, path = "/v1/facilities/{id}/day", params(OnDay, Since), responses((status = 200, description = "Doors against time", body = FacilityDay)))]
 pub async fn facility_day(
     State(gateway): Shared,
+    Query(since): Query<Since>,
     Path(id): Path<String>,
     Query(on): Query<OnDay>,
 ) -> Reply<FacilityDay> {
-    Ok(Json(gateway.freight().await?.day(&id, &on.day).await?))
+    Ok(Json(gateway.freight_since(since).await?.day(&id, &on.day).await?))
 }
 
 /// Hear whenever a facility's plan or doors change.

@@ -18,6 +18,7 @@ use utoipa_axum::routes;
 
 use super::guard::Refusal;
 use super::once::Once;
+use super::reads::Since;
 use super::shapes::Ending;
 use super::{Gateway, Reply};
 
@@ -71,12 +72,16 @@ impl Lazy {
 }
 
 impl Gateway {
-    /// This broker's freight, read no lower than this peer's own height.
+    /// This broker's freight, whose reads are proved fresh.
     pub(super) async fn freight(&self) -> Result<Freight, Refusal> {
         self.client().await?;
         let (Lazy { secret, opened }, writer) = (&self.freight, self.writer().await?);
-        let opened = opened.get_or_try_init(|| Freight::open(writer.clone(), secret.clone())).await?;
-        Ok(opened.at_least(self.floor()))
+        Ok(opened.get_or_try_init(|| Freight::open(writer.clone(), secret.clone())).await?.clone())
+    }
+
+    /// The same for a read, whose caller may have named a height.
+    pub(super) async fn freight_since(&self, since: Since) -> Result<Freight, Refusal> {
+        Ok(self.freight().await?.at_least(self.least(since.min_height).await?))
     }
 
     /// The same for a write. That freight cannot be opened is no refusal of a request that has a key.

@@ -8,22 +8,28 @@ use freight::{Capacity, Space, SpaceRequest, TrailerRun, TrailerRuns};
 use super::{FreightAnswer, OnDay, Over};
 use crate::gateway::guard::Body;
 use crate::gateway::once::Once;
+use crate::gateway::reads::Since;
 use crate::gateway::shapes::{Ending, Problem};
 use crate::gateway::{Reply, Shared};
 
 /// Every run on one day, whoever owns it.
-#[utoipa::path(get, path = "/v1/trailers", params(OnDay), responses((status = 200, description = "All of them", body = TrailerRuns)))]
-pub async fn list_trailers(State(gateway): Shared, Query(on): Query<OnDay>) -> Reply<TrailerRuns> {
-    Ok(Json(gateway.freight().await?.trailers(&on.day).await?))
+#[utoipa::path(get, path = "/v1/trailers", params(OnDay, Since), responses((status = 200, description = "All of them", body = TrailerRuns)))]
+pub async fn list_trailers(
+    State(gateway): Shared,
+    Query(since): Query<Since>,
+    Query(on): Query<OnDay>,
+) -> Reply<TrailerRuns> {
+    Ok(Json(gateway.freight_since(since).await?.trailers(&on.day).await?))
 }
 
 /// A trailer's run, and who has space on it.
-#[utoipa::path(get, path = "/v1/trailers/{id}/{day}", responses((status = 200, description = "The run", body = TrailerRun)))]
+#[utoipa::path(get, path = "/v1/trailers/{id}/{day}", params(Since), responses((status = 200, description = "The run", body = TrailerRun)))]
 pub async fn get_trailer(
     State(gateway): Shared,
+    Query(since): Query<Since>,
     Path((id, day)): Path<(String, String)>,
 ) -> Reply<TrailerRun> {
-    Ok(Json(gateway.freight().await?.trailer(&id, &day).await?))
+    Ok(Json(gateway.freight_since(since).await?.trailer(&id, &day).await?))
 }
 
 /// Offer a trailer's run, or change its size.

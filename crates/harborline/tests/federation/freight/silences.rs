@@ -18,27 +18,23 @@ use crate::harness::{Federation, eventually};
 
 #[test]
 fn a_confirmed_appointment_is_not_said_not_to_exist_by_one_who_is_cut_off() {
-    may_fail("NotFound", || {
-        Runtime::new().unwrap().block_on(async {
-            let federation = Federation::start("");
-            let [owner, acme, bolt, behind] = &federation.peers[..] else { panic!() };
-            owner.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
-            federation.settle();
-            behind.kill();
-            let id = acme.appoint(wish("F", "08:00", 60, "L1"));
-            [owner, acme, bolt].iter().for_each(|peer| peer.kill());
-            let _behind = behind.restart();
-            eventually("it is up", || behind.is_up().then_some(()));
+    Runtime::new().unwrap().block_on(async {
+        let federation = Federation::start("");
+        let [owner, acme, bolt, behind] = &federation.peers[..] else { panic!() };
+        owner.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+        federation.settle();
+        behind.kill();
+        let id = acme.appoint(wish("F", "08:00", 60, "L1"));
+        [owner, acme, bolt].iter().for_each(|peer| peer.kill());
+        let _behind = behind.restart();
+        eventually("it is up", || behind.is_up().then_some(()));
 
-            let config = Config { patience: Duration::from_secs(10), ..federation.client_config() };
-            let (_, freight) = federation.program(&Client::connect(config).unwrap(), 1).await;
-            let answers = [
-                freight.appointment(&id).await.map(drop),
-                freight.cancel(&id, Some("L1 off")).await.map(drop),
-            ];
-            assert!(!answers.iter().any(|answer| matches!(answer, Err(Error::NotFound(_)))), "{answers:?}");
-        })
-    });
+        let config = Config { patience: Duration::from_secs(10), ..federation.client_config() };
+        let (_, freight) = federation.program(&Client::connect(config).unwrap(), 1).await;
+        let answers =
+            [freight.appointment(&id).await.map(drop), freight.cancel(&id, Some("L1 off")).await.map(drop)];
+        assert!(!answers.iter().any(|answer| matches!(answer, Err(Error::NotFound(_)))), "{answers:?}");
+    })
 }
 
 /// A network on which no folder can be listed once a transaction has been sent.

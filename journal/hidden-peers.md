@@ -1,0 +1,13 @@
+# One member could hide a broker's peers
+
+**How it showed.** `peers` left out a stolen laptop, and `revoke` said that there was no such peer. That laptop could itself be the member that was asked.
+
+**The cause.** There were two. Peers are rows found by number, so an excerpt that hid some still had the right root. And a new client took a registry of any age.
+
+**The fix.** A broker's account counts its peers, and an excerpt must show that many. `Client::registry` is [proved fresh](stale-reads.md). `revoke` acts on a peer that it finds in any registry,
+and asks for a fresh one only before it says that there is none, as does the search for a root key or a signer. `peers` waits 5 s for a proof, and otherwise says which height it shows.
+Look-ups of what never changes, and loops that wait for something to appear, use `known_registry`, which sends nothing.
+
+**Tests.** `a_member_cannot_leave_a_peer_out_of_its_brokers_list`, `one_member_cannot_hide_a_brokers_peers` and `a_registry_that_is_minutes_old_is_not_believed`.
+
+**The cost.** Four bytes in each account, which changes the registry's encoding and root. `peers`, `rekey` and resolutions wait for a block, and drafting a resolution needs the log to move.
