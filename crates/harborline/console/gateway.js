@@ -28,7 +28,15 @@ export async function send(path, { headers, bearer = token.get(), signal = Abort
 /** A load's details may have a whole number that is longer than a script's numbers are. It is kept as its digits. */
 const parse = (text) => JSON.parse(text, (_, value, read) => (Number.isInteger(value) && !Number.isSafeInteger(value) ? (read?.source ?? `about ${value}`) : value));
 
-export const get = async (path, signal) => parse(await (await send(path, { signal })).text());
+/** The routes that would have the log prove each read fresh, unless it names a height. */
+const READS = /^\/v1\/(appointments|facilities|trailers)\b/;
+
+/** The page reads all the time, and says which block it shows. So it names a height, and goes on in a stall.
+ * The lowest will do, since a gateway reads no lower than any that it has shown. */
+export async function get(path, signal) {
+  if (READS.test(path)) path += `${path.includes("?") ? "&" : "?"}min_height=1`;
+  return parse(await (await send(path, { signal })).text());
+}
 
 /** Makes a path of a template, with every value escaped. */
 export const url = (parts, ...values) => String.raw({ raw: parts }, ...values.map(encodeURIComponent));
