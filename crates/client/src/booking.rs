@@ -135,10 +135,13 @@ impl Request<'_> {
     ///
     /// If the broker has one of the choices already, with this value, the result is that booking, as a repeat.
     /// Only a request key also covers an earlier call that is still on its way.
-    pub async fn book(self, booking: &Booking) -> Result<Done<Booked>, Error> {
+    pub async fn book(mut self, booking: &Booking) -> Result<Done<Booked>, Error> {
         let Booking { any_of, replaces, .. } = booking;
         need((1..=CHOICES_MAX).contains(&any_of.len()), "a booking has 1 to 32 choices: add or drop some")?;
         need(any_of.iter().all(|keys| !keys.is_empty()), "a choice names no key: name at least one")?;
+        if any_of.len() > 1 {
+            self.read_fresh_first().await?;
+        }
         let keys: Vec<_> =
             any_of.iter().chain(replaces.iter().map(|won| &won.keys)).flatten().cloned().collect();
         let most = if self.makes_offers { CHOICES_MAX } else { 1 };

@@ -182,6 +182,17 @@ impl<'a> Request<'a> {
         }
     }
 
+    /// For a request that is sure to need a proof of freshness. It then reads only once, and does not hold the limiter's
+    /// room, or spend its own patience, while it waits.
+    pub(crate) async fn read_fresh_first(&mut self) -> Result<(), Error> {
+        if self.may_be_stale() {
+            let core = &self.broker.client.core;
+            core.fresh_height(core.deadline()).await?;
+            self.is_fresh = true;
+        }
+        Ok(())
+    }
+
     /// Whether an attempt's reads may be older than its caller can accept. Under a request key every answer is one
     /// that the log holds, however old the read that led to it.
     fn may_be_stale(&self) -> bool {

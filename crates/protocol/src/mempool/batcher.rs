@@ -15,7 +15,8 @@ use proofs::{BrokerId, CertifiedHeader, PeerKey, Round};
 
 use super::cap::Cap;
 use super::fair_queue::FairQueue;
-use super::ingress::{Arrival, Client, Ingress, sponsor};
+use super::ingress::{Arrival, Client, Ingress};
+use super::sponsors::{Sponsors, is_proof_of_freshness};
 use super::{LIGHT_WEIGHT_MAX, PART_WEIGHT, PARTS_MAX, Part, RecentOutcomes, Taken};
 use crate::consensus::{BLOCK_GAP, Schedule};
 use crate::effect::Effect;
@@ -72,6 +73,10 @@ pub struct Batcher {
     queue: FairQueue<Option<BrokerId>, Pending>,
     /// Who is waiting for each transaction that is queued or sent.
     clients: HashMap<TransactionId, Vec<Client>>,
+    sponsors: Sponsors,
+    /// Each key has room for one proof of freshness, whatever its broker has queued. These have taken that room, for as
+    /// long as a client waits for them.
+    proofs: HashMap<PeerKey, TransactionId>,
     /// By the rounds of the present epoch.
     sent: BTreeMap<Round, Sent>,
     /// Leaders whose blocks lacked what they were sent, each with the round by which its term is surely over, and
@@ -111,11 +116,13 @@ fn is_heartbeat(transaction: &Transaction, broker: Option<BrokerId>) -> bool {
 
 impl Default for Batcher {
     fn default() -> Self {
-        let (ingress, queue, clients, sent, suspects) = Default::default();
+        let (ingress, queue, clients, sponsors, proofs, sent, suspects) = Default::default();
         Self {
             ingress,
             queue,
             clients,
+            sponsors,
+            proofs,
             sent,
             suspects,
             shares: [BLOCK_WEIGHT_MAX; 3],
@@ -148,7 +155,7 @@ impl Batcher {
         if is_vouched_for && self.queue.weight() > 0 {
             let mut refused = Vec::new();
             submissions.retain(|Submission { transaction, .. }| {
-                let broker = sponsor(tip, transaction);
+                let broker = self.sponsors.of(tip, transaction);
                 let Err(why) = self.check_room(transaction, broker, 0) else { return true };
                 let id = transaction.id(federation);
                 let is_known =
@@ -197,7 +204,7 @@ impl Batcher {
                 decided.push((height, client, id));
                 continue;
             }
-            let broker = sponsor(tip, transaction.transaction());
+            let broker = self.sponsors.of(tip, transaction.transaction());
             if let Some(broker) = broker.filter(|_| host.is_none()) {
                 self.ingress.vouch(cx.now.tick, client.key, broker);
             }
@@ -243,12 +250,24 @@ impl Batcher {
             }
             (self.strangers, self.payloads_since_stranger) = (used + weight, 0);
         }
+        let is_reserved = self.is_reserved_for(transaction.transaction(), broker);
+        if is_reserved {
+            self.proofs.insert(transaction.transaction().signer(), transaction.id());
+        }
         self.clients.insert(transaction.id(), vec![client]);
-        match is_heartbeat(transaction.transaction(), broker) {
+        match is_reserved || is_heartbeat(transaction.transaction(), broker) {
             true => self.queue.push_front(broker, pending, weight),
             false => self.queue.push(broker, pending, weight),
         }
         Ok(())
+    }
+
+    /// Whether this is a proof of freshness whose key's room for one is free.
+    fn is_reserved_for(&self, transaction: &Transaction, broker: Option<BrokerId>) -> bool {
+        let is_waiting = |id| self.clients.contains_key(id);
+        broker.is_some()
+            && is_proof_of_freshness(transaction)
+            && !self.proofs.get(&transaction.signer()).is_some_and(is_waiting)
     }
 
     fn check_room(
@@ -257,6 +276,9 @@ impl Batcher {
         broker: Option<BrokerId>,
         weight: usize,
     ) -> Result<(), TurnedBack> {
+        if self.is_reserved_for(transaction, broker) {
+            return Ok(());
+        }
         let misses = self.queue.front(&broker).map_or(0, |oldest| self.payloads - oldest.since);
         let limit = match is_heartbeat(transaction, broker) {
             true => QUEUE_WEIGHT,
@@ -279,6 +301,7 @@ impl Batcher {
         self.shares = [self.shares[1], self.shares[2], share];
         (self.payloads, self.payloads_since_stranger) = (self.payloads + 1, self.payloads_since_stranger + 1);
         self.unwanted.clear();
+        self.proofs.retain(|_, id| self.clients.contains_key(id));
     }
 
     /// Lets go of transactions, and tells their clients why.
@@ -474,7 +497,7 @@ impl Batcher {
 
 #[cfg(test)]
 mod tests {
-    use fixtures::Log;
+    use fixtures::{Draft, Log, secret};
     use proofs::Height;
 
     use super::*;
@@ -530,6 +553,35 @@ mod tests {
         let brokers = (0..100).cycle().take(3000);
         let taken = brokers.filter(|broker| take(&mut batcher, &log, Some(*broker), log.sign(0, "dock/a=1")));
         assert!((100..250).contains(&taken.count()));
+    }
+
+    /// Whether the batcher takes an empty transaction that `signer` has signed.
+    fn prove(batcher: &mut Batcher, log: &Log, signer: &str) -> bool {
+        let proof = Draft { signer: secret(signer), ..log.draft(0, "") }.sign();
+        let broker = batcher.sponsors.of(&State::genesis(&log.genesis), proof.transaction());
+        take(batcher, log, broker.map(|broker| broker.0), proof)
+    }
+
+    #[test]
+    fn every_enrolled_key_and_root_key_has_room_for_one_proof_of_freshness_ahead_of_its_brokers_queue() {
+        let (log, mut batcher) = (Log::default(), Batcher::default());
+        for broker in [Some(0), None] {
+            assert!(take(&mut batcher, &log, broker, log.sign(0, "dock/a=1")));
+        }
+        batcher.payloads += MISSES_MAX;
+        let mut prove = |signer| prove(&mut batcher, &log, signer);
+        assert_eq!(["b0.0", "b0", "b1", "anyone"].map(&mut prove), [true, true, true, false]);
+        assert_eq!(batcher.queue.front(&Some(BrokerId(0))).unwrap().transaction.name_count(), 0);
+    }
+
+    #[test]
+    fn a_keys_room_for_a_proof_of_freshness_holds_one_at_a_time() {
+        let (log, mut batcher) = (Log::default(), Batcher::default());
+        while take(&mut batcher, &log, Some(0), heavy(&log)) {}
+        while take(&mut batcher, &log, Some(0), log.sign(0, "dock/a=1")) {}
+        assert!(prove(&mut batcher, &log, "b0.0") && !prove(&mut batcher, &log, "b0.0"));
+        batcher.clients.clear();
+        assert!(prove(&mut batcher, &log, "b0.0"));
     }
 
     #[test]

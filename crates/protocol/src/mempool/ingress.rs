@@ -7,12 +7,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use proofs::transaction::{BadTransaction, Rejected, SignedTransaction, Transaction, WINDOW_BLOCKS};
+use proofs::transaction::{BadTransaction, Rejected, SignedTransaction};
 use proofs::{BrokerId, Height, PeerKey};
 
 use super::fair_queue::FairQueue;
 use crate::effect::Urgency;
-use crate::ledger::{State, checking_weight};
+use crate::ledger::checking_weight;
 use crate::message::Submission;
 use crate::node::Context;
 use crate::time::{Tick, ms};
@@ -160,16 +160,6 @@ fn check(cx: &mut Context, waiting: Vec<(Option<BrokerId>, Unchecked)>) {
         });
         Vec::from_iter(arrivals)
     });
-}
-
-/// The broker whose share a transaction takes. One that is too old takes no broker's, since the log is full of those.
-pub fn sponsor(tip: &State, transaction: &Transaction) -> Option<BrokerId> {
-    let broker = tip.registry.sponsor(
-        &transaction.signer(),
-        transaction.action().map(AsRef::as_ref),
-        tip.header().time,
-    );
-    broker.filter(|_| tip.id.height.since(transaction.read_height()) <= WINDOW_BLOCKS)
 }
 
 #[cfg(test)]

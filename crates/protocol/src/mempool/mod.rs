@@ -10,6 +10,7 @@ mod cap;
 mod fair_queue;
 mod ingress;
 mod outcomes;
+mod sponsors;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::codec::{List, within};

@@ -8,7 +8,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use client::{Booked, Booking, Error};
+use client::{Booked, Booking, Error, Request};
 use proofs::Shards;
 use proofs::committee::SEATS;
 use proofs::genesis::Settings;
@@ -65,6 +65,9 @@ pub struct Load {
     /// As the rate at this place in --rates begins, counting from 0, a leader is cut off until its round is skipped.
     #[arg(long)]
     pub skip_at: Option<usize>,
+    /// Book as `bench` does, with no proof of freshness, so that each booking is one read and one offer.
+    #[arg(long)]
+    pub literal: bool,
     #[command(flatten)]
     pub limits: Limits,
 }
@@ -145,7 +148,7 @@ impl Load {
             due.sort_unstable();
             for at in due {
                 sleep(Duration::from_millis(at.saturating_sub(sim.now_ms()))).await;
-                bookings.spawn_local(book(sim.one_of(&offices), all.clone(), nth, self.limits));
+                bookings.spawn_local(book(sim.one_of(&offices), all.clone(), nth, self.limits, self.literal));
             }
             sleep(Duration::from_millis((began + 1000 * self.seconds).saturating_sub(sim.now_ms()))).await;
             let (last_height, last_skipped, mut usage) = take_readings(sim);
@@ -191,14 +194,20 @@ async fn skip_a_round(sim: Sim) {
 }
 
 /// Books one of three free slots at some door. Its wait counts for the `nth` rate, and its commit for the present one.
-async fn book(office: Rc<Office>, all: Rc<RefCell<Vec<Measurement>>>, nth: usize, limits: Limits) {
+async fn book(
+    office: Rc<Office>,
+    all: Rc<RefCell<Vec<Measurement>>>,
+    nth: usize,
+    limits: Limits,
+    literal: bool,
+) {
     let (sim, value) = (&office.sim, office.fresh_value());
     let (door, began) = (sim.within(0..DOORS), sim.now_ms());
     let choices = (0..3).map(|choice| vec![text(format!("dock/door-{door}/{value}-{choice}"))]).collect();
     let booking = Booking::new(choices, text(limits.pad(&value.to_string())));
-    // As in `bench`, so that each booking is one read and one offer.
-    let booked =
-        office.request("booking", None, async |request| request.literal().book(&booking).await).await;
+    let book =
+        async |request: Request| if literal { request.literal() } else { request }.book(&booking).await;
+    let booked = office.request("booking", None, book).await;
     let all = &mut *all.borrow_mut();
     match booked.map(|done| done.value) {
         Ok(Booked::Choice(_)) => {
