@@ -21,8 +21,23 @@ the guess at how many blocks the log could have made, and freight's two ways of 
 
 **The cost.** A read that names no height waits for a block, or for up to two if another's proof is on its way, and fails in a stall once its patience is over. A client that reads all the time adds an empty transaction to
 most blocks. "Taken", and a booking that has a free fallback, cost a block and a second read more, unless they have a request key. A `literal` request, and one that commits its only choice, cost what they did.
-The simulation's open-loop load books as `bench` does, so it is `literal` now and sends what it did. Before that change it measured the cost of unkeyed bookings with three choices: at 2,000 a second a p99 of 1.2 s, where it had been under 1 s,
-and at three times capacity 6,700 a second, where it had been over 9,350. A broker that books in bulk should use request keys.
+[Under load](bookings-behind-proofs.md) a booking with a fallback misses some aims for its wait. A broker that books in bulk should use request keys.
 Outside a large pool a peer's heartbeat waits up to 64 blocks for its turn, and so does `serving`, unless a read comes first.
 
-**Not done.** A proof takes its broker's share of a batcher's queue, so a broker that overloads the log delays its own reads. A client whose only key is a root key takes the strangers' share.
+**Tests that were changed.** Each was checked by someone who did not change it.
+
+- `a_read_needs_one_honest_keeper_and_with_none_is_an_error` runs 120 blocks, where it ran 40. Its counts of over 20 reads only show that the run tried enough, and a read now takes a block or two.
+  That no read fails and none is wrong must now hold three times as long.
+- Two tests expected "stale" or "unknown" of a height to come from a client that could reach the log, which can now prove that height too new. What they guard is the client that cannot, so they now cut it off.
+- One test asserted that a flipped slot of the header file lowers the height, which was [the bug](flipped-header.md). It now asserts the reported height, which is higher than its old floor.
+
+**Tried against it**, by reading every caller of a read in the library, freight, the gateway, the command line, Python and the console. These broke it, and are fixed:
+
+- Freight said that its namespaces were not declared on one member's old registry, and `book-csv --dry-run` said "denied" on one. Both are proved fresh now, unless a height is named. Feeds and webhooks name one, or
+  a federation without freight would get a proof at each retry. `freight_is_not_said_to_lack_its_namespaces_on_an_old_registry_unless_a_height_is_named` shows the first. The dry run has no test of its own.
+- The console asked for a receipt without a height, so it could not save one in a stall: `test_a_receipt_is_asked_for_at_a_height_so_that_it_needs_no_new_block`.
+- Only `get` had `--min-height`, and Python's freight had no way to name a height, so neither could read in a stall. Every command that reads has the flag now, and freight has `at_least`, as in Rust:
+  `in_a_stall_every_command_answers_a_read_that_names_a_height` and `test_a_read_that_names_a_height_goes_on_in_a_stall`.
+
+These held: a fallback that is the only free choice, since the seats check the taken ones; a stale refusal in freight that is followed by a success or by a failed proof; a receipt's `height` beside its `min_height`;
+a proof whose window closes; and feeds, watches and the console's polling, which all name a height.

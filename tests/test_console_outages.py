@@ -55,3 +55,14 @@ def test_a_long_stall_is_not_blamed_on_the_peer(federation, desk):
             page.wait_for_timeout(1000)
             assert federation.ask("b0", "GET /v1/status")["stuck"]
             assert "The federation is stalled" in page.locator("#trouble").inner_text()
+
+
+def test_a_receipt_is_asked_for_at_a_height_so_that_it_needs_no_new_block(federation, desk, facility):
+    federation.book("b0", facility, at("08:00"), "L1", door="1")
+    page = desk("b0")
+    expect(cell(page, "08:00", "1")).to_contain_text("L1")
+    cell(page, "08:00", "1").click()
+    page.get_by_text("History and receipt").click()
+    with page.expect_response(re.compile("/receipt")) as asked:
+        button(page, "Save the receipt.").click()
+    assert asked.value.ok and "min_height=" in asked.value.url

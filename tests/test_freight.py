@@ -71,3 +71,13 @@ def test_an_edit_is_refused_if_what_it_replaces_has_changed(brokers):
     with pytest.raises(harborline.Refused):
         owner.move(booked.id, at(8), replaces=booked.sequence)
     owner.cancel(booked.id)
+
+
+def test_a_read_that_names_a_height_goes_on_in_a_stall(federation, brokers):
+    acme = brokers[0].freight
+    acme.put_facility("S", **PLAN)
+    booked = acme.book("S", at(6), 30, "L9")
+    since = acme.at_least(brokers[0].height())
+    with federation.pausing(2, 3):
+        assert since.appointment(booked.id) == booked
+        assert [each.load for each in since.day("S", DAY)] == ["L9"]

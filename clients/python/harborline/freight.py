@@ -138,6 +138,10 @@ class Freight:
     def __init__(self, core: _core.Freight) -> None:
         self._core = core
 
+    def at_least(self, min_height: int) -> Self:
+        """The same freight, whose reads are of `min_height` or later. They are not proved fresh, and go on in a stall."""
+        return type(self)(self._core.at_least(min_height))
+
     def put_facility(
         self,
         id: str,

@@ -1,5 +1,6 @@
 //! The freight layer, as Python calls it. Requests and answers cross as the JSON that the gateway uses.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use client::Broker;
@@ -19,7 +20,8 @@ pub struct Freight {
     broker: Broker,
     secret: Secret,
     /// By the first call that needs it, since what a failure means depends on whether that call has a request key.
-    opened: OnceCell<freight::Freight>,
+    opened: Arc<OnceCell<freight::Freight>>,
+    min_height: Height,
 }
 
 #[pyclass]
@@ -38,13 +40,14 @@ fn json(value: impl Serialize) -> String {
 
 impl Freight {
     pub fn new(waiter: Waiter, broker: Broker, secret: Secret) -> Self {
-        Self { waiter, broker, secret, opened: OnceCell::new() }
+        Self { waiter, broker, secret, opened: Arc::default(), min_height: Height(0) }
     }
 
-    fn open(&self, py: Python, request_key: Option<&str>) -> PyResult<&freight::Freight> {
-        let open = || freight::Freight::open(self.broker.clone(), self.secret.clone());
+    fn open(&self, py: Python, request_key: Option<&str>) -> PyResult<freight::Freight> {
+        let open =
+            || freight::Freight::open_at_least(self.broker.clone(), self.secret.clone(), self.min_height);
         let opened = self.waiter.wait(py, self.opened.get_or_try_init(open))?;
-        opened.map_err(|trouble| raise_freight(trouble.under_key(request_key)))
+        Ok(opened.map_err(|trouble| raise_freight(trouble.under_key(request_key)))?.at_least(self.min_height))
     }
 
     fn read<T: Serialize + Send>(
@@ -66,6 +69,11 @@ impl Freight {
 
 #[pymethods]
 impl Freight {
+    fn at_least(&self, height: u64) -> Self {
+        let (broker, secret, opened) = (self.broker.clone(), self.secret.clone(), self.opened.clone());
+        Self { waiter: self.waiter, broker, secret, opened, min_height: self.min_height.max(Height(height)) }
+    }
+
     fn put_facility(
         &self,
         py: Python,

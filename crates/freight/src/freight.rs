@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use client::{Broker, Client, Tx};
 use parking_lot::Mutex;
-use proofs::registry::{Namespace, Sharing, Topic};
+use proofs::registry::{Namespace, Registry, Sharing, Topic};
 use proofs::row::Row;
 use proofs::{BrokerId, Height, Key, PeerKey, Value};
 use serde::Serialize;
@@ -58,14 +58,24 @@ impl Freight {
 
     /// Checks that the federation has declared [`NAMESPACES`] as held, and finds the broker's keyring.
     pub async fn open(broker: Broker, secret: Secret) -> Result<Self, Error> {
+        Self::open_at_least(broker, secret, Height(0)).await
+    }
+
+    /// The same for a caller that names a height. Only that they have not been declared is then as of that height, and
+    /// is not proved fresh. The handle itself names none.
+    pub async fn open_at_least(broker: Broker, secret: Secret, min_height: Height) -> Result<Self, Error> {
         let (client, id) = (broker.client(), broker.id().await?);
-        let are_held = |declared: &[Namespace]| {
+        let are_held = |registry: &Registry| {
+            let declared = registry.namespaces();
             let is_held = |each: &&Namespace| matches!(each.sharing, Sharing::Held { .. });
             NAMESPACES.iter().all(|name| declared.iter().filter(is_held).any(|each| *each.name == **name))
         };
-        if !are_held(client.genesis().registry().namespaces())
-            && !are_held(client.known_registry(Topic::Writer(Default::default())).await?.namespaces())
-        {
+        let registry = async || {
+            client.reach(min_height).await?;
+            let will_do = |registry: &Registry| min_height > Height(0) || are_held(registry);
+            client.registry_showing(Topic::Writer(Default::default()), will_do).await
+        };
+        if !are_held(client.genesis().registry()) && !are_held(&registry().await?) {
             let names = NAMESPACES.join("/ and ");
             return Err(Error::Conflict(format!(
                 "freight needs {names}/ to be held namespaces. Declare them with a resolution"

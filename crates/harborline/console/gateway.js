@@ -33,10 +33,12 @@ const READS = /^\/v1\/(appointments|facilities|trailers)\b/;
 
 /** The page reads all the time, and says which block it shows. So it names a height, and goes on in a stall.
  * The lowest will do, since a gateway reads no lower than any that it has shown. */
-export async function get(path, signal) {
+export function read(path, signal) {
   if (READS.test(path)) path += `${path.includes("?") ? "&" : "?"}min_height=1`;
-  return parse(await (await send(path, { signal })).text());
+  return send(path, { signal });
 }
+
+export const get = async (path, signal) => parse(await (await read(path, signal)).text());
 
 /** Makes a path of a template, with every value escaped. */
 export const url = (parts, ...values) => String.raw({ raw: parts }, ...values.map(encodeURIComponent));

@@ -1,7 +1,7 @@
 // An appointment's history and proof, in a dispatcher's words. The peer has checked each thing that this says.
 
 import { fill, h, moment, number } from "./dom.js";
-import { explain, get, send, url } from "./gateway.js";
+import { explain, get, read, url } from "./gateway.js";
 import { QUORUM, seatDots } from "./seats.js";
 import { where } from "./time.js";
 
@@ -38,7 +38,7 @@ async function tell(id) {
 function receipt(id) {
   const said = h("span.quiet", " Anyone who has the federation's genesis file can check it. It does not show the load.");
   const save = async () => {
-    const href = URL.createObjectURL(await (await send(url`/v1/appointments/${id}/receipt`)).blob());
+    const href = URL.createObjectURL(await (await read(url`/v1/appointments/${id}/receipt`)).blob());
     h("a", { href, download: `${id}.receipt` }).click();
     setTimeout(() => URL.revokeObjectURL(href), 60_000);
   };

@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::{OnceLock, mpsc};
 use std::time::Duration;
 
+use freight::{Freight, Secret};
 use futures::future::join_all;
-use harborline_client::{Booked, Client, Config, Won};
+use harborline_client::{Booked, Client, Config, Error, Won};
 use proofs::registry::{Card, Excerpt, Order, Topic};
 use proofs::{BrokerId, Hash, Height, SecretKey, codec};
 use protocol::Message;
@@ -136,6 +137,40 @@ async fn a_key_that_was_released_after_an_old_read_is_not_said_to_be_held() {
     behind.client().header(held_at).await.unwrap();
     rival.request().release(&won(slot, "L2")).await.unwrap();
     put(&behind, slot, "L1").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_booking_with_a_fallback_reads_once_and_after_its_proof() {
+    let federation = Federation::start().await;
+    let ((broker, wire), (sent, order)) = (federation.broker(0), mpsc::channel());
+    put(&broker, "dock/d/0700", "L0").await;
+    wire.tamper(move |_, message| {
+        match &message {
+            Message::Submit { .. } => sent.send("submit").unwrap(),
+            Message::Ask { question: Question::Keeper(keeper::Question::Read { .. }), .. } => {
+                sent.send("read").unwrap()
+            }
+            _ => {}
+        }
+        vec![message]
+    });
+    broker.request().book(&booking(&[A, B], "L1")).await.unwrap();
+    let mut order = Vec::from_iter(order.try_iter());
+    order.dedup();
+    assert_eq!(order, ["submit", "read", "submit"]);
+}
+
+/// They may have been declared in a block that the client has not seen.
+#[tokio::test(start_paused = true)]
+async fn freight_is_not_said_to_lack_its_namespaces_on_an_old_registry_unless_a_height_is_named() {
+    let federation = Federation::start().await;
+    let (broker, wire) = federation.broker(0);
+    let (height, secret) = (put(&broker, A, "L1").await, Secret::new(&root_of(0), None));
+    let open = async |height| Freight::open_at_least(broker.clone(), secret.clone(), height).await.err();
+    assert!(matches!(open(Height(0)).await, Some(freight::Error::Conflict(_))));
+    freeze(&wire, height, |_| true);
+    assert!(matches!(open(Height(0)).await, Some(freight::Error::Client(Error::Stale { .. }))));
+    assert!(matches!(open(height).await, Some(freight::Error::Conflict(_))));
 }
 
 /// A client has seen a height, loses its header file, and then reaches only peers that are far behind.

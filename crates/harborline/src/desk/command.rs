@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use proofs::{Folder, Key, Value};
 
-use super::{How, HowOnce};
+use super::{How, HowFresh, HowOnce};
 
 pub const EXIT_CODES: &str = "\
 Exit codes:
@@ -22,18 +22,15 @@ pub enum Command {
     #[command(after_help = "Example:\n  harborline get dock/ORD-17/2027-01-04/0800")]
     Get {
         key: Key,
-        /// Read no lower than this height
-        #[arg(long)]
-        min_height: Option<u64>,
         #[command(flatten)]
-        how: How,
+        how: HowFresh,
     },
     /// List the keys directly in a folder, with proof that none is left out
     #[command(after_help = "Example:\n  harborline list dock/ORD-17/2027-01-04/")]
     List {
         folder: Folder,
         #[command(flatten)]
-        how: How,
+        how: HowFresh,
     },
     /// Write a key, whatever it holds now
     #[command(after_help = "Example:\n  harborline put @b0/loads/L123/carrier 'Acme Freight'")]
@@ -124,7 +121,7 @@ pub enum Command {
     History {
         key: Key,
         #[command(flatten)]
-        how: How,
+        how: HowFresh,
     },
     /// Save a file that proves a write to anyone who has the genesis file
     #[command(after_help = "Example:\n  harborline receipt dock/ORD-17/2027-01-04/0800 0800.receipt")]
@@ -135,7 +132,7 @@ pub enum Command {
         #[arg(long)]
         height: Option<u64>,
         #[command(flatten)]
-        how: How,
+        how: HowFresh,
     },
     /// Show how far the log has got and, if it is stuck, why and for whom it waits
     #[command(after_help = "Example:\n  harborline status --broker b2 --json")]

@@ -9,6 +9,7 @@ mod sheet;
 mod status;
 
 use std::io::{BufRead, BufReader, Write, stdout};
+use std::ops::Deref;
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -32,6 +33,15 @@ pub struct How {
 }
 
 #[derive(Debug, clap::Args)]
+pub struct HowFresh {
+    /// Read no lower than this height, which works while the log is stalled [default: prove the read fresh]
+    #[arg(long)]
+    min_height: Option<u64>,
+    #[command(flatten)]
+    how: How,
+}
+
+#[derive(Debug, clap::Args)]
 pub struct HowOnce {
     /// Any text. However often a command is run with the same one, it takes effect once, and gives its first
     /// result or refusal
@@ -50,9 +60,8 @@ pub fn run(command: Command) -> ExitCode {
         shapes::Transaction { read_height: None, reads: Vec::new(), writes }
     };
     match &command {
-        Command::Get { key, min_height, how } => how.run(|gateway| {
-            let query = [("min_height", min_height.map(|height| height.to_string()))];
-            let reading: Reading = gateway.get(&format!("/v1/keys/{key}"), &query)?;
+        Command::Get { key, how } => how.run(|gateway| {
+            let reading: Reading = gateway.get(&format!("/v1/keys/{key}"), &[])?;
             how.show(&reading, format!("{} (proved at height {})", reading.row, reading.height))
         }),
         Command::List { folder, how } => how.run(|gateway| list(gateway, folder, how)),
@@ -143,6 +152,20 @@ impl How {
             Ending::Unknown => 4,
             Ending::Denied => 5,
         }))
+    }
+}
+
+impl HowFresh {
+    fn run(&self, command: impl FnOnce(&Remote) -> Result<ExitCode>) -> ExitCode {
+        self.end(self.whose.gateway().and_then(|gateway| command(&gateway.at_least(self.min_height))))
+    }
+}
+
+impl Deref for HowFresh {
+    type Target = How;
+
+    fn deref(&self) -> &How {
+        &self.how
     }
 }
 

@@ -35,6 +35,8 @@ pub struct Remote {
     authorization: String,
     /// How long a gateway that is not paused or hung takes at most.
     wait: Duration,
+    /// Named in every read.
+    min_height: Option<u64>,
 }
 
 /// A write reached the gateway, or may have, and no answer came back.
@@ -92,7 +94,12 @@ impl Remote {
             url: settings.gateway_url(),
             authorization: format!("Bearer {}", home.secrets()?.token),
             wait: 2 * settings.patience() + Duration::from_secs(5),
+            min_height: None,
         })
+    }
+
+    pub fn at_least(self, min_height: Option<u64>) -> Self {
+        Self { min_height, ..self }
     }
 
     /// Gives up after a second.
@@ -123,7 +130,8 @@ impl Remote {
     ) -> Result<impl Read + use<>> {
         self.check_listening()?;
         let request = self.agent.get(format!("{}{}", self.url, utf8_percent_encode(path, IN_URL)));
-        let query = query.iter().filter_map(|(name, value)| Some((name, value.as_ref()?)));
+        let least = [("min_height", self.min_height.map(|height| height.to_string()))];
+        let query = query.iter().chain(&least).filter_map(|(name, value)| Some((name, value.as_ref()?)));
         let request = request.query_pairs(query).header("authorization", &self.authorization);
         accepted(request.config().timeout_global(wait).build().call().map_err(|why| self.unreachable(why))?)
     }

@@ -137,7 +137,7 @@ fn check_quotes(text: &[u8]) -> Result<()> {
 }
 
 fn rights(dir: &Path, broker: &str) -> Result<(Registry, BrokerId)> {
-    let read = async { anyhow::Ok(crate::roll::connect(dir)?.0.known_registry(Topic::Brokers).await?) };
+    let read = async { anyhow::Ok(crate::roll::connect(dir)?.0.registry(Topic::Brokers).await?) };
     let registry = tokio::runtime::Runtime::new()?.block_on(read)?;
     let (id, _) =
         registry.brokers().find(|(_, each)| *each.name == *broker).context("this peer is not enrolled")?;

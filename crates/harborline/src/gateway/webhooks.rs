@@ -118,7 +118,7 @@ impl Sender {
     }
 
     async fn follow(&mut self) -> Result<std::convert::Infallible, String> {
-        let freight = self.gateway.freight().await.map_err(|Refusal(_, why)| why)?;
+        let freight = self.gateway.known_freight().await.map_err(|Refusal(_, why)| why)?;
         let mut feed = freight.changes(Height(self.to.delivered_through));
         loop {
             if let Ok(batch) = timeout(QUIET_MAX, feed.next()).await {

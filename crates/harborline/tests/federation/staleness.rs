@@ -11,7 +11,7 @@ use fixtures::may_fail;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::{DAY, Federation, PATIENCE, Peer, Running, SLOT, eventually, harborline};
+use crate::harness::{DAY, Federation, PATIENCE, Peer, Running, SLOT, eventually, harborline, run};
 
 const CLIENTS: &str = "127.0.0.1";
 const OTHERS: [&str; 3] = ["127.1.0.1", "127.1.0.2", "127.1.0.3"];
@@ -161,6 +161,27 @@ fn in_a_stall_every_route_answers_a_read_that_names_a_height_and_refuses_one_tha
             scope.spawn(move || assert_eq!([status(height), status(0)], [200, 503], "{path}"));
         }
     });
+}
+
+#[test]
+fn in_a_stall_every_command_answers_a_read_that_names_a_height() {
+    let mut wired = Wired::start();
+    let behind = wired.federation.peers[3].clone();
+    assert_eq!(behind.ask("GET /v1/facilities", &[], "").0, 200);
+    let height = book_under_a_key(&behind)["height"].as_u64().unwrap();
+    eventually("it has the block", || (behind.height() >= height).then_some(()));
+    wired.leave_behind(|_| Value::Null);
+    let answers = |words: &str, code, said| {
+        let mut command = harborline(&format!("{words} --min-height {height}"));
+        run(command.arg("--dir").arg(behind.data.parent().unwrap())).says(code, said);
+    };
+    answers(&format!("get {SLOT}"), 0, "L1");
+    answers(&format!("list {DAY}"), 0, "L1");
+    answers("history dock/never", 0, "height");
+    answers("receipt dock/never never.receipt", 1, "no such write");
+    for words in ["facility list", "appointment list", "trailer list"] {
+        answers(words, 0, "height");
+    }
 }
 
 #[test]

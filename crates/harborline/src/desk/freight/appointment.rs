@@ -12,7 +12,7 @@ use freight::{
 use proofs::Time;
 
 use super::{Sealed, listing, load_in_words, target, when};
-use crate::desk::{How, HowOnce, Remote};
+use crate::desk::{How, HowFresh, HowOnce, Remote};
 use crate::gateway::shapes::Problem;
 
 #[derive(Debug, clap::Subcommand)]
@@ -68,19 +68,19 @@ pub enum Command {
         #[arg(default_value = "today")]
         day: String,
         #[command(flatten)]
-        how: How,
+        how: HowFresh,
     },
     /// Show one appointment
     Show {
         id: String,
         #[command(flatten)]
-        how: How,
+        how: HowFresh,
     },
     /// Show when an appointment was booked, moved and cancelled, with proof that nothing is left out
     History {
         id: String,
         #[command(flatten)]
-        how: How,
+        how: HowFresh,
     },
     /// Save a new file that proves an appointment's door and time, and keeps its load sealed
     Receipt {
@@ -90,7 +90,7 @@ pub enum Command {
         #[arg(long)]
         height: Option<u64>,
         #[command(flatten)]
-        how: How,
+        how: HowFresh,
     },
     /// Print every change to your firm's appointments
     Watch {

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use freight::{Closure, Facilities, Facility, FacilityDay, FreeDoors, Holding, Hours, Plan};
 
 use super::{Over, listing, load_in_words, target, when};
-use crate::desk::{How, HowOnce};
+use crate::desk::{HowFresh, HowOnce};
 
 const WEEK: [&str; 7] = ["mon", "tue", "wed", "thu", "fri", "sat", "sun"];
 
@@ -48,13 +48,13 @@ pub enum Command {
     /// List every facility
     List {
         #[command(flatten)]
-        how: How,
+        how: HowFresh,
     },
     /// Show a facility's plan
     Show {
         id: String,
         #[command(flatten)]
-        how: How,
+        how: HowFresh,
     },
     /// Show who holds a facility's doors on one day
     #[command(after_help = "Example:\n  harborline facility day ORD-17 2027-01-04")]
@@ -63,7 +63,7 @@ pub enum Command {
         #[arg(default_value = "today")]
         day: String,
         #[command(flatten)]
-        how: How,
+        how: HowFresh,
     },
     /// Show where an appointment could start on one day
     #[command(after_help = "Example:\n  harborline facility free ORD-17 tomorrow --minutes 90")]
@@ -75,7 +75,7 @@ pub enum Command {
         #[arg(long)]
         minutes: Option<u32>,
         #[command(flatten)]
-        how: How,
+        how: HowFresh,
     },
 }
 

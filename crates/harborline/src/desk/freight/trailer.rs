@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use freight::{Capacity, SpaceRequest, TrailerRun, TrailerRuns};
 
 use super::{Over, Sealed, listing, load_in_words, target, when};
-use crate::desk::{How, HowOnce};
+use crate::desk::{HowFresh, HowOnce};
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -48,14 +48,14 @@ pub enum Command {
         #[arg(default_value = "today")]
         day: String,
         #[command(flatten)]
-        how: How,
+        how: HowFresh,
     },
     /// List every run on one day
     List {
         #[arg(default_value = "today")]
         day: String,
         #[command(flatten)]
-        how: How,
+        how: HowFresh,
     },
 }
 

@@ -140,7 +140,7 @@ pub async fn appointment_changes(
     Query(start): Query<Start>,
     headers: HeaderMap,
 ) -> Result<Sse<impl Stream<Item = Result<Event, Infallible>>>, Refusal> {
-    let (freight, from) = (gateway.freight().await?, start.height(&gateway, &headers).await?);
+    let (freight, from) = (gateway.known_freight().await?, start.height(&gateway, &headers).await?);
     let show = |changes: AppointmentChanges| event("changes", &changes).id(changes.height.to_string());
     let later = stream::unfold(Some(freight.changes(from)), move |feed| async move {
         let mut feed = feed?;

@@ -129,13 +129,15 @@ pub async fn facility_changes(
     let from = start.height(&gateway, &headers).await?;
     let show =
         |height: Height| event("changes", serde_json::json!({"height": height.0})).id(height.to_string());
-    let later =
-        stream::unfold(Some(gateway.freight().await?.watch_facility(&id, from)?), move |watch| async move {
+    let later = stream::unfold(
+        Some(gateway.known_freight().await?.watch_facility(&id, from)?),
+        move |watch| async move {
             let mut watch = watch?;
             Some(match watch.next().await {
                 Ok(changes) => (show(changes.to), Some(watch)),
                 Err(error) => (event("error", Problem { error: error.to_string() }), None),
             })
-        });
+        },
+    );
     Ok(Sse::new(stream::iter([show(from)]).chain(later).map(Ok)).keep_alive(KeepAlive::default()))
 }

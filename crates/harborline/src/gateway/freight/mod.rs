@@ -72,21 +72,23 @@ impl Lazy {
 }
 
 impl Gateway {
-    /// This broker's freight, whose reads are proved fresh.
-    pub(super) async fn freight(&self) -> Result<Freight, Refusal> {
-        self.client().await?;
-        let (Lazy { secret, opened }, writer) = (&self.freight, self.writer().await?);
-        Ok(opened.get_or_try_init(|| Freight::open(writer.clone(), secret.clone())).await?.clone())
+    /// This broker's freight for a feed, which is begun again and again, and so must put nothing in the log.
+    pub(super) async fn known_freight(&self) -> Result<Freight, Refusal> {
+        self.freight_since(Since { min_height: Some(1) }).await
     }
 
     /// The same for a read, whose caller may have named a height.
     pub(super) async fn freight_since(&self, since: Since) -> Result<Freight, Refusal> {
-        Ok(self.freight().await?.at_least(self.least(since.min_height).await?))
+        self.client().await?;
+        let (Lazy { secret, opened }, writer) = (&self.freight, self.writer().await?);
+        let least = self.least(since.min_height).await?;
+        let open = || Freight::open_at_least(writer.clone(), secret.clone(), least);
+        Ok(opened.get_or_try_init(open).await?.at_least(least))
     }
 
     /// The same for a write. That freight cannot be opened is no refusal of a request that has a key.
     async fn freight_for(&self, headers: &HeaderMap) -> Result<(Once, Freight), Refusal> {
-        match (Once::of(headers)?, self.freight().await) {
+        match (Once::of(headers)?, self.freight_since(Since { min_height: None }).await) {
             (Once { key: Some(_) }, Err(Refusal(_, why))) => Err(client::Error::unsettled(why).into()),
             (once, freight) => Ok((once, freight?)),
         }
