@@ -26,8 +26,7 @@ Outside a large pool a peer's heartbeat waits up to 64 blocks for its turn, and 
 
 **Tests that were changed.** Each was checked by someone who did not change it.
 
-- `a_read_needs_one_honest_keeper_and_with_none_is_an_error` runs 120 blocks, where it ran 40. Its counts of over 20 reads only show that the run tried enough, and a read now takes a block or two.
-  That no read fails and none is wrong must now hold three times as long.
+- `a_read_needs_one_honest_keeper_and_with_none_is_an_error` had been lengthened from 40 blocks to 120, which made its counts easier to reach. It was not wrong, and passes at 40 again.
 - Two tests expected "stale" or "unknown" of a height to come from a client that could reach the log, which can now prove that height too new. What they guard is the client that cannot, so they now cut it off.
 - One test asserted that a flipped slot of the header file lowers the height, which was [the bug](flipped-header.md). It now asserts the reported height, which is higher than its old floor.
 

@@ -40,8 +40,7 @@ fn with_liar(seed: u64, lies: &[Lie]) -> Plan {
 }
 
 fn with_lying_keepers(seed: u64, count: usize) -> Plan {
-    // A read waits for a block of its own, so it takes this many to make enough of them.
-    let mut plan = Plan { work: vec![Work::Book, Work::Read], blocks: 120, ..calm(seed) };
+    let mut plan = Plan { work: vec![Work::Book, Work::Read], ..calm(seed) };
     let lies = vec![Lie::OldValue, Lie::FalseAbsence, Lie::StaleFork];
     plan.peers[..count]
         .iter_mut()
