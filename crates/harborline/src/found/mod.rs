@@ -9,6 +9,7 @@ mod describe;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use proofs::registry::Broker;
 use proofs::{Genesis, Hash};
 use rayon::prelude::*;
 
@@ -64,8 +65,15 @@ pub fn run(command: Command) -> Result<()> {
             let id = genesis
                 .sign(&keys.root())
                 .context("nothing changed: no broker in that file has this root key")?;
-            home::write_private(&path, &genesis.to_file())?;
             let name = crate::broker_name(genesis.registry(), id);
+            // Whoever passed the card on could have put in a sealing key of its own. A recovery's keys come from the log.
+            let is_own = |broker: &Broker| broker.sealing == keys.sealing().public();
+            ensure!(
+                genesis.predecessor().is_some() || genesis.registry().broker(id).is_some_and(is_own),
+                "nothing changed: {name}'s card in that file is forged, and has loads sealed to another's key. Run \
+                 `harborline found` with your own copy of the card"
+            );
+            home::write_private(&path, &genesis.to_file())?;
             say!("{name} has signed federation {}. Send {} to the others.", genesis.id(), path.display());
         }
         Command::Accept { copies, blocks, import, dir } => {

@@ -4,6 +4,7 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::process::{Command, Stdio};
 
+use base64::prelude::*;
 use serde_json::json;
 use tempfile::TempDir;
 
@@ -103,6 +104,32 @@ fn a_founder_that_has_lost_its_genesis_file_keeps_its_data_when_it_does_as_it_is
     fs::remove_file(path("acme/genesis")).unwrap();
     ran("accept east --dir acme").says(1, "is a peer of federation");
     accept_and(format!("get {SLOT} --dir acme"), "L1");
+}
+
+#[test]
+fn a_founder_does_not_sign_a_genesis_that_has_its_loads_sealed_to_anothers_key() {
+    let dir = tempfile::tempdir().unwrap();
+    let (path, ran) = (|name: &str| dir.path().join(name), |words: &str| run(&mut command_in(&dir, words)));
+    for firm in ["acme", "bolt"] {
+        let card = ran(&format!("card {firm} --root {firm}.root --dir {firm}")).out;
+        fs::write(path(&format!("{firm}.card")), card).unwrap();
+    }
+    // Bolt passes the cards round, and nothing that `inspect` shows of acme's is changed.
+    let [own, rivals] = ["acme.root", "bolt.root"].map(|file| {
+        let root = <[u8; 32] as hex::FromHex>::from_hex(fs::read_to_string(path(file)).unwrap().trim());
+        freight::SealingKey::of_root(&root.unwrap()).public().0
+    });
+    let card = fs::read_to_string(path("acme.card")).unwrap();
+    let mut bytes = BASE64_URL_SAFE_NO_PAD.decode(&card.trim()["hl1".len()..]).unwrap();
+    bytes.truncate(bytes.len() - 4);
+    let at = bytes.windows(32).position(|each| each == own).unwrap();
+    bytes[at..at + 32].copy_from_slice(&rivals);
+    bytes.extend((proofs::Hash::of("code", &bytes[..]).number() as u32).to_le_bytes());
+    fs::write(path("acme.card"), format!("hl1{}", BASE64_URL_SAFE_NO_PAD.encode(bytes))).unwrap();
+
+    ran("found west acme.card bolt.card --out all").says(0, "has not signed");
+    ran("sign all --root bolt.root").says(0, "has signed");
+    ran("sign all --root acme.root").says(1, "sealed to another's key");
 }
 
 #[test]
