@@ -11,3 +11,6 @@ Only to refuse a key that is in use would have let a rival claim one that it saw
 `a_rival_that_names_a_brokers_root_key_as_its_own_is_not_given_its_sealing_keys`.
 
 **The cost.** One more signature and one pass over the brokers for each change of root key. The card that `keygen` prints is longer, and an old one is refused.
+
+**What was tried against it.** The registry's test fails when any one of the two signatures or the two refusals is taken out. By reading, a new root's signature cannot be used for another broker or federation,
+and a removed broker's key stays taken. The new refusal came too late for [the grant that `rekey` makes first](granted-before-enrolled.md).

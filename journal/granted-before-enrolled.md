@@ -12,3 +12,6 @@
 **The test.** `a_card_that_is_refused_is_not_given_the_sealing_keys`.
 
 **The cost.** A peer that is started at once has no freight until the grant is saved, a few blocks later. An `enrol` that is interrupted must be run again.
+
+**What was tried against it.** `rekey` had the same fault. Given another broker's root file, it granted the keyring to that broker's sealing key, and only then was refused. It now looks first:
+`a_rekey_to_another_brokers_root_key_does_not_give_that_broker_the_sealing_keys`. It knows the other brokers' present and first keys, and not those between.

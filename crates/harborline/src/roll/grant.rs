@@ -1,6 +1,6 @@
 //! Handing the broker's sealing keys to those whom no invitation reaches, and moving to a new root's sealing key.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use client::{Broker, Error};
 use freight::{Keyring, Secret};
 use proofs::registry::{Card, NewRoot, Order, Refusal, Topic};
@@ -37,11 +37,18 @@ impl Root {
     /// Replaces the broker's root key, and with it the key that loads are sealed to. Peers that are enrolled now
     /// get the new sealing key, and revoked ones do not. Returns the height that replaced the root key.
     pub async fn rekey(&self, keys: Keys) -> Result<Height> {
+        // The keyring is granted before the order could be refused, and that broker's peers would open the grant.
+        let (root, sealing) = (keys.root().peer_key(), keys.sealing().public());
+        let brokers = self.client.registry(Topic::Brokers).await?;
+        ensure!(
+            brokers.brokers().all(|(id, it)| id == self.broker || it.root != root && it.sealing != sealing),
+            "nothing changed: that is another broker's root key. Make a new one with `harborline keygen`"
+        );
         let hand_over = async |writer: &Broker| {
             let (name, mut keyring) = self.keyring(writer).await?;
             keyring.add(keys.sealing());
             // The new root can open old loads before the old root is gone, however this ends.
-            write(writer, &[keyring.grant(&name, keys.sealing().public())?]).await.map(|()| (name, keyring))
+            write(writer, &[keyring.grant(&name, sealing)?]).await.map(|()| (name, keyring))
         };
         let (name, keyring) = self.as_writer(hand_over).await?;
         let root = Some(NewRoot::sign((self.client.genesis().id(), self.broker), &keys.root()));
@@ -79,25 +86,33 @@ impl Root {
             // Another command may be doing the same, or may have been interrupted.
             self.order_unless(Refusal::Taken, Order::Enrol { card: card.clone(), may_write: true }).await?;
             let before = self.enrolled_as().await?;
+            // Whoever has a kiosk's invitation can copy the card out of the log, and enrol it with no right to write.
+            if let Some((id, false)) = before
+                && restarts < RESTARTS_MAX
+            {
+                restarts += 1;
+                self.order_unless(Refusal::NoSuch, Order::Revoke(id)).await?;
+                continue;
+            }
             let done = work(&writer).await;
             let after = self.enrolled_as().await?;
             if done.is_err() && (before.is_none() || before != after) && restarts < RESTARTS_MAX {
                 restarts += 1;
                 continue;
             }
-            if let Some(id) = after {
+            if let Some((id, _)) = after {
                 self.order_unless(Refusal::NoSuch, Order::Revoke(id)).await?;
             }
             return done;
         }
     }
 
-    /// The root key's number among the peers, while it has one.
-    async fn enrolled_as(&self) -> Result<Option<PeerId>> {
+    /// The root key's number among the peers, while it has one, and whether it may write.
+    async fn enrolled_as(&self) -> Result<Option<(PeerId, bool)>> {
         let key = self.keys.root().peer_key();
         match self.client.registry(Topic::Peer(key)).await {
             Err(Error::NotHeld) => Ok(None),
-            registry => Ok(registry?.find(&key).map(|(id, _)| id)),
+            registry => Ok(registry?.find(&key).map(|(id, peer)| (id, peer.may_write))),
         }
     }
 

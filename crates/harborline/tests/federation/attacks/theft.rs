@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use client::{Client, Config};
 use freight::{Freight, SealingKey, Secret};
-use proofs::registry::{Card, NewRoot, Order};
+use proofs::registry::{Card, NewRoot, Order, Terms};
 use proofs::{BrokerId, Genesis, Hash, SecretKey};
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -254,6 +254,61 @@ fn a_stolen_peer_cannot_stop_its_broker_from_changing_its_keys() {
     federation.settle();
     federation.out("keygen new.root --name b1");
     federation.run("rekey new.root --broker b1").says(0, "the keys are replaced");
+}
+
+#[test]
+fn a_stolen_invitation_cannot_stop_its_broker_from_changing_its_keys() {
+    let federation = Federation::start("--peers 2");
+    Runtime::new().unwrap().block_on(async {
+        let (client, root, code) = (connect(&federation), root(&federation, 1), anyone());
+        let (id, broker) = (client.genesis().id(), BrokerId(1));
+        let expires = client.latest().await.unwrap().time + Duration::from_secs(3600);
+        let kiosk = Terms { broker, key: code.peer_key(), expires, may_write: false, may_vote: false };
+        // Any `enrol` leaves this card in the log.
+        let card = Card::sign((id, broker), &root, "grant".parse().unwrap(), None, None);
+        client.broker(code).join(kiosk.sign(id, &root), card).await.unwrap();
+    });
+    federation.out("keygen new.root --name b1");
+    federation.run("rekey new.root --broker b1").says(0, "the keys are replaced");
+}
+
+#[test]
+fn an_owner_whose_sealing_key_is_rubbish_has_bookings_refused_in_its_name() {
+    let federation = Federation::start("--peers 2");
+    add_facility(&federation.peers[1]);
+    Runtime::new().unwrap().block_on(async {
+        let (client, root) = (connect(&federation), root(&federation, 1));
+        let card =
+            Card::sign((client.genesis().id(), BrokerId(1)), &root, "grant".parse().unwrap(), None, None);
+        let rogue = client.twin_reading_as(root.clone()).unwrap().broker(root);
+        rogue.order(BrokerId(1), Order::Enrol { card, may_write: true }).await.unwrap();
+        let announcement = ("@b1/.keys/seal-to".parse().unwrap(), Some("00".repeat(32).parse().unwrap()));
+        rogue.request().put(&[announcement]).await.unwrap();
+    });
+    federation.settle();
+    let book = format!("appointment book ORD-9 {DAY}T08:00:00Z --minutes 30 --load L1");
+    let refused = federation.run(&book);
+    assert!(refused.code != Some(0) && format!("{refused:?}").contains("sealed to b1"), "{refused:?}");
+}
+
+#[test]
+fn a_rekey_to_another_brokers_root_key_does_not_give_that_broker_the_sealing_keys() {
+    let federation = Federation::start("--peers 2");
+    let file = federation.path("b0.root");
+    fs::write(&file, hex::encode(line(&federation, "roots", 0))).unwrap();
+    fs::set_permissions(file, fs::Permissions::from_mode(0o600)).unwrap();
+    assert_eq!(federation.run("rekey b0.root --broker b1").code, Some(1));
+    federation.settle();
+
+    // Each of b0's peers has this key, its kiosks too.
+    let own = SealingKey::of_root(&line(&federation, "roots", 0));
+    let keyring = Runtime::new().unwrap().block_on(async {
+        let client = connect(&federation);
+        client.broker(writer(&federation, 0));
+        format!("{:?}", Secret::new(&anyone(), Some(own)).keyring(&client, "b1").await.unwrap())
+    });
+    let victims = SealingKey::of_root(&line(&federation, "roots", 1));
+    assert!(!keyring.contains(&format!("{victims:?}")), "b0's peers have b1's key");
 }
 
 #[test]
