@@ -8,3 +8,6 @@
 A request that was whole before the revocation runs to its end, since its transaction may have been sent.
 
 **The test.** `a_request_that_was_begun_before_its_token_was_revoked_does_nothing`. The fix costs one look at a flag.
+
+**What was tried against it.** Every route reads its body in the one place. But adding a webhook waits for the newest block after that, and a thief need not wait at all:
+it can [make a token or a webhook beforehand](made-with-a-stolen-token.md). Both are fixed.

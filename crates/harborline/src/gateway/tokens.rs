@@ -15,7 +15,7 @@ use utoipa::ToSchema;
 
 use super::guard::{Body, Refusal};
 use super::stored::Stored;
-use super::{Reply, Shared};
+use super::{Reply, Shared, webhooks};
 
 /// The name of the token in `secrets.toml`. No request can revoke that token, so it works only on loopback.
 const OWNER: &str = "owner";
@@ -87,6 +87,9 @@ pub struct Me {
 pub struct Grant {
     #[serde(flatten)]
     pub token: Token,
+    /// The name of the token that made this one, and whose revocation takes this one with it.
+    #[serde(default)]
+    made_by: String,
     /// Ends the answers that are still being streamed under this token.
     #[serde(skip)]
     pub revoked: CancellationToken,
@@ -141,7 +144,7 @@ impl Tokens {
         let digest = digest(secret);
         if is_loopback && digest == self.owner {
             let token = Token { name: OWNER.into(), scope: Scope::Admin, created: String::new() };
-            return Some(Grant { token, revoked: CancellationToken::new() });
+            return Some(Grant { token, made_by: String::new(), revoked: CancellationToken::new() });
         }
         self.by_digest.rows().get(&digest).cloned()
     }
@@ -186,14 +189,15 @@ pub async fn create_token(
             return refuse(format!("a gateway has at most {TOKENS_MAX} tokens: revoke one first"));
         }
         let token = Token { name: name.clone(), scope, created: crate::past::date(crate::now()) };
-        all.insert(digest(&secret), Grant { token, revoked: CancellationToken::new() });
+        let made_by = by.token.name.clone();
+        all.insert(digest(&secret), Grant { token, made_by, revoked: CancellationToken::new() });
         Ok(())
     })?;
     tracing::info!(name, %scope, by = by.token.name, "made a token");
     Ok(Json(Issued { name, scope, token: secret }))
 }
 
-/// Revoke a token. Its open watches end too.
+/// Revoke a token. Its open watches end too, and the tokens and webhooks that were made with it are removed.
 #[utoipa::path(delete, path = "/v1/tokens/{name}", responses((status = 200, description = "The token that was revoked", body = Token)))]
 pub async fn revoke_token(
     State(gateway): Shared,
@@ -203,9 +207,17 @@ pub async fn revoke_token(
     let grant = gateway.tokens.by_digest.change(|all| {
         let found = all.extract_if(.., |_, grant| grant.token.name == name).next();
         let advice = format!("there is no token named {name}: list them to see their names");
-        found.map(|(_, grant)| grant).ok_or(Refusal(StatusCode::NOT_FOUND, advice))
+        let (_, grant) = found.ok_or(Refusal(StatusCode::NOT_FOUND, advice))?;
+        // A thief would outlast its revocation in whatever it had made. The tokens are saved last, so that a
+        // revocation that is cut short can be repeated.
+        let mut makers = vec![grant.clone()];
+        while let Some(Grant { token, revoked, .. }) = makers.pop() {
+            revoked.cancel();
+            webhooks::remove_made_by(&gateway, &token.name)?;
+            makers.extend(all.extract_if(.., |_, made| made.made_by == token.name).map(|(_, made)| made));
+        }
+        Ok(grant)
     })?;
-    grant.revoked.cancel();
     tracing::info!(name, by = by.token.name, "revoked a token");
     Ok(Json(grant.token))
 }

@@ -74,6 +74,9 @@ pub struct Subscription {
     #[serde(with = "hex")]
     secret: [u8; 32],
     delivered_through: u64,
+    /// The name of the token that added it.
+    #[serde(default)]
+    made_by: String,
     #[serde(skip)]
     error: Option<String>,
     #[serde(skip)]
@@ -94,6 +97,17 @@ impl Subscription {
         let Self { url, delivered_through, error, .. } = self.clone();
         Webhook { name: name.into(), url, delivered_through, error, secret: None }
     }
+}
+
+/// Stops the webhooks that were added with a token, which has just been marked as revoked.
+pub fn remove_made_by(gateway: &Gateway, token: &str) -> Result<(), Refusal> {
+    let made =
+        gateway.webhooks.change(|all| Ok(Vec::from_iter(all.extract_if(.., |_, to| to.made_by == token))))?;
+    for (name, to) in made {
+        to.removed.cancel();
+        tracing::info!(name, token, "removed a revoked token's webhook");
+    }
+    Ok(())
 }
 
 /// Goes on with the webhooks that were made before this start.
@@ -208,8 +222,12 @@ pub async fn add_webhook(
         return Err(Refusal::bad("a webhook's URL starts with http:// or https://, and names a host"));
     }
     let (delivered_through, secret) = (gateway.client().await?.latest().await?.height.0, rand::random());
-    let to = Subscription { url, secret, delivered_through, error: None, removed: CancellationToken::new() };
+    let (made_by, removed) = (by.token.name.clone(), CancellationToken::new());
+    let to = Subscription { url, secret, delivered_through, made_by, error: None, removed };
     gateway.webhooks.change(|all| {
+        if by.revoked.is_cancelled() {
+            return Err(Refusal::revoked());
+        }
         if all.len() >= WEBHOOKS_MAX || all.insert(name.clone(), to.clone()).is_some() {
             let why = format!(
                 "there is a webhook named {name} already, or {WEBHOOKS_MAX} in all: remove one first"

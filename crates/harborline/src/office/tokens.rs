@@ -1,10 +1,13 @@
 //! `token`: each subcommand is one request to the peer's gateway, which alone writes the file of tokens.
 
+use std::collections::BTreeSet;
+
 use anyhow::Result;
 
 use crate::desk::{Remote, Whose};
 use crate::gateway::https::Https;
 use crate::gateway::tokens::{Issued, NewToken, Scope, Token, TokenList};
+use crate::gateway::webhooks::WebhookList;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -23,7 +26,7 @@ pub enum Command {
     },
     /// List the tokens' names and scopes
     List(Whose),
-    /// Refuse a token from now on
+    /// Refuse a token from now on, and remove the tokens and webhooks that were made with it
     Revoke {
         name: String,
         #[command(flatten)]
@@ -47,9 +50,22 @@ pub fn run(command: Command) -> Result<()> {
             }
         }
         Command::Revoke { name, whose } => {
-            let Token { name, .. } = whose.gateway()?.manage("DELETE", &format!("/v1/tokens/{name}"), &())?;
+            let gateway = whose.gateway()?;
+            let before = others(&gateway, &name)?;
+            let Token { name, .. } = gateway.manage("DELETE", &format!("/v1/tokens/{name}"), &())?;
             say!("{name} is revoked");
+            for made in before.difference(&others(&gateway, &name)?) {
+                say!("{made} was made with it, and has gone too");
+            }
         }
     }
     Ok(())
+}
+
+/// Names each webhook, and each token but one.
+fn others(gateway: &Remote, but: &str) -> Result<BTreeSet<String>> {
+    let TokenList { tokens } = gateway.get("/v1/tokens", &[])?;
+    let WebhookList { webhooks } = gateway.get("/v1/webhooks", &[])?;
+    let tokens = tokens.iter().filter(|token| token.name != but).map(|token| format!("token {}", token.name));
+    Ok(tokens.chain(webhooks.iter().map(|webhook| format!("webhook {}", webhook.name))).collect())
 }

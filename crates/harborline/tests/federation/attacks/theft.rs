@@ -312,6 +312,28 @@ fn a_rekey_to_another_brokers_root_key_does_not_give_that_broker_the_sealing_key
 }
 
 #[test]
+fn a_revoked_token_leaves_no_token_and_no_webhook_behind() {
+    let mut federation = Federation::start("--peers 1");
+    let (thief, honest) = (federation.token("stolen", "admin"), federation.token("ann", "admin"));
+    let heir = |by: &Peer, name| {
+        by.post("/v1/webhooks", json!({"name": name, "url": "http://127.0.0.1:1/"}));
+        let made = by.post("/v1/tokens", json!({"name": name, "scope": "admin"}));
+        Peer { token: made["token"].as_str().unwrap().into(), ..by.clone() }
+    };
+    heir(&heir(&thief, "first"), "second");
+    heir(&honest, "tms");
+    federation.stop(Signal::TERM);
+    federation.resume();
+
+    let revoked = federation.run("token revoke stolen");
+    let names = |list| {
+        Vec::from_iter(federation.out(list).lines().map(|line| line.split('\t').next().unwrap().to_owned()))
+    };
+    assert_eq!([names("token list"), names("webhook list")], [&["ann", "tms"][..], &["tms"]]);
+    revoked.says(0, "webhook second was made with it");
+}
+
+#[test]
 fn another_user_who_listens_on_a_stopped_peers_port_is_not_given_its_token() {
     let mut federation = Federation::start("--peers 1");
     let ann = federation.peers[0].clone();
