@@ -13,3 +13,6 @@ A marker that does not match is tried with each other key before the request key
 
 **What is left.** The marker's *name* is still keyed with the first key, so a thief can test guesses at the request key itself: `a_thief_cannot_test_guesses_at_a_request_key_that_is_used_after_rekey`
 is expected to fail. To name new markers by the new key is not enough, since each request must still look under its old name, and a keeper that helps the thief sees that look. `rekey` would have to rename every marker.
+
+**What was tried against it.** The test finds the load again when the digest is keyed with the first key. By reading, a transaction that races the announcement is sealed and digested under the old key,
+and stays in its block though it conflicts.

@@ -13,3 +13,6 @@
 `a_firm_that_is_restored_under_a_new_root_key_can_read_the_loads_that_it_books_from_then_on`.
 
 **The cost.** A firm that has left needs the flag as well. `dev --import` asks for none, since all of a test federation's keys are new.
+
+**What was tried against it.** Each test fails when its part of the fix is taken out: the refusal, leaving out the old announcement, and naming markers by the first key. By reading, `found` and `accept` leave out
+the same rows, and an export from the middle of a `rekey` has the grant that its root key needs.

@@ -1,7 +1,12 @@
 """The console when answers are lost, late or never come."""
 
 import re
+import socket
+from contextlib import suppress
+from urllib.parse import urlsplit
 
+import pytest
+from conftest import Federation, known_issue, running
 from console import LAG_MS, hold
 from playwright.sync_api import expect
 from test_console import DAY, PATIENCE_MS, at, book, browser, button, cell, desk, facility, result, size, visit  # noqa: F401
@@ -55,3 +60,20 @@ def test_a_long_stall_is_not_blamed_on_the_peer(federation, desk):
             page.wait_for_timeout(1000)
             assert federation.ask("b0", "GET /v1/status")["stuck"]
             assert "The federation is stalled" in page.locator("#trouble").inner_text()
+
+
+@pytest.mark.xfail(strict=False, reason="it depends on timing")
+def test_another_user_who_takes_a_stopped_peers_port_is_not_sent_the_consoles_token(tmp_path, visit):
+    federation = Federation(tmp_path / ".harborline")
+    with running("dev", "--peers", "1", "--dir", federation.folder) as dev:
+        assert any(line.startswith("ready") for line in dev.stdout)
+        peer, page = federation.peers[0], visit(federation.run("console"))
+        expect(page.locator("#view")).to_contain_text("No appointments")
+    with socket.create_server(("127.0.0.1", urlsplit(peer["http"]).port)) as port, suppress(TimeoutError):
+        port.settimeout(LAG_MS / 1000)
+        for _ in range(5):
+            with port.accept()[0] as call:
+                call.settimeout(LAG_MS / 1000)
+                is_sent = peer["token"].encode() in call.recv(65536)
+            with known_issue():
+                assert not is_sent, "the token was sent to the port"

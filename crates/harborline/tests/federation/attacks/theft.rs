@@ -11,7 +11,7 @@ use std::time::Duration;
 use client::{Client, Config};
 use freight::{Freight, SealingKey, Secret};
 use proofs::registry::{Card, NewRoot, Order, Terms};
-use proofs::{BrokerId, Genesis, Hash, SecretKey};
+use proofs::{BrokerId, Genesis, Hash, Height, SecretKey};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
@@ -309,6 +309,26 @@ fn a_rekey_to_another_brokers_root_key_does_not_give_that_broker_the_sealing_key
     });
     let victims = SealingKey::of_root(&line(&federation, "roots", 1));
     assert!(!keyring.contains(&format!("{victims:?}")), "b0's peers have b1's key");
+}
+
+#[test]
+#[should_panic(expected = "it was booked again")]
+fn a_stolen_peer_cannot_make_a_request_key_book_again_after_its_revocation() {
+    let federation = Federation::start("--peers 1");
+    let wish = json!({"any_of": [[SLOT]], "value": "L1"}).to_string();
+    let book = || federation.peers[0].ask("POST /v1/bookings", &[("idempotency-key", "L1")], &wish).1;
+    let first = book();
+    federation.peers[0].put(json!({SLOT: null}));
+    Runtime::new().unwrap().block_on(async {
+        let thief = connect(&federation).broker(writer(&federation, 0));
+        let height = Height(first["height"].as_u64().unwrap());
+        let block = thief.client().block(height).await.unwrap().1;
+        let marker = block.rows(height).find(|row| client::is_marker(&row.key)).unwrap();
+        _ = thief.request().put(&[(marker.key, None)]).await;
+    });
+    federation.out("revoke b0-writer");
+    federation.settle();
+    assert_eq!(book()["height"], first["height"], "it was booked again");
 }
 
 #[test]
