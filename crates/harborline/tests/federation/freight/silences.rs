@@ -5,7 +5,6 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use client::{Client, Config, Transport};
-use fixtures::may_fail;
 use freight::{Error, Stranding};
 use proofs::{Contact, Time};
 use protocol::keeper;
