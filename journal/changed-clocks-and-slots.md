@@ -7,4 +7,15 @@
 
 To refuse a change of zone while appointments are to come would have let one rival's cell fix the zone for good. A history, a feed of changes and a repeat tell of a write as it was, with the offset that it had.
 
-**The cost.** A day's list reads five folders for one, in one more round trip. A booking reads no more. A stored plan may have a field `recuts`, which keeps the last 32 changes, so days before those can still be misread.
+**The cost.** A day's list reads five folders for one, in one more round trip. A booking reads no more. A stored plan may have a field `recuts`, with up to 32 changes.
+
+**What was tried against it.** Two things broke it.
+
+- An owner who was refused a change of slot length could delete the plan as a plain key, and make it again. Nothing was checked then, so with cells of another length a rival could book a door that
+  was held. A plan that follows no usable one is now held to the records of the appointments to come: `a_plan_that_is_deleted_and_made_again_with_other_cells_gives_no_door_twice`.
+  So making a facility lists its folder and depends on it, and a rival who writes there first can hold that up, as one who takes the name can. Past days are read by the new length.
+  An owner that writes a plan of its own as a plain key is still [trusted with its doors](../docs/threats.md).
+- The 33rd change dropped the first, and every day before that was misread. It is now refused, and two changes at one time undo each other: `a_past_day_is_not_misread_however_often_the_slot_length_changes`.
+
+By reading, these hold: zones 26 hours apart, the first and last days that can be named, a booking that races a change of length, and a rival's `recuts` that are many, unsorted or no times.
+By reading, for up to ten minutes after a change from 5 to 15, an edit can name as stranded an appointment that has just ended.

@@ -1,5 +1,6 @@
 //! Making, editing and finding facilities. The broker that holds a facility's plan owns the facility.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use client::{At, Tx};
@@ -9,6 +10,7 @@ use proofs::row::Row;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::appointment::Placed;
 use crate::freight::{from_row, to_value};
 use crate::holding::Stretch;
 use crate::name::Name;
@@ -17,7 +19,7 @@ use crate::time::{Minute, Span};
 use crate::version::version_of;
 use crate::{Closure, Error, Freight, Holding, Hours, Plan, Replaces, Saved, keys};
 
-/// A plan must fit in a value, so it keeps only its newest changes of a cell's length.
+/// A plan keeps every change of a cell's length, and must fit in a value.
 const RECUTS_MAX: usize = 32;
 
 /// A facility's plan, with its id and its owner.
@@ -130,17 +132,13 @@ impl Freight {
             replaces.check(rows[0].as_ref().map(version_of), &format!("facility {id}"))?;
             let old = rows[0].clone().and_then(|row| Published::parse(id, row)).map(|old| old.schedule);
             let new = Schedule::new(old.as_ref().map_or(id, |old| &old.id).clone(), plan.clone())?;
-            let mut recuts = Vec::new();
-            if let Some(old) = &old {
-                recuts.clone_from(&old.recuts);
+            let recuts = if let Some(old) = &old {
                 self.check_edit(&tx, old, &new, stranding).await?;
-                if old.cell_minutes() != new.cell_minutes() {
-                    // The check has found no appointment from here on.
-                    recuts.push(self.future(old).start);
-                }
-            }
-            let newest = &recuts[recuts.len().saturating_sub(RECUTS_MAX)..];
-            let recuts = newest.iter().map(|recut| recut.in_zone(&TimeZone::UTC)).collect();
+                self.recuts(old, &new)?
+            } else {
+                self.check_first_plan(&tx, &new).await?;
+                Vec::new()
+            };
             let (id, Plan { name, time_zone, .. }) = (new.id.to_string(), new.plan.clone());
             tx.put(places[0].clone(), to_value(&StoredPlan { id: id.clone(), plan: new.plan, recuts })?);
             tx.put(places[1].clone(), to_value(&StoredEntry { id: id.clone(), name, time_zone })?);
@@ -189,6 +187,54 @@ impl Freight {
         let was_allowed = |stretch: &Stretch| old.strands(&stretch.door, stretch.span).is_none();
         let stranded = self.stranded(old, new, at, was_allowed).await?;
         if stranded.is_empty() { Ok(()) } else { Err(Error::Strands(stranded)) }
+    }
+
+    /// Appointments outlast a plan that is deleted or spoilt, and cells of another length would not keep rivals from
+    /// their doors. Only their records still say how long their cells are.
+    async fn check_first_plan(&self, tx: &Tx, new: &Schedule) -> Result<(), Error> {
+        tx.depend_on(&keys::facility(&new.id));
+        let at = At::Exactly(tx.height().expect("the plan has been read"));
+        let finest = Schedule::new(new.id.clone(), Plan { slot_minutes: 5, ..new.plan.clone() })?;
+        let ahead = Span { start: self.now().floor(15), end: Minute::NEVER };
+        let ((stretches, height), mut records) = (self.scan(&finest, ahead, at).await?, BTreeSet::new());
+        for stretch in stretches {
+            if let Some(id) = stretch.id {
+                records.insert(keys::appointment(&self.holding(&finest, &stretch).await?.holder, id));
+            }
+        }
+        let rows = self.rows(&Vec::from_iter(records), height).await?;
+        let is_cut_otherwise =
+            |each: &Placed| each.facility == new.id && each.record.cell_minutes != new.cell_minutes();
+        match rows.iter().flatten().filter_map(Placed::parse).find(is_cut_otherwise) {
+            None => Ok(()),
+            Some(Placed { door, span, .. }) => Err(Error::Conflict(format!(
+                "{} has appointments to come from an earlier plan, as at door {door} at {}. Either both slot lengths \
+                 or neither must be a multiple of 15",
+                new.id,
+                span.start.in_zone(&new.zone)
+            ))),
+        }
+    }
+
+    /// What the plan that follows `old` stores as its `recuts`, once no appointment to come stands in the way.
+    fn recuts(&self, old: &Schedule, new: &Schedule) -> Result<Vec<String>, Error> {
+        let (mut recuts, now) = (old.recuts.clone(), self.future(old).start);
+        if old.cell_minutes() != new.cell_minutes() {
+            // Two changes at one time undo each other.
+            if let Some(place) = recuts.iter().position(|recut| *recut == now) {
+                recuts.remove(place);
+            } else {
+                recuts.push(now);
+            }
+        }
+        if recuts.len() > RECUTS_MAX {
+            return Err(Error::Conflict(format!(
+                "the slots of {} have changed {RECUTS_MAX} times between a multiple of 15 minutes and another length, \
+                 and cannot again",
+                old.id
+            )));
+        }
+        Ok(recuts.iter().map(|recut| recut.in_zone(&TimeZone::UTC)).collect())
     }
 
     fn future(&self, schedule: &Schedule) -> Span {

@@ -60,6 +60,42 @@ fn a_past_day_still_shows_its_appointments_after_the_slot_length_changes() {
 }
 
 #[test]
+fn a_past_day_is_not_misread_however_often_the_slot_length_changes() {
+    let federation = Federation::start("");
+    let owner = &federation.peers[0];
+    let cell = |clock| format!("facility/f/2024-01-01T{clock}Z a");
+    owner.put(json!({cell("08:20"): "1".repeat(20), cell("08:25"): "1".repeat(20)}));
+    let held = || columns(&owner.get("/v1/facilities/F/day?day=2024-01-01")["holdings"], &["minutes"]);
+    for slot_minutes in [10, 30].repeat(17) {
+        owner.expect(200, "PUT /v1/facilities/F", always_open("UTC", slot_minutes));
+    }
+    assert_eq!(held(), json!([[10]]), "the past has changed");
+
+    // This is the plan that 32 changes in as many years leave.
+    let recuts = Vec::from_iter((2025..2057).map(|year| format!("{year}-01-01T00:00:00Z")));
+    let full = json!({"id": "F", "plan": always_open("UTC", 10), "recuts": recuts});
+    owner.put(json!({"facility/f/plan": full.to_string()}));
+    owner.refuses(409, "PUT /v1/facilities/F", always_open("UTC", 30), "32 times");
+    owner.expect(200, "PUT /v1/facilities/F", always_open("UTC", 20));
+    assert_eq!(held(), json!([[10]]));
+}
+
+#[test]
+fn a_plan_that_is_deleted_and_made_again_with_other_cells_gives_no_door_twice() {
+    let federation = Federation::start("");
+    let [owner, acme, ..] = &federation.peers[..] else { panic!() };
+    for (id, clock, old, new) in [("f", "08:00", 30, 5), ("g", "08:05", 5, 30)] {
+        let put = format!("PUT /v1/facilities/{id}");
+        owner.expect(200, &put, always_open("UTC", old));
+        federation.settle();
+        acme.appoint(wish(id, clock, old, "L1"));
+        owner.put(json!({format!("facility/{id}/plan"): null, format!("facility/{id}"): null}));
+        owner.refuses(409, &put, always_open("UTC", new), "appointments to come");
+        owner.expect(200, &put, always_open("UTC", old));
+    }
+}
+
+#[test]
 fn the_last_day_that_can_be_booked_loses_no_appointment() {
     let federation = Federation::start("");
     let [owner, acme, ..] = &federation.peers[..] else { panic!() };
