@@ -9,3 +9,7 @@
 To list inside the transaction would make the edit depend on the whole folder, and `strand` is the owner's way past a rival who keeps writing there. A list made before it would miss a booking that races it.
 
 **The cost.** A listing or a look-up of appointments to come takes one more round trip, with a key for each cell. A booking takes none.
+
+**What was tried against it.** The cells were read at exactly the records' height, which keepers hold for 64 blocks, and with no second try. So on a busy log a slow listing or look-up would fail, where
+it had not before. Each record is now read again with its cells, at any later height, and one that has changed meanwhile is not called lost:
+`a_list_of_appointments_outlasts_its_height_and_takes_no_move_for_a_lost_door`. The folders of a listing's days must still be read at one height.

@@ -292,19 +292,24 @@ impl Freight {
         Ok(appointments)
     }
 
-    /// Those of `placed` that lack a cell at `height`, which is where their records were read. A raw write of this
-    /// broker's, or of a steward's, can take one.
-    async fn lost(&self, placed: impl Iterator<Item = &Placed>, height: Height) -> Result<Vec<Id>, Error> {
-        let (ids, cells): (Vec<_>, Vec<_>) =
-            placed.flat_map(|each| each.cells().into_iter().map(|cell| (each.id, cell))).unzip();
-        if cells.is_empty() {
-            return Ok(Vec::new());
+    /// Those of `placed` that lack a cell. A raw write of this broker's, or of a steward's, can take one.
+    ///
+    /// Keepers may no longer hold the height at which the records were read, so each record is read again with its
+    /// cells. One that has changed has given up its cells by a move or a cancellation.
+    async fn lost(&self, placed: impl Iterator<Item = &Placed>, since: Height) -> Result<Vec<Id>, Error> {
+        let places =
+            |each: &Placed| [vec![keys::appointment(self.broker_name(), each.id)], each.cells()].concat();
+        let (placed, places): (Vec<_>, Vec<_>) = placed.map(|each| (each, places(each))).unzip();
+        let (mut rows, mut lost) = (self.rows(&places.concat(), since).await?.into_iter(), Vec::new());
+        for (each, places) in placed.into_iter().zip(places) {
+            let own = Vec::from_iter(rows.by_ref().take(places.len()));
+            let present = own[0].as_ref().and_then(Placed::parse);
+            let has_changed = present.is_some_and(|present| present.record.sequence != each.record.sequence);
+            let is_held = |cell: &Option<Row>| cell.as_ref().is_some_and(|row| self.holds(row, each.id));
+            if !has_changed && !own[1..].iter().all(is_held) {
+                lost.push(each.id);
+            }
         }
-        let read = self.client().get_at(&cells, height).await?;
-        let held = ids.into_iter().zip(&read.rows);
-        Ok(held
-            .filter(|(id, cell)| !cell.row().is_some_and(|row| self.holds(row, *id)))
-            .map(|(id, _)| id)
-            .collect())
+        Ok(lost)
     }
 }

@@ -1,7 +1,7 @@
 //! An answer leaves out nothing that is so.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Barrier};
 use std::time::Duration;
 
 use client::{Client, Config, Transport};
@@ -13,7 +13,7 @@ use protocol::message::{Message, Question};
 use serde_json::json;
 use tokio::runtime::Runtime;
 
-use super::{always_open, plan, wish, with};
+use super::{DAY, always_open, plan, wish, with};
 use crate::harness::{Federation, eventually};
 
 #[test]
@@ -76,6 +76,55 @@ fn an_edit_that_strands_an_appointment_does_not_answer_that_it_stranded_none() {
             assert_eq!(saved.value.stranded.len(), 1, "it names no one: {}", json!(saved.value));
         }
     })
+}
+
+/// A network that, once it is set, holds up one read of keys between two meetings at its barrier.
+struct Slow(Arc<dyn Transport>, Arc<(AtomicBool, Barrier)>);
+
+impl Transport for Slow {
+    fn send(&self, to: &Contact, message: Message) {
+        let (is_set, barrier) = &*self.1;
+        if matches!(message, Message::Ask { question: Question::Keeper(keeper::Question::Read { .. }), .. })
+            && is_set.swap(false, Relaxed)
+        {
+            barrier.wait();
+            barrier.wait();
+        }
+        self.0.send(to, message);
+    }
+
+    fn time(&self) -> Time {
+        self.0.time()
+    }
+}
+
+#[test]
+fn a_list_of_appointments_outlasts_its_height_and_takes_no_move_for_a_lost_door() {
+    let federation = Federation::start("");
+    let acme = &federation.peers[0];
+    acme.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+    let id = acme.appoint(wish("F", "08:00", 60, "L1"));
+    federation.settle();
+    let (runtime, hold) = (Runtime::new().unwrap(), Arc::new((AtomicBool::new(false), Barrier::new(2))));
+    let (_, freight) = runtime.block_on(async {
+        let config = Config { patience: Duration::from_secs(300), ..federation.client_config() };
+        let client = Client::connect_through(config, |network| Slow(network, hold.clone())).unwrap();
+        federation.program(&client, 0).await
+    });
+    hold.0.store(true, Relaxed);
+    let handle = runtime.handle().clone();
+    let listing = std::thread::spawn(move || handle.block_on(freight.appointments(DAY)));
+    hold.1.wait();
+    let moved = acme.post(&format!("/v1/appointments/{id}/move"), json!({"start": super::at("10:00")}));
+    assert_eq!(moved["result"], "booked", "{moved}");
+    for count in 0..80 {
+        acme.put(json!({"@b0/busy": count.to_string()}));
+    }
+    federation.settle();
+    hold.1.wait();
+    let listed = listing.join().unwrap().unwrap();
+    let shown = listed.appointments.into_iter().map(|each| (each.id, each.stranded));
+    assert_eq!(Vec::from_iter(shown), [(id, None)]);
 }
 
 #[test]
