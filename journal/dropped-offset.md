@@ -6,4 +6,7 @@ jiff drops an offset there. Now the offset is obeyed, on the day that "tomorrow"
 
 **What was tried against it.** `'tomorrow 14:00-15:00'`, which anyone would type for an hour's appointment, was now obeyed as an offset of -15:00, and booked 23:00 in Chicago. With a date it always
 had been. A time without seconds that is followed by a later one is refused, unless that is the facility's own offset, when both readings start alike. The error says how to mean either.
-`a_stretch_of_time_is_not_read_as_a_time_and_an_offset` shows it. A stretch across midnight, such as `23:00-01:00`, cannot be told from an offset, and is read as one.
+`a_stretch_of_time_is_not_read_as_a_time_and_an_offset` shows it.
+
+`'2100-01-04 23:00-01:00'` was still read as an offset, and booked 18:00 in Chicago. After a space, any such pair is now refused in the same way, so `'2027-07-05 09:00-04:00'` needs its seconds, or a `T`
+for the space. `a_night_from_one_time_to_another_is_not_read_as_a_time_and_an_offset` shows it.

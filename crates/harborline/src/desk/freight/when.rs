@@ -36,10 +36,11 @@ pub fn day_here(text: &str) -> Result<String> {
     day(text, || Ok(TimeZone::system()))
 }
 
-/// Whether `text` ends as `14:00-15:00` does, which jiff would read as 14:00 at an offset of -15:00.
+/// Whether `text` ends as `14:00-15:00` does, which jiff would read as 14:00 at an offset of -15:00. After a space, as
+/// people type it, it may also cross midnight.
 fn may_be_range(text: &str) -> bool {
     let ends = text.rsplit([' ', 'T']).next().and_then(|time| time.split_once('-'));
-    ends.is_some_and(|(from, to)| from.len() == to.len() && from < to)
+    ends.is_some_and(|(from, to)| from.len() == to.len() && (from < to || text.contains(' ')))
 }
 
 /// A time with an offset stands. A day and a time of day are read by the clocks of `zone`.
@@ -87,10 +88,12 @@ mod tests {
     #[test]
     fn a_stretch_of_time_is_not_read_as_a_time_and_an_offset() {
         let start = |text| start(text, || Ok(TimeZone::get("America/Chicago")?)).ok();
-        for stretch in ["tomorrow 14:00-15:00", "2027-07-05 09:00-10:00", "2027-07-05 0900-1030"] {
+        for stretch in
+            ["tomorrow 14:00-15:00", "2027-07-05 09:00-10:00", "2027-07-05 0900-1030", "today 23:00-01:00"]
+        {
             assert_eq!(start(stretch), None, "{stretch}");
         }
-        for time in ["2027-07-05 04:00-05:00", "2027-07-05 09:00-04:00", "2027-07-05 09:00:00-10:00"] {
+        for time in ["2027-07-05 04:00-05:00", "2027-07-05T09:00-04:00", "2027-07-05 09:00:00-10:00"] {
             assert!(start(time).is_some(), "{time}");
         }
     }

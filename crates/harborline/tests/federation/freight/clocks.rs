@@ -96,6 +96,15 @@ fn a_plan_that_is_deleted_and_made_again_with_other_cells_gives_no_door_twice() 
 }
 
 #[test]
+fn a_night_from_one_time_to_another_is_not_read_as_a_time_and_an_offset() {
+    let federation = Federation::start("");
+    federation.peers[0].expect(200, "PUT /v1/facilities/F", always_open("America/Chicago", 30));
+    let mut book = federation.command("appointment book F --minutes 120 --load L1");
+    let ran = run(book.arg(format!("{DAY} 23:00-01:00")));
+    assert_eq!(ran.code, Some(1), "{}", ran.out);
+}
+
+#[test]
 fn the_last_day_that_can_be_booked_loses_no_appointment() {
     let federation = Federation::start("");
     let [owner, acme, ..] = &federation.peers[..] else { panic!() };
