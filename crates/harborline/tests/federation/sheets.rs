@@ -14,6 +14,15 @@ fn a_csv_file_with_an_unclosed_quote_is_not_reported_as_all_booked() {
 }
 
 #[test]
+#[should_panic(expected = "rows were dropped")]
+fn a_stray_quote_that_a_later_field_ends_with_swallows_no_rows() {
+    let federation = Federation::start("");
+    fs::write(federation.path("day.csv"), "key,value\ndock/D/0800,\"L1\ndock/D/0900,L2 53\"\n").unwrap();
+    let ran = federation.run("book-csv day.csv");
+    assert!(ran.code != Some(0) || ran.out.contains("dock/D/0900,booked"), "rows were dropped: {ran:?}");
+}
+
+#[test]
 fn book_csv_exits_with_no_code_that_says_nothing_was_saved_once_it_has_booked_a_row() {
     let federation = Federation::start("");
     fs::write(federation.path("day.csv"), format!("key,value\n{SLOT},L1\nno-folder,L2\n")).unwrap();
