@@ -15,6 +15,7 @@ In a pool that lacks its key, a peer is the member of its broker that has its na
 **The cost.** A wiped peer may read from the archive as many blocks as a shelf holds. Nothing is on a booking's path.
 
 **Left as it is.** A roster does not have its members' numbers, so a peer that was given a new name along with its keys does not find its old seats. No one can ask it for those pieces, since they are asked of the old key.
+`an_empty_disk_is_mended_with_the_pieces_that_its_peer_held_under_its_old_keys_and_name` is expected to fail.
 
 ## The oracle was wrong as well
 

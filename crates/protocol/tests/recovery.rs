@@ -7,7 +7,7 @@ use std::sync::Arc;
 use fixtures::{Log, found, secret, settings};
 use harborline_protocol::Stored;
 use harborline_protocol::archive::{self, FormerBlock, Leaves, Page, Part, Trail, Volume};
-use harborline_protocol::keeper::MemoryDisk;
+use harborline_protocol::keeper::{Change, Disk as _, MemoryDisk, Save};
 use harborline_protocol::record::{Record, Shelf};
 use harborline_protocol::recovery::{CannotRecover, LacksBlock, LastBlocks, Loss, Remains, Salvage};
 use proofs::bundle::Bundle;
@@ -18,6 +18,7 @@ use proofs::genesis::{BadGenesis, Founding};
 use proofs::pieces::{Coded, Share};
 use proofs::pool::Roster;
 use proofs::registry::Dropped;
+use proofs::run::Link;
 use proofs::succession::{BadSuccession, Predecessor};
 use proofs::{BrokerId, Epoch, Genesis, Height, Leaf, SealedHeader, Shard};
 
@@ -119,6 +120,17 @@ impl Stopped {
         seats: Range<usize>,
         seen: &[Aggregate],
     ) -> Salvage {
+        self.salvage_with(&MemoryDisk::default(), broker, (certified, voted), seats, seen)
+    }
+
+    fn salvage_with(
+        &self,
+        rows: &MemoryDisk,
+        broker: u32,
+        (certified, voted): (u64, u64),
+        seats: Range<usize>,
+        seen: &[Aggregate],
+    ) -> Salvage {
         let share = |height: u64| self.coded[height as usize - 1].share(seats.clone().collect());
         let disk = Disk {
             headers: (1..=certified).map(|height| self.log.sealed(height)).collect(),
@@ -136,7 +148,7 @@ impl Stopped {
             &secret(&format!("b{broker}.0")),
             &Stored::new(genesis, Arc::new(disk)),
             journal,
-            &MemoryDisk::default(),
+            rows,
         )
     }
 
@@ -358,4 +370,36 @@ fn a_survivor_that_claims_more_pieces_than_its_stake_gives_hides_no_lost_shard()
     assert!(!names_shards(&[bob, cat, liar.clone()]));
     assert!(names_shards(std::slice::from_ref(&ann)));
     assert!(names_shards(&[ann, liar]), "one survivor's word hid the loss");
+}
+
+/// The liar's 50 seats certified three more blocks with the two brokers that are gone, while the honest peer slept.
+#[test]
+#[should_panic(expected = "confirmed blocks are left out in silence")]
+fn a_liars_salvage_does_not_make_a_draft_silent_about_blocks_that_it_hides() {
+    let old = Stopped::new();
+    let salvages = [old.salvage(0, 9, 9, 0..50, &[]), old.salvage(1, 9, 9, 50..100, &[])];
+    let remains = old.remains(&salvages);
+    assert!(remains.kept.id.height < old.log.tip.id.height);
+    assert_ne!(remains.losses(&old.successor(&salvages)), [], "confirmed blocks are left out in silence");
+}
+
+#[test]
+#[should_panic(expected = "the liar's word is taken for its rows")]
+fn a_liars_claim_to_hold_a_shard_does_not_make_a_draft_silent_about_its_loss() {
+    let old = Stopped::new();
+    let names_a_shard = |rows: &MemoryDisk| {
+        let salvages = [old.salvage(0, 9, 9, 0..25, &[]), old.salvage_with(rows, 1, (7, 7), 25..50, &[])];
+        let losses = old.remains(&salvages).losses(&old.successor(&salvages));
+        losses.iter().any(|loss| matches!(loss, Loss::Shards(_)))
+    };
+    let rows = MemoryDisk::default();
+    assert!(names_a_shard(&rows));
+    // Each mark says that its shard is whole up to the last block, and there is not a row behind it.
+    let (link, last) = (Link::default(), Height(9));
+    for shard in settings().shards.all() {
+        let mark = decode(&encode(&(Some(link), None::<()>, last, link, last))).unwrap();
+        let save = Save { shard, rows: Vec::new(), runs: Vec::new(), forgotten: Height(0), mark };
+        rows.write(&[Change::Save(Box::new(save))]).unwrap();
+    }
+    assert!(names_a_shard(&rows), "the liar's word is taken for its rows");
 }

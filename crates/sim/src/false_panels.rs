@@ -16,6 +16,7 @@ use proofs::transaction::Offer;
 use proofs::tree::Tree;
 use proofs::{BrokerId, Epoch, Hash, Height, PeerId, PeerKey, Shard, Shards};
 use protocol::archive;
+use protocol::keeper::Disk as _;
 use protocol::message::{Answer, Message, Question, Submission};
 use tokio::task::spawn_local;
 use tokio::time::sleep;
@@ -284,4 +285,36 @@ fn a_revoked_peer_that_is_enrolled_again_keeps_the_pieces_that_it_has_yet_to_han
         });
         assert!(!kept.is_empty(), "it has freed the first epoch");
     });
+}
+
+/// Each shard has one keeper, and no archivist has room for a snapshot. `revoke` does this only with `--force`.
+#[test]
+fn a_revoked_peer_that_is_enrolled_again_keeps_the_only_copy_of_its_old_shards() {
+    let mut plan = Plan { imported: 300, ..calm(4, 4, &[]) };
+    (plan.settings.shards, plan.settings.keepers_per_shard) = (Shards::new(16).unwrap(), 1);
+    let script = async |sim: &Sim| {
+        let whole = |world: &World, place: Place| {
+            let rows = &world.hosts[place].disks.rows;
+            let is_whole = |shard: &Shard| rows.marked(*shard).unwrap().unwrap().0.whole_through().is_some();
+            Vec::from_iter(rows.shards().unwrap().into_iter().filter(is_whole))
+        };
+        let had = sim.with(|world| whole(world, 3));
+        sim.with(|World { hosts, outside, .. }| {
+            for host in hosts {
+                host.kill(outside, false);
+                host.options.archive_bytes_max = Some(0);
+                host.release(outside, 0);
+            }
+        });
+        let client = sim.connect(WRITERS, PATIENCE);
+        client.broker(sim.plan.root(3)).order(BrokerId(3), Order::Revoke(PeerId(3))).await.unwrap();
+        let (code, invitation, card) = invite(sim, &client, 3);
+        client.broker(code).join(invitation, card).await.unwrap();
+        let lost = |world: &mut World| {
+            had.iter().copied().find(|shard| (0..4).all(|place| !whole(world, place).contains(shard)))
+        };
+        assert!(!had.is_empty());
+        assert_eq!(within(sim, 60, lost).await, None, "the only copy of a shard has been freed");
+    };
+    fixtures::may_fail("the only copy of a shard has been freed", || play(plan, script));
 }

@@ -187,3 +187,44 @@ fn data_that_is_put_back_after_a_refused_accept_is_kept() {
     ran("accept west --import rows --dir acme").says(0, "Accepted");
     assert!(path("acme/data/witness").exists(), "its data was erased");
 }
+
+#[test]
+#[should_panic(expected = "the log has begun again")]
+fn a_founder_that_is_restored_from_before_the_founding_is_not_told_that_it_never_voted() {
+    let dir = tempfile::tempdir().unwrap();
+    let (path, ran) = (|name: &str| dir.path().join(name), |words: &str| run(&mut command_in(&dir, words)));
+    fs::write(path("card"), ran("card acme --root root --dir acme").out).unwrap();
+    let backup = fs::read(path("acme/secrets.toml")).unwrap();
+    ran("found west card --out west").says(0, "acme");
+    ran("sign west --root root").says(0, "has signed");
+    let accept_and = |words: String| {
+        ran("accept west --dir acme").says(0, "Accepted");
+        let _running = Running::start(&mut command_in(&dir, "peer --dir acme"));
+        ran("status --wait 100 --dir acme").says(0, "is serving");
+        ran(&words)
+    };
+    accept_and(format!("book {SLOT} L1 --dir acme")).says(0, "");
+
+    // With the note beside its data, the peer would know that it has lost its journal.
+    ["acme/data", "acme/data.note"].iter().for_each(|name| fs::remove_dir_all(path(name)).unwrap());
+    fs::remove_file(path("acme/genesis")).unwrap();
+    fs::write(path("acme/secrets.toml"), backup).unwrap();
+    let again = accept_and(format!("book {SLOT} L2 --dir acme"));
+    assert_ne!(again.code, Some(0), "the log has begun again, and the slot is booked twice: {}", again.out);
+}
+
+/// An epoch's contents go in one message. An epoch that is never archived keeps all later ones on the shelves too.
+#[test]
+#[should_panic(expected = "can never be archived")]
+fn an_epoch_that_is_too_long_to_archive_is_refused() {
+    let dir = tempfile::tempdir().unwrap();
+    let ran = |words: &str| run(&mut command_in(&dir, words));
+    fs::write(dir.path().join("card"), ran("card acme --root root --dir acme").out).unwrap();
+    let (blocks, sealed) = (1 << 20, fixtures::Log::busy(1).sealed(1));
+    let bytes = blocks * proofs::codec::encoded_len(&(&sealed.leaf.header, &sealed.votes));
+    let founded = ran(&format!("found west card --epoch-blocks {blocks} --out west"));
+    assert!(
+        founded.code != Some(0) || bytes <= links::MESSAGE_BYTES_MAX,
+        "an epoch whose contents take {bytes} bytes can never be archived"
+    );
+}

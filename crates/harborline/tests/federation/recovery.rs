@@ -348,3 +348,28 @@ fn a_peer_that_is_restored_from_before_a_recovery_is_not_told_that_it_never_vote
         federation.run(&draft).says(1, "only 0 seats");
     }
 }
+
+#[test]
+#[should_panic(expected = "its seats count as heard")]
+fn a_restored_peer_that_gives_a_salvage_after_the_recovery_is_not_told_that_it_never_voted() {
+    let mut federation = Federation::start("--peers 4 --shards 2");
+    federation.stop(Signal::TERM);
+    let paths = ["genesis", "settings.toml", "secrets.toml"].map(|it| federation.path("p0").join(it));
+    let backup = paths.map(|path| (fs::read(&path).unwrap(), path));
+    federation.run("dev recover --drop-peer p3").says(0, "resumes it");
+    federation.resume();
+    federation.peers[0].book(SLOT, "load L1");
+    federation.stop(Signal::TERM);
+
+    fs::remove_dir_all(federation.path("p0")).unwrap();
+    fs::create_dir(federation.path("p0")).unwrap();
+    for (bytes, path) in backup {
+        fs::write(&path, bytes).unwrap();
+        fs::set_permissions(&path, fs::Permissions::from_mode(0o600)).unwrap();
+    }
+    salvage(&federation, &federation.peers[0]);
+    federation.run("accept genesis --blocks recovered.blocks --dir p0").says(0, "Accepted");
+    salvage(&federation, &federation.peers[0]);
+    let draft = federation.run("recover draft --drop-peer p1,p2 --dir p0 --out new");
+    assert!(draft.errors.contains("only 0 seats"), "its seats count as heard: {}{}", draft.out, draft.errors);
+}

@@ -130,3 +130,20 @@ fn a_command_that_names_no_facility_or_appointment_is_refused_for_good_under_its
     book("2100-01-04T08:00").says(1, "");
     federation.run("appointment list 2100-01-04").says(0, "0 in all");
 }
+
+#[test]
+#[should_panic(expected = "a saved command is told that it was not saved")]
+fn a_saved_command_is_not_disowned_after_its_facilitys_time_zone_is_edited() {
+    let federation = Federation::start("");
+    let put = |zone| {
+        let words = format!("facility put F --time-zone {zone} --doors 1 --hours mon-sun=06:00-18:00");
+        federation.run(&words).says(0, "Saved");
+    };
+    let book =
+        || federation.run("appointment book F 2100-01-04T08:00 --minutes 60 --load L1 --request-key in");
+    put("America/Chicago");
+    book().says(0, "");
+    put("America/New_York");
+    let again = book();
+    assert_ne!(again.code, Some(1), "a saved command is told that it was not saved: {}", again.errors);
+}

@@ -302,3 +302,16 @@ fn no_damaged_contents_say_anything_else_of_an_epoch() {
     // Votes may leave out some of a signer's seats and still be a quorum.
     assert!(fixtures::damaged(&contents).filter_map(said).all(|said| said == truth));
 }
+
+/// No shelf drops a block of an epoch that does not count as archived.
+#[test]
+#[should_panic(expected = "no later epoch counts as archived")]
+fn an_epoch_that_is_lost_does_not_end_pruning() {
+    let [whole, holed] = [0, 1].map(|lost| {
+        let mut archive = Archive { lost, ..Archive::new(&[(1, 1); 4]) };
+        archive.work(400);
+        archive.registry.archive().archived
+    });
+    assert!(whole > Epoch(40));
+    assert!(holed > Epoch(1), "no later epoch counts as archived");
+}

@@ -339,3 +339,20 @@ fn peers_that_keep_leaving_do_not_hold_up_a_dead_peers_lapse() {
     let dead = registry.entry(PeerId(0)).unwrap().presence;
     assert!(!dead.is_present(), "beside {rogues} peers that come and go, a dead one is still {dead:?}");
 }
+
+/// Only its witness signs a broker's landmarks.
+#[test]
+#[should_panic(expected = "the dead peer is still the witness")]
+fn a_witness_that_has_lapsed_is_replaced_by_a_voter_that_is_present() {
+    let mut log = Log::new(found(&[(1, 2); 4], settings()));
+    let is_witness = |log: &Log, name: &str| {
+        let registry = &log.tip.registry;
+        let (_, peer) = registry.find(&secret(name).peer_key()).unwrap();
+        registry.broker(peer.broker).unwrap().witness == peer.voter
+    };
+    assert_eq!(log.submit(log.order(0, Order::Rekey { root: None, witness: None })), COMMITTED);
+    assert!(is_witness(&log, "b0.1"));
+    live(&mut log, settings().presence_blocks() + 4 * settings().landmark_blocks(), |name| name != "b0.1");
+    assert!(presence(&log, "b0.0").is_present() && !presence(&log, "b0.1").is_present());
+    assert!(is_witness(&log, "b0.0"), "the dead peer is still the witness");
+}

@@ -35,9 +35,9 @@ fn an_empty_disk_is_mended_after_the_others_have_pruned_their_shelves() {
 }
 
 /// Each of `rotated` is given new keys in turn, and then the first peer loses its disk.
-fn with_new_keys(rotated: &[usize]) -> Plan {
+fn with_new_keys(rotated: &[usize], is_renamed: bool) -> Plan {
     let loss = Episode::Sleep { peer: 0, blocks: 1, is_polite: false, loses_disk: true };
-    let rotations = rotated.iter().map(|&peer| Episode::Rotate { peer });
+    let rotations = rotated.iter().map(|&peer| Episode::Rotate { peer, is_renamed });
     let mut plan = calm(4, &Vec::from_iter((80..).step_by(80).zip(rotations.chain([loss]))));
     plan.settings.epoch_blocks = 20;
     plan
@@ -45,12 +45,18 @@ fn with_new_keys(rotated: &[usize]) -> Plan {
 
 #[test]
 fn an_empty_disk_is_mended_with_the_pieces_that_its_peer_held_under_its_old_keys() {
-    pass(with_new_keys(&[0]));
+    pass(with_new_keys(&[0], false));
+}
+
+#[test]
+#[should_panic(expected = "lacks pieces that it voted for")]
+fn an_empty_disk_is_mended_with_the_pieces_that_its_peer_held_under_its_old_keys_and_name() {
+    pass(with_new_keys(&[0], true));
 }
 
 #[test]
 fn an_empty_disk_is_mended_from_the_archive_when_no_other_seat_of_its_old_blocks_answers() {
-    pass(with_new_keys(&[1, 2, 3]));
+    pass(with_new_keys(&[1, 2, 3], false));
 }
 
 /// One broker replaces its keys, and the last peer is down for the first three landmarks after that, if `misses_first`.

@@ -343,3 +343,20 @@ fn a_peer_with_new_keys_is_not_taken_to_hold_what_the_old_one_did() {
     assert_eq!(former.count(), 4);
     assert_eq!(world.fewest_places(|_| true), 200);
 }
+
+/// Few of the 64 vaults have an epoch yet, and their turn has just passed.
+#[test]
+#[should_panic(expected = "its places still count as sound")]
+fn the_places_of_a_peer_that_is_revoked_or_has_new_keys_stop_counting_as_sound_at_once() {
+    let weakest = [false, true].map(|has_new_keys| {
+        let mut world = World::new(&[(1, 1); 4], usual(), false);
+        world.run(2 * usual().epoch_blocks + 10);
+        assert_eq!(world.registry.archive().weakest, Some(200));
+        world.full = (0..4).map(PeerId).collect();
+        let revocation = (BrokerId(0), Order::Revoke(PeerId(0)));
+        world.block(world.orders([if has_new_keys { world.rekeying(PeerId(0)) } else { revocation }]));
+        world.run(32);
+        world.registry.archive().weakest
+    });
+    assert_eq!(weakest, [Some(150); 2], "its places still count as sound");
+}
