@@ -29,6 +29,7 @@ before it looked its key up. And we first meant to leave a `submit`'s conflict u
 **The cost.** A booking that succeeds costs what it did. A keyed refusal takes a block and a row, and a denial or an abort takes two blocks. Whoever mends the cause needs a new key.
 In an overload a keyed caller hears "unknown" where it heard "failed", and must ask again. A kiosk, or a revoked peer, can never tell, and says to ask another. So does a command whose gateway
 cannot look up the time zone of a facility. Other brokers can read a stored refusal.
+[Measured](cost-of-the-fixes.md) through a gateway, a keyed appointment's wait stayed within noise.
 
 **Tried against it.** Every step that a keyed call takes before or after `once` was read, at each door. One thing [panicked](panic-after-a-freed-key.md), and four more broke the rule. Each now has a test in `request_keys`.
 

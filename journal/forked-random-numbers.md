@@ -16,6 +16,7 @@ A new appointment, or a new booking of trailer space, also reads its load's row 
 `no_library_takes_a_key_a_nonce_or_an_id_from_the_threads_generator`, which searches the source.
 
 **The cost.** A system call for each transaction, and four more for a sealed load. A freight booking reads one more key, in the round trip that it made already.
+[Measured](cost-of-the-fixes.md) with the other fixes on 4 and 16 peers, a booking's wait and CPU stayed within noise.
 
 **Tried against it.** The libraries were searched for any other use of the thread's generator. One is left, and only spreads the pauses between a link's tries. HPKE is handed the system's generator, and Python
 refuses a connection that was made before the fork. iroh does draw its reset keys and connection ids from the thread's generator, but it runs in spawned tasks, and a Python child starts new threads for those.

@@ -12,6 +12,7 @@ and the block that takes its last "filled" gives it its next shards.
 
 **The cost.** Spare keepers keep their disk and their feeds until the first snapshot. That snapshot comes earlier. A peer that starts while the log is stuck says "catching up" until the log moves.
 A block in which a peer finishes filling looks at 64 shards, and not 4.
+[Measured](cost-of-the-fixes.md) with the other fixes on 4 and 16 peers, a booking's wait and CPU stayed within noise.
 
 **Tests.** In `proofs`, `tests/rules/custody/`: `a_broker_with_no_stake_cannot_have_every_true_holder_of_imported_rows_let_go`, `an_upgrade_in_turns_leaves_an_honest_copy_of_rows_that_have_no_snapshot`,
 `evening_the_load_leaves_an_honest_copy_of_rows_that_have_no_snapshot`, `a_drawn_liars_word_does_not_cost_a_shard_its_last_honest_copy_before_it_has_a_snapshot` and

@@ -107,6 +107,7 @@ The scripts of four peers, and their expected failures, end the same way on each
 ## What it costs
 
 - A second sync for each vote, so two more in a booking. On a busy machine a rename and its sync took 0.4 ms or more.
+  [Measured](cost-of-the-fixes.md) on a quick disk, the journal takes 1 to 1.5 ms more a block, and a booking's wait stayed within noise.
 - After a restart of all, a dead peer among those asked makes the log wait 8 s, where it was 2.5 s.
 - Old data on more than 66 seats stops the log until an operator acts, as empty disks already did.
 - So do copied or moved folders, however fresh, whenever the log needs their seats. A federation that moves all at once, or whose founders copy their folders before its first block,

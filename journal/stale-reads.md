@@ -21,6 +21,7 @@ the guess at how many blocks the log could have made, and freight's two ways of 
 
 **The cost.** A read that names no height waits for a block, or for up to two if another's proof is on its way, and fails in a stall once its patience is over. A client that reads all the time adds an empty transaction to
 most blocks. "Taken", and a booking that has a free fallback, cost a block and a second read more, unless they have a request key. A `literal` request, and one that commits its only choice, cost what they did.
+[Measured](cost-of-the-fixes.md) through a busy gateway, such a read takes 300 ms where it took 1, and an unkeyed booking with a fallback 500 ms where it took 125.
 The simulation's open-loop load books as `bench` does, so it is `literal` now and sends what it did. Before that change it measured the cost of unkeyed bookings with three choices: at 2,000 a second a p99 of 1.2 s, where it had been under 1 s,
 and at three times capacity 6,700 a second, where it had been over 9,350. A broker that books in bulk should use request keys.
 Outside a large pool a peer's heartbeat waits up to 64 blocks for its turn, and so does `serving`, unless a read comes first.

@@ -20,6 +20,7 @@ commits to.** A payload's hash in the header would have served too, but changes 
 
 It costs each seat half as many fold signatures again: up to 67 for each certificate, in the same batch as the transactions'. That is on
 a booking's path, in rounds that carry folds. The simulation's model of costs does not price those signatures, so its loads cannot show it.
+[Measured](cost-of-the-fixes.md) with the other fixes on 4 and 16 peers, a booking's wait and CPU stayed within noise.
 
 ## Every check that is sliced, sampled or cached
 

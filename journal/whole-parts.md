@@ -28,6 +28,7 @@ part's first transactions it took, so no message changes, and nor does any const
 
 **The cost.** A leader queues each transaction and not each part, which is on every booking's path. The simulation does not price that. At three times capacity, for 30 s on seeds 1 to 3, it commits
 11,300 to 12,000 a second, against 11,450 to 11,750 before.
+[Measured](cost-of-the-fixes.md) with the other fixes on 4 and 16 peers, a booking's wait and CPU stayed within noise.
 
 **Left as it is.** A leader is fair among batchers and not among brokers, so a broker that floods every batcher has a share of each. Beside this flood a booking still takes about 1.5 s at the median.
 The margin is thin on a few seeds, so a new story can still miss the limit, though far less often.
