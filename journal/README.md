@@ -111,6 +111,9 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [Answers under a request key](answers-under-a-request-key.md)
 - [A panic when a held key was freed](panic-after-a-freed-key.md)
 - [False answers from `outcome`](false-outcomes.md)
+- [Old state served as the present](stale-reads.md)
+- [A flipped bit in the header file](flipped-header.md)
+- [One member could hide a broker's peers](hidden-peers.md)
 
 **Freight and the console**
 
@@ -120,6 +123,8 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [An offset that was dropped](dropped-offset.md)
 - [Rows that `book-csv` dropped](dropped-rows.md)
 - [Freight's input at its edges](freight-at-its-edges.md)
+- [Appointments that were stranded, and not named](stranded-unnamed.md)
+- [Appointments after a change of time zone or slot length](changed-clocks-and-slots.md)
 
 **Keys and tokens**
 
@@ -129,11 +134,14 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [Other users of the machine got a peer's secrets](other-users.md)
 - [`enrol` gave the sealing keys to a card that it refused](granted-before-enrolled.md)
 - [A thief tested guesses at loads after `rekey`](guesses-after-rekey.md)
+- [A thief outlasted its token in what it had made](made-with-a-stolen-token.md)
+- [A founder signed for another's sealing key](swapped-sealing-key.md)
 
 **Tests and costs**
 
 - [Known issues](known-issues.md)
 - [Tests that failed now and then](flaky-tests.md)
+- [What the fixes cost on a booking's path](cost-of-the-fixes.md)
 
 ## The baseline
 
