@@ -20,8 +20,9 @@ the guess at how many blocks the log could have made, and freight's two ways of 
 `a_confirmed_appointment_is_not_said_not_to_exist_by_one_who_is_cut_off`. The simulation now holds every read and listing to the highest block that was saved when it began.
 
 **The cost.** A read that names no height waits for a block, or for up to two if another's proof is on its way, and fails in a stall once its patience is over. A client that reads all the time adds an empty transaction to
-most blocks. "Taken", and a booking that has a free fallback, cost a block and a second read more, unless they have a request key. A `literal` request, and one that commits its only choice, cost what they did.
+most blocks. "Taken" costs a block and a second read more, and a booking with a fallback a block more, unless they have a request key. A `literal` request, and one that commits its only choice, cost what they did.
 [Under load](bookings-behind-proofs.md) a booking with a fallback misses some aims for its wait. A broker that books in bulk should use request keys.
+[Measured](cost-of-the-fixes.md) through a busy gateway, such a read takes 300 ms where it took 1, and an unkeyed booking with a fallback 500 ms where it took 125.
 Outside a large pool a peer's heartbeat waits up to 64 blocks for its turn, and so does `serving`, unless a read comes first.
 
 **Tests that were changed.** Each was checked by someone who did not change it.
