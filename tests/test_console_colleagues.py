@@ -294,7 +294,7 @@ def test_a_window_keeps_to_its_facility(federation, visit, facility):
     other.locator("#tools select").select_option(f"{facility}-2")
     expect(other.get_by_role("group", name="The doors of Second")).to_be_visible()
     page.wait_for_timeout(1000)
-    with page.expect_response("**/day?day=2100-01-05"):
+    with page.expect_response("**/day?day=2100-01-05&*"):
         button(page, "The day after").click()
     book(page, "08:00", "1", "L1")
     expect(result(page)).to_contain_text("Booked L1")
