@@ -168,6 +168,7 @@ class Checker:
                 return call["status"]
             # The answer to a PUT also says how things stand now.
             passing = ("repeat", "message", "ticket") if "result" in answer else ("stranded", "height", "pallets", "free", "bookings")
+            passing += ("version",) * (call["kind"] == "resize")  # `is_sized_as_shown` holds it to the log
             return {name: value for name, value in answer.items() if name not in passing}
 
         for first, call in ((results[0], call) for call in results[1:]):
@@ -236,7 +237,15 @@ class Checker:
         first, last = self.requests[call["request"]][0]["began"], min((each["ended"] for each in saved), default=0)
         possible = [size for size in sizes if len(size.positions) == call["body"]["pallets"] and first - EARLY <= size.time <= last + SLACK]
         self.expect(possible or not saved, "a confirmed write is not in the log", call["body"], call)
+        for each in saved:
+            self.is_sized_as_shown(each, each["answer"])
         return possible if len(possible) == 1 else []
+
+    def is_sized_as_shown(self, call, answer):
+        """A run's size and version are those of the answer's height. The saved record is from before runs had versions."""
+        size = at(self.model.sizes[run_of(call)], answer["height"])
+        is_right = size and (answer["pallets"], answer.get("version", size.height)) == (len(size.positions), size.height)
+        self.expect(is_right, "a run's size or version is wrong", answer, call)
 
     def effects_of_space(self, call, saved):
         effects = [self.model.spaces[id] for id in self.space_of_load[call["body"]["load"]] if id in self.model.spaces]
@@ -416,6 +425,7 @@ class Checker:
         found = sorted((each["id"], each["holder"], each["pallets"], bool(each["load"])) for each in answer["bookings"])
         is_right = (found, answer["pallets"], answer["free"]) == (wanted, len(size.positions), len(size.positions) - sum(each[2] for each in wanted))
         self.expect(is_right, "a run is shown wrongly", answer, call)
+        self.is_sized_as_shown(call, answer)
 
     def read_calendar(self, call, text):
         entries = defaultdict(list)

@@ -146,6 +146,11 @@ def answer_a_repeat_otherwise(events):
     again(events, saved(events, "space", keyed=True))["answer"]["space"]["pallets"] += 1
 
 
+@catches("a run's size or version is wrong")
+def give_a_repeat_a_false_version(events):
+    again(events, saved(events, "resize", keyed=True))["answer"]["version"] = 1
+
+
 @catches("a request took effect twice")
 def book_a_key_twice(events):
     twin = copy.deepcopy(history(events, saved(events, "book", keyed=True)["answer"]["appointment"]["id"]))

@@ -222,6 +222,13 @@ def a_watch_falls_silent(record):
         record.entries.remove(event)
 
 
+@plant("P41/silent")
+def a_gateway_that_serves_others_is_slow_to_refuse_a_watch(record):
+    call, keys = record.booking(lambda call: not call["key"])
+    watch = {"what": "watch", "n": -1, "at": call["at"], "peer": call["peer"], "broker": call["broker"], "path": keys[0], "after": call["answer"]["height"] - 1}
+    record.entries += [watch, {"what": "unwatch", "n": -2, "at": call["at"] + 31, "stream": -1, "why": "503 {}"}]
+
+
 @plant("P42/not-told")
 def a_holder_is_not_told(record):
     record.entries.remove(record.first("event", lambda event: event["event"] == "displaced"))
