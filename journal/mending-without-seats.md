@@ -17,6 +17,13 @@ In a pool that lacks its key, a peer is the member of its broker that has its na
 **Left as it is.** A roster does not have its members' numbers, so a peer that was given a new name along with its keys does not find its old seats. No one can ask it for those pieces, since they are asked of the old key.
 `an_empty_disk_is_mended_with_the_pieces_that_its_peer_held_under_its_old_keys_and_name` is expected to fail.
 
+**What was tried against it.** One liar kept a peer mending. Asked for old headers, it answered with the true roster of their epoch, which was shelved again and counted as help. So the liar was asked
+again, and the archive never was. A roster is now taken only while it is lacked: `an_empty_disk_is_mended_though_a_liar_answers_with_a_roster_that_it_has_already`.
+
+By reading, nothing from the archive is shelved unchecked. The log's digest fixes the opening header and the others, the opening names the roster, the votes are verified, and each piece is checked against
+its header. A block counts as mending until its pieces are handed to the disk, or it is pruned. A liar that gives one true header at a time is still kept as the source, and slows mending to about two blocks a second.
+A stripe's sources are listed once, and not again while it is being gathered.
+
 ## The oracle was wrong as well
 
 `an_empty_disk_catches_up_long_after_two_brokers_of_four_replaced_their_keys` began to fail with "lacks pieces that it voted for", at height 1, and we took it for this bug. It was not. That peer loses its disk at height 3,200,

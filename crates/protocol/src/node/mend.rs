@@ -53,11 +53,20 @@ pub struct Mender {
     /// Who was asked last, and whether that helped. Every epoch takes questions, and one that fails costs a long wait.
     source: Option<(PeerKey, bool)>,
     misses: u32,
+    /// A roster that is not lacked is no help, however true.
+    lacks_roster: bool,
 }
 
 impl Default for Mender {
     fn default() -> Self {
-        Self { next: Some(Height(1)), is_scanning: false, scan_at: Tick::default(), source: None, misses: 0 }
+        Self {
+            next: Some(Height(1)),
+            is_scanning: false,
+            scan_at: Tick::default(),
+            source: None,
+            misses: 0,
+            lacks_roster: false,
+        }
     }
 }
 
@@ -99,6 +108,7 @@ impl Mender {
 
     pub fn scanned(&mut self, cx: &mut Context, rebuilder: &mut Rebuilder, Scanned { next, lacks }: Scanned) {
         (self.is_scanning, self.next) = (false, Some(next));
+        self.lacks_roster = matches!(lacks, Some(Lack::Roster));
         let misses = std::mem::take(&mut self.misses);
         let question = match lacks {
             None => return,
@@ -160,8 +170,10 @@ impl Mender {
     }
 
     pub fn hear_roster(&mut self, cx: &mut Context, roster: Roster) -> Option<()> {
-        let closing = cx.chain.header(opening(&cx.federation().settings, self.next?))?;
+        let next = self.next.filter(|_| self.lacks_roster)?;
+        let closing = cx.chain.header(opening(&cx.federation().settings, next))?;
         let pool = Pool::verify(cx.federation(), roster, &closing).ok()?;
+        self.lacks_roster = false;
         self.shelve(cx, Shelved::Roster(Box::new(pool.roster().clone())));
         Some(())
     }

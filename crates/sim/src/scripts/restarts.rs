@@ -1,5 +1,6 @@
 //! Peers that restart in a stuck log, on their own disks or on old ones.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,8 +8,9 @@ use std::time::Duration;
 use client::{Booked, Booking};
 use proofs::certificate::{Motion, Statement};
 use proofs::registry::Order;
-use proofs::{BrokerId, Epoch, PeerId, Round};
+use proofs::{BrokerId, Epoch, PeerId, PeerKey, Round};
 use protocol::effect::Disk;
+use protocol::message::{Answer, AskId, Message};
 use protocol::record::Record;
 use protocol::resume::Doubt;
 use store::Store;
@@ -228,6 +230,35 @@ fn peers_that_are_shown_that_their_disks_are_old_do_not_vote_on_their_word_and_r
         // Their disks now have all that peer 3 could show them.
         (1..3).for_each(|place| restart(sim, place));
         expect_to_wait_for_the_peer_that_has_the_booking(sim).await;
+    });
+}
+
+/// The first member that it asks for old headers answers every such question with a true roster.
+#[test]
+fn an_empty_disk_is_mended_though_a_liar_answers_with_a_roster_that_it_has_already() {
+    let mut plan = calm(8);
+    plan.settings.epoch_blocks = 20;
+    play(plan, async |sim| {
+        reach(sim, 200).await;
+        let (key, pool) = sim.with(|world| (world.hosts[0].key, world.outside.genesis.pool().clone()));
+        let liar = Rc::new(Cell::new(None));
+        let chosen = liar.clone();
+        let tap = move |from: Place, to: &[PeerKey], message: &Message| {
+            let Message::Answer { id: id @ AskId(1), .. } = *message else { return None };
+            if to != [key] || from == 0 || chosen.get().is_some_and(|liar| liar != from) {
+                return None;
+            }
+            chosen.set(Some(from));
+            let answer = Answer::Roster(Box::new(pool.roster().clone()));
+            Some(vec![(vec![key], Message::Answer { id, advance: None, answer })])
+        };
+        sim.with(|world| world.outside.tap = Some(Box::new(tap)));
+        put_back(sim, [(0, Disks::default())], Restore::Data);
+        start(sim, 0);
+        assert!(within(sim, 60, |_| liar.get().is_some()).await, "it has asked for no old header");
+        let mending = |world: &mut World| world.hosts[0].status().expect("it is up").0.mending;
+        within(sim, 120, |world| mending(world).is_none()).await;
+        assert_eq!(sim.with(mending), None, "one liar keeps it mending");
     });
 }
 
