@@ -24,8 +24,8 @@ certified round, or after it, extends the certified block.
 | the same, run once (66 s of CPU) | 3, 2 | split, one waiting | 189,938 | the same |
 | an empty disk | 2 | two waiting | 155,018 | it votes again |
 | an empty disk, across an epoch | 2, 1 | split, two waiting | 23,980 | it votes again |
-| two peers' data restored | 2 | one waiting | 117,745 | both go back after a block is certified |
-| two folders or images restored, and no liar | 2 | split, one waiting | 63,226 | both resume, and certify |
+| two peers' data or folders restored | 2 | one waiting | 117,745 | both go back after a block is certified |
+| two images restored, and no liar | 2 | split, one waiting | 63,226 | both resume, and certify |
 | the same | 1 | none | 24,995 | the same |
 
 *Split* keeps one honest seat to certifying and another to skipping, so that quorums overlap as little as they can.
@@ -55,5 +55,5 @@ It found none in the real code.
 ## What it does not cover
 
 Progress, signatures, whether a block's contents are valid, and the code around `Agreement`. When a peer may vote
-again is written out a second time in the model, from `seat/standing.rs`. So is that a journal in doubt never resumes.
-What proves a disk old is the rule that ships, from `resume.rs`, but the note is only assumed to work. The check finds the fork that [is still possible](old-disks.md#what-no-rule-can-close).
+again is written out a second time in the model, from `seat/standing.rs`.
+What proves a disk old, and which journals may resume, are the rules that ship, from `resume.rs`, but the note is only assumed to work. The check finds the fork that [is still possible](old-disks.md#what-no-rule-can-close).

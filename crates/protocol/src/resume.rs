@@ -23,6 +23,11 @@ pub enum Doubt {
     Lost,
 }
 
+/// Whether a journal in this `doubt` may resume a stuck log. The model check runs this too.
+pub fn may_resume(doubt: Option<Doubt>) -> bool {
+    doubt.is_none()
+}
+
 impl Doubt {
     /// What a journal of these `records` says of itself.
     pub fn of(records: &[Record]) -> Option<Self> {

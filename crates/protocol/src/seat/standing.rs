@@ -19,7 +19,7 @@ use super::journal::Journal;
 use super::{Held, route};
 use crate::message::{Message, SeatMessage, Submission};
 use crate::node::Context;
-use crate::resume::Doubt;
+use crate::resume::{Doubt, may_resume};
 use crate::time::{Tick, ms};
 
 /// An idle log with a dead leader moves more often than this.
@@ -170,7 +170,7 @@ impl Unsure {
         let has_enough = seats_unheard == 0 || has_most && cx.is_time(started + STRAGGLERS_WAIT);
         // The headers that we still lack may show that our disk is old.
         let has_caught_up = duty.agreement.certified().1.height <= cx.chain.tip().height;
-        if doubt.is_none() && has_enough && has_caught_up {
+        if may_resume(doubt) && has_enough && has_caught_up {
             tracing::info!(
                 seats_unheard,
                 "the log was stuck, so this peer votes again on the word of its journal"
@@ -189,7 +189,7 @@ impl Unsure {
             let to = turn.take(route::COLLECTORS_MAX.min(all.len())).map(|member| duty.pool.key(*member));
             cx.out.send_all(to, SeatMessage::Abstaining { epoch, doubt });
         }
-        if doubt.is_none() {
+        if may_resume(doubt) {
             if !has_most {
                 self.widen(heard.len() > unheard.len() || seats_heard > seats_unheard);
             }

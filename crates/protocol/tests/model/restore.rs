@@ -1,8 +1,8 @@
-//! Disks that go back to an earlier day, and the rule for resuming on them in a stuck log.
+//! Disks that go back to an earlier day, and the rule that ships for resuming on them in a stuck log.
 
 use std::sync::Arc;
 
-use harborline_protocol::resume::Remembered;
+use harborline_protocol::resume::{Doubt, Remembered, may_resume};
 use proofs::certificate::{Motion, Statement};
 use proofs::{Epoch, Round};
 
@@ -74,12 +74,13 @@ impl World {
             Remembered { certified: (Epoch(0), Round(0)), votes: state.journals[peer].votes.clone() };
         let is_proved_old =
             shown.iter().any(|each| state.votes.contains(&(*each, peer as u8)) && remembered.lacks(each));
-        let is_noticed = match self.backup {
-            Backup::Data => self.flaw != Some(Flaw::NoNote),
-            Backup::Folder => self.flaw != Some(Flaw::UnnoticedCopy),
-            Backup::Image => false,
+        let doubt = match self.backup {
+            _ if is_proved_old => Some(Doubt::Lost),
+            Backup::Data if self.flaw != Some(Flaw::NoNote) => Some(Doubt::Lost),
+            Backup::Folder if self.flaw != Some(Flaw::UnnoticedCopy) => Some(Doubt::Copied),
+            _ => None,
         };
-        (!is_noticed && !is_proved_old).then(|| {
+        may_resume(doubt).then(|| {
             let journal = Arc::make_mut(&mut state.journals[peer]);
             (journal.standing, journal.shown) = (Some((Epoch(1), Round(1))), shown);
         })

@@ -93,6 +93,7 @@ mod tests {
         {
             assert_eq!(start(stretch), None, "{stretch}");
         }
+        assert_eq!(start("2027-07-05 09:00-04:00"), None);
         for time in ["2027-07-05 04:00-05:00", "2027-07-05T09:00-04:00", "2027-07-05 09:00:00-10:00"] {
             assert!(start(time).is_some(), "{time}");
         }
