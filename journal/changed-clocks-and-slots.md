@@ -19,3 +19,4 @@ To refuse a change of zone while appointments are to come would have let one riv
 
 By reading, these hold: zones 26 hours apart, the first and last days that can be named, a booking that races a change of length, and a rival's `recuts` that are many, unsorted or no times.
 By reading, for up to ten minutes after a change from 5 to 15, an edit can name as stranded an appointment that has just ended.
+A change there and back within one quarter of an hour stores its two times out of order, but is refused if any appointment has a cell between them.

@@ -22,3 +22,4 @@ A ticket now names its federation, in eight more digits, and one of another log 
 
 **Tried against it,** by reading: a ticket whose window spans two recoveries, or has a block that is lost or was not handed on, is found or stays undecided. A read from before a recovery cannot commit after it.
 Also, a write that is written over later in its own block still counts as a change, and a keyed answer shows only the ticket of a transaction that ended as its request did.
+A ticket of an earlier federation whose block a recovery left out is rightly not saved in this log. One of a rival recovery, or from before an import that was then recovered, is unknown.

@@ -79,7 +79,7 @@ The expected failures are `restored_images_beside_a_dead_peer_do_not_fork_the_lo
 - `store`: `each_way_of_restoring_real_files_is_noticed`, `data_that_lacks_a_vote_stays_in_doubt_through_crashes_and_later_votes`.
 - `harborline`: `peers_whose_data_was_restored_book_no_slot_twice_and_every_status_says_what_to_do`, on real processes. So are
   `it_vouches_for_one_start_for_a_federation_that_was_copied_whole_but_not_for_lost_data` and `it_vouches_for_no_copy_while_any_folder_is_the_original`, of `dev`.
-- [The model check](model-check.md) runs `Remembered` itself, and finds a fork without the note or its birth.
+- [The model check](model-check.md) runs `may_resume` and `Remembered` themselves, and finds a fork without the note or its birth.
 
 ## What was tried against it
 
@@ -96,6 +96,13 @@ Three attacks worked on the first version. Each test failed before its fix.
 That fix fell in its turn. Linking or moving the backup's files into the emptied `data.note` keeps the directory, and passed for sound. A linked journal is only ever old if it has been
 replaced since, and a linked note shares its contents. So the note now also holds the birth time of the journal's file, and an earlier journal is lost. That costs one more sync each time that the
 journal is replaced, and none in a vote. If the clock has gone back, and the power fails between those two writes, a sound journal is doubted. The same test has six such restores.
+
+That was read against a crash at each step of replacing the journal, a `journal.next` that is left over, and an overlay's copying up, which only makes a journal younger. With a steady clock none
+makes a sound journal look old. With one that is set back, a kill does as well as a power cut, and a linked journal that was born at a later hour than its successor passes for sound. The simulated disk
+gives all of a folder's files one birth time, so no seed tries any of this.
+
+`dev` vouches for nothing if a folder is wiped, lacks its settings or cannot be opened. But it looks only at the peers that it runs, and so vouches for a backup of its folder though a peer that
+joined from elsewhere has later blocks. These three are among the README's known issues.
 
 Nothing made a doubted journal send an old vote: not a restored folder, and not a restart after the doubt has ended, when the votes are still in the file but their rounds are over.
 
