@@ -112,6 +112,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A panic when a held key was freed](panic-after-a-freed-key.md)
 - [False answers from `outcome`](false-outcomes.md)
 - [Old state served as the present](stale-reads.md)
+- [Bookings that were stuck behind proofs of freshness](bookings-behind-proofs.md)
 - [A flipped bit in the header file](flipped-header.md)
 - [One member could hide a broker's peers](hidden-peers.md)
 
@@ -142,6 +143,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [Known issues](known-issues.md)
 - [Tests that failed now and then](flaky-tests.md)
 - [What the fixes cost on a booking's path](cost-of-the-fixes.md)
+- [Two false alarms of the outside check](outside-check.md)
 
 ## The baseline
 

@@ -3,6 +3,8 @@
 **Fresh reads cost most.** A read that names no height went from about 1 ms to 300, and a booking with a fallback and no request key from about 125 ms to 500.
 The fixes before that one left a booking's wait, the rate and the CPU within noise. They add half or more to the time spent writing the journal, and the second sync explains that.
 
+[A later change](bookings-behind-proofs.md) to bookings with a fallback, and to the batcher's room for proofs, came after these runs.
+
 ## How it was measured
 
 Old and new ran in turn on a 32-core AMD EPYC VM with ext4, which ran nothing else. To repeat it, run this in a checkout of each commit in turn. Older commits lack the script, so call it from a newer checkout.

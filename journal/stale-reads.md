@@ -25,9 +25,10 @@ most blocks. "Taken" costs a block and a second read more, and a booking with a 
 [Measured](cost-of-the-fixes.md) through a busy gateway, such a read takes 300 ms where it took 1, and an unkeyed booking with a fallback 500 ms where it took 125.
 Outside a large pool a peer's heartbeat waits up to 64 blocks for its turn, and so does `serving`, unless a read comes first.
 
-**Tests that were changed.** Each was checked by someone who did not change it.
+**Tests that were changed.** Each was checked apart from the change.
 
 - `a_read_needs_one_honest_keeper_and_with_none_is_an_error` had been lengthened from 40 blocks to 120, which made its counts easier to reach. It was not wrong, and passes at 40 again.
+  Its plan on seeds 2 to 6 has one or two failed reads, at either length. Each is a client with a patience of 2 s that reads before the log's first block, and so can prove nothing fresh. No keeper has a part in that.
 - Two tests expected "stale" or "unknown" of a height to come from a client that could reach the log, which can now prove that height too new. What they guard is the client that cannot, so they now cut it off.
 - One test asserted that a flipped slot of the header file lowers the height, which was [the bug](flipped-header.md). It now asserts the reported height, which is higher than its old floor.
 

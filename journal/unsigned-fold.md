@@ -63,3 +63,5 @@ The table's rows on payloads, folds, shreds and deltas were checked again agains
 - No liar sent different payloads for one block, which is why 10,000 seeds missed this. Now the liars of two seeds in seven tell the lie
   `PayloadForEachSeat`. It sends valid payloads that differ, too. Without the fix, seed 49 fails, and so does
   `a_leader_that_sends_each_seat_its_own_payload_gets_no_false_fold_into_a_block`. The lie takes no draw, so every plan is otherwise what it was.
+
+The scripts' liar is the first term's leader. It was once a fixed peer, and among sixteen the lot could give that peer no term, so the script failed before it had tested anything.
