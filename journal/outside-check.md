@@ -1,15 +1,17 @@
-# Two false alarms of the outside check
+# Two alarms of the outside check, of which one was false
 
-Both showed on 6d2b339. Each record was checked again after the change, and no run was repeated.
+Both showed on 6d2b339, and both were first taken for faults of the checkers. A second reading, against the promises, kept only one of the two changes, and made that one stricter.
+Each record was checked again, and no run was repeated.
 
 ## A run's version, in the answer to a repeat
 
 `freight-16` (seed 9206) and `freight-4` (seed 9205) said "a key gave two results", six times, each of a repeated `PUT /v1/trailers/ID/DAY`.
-The answer to that call shows the run as it stands now, so the checker leaves `height`, `pallets`, `free` and `bookings` out when it compares two answers.
-Runs have since gained a `version`, which belongs with those: it must be the version of the size that is shown, or an edit would replace a size that its caller never saw.
+**The checker was right.** A repeat gives the first result (P29), and these gave the version of a colleague's later resize, which an edit that built on the answer would undo.
+[That is fixed](edit-over-a-colleagues.md).
 
-The checker now leaves a run's `version` out too, and in its place holds `pallets` and `version` to the log at the answer's height, in every saved `PUT` and every `GET`.
-Before, nothing checked either in a `PUT`. A plan's `version` is still compared. The plant is `give_a_repeat_a_false_version`.
+Our wrong guess was that `version` belongs with `height`, `pallets`, `free` and `bookings`, which show the run as it stands now. For a while the checker left it out, and so demanded the bug.
+It compares `version` again, and also holds it to the log: in a `GET` it is that of the answer's height, and in a `PUT` that of the request's own write. `pallets` is that of the answer's height in both.
+The two records fail it, in the same six requests. The plants are `give_a_repeat_another_version` and `give_a_repeat_a_false_version`.
 
 ## A watch that was refused, and was called silent
 
@@ -17,5 +19,5 @@ Before, nothing checked either in a `PUT`. A plan's `version` is still compared.
 Two watches were opened there, and after 30.01 s each got 503: "this peer has seen no new block since it started". P61 requires that refusal.
 The checker allows 30 s from when the gateway gave the height, which here was before its restart, and 30 s is just how long a gateway waits to catch up.
 
-A watch that ends in a 503, at a gateway that has given no new height since its start, now has the 45 s that every other call has. Any other watch still has 30 s, and every watch
-has 10 s in a calm. The plant is `a_gateway_that_serves_others_is_slow_to_refuse_a_watch`.
+A watch that ends in a 503, at a gateway that has given no new height since its start, now has that patience and one second for the refusal to arrive. It was first given 45 s, which nothing called for.
+Any other watch still has 30 s, and every watch has 10 s in a calm. The plants are `a_gateway_that_serves_others_is_slow_to_refuse_a_watch` and `a_restarted_gateway_refuses_a_watch_later_than_its_patience`.

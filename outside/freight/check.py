@@ -168,7 +168,6 @@ class Checker:
                 return call["status"]
             # The answer to a PUT also says how things stand now.
             passing = ("repeat", "message", "ticket") if "result" in answer else ("stranded", "height", "pallets", "free", "bookings")
-            passing += ("version",) * (call["kind"] == "resize")  # `is_sized_as_shown` holds it to the log
             return {name: value for name, value in answer.items() if name not in passing}
 
         for first, call in ((results[0], call) for call in results[1:]):
@@ -238,13 +237,15 @@ class Checker:
         possible = [size for size in sizes if len(size.positions) == call["body"]["pallets"] and first - EARLY <= size.time <= last + SLACK]
         self.expect(possible or not saved, "a confirmed write is not in the log", call["body"], call)
         for each in saved:
-            self.is_sized_as_shown(each, each["answer"])
+            self.is_sized_as_shown(each, each["answer"], written=possible)
         return possible if len(possible) == 1 else []
 
-    def is_sized_as_shown(self, call, answer):
-        """A run's size and version are those of the answer's height. The saved record is from before runs had versions."""
+    def is_sized_as_shown(self, call, answer, written=None):
+        """A run's size is that of the answer's height. So is its version in a read, but a change gives the version that it has `written`."""
         size = at(self.model.sizes[run_of(call)], answer["height"])
-        is_right = size and (answer["pallets"], answer.get("version", size.height)) == (len(size.positions), size.height)
+        is_right = size and answer["pallets"] == len(size.positions)
+        if is_right and "version" in answer:  # The saved record is from before runs had versions
+            is_right = answer["version"] in [each.height for each in written or [size]]
         self.expect(is_right, "a run's size or version is wrong", answer, call)
 
     def effects_of_space(self, call, saved):

@@ -151,6 +151,11 @@ def give_a_repeat_a_false_version(events):
     again(events, saved(events, "resize", keyed=True))["answer"]["version"] = 1
 
 
+@catches("a key gave two results")
+def give_a_repeat_another_version(events):
+    again(events, saved(events, "resize", keyed=True))["answer"]["version"] = 2
+
+
 @catches("a request took effect twice")
 def book_a_key_twice(events):
     twin = copy.deepcopy(history(events, saved(events, "book", keyed=True)["answer"]["appointment"]["id"]))

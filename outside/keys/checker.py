@@ -9,6 +9,7 @@ import known
 from past import *
 
 PATIENCE = 45  # A gateway's own is 30 s
+REFUSAL_DUE = 31  # A gateway's own patience, and a second for its refusal to arrive
 WINDOW, QUORUM = 64, 134
 RECOVERY = 60  # Seconds in which every gateway must book again, once nothing is wrong
 SETTLING = 5  # Seconds after that in which a refusal is still forgiven
@@ -453,11 +454,11 @@ class Checker:
         if height:
             since, here = (max(stream["at"], heights.reached(height)) for heights in (self.anyone, self.gateway[stream["peer"]]))
             waited = until["at"] - here - overlap(self.spans(stream["peer"], "pause", "resume"), here, until["at"])
-            if overlap(self.calm, since, until["at"]) > 10 or waited > (PATIENCE if self.is_refused_at_start(stream, until) else 30):
+            if overlap(self.calm, since, until["at"]) > 10 or waited > (REFUSAL_DUE if self.is_refused_at_start(stream, until) else 30):
                 self.broken("P41/silent", f"{stream['path']} at {stream['peer']} had not given height {height} after {until['at'] - since:.0f} s", stream, until)
 
     def is_refused_at_start(self, stream, end):
-        """Whether the watch was refused by a gateway that had given no new height since its start. That refusal is due (P61), and has as long as any call."""
+        """Whether the watch was refused by a gateway that had given no new height since its start. That refusal is due (P61), once the gateway's patience is over."""
         has_seen_the_log_move = self.gateway[stream["peer"]].by(end["at"]) > self.anyone.by(self.start_before(stream)["at"])
         return end.get("why", "").startswith("503") and not has_seen_the_log_move
 

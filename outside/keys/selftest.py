@@ -229,6 +229,18 @@ def a_gateway_that_serves_others_is_slow_to_refuse_a_watch(record):
     record.entries += [watch, {"what": "unwatch", "n": -2, "at": call["at"] + 31, "stream": -1, "why": "503 {}"}]
 
 
+@plant("P41/silent")
+def a_restarted_gateway_refuses_a_watch_later_than_its_patience(record):
+    call, keys = record.booking(lambda call: not call["key"])
+    end = max(entry["at"] for entry in record.entries)
+    record.entries += [
+        {"what": "fault", "n": -1, "at": end + 1},
+        {"what": "start", "n": -2, "at": end + 2, "peer": call["peer"]},
+        {"what": "watch", "n": -3, "at": end + 3, "peer": call["peer"], "broker": call["broker"], "path": keys[0], "after": call["answer"]["height"] - 1},
+        {"what": "unwatch", "n": -4, "at": end + 35, "stream": -3, "why": "503 {}"},
+    ]
+
+
 @plant("P42/not-told")
 def a_holder_is_not_told(record):
     record.entries.remove(record.first("event", lambda event: event["event"] == "displaced"))
