@@ -11,7 +11,8 @@ Each record was checked again, and no run was repeated.
 
 Our wrong guess was that `version` belongs with `height`, `pallets`, `free` and `bookings`, which show the run as it stands now. For a while the checker left it out, and so demanded the bug.
 It compares `version` again, and also holds it to the log: in a `GET` it is that of the answer's height, and in a `PUT` that of the request's own write. `pallets` is that of the answer's height in both.
-The two records fail it, in the same six requests. The plants are `give_a_repeat_another_version` and `give_a_repeat_a_false_version`.
+The two records fail it six times, as at first. On 428efbe, which has the fix, `freight-16` (seed 9302) and `freight-4` (seed 9303) failed the mistaken checker seven times, and their records pass this one.
+The plants are `give_a_repeat_another_version` and `give_a_repeat_a_false_version`.
 
 ## A watch that was refused, and was called silent
 
