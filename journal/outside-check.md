@@ -14,6 +14,10 @@ It compares `version` again, and also holds it to the log: in a `GET` it is that
 The two records fail it six times, as at first. On 428efbe, which has the fix, `freight-16` (seed 9302) and `freight-4` (seed 9303) failed the mistaken checker seven times, and their records pass this one.
 The plants are `give_a_repeat_another_version` and `give_a_repeat_a_false_version`.
 
+A third reading found that change less strict than the one before it. It took the version of *any* write of that size at about that time, so it passed an answer with a colleague's
+later or earlier version. A version may now be no higher than its answer's height, and no two requests may be given the same. An answer with no version had always passed, since the saved record had none, so
+that record is new. The plants are `give_a_resize_a_later_ones_version`, `give_a_resize_an_earlier_ones_version` and `leave_out_a_runs_version`.
+
 ## A watch that was refused, and was called silent
 
 `old-disks` (seed 9201) had `P41/silent` twice. A gateway gave height 32, was killed, and came back with old data in a log that was stuck at 32.

@@ -125,6 +125,7 @@ class Checker:
     def writes(self):
         """Finds what each request did, and holds each answer against that. Then nothing in the log may be left over."""
         self.by_load, self.space_of_load, self.explained = defaultdict(list), defaultdict(set), set()
+        self.resizers = {}  # a run and a version -> the request that was told that it wrote that version
         for revisions in self.model.appointments.values():
             self.by_load[revisions[0].shown["load"]].append(revisions[0])
         for call in (call for call in self.calls if call["status"] == 200 and isinstance(call["answer"], dict)):
@@ -238,14 +239,15 @@ class Checker:
         self.expect(possible or not saved, "a confirmed write is not in the log", call["body"], call)
         for each in saved:
             self.is_sized_as_shown(each, each["answer"], written=possible)
+            resizer = self.resizers.setdefault((run_of(call), each["answer"].get("version")), call["request"])
+            self.expect(resizer == call["request"], "two resizes were given one version", f"the other is request {resizer}", each)
         return possible if len(possible) == 1 else []
 
     def is_sized_as_shown(self, call, answer, written=None):
         """A run's size is that of the answer's height. So is its version in a read, but a change gives the version that it has `written`."""
         size = at(self.model.sizes[run_of(call)], answer["height"])
         is_right = size and answer["pallets"] == len(size.positions)
-        if is_right and "version" in answer:  # The saved record is from before runs had versions
-            is_right = answer["version"] in [each.height for each in written or [size]]
+        is_right = is_right and answer.get("version") in [each.height for each in written or [size] if each.height <= size.height]
         self.expect(is_right, "a run's size or version is wrong", answer, call)
 
     def effects_of_space(self, call, saved):

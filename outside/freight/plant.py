@@ -11,7 +11,7 @@ import sys
 from collections import Counter
 
 sys.dont_write_bytecode = True
-from check import SAVED, Checker, load, verdict
+from check import SAVED, Checker, load, run_of, verdict
 
 PLANTS = []
 
@@ -154,6 +154,37 @@ def give_a_repeat_a_false_version(events):
 @catches("a key gave two results")
 def give_a_repeat_another_version(events):
     again(events, saved(events, "resize", keyed=True))["answer"]["version"] = 2
+
+
+def resize_again(events):
+    """Adds two true resizes after the run, each to the size that the trailer has, and returns their calls."""
+    model = saved(events, "resize")
+    writes = next(each for each in every(events, "key") if each["key"] == run_of(model))["writes"]
+    pallets, ended = len(json.loads(writes[-1]["value"])["positions"]), max(each["ended"] for each in every(events, "call"))
+    for nth in (1, 2):
+        height = 10**6 + nth
+        writes.append(writes[-1] | {"height": height, "time": 1000 * (ended + 2)})
+        answer = model["answer"] | {"pallets": pallets, "version": height, "height": height}
+        events.append(model | {"request": -nth, "body": {"pallets": pallets}, "began": ended + 1, "ended": ended + 3, "answer": answer})
+    return events[-2:]
+
+
+@catches("a run's size or version is wrong")
+def give_a_resize_a_later_ones_version(events):
+    first, second = resize_again(events)
+    first["answer"]["version"] = second["answer"]["version"]
+    second.update(status=None, answer="TimeoutError")
+
+
+@catches("two resizes were given one version")
+def give_a_resize_an_earlier_ones_version(events):
+    first, second = resize_again(events)
+    second["answer"]["version"] = first["answer"]["version"]
+
+
+@catches("a run's size or version is wrong")
+def leave_out_a_runs_version(events):
+    del call(events, "trailer")["answer"]["version"]
 
 
 @catches("a request took effect twice")
