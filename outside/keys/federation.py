@@ -121,9 +121,12 @@ class Federation:
     def invite(self, broker):
         """Starts a new peer of this broker from nothing but an invitation. It is listed once it has a gateway."""
         code, invitation = self.command("invite", "--dir", self.home, "--broker", broker)
-        peer = Peer(len(self.peers), self.home / f"new{len(self.peers)}", broker, False)
         if code != 0:
-            return self.record.add("trouble", peer=peer.name, text=f"it could not be invited: {invitation}") and None
+            return self.record.add("trouble", peer=f"new{len(self.peers)}", text=f"it could not be invited: {invitation}") and None
+        return self.join(broker, invitation)
+
+    def join(self, broker, invitation):
+        peer = Peer(len(self.peers), self.home / f"new{len(self.peers)}", broker, False)
         self.record.add("start", peer=peer.name, disk="new")
         self.set_rules()
         with open(self.folder / "joining", "a") as output:
