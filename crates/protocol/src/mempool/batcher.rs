@@ -585,6 +585,16 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the proof hid the queue's age")]
+    fn an_old_queue_refuses_its_broker_though_a_proof_of_freshness_has_gone_ahead_of_it() {
+        let (log, mut batcher) = (Log::default(), Batcher::default());
+        assert!(take(&mut batcher, &log, Some(0), log.sign(0, "dock/a=1")));
+        batcher.payloads += MISSES_MAX;
+        assert!(prove(&mut batcher, &log, "b0.0"));
+        assert!(!take(&mut batcher, &log, Some(0), log.sign(0, "dock/b=1")), "the proof hid the queue's age");
+    }
+
+    #[test]
     fn an_old_queue_refuses_only_its_own_broker_and_never_a_heartbeat() {
         let (log, mut batcher) = (Log::default(), Batcher::default());
         assert!(take(&mut batcher, &log, Some(0), log.sign(0, "dock/a=1")));

@@ -1,12 +1,13 @@
 //! Peers that restart in a stuck log, on their own disks or on old ones.
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use client::{Booked, Booking};
 use proofs::certificate::{Motion, Statement};
+use proofs::codec::List;
 use proofs::registry::Order;
 use proofs::{BrokerId, Epoch, PeerId, PeerKey, Round};
 use protocol::effect::Disk;
@@ -258,6 +259,41 @@ fn an_empty_disk_is_mended_though_a_liar_answers_with_a_roster_that_it_has_alrea
         assert!(within(sim, 60, |_| liar.get().is_some()).await, "it has asked for no old header");
         let mending = |world: &mut World| world.hosts[0].status().expect("it is up").0.mending;
         within(sim, 120, |world| mending(world).is_none()).await;
+        assert_eq!(sim.with(mending), None, "one liar keeps it mending");
+    });
+}
+
+/// The first member that it asks for old headers gives one, and then gives it again every few milliseconds.
+#[test]
+#[should_panic(expected = "one liar keeps it mending")]
+fn an_empty_disk_is_mended_though_a_liar_keeps_repeating_a_true_header() {
+    let mut plan = calm(8);
+    plan.settings.epoch_blocks = 20;
+    play(plan, async |sim| {
+        reach(sim, 100).await;
+        let key = sim.with(|world| world.hosts[0].key);
+        let lie = Rc::new(OnceCell::new());
+        let chosen = lie.clone();
+        let tap = move |from: Place, to: &[PeerKey], message: &Message| {
+            let Message::Answer { id: id @ AskId(1), answer: Answer::Headers(headers), .. } = message else {
+                return None;
+            };
+            (to == [key] && from != 0 && chosen.get().is_none()).then_some(())?;
+            let answer = Answer::Headers(List::first_of(headers.iter().take(1).cloned()));
+            _ = chosen.set((from, Message::Answer { id: *id, advance: None, answer }));
+            Some(Vec::new())
+        };
+        sim.with(|world| world.outside.tap = Some(Box::new(tap)));
+        put_back(sim, [(0, Disks::default())], Restore::Data);
+        start(sim, 0);
+        assert!(within(sim, 60, |_| lie.get().is_some()).await, "it has asked for no old header");
+        let (liar, message) = lie.get().unwrap();
+        let mending = |world: &mut World| world.hosts[0].status().expect("it is up").0.mending;
+        let deadline = sim.now_ms() + 60_000;
+        while sim.with(mending).is_some() && sim.now_ms() < deadline {
+            sim.with(|World { hosts, outside, .. }| outside.send((*liar, hosts[*liar].key), &[key], message));
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
         assert_eq!(sim.with(mending), None, "one liar keeps it mending");
     });
 }

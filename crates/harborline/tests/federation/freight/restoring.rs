@@ -2,14 +2,27 @@
 
 use std::fs;
 use std::io::{Read, Write};
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
+use std::path::Path;
+use std::process::Command;
 use std::time::Duration;
 
+use fixtures::may_fail;
 use rustix::process::Signal;
 use serde_json::json;
 
 use super::{DAY, at, plan, wish};
 use crate::harness::{Federation, Ran, Running, eventually, harborline, has, run};
+
+/// Reads a webhook's request, and answers that it is taken.
+fn take(mut stream: TcpStream) -> String {
+    stream.set_nonblocking(false).unwrap();
+    stream.set_read_timeout(Some(Duration::from_millis(500))).unwrap();
+    let mut request = Vec::new();
+    _ = stream.read_to_end(&mut request);
+    stream.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 0\r\nconnection: close\r\n\r\n").unwrap();
+    String::from_utf8_lossy(&request).into_owned()
+}
 
 #[test]
 fn a_webhook_hears_of_an_appointment_that_was_booked_just_before_a_recovery() {
@@ -33,15 +46,55 @@ fn a_webhook_hears_of_an_appointment_that_was_booked_just_before_a_recovery() {
 
     let mut taken = String::new();
     while !taken.contains("\"after\"") {
-        let mut stream = call();
-        stream.set_nonblocking(false).unwrap();
-        stream.set_read_timeout(Some(Duration::from_millis(500))).unwrap();
-        let mut request = Vec::new();
-        _ = stream.read_to_end(&mut request);
-        stream.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 0\r\nconnection: close\r\n\r\n").unwrap();
-        taken += &String::from_utf8_lossy(&request);
+        taken += &take(call());
     }
     assert!(taken.contains("\"before\""), "it was never told: {}", federation.run("webhook list").out);
+}
+
+/// All that survives is a backup of each peer's data, so the new log has heights that the webhook has passed in the old.
+#[test]
+fn a_webhook_misses_nothing_silently_after_a_recovery_that_lost_its_last_blocks() {
+    may_fail("it was never told", || {
+        let mut federation = Federation::start("--peers 2 --shards 2");
+        let peer = federation.peers[0].clone();
+        peer.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+        let pass = |height| {
+            while peer.put(json!({"dock/tick": "1"}))["height"].as_u64().unwrap() <= height {}
+        };
+        federation.stop(Signal::TERM);
+        let copy = |from: &Path, to: &Path| {
+            _ = fs::remove_dir_all(to);
+            assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+        };
+        federation.peers.iter().for_each(|each| copy(&each.data, &each.data.with_file_name("backup")));
+        federation.resume();
+        pass(peer.height() + 60);
+        let receiver = TcpListener::bind("127.0.0.1:0").unwrap();
+        receiver.set_nonblocking(true).unwrap();
+        let url = format!("http://{}/", receiver.local_addr().unwrap());
+        let added = peer.post("/v1/webhooks", json!({"name": "tms", "url": url}));
+        let passed = added["delivered_through"].as_u64().unwrap();
+        federation.stop(Signal::TERM);
+        federation.peers.iter().for_each(|each| copy(&each.data.with_file_name("backup"), &each.data));
+        federation.run("dev recover --accept-loss unseen,notarized").says(0, "resumes it");
+        federation.resume();
+
+        let first = peer.appoint(wish("F", "10:00", 30, "first"));
+        assert!(peer.height() < passed, "the new log has passed the webhook already");
+        pass(passed);
+        peer.appoint(wish("F", "11:00", 30, "second"));
+        // It may stop instead, if it says that a recovery is why.
+        let listed = || peer.get("/v1/webhooks")["webhooks"][0].clone();
+        let call = eventually("the webhook calls, or says why not", || match receiver.accept() {
+            Ok((stream, _)) => Some(Some(take(stream))),
+            Err(_) => listed()["error"].as_str().is_some_and(|why| why.contains("recover")).then_some(None),
+        });
+        assert!(
+            call.is_none_or(|call| call.contains("\"first\"")),
+            "it was never told of {first}: {}",
+            listed()
+        );
+    });
 }
 
 /// Founds a federation of b0 and b1 on an export of `old`. The firms that have `lost` their root keys, which
