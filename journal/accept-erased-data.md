@@ -38,10 +38,8 @@ a refused `accept` takes back all that it wrote. The test is `data_that_is_put_b
 A fresh disk that was mounted as `data` has a `lost+found`, and so was kept as a peer's. `accept` said "Accepted", and neither checked nor loaded the import.
 The test is `a_fresh_disk_that_is_mounted_as_data_is_given_the_import`.
 
-Two cases look just like a first `accept`: secrets from before the founding beside no data, and a restored folder in which `recover salvage` is run although the recovery is over.
-Both are open, and `a_founder_that_is_restored_from_before_the_founding_is_not_told_that_it_never_voted` and
-`a_restored_peer_that_gives_a_salvage_after_the_recovery_is_not_told_that_it_never_voted` are expected to fail. In the first, a lone founder books one slot twice.
-It takes the loss of `data.note` too: with that left, the peer knows that its journal is lost, and does not vote.
+Two more cases looked just like a first `accept`: secrets from before the founding beside no data, and a restored folder in which `recover salvage` is run although the recovery is over.
+[A mark that no backup brings back](never-voted.md) now tells them apart.
 
 By reading, these did no harm: a cut after each step of `accept`, accepting a second draft after a first, and the old genesis file offered to a recovered peer.
 

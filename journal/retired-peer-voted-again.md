@@ -25,4 +25,4 @@ A salvage that expires would rest safety on clocks.
 ## What is left
 
 A folder that is restored from a backup does not know that its peer has retired. It has no journal, so it does not vote in a log that is stuck without it.
-But if `recover salvage` is run in it after the recovery is over, `accept` [tells it that it never voted](accept-erased-data.md).
+Nor is it [told that it never voted](never-voted.md) in the new federation.

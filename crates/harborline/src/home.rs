@@ -13,9 +13,14 @@ use links::{CannotListen, Listener};
 use proofs::{Address, CertifiedHeader, Contact, FederationId, Genesis, PeerKey, SecretKey, codec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use store::{Directory, Files};
 
 /// Where commands look when they are not told.
 pub const DIR_DEFAULT: &str = ".harborline";
+
+/// The mark of a folder whose peer has voted in no federation after the one that its secrets name, which is none for
+/// a founder. The file holds its own birth, so one that comes from a backup counts for nothing.
+const NEVER_VOTED: &str = "never-voted";
 
 #[derive(Clone, Debug)]
 pub struct Home(PathBuf);
@@ -200,6 +205,38 @@ impl Home {
         }
         let unmarked = fs::remove_file(&mark).and_then(|()| File::open(&data)?.sync_all());
         filled.and(unmarked.with_context(|| format!("cannot remove {}", mark.display())))
+    }
+
+    /// Only for a peer whose keys are new, or whose journal is sound as it retires.
+    pub fn mark_never_voted(&self, secrets: &Secrets) -> Result<()> {
+        let files = Directory(self.0.clone());
+        let write = || {
+            files.truncate(NEVER_VOTED, 0)?;
+            files.write(NEVER_VOTED, 0, &self.mark_for(secrets)?)?;
+            files.sync(NEVER_VOTED)?;
+            files.sync_names()
+        };
+        write().with_context(|| format!("cannot write {}", self.0.join(NEVER_VOTED).display()))
+    }
+
+    fn mark_for(&self, secrets: &Secrets) -> std::io::Result<Vec<u8>> {
+        Ok(codec::encode(&(secrets.key(), secrets.federation, Directory(self.0.clone()).birth(NEVER_VOTED)?)))
+    }
+
+    pub fn is_marked_never_voted(&self, secrets: &Secrets) -> bool {
+        let found = fs::read(self.0.join(NEVER_VOTED));
+        found.is_ok_and(|found| self.mark_for(secrets).is_ok_and(|mark| mark == found))
+    }
+
+    /// The file is emptied first, since a backup that is made of hard links shares it.
+    pub fn unmark_never_voted(&self) -> Result<()> {
+        let files = Directory(self.0.clone());
+        let remove = || {
+            files.truncate(NEVER_VOTED, 0)?;
+            files.sync(NEVER_VOTED)?;
+            files.remove(NEVER_VOTED)
+        };
+        remove().with_context(|| format!("cannot remove {}", self.0.join(NEVER_VOTED).display()))
     }
 
     /// For a peer that has its gateway's port, to hold for as long as it has.

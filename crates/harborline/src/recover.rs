@@ -20,10 +20,6 @@ use crate::home::{self, Home};
 /// The files that brokers send each other start with this. The last byte is the format's version.
 const MAGIC: &[u8] = b"harborline recovery\0\x03";
 
-/// This file lies in the `retired-` folder from when a peer retires to give a salvage until it has its new `data`. Without
-/// it, the peer's folder may be a backup from before the recovery, and the peer may have voted since.
-const AWAITING: &str = "awaiting-recovery";
-
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
     /// Retire a stopped peer from the old federation, and write what it holds of the log's end to a public file
@@ -112,8 +108,11 @@ pub fn salvage(home: &Home) -> Result<Salvage> {
         let salvage = gather(home, &genesis)?;
         let retired = home.retired()?;
         if !retired.exists() {
+            // Any other folder may be a backup from before a recovery that is over.
+            if salvage.has_every_vote {
+                home.mark_never_voted(&secrets)?;
+            }
             fs::create_dir(&retired)?;
-            home::write_private(&retired.join(AWAITING), &[])?;
         }
         write(&file, &salvage)?;
     }
@@ -254,12 +253,9 @@ pub fn accept(home: &Home, genesis: &Genesis, blocks: Option<&Path>) -> Result<(
         home::write_private(&retired.join("genesis"), &home::read(&home.dir().join("genesis"))?)?;
         fs::rename(home.data(), retired.join("data"))?;
     }
-    let awaiting = retired.join(AWAITING);
-    home.make_data(genesis.id(), |data| Ok(peer::inherit(data, genesis, blocks, awaiting.exists())?))?;
-    if awaiting.exists() {
-        fs::remove_file(awaiting)?;
-        fs::File::open(&retired)?.sync_all()?;
-    }
+    home.make_data(genesis.id(), |data| {
+        Ok(peer::inherit(data, genesis, blocks, crate::found::has_never_voted(home, genesis)?)?)
+    })?;
     let [old_rows, rows] = [retired.join("data"), home.data()].map(|data| peer::rows_file(&data));
     if old_rows.exists() && !rows.exists() {
         fs::rename(old_rows, rows)?;

@@ -88,10 +88,11 @@ pub fn make(args: &Args) -> Result<()> {
     let keys = if args.root.exists() { Keys::read(&args.root)? } else { Keys::create(&args.root)? };
     if !home.exists() {
         let none_yet = FederationId(Hash::ZERO);
-        home.set_up(
-            &settings,
-            &Secrets::new(none_yet, rand::random(), rand::random()).with_sealing(Some(keys.sealing().seed())),
-        )?;
+        let secrets =
+            Secrets::new(none_yet, rand::random(), rand::random()).with_sealing(Some(keys.sealing().seed()));
+        home::make_private(home.dir())?;
+        home.mark_never_voted(&secrets)?;
+        home.set_up(&settings, &secrets)?;
     }
     let secrets = home.secrets()?;
     let is_own = secrets.sealing.is_some_and(|seed| seed.0 == keys.sealing().seed());

@@ -8,7 +8,7 @@ use base64::prelude::*;
 use serde_json::json;
 use tempfile::TempDir;
 
-use crate::harness::{Running, SLOT, harborline, run};
+use crate::harness::{Running, SLOT, eventually, harborline, run};
 
 const FIRMS: [&str; 3] = ["acme", "bolt", "cargo"];
 
@@ -189,28 +189,53 @@ fn data_that_is_put_back_after_a_refused_accept_is_kept() {
 }
 
 #[test]
-#[should_panic(expected = "the log has begun again")]
 fn a_founder_that_is_restored_from_before_the_founding_is_not_told_that_it_never_voted() {
     let dir = tempfile::tempdir().unwrap();
     let (path, ran) = (|name: &str| dir.path().join(name), |words: &str| run(&mut command_in(&dir, words)));
+    let shell = |script| run(Command::new("sh").args(["-c", script]).current_dir(&dir)).says(0, "");
     fs::write(path("card"), ran("card acme --root root --dir acme").out).unwrap();
-    let backup = fs::read(path("acme/secrets.toml")).unwrap();
+    shell("cp -a acme copy && cp -al acme links");
     ran("found west card --out west").says(0, "acme");
     ran("sign west --root root").says(0, "has signed");
-    let accept_and = |words: String| {
-        ran("accept west --dir acme").says(0, "Accepted");
-        let _running = Running::start(&mut command_in(&dir, "peer --dir acme"));
-        ran("status --wait 100 --dir acme").says(0, "is serving");
-        ran(&words)
-    };
-    accept_and(format!("book {SLOT} L1 --dir acme")).says(0, "");
+    ran("accept west --dir acme").says(0, "Accepted");
+    let running = Running::start(&mut command_in(&dir, "peer --dir acme"));
+    ran("status --wait 100 --dir acme").says(0, "is serving");
+    ran(&format!("book {SLOT} L1 --dir acme")).says(0, "");
+    drop(running);
 
     // With the note beside its data, the peer would know that it has lost its journal.
-    ["acme/data", "acme/data.note"].iter().for_each(|name| fs::remove_dir_all(path(name)).unwrap());
-    fs::remove_file(path("acme/genesis")).unwrap();
-    fs::write(path("acme/secrets.toml"), backup).unwrap();
-    let again = accept_and(format!("book {SLOT} L2 --dir acme"));
-    assert_ne!(again.code, Some(0), "the log has begun again, and the slot is booked twice: {}", again.out);
+    for restore in [
+        "rm -r acme/data acme/data.note acme/genesis && cp copy/secrets.toml acme",
+        "rm -r acme/* && cp -alT links acme",
+        "rm -r acme && cp -a copy acme",
+    ] {
+        shell(restore);
+        // A booking that cannot be saved waits this long.
+        let settings = fs::read_to_string(path("acme/settings.toml")).unwrap();
+        fs::write(path("acme/settings.toml"), settings.replace("seconds = 30", "seconds = 5")).unwrap();
+        let accepted = ran("accept west --dir acme");
+        accepted.says(0, "Accepted");
+        let _running = Running::start(&mut command_in(&dir, "peer --dir acme"));
+        let status = eventually("it serves, or says why it does not vote", || {
+            let status = ran("status --dir acme").out;
+            (status.contains("is serving") || status.contains("--trust-disk")).then_some(status)
+        });
+        let again = ran(&format!("book {SLOT} L2 --dir acme"));
+        assert_ne!(again.code, Some(0), "the log has begun again, and the slot is booked twice: {restore}");
+        assert!(status.contains("--trust-disk"), "{status}");
+        accepted.says(0, "may have voted");
+    }
+}
+
+#[test]
+fn a_founder_whose_folder_was_copied_before_the_founding_begins_the_log_on_its_operators_word() {
+    let dir = founder_with_an_import();
+    let ran = |words: &str| run(&mut command_in(&dir, words));
+    run(Command::new("cp").args(["-a", "acme", "server"]).current_dir(&dir)).says(0, "");
+    ran("accept west --import rows --dir server").says(0, "--trust-disk");
+    let _running = Running::start(&mut command_in(&dir, "peer --trust-disk --dir server"));
+    ran("status --wait 100 --dir server").says(0, "is serving");
+    ran("get @acme/loads/L0 --dir server").says(0, "\"old\"");
 }
 
 /// An epoch's contents go in one message. An epoch that is never archived keeps all later ones on the shelves too.

@@ -1,6 +1,7 @@
 //! A third of the seats gone for good, under load, and the brokers' way back.
 
 use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
 use std::time::Duration;
 use std::{fs, thread};
 
@@ -350,7 +351,6 @@ fn a_peer_that_is_restored_from_before_a_recovery_is_not_told_that_it_never_vote
 }
 
 #[test]
-#[should_panic(expected = "its seats count as heard")]
 fn a_restored_peer_that_gives_a_salvage_after_the_recovery_is_not_told_that_it_never_voted() {
     let mut federation = Federation::start("--peers 4 --shards 2");
     federation.stop(Signal::TERM);
@@ -372,4 +372,22 @@ fn a_restored_peer_that_gives_a_salvage_after_the_recovery_is_not_told_that_it_n
     salvage(&federation, &federation.peers[0]);
     let draft = federation.run("recover draft --drop-peer p1,p2 --dir p0 --out new");
     assert!(draft.errors.contains("only 0 seats"), "its seats count as heard: {}{}", draft.out, draft.errors);
+}
+
+#[test]
+fn a_peer_that_is_restored_from_just_after_it_retired_is_not_told_that_it_never_voted() {
+    let mut federation = Federation::start("--peers 4 --shards 2");
+    federation.stop(Signal::TERM);
+    salvage(&federation, &federation.peers[0]);
+    run(Command::new("cp").args(["-a", "p0", "backup"]).current_dir(federation.path(""))).says(0, "");
+    federation.run("dev recover --drop-peer p3").says(0, "resumes it");
+    federation.resume();
+    federation.peers[0].book(SLOT, "load L1");
+    federation.stop(Signal::TERM);
+
+    fs::remove_dir_all(federation.path("p0")).unwrap();
+    fs::rename(federation.path("backup"), federation.path("p0")).unwrap();
+    federation.run("accept genesis --blocks recovered.blocks --dir p0").says(0, "Accepted");
+    salvage(&federation, &federation.peers[0]);
+    federation.run("recover draft --drop-peer p1,p2 --dir p0 --out new").says(1, "only 0 seats");
 }

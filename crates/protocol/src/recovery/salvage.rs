@@ -36,7 +36,7 @@ pub struct Salvage {
     /// Of those blocks, and of any that the last recovery handed on.
     pub(super) shares: Vec<(Leaf, Share)>,
     /// If not, the peer may have forgotten a block that it voted for.
-    pub(super) has_every_vote: bool,
+    pub has_every_vote: bool,
     /// The shards that its disk has whole, each with the height that it has them up to.
     pub(super) shards: Vec<(Shard, Height)>,
     /// What it will go on serving of the blocks and the snapshots.

@@ -1,0 +1,39 @@
+# A restored peer was told that it never voted
+
+## How it showed
+
+A lone founder booked a slot, lost its disk, and was restored from a backup made before the founding. `accept` wrote a journal that said that
+it had never voted, the log began again, and the slot was booked twice.
+
+After a recovery it was the same for a folder from before it, in which `recover salvage` was run again, and for a backup made between the
+salvage and the `accept`. Such a peer could vote twice, and a later draft counted its seats as heard.
+
+## The cause
+
+`accept` went by files that a backup brings back: secrets that name no federation, or a file that says that the peer awaits a recovery.
+
+## The fix
+
+One mark serves both. `never-voted` is a file in the peer's folder that holds its own inode and birth time, as [the note](old-disks.md) does, with the peer's key and
+the federation that its secrets name. `card` writes it with new keys, and `recover salvage` writes it only if the journal is sound. Every `accept` empties it
+and removes it before the peer can run, so a backup of hard links has an empty one.
+
+Without the mark, `accept` goes ahead, and says that the peer may have voted. The peer starts as one that has lost its journal: it votes once the log
+moves, or with `--trust-disk`. To refuse would have kept a restored founder out of a federation that is running well.
+
+The tests are `a_founder_that_is_restored_from_before_the_founding_is_not_told_that_it_never_voted`, with three ways to restore,
+`a_restored_peer_that_gives_a_salvage_after_the_recovery_is_not_told_that_it_never_voted` and `a_peer_that_is_restored_from_just_after_it_retired_is_not_told_that_it_never_voted`.
+The first used to wait for the restored founder to serve, which only a log that has begun again can do. It now waits for that or for the peer to say why it does not vote.
+
+## What it costs
+
+A founder that copies its folder to another machine between `card` and `accept`, and a survivor whose journal was lost or copied when it retired, do not vote for the
+first block. If such peers have over 66 seats, some need `--trust-disk` once: `a_founder_whose_folder_was_copied_before_the_founding_begins_the_log_on_its_operators_word`.
+
+## What is left
+
+An image of the whole machine brings the mark back, and a folder that was left behind keeps it. Both are [restores that no one can see](old-disks.md#what-no-rule-can-close).
+
+## Turned down
+
+A genesis that commits to a nonce in each salvage would let a survivor with no journal know that the genesis is new. But the nonce is in the folder, and so in its backup.
