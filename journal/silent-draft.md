@@ -39,9 +39,7 @@ its own salvage left out, which it could always do by withholding it.
 ## What a draft still cannot know
 
 That a survivor holds a shard, and that it has forgotten no vote, are its own word. The promise assumes honest peers with 67 seats.
-A liar's seats count towards those 67, so `a_liars_salvage_does_not_make_a_draft_silent_about_blocks_that_it_hides` and
-`a_liars_claim_to_hold_a_shard_does_not_make_a_draft_silent_about_its_loss` are expected to fail. The first liar's salvage is just what an honest sleeper's would be,
-so only a higher count, of 133 seats, would name that loss.
+A draft now [names what rests on that word](unproved-draft.md).
 
 ## What was tried against it
 

@@ -3,6 +3,7 @@
 //! A peer that has given its salvage never runs in the old federation again, so once a third of the seats have,
 //! the old log can confirm nothing that the new one lacks. Nothing is deleted: the old data is set aside.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -12,8 +13,8 @@ use clap::ValueEnum;
 use proofs::committee::ONE_HONEST;
 use proofs::pieces::Share;
 use proofs::registry::Dropped;
-use proofs::{Genesis, Leaf, SecretKey, codec};
-use protocol::recovery::{CannotRecover, LastBlocks, Loss, Remains, Salvage};
+use proofs::{Genesis, Leaf, PeerKey, SecretKey, codec};
+use protocol::recovery::{CannotRecover, LastBlocks, Loss, Missing, Remains, Salvage};
 
 use crate::home::{self, Home};
 
@@ -60,10 +61,12 @@ pub struct Drops {
     losses: Vec<LossKind>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
 enum LossKind {
     /// Blocks that may have been confirmed without any survivor knowing
     Unseen,
+    /// Blocks and shards that are safe only if the other peers' salvages tell the truth
+    Unproved,
     /// A last block that may have been confirmed, and cannot be rebuilt
     Notarized,
     /// Confirmed blocks that cannot be rebuilt
@@ -84,7 +87,7 @@ pub fn run(command: Command) -> Result<()> {
             home::check_absent(&out)?;
             let home = Home::at(dir);
             home::lock(home.dir())?;
-            say!("{}", crate::found::describe(&draft(&home, &salvages, &drops, &out)?));
+            say!("{}", crate::found::describe(&draft(&home, &salvages, &[], &drops, &out)?));
         }
     }
     Ok(())
@@ -135,8 +138,15 @@ fn read_salvage(file: &Path, old: &Genesis) -> Result<Salvage> {
     Ok(salvage)
 }
 
-/// Writes the unsigned genesis to `out`, and the last blocks beside it.
-pub fn draft(home: &Home, files: &[PathBuf], drops: &Drops, out: &Path) -> Result<Genesis> {
+/// Writes the unsigned genesis to `out`, and the last blocks beside it. Only the word of this peer and of those that
+/// are `trusted` is taken.
+pub fn draft(
+    home: &Home,
+    files: &[PathBuf],
+    trusted: &[PeerKey],
+    drops: &Drops,
+    out: &Path,
+) -> Result<Genesis> {
     ensure!(
         home.salvage()?.exists(),
         "nothing changed: run `harborline recover salvage` for this peer first"
@@ -146,17 +156,18 @@ pub fn draft(home: &Home, files: &[PathBuf], drops: &Drops, out: &Path) -> Resul
     for file in files {
         salvages.push(read_salvage(file, &old)?);
     }
-    let remains = Remains::of(&old, &salvages[0], &salvages).map_err(|why| {
+    let mut remains = Remains::of(&old, &salvages[0], &salvages).map_err(|why| {
         let mut sent = files.iter().zip(&salvages[1..]);
         match sent.find(|(_, it)| matches!(why, CannotRecover::Unreached { peer, .. } if peer == it.peer)) {
             Some((file, _)) => anyhow!("nothing was drafted, because of {}: {why}", file.display()),
             None => why.into(),
         }
     })?;
+    remains.trusted.extend(trusted);
     let genesis = remains.successor(&old, &drops.find(&remains)?)?;
     let (accepted, refused): (Vec<_>, Vec<_>) =
         remains.losses(&genesis).iter().map(explain).partition(|(kind, _)| drops.losses.contains(kind));
-    let (kinds, reasons): (Vec<_>, Vec<_>) = refused.into_iter().unzip();
+    let (kinds, reasons): (BTreeSet<_>, Vec<_>) = refused.into_iter().unzip();
     let names = kinds.iter().filter_map(|kind| Some(kind.to_possible_value()?.get_name().to_owned()));
     ensure!(
         kinds.is_empty(),
@@ -170,8 +181,8 @@ pub fn draft(home: &Home, files: &[PathBuf], drops: &Drops, out: &Path) -> Resul
 
     let [certified, kept] = [remains.certified, remains.kept].map(|state| state.id.height);
     say!("The log is certified up to height {certified}, and is kept up to height {kept}.");
-    for (_, reason) in accepted {
-        say!("Accepted as lost: {reason}");
+    for (kind, reason) in accepted {
+        say!("Accepted as {}: {reason}", if kind == LossKind::Unproved { "unproved" } else { "lost" });
     }
     Ok(genesis)
 }
@@ -188,6 +199,21 @@ fn explain(loss: &Loss) -> (LossKind, String) {
                  fewer than {ONE_HONEST}, a block may have been confirmed without any of them knowing."
             ),
         ),
+        Loss::Hidden(seats) => (
+            LossKind::Unproved,
+            format!(
+                "If other peers with under a third of the seats lie, the true salvages speak for only {seats} seats of \
+                 a last round. With fewer than {ONE_HONEST}, a false one could hide confirmed blocks."
+            ),
+        ),
+        Loss::Shards(Missing::Perhaps(shards)) => (
+            LossKind::Unproved,
+            format!(
+                "This peer's disk and the last blocks do not add up to these shards, and there is only the other \
+                 peers' word that they hold the rest: {}.",
+                list(shards)
+            ),
+        ),
         Loss::Notarized(height) => (
             LossKind::Notarized,
             format!("Block {height} may have been confirmed, but too few of its pieces are here."),
@@ -196,7 +222,7 @@ fn explain(loss: &Loss) -> (LossKind, String) {
             LossKind::Blocks,
             format!("These confirmed blocks have too few pieces here to be handed on: {}.", list(heights)),
         ),
-        Loss::Shards(shards) => (
+        Loss::Shards(Missing::Surely(shards)) => (
             LossKind::Shards,
             format!(
                 "These shards cannot be put together from the surviving keepers' disks, the last blocks and the \

@@ -296,9 +296,11 @@ fn every_block_that_is_lost_or_may_be_is_named() {
         Vec::from_iter(losses.into_iter().filter(|loss| !matches!(loss, Loss::Shards(_))))
     };
     let ann = old.salvage(0, 9, 10, 0..25, &[old.notarization(10)]);
-    assert_eq!(losses(&[ann.clone(), old.salvage(1, 9, 10, 25..50, &[])]), []);
+    let (bob, cat) = (old.salvage(1, 9, 10, 25..50, &[]), old.salvage(2, 9, 9, 0..0, &[]));
+    assert_eq!(losses(&[ann.clone(), bob.clone(), cat.clone()]), []);
+    assert_eq!(losses(&[ann.clone(), bob]), [Loss::Hidden(50)]);
     assert_eq!(
-        losses(&[ann.clone(), old.salvage(1, 7, 7, 25..50, &[])]),
+        losses(&[ann.clone(), old.salvage(1, 7, 7, 25..50, &[]), cat]),
         [Loss::Notarized(Height(10)), Loss::Blocks(vec![Height(8), Height(9)])]
     );
 
@@ -374,7 +376,6 @@ fn a_survivor_that_claims_more_pieces_than_its_stake_gives_hides_no_lost_shard()
 
 /// The liar's 50 seats certified three more blocks with the two brokers that are gone, while the honest peer slept.
 #[test]
-#[should_panic(expected = "confirmed blocks are left out in silence")]
 fn a_liars_salvage_does_not_make_a_draft_silent_about_blocks_that_it_hides() {
     let old = Stopped::new();
     let salvages = [old.salvage(0, 9, 9, 0..50, &[]), old.salvage(1, 9, 9, 50..100, &[])];
@@ -384,7 +385,6 @@ fn a_liars_salvage_does_not_make_a_draft_silent_about_blocks_that_it_hides() {
 }
 
 #[test]
-#[should_panic(expected = "the liar's word is taken for its rows")]
 fn a_liars_claim_to_hold_a_shard_does_not_make_a_draft_silent_about_its_loss() {
     let old = Stopped::new();
     let names_a_shard = |rows: &MemoryDisk| {
@@ -402,4 +402,25 @@ fn a_liars_claim_to_hold_a_shard_does_not_make_a_draft_silent_about_its_loss() {
         rows.write(&[Change::Save(Box::new(save))]).unwrap();
     }
     assert!(names_a_shard(&rows), "the liar's word is taken for its rows");
+}
+
+#[test]
+fn blocks_may_be_hidden_just_when_other_peers_with_66_seats_could_leave_under_67() {
+    // Each broker's stake is its number of seats. The first drafts, and the last is gone.
+    let cases: [(&[u32], _); 6] = [
+        (&[67, 33, 100], None),
+        (&[10, 67, 123], None),
+        (&[40, 40, 40, 80], None),
+        (&[40, 33, 33, 94], Some(40)),
+        (&[1, 66, 33, 33, 67], None),
+        (&[1, 66, 33, 32, 68], Some(66)),
+    ];
+    for (stakes, honest) in cases {
+        let brokers = Vec::from_iter(stakes.iter().map(|stake| (*stake, 1)));
+        let old = Stopped::of(Log::new(found(&brokers, settings())));
+        let left = 0..stakes.len() as u32 - 1;
+        let salvages = Vec::from_iter(left.map(|broker| old.salvage(broker, 9, 9, 0..50, &[])));
+        let losses = old.remains(&salvages).losses(&old.successor(&salvages));
+        assert_eq!(losses, Vec::from_iter(honest.map(Loss::Hidden)), "{stakes:?}");
+    }
 }

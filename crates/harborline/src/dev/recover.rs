@@ -39,8 +39,13 @@ pub async fn run(Args { dir, drops }: &Args) -> Result<()> {
         left.iter().map(|home| recover::salvage(home).and_then(|_| home.salvage())).collect::<Result<_>>()?;
 
     let draft = dir.join("recovered.genesis");
-    let mut genesis =
-        recover::draft(left.first().context("no peer would be left")?, &salvages, drops, &draft)?;
+    // These salvages were read from the disks here, and only a peer that was started to lie has anything to hide.
+    let listed = list::read(&dir)?;
+    let honest =
+        left.iter().filter(|home| !listed.iter().any(|peer| peer.liar && home.dir().ends_with(&peer.name)));
+    let trusted: Vec<_> = honest.map(|home| Ok(home.secrets()?.key())).collect::<Result<_>>()?;
+    let drafter = left.first().context("no peer would be left")?;
+    let mut genesis = recover::draft(drafter, &salvages, &trusted, drops, &draft)?;
     for keys in Keys::read_lines(&dir.join(ROOTS))? {
         genesis.sign(&keys.root());
     }

@@ -93,7 +93,7 @@ fn brokers_with_two_thirds_of_the_stake_recover_every_confirmed_booking_and_fewe
     let salvages = salvages(&federation, &left[..2]);
     federation.run("peer --dir p0").says(1, "has retired");
     // Two peers of five lack pieces of any block that one of them was too slow to vote for. Every booking is read back below.
-    let lacking = "--accept-loss notarized,blocks,shards";
+    let lacking = "--accept-loss unproved,notarized,blocks,shards";
     for peer in ["p0", "p1"] {
         let draft = format!(
             "recover draft {salvages} --drop-peer p3 --drop-broker b4 {lacking} --dir {peer} --out {peer}.genesis"
@@ -263,6 +263,24 @@ fn a_draft_refuses_to_lose_a_shard_until_that_loss_is_accepted() {
     recover("").says(1, "`--accept-loss shards`");
     recover("--accept-loss unseen,notarized,blocks").says(1, "comes back: 0.");
     recover("--accept-loss shards").says(0, "Accepted as lost");
+}
+
+#[test]
+fn a_draft_refuses_to_rest_on_a_rivals_word_until_that_is_accepted() {
+    let mut federation = Federation::start("--peers 4 --shards 1 --keys 32");
+    federation.stop(Signal::TERM);
+    fs::remove_file(federation.peers[0].data.join("rows")).unwrap();
+    let draft = |left: usize, flags: &str| {
+        let salvages = salvages(&federation, &federation.peers[..left]);
+        federation.run(&format!("recover draft {salvages} {flags}"))
+    };
+    let refused =
+        draft(2, "--drop-peer p2,p3 --accept-loss unseen,notarized,blocks,shards --dir p1 --out new");
+    refused.says(1, "could hide confirmed blocks");
+    refused.says(1, "`--accept-loss unproved`");
+    draft(4, "--dir p0 --out new").says(1, "they hold the rest: 0.");
+    draft(4, "--accept-loss unproved --dir p0 --out new").says(0, "Accepted as unproved");
+    draft(4, "--dir p1 --out other").says(0, "kept");
 }
 
 #[test]

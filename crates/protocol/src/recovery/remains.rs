@@ -39,12 +39,22 @@ pub enum CannotRecover {
 pub enum Loss {
     /// The salvages speak for only this many seats of a last round, so a block may have been certified unseen.
     Unseen(usize),
+    /// They speak for enough, but for only this many if some are false, and those may hide a certified block.
+    Hidden(usize),
     /// This block was notarized and may have been certified, but cannot be rebuilt.
     Notarized(Height),
     /// These are certified, and cannot be rebuilt.
     Blocks(Vec<Height>),
-    /// The disks of their surviving keepers, the last blocks and what survives of the archive do not add up to these.
-    Shards(Vec<Shard>),
+    Shards(Missing),
+}
+
+/// Shards that the surviving keepers' disks, the last blocks and what survives of the archive do not add up to.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Missing {
+    /// Even if every salvage is true.
+    Surely(Vec<Shard>),
+    /// Unless peers that are not trusted hold what they say, which no salvage can prove.
+    Perhaps(Vec<Shard>),
 }
 
 pub struct Remains {
@@ -55,8 +65,13 @@ pub struct Remains {
     pub abandoned: Option<Height>,
     /// Certified blocks that cannot be rebuilt. They are kept, but only their keepers can supply their rows.
     pub unrebuilt: Vec<Height>,
-    /// The fewest seats that the salvages speak for in any of the last rounds. With 67, none was certified unseen.
+    /// The fewest seats that the salvages speak for in any of the last rounds. With 67 honest ones, none was certified
+    /// unseen.
     pub seats_heard: usize,
+    /// The peers whose word is taken. At first that is only the drafter's own.
+    pub trusted: BTreeSet<PeerKey>,
+    /// For each of those rounds, the seats of each peer that knows all of its votes.
+    rounds: Vec<BTreeMap<PeerKey, usize>>,
     /// Each of the last blocks, with enough pieces to rebuild it if it has transactions and is not lost.
     pub last_blocks: Vec<(Leaf, Share)>,
     handed: Vec<(BlockId, Handed)>,
@@ -115,9 +130,13 @@ impl Remains {
         let next_pool = next_pool.filter(|_| kept.header().next_pool.is_some());
         let committees = first.next().through(last.plus(2)).map(|round| pool.committee(round));
         let committees = committees.chain(next_pool.map(|next| next.committee(Round(1))));
-        let heard =
-            |it: Committee| it.holders().iter().filter(|id| sure.contains(&it.pool().key(**id))).count();
-        let seats_heard = committees.map(heard).min().unwrap_or(0);
+        let heard = |committee: Committee| {
+            let mut seats = BTreeMap::new();
+            let holders = committee.holders().iter().map(|id| committee.pool().key(*id));
+            holders.filter(|key| sure.contains(key)).for_each(|key| *seats.entry(key).or_default() += 1);
+            seats
+        };
+        let rounds = Vec::from_iter(committees.map(heard));
 
         let back = std::iter::successors(Some(&kept.leaf), |leaf| {
             heap.leaf(leaf.parent()).filter(|_| leaf.header.epoch > Epoch(0))
@@ -149,7 +168,9 @@ impl Remains {
         }
         Ok(Self {
             abandoned: notarized.first().filter(|block| **block != kept.id).map(|block| block.height),
-            seats_heard,
+            seats_heard: rounds.iter().map(|seats| seats.values().sum()).min().unwrap_or(0),
+            trusted: [own.peer].into(),
+            rounds,
             certified,
             kept,
             unrebuilt,
@@ -162,31 +183,56 @@ impl Remains {
 
     /// All that is lost, or may be, if `successor` is accepted.
     pub fn losses(&self, successor: &Genesis) -> Vec<Loss> {
+        let surely = self.missing(successor, |_| true);
+        let perhaps = &self.missing(successor, |peer| self.trusted.contains(peer)) - &surely;
+        let honest = self.rounds.iter().map(|seats| self.honest_among(seats)).min().unwrap_or(0);
+        let losses = [
+            match self.seats_heard < ONE_HONEST {
+                true => Some(Loss::Unseen(self.seats_heard)),
+                false => (honest < ONE_HONEST).then_some(Loss::Hidden(honest)),
+            },
+            self.abandoned.map(Loss::Notarized),
+            (!self.unrebuilt.is_empty()).then(|| Loss::Blocks(self.unrebuilt.clone())),
+            (!surely.is_empty()).then(|| Loss::Shards(Missing::Surely(Vec::from_iter(surely)))),
+            (!perhaps.is_empty()).then(|| Loss::Shards(Missing::Perhaps(Vec::from_iter(perhaps)))),
+        ];
+        losses.into_iter().flatten().collect()
+    }
+
+    /// The fewest of these seats that are honest, if any peers that are not trusted lie, with up to 66 between them.
+    fn honest_among(&self, seats: &BTreeMap<PeerKey, usize>) -> usize {
+        let others =
+            seats.iter().filter(|(peer, count)| !self.trusted.contains(peer) && **count < ONE_HONEST);
+        // Bit n is set if some of them have just n seats together.
+        let sums = others.fold(1_u128, |sums, (_, count)| (sums | sums << count) % (1 << ONE_HONEST));
+        seats.values().sum::<usize>() - sums.ilog2() as usize
+    }
+
+    /// The shards that cannot be had, going by what the peers that are believed say that they hold.
+    fn missing(&self, successor: &Genesis, is_believed: impl Fn(&PeerKey) -> bool) -> BTreeSet<Shard> {
         // Only the members of the first pool are sure to be asked for their pieces.
         let (pool, registry) = (successor.pool(), &self.kept.registry);
         let broker = |peer| Some(pool.member(pool.find(peer)?).broker);
-        let asked = self.inventories.iter().filter_map(|(peer, inventory)| Some((broker(peer)?, inventory)));
+        let believed = self.inventories.iter().filter(|(peer, _)| is_believed(peer));
+        let asked = believed.filter_map(|(peer, inventory)| Some((broker(peer)?, inventory)));
         let total: u64 = registry.line().iter().map(|each| u64::from(each.stake)).sum();
         let stake = |broker| registry.broker(broker).map_or(0, |broker| u64::from(broker.stake));
         let due = |broker| (stake(broker) * SEATS as u64).div_ceil(total.max(1)) as usize;
         let handed = self.handed.iter().filter(|(_, handed)| *handed != Handed::Lost);
         let stock = Stock::new(asked, handed.map(|(block, _)| block.height), due);
-        let shards = self.kept.table.shards().all().filter(|shard| !self.keeps(*shard, successor, &stock));
-        let shards = Vec::from_iter(shards);
-        let losses = [
-            (self.seats_heard < ONE_HONEST).then_some(Loss::Unseen(self.seats_heard)),
-            self.abandoned.map(Loss::Notarized),
-            (!self.unrebuilt.is_empty()).then(|| Loss::Blocks(self.unrebuilt.clone())),
-            (!shards.is_empty()).then_some(Loss::Shards(shards)),
-        ];
-        losses.into_iter().flatten().collect()
+        let is_missing = |shard: &Shard| {
+            let keepers = successor.registry().keepers(*shard).filter(|keeper| is_believed(&keeper.key));
+            let held = keepers.filter_map(|keeper| self.alive.get(&keeper.key)?.get(shard).copied()).max();
+            !self.keeps(*shard, held, successor, &stock)
+        };
+        self.kept.table.shards().all().filter(is_missing).collect()
     }
 
-    /// Whether the shard can be had as of some height, and so can each block from there to its last run.
-    fn keeps(&self, shard: Shard, successor: &Genesis, stock: &Stock) -> bool {
+    /// Whether the shard can be had as of some height, and so can each block from there to its last run. A keeper has
+    /// it up to `held`.
+    fn keeps(&self, shard: Shard, held: Option<Height>, successor: &Genesis, stock: &Stock) -> bool {
         let Some(entry) = self.kept.table.entry(shard) else { return false };
-        let (keepers, beginning) = (successor.registry().keepers(shard), successor.beginning(shard));
-        let held = keepers.filter_map(|keeper| self.alive.get(&keeper.key)?.get(&shard).copied()).max();
+        let beginning = successor.beginning(shard);
         // An empty disk is merely an old one for a shard that began with no rows.
         let held = held.or(beginning.was_empty.then_some(Height(0)));
         // Only later headers prove an older block, as far as the first block that genesis names.
