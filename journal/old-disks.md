@@ -45,9 +45,7 @@ field in the answer that said that its sender had forgotten. No answer can close
 
 `old_folders_are_safe_beside_a_liar` (the model check) and `restoring_the_folder_of_every_peer_that_has_a_booking_does_not_fork_the_log` (`sim`) both forked under that rule, and pass now.
 
-**`dev`** is the operator of its test federation, whose folder may be copied whole. If every peer's folder is a copy, it says so, and gives `--trust-disk` to those whose journals are not also lost.
-That is for one start, and never goes into `peers.json`. If any folder is the original, the copies may be backups, and it vouches for none. Nor does it with `--hosts`, where it sees only
-its own machine's folders. It cannot tell a copy from an old backup of the whole, nor from a copy that was made while the peers ran. What was booked since the copy began may be missing from those.
+**`dev`** vouches for copies [only when it is told to](dev-vouched-for-a-backup.md).
 
 ## What no rule can close
 
@@ -78,7 +76,7 @@ The expected failures are `restored_images_beside_a_dead_peer_do_not_fork_the_lo
   It also fails any run in which a peer doubts a journal that no one has touched.
 - `store`: `each_way_of_restoring_real_files_is_noticed`, `data_that_lacks_a_vote_stays_in_doubt_through_crashes_and_later_votes`.
 - `harborline`: `peers_whose_data_was_restored_book_no_slot_twice_and_every_status_says_what_to_do`, on real processes. So are
-  `it_vouches_for_one_start_for_a_federation_that_was_copied_whole_but_not_for_lost_data` and `it_vouches_for_no_copy_while_any_folder_is_the_original`, of `dev`.
+  `when_told_to_it_vouches_for_one_start_for_copies_but_not_for_lost_data` and `it_vouches_for_no_copy_while_any_folder_is_the_original`, of `dev`.
 - [The model check](model-check.md) runs `may_resume` and `Remembered` themselves, and finds a fork without the note or its birth.
 
 ## What was tried against it
@@ -100,9 +98,6 @@ journal is replaced, and none in a vote. If the clock has gone back, and the pow
 That was read against a crash at each step of replacing the journal, a `journal.next` that is left over, and an overlay's copying up, which only makes a journal younger. With a steady clock none
 makes a sound journal look old. With one that is set back, a kill does as well as a power cut, and a linked journal that was born at a later hour than its successor passes for sound. The simulated disk
 gives all of a folder's files one birth time, so no seed tries any of this.
-
-`dev` vouches for nothing if a folder is wiped, lacks its settings or cannot be opened. But it looks only at the peers that it runs, and so vouches for a backup of its folder though a peer that
-joined from elsewhere has later blocks. These three are among the README's known issues.
 
 Nothing made a doubted journal send an old vote: not a restored folder, and not a restart after the doubt has ended, when the votes are still in the file but their rounds are over.
 
