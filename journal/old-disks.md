@@ -92,12 +92,8 @@ Three attacks worked on the first version. Each test failed before its fix.
   inode, which an overlay file system does not keep. The test is `a_backup_that_is_made_of_hard_links_is_noticed`.
 
 That fix fell in its turn. Linking or moving the backup's files into the emptied `data.note` keeps the directory, and passed for sound. A linked journal is only ever old if it has been
-replaced since, and a linked note shares its contents. So the note now also holds the birth time of the journal's file, and an earlier journal is lost. That costs one more sync each time that the
-journal is replaced, and none in a vote. If the clock has gone back, and the power fails between those two writes, a sound journal is doubted. The same test has six such restores.
-
-That was read against a crash at each step of replacing the journal, a `journal.next` that is left over, and an overlay's copying up, which only makes a journal younger. With a steady clock none
-makes a sound journal look old. With one that is set back, a kill does as well as a power cut, and a linked journal that was born at a later hour than its successor passes for sound. The simulated disk
-gives all of a folder's files one birth time, so no seed tries any of this.
+replaced since, and a linked note shares its contents. So the note now also holds [the journal's generation](clock-and-the-note.md), and an earlier journal is lost. That costs one more sync each time that the
+journal is replaced, and none in a vote. The same test has six such restores.
 
 Nothing made a doubted journal send an old vote: not a restored folder, and not a restart after the doubt has ended, when the votes are still in the file but their rounds are over.
 

@@ -16,8 +16,8 @@ use std::sync::Arc;
 
 use proofs::{FederationId, codec};
 
+use crate::Files;
 use crate::checksum::{CHECKSUM_BYTES, seal, unseal};
-use crate::{Birth, Files};
 
 const NAME: &str = "journal";
 const NEXT: &str = "journal.next";
@@ -96,10 +96,6 @@ impl Journal {
         journal.files.sync_names()?;
         journal.sync()?;
         Ok((journal, entries))
-    }
-
-    pub fn birth(&self) -> io::Result<Birth> {
-        self.files.birth(NAME)
     }
 
     /// Says whether the label is undamaged.

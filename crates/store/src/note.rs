@@ -4,9 +4,11 @@
 //! file that is named after the last stamp, and is renamed before those votes leave. A rename cannot be torn, and a
 //! backup that is copied over the folder leaves the newer name in place.
 //!
-//! The file holds its own [`Birth`], by which a copy is told from the original. It also holds when the journal's
-//! file was born. A backup of hard links can bring back the note's old name, and a journal that has been replaced
-//! since, but it shares the note's contents.
+//! The file holds its own [`Birth`], by which a copy is told from the original. It also holds the journal's
+//! *generation*, which rises each time that the journal is replaced. A backup of hard links can bring back the note's
+//! old name, and a journal that has been replaced since, but it shares the note's contents.
+//!
+//! Births are only compared for being the same, so nothing here rests on a clock that goes forward.
 
 use std::io;
 use std::sync::Arc;
@@ -20,7 +22,7 @@ use crate::{Birth, Files};
 const NEXT: &str = "next";
 const BIRTH_BYTES: u64 = (8 + 2 * 16 + CHECKSUM_BYTES) as u64;
 /// In a page of its own, so that a torn write spares the note's birth.
-const JOURNAL_BORN_AT: u64 = 4096;
+const GENERATION_AT: u64 = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Stamp(u128);
@@ -92,7 +94,11 @@ impl Found {
         files.sync(NEXT)?;
         let stamp = stamp(birth)?;
         files.rename(NEXT, &stamp.name())?;
-        stamps.iter().filter(|old| **old != stamp).try_for_each(|old| files.remove(&old.name()))?;
+        for old in stamps.iter().filter(|old| **old != stamp).map(|old| old.name()) {
+            // A backup of hard links has this very file, which would never learn of another generation.
+            files.truncate(&old, 0)?;
+            files.remove(&old)?;
+        }
         files.sync_names()?;
         Ok(Note { files, stamp })
     }
@@ -103,23 +109,19 @@ impl Note {
         self.stamp
     }
 
-    fn journal_born(&self) -> io::Result<u128> {
-        let bytes = self.files.read(&self.stamp.name(), JOURNAL_BORN_AT, (16 + CHECKSUM_BYTES) as u64)?;
-        Ok(unseal(b"journal", &bytes).and_then(|time| codec::decode(time).ok()).unwrap_or(0))
+    /// The latest that a journal is known to have had, or 0.
+    pub fn generation(&self) -> io::Result<u64> {
+        let bytes = self.files.read(&self.stamp.name(), GENERATION_AT, (8 + CHECKSUM_BYTES) as u64)?;
+        Ok(unseal(b"generation", &bytes).and_then(|number| codec::decode(number).ok()).unwrap_or(0))
     }
 
-    /// Whether the journal with this birth has been replaced by a later one.
-    pub fn has_outlived(&self, journal: Birth) -> io::Result<bool> {
-        Ok((1..self.journal_born()?).contains(&journal.time))
-    }
-
-    /// Notes the birth of the journal that is in use.
-    pub fn follow(&self, journal: Birth) -> io::Result<()> {
-        if self.journal_born()? == journal.time {
+    /// The journal must have synced its `generation` first.
+    pub fn follow(&self, generation: u64) -> io::Result<()> {
+        if self.generation()? >= generation {
             return Ok(());
         }
         let name = self.stamp.name();
-        self.files.write(&name, JOURNAL_BORN_AT, &seal(b"journal", codec::encode(&journal.time)))?;
+        self.files.write(&name, GENERATION_AT, &seal(b"generation", codec::encode(&generation)))?;
         self.files.sync(&name)
     }
 

@@ -28,6 +28,7 @@ enum Entry {
     Record(Record),
     Copy(Shelved),
     Stamp(Stamp),
+    Generation(u64),
 }
 
 pub struct Store {
@@ -35,6 +36,7 @@ pub struct Store {
     note: Note,
     /// What the note will say after the next sync.
     stamp: Stamp,
+    generation: u64,
     shelf: shelf::Writer,
     /// What was shelved and is neither synced nor in the journal, with its size.
     copies: Vec<Shelved>,
@@ -75,20 +77,24 @@ impl Store {
         let (mut journal, entries) =
             Journal::open(files.clone(), federation, |entry| codec::decode(entry).ok())?;
         let (mut records, mut copies, mut stamps) = (Vec::new(), Vec::new(), Vec::new());
+        let mut generation = 0;
         for entry in entries {
             match entry {
                 Entry::Record(record) => records.push(record),
                 Entry::Copy(item) => copies.push(item),
                 Entry::Stamp(stamp) => stamps.push(stamp),
+                Entry::Generation(number) => generation = number,
             }
         }
-        let note = compare(Found::read(files.beside()?, federation)?, &stamps, &mut journal, &mut records)?;
-        note.follow(journal.birth()?)?;
+        let found = Found::read(files.beside()?, federation)?;
+        let note = compare(found, &stamps, &mut generation, &mut journal, &mut records)?;
+        note.follow(generation)?;
         let shelf = shelf::Writer::open(files, federation, &copies)?;
         Ok((
             Self {
                 journal,
                 stamp: note.stamp(),
+                generation,
                 note,
                 shelf,
                 copies: Vec::new(),
@@ -138,9 +144,12 @@ impl Store {
                 }
                 Disk::Replace(records) => {
                     store.sync_shelf()?;
-                    let noted = codec::encode(&Entry::Stamp(store.note.stamp()));
-                    store.journal.replace(records.into_iter().map(encode).chain([noted]))?;
-                    store.note.follow(store.journal.birth()?)?;
+                    store.generation += 1;
+                    let noted = [Entry::Generation(store.generation), Entry::Stamp(store.note.stamp())];
+                    store
+                        .journal
+                        .replace(records.into_iter().map(encode).chain(noted.iter().map(codec::encode)))?;
+                    store.note.follow(store.generation)?;
                 }
                 Disk::Prune(height, epoch) => store.shelf.prune(height, epoch)?,
                 Disk::Sync(id) => {
@@ -191,16 +200,18 @@ fn sync_with(journal: &mut Journal, stamp: Stamp) -> io::Result<()> {
     journal.sync()
 }
 
-/// Holds the journal, which has `stamps`, against the note. Any doubt is written down before the two are made to agree.
+/// Holds the journal, which has `stamps` and is of `generation`, against the note. Any doubt is written down before the
+/// two are made to agree.
 fn compare(
     found: Found,
     stamps: &[Stamp],
+    generation: &mut u64,
     journal: &mut Journal,
     records: &mut Vec<Record>,
 ) -> io::Result<Note> {
-    let (original, birth) = (found.original()?, journal.birth()?);
-    let is_old = found.stamps.iter().any(|noted| !stamps.contains(noted))
-        || original.as_ref().map_or(Ok(false), |note| note.has_outlived(birth))?;
+    let original = found.original()?;
+    let noted = original.as_ref().map_or(Ok(0), Note::generation)?;
+    let is_old = *generation < noted || found.stamps.iter().any(|stamp| !stamps.contains(stamp));
     let mut write_down = |stamp| {
         if !records.is_empty() {
             let doubted = Record::Doubted(if is_old { Doubt::Lost } else { Doubt::Copied });
@@ -211,6 +222,9 @@ fn compare(
             journal.append(codec::encode(&Entry::Record(doubted.clone())));
             records.push(doubted);
         }
+        // The note never goes back, so every other backup stays old.
+        *generation = noted.max(*generation) + 1;
+        journal.append(codec::encode(&Entry::Generation(*generation)));
         sync_with(journal, stamp).map(|()| stamp)
     };
     match original {

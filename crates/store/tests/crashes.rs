@@ -5,7 +5,7 @@ use std::process::Command;
 use std::sync::Arc;
 use std::{fs, io};
 
-use harborline_store::{CannotOpen, Directory, Files, Simulated, Store};
+use harborline_store::{Birth, CannotOpen, Directory, Files, Simulated, Store};
 use proofs::bls::BlsSignature;
 use proofs::certificate::{Aggregate, Motion, Statement};
 use proofs::log::Frontier;
@@ -372,9 +372,10 @@ fn a_backup_that_is_made_of_hard_links_is_noticed() {
             Some(Doubt::Lost),
         ),
     ];
-    for (restore, expected) in restores {
+    for ((restore, expected), is_set_back) in restores.into_iter().flat_map(|it| [(it, false), (it, true)]) {
         let folder = tempfile::tempdir().unwrap();
         let files = data_in(&folder.path().join("peer"));
+        let files: Arc<dyn Files> = if is_set_back { Arc::new(SetBack(files)) } else { files };
         Store::found(files.clone(), FEDERATION).unwrap();
         cast(files.clone(), 1);
         run_later(folder.path(), "cp -al peer old");
@@ -387,5 +388,99 @@ fn a_backup_that_is_made_of_hard_links_is_noticed() {
         let (mut store, _) = Store::open(files.clone(), FEDERATION).unwrap();
         store.apply(Disk::Append(Record::Complete)).and_then(|()| store.commit()).unwrap();
         assert_eq!(doubt(files), None, "a doubt outlasts the peer's standing: {restore}");
+    }
+}
+
+fn replace_journal(files: Arc<dyn Files>) {
+    Store::open(files, FEDERATION).unwrap().0.apply(Disk::Replace(vec![Record::Complete])).unwrap();
+}
+
+#[test]
+fn a_backup_of_hard_links_is_noticed_after_an_older_one_was_restored() {
+    let folder = tempfile::tempdir().unwrap();
+    let files = data_in(&folder.path().join("peer"));
+    Store::found(files.clone(), FEDERATION).unwrap();
+    for backup in [1, 2] {
+        cast(files.clone(), backup);
+        run_later(folder.path(), &format!("cp -al peer {backup}"));
+        replace_journal(files.clone());
+    }
+    for backup in [1, 2] {
+        run_later(folder.path(), &format!("rm peer/*/* && cp -alT {backup} peer"));
+        assert_eq!(doubt(files.clone()), Some(Doubt::Lost), "backup {backup}");
+    }
+}
+
+#[test]
+fn a_backup_of_hard_links_from_before_a_recovery_is_noticed() {
+    let folder = tempfile::tempdir().unwrap();
+    let files = data_in(&folder.path().join("peer"));
+    Store::found(files.clone(), FEDERATION).unwrap();
+    cast(files.clone(), 1);
+    run_later(folder.path(), "cp -al peer old && rm peer/data/*");
+    Store::found(files.clone(), FederationId(Hash([1; 32]))).unwrap();
+    run_later(folder.path(), "rm peer/*/* && cp -alT old peer");
+    assert_eq!(doubt(files), Some(Doubt::Copied));
+}
+
+#[test]
+fn a_clock_that_is_set_back_and_a_kill_as_the_journal_is_replaced_put_no_journal_in_doubt() {
+    let folder = tempfile::tempdir().unwrap();
+    let files = Arc::new(SetBack(data_in(folder.path())));
+    Store::found(files.clone(), FEDERATION).unwrap();
+    cast(files.clone(), 1);
+    run_later(folder.path(), "cp data.note/* before");
+    replace_journal(files.clone());
+    // The peer was killed before it could write to the note.
+    run_later(folder.path(), "cp before data.note/*");
+    assert_eq!(doubt(files), None);
+}
+
+/// On a machine whose clock keeps being set back, each file is born before the last.
+struct SetBack(Arc<dyn Files>);
+
+impl Files for SetBack {
+    fn birth(&self, name: &str) -> io::Result<Birth> {
+        self.0.birth(name).map(|birth| Birth { time: !birth.time, ..birth })
+    }
+
+    fn beside(&self) -> io::Result<Arc<dyn Files>> {
+        Ok(Arc::new(Self(self.0.beside()?)))
+    }
+
+    fn names(&self) -> io::Result<Vec<String>> {
+        self.0.names()
+    }
+
+    fn len(&self, name: &str) -> io::Result<u64> {
+        self.0.len(name)
+    }
+
+    fn read(&self, name: &str, offset: u64, len: u64) -> io::Result<Vec<u8>> {
+        self.0.read(name, offset, len)
+    }
+
+    fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.0.write(name, offset, bytes)
+    }
+
+    fn truncate(&self, name: &str, len: u64) -> io::Result<()> {
+        self.0.truncate(name, len)
+    }
+
+    fn sync(&self, name: &str) -> io::Result<()> {
+        self.0.sync(name)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.0.rename(from, to)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.remove(name)
+    }
+
+    fn sync_names(&self) -> io::Result<()> {
+        self.0.sync_names()
     }
 }
