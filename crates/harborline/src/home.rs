@@ -121,9 +121,35 @@ impl Home {
     }
 
     pub fn set_up(&self, settings: &Settings, secrets: &Secrets) -> Result<()> {
-        make_private(&self.0)?;
-        write_toml(&self.0.join("secrets.toml"), secrets)?;
+        self.set_secrets(secrets)?;
         write_toml(&self.0.join("settings.toml"), settings)
+    }
+
+    fn set_secrets(&self, secrets: &Secrets) -> Result<()> {
+        make_private(&self.0)?;
+        write_toml(&self.0.join("secrets.toml"), secrets)
+    }
+
+    /// Gives a folder that lacks its settings the `new` secrets, and has `prepare` say that they have signed nothing.
+    /// Secrets that are there already are kept and returned. They are from a try that was cut short, or a peer's own.
+    pub fn begin(&self, new: Secrets, prepare: impl FnOnce(&Secrets) -> Result<()>) -> Result<Secrets> {
+        if self.0.join("secrets.toml").exists() {
+            let (held, purpose) =
+                (self.secrets()?, |it: &Secrets| (it.federation, it.sealing.map(|seed| seed.0)));
+            ensure!(
+                purpose(&held) == purpose(&new),
+                "nothing changed: {} has the secrets of another broker's or federation's peer. Choose another --dir",
+                self.0.display()
+            );
+            return Ok(held);
+        }
+        ensure!(
+            !self.data().exists() || stored_in(&self.data())?.is_empty(),
+            "nothing changed: {} has the data of a peer whose secrets are gone. Choose another --dir",
+            self.0.display()
+        );
+        self.set_secrets(&new)?;
+        prepare(&new).map(|()| new)
     }
 
     pub fn set_genesis(&self, genesis: &[u8]) -> Result<()> {

@@ -53,8 +53,12 @@ pub async fn run(Args { dir, drops }: &Args) -> Result<()> {
     home::write_private(&draft, &genesis.to_file())?;
     left.iter()
         .try_for_each(|home| recover::accept(home, &genesis, Some(&draft.with_extension("blocks"))))?;
-    lost.iter()
-        .try_for_each(|(number, home)| fs::rename(home.dir(), dir.join(format!("dropped-p{number}"))))?;
+    // The number of a peer that was dropped can be given out again, but only in another federation.
+    let dropped = dir.join(format!("dropped-by-{}", hex::encode(&genesis.id().0.0[..4])));
+    for (number, home) in &lost {
+        fs::create_dir_all(&dropped)?;
+        fs::rename(home.dir(), dropped.join(format!("p{number}")))?;
+    }
     list::change(&dir, |peers| peers.retain(|peer| peer.home().exists()))?;
     fs::rename(&draft, dir.join("genesis"))?;
     say!("{} peers are now in federation {}. `harborline dev` resumes it.", left.len(), genesis.id());

@@ -90,9 +90,7 @@ pub fn make(args: &Args) -> Result<()> {
         let none_yet = FederationId(Hash::ZERO);
         let secrets =
             Secrets::new(none_yet, rand::random(), rand::random()).with_sealing(Some(keys.sealing().seed()));
-        home::make_private(home.dir())?;
-        home.mark_never_voted(&secrets)?;
-        home.set_up(&settings, &secrets)?;
+        home.set_up(&settings, &home.begin(secrets, |new| home.mark_never_voted(new))?)?;
     }
     let secrets = home.secrets()?;
     let is_own = secrets.sealing.is_some_and(|seed| seed.0 == keys.sealing().seed());

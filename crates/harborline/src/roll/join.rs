@@ -180,7 +180,7 @@ pub async fn apply(mut args: Apply) -> Result<()> {
     })?;
     let settings = args.new.settings(super::broker_named(&client, &args.broker).await?, &contacts)?;
     if !home.exists() {
-        create(&home, &genesis, &settings, None)?;
+        create(&home, &genesis, &settings, None, None)?;
     }
     say!("{}", code::write(&card(&home, true)?));
     Ok(())
@@ -194,13 +194,14 @@ pub async fn redeem(code: &Code, home: &Home, settings: &Settings) -> Result<()>
             Genesis::from_front(&mut &front[..]).ok().filter(|genesis| genesis.id() == code.federation)
         })
         .await?;
+        let mut pin = None;
         if code.pin.height > genesis.federation().settings.origin {
             let pinned = |advance: Option<Box<Advance>>, _| {
                 CertifiedHeader::vouched(advance?.header.leaf, code.pin).ok()
             };
-            home.set_pin(&fetch(code, Question::Header(code.pin.height), pinned).await?)?;
+            pin = Some(fetch(code, Question::Header(code.pin.height), pinned).await?);
         }
-        create(home, &genesis, settings, Some(code))?;
+        create(home, &genesis, settings, Some(code.sealing), pin)?;
     }
     let (client, _) = super::connect(home.dir())?;
     ensure!(
@@ -212,13 +213,25 @@ pub async fn redeem(code: &Code, home: &Home, settings: &Settings) -> Result<()>
     Ok(client.broker(SecretKey::from_seed(code.seed)).join(code.invitation, card).await?)
 }
 
-fn create(home: &Home, genesis: &Genesis, settings: &Settings, code: Option<&Code>) -> Result<()> {
-    let secrets = Secrets::new(genesis.id(), rand::random(), rand::random())
-        .with_sealing(code.map(|code| code.sealing));
-    home::make_private(&home.data())?;
-    // Its keys are new, so they have signed nothing that a journal could lack.
-    peer::found(&home.data(), genesis.id())?;
-    home.create(&genesis.to_front(), settings, &secrets)
+/// The settings come last, and mark the work done.
+fn create(
+    home: &Home,
+    genesis: &Genesis,
+    settings: &Settings,
+    sealing: Option<[u8; 32]>,
+    pin: Option<CertifiedHeader>,
+) -> Result<()> {
+    let new = Secrets::new(genesis.id(), rand::random(), rand::random()).with_sealing(sealing);
+    let secrets = home.begin(new, |_| {
+        home::make_private(&home.data())?;
+        Ok(peer::found(&home.data(), genesis.id())?)
+    })?;
+    pin.iter().try_for_each(|pin| home.set_pin(pin))?;
+    // A founder that has lost its settings has the whole file.
+    if !home::read_front(home.dir()).is_ok_and(|held| held.id() == genesis.id()) {
+        home.set_genesis(&genesis.to_front())?;
+    }
+    home.set_up(settings, &secrets)
 }
 
 fn card(home: &Home, may_vote: bool) -> Result<Card> {

@@ -174,7 +174,6 @@ fn machines_that_share_a_seed_make_one_federation() {
 }
 
 #[test]
-#[should_panic(expected = "Directory not empty")]
 fn a_recovery_drops_a_peer_whose_number_was_dropped_before() {
     let mut federation = Federation::start("--shards 2");
     for _ in 0..2 {

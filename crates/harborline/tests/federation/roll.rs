@@ -68,7 +68,6 @@ fn an_invited_peer_books_until_it_is_revoked_and_its_code_works_once() {
 }
 
 #[test]
-#[should_panic(expected = "no \"enrolled\": channel is empty and sending half is closed")]
 fn a_join_that_was_cut_short_goes_on_with_the_same_command() {
     let federation = Federation::start("--peers 4 --shards 2");
     let join = format!("join {} --dir laptop", federation.run("invite").out.trim());
@@ -78,6 +77,41 @@ fn a_join_that_was_cut_short_goes_on_with_the_same_command() {
     federation.run(&join).says(1, "cannot write");
     fs::remove_dir(obstacle).unwrap();
     Running::start(&mut federation.command(&join)).line_with("enrolled");
+}
+
+#[test]
+fn an_application_that_was_cut_short_at_any_file_goes_on_with_the_same_command() {
+    let federation = Federation::start("--peers 4 --shards 2");
+    let contacts = fs::read_to_string(federation.path("contacts")).unwrap();
+    let contact = contacts.lines().next().unwrap();
+    let apply =
+        |dir: &str| format!("apply b0 --genesis genesis --contact {contact} --dir {dir} --name {dir}");
+    for (dir, file) in [
+        ("ann", "secrets.toml.draft"),
+        ("bob", "data.note/next"),
+        ("cat", "genesis.draft"),
+        ("dan", "settings.toml.draft"),
+    ] {
+        let obstacle = federation.path(dir).join(file);
+        fs::create_dir_all(&obstacle).unwrap();
+        federation.run(&apply(dir)).says(1, "cannot");
+        fs::remove_dir(obstacle).unwrap();
+        federation.out(&format!("enrol {}", federation.out(&apply(dir))));
+        federation.serving(&format!("peer --dir {dir} --progress"));
+    }
+
+    // A peer that has lost its settings keeps its keys, and one that has lost its keys keeps its data.
+    let secrets = || fs::read(federation.path("dan/secrets.toml")).unwrap();
+    let before = secrets();
+    fs::remove_file(federation.path("dan/settings.toml")).unwrap();
+    fs::remove_file(federation.path("dan/genesis")).unwrap();
+    federation.run("card acme --root acme.root --dir dan").says(1, "has the secrets of another");
+    federation.out(&apply("dan"));
+    assert!(secrets() == before);
+    ["settings", "secrets"]
+        .iter()
+        .for_each(|it| fs::remove_file(federation.path(&format!("dan/{it}.toml"))).unwrap());
+    federation.run(&apply("dan")).says(1, "whose secrets are gone");
 }
 
 #[test]

@@ -1,0 +1,15 @@
+# A `join` that was cut short could not be run again, nor a peer's number be dropped twice
+
+**How it showed.** After a full disk or a kill, the same `join` or `apply` said that the folder had a journal already. And `dev recover` failed at its last step
+with "Directory not empty", if an earlier recovery had dropped a peer of the same number.
+
+**The cause.** The journal was made before the keys were saved, and each try made new keys. `dev recover` named a dropped folder by its number alone, which `dev add` gives out again.
+
+**The fix.** The secrets are written first, and are never replaced. A second try keeps them if they are for the same federation and sealing key, and refuses otherwise. Only the try that made
+the keys says that they have signed nothing. `card` goes the same way: it used to overwrite the secrets in a folder that had lost its settings and its genesis file.
+Dropped folders now go into one that is named after the recovery.
+
+**Tests.** `a_join_that_was_cut_short_goes_on_with_the_same_command`, `an_application_that_was_cut_short_at_any_file_goes_on_with_the_same_command` and
+`a_recovery_drops_a_peer_whose_number_was_dropped_before`.
+
+**What it costs.** A peer that was cut short between its secrets and its journal starts as one that has lost its data, and votes once it has seen the log move.
