@@ -33,6 +33,7 @@ first block. If such peers have over 66 seats, some need `--trust-disk` once: `a
 ## What is left
 
 An image of the whole machine brings the mark back, and a folder that was left behind keeps it. Both are [restores that no one can see](old-disks.md#what-no-rule-can-close).
+`dev --seed` makes the same keys each time that it founds a test federation, and takes them for new.
 
 ## Turned down
 

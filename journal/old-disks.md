@@ -62,6 +62,10 @@ What we looked at: the time since the last vote (a power cut can be as long as a
 hardware (most laptops and virtual machines offer none, and a virtual one is in the image); a note kept by other peers (those who hold it are the ones
 that are cut off, or restored). Each either is in the image, or is an answer that A must do without.
 
+The proof needs only that the log goes on with one of the four down, and that it resumes after a power cut with no operator's word. Even a rule that waits for every seat
+is not enough: restore images of *all* the machines, and that is a power cut in which no one died. The one rule that is safe asks an operator after every power cut that stops the log, and the operator
+must then know that no image was restored. A snapshot that includes memory escapes even that, since its peer never restarts: to the peer it is a pause.
+
 So it takes images *and* liars with over 66 seats between them, a stuck log, and that no honest peer that knows better is heard in time.
 
 Two more things look like an image. One is the folder that a peer left behind when it was copied elsewhere, and that is started again after the copy has
