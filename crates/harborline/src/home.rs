@@ -13,9 +13,14 @@ use links::{CannotListen, Listener};
 use proofs::{Address, CertifiedHeader, Contact, FederationId, Genesis, PeerKey, SecretKey, codec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use store::{Directory, Files};
 
 /// Where commands look when they are not told.
 pub const DIR_DEFAULT: &str = ".harborline";
+
+/// The mark of a folder whose peer has voted in no federation after the one that its secrets name, which is none for
+/// a founder. The file holds its own birth, so one that comes from a backup counts for nothing.
+const NEVER_VOTED: &str = "never-voted";
 
 #[derive(Clone, Debug)]
 pub struct Home(PathBuf);
@@ -116,9 +121,35 @@ impl Home {
     }
 
     pub fn set_up(&self, settings: &Settings, secrets: &Secrets) -> Result<()> {
-        make_private(&self.0)?;
-        write_toml(&self.0.join("secrets.toml"), secrets)?;
+        self.set_secrets(secrets)?;
         write_toml(&self.0.join("settings.toml"), settings)
+    }
+
+    fn set_secrets(&self, secrets: &Secrets) -> Result<()> {
+        make_private(&self.0)?;
+        write_toml(&self.0.join("secrets.toml"), secrets)
+    }
+
+    /// Gives a folder that lacks its settings the `new` secrets, and has `prepare` say that they have signed nothing.
+    /// Secrets that are there already are kept and returned. They are from a try that was cut short, or a peer's own.
+    pub fn begin(&self, new: Secrets, prepare: impl FnOnce(&Secrets) -> Result<()>) -> Result<Secrets> {
+        if self.0.join("secrets.toml").exists() {
+            let (held, purpose) =
+                (self.secrets()?, |it: &Secrets| (it.federation, it.sealing.map(|seed| seed.0)));
+            ensure!(
+                purpose(&held) == purpose(&new),
+                "nothing changed: {} has the secrets of another broker's or federation's peer. Choose another --dir",
+                self.0.display()
+            );
+            return Ok(held);
+        }
+        ensure!(
+            !self.data().exists() || stored_in(&self.data())?.is_empty(),
+            "nothing changed: {} has the data of a peer whose secrets are gone. Choose another --dir",
+            self.0.display()
+        );
+        self.set_secrets(&new)?;
+        prepare(&new).map(|()| new)
     }
 
     pub fn set_genesis(&self, genesis: &[u8]) -> Result<()> {
@@ -200,6 +231,38 @@ impl Home {
         }
         let unmarked = fs::remove_file(&mark).and_then(|()| File::open(&data)?.sync_all());
         filled.and(unmarked.with_context(|| format!("cannot remove {}", mark.display())))
+    }
+
+    /// Only for a peer whose keys are new, or whose journal is sound as it retires.
+    pub fn mark_never_voted(&self, secrets: &Secrets) -> Result<()> {
+        let files = Directory(self.0.clone());
+        let write = || {
+            files.truncate(NEVER_VOTED, 0)?;
+            files.write(NEVER_VOTED, 0, &self.mark_for(secrets)?)?;
+            files.sync(NEVER_VOTED)?;
+            files.sync_names()
+        };
+        write().with_context(|| format!("cannot write {}", self.0.join(NEVER_VOTED).display()))
+    }
+
+    fn mark_for(&self, secrets: &Secrets) -> std::io::Result<Vec<u8>> {
+        Ok(codec::encode(&(secrets.key(), secrets.federation, Directory(self.0.clone()).birth(NEVER_VOTED)?)))
+    }
+
+    pub fn is_marked_never_voted(&self, secrets: &Secrets) -> bool {
+        let found = fs::read(self.0.join(NEVER_VOTED));
+        found.is_ok_and(|found| self.mark_for(secrets).is_ok_and(|mark| mark == found))
+    }
+
+    /// The file is emptied first, since a backup that is made of hard links shares it.
+    pub fn unmark_never_voted(&self) -> Result<()> {
+        let files = Directory(self.0.clone());
+        let remove = || {
+            files.truncate(NEVER_VOTED, 0)?;
+            files.sync(NEVER_VOTED)?;
+            files.remove(NEVER_VOTED)
+        };
+        remove().with_context(|| format!("cannot remove {}", self.0.join(NEVER_VOTED).display()))
     }
 
     /// For a peer that has its gateway's port, to hold for as long as it has.

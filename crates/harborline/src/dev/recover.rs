@@ -39,8 +39,13 @@ pub async fn run(Args { dir, drops }: &Args) -> Result<()> {
         left.iter().map(|home| recover::salvage(home).and_then(|_| home.salvage())).collect::<Result<_>>()?;
 
     let draft = dir.join("recovered.genesis");
-    let mut genesis =
-        recover::draft(left.first().context("no peer would be left")?, &salvages, drops, &draft)?;
+    // These salvages were read from the disks here, and only a peer that was started to lie has anything to hide.
+    let listed = list::read(&dir)?;
+    let honest =
+        left.iter().filter(|home| !listed.iter().any(|peer| peer.liar && home.dir().ends_with(&peer.name)));
+    let trusted: Vec<_> = honest.map(|home| Ok(home.secrets()?.key())).collect::<Result<_>>()?;
+    let drafter = left.first().context("no peer would be left")?;
+    let mut genesis = recover::draft(drafter, &salvages, &trusted, drops, &draft)?;
     for keys in Keys::read_lines(&dir.join(ROOTS))? {
         genesis.sign(&keys.root());
     }
@@ -48,8 +53,12 @@ pub async fn run(Args { dir, drops }: &Args) -> Result<()> {
     home::write_private(&draft, &genesis.to_file())?;
     left.iter()
         .try_for_each(|home| recover::accept(home, &genesis, Some(&draft.with_extension("blocks"))))?;
-    lost.iter()
-        .try_for_each(|(number, home)| fs::rename(home.dir(), dir.join(format!("dropped-p{number}"))))?;
+    // The number of a peer that was dropped can be given out again, but only in another federation.
+    let dropped = dir.join(format!("dropped-by-{}", hex::encode(&genesis.id().0.0[..4])));
+    for (number, home) in &lost {
+        fs::create_dir_all(&dropped)?;
+        fs::rename(home.dir(), dropped.join(format!("p{number}")))?;
+    }
     list::change(&dir, |peers| peers.retain(|peer| peer.home().exists()))?;
     fs::rename(&draft, dir.join("genesis"))?;
     say!("{} peers are now in federation {}. `harborline dev` resumes it.", left.len(), genesis.id());

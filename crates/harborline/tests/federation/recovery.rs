@@ -1,6 +1,7 @@
 //! A third of the seats gone for good, under load, and the brokers' way back.
 
 use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
 use std::time::Duration;
 use std::{fs, thread};
 
@@ -92,7 +93,7 @@ fn brokers_with_two_thirds_of_the_stake_recover_every_confirmed_booking_and_fewe
     let salvages = salvages(&federation, &left[..2]);
     federation.run("peer --dir p0").says(1, "has retired");
     // Two peers of five lack pieces of any block that one of them was too slow to vote for. Every booking is read back below.
-    let lacking = "--accept-loss notarized,blocks,shards";
+    let lacking = "--accept-loss unproved,notarized,blocks,shards";
     for peer in ["p0", "p1"] {
         let draft = format!(
             "recover draft {salvages} --drop-peer p3 --drop-broker b4 {lacking} --dir {peer} --out {peer}.genesis"
@@ -265,6 +266,24 @@ fn a_draft_refuses_to_lose_a_shard_until_that_loss_is_accepted() {
 }
 
 #[test]
+fn a_draft_refuses_to_rest_on_a_rivals_word_until_that_is_accepted() {
+    let mut federation = Federation::start("--peers 4 --shards 1 --keys 32");
+    federation.stop(Signal::TERM);
+    fs::remove_file(federation.peers[0].data.join("rows")).unwrap();
+    let draft = |left: usize, flags: &str| {
+        let salvages = salvages(&federation, &federation.peers[..left]);
+        federation.run(&format!("recover draft {salvages} {flags}"))
+    };
+    let refused =
+        draft(2, "--drop-peer p2,p3 --accept-loss unseen,notarized,blocks,shards --dir p1 --out new");
+    refused.says(1, "could hide confirmed blocks");
+    refused.says(1, "`--accept-loss unproved`");
+    draft(4, "--dir p0 --out new").says(1, "they hold the rest: 0.");
+    draft(4, "--accept-loss unproved --dir p0 --out new").says(0, "Accepted as unproved");
+    draft(4, "--dir p1 --out other").says(0, "kept");
+}
+
+#[test]
 fn accepting_a_recovery_again_after_files_were_lost_or_restored_keeps_the_journal() {
     let mut federation = Federation::start("--peers 4 --shards 2");
     federation.stop(Signal::TERM);
@@ -350,7 +369,6 @@ fn a_peer_that_is_restored_from_before_a_recovery_is_not_told_that_it_never_vote
 }
 
 #[test]
-#[should_panic(expected = "its seats count as heard")]
 fn a_restored_peer_that_gives_a_salvage_after_the_recovery_is_not_told_that_it_never_voted() {
     let mut federation = Federation::start("--peers 4 --shards 2");
     federation.stop(Signal::TERM);
@@ -372,4 +390,22 @@ fn a_restored_peer_that_gives_a_salvage_after_the_recovery_is_not_told_that_it_n
     salvage(&federation, &federation.peers[0]);
     let draft = federation.run("recover draft --drop-peer p1,p2 --dir p0 --out new");
     assert!(draft.errors.contains("only 0 seats"), "its seats count as heard: {}{}", draft.out, draft.errors);
+}
+
+#[test]
+fn a_peer_that_is_restored_from_just_after_it_retired_is_not_told_that_it_never_voted() {
+    let mut federation = Federation::start("--peers 4 --shards 2");
+    federation.stop(Signal::TERM);
+    salvage(&federation, &federation.peers[0]);
+    run(Command::new("cp").args(["-a", "p0", "backup"]).current_dir(federation.path(""))).says(0, "");
+    federation.run("dev recover --drop-peer p3").says(0, "resumes it");
+    federation.resume();
+    federation.peers[0].book(SLOT, "load L1");
+    federation.stop(Signal::TERM);
+
+    fs::remove_dir_all(federation.path("p0")).unwrap();
+    fs::rename(federation.path("backup"), federation.path("p0")).unwrap();
+    federation.run("accept genesis --blocks recovered.blocks --dir p0").says(0, "Accepted");
+    salvage(&federation, &federation.peers[0]);
+    federation.run("recover draft --drop-peer p1,p2 --dir p0 --out new").says(1, "only 0 seats");
 }
