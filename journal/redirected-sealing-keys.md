@@ -18,8 +18,7 @@ could. A stolen peer overwrote the root's grant with 500 keys, and `rekey` faile
 
 **The cost.** A broker's card is 32 bytes longer. The seats compare a folder's name for each write in a broker's own namespace. Two `enrol`s at once share the root key, so one may start over.
 
-**What is left.** Peers write markers, so a stolen peer can delete or plant one until it is revoked, as it can any of its broker's bookings.
-`a_stolen_peer_cannot_make_a_request_key_book_again_after_its_revocation` is expected to fail. The seats could refuse to change a marker, but they cannot tell a planted one from a true one.
+**What is left.** Peers write markers, so a stolen peer can delete or plant one. That [no longer outlasts its revocation](tampered-markers.md).
 
 **What was tried against it.** Two attacks worked, and are fixed. A founder's card could be [given another's sealing key](swapped-sealing-key.md). And a thief with a kiosk's invitation could copy the root key's card
 out of the log and enrol it with no right to write, so that `rekey` failed. Such an entry is now revoked first: `a_stolen_invitation_cannot_stop_its_broker_from_changing_its_keys`.

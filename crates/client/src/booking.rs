@@ -1,6 +1,6 @@
 //! What brokers ask for: to book, move and release slots, to add to counters, and to write rows.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::OptionFuture;
@@ -8,7 +8,7 @@ use proofs::row::Row;
 use proofs::transaction::{CHOICES_MAX, Read};
 use proofs::{Height, Key, Position, Value};
 
-use crate::{Broker, Done, Error, Request, Tx};
+use crate::{Broker, Done, Error, Request, Tx, leaves};
 
 #[derive(Clone, Debug, BorshSerialize)]
 pub struct Booking {
@@ -105,6 +105,18 @@ impl Booking {
         Ok(offered.into_iter().map(Found::Free).collect())
     }
 
+    /// The [`crate::Evidence`] for what this booking came to.
+    fn is_borne_out(&self, found: &Found, rows: &[Row]) -> Option<bool> {
+        let choice = match found {
+            Found::Free(choice) => self.any_of.get(*choice),
+            Found::Own(..) => return None,
+            Found::Taken | Found::Gone => return Some(true),
+        };
+        let is_booked = |keys: &Vec<Key>| keys.iter().all(|key| leaves(rows, key, Some(&self.value)));
+        let is_written = |(key, _): &(Key, _)| rows.iter().any(|row| row.key == *key);
+        Some(choice.is_some_and(is_booked) && self.also.iter().all(is_written))
+    }
+
     /// Whether all is as it would be had `holder` made this booking at `keys`.
     async fn is_made(&self, tx: &Tx, keys: &[Key], holder: &Broker) -> Result<bool, Error> {
         let is_own = held(tx, keys, &self.value, Some(holder)).await? == keys;
@@ -124,6 +136,12 @@ async fn held(tx: &Tx, keys: &[Key], value: &Value, holder: Option<&Broker>) -> 
 
 fn write_all(tx: &Tx, writes: &[(Key, Option<Value>)]) {
     writes.iter().for_each(|(key, value)| tx.write(key.clone(), value.clone()));
+}
+
+/// Whether `rows` are what [`write_all`] makes of `writes`.
+fn has_all(rows: &[Row], writes: &[(Key, Option<Value>)]) -> bool {
+    let last = BTreeMap::from_iter(writes.iter().map(|(key, value)| (key, value.as_ref())));
+    last.into_iter().all(|(key, value)| leaves(rows, key, value))
 }
 
 fn need(holds: bool, otherwise: &'static str) -> Result<(), Error> {
@@ -147,8 +165,9 @@ impl Request<'_> {
         let most = if self.makes_offers { CHOICES_MAX } else { 1 };
         let holder = (!self.is_literal).then_some(self.broker);
         let offer = |tx| async move { booking.offer(&tx, most, holder).await };
-        let Done { value, receipt, position, is_repeat } =
-            self.once(&("book", booking), &keys, offer).await?;
+        let Done { value, receipt, position, is_repeat } = self
+            .once(&("book", booking), &keys, &|found, rows| booking.is_borne_out(found, rows), offer)
+            .await?;
         let (value, position, is_repeat) = match value {
             Found::Free(choice) => (Booked::Choice(choice), position, is_repeat),
             Found::Taken => (Booked::Taken, position, is_repeat),
@@ -178,7 +197,10 @@ impl Request<'_> {
             }
             Ok(vec![!held.is_empty()])
         };
-        self.once(&("release", won), &won.keys, release).await
+        let evidence = |was_held: &bool, rows: &[Row]| {
+            Some(!was_held || won.keys.iter().any(|key| leaves(rows, key, None)))
+        };
+        self.once(&("release", won), &won.keys, &evidence, release).await
     }
 
     /// Adds to decimal counters, where an absent one is 0. The result is their new values, or nothing if one
@@ -204,7 +226,15 @@ impl Request<'_> {
             }
             Ok(vec![Some(sums)])
         };
-        self.once(&("add", deltas), keys, add).await
+        let evidence = |sums: &Option<Vec<i64>>, rows: &[Row]| {
+            let is_left =
+                |(key, sum): (_, &i64)| leaves(rows, key, Value::new(sum.to_string()).ok().as_ref());
+            Some(
+                sums.as_ref()
+                    .is_none_or(|sums| sums.len() == keys.len() && keys.iter().zip(sums).all(is_left)),
+            )
+        };
+        self.once(&("add", deltas), keys, &evidence, add).await
     }
 
     /// Writes without reading. `None` deletes. Any number of brokers can put to one open key in the same block.
@@ -215,7 +245,7 @@ impl Request<'_> {
             tx.overwrite();
             Ok(vec![()])
         };
-        self.once(&("put", writes), &[], put).await
+        self.once(&("put", writes), &[], &|(), rows| Some(has_all(rows, writes)), put).await
     }
 
     /// Sends a transaction whose reads the caller has made, at `read_height`. It is not tried again if it aborts.
@@ -240,7 +270,7 @@ impl Request<'_> {
             write_all(&tx, writes);
             Ok(vec![()])
         };
-        self.once(&("submit", reads, writes), &[], submit).await
+        self.once(&("submit", reads, writes), &[], &|(), rows| Some(has_all(rows, writes)), submit).await
     }
 
     /// Brings the client up to a height that the caller has read at.

@@ -66,7 +66,7 @@ pub use fate::{BadTicket, Fate, Ticket};
 pub use history::Written;
 pub use links::entropy;
 pub use offer::Choice;
-pub use once::{changed_anything, is_marker};
+pub use once::{Evidence, changed_anything, is_marker, leaves, marker_key};
 pub use proofs::read::Watched;
 pub use proofs::row::Row;
 pub use proofs::{Contact, Folder, Genesis, Height, Key, SecretKey, Value};

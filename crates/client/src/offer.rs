@@ -5,7 +5,7 @@ use proofs::row::Row;
 use proofs::transaction::Read;
 use proofs::{Folder, Height, Key, Value};
 
-use crate::{Done, Error, Request, Tx};
+use crate::{Done, Error, Evidence, Request, Tx};
 
 /// One way for a transaction to commit. The seats take the first choice whose `takes` are all unchanged.
 #[derive(Clone, Debug)]
@@ -60,16 +60,18 @@ impl Request<'_> {
     /// or a single result if it makes none, and the caller gets the result of the choice that committed.
     ///
     /// A request key that was used for another `request` is refused. `prefetch` is read in the first round trip.
+    /// A result that was stored by a key that has since been revoked is held to `evidence`.
     pub async fn offer<T, F>(
         self,
         request: &(impl BorshSerialize + Sync),
         prefetch: &[Key],
+        evidence: Evidence<'_, T>,
         body: impl FnMut(Tx) -> F,
     ) -> Result<Done<T>, Error>
     where
         T: BorshSerialize + BorshDeserialize,
         F: Future<Output = Result<Vec<T>, Error>>,
     {
-        self.once(&("offer", request), prefetch, body).await
+        self.once(&("offer", request), prefetch, evidence, body).await
     }
 }

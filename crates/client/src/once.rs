@@ -4,6 +4,9 @@
 //! Other calls under the name may have been saved, or may be on their way. So what became of one call says nothing
 //! of the request, and the only definite ending is the one that the marker holds, be it a result or a refusal.
 //! Every other is [`Error::Unsettled`].
+//!
+//! Whoever steals a key can write markers until it is revoked. So a request's ending is the *first* value that its
+//! marker held, and a result that a revoked key stored counts only if its transaction wrote what the result says.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
@@ -22,6 +25,11 @@ const MARKERS: &str = "/.requests/";
 /// A call goes back to store the refusal of its transaction this often. Once is enough, unless a held key keeps
 /// changing hands.
 const REFUSALS_MAX: usize = 3;
+/// How many blocks are searched for a marker's first value. Only a thief's deletions can come before it.
+const BLOCKS_SEARCHED_MAX: usize = 8;
+
+/// Whether a transaction's writes bear out a result that it stored, if they can tell.
+pub type Evidence<'a, T> = &'a (dyn Fn(&T, &[Row]) -> Option<bool> + Sync);
 
 /// Its value begins with one of two digests of the request, which says whether a result or a refusal follows.
 struct Marker<'a> {
@@ -59,6 +67,7 @@ impl Request<'_> {
         mut self,
         request: &(impl BorshSerialize + Sync),
         keys: &[Key],
+        evidence: Evidence<'_, T>,
         mut body: impl FnMut(Tx) -> F,
     ) -> Result<Done<T>, Error>
     where
@@ -73,7 +82,7 @@ impl Request<'_> {
             }
         };
         let Done { value, receipt, position, .. } = match self.key {
-            Some(name) => Box::pin(self.settle(name, request, keys, body))
+            Some(name) => Box::pin(self.settle(name, request, keys, evidence, body))
                 .await
                 .map_err(|error| error.under_key(Some(name)))?,
             None => self.run(unnamed).await?,
@@ -97,6 +106,7 @@ impl Request<'_> {
         name: &str,
         request: &(impl BorshSerialize + Sync),
         keys: &[Key],
+        evidence: Evidence<'_, T>,
         body: impl FnMut(Tx) -> F,
     ) -> Result<Done<Ended<T>>, Error>
     where
@@ -110,7 +120,9 @@ impl Request<'_> {
             let last = refused.as_ref();
             let attempt = |tx: Tx| async move {
                 tx.fetch(keys.iter().filter(|_| last.is_none()).chain([&marker.key])).await?;
-                if let Some(ended) = marker.ending(tx.row(&marker.key)) {
+                if let Some(row) = tx.row(&marker.key)
+                    && let Some(ended) = Box::pin(marker.ending(broker, row, evidence)).await?
+                {
                     return Ok(ended);
                 }
                 if let Some(refusal) = last
@@ -138,28 +150,32 @@ impl Request<'_> {
     }
 
     /// Like [`crate::Broker::transact`], with this request's options. Under a request key the result is stored,
-    /// as is an [`Error::Declined`], and the caller must use that key for no other `body`.
+    /// as is an [`Error::Declined`], and the caller must use that key for no other `body`. Nothing shows whether such a
+    /// result is true, so one that was stored by a key that has since been revoked is [`Error::Unsettled`].
     pub async fn transact<T, F>(self, mut body: impl FnMut(Tx) -> F) -> Result<Done<T>, Error>
     where
         T: BorshSerialize + BorshDeserialize,
         F: Future<Output = Result<T, Error>>,
     {
         let single = |tx| futures::TryFutureExt::map_ok(body(tx), |result| vec![result]);
-        self.once(&"transact", &[], single).await
+        self.once(&"transact", &[], &|_, _| None, single).await
     }
 }
 
 impl Client {
     /// Rebuilds the block for [`changed_anything`].
     pub async fn changed_anything(&self, position: Position) -> Result<bool, Error> {
-        let (core, height) = (&self.core, position.height);
-        let body = match self.genesis().predecessor() {
-            Some(old) if height <= old.last.header.height => {
-                core.inherited(height, core.deadline()).await?.ok_or(Error::NotHeld)?.2
+        Ok(changed_anything(&self.any_body(position.height).await?, position))
+    }
+
+    /// The block at `height`, which may be from before a recovery.
+    async fn any_body(&self, height: Height) -> Result<Body, Error> {
+        Ok(match self.genesis().predecessor() {
+            Some(old) if old.last_blocks.iter().any(|(block, _)| block.height == height) => {
+                self.core.inherited(height, self.core.deadline()).await?.ok_or(Error::NotHeld)?.2
             }
             _ => self.block(height).await?.1,
-        };
-        Ok(changed_anything(&body, position))
+        })
     }
 }
 
@@ -170,35 +186,94 @@ pub fn changed_anything(body: &Body, position: Position) -> bool {
         || body.rows(position.height).any(|row| row.position == position && !is_marker(&row.key))
 }
 
+/// Whether the last of `writes` to `key` left `value` there.
+pub fn leaves(writes: &[Row], key: &Key, value: Option<&Value>) -> bool {
+    writes.iter().rfind(|row| row.key == *key).is_some_and(|row| row.value.as_ref() == value)
+}
+
 /// Whether `key` lies where some broker's request keys leave their markers.
 pub fn is_marker(key: &Key) -> bool {
     key.namespace().starts_with('@') && key.as_str()[key.namespace().len()..].starts_with(MARKERS)
 }
 
+/// Where the marker of `broker`'s request key `name` lies.
+pub fn marker_key(broker: &str, name: &str) -> Result<Key, Error> {
+    let digest = Hash::of("request key", name).to_string();
+    // Markers are spread over folders, since a folder lies in one shard.
+    let (folder, rest) = digest[..2 * DIGEST_BYTES].split_at(2);
+    Ok(Key::new(&format!("@{broker}{MARKERS}{folder}/{rest}"))?)
+}
+
 impl<'a> Marker<'a> {
     fn new(broker: &str, name: &'a str, request: &impl BorshSerialize) -> Result<Self, Error> {
-        let digest = Hash::of("request key", name).to_string();
-        // Markers are spread over folders, since a folder lies in one shard.
-        let (folder, rest) = digest[..2 * DIGEST_BYTES].split_at(2);
-        let key = Key::new(&format!("@{broker}{MARKERS}{folder}/{rest}"))?;
+        let key = marker_key(broker, name)?;
         let done = Hash::of("request", request);
         let [done, refused] =
             [done, Hash::of("refused request", &done)].map(|digest| std::array::from_fn(|i| digest.0[i]));
         Ok(Self { name, key, done, refused })
     }
 
-    /// The ending that the marker's row holds, if it holds one.
-    fn ending<T: BorshDeserialize>(&self, row: Option<Row>) -> Option<Ended<T>> {
-        let Row { value, position, .. } = row?;
-        let value = value?;
+    /// The request's ending, if it has had one. `newest` is the marker's row.
+    async fn ending<T: BorshDeserialize>(
+        &self,
+        broker: &Broker,
+        newest: Row,
+        evidence: Evidence<'_, T>,
+    ) -> Result<Option<Ended<T>>, Error> {
+        let client = &broker.client;
+        // An honest client writes only the first value. An imported row was written by no peer.
+        if newest.value.is_some()
+            && (newest.position.height == Height(0) || broker.trusts(newest.writer).await?)
+        {
+            return Ok(self.stored_in(&newest));
+        }
+        let unknown =
+            |why| Error::unsettled(format!("{why}, so look at what the request would have written"));
+        let history = client.history(&self.key, newest.position.height).await?;
+        let heights = history.heights();
+        if !history.is_whole() || heights.contains(&Height(0)) {
+            return Err(unknown("the first record of this request key has been written over"));
+        }
+        for height in heights.iter().take(BLOCKS_SEARCHED_MAX) {
+            let body = client.any_body(*height).await?;
+            let first = body.rows(*height).find(|row| row.key == self.key && row.value.is_some());
+            let (result, at) = match first.and_then(|row| self.stored_in(&row)) {
+                None => continue,
+                Some(Ended::Earlier(result, at)) => (result, at),
+                refused => return Ok(refused),
+            };
+            return match evidence(
+                &result,
+                &Vec::from_iter(body.rows(*height).filter(|row| row.position == at)),
+            ) {
+                Some(true) => Ok(Some(Ended::Earlier(result, at))),
+                Some(false) => Ok(Some(self.reused())),
+                None => {
+                    Err(unknown("the record of this request key rests on the word of a key that is revoked"))
+                }
+            };
+        }
+        match heights.len() {
+            ..=BLOCKS_SEARCHED_MAX => Ok(None),
+            _ => Err(unknown("the record of this request key has been deleted again and again")),
+        }
+    }
+
+    /// The ending that `row` holds, unless it is a deletion.
+    fn stored_in<T: BorshDeserialize>(&self, row: &Row) -> Option<Ended<T>> {
+        let value = row.value.as_ref()?;
         let after = |digest: &[u8]| value.as_bytes().strip_prefix(digest);
         Some(
             match (after(&self.done).map(codec::decode), after(&self.refused).map(codec::decode::<Refusal>)) {
-                (Some(Ok(result)), _) => Ended::Earlier(result, position),
+                (Some(Ok(result)), _) => Ended::Earlier(result, row.position),
                 (_, Some(Ok(refusal))) => Ended::Refused(refusal.into()),
-                _ => Ended::Refused(Error::KeyReused { key: self.name.to_owned() }),
+                _ => self.reused(),
             },
         )
+    }
+
+    fn reused<T>(&self) -> Ended<T> {
+        Ended::Refused(Error::KeyReused { key: self.name.to_owned() })
     }
 
     fn store<T: BorshSerialize>(&self, tx: &Tx, results: Vec<T>) -> Result<Ended<T>, Error> {

@@ -24,7 +24,7 @@ pub struct Known {
     /// Each broker's name and first sealing key.
     brokers: RwLock<BTreeMap<BrokerId, (Name, PeerKey)>>,
     /// Only this client's own signers are looked up.
-    signers: RwLock<BTreeMap<PeerKey, BrokerId>>,
+    signers: RwLock<BTreeMap<PeerKey, Writer>>,
 }
 
 impl Known {
@@ -141,7 +141,20 @@ impl Broker {
 
     /// The broker that this key signs for.
     pub async fn id(&self) -> Result<BrokerId, Error> {
-        let founder = self.client.genesis().registry().find(&self.key).map(|(_, peer)| peer.broker);
+        Ok(self.writer().await?.broker)
+    }
+
+    /// Whether `writer` is this key, or has not been revoked.
+    pub(crate) async fn trusts(&self, writer: Writer) -> Result<bool, Error> {
+        Ok(writer == self.writer().await?
+            || self.client.known_registry(Topic::Writer(writer)).await?.peer(writer.peer).is_some())
+    }
+
+    async fn writer(&self) -> Result<Writer, Error> {
+        let find = |registry: &Registry| {
+            registry.find(&self.key).map(|(peer, it)| Writer { broker: it.broker, peer })
+        };
+        let founder = find(self.client.genesis().registry());
         let signers = &self.client.core.known.signers;
         if let Some(known) = founder.or_else(|| signers.read().get(&self.key).copied()) {
             return Ok(known);
@@ -150,9 +163,9 @@ impl Broker {
             Err(Error::NotHeld) => Err(Error::SignerDenied),
             found => found,
         }?;
-        let broker = registry.find(&self.key).ok_or(Error::SignerDenied)?.1.broker;
-        signers.write().insert(self.key, broker);
-        Ok(broker)
+        let writer = find(&registry).ok_or(Error::SignerDenied)?;
+        signers.write().insert(self.key, writer);
+        Ok(writer)
     }
 }
 

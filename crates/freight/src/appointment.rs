@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use client::At;
+use client::{At, leaves};
 use futures::future::try_join_all;
 use jiff::ToSpan;
 use jiff::civil::Date;
@@ -118,10 +118,11 @@ impl Record {
 impl Placed {
     /// Any program of the broker's own can write anything in its namespace, so even these rows are checked.
     pub fn parse(row: &Row) -> Option<Self> {
-        let record: Record = from_row(row)?;
-        let is_sound = record.id == row.key.name()
-            && record.minutes <= DAY_MINUTES
-            && matches!(record.cell_minutes, 5 | 15);
+        Self::new(from_row(row)?).filter(|placed| placed.record.id == row.key.name())
+    }
+
+    pub fn new(record: Record) -> Option<Self> {
+        let is_sound = record.minutes <= DAY_MINUTES && matches!(record.cell_minutes, 5 | 15);
         Some(Self {
             id: Id::parse(&record.id).filter(|_| is_sound)?,
             facility: Name::new("facility", &record.facility).ok()?,
@@ -141,6 +142,13 @@ impl Placed {
     fn day_by(&self, plans: &Plans) -> Date {
         let plan = plans.get(self.facility.folded());
         plan.map_or(self.day, |published| self.span.start.wall_clock(&published.schedule.zone).date())
+    }
+
+    /// Whether one transaction's `writes` give the appointment each of its cells, as a booking's or a move's do.
+    pub fn is_held_by(&self, writes: &[Row]) -> bool {
+        let (Span { start, end }, length) = (self.span, self.record.cell_minutes);
+        let is_in_whole_cells = start < end && [start, end].iter().all(|edge| edge.floor(length) == *edge);
+        is_in_whole_cells && self.cells().iter().all(|cell| leaves(writes, cell, Some(&self.id.to_value())))
     }
 
     pub fn cells(&self) -> Vec<Key> {

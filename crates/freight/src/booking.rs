@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use client::{Choice, Tx};
 use proofs::Key;
+use proofs::row::Row;
 use proofs::transaction::NAMES_MAX;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -101,6 +102,12 @@ fn parse_door(door: Option<&str>) -> Result<Option<Name>, Error> {
     door.map(|door| Name::new("door", door)).transpose()
 }
 
+/// Whether a transaction's `writes` made the appointment that `result` tells of, at `start`.
+fn is_placed(result: &Result<Record, Taken>, start: Minute, writes: &[Row]) -> bool {
+    let Ok(record) = result else { return true };
+    Placed::new(record.clone()).is_some_and(|placed| placed.span.start == start && placed.is_held_by(writes))
+}
+
 impl<'a> Candidates<'a> {
     fn new(schedule: &'a Schedule, wish: &Wish, now: Minute) -> Result<Self, Error> {
         let mut doors = match &wish.door {
@@ -161,7 +168,8 @@ impl Freight {
             }
             Self::settle(offered, request_key)
         };
-        let saved = self.write(&("book", request), request_key, &prefetch, body).await?;
+        let is_booked = |result: &_, writes: &[Row]| is_placed(result, start, writes);
+        let saved = self.write(&("book", request), request_key, &prefetch, is_booked, body).await?;
         let record = saved.value.clone().map_err(Error::Taken)?;
         Ok(saved.with(record.show(Some(load.clone()))))
     }
@@ -196,8 +204,9 @@ impl Freight {
             candidates.doors.sort_by_key(|door| **door != old.door);
             Self::settle(self.offer_doors(&tx, &candidates, old.id, Some(&old)).await, request_key)
         };
-        let saved =
-            self.write(&("move", key.as_str(), to), request_key, std::slice::from_ref(&key), body).await?;
+        let (request, is_moved) =
+            (("move", key.as_str(), to), |result: &_, writes: &[Row]| is_placed(result, start, writes));
+        let saved = self.write(&request, request_key, std::slice::from_ref(&key), is_moved, body).await?;
         let record = saved.value.clone().map_err(Error::Taken)?;
         let Appointment { load, details, .. } = match before {
             Some(before) => before,
@@ -236,7 +245,20 @@ impl Freight {
             Ok(vec![()])
         };
         let request = (Replaces::sequence(replaces).qualify("cancel"), key.as_str());
-        self.write(&request, request_key, std::slice::from_ref(key), body).await
+        // One that found it cancelled wrote nothing. But a cancellation is final, so the record can bear any out.
+        let saved = self.write(&request, request_key, std::slice::from_ref(key), |(), _| true, body).await?;
+        if saved.is_repeat {
+            match self.at_least(saved.height.unwrap_or_default()).placed(id).await {
+                Ok((placed, _)) if placed.record.state == State::Cancelled => {}
+                Err(trouble @ Error::Client(_)) => return Err(trouble.under_key(request_key)),
+                _ => {
+                    return Err(
+                        client::Error::KeyReused { key: request_key.unwrap_or_default().into() }.into()
+                    );
+                }
+            }
+        }
+        Ok(saved)
     }
 
     async fn read_record(&self, tx: &Tx, id: &str) -> Result<Placed, Error> {

@@ -145,7 +145,11 @@ impl Freight {
             Ok(vec![id])
         };
         let request = (replaces.qualify("put facility"), id.folded(), plan, stranding);
-        let saved = self.write(&request, request_key, places, body).await?;
+        let is_saved = |_: &_, writes: &[Row]| {
+            let stored = writes.iter().rfind(|row| row.key == places[0]).and_then(from_row::<StoredPlan>);
+            stored.is_some_and(|stored| stored.plan == checked.plan)
+        };
+        let saved = self.write(&request, request_key, places, is_saved, body).await?;
         let height = saved.height.unwrap_or_default();
         let mut facility = Facility {
             id: saved.value.clone(),

@@ -188,12 +188,14 @@ impl Freight {
     /// offers. If `body` fails, nothing is written.
     ///
     /// Under a request key the result or the refusal is stored in the clear, so it must hold no load. `request` and the request key
-    /// may: rivals see only digests of them that are keyed with this broker's secret.
+    /// may: rivals see only digests of them that are keyed with this broker's secret. A result that a revoked key stored
+    /// counts only if it `is_borne_out` by the writes of its transaction.
     pub(crate) async fn write<T, F>(
         &self,
         request: &impl Serialize,
         request_key: Option<&str>,
         prefetch: &[Key],
+        is_borne_out: impl Fn(&T, &[Row]) -> bool + Sync,
         body: impl Fn(Tx) -> F,
     ) -> Result<Saved<T>, Error>
     where
@@ -226,6 +228,9 @@ impl Freight {
                 }
             }
         };
+        let evidence = |result: &String, rows: &[Row]| {
+            Some(serde_json::from_str(result).is_ok_and(|result| is_borne_out(&result, rows)))
+        };
         let mut unmatched = Vec::new();
         let mut key = self.keyring().find(|_| true).expect("a keyring is never empty");
         loop {
@@ -233,7 +238,7 @@ impl Freight {
             let request = name.iter().fold(self.shared.broker.request(), |request, name| request.key(name));
             let done = request
                 .min_height(self.floor)
-                .offer::<String, _>(&digest, prefetch, |tx| attempt(tx, keyed_with))
+                .offer::<String, _>(&digest, prefetch, &evidence, |tx| attempt(tx, keyed_with))
                 .await;
             let present = announced.lock().take();
             if let Some(present) = present {

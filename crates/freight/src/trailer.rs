@@ -120,6 +120,10 @@ impl Which {
         Ok(Self { key: keys::trailer_run(&trailer, day), trailer, day })
     }
 
+    fn pallets_in<'a>(&self, rows: &'a [Row]) -> impl Iterator<Item = &'a Row> {
+        rows.iter().filter(|row| row.key.split().0.strip_suffix('/') == Some(self.key.as_str()))
+    }
+
     fn title(&self) -> String {
         format!("the run of trailer {} on {}", self.trailer, self.day)
     }
@@ -183,7 +187,13 @@ impl Freight {
             Ok(vec![(trailer, free)])
         };
         let request = (replaces.qualify("put trailer"), which.key.as_str(), pallets);
-        let saved = self.write(&request, request_key, std::slice::from_ref(&which.key), body).await?;
+        let is_saved = |_: &_, writes: &[Row]| {
+            let run =
+                writes.iter().rfind(|row| row.key == which.key).and_then(|row| Run::parse(which.day, row));
+            run.is_some_and(|run| run.positions.len() == usize::from(pallets))
+        };
+        let saved =
+            self.write(&request, request_key, std::slice::from_ref(&which.key), is_saved, body).await?;
         let ((trailer, free), height) = (saved.value.clone(), saved.height.unwrap_or_default());
         let run = match self.at_least(height).trailer(&trailer, day).await {
             // The run may have been resized since, and an edit that builds on this answer must not undo that.
@@ -246,7 +256,13 @@ impl Freight {
         let body = |tx: Tx| async move { Self::settle(offer(&tx).await, request_key) };
         let named = ("book space", which.key.as_str(), request);
         let prefetch = [which.key.clone(), keys::load(self.broker_name(), id)];
-        let saved = self.write(&named, request_key, &prefetch, body).await?;
+        let is_booked = |result: &Result<String, Taken>, writes: &[Row]| {
+            let Ok(id) = result else { return true };
+            let taken =
+                which.pallets_in(writes).filter(|row| Id::parse(id).is_some_and(|id| self.holds(row, id)));
+            taken.count() == usize::from(request.pallets)
+        };
+        let saved = self.write(&named, request_key, &prefetch, is_booked, body).await?;
         let (id, (load, details)) =
             (saved.value.clone().map_err(Error::Taken)?, Load::split(Some(load.clone())));
         let holder = self.broker_name().into();
@@ -286,7 +302,8 @@ impl Freight {
             Ok(vec![()])
         };
         let request = ("release space", which.key.as_str(), id.to_string());
-        self.write(&request, request_key, std::slice::from_ref(&which.key), body).await
+        let is_released = |(): &_, writes: &[Row]| which.pallets_in(writes).any(|row| row.value.is_none());
+        self.write(&request, request_key, std::slice::from_ref(&which.key), is_released, body).await
     }
 
     /// A run and its bookings, with the loads that this broker may open.

@@ -312,7 +312,6 @@ fn a_rekey_to_another_brokers_root_key_does_not_give_that_broker_the_sealing_key
 }
 
 #[test]
-#[should_panic(expected = "it was booked again")]
 fn a_stolen_peer_cannot_make_a_request_key_book_again_after_its_revocation() {
     let federation = Federation::start("--peers 1");
     let wish = json!({"any_of": [[SLOT]], "value": "L1"}).to_string();
@@ -329,6 +328,85 @@ fn a_stolen_peer_cannot_make_a_request_key_book_again_after_its_revocation() {
     federation.out("revoke b0-writer");
     federation.settle();
     assert_eq!(book()["height"], first["height"], "it was booked again");
+}
+
+/// With b0's stolen key, writes `value` where `request_key` keeps its marker.
+fn tamper(federation: &Federation, request_key: &str, value: Option<Vec<u8>>) {
+    let digest = Hash::of("request key", request_key).to_string();
+    let marker = format!("@b0/.requests/{}/{}", &digest[..2], &digest[2..32]).parse().unwrap();
+    let writes = [(marker, value.map(|bytes| proofs::Value::new(bytes).unwrap()))];
+    Runtime::new().unwrap().block_on(async {
+        connect(federation).broker(writer(federation, 0)).request().put(&writes).await.unwrap();
+    });
+}
+
+/// What the marker of `request` holds if its result is `result`.
+fn marker_of(request: &impl borsh::BorshSerialize, result: &[u8]) -> Vec<u8> {
+    [&Hash::of("request", request).0[..16], result].concat()
+}
+
+#[test]
+fn a_marker_that_a_thief_overwrote_or_planted_gives_no_wrong_answer_after_its_revocation() {
+    let federation = Federation::start("--peers 1");
+    let book = |key: &str| {
+        let wish = json!({"any_of": [[format!("dock/D/{key}")]], "value": "L1"}).to_string();
+        federation.peers[0].ask("POST /v1/bookings", &[("idempotency-key", key)], &wish)
+    };
+    let booking = |key| {
+        client::Booking::new(vec![vec![format!("dock/D/{key}").parse().unwrap()]], "L1".parse().unwrap())
+    };
+    let first = book("overwritten").1;
+    tamper(&federation, "overwritten", Some(b"rubbish".into()));
+    tamper(&federation, "planted", Some(marker_of(&("book", booking("planted")), &[0; 9])));
+    tamper(&federation, "planted body", Some(marker_of(&"transact", &[1])));
+    tamper(&federation, "only deleted", None);
+    let before_the_theft = Runtime::new().unwrap().block_on(async {
+        let program = connect(&federation).broker(writer(&federation, 0));
+        program.request().key("honest").book(&booking("honest")).await.unwrap().position.unwrap().height
+    });
+    federation.out("revoke b0-writer");
+    federation.settle();
+
+    has(&book("overwritten").1, json!({"result": "booked", "height": first["height"]}));
+    has(&book("honest").1, json!({"result": "booked", "height": before_the_theft.0}));
+    has(&book("only deleted").1, json!({"result": "booked", "repeat": false}));
+    has(&book("only deleted").1, json!({"result": "booked", "repeat": true}));
+    assert_eq!(book("planted").0, 409, "it is told of a booking that was never made");
+    let done = Runtime::new().unwrap().block_on(async {
+        let peer = connect(&federation).broker(SecretKey::from_seed(federation.peers[0].secret("identity")));
+        peer.request().key("planted body").transact(async |_| Ok(true)).await
+    });
+    assert!(matches!(done, Err(client::Error::Unsettled { .. })), "{done:?}");
+}
+
+#[test]
+fn a_marker_that_a_thief_planted_tells_of_no_appointment_after_its_revocation() {
+    let federation = Federation::start("--peers 1");
+    let acme = &federation.peers[0];
+    add_facility(acme);
+    let sealed = |text: &str| Hash::of("sealed digest", &(acme.secret("sealing"), text));
+    let plant = |key: &str, request: String, result: Value| {
+        let result = proofs::codec::encode(&result.to_string());
+        let marker = marker_of(&("offer", sealed(&request)), &result);
+        tamper(&federation, &sealed(key).to_string(), Some(marker));
+    };
+    let wish = freight::AppointmentRequest::new("ORD-9", &format!("{DAY}T09:00:00Z"), 30, "L2");
+    let id = appoint(acme, "L1")["appointment"]["id"].as_str().unwrap().to_owned();
+    let place = format!("@b0/.freight/appointments/{id}");
+    let record = acme.get(&format!("/v1/keys/{place}"))["value"].as_str().unwrap().replace("T08:", "T09:");
+    let record: Value = serde_json::from_str(&record).unwrap();
+    plant("book", serde_json::to_string(&("book", &wish)).unwrap(), json!({"Ok": record}));
+    plant("cancel", json!(["cancel", place]).to_string(), json!(false));
+    federation.out("revoke b0-writer");
+    federation.settle();
+
+    let ask =
+        |request: &str, key, body: Value| acme.ask(request, &[("idempotency-key", key)], &body.to_string());
+    let answers = [
+        ask("POST /v1/appointments", "book", json!(wish)),
+        ask(&format!("DELETE /v1/appointments/{id}"), "cancel", Value::Null),
+    ];
+    assert!(answers.iter().all(|(status, _)| *status == 409), "neither was ever done: {answers:?}");
 }
 
 #[test]
