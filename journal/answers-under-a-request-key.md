@@ -46,5 +46,4 @@ If a mistyped facility is later made, its old command is told that the key was u
 These held, by reading: a marker lies where only its broker can write; a stored refusal has no load, and depends on the rows that it rests on; and no peer's unproved word is a
 kind of error that is stored. `book-csv` uses no request key.
 
-**What is left.** A time with no offset is read by the facility's clocks as they are at each try. If its time zone was edited in between, a saved command is told that its key was used:
-`a_saved_command_is_not_disowned_after_its_facilitys_time_zone_is_edited` is expected to fail. By reading, a `tomorrow` that is repeated onto an hour when the clocks change exits with 1 before it is sent.
+A time with no offset [may mean another at each try](times-that-move-between-tries.md), which is mended too.

@@ -6,6 +6,7 @@
 use jiff::civil::Date;
 use proofs::{Folder, Key};
 
+use crate::Error;
 use crate::name::{Id, Name};
 use crate::time::Minute;
 
@@ -35,6 +36,11 @@ pub fn facility(facility: &Name) -> Folder {
 
 pub fn plan(facility: &Name) -> Key {
     key(format!("facility/{}/plan", facility.folded()))
+}
+
+/// Where the plan of the facility `id` lies.
+pub fn plan_key(id: &str) -> Result<Key, Error> {
+    Ok(plan(&Name::new("facility", id)?))
 }
 
 pub fn cell(facility: &Name, door: &Name, start: Minute) -> Key {

@@ -205,13 +205,18 @@ fn list(gateway: &Remote, folder: &Folder, how: &How) -> Result<ExitCode> {
     how.show(&all, format!("{rows}{} in all (proved complete at height {height}). {covers}", all.rows.len()))
 }
 
-fn history(gateway: &Remote, key: &Key, how: &How) -> Result<ExitCode> {
+fn whole_history(gateway: &Remote, key: &Key) -> Result<History> {
     let path = format!("/v1/history/{key}");
     let mut all: History = gateway.get(&path, &[])?;
     while let Some(after) = all.next {
         let page: History = gateway.get(&path, &[("after", Some(after.to_string()))])?;
         all = History { writes: all.writes.into_iter().chain(page.writes).collect(), ..page };
     }
+    Ok(all)
+}
+
+fn history(gateway: &Remote, key: &Key, how: &How) -> Result<ExitCode> {
+    let all = whole_history(gateway, key)?;
     let mut words =
         String::from(if all.imported { "It had a value when the federation was founded.\n" } else { "" });
     for Written { height, time, writer, value, .. } in &all.writes {

@@ -132,18 +132,32 @@ fn a_command_that_names_no_facility_or_appointment_is_refused_for_good_under_its
 }
 
 #[test]
-#[should_panic(expected = "a saved command is told that it was not saved")]
 fn a_saved_command_is_not_disowned_after_its_facilitys_time_zone_is_edited() {
     let federation = Federation::start("");
     let put = |zone| {
         let words = format!("facility put F --time-zone {zone} --doors 1 --hours mon-sun=06:00-18:00");
         federation.run(&words).says(0, "Saved");
     };
-    let book =
-        || federation.run("appointment book F 2100-01-04T08:00 --minutes 60 --load L1 --request-key in");
+    let book = |start, key| {
+        federation.run(&format!("appointment book F {start} --minutes 60 --load L1 --request-key {key}"))
+    };
     put("America/Chicago");
-    book().says(0, "");
+    book("2100-01-04T08:00", "in").says(0, "");
     put("America/New_York");
-    let again = book();
+    let again = book("2100-01-04T08:00", "in");
     assert_ne!(again.code, Some(1), "a saved command is told that it was not saved: {}", again.errors);
+    again.says(0, "An earlier request did so");
+    book("2100-01-04T11:00", "in").says(1, "used for a different request");
+}
+
+#[test]
+fn a_saved_command_is_not_disowned_because_the_clocks_have_come_to_skip_its_time() {
+    let federation = Federation::start("");
+    let put = |zone| format!("facility put F --time-zone {zone} --doors 1 --hours mon-sun=00:00-24:00");
+    let book = "appointment book F 2100-03-14T02:30 --minutes 60 --load L1";
+    federation.out(&put("UTC"));
+    federation.out(&format!("{book} --request-key in"));
+    federation.out(&put("America/Chicago"));
+    federation.run(&format!("{book} --request-key in")).says(4, "the clocks change");
+    federation.run(book).says(1, "the clocks change");
 }

@@ -106,20 +106,35 @@ pub fn run(command: Command) -> ExitCode {
     match command {
         Command::Book { facility, start, minutes, door, sealed: Sealed { load, details }, how } => {
             how.run(|gateway| {
-                let zone = || when::zone_of(gateway, &facility);
-                how.at_time(&start, zone, |start| {
-                    let facility = facility.clone();
-                    let request = AppointmentRequest { facility, start, minutes, load, door, details };
-                    how.book(gateway, ("POST", "/v1/appointments"), &request)
-                })
+                let request = AppointmentRequest { facility, start, minutes, load, door, details };
+                how.at_time(
+                    gateway,
+                    &request.start,
+                    || Ok(request.facility.clone()),
+                    |start| {
+                        how.book(
+                            gateway,
+                            ("POST", "/v1/appointments"),
+                            &AppointmentRequest { start, ..request.clone() },
+                        )
+                    },
+                )
             })
         }
         Command::Move { id, start, minutes, door, replaces, how } => how.run(|gateway| {
-            let zone = || when::zone_of(gateway, &get(gateway, &id)?.facility);
             let target = target(&["appointments", &id, "move"]);
-            how.at_time(&start, zone, |start| {
-                how.book(gateway, ("POST", &target), &MoveRequest { start, door, minutes, replaces })
-            })
+            how.at_time(
+                gateway,
+                &start,
+                || Ok(get(gateway, &id)?.facility),
+                |start| {
+                    how.book(
+                        gateway,
+                        ("POST", &target),
+                        &MoveRequest { start, door: door.clone(), minutes, replaces },
+                    )
+                },
+            )
         }),
         Command::Cancel { id, replaces, how } => {
             let query = replaces.map(|sequence| format!("?replaces={sequence}")).unwrap_or_default();

@@ -9,6 +9,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use freight::{Details, Replaces};
+use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
@@ -92,17 +93,19 @@ impl HowOnce {
         self.unless_reworded(when::is_relative(typed), send(&when::day_here(typed)?))
     }
 
-    /// Has `send` make a request for the time that `typed` means in `zone`.
+    /// Has `send` make a request for the time that `typed` means by the clocks of `facility`.
     fn at_time(
         &self,
+        gateway: &Remote,
         typed: &str,
-        zone: impl FnOnce() -> Result<TimeZone>,
-        send: impl FnOnce(String) -> Result<ExitCode>,
+        facility: impl Fn() -> Result<String>,
+        send: impl Fn(String) -> Result<ExitCode>,
     ) -> Result<ExitCode> {
-        let mut has_no_zone = false;
-        let start = when::start(typed, || {
-            let zone = zone();
+        let (now, mut needs_zone, mut has_no_zone) = (Timestamp::now(), false, false);
+        let start = self.start(now, typed, || {
+            let zone = facility().and_then(|facility| when::zone_of(gateway, &facility));
             let refused = zone.as_ref().err().and_then(anyhow::Error::downcast_ref::<Refused>);
+            needs_zone = true;
             has_no_zone = self.request_key.is_some()
                 && refused.is_some_and(|refused| matches!(refused.status.as_u16(), 404 | 422));
             if has_no_zone { Ok(TimeZone::UTC) } else { self.prepare(zone) }
@@ -110,22 +113,49 @@ impl HowOnce {
         // Only the log can tell a request that has a key that there is no such facility or appointment. Should
         // there be one after all, a time in a zone that was guessed must not be booked.
         let start = if has_no_zone { when::LONG_AGO.into() } else { start };
-        self.unless_reworded(has_no_zone || when::is_relative(typed), send(start))
+        let (mut ran, may_differ) = (send(start.clone()), has_no_zone || when::is_relative(typed));
+        if needs_zone && !may_differ && self.is_reuse(&ran) {
+            // A key that is in use books nothing more, so the command can be tried as earlier clocks would have read it.
+            let zones = self.prepare(facility().and_then(|facility| when::zones_of(gateway, &facility)))?;
+            let earlier = zones.into_iter().filter_map(|zone| when::start(now, typed, || Ok(zone)).ok());
+            let mut answers = earlier.filter(|earlier| *earlier != start).map(send);
+            ran = answers.find(|answer| !self.is_reuse(answer)).unwrap_or(ran);
+        }
+        self.unless_reworded(may_differ, ran)
+    }
+
+    /// That a time is unclear today is no refusal of a request that has a key.
+    fn start(&self, now: Timestamp, typed: &str, zone: impl FnOnce() -> Result<TimeZone>) -> Result<String> {
+        match when::start(now, typed, zone) {
+            Err(unclear) if unclear.is::<when::Unclear>() && self.request_key.is_some() => Err(Unsettled(format!(
+                "Not confirmed: {unclear}. This run sent nothing, but an earlier run under this request key may have \
+                 been saved."
+            ))
+            .into()),
+            start => start,
+        }
+    }
+
+    /// Whether the answer is that the request key has been used for another request.
+    fn is_reuse(&self, ran: &Result<ExitCode>) -> bool {
+        let refused = ran.as_ref().err().and_then(anyhow::Error::downcast_ref::<Refused>);
+        self.request_key.as_ref().zip(refused).is_some_and(|(key, refused)| {
+            refused.words
+                == client::Error::KeyReused { key: key.trim_matches([' ', '\t']).into() }.to_string()
+        })
     }
 
     /// If this very command may have been sent before with another time, a key that is in use is no refusal of it.
     fn unless_reworded(&self, may_differ: bool, ran: Result<ExitCode>) -> Result<ExitCode> {
-        let Some(key) = self.request_key.as_ref().filter(|_| may_differ) else { return ran };
-        let reused = client::Error::KeyReused { key: key.trim_matches([' ', '\t']).into() }.to_string();
-        ran.map_err(|error| match error.downcast_ref() {
-            Some(Refused { words, .. }) if *words == reused => Unsettled(format!(
-                "Not confirmed: request key {key:?} has been used, perhaps by this very command when its day or time \
-                 meant another. If so, it may have been saved: run it with the date that it meant then, and any \
-                 time with its offset. A new request needs a new key."
-            ))
-            .into(),
-            _ => error,
-        })
+        let Some(key) = self.request_key.as_ref().filter(|_| may_differ && self.is_reuse(&ran)) else {
+            return ran;
+        };
+        Err(Unsettled(format!(
+            "Not confirmed: request key {key:?} has been used, perhaps by this very command when its day or time \
+             meant another. If so, it may have been saved: run it with the date that it meant then, and any \
+             time with its offset. A new request needs a new key."
+        ))
+        .into())
     }
 
     /// Sends a write, and has `show` print the answer if one comes.
@@ -153,5 +183,36 @@ impl HowOnce {
 
     fn tell(&self, answer: FreightAnswer) -> Result<ExitCode> {
         self.how.ending(&answer, answer.result, &answer.message)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    use super::*;
+
+    #[derive(Parser)]
+    struct Flags {
+        #[command(flatten)]
+        how: HowOnce,
+    }
+
+    #[test]
+    fn a_command_whose_tomorrow_has_moved_onto_a_change_of_the_clocks_is_not_refused_under_its_key() {
+        let start = |flags: &[&str], now: &str, typed| {
+            let zone = || Ok(TimeZone::get("America/Chicago")?);
+            Flags::parse_from(flags).how.start(now.parse().unwrap(), typed, zone)
+        };
+        let keyed = ["book", "--request-key", "in"];
+        for (before, after, typed) in [
+            ("2024-03-08T23:59-06:00", "2024-03-09T00:01-06:00", "tomorrow 02:30"),
+            ("2024-11-01T23:59-05:00", "2024-11-02T00:01-05:00", "tomorrow 01:30"),
+            ("2024-11-01T23:59-05:00", "2024-11-02T00:01-05:00", "tomorrow 04:00-05:00"),
+        ] {
+            start(&keyed, before, typed).unwrap();
+            assert!(start(&keyed, after, typed).unwrap_err().is::<Unsettled>(), "{typed} is refused");
+            assert!(!start(&["book"], after, typed).unwrap_err().is::<Unsettled>());
+        }
     }
 }
