@@ -166,8 +166,9 @@ class Checker:
             answer = call["answer"]
             if call["status"] != 200:
                 return call["status"]
-            # The answer to a PUT also says how things stand now.
-            passing = ("repeat", "message", "ticket") if "result" in answer else ("stranded", "height", "pallets", "free", "bookings")
+            # A plan's answer also says what is stranded now. The saved record is from before a run's answer was fixed.
+            present = ("stranded",) if "version" in answer else ("stranded", "height", "pallets", "free", "bookings")
+            passing = ("repeat", "message", "ticket") if "result" in answer else present
             return {name: value for name, value in answer.items() if name not in passing}
 
         for first, call in ((results[0], call) for call in results[1:]):

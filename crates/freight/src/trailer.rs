@@ -5,14 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use client::{Choice, Tx};
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
-use proofs::Key;
 use proofs::row::Row;
+use proofs::{Height, Key, Value};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::booking::KEYS_OFFERED_MAX;
 use crate::error::{quoted, require};
-use crate::freight::{from_row, to_value};
+use crate::freight::{from_row, json, to_value};
 use crate::load::Load;
 use crate::name::{Id, Name};
 use crate::time::parse_day;
@@ -36,8 +36,8 @@ pub struct TrailerRun {
     /// How many of the pallets are unsold.
     pub free: u16,
     pub bookings: Vec<Space>,
-    /// What a change of the run's size `replaces`. Bookings leave it as it is. In the answer to a change, it is that
-    /// change's own.
+    /// What a change of the run's size `replaces`. Bookings leave it as it is. The answer to a change shows the run as
+    /// that change left it.
     pub version: u64,
 }
 
@@ -107,6 +107,14 @@ struct Run {
     row: Row,
 }
 
+/// A run as a change of its size left it. A request key's row stores this, so it has no loads.
+#[derive(Clone, Serialize, Deserialize)]
+struct Resized {
+    trailer: String,
+    /// Each booking's id, holder and pallets, unless they are too many for a row.
+    bookings: Option<Vec<(Option<String>, String, u16)>>,
+}
+
 /// Which run a request is about.
 struct Which {
     trailer: Name,
@@ -164,27 +172,31 @@ impl Freight {
             self.check_to_come(which)?;
             replaces.check(row.as_ref().map(version_of), &which.title())?;
             let old = row.and_then(|row| Run::parse(which.day, &row));
-            let (mut positions, mut sold) = (BTreeSet::new(), Vec::new());
+            let mut positions = BTreeSet::new();
             if let Some(old) = &old {
                 for (position, row) in old.positions.iter().zip(tx.rows(&old.pallets()).await?) {
                     positions.extend(row.is_some().then_some(*position));
-                    sold.extend(row);
                 }
             }
-            let Some(free) = pallets.checked_sub(sold.len() as u16) else {
-                let (count, title) = (sold.len(), which.title());
+            if positions.len() > pallets.into() {
+                let (count, title) = (positions.len(), which.title());
                 return Err(Error::Conflict(format!(
                     "{count} pallets are sold on {title}. Have some given back first"
                 )));
-            };
+            }
             // The positions that were read as unsold come first, and only then any that are new to the run.
             let mut spare = old.iter().flat_map(|old| old.positions.iter().copied()).chain(1..=PALLETS_MAX);
             while positions.len() < pallets.into() {
                 positions.insert(spare.next().expect("there are enough positions"));
             }
             let trailer = old.as_ref().map_or(&which.trailer, |old| &old.trailer).to_string();
+            // A modified client may hold a position that is new to the run.
+            let places = Vec::from_iter(positions.iter().map(|position| keys::pallet(&which.key, *position)));
+            let spaces = self.spaces(&tx.rows(&places).await?).await?.into_iter();
+            let bookings = Some(spaces.map(|space| (space.id, space.holder, space.pallets)).collect())
+                .filter(|bookings| request_key.is_none() || json(bookings).len() < Value::BYTES_MAX * 3 / 4);
             tx.put(which.key.clone(), to_value(&StoredRun { trailer: trailer.clone(), positions })?);
-            Ok(vec![(trailer, free)])
+            Ok(vec![Resized { trailer, bookings }])
         };
         let request = (replaces.qualify("put trailer"), which.key.as_str(), pallets);
         let is_saved = |_: &_, writes: &[Row]| {
@@ -194,23 +206,27 @@ impl Freight {
         };
         let saved =
             self.write(&request, request_key, std::slice::from_ref(&which.key), is_saved, body).await?;
-        let ((trailer, free), height) = (saved.value.clone(), saved.height.unwrap_or_default());
-        let run = match self.at_least(height).trailer(&trailer, day).await {
-            // The run may have been resized since, and an edit that builds on this answer must not undo that.
-            Ok(run) => TrailerRun { version: height.0, ..run },
-            Err(_) if free < pallets => return Err(Error::unlisted("the run's bookings")),
-            Err(_) => TrailerRun {
+        let (Resized { trailer, bookings }, height) = (saved.value.clone(), saved.height.unwrap_or_default());
+        let run = async {
+            let Some(bookings) = bookings else {
+                let present = self.at_least(height).trailer(&trailer, day).await.ok();
+                return present.filter(|run| run.version == height.0);
+            };
+            let space = |(id, holder, pallets)| Space { id, holder, pallets, load: None, details: None };
+            let bookings =
+                self.open_spaces(bookings.into_iter().map(space).collect(), true, height).await.ok()?;
+            Some(TrailerRun {
                 height: height.0,
                 trailer,
                 day: day.to_owned(),
                 owner: self.broker_name().into(),
                 pallets,
-                free,
-                bookings: Vec::new(),
+                free: unsold(pallets, &bookings),
+                bookings,
                 version: height.0,
-            },
+            })
         };
-        Ok(saved.with(run))
+        Ok(saved.with(run.await.ok_or_else(|| Error::unlisted("the run's bookings"))?))
     }
 
     /// Books pallets on a run, all or none. Fails with [`Error::Taken`] if too few are left.
@@ -245,8 +261,7 @@ impl Freight {
                 let sold = tx.rows(&pallets).await?;
                 let left = sold.iter().filter(|row| row.is_none()).count();
                 let why = format!("{} has {left} of its {} pallets left", which.title(), pallets.len());
-                let holders =
-                    BTreeSet::from_iter(self.spaces(&sold).await?.into_iter().map(|(_, space)| space.holder));
+                let holders = self.spaces(&sold).await?.into_iter().map(|space| space.holder).collect();
                 return Err(Error::Taken(Taken::new(why, holders)));
             }
             self.put_load(tx, id, load, self.recipients(tx, run.row.writer.broker).await?).await?;
@@ -316,17 +331,8 @@ impl Freight {
         let read = self.client().get_at(&places, height).await?;
         let rows =
             read.rows[..run.positions.len()].iter().map(|proven| proven.value().and(proven.row().cloned()));
-        let (ids, mut bookings): (Vec<_>, Vec<_>) =
-            self.spaces(&Vec::from_iter(rows)).await?.into_iter().unzip();
-
-        let may_open = |space: &Space| self.wrote(&run.row) || space.holder == self.broker_name();
-        let place = |(id, space): (&Option<Id>, &Space)| {
-            Some(keys::load(&space.holder, id.filter(|_| may_open(space))?))
-        };
-        let places: Vec<_> = ids.iter().zip(&bookings).map(place).collect();
-        for (space, load) in bookings.iter_mut().zip(self.loads(&places, height).await?) {
-            (space.load, space.details) = Load::split(load);
-        }
+        let bookings = self.spaces(&Vec::from_iter(rows)).await?;
+        let bookings = self.open_spaces(bookings, self.wrote(&run.row), height).await?;
         let pallets = run.positions.len() as u16;
         Ok(TrailerRun {
             height: height.0,
@@ -334,7 +340,7 @@ impl Freight {
             day: day.to_owned(),
             owner: self.writer_of(&run.row).await?,
             pallets,
-            free: pallets - bookings.iter().map(|space| space.pallets).sum::<u16>(),
+            free: unsold(pallets, &bookings),
             bookings,
             version: version_of(&run.row),
         })
@@ -377,7 +383,7 @@ impl Freight {
     }
 
     /// Groups the positions that are held by holder and id.
-    async fn spaces(&self, pallets: &[Option<Row>]) -> Result<Vec<(Option<Id>, Space)>, Error> {
+    async fn spaces(&self, pallets: &[Option<Row>]) -> Result<Vec<Space>, Error> {
         let mut counts = BTreeMap::<_, u16>::new();
         for row in pallets.iter().flatten() {
             *counts.entry((row.writer.broker, row.value.as_ref().and_then(Id::held_in))).or_default() += 1;
@@ -385,11 +391,37 @@ impl Freight {
         let mut spaces = Vec::new();
         for ((holder, id), pallets) in counts {
             let holder = self.client().broker_name(holder).await?.to_string();
-            spaces.push((
-                id,
-                Space { id: id.map(|id| id.to_string()), holder, pallets, load: None, details: None },
-            ));
+            spaces.push(Space {
+                id: id.map(|id| id.to_string()),
+                holder,
+                pallets,
+                load: None,
+                details: None,
+            });
         }
         Ok(spaces)
     }
+
+    /// `spaces` with the loads that this broker may open, which is all of them if it owns their run.
+    async fn open_spaces(
+        &self,
+        mut spaces: Vec<Space>,
+        is_owner: bool,
+        since: Height,
+    ) -> Result<Vec<Space>, Error> {
+        let place = |space: &Space| {
+            let id = space.id.as_deref().filter(|_| is_owner || space.holder == self.broker_name())?;
+            let holder = space.holder.parse::<proofs::registry::Name>().ok()?;
+            Some(keys::load(&holder, Id::parse(id)?))
+        };
+        let places = Vec::from_iter(spaces.iter().map(place));
+        for (space, load) in spaces.iter_mut().zip(self.loads(&places, since).await?) {
+            (space.load, space.details) = Load::split(load);
+        }
+        Ok(spaces)
+    }
+}
+
+fn unsold(pallets: u16, bookings: &[Space]) -> u16 {
+    bookings.iter().fold(pallets, |left, space| left.saturating_sub(space.pallets))
 }

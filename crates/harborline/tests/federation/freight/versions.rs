@@ -85,3 +85,26 @@ fn a_repeat_does_not_answer_with_the_version_of_a_colleagues_later_edit() {
         assert_eq!(version(), Some(first), "{path}");
     }
 }
+
+#[test]
+fn a_repeated_resize_shows_the_run_as_that_request_left_it() {
+    let federation = Federation::start("");
+    let (owner, run) = (&federation.peers[0], format!("/v1/trailers/T/{DAY}"));
+    let resize = |key, pallets: u16| {
+        owner.ask(
+            &format!("PUT {run}"),
+            &[("idempotency-key", key)],
+            &json!({"pallets": pallets}).to_string(),
+        )
+    };
+    let book =
+        |pallets: u16, load| owner.post(&format!("{run}/space"), json!({"pallets": pallets, "load": load}));
+    resize("make", 5);
+    book(2, "L1");
+    let first = resize("grow", 10);
+    has(&first.1, json!({"pallets": 10, "free": 8}));
+    assert_eq!(columns(&first.1["bookings"], &["load", "pallets"]), json!([["L1", 2]]));
+    resize("colleague's", 20);
+    book(15, "L2");
+    assert_eq!(resize("grow", 10), first);
+}
