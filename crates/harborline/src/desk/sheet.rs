@@ -60,6 +60,7 @@ pub fn run(gateway: &Remote, file: &Path, is_dry_run: bool, how: &How) -> Result
     let (key_at, value_at) =
         columns.context("nothing changed: the first row must name the columns `key` and `value`")?;
     let rows: Vec<_> = reader.records().collect::<Result<_, _>>().with_context(unread)?;
+    [&headers].into_iter().chain(&rows).try_for_each(check_one_row).with_context(unread)?;
     let line_of = |row: &csv::StringRecord| row.position().map_or(0, |at| at.record() + 1);
     let first_lines: HashMap<_, _> = rows.iter().rev().map(|row| (row.get(key_at), line_of(row))).collect();
 
@@ -136,6 +137,18 @@ fn check_quotes(text: &[u8]) -> Result<()> {
     Ok(())
 }
 
+/// A stray quote that a later row happens to close, as `53"` does, makes sound CSV with one record for several rows.
+fn check_one_row(record: &csv::StringRecord) -> Result<()> {
+    let text = Vec::from_iter(record).join(",");
+    ensure!(
+        text.split(['\r', '\n']).filter(|line| line.contains(',')).count() < 2,
+        "a quoted field that starts on line {} goes on into what may be another row. Remove the stray quote or, if it \
+         is one field, its line break",
+        record.position().map_or(1, csv::Position::line)
+    );
+    Ok(())
+}
+
 fn rights(dir: &Path, broker: &str) -> Result<(Registry, BrokerId)> {
     let read = async { anyhow::Ok(crate::roll::connect(dir)?.0.registry(Topic::Brokers).await?) };
     let registry = tokio::runtime::Runtime::new()?.block_on(read)?;
@@ -188,6 +201,13 @@ impl Clerk<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_field_may_have_several_lines_unless_two_of_them_could_be_rows() {
+        let is_one_row = |fields: &[&str]| check_one_row(&fields.into()).is_ok();
+        assert!(is_one_row(&["d/1", "a, b\nc"]) && is_one_row(&["a\nb", "d/1"]));
+        assert!(!is_one_row(&["d/1", "L1\rd/2,L2 53"]) && !is_one_row(&["L1,d/1\nL2 53", "d/2"]));
+    }
 
     #[test]
     fn a_quote_that_opens_a_field_must_close_it() {

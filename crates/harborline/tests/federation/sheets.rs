@@ -14,7 +14,6 @@ fn a_csv_file_with_an_unclosed_quote_is_not_reported_as_all_booked() {
 }
 
 #[test]
-#[should_panic(expected = "rows were dropped")]
 fn a_stray_quote_that_a_later_field_ends_with_swallows_no_rows() {
     let federation = Federation::start("");
     fs::write(federation.path("day.csv"), "key,value\ndock/D/0800,\"L1\ndock/D/0900,L2 53\"\n").unwrap();
