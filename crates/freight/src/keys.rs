@@ -88,6 +88,13 @@ pub fn day_entry(broker: &str, on: Date, id: Id) -> Key {
     key(format!("{}{id}", day(broker, on)))
 }
 
+/// Whether `key` lies where some broker keeps its appointments' records, or their copies.
+pub fn is_record(key: &Key) -> bool {
+    let own = &key.as_str()[key.namespace().len()..];
+    key.namespace().starts_with('@')
+        && ["/.freight/appointments/", "/.freight/days/"].iter().any(|folder| own.starts_with(folder))
+}
+
 pub fn load(broker: &str, id: Id) -> Key {
     key(format!("@{broker}/.freight/loads/{id}"))
 }

@@ -3,13 +3,13 @@
 /// Prints a line. If no one is reading any more, that is no reason to stop.
 macro_rules! say {
     ($($words:tt)*) => {
-        _ = std::io::Write::write_all(&mut std::io::stdout(), (format!($($words)*) + "\n").as_bytes())
+        _ = std::io::Write::write_all(&mut std::io::stdout(), $crate::terminal::printable(&(format!($($words)*) + "\n")).as_bytes())
     };
 }
 
 macro_rules! warn {
     ($($words:tt)*) => {
-        _ = std::io::Write::write_all(&mut std::io::stderr(), (format!($($words)*) + "\n").as_bytes())
+        _ = std::io::Write::write_all(&mut std::io::stderr(), $crate::terminal::printable(&(format!($($words)*) + "\n")).as_bytes())
     };
 }
 
@@ -28,6 +28,7 @@ mod recover;
 mod roll;
 mod serve;
 mod signals;
+mod terminal;
 mod torture;
 
 use std::process::ExitCode;

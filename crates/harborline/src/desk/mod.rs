@@ -22,6 +22,7 @@ pub use self::remote::{IN_URL, Remote, Whose};
 use self::remote::{Unsettled, under_key};
 use crate::gateway::history::{History, Written};
 use crate::gateway::shapes::{self, Answer, Changes, Displaced, Ending, Listing, Problem, Reading};
+use crate::terminal::printable;
 
 #[derive(Debug, clap::Args)]
 pub struct How {
@@ -134,7 +135,7 @@ impl How {
     }
 
     fn show(&self, json: &impl Serialize, words: String) -> Result<ExitCode> {
-        writeln!(stdout(), "{}", if self.json { serde_json::to_string(json)? } else { words })?;
+        writeln!(stdout(), "{}", printable(&if self.json { serde_json::to_string(json)? } else { words }))?;
         Ok(ExitCode::SUCCESS)
     }
 

@@ -14,6 +14,7 @@ use serde::Serialize;
 
 use super::{How, Remote};
 use crate::gateway::shapes::{Booking, Content, Ending, Reading, Row, Status};
+use crate::terminal::printable;
 
 const ROWS_AT_ONCE: usize = 64;
 
@@ -96,7 +97,15 @@ pub fn run(gateway: &Remote, file: &Path, is_dry_run: bool, how: &How) -> Result
             worst = worst.max(line.result);
             has_booked |= line.result == Verdict::Booked;
             // The exit code must tell the truth even if no one reads the words.
-            if how.json { say!("{}", serde_json::json!(line)) } else { _ = out.serialize(line) }
+            if how.json {
+                say!("{}", serde_json::json!(line))
+            } else {
+                _ = out.serialize(Line {
+                    key: &printable(line.key),
+                    message: printable(&line.message),
+                    ..line
+                })
+            }
         }
         _ = out.flush();
     }

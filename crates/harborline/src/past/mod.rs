@@ -5,6 +5,7 @@ pub mod audit;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use freight::Appointment;
 use proofs::provenance::{ReceiptFile, Vouched};
 use proofs::{Genesis, Time};
 
@@ -63,6 +64,7 @@ pub fn date(time: Time) -> String {
 
 fn verify_receipt(file: &Path, genesis: &Genesis) -> Result<()> {
     let committed = ReceiptFile::verify(&home::read(file)?, genesis)?;
+    let appointments = freight::appointments_in(&committed.writes)?;
     let (header, broker) = (&committed.block.header, committed.writes[0].writer.broker);
     let broker = genesis
         .registry()
@@ -75,10 +77,19 @@ fn verify_receipt(file: &Path, genesis: &Genesis) -> Result<()> {
         committed.id
     );
     for row in &committed.writes {
+        // No key may pass for another, by a letter that looks alike or has no width.
+        let key = crate::terminal::escaped(row.key.as_str(), |each| !each.is_ascii());
         match &row.value {
-            Some(value) => say!("  {} = {}", row.key, Content::from(value)),
-            None => say!("  {} was deleted", row.key),
+            Some(value) => say!("  {key} = {}", Content::from(value)),
+            None => say!("  {key} was deleted"),
         }
+    }
+    for (Appointment { facility, door, start, minutes, .. }, cell_minutes) in appointments {
+        let slots = if cell_minutes == 15 { "a multiple" } else { "no multiple" };
+        say!(
+            "So {broker} held door {door:?} at {facility:?} from {start} for {minutes} minutes, if the slots there were \
+             {slots} of 15 minutes."
+        );
     }
     say!(
         "{}\nIt may have been changed since, which `harborline history` would show.",

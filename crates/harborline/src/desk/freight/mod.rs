@@ -73,11 +73,10 @@ fn target(parts: &[&str]) -> String {
         .fold("/v1".into(), |path, part| format!("{path}/{}", utf8_percent_encode(part, NON_ALPHANUMERIC)))
 }
 
-/// A rival may have written the load, so what could command a terminal is escaped.
 fn load_in_words(load: Option<&str>, details: Option<&Details>) -> String {
-    let details =
-        details.filter(|details| !details.is_empty()).map(|details| serde_json::json!(details).to_string());
-    let details = details.map(|text| format!(" {}", text.replace(char::is_control, "\u{fffd}")));
+    let details = details
+        .filter(|details| !details.is_empty())
+        .map(|details| format!(" {}", serde_json::json!(details)));
     load.map_or(String::new(), |load| format!("  {load:?}{}", details.unwrap_or_default()))
 }
 

@@ -449,15 +449,31 @@ fn another_user_who_listens_on_a_stopped_peers_port_is_not_given_its_token() {
 }
 
 #[test]
-#[should_panic(expected = "it prints controls")]
 fn a_rivals_key_cannot_command_a_terminal() {
     let federation = Federation::start("--peers 2");
     // These are CSI and OSC, as single characters.
     let key = "dock/D/day/\u{9b}2J\u{9d}0;title\u{9c}";
     federation.peers[1].ask("POST /v1/transactions", &[], &json!({"writes": {key: "x"}}).to_string());
     federation.peers[0].put(json!({"dock/D/day/0900": "y"}));
-    let listed = federation.out("list dock/D/day/");
-    assert!(!listed.chars().any(|each| each.is_control() && each != '\n'), "it prints controls: {listed:?}");
+    federation.peers[1].put(json!({"dock/D/day/1000": "\u{9b}2J\u{202e}"}));
+    fs::write(federation.path("day.csv"), format!("key,value\n{key},L1\n")).unwrap();
+    let commands = [
+        "list dock/D/day/".into(),
+        "list dock/D/day/ --json".into(),
+        "history dock/D/day/1000 --json".into(),
+        format!("book {key} L1"),
+        "book-csv day.csv".into(),
+        "book-csv day.csv --json".into(),
+        format!("receipt {key} theirs"),
+        "verify theirs --genesis genesis".into(),
+    ];
+    for words in commands {
+        let ran = federation.run(&words);
+        let shown = ran.out + &ran.errors;
+        let commands = |each: char| each.is_control() && each != '\n' || each == '\u{202e}';
+        assert!(!shown.contains(commands), "it prints controls: {words:?}: {shown:?}");
+    }
+    assert_eq!(federation.run("list dock/D/day/ --json").json(0)["rows"][2]["key"], key);
 }
 
 /// The code holds the broker's keys for sealed loads and for landmarks, even once it has been used.

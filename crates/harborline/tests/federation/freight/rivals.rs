@@ -5,11 +5,10 @@ use std::collections::BTreeSet;
 use fixtures::may_fail;
 use serde_json::{Map, Value, json};
 
-use super::{DAY, always_open, plan, wish, with};
-use crate::harness::{Federation, eventually, has};
+use super::{DAY, always_open, at, plan, wish, with};
+use crate::harness::{Federation, Ran, eventually, has};
 
 #[test]
-#[should_panic(expected = "the forgery passes")]
 fn a_rival_gets_no_receipt_that_verifies_for_a_door_that_another_broker_holds() {
     let federation = Federation::start("");
     let [owner, acme, rogue, _] = &federation.peers[..] else { panic!() };
@@ -26,6 +25,61 @@ fn a_rival_gets_no_receipt_that_verifies_for_a_door_that_another_broker_holds() 
     // A modified client need not ask for it as an appointment's.
     federation.out(&format!("receipt @b2/.freight/appointments/{fake} forged --broker b2"));
     let verified = federation.run("verify forged --genesis genesis");
+    assert_ne!(verified.code, Some(0), "the forgery passes: {}", verified.out);
+}
+
+/// Has b2 write the record of an appointment at door A of F, with these cells, and returns what `verify` says of it.
+fn forge(federation: &Federation, id: char, change: Value, cells: &[&str]) -> Ran {
+    let (id, start) = (id.to_string().repeat(20), format!("{DAY}T14:00:00Z"));
+    let record = json!({
+        "id": id, "facility": "F", "door": "A", "start": start, "minutes": 15, "cell_minutes": 15,
+        "state": "booked", "sequence": 0,
+    });
+    let place = format!("@b2/.freight/appointments/{id}");
+    let cells = cells.iter().map(|cell| (format!("facility/f/{DAY}T{cell}"), json!(id)));
+    let record = (place.clone(), json!(with(record, change).to_string()));
+    federation.peers[2].put(Map::from_iter(cells.chain([record])).into());
+    federation.out(&format!("receipt {place} {id} --broker b2"));
+    federation.run(&format!("verify {id} --genesis genesis"))
+}
+
+/// A federation in which b1 has door A of F for half an hour from 14:00 UTC, and that appointment's id.
+fn with_an_appointment() -> (Federation, String) {
+    let federation = Federation::start("");
+    federation.peers[0].expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+    let id = federation.peers[1].appoint(wish("F", "08:00", 30, "L1"));
+    (federation, id)
+}
+
+#[test]
+fn a_receipt_says_which_door_and_time_it_proves_and_fails_unless_it_has_all_of_their_cells() {
+    let (federation, id) = with_an_appointment();
+    for (fake, change, cells) in [
+        ('1', json!({"start": format!("{DAY}T14:05:00Z")}), &["14:05Z a"][..]),
+        ('2', json!({"minutes": 0}), &[]),
+        ('3', json!({"door": "A\u{200b}"}), &["14:00Z a\u{200b}"]),
+        ('4', json!({"start": format!("{DAY}T14:15:00Z"), "minutes": 30}), &["14:30Z a"]),
+    ] {
+        let verified = forge(&federation, fake, change, cells);
+        assert_eq!(verified.code, Some(1), "the forgery passes: {}", verified.out);
+    }
+    let verify = |file: &str| {
+        federation.out(&format!("appointment receipt {id} {file} --broker b1"));
+        federation.run(&format!("verify {file} --genesis genesis"))
+    };
+    verify("booked").says(0, &format!(r#"b1 held door "A" at "F" from {} for 30 minutes"#, at("08:00")));
+    federation.out(&format!("appointment move {id} {} --minutes 60 --broker b1", at("07:30")));
+    verify("moved").says(0, "for 60 minutes");
+    federation.out(&format!("appointment cancel {id} --broker b1"));
+    assert!(verify("cancelled").out.contains("Verified") && !verify("again").out.contains("held door"));
+}
+
+#[test]
+#[should_panic(expected = "the forgery passes")]
+fn a_rival_gets_no_receipt_that_verifies_for_ten_minutes_in_cells_that_the_facility_does_not_use() {
+    let (federation, _) = with_an_appointment();
+    let change = json!({"start": format!("{DAY}T14:05:00Z"), "minutes": 10, "cell_minutes": 5});
+    let verified = forge(&federation, '1', change, &["14:05Z a", "14:10Z a"]);
     assert_ne!(verified.code, Some(0), "the forgery passes: {}", verified.out);
 }
 
