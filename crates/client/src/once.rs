@@ -115,11 +115,14 @@ impl Request<'_> {
     {
         let (broker, is_abort_final, body) = (self.broker, !self.retries, &Mutex::new(body));
         let marker = &Marker::new(&broker.client.broker_name(broker.id().await?).await?, name, request)?;
-        let (mut refused, mut refusals) = (None::<Refusal>, 0);
+        let (guard, mut refused, mut refusals) = (self.guard, None::<Refusal>, 0);
         loop {
             let last = refused.as_ref();
             let attempt = |tx: Tx| async move {
                 tx.fetch(keys.iter().filter(|_| last.is_none()).chain([&marker.key])).await?;
+                if let Some(guard) = guard {
+                    guard(tx.clone()).await?;
+                }
                 if let Some(row) = tx.row(&marker.key)
                     && let Some(ended) = Box::pin(marker.ending(broker, row, evidence)).await?
                 {

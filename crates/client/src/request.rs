@@ -4,6 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use proofs::outcome::{Denial, Receipt, Verdict};
 use proofs::transaction::{Offer, SignedTransaction};
 use proofs::{Height, PeerKey, Position, SecretKey};
@@ -27,11 +28,14 @@ pub struct Broker {
     pub(crate) key: PeerKey,
 }
 
+type Guard<'a> = &'a (dyn Fn(Tx) -> BoxFuture<'a, Result<(), Error>> + Sync);
+
 /// Set any options, and then say what is to be done.
 #[must_use]
 pub struct Request<'a> {
     pub(crate) broker: &'a Broker,
     pub(crate) key: Option<&'a str>,
+    pub(crate) guard: Option<Guard<'a>>,
     pub(crate) makes_offers: bool,
     pub(crate) retries: bool,
     pub(crate) is_literal: bool,
@@ -74,6 +78,7 @@ impl Broker {
         Request {
             broker: self,
             key: None,
+            guard: None,
             makes_offers: true,
             retries: true,
             is_literal: false,
@@ -101,6 +106,11 @@ impl<'a> Request<'a> {
     /// in the broker's own namespace, under `.requests/`.
     pub fn key(self, key: &'a str) -> Self {
         Self { key: Some(key), ..self }
+    }
+
+    /// Under a request key, no result or refusal is stored or believed unless `guard` passes, in the same transaction.
+    pub fn guard(self, guard: Guard<'a>) -> Self {
+        Self { guard: Some(guard), ..self }
     }
 
     /// Adds each attempt to `attempts` as it ends, whatever the result. Under a request key, an attempt and its

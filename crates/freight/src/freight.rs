@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use client::{Broker, Client, Tx};
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use proofs::registry::{Namespace, Registry, Sharing, Topic};
 use proofs::row::Row;
@@ -116,12 +117,37 @@ impl Freight {
         Ok(())
     }
 
-    /// The newest `wanted` key, for a request that has a request key. It may have been granted only just now.
-    async fn find_key(&self, wanted: impl Fn(PeerKey) -> bool) -> Result<Option<SealingKey>, Error> {
-        if self.keyring().find(&wanted).is_none() {
+    /// The key whose public half is `wanted`, for a request that has a request key. It may have been granted only just now.
+    async fn find_key(&self, wanted: PeerKey) -> Result<SealingKey, Error> {
+        if self.keyring().find(wanted).is_none() {
             self.refresh_keyring().await.map_err(client::Error::unsettled)?;
         }
-        Ok(self.keyring().find(wanted))
+        Ok(self.keyring().find(wanted).ok_or_else(|| client::Error::unsettled(LACKS_KEY))?)
+    }
+
+    /// Which sealing key names the marker of `request_key`.
+    ///
+    /// A new marker is named by the key that is announced, which the thief of an earlier one lacks. No other is begun
+    /// while that is so. The transaction need not name the others, and its block would show them.
+    async fn naming_key(&self, tx: &Tx, request_key: &str) -> Result<SealingKey, Error> {
+        let present = self.find_key(self.recipient(tx, self.broker_id()).await?).await?;
+        let keyring = self.keyring();
+        if keyring.keys().len() == 1 {
+            return Ok(present);
+        }
+        let place = |key: &SealingKey| client::marker_key(self.broker_name(), &key.marker_name(request_key));
+        let places = keyring.keys().iter().map(place).collect::<Result<Vec<_>, _>>()?;
+        let read =
+            self.client().get_at(&places, tx.height().expect("the announcement has been read")).await?;
+        let used = keyring.keys().iter().zip(&read.rows).filter(|(_, marker)| marker.row().is_some());
+        match Vec::from_iter(used)[..] {
+            [] => Ok(present),
+            [(key, _)] => Ok(key.clone()),
+            _ => {
+                Err(client::Error::unsettled("a stolen key has left a second record of this request key")
+                    .into())
+            }
+        }
     }
 
     pub(crate) fn floor(&self) -> Height {
@@ -202,23 +228,11 @@ impl Freight {
         T: Serialize + DeserializeOwned,
         F: Future<Output = Result<Vec<T>, Error>>,
     {
-        let (request, name) = (json(request), request_key.map(|key| self.keyring().marker_name(key)));
-        let announcement = request_key.map(|_| keys::seal_to(self.broker_name()));
+        let (request, announcement) = (json(request), request_key.map(|_| keys::seal_to(self.broker_name())));
         let prefetch = &Vec::from_iter(prefetch.iter().cloned().chain(announcement));
-        let (body, refused, announced) = (&body, &Mutex::new(None), &Mutex::new(None));
-        // A new marker's digest is keyed with the key that is announced, which the thief of an earlier one lacks.
-        let checked = |tx: Tx, keyed_with| async move {
-            if request_key.is_some() {
-                let present = self.recipient(&tx, self.broker_id()).await?;
-                if present != keyed_with {
-                    *announced.lock() = Some(present);
-                    return Err(client::Error::unsettled(LACKS_KEY).into());
-                }
-            }
-            body(tx).await
-        };
-        let attempt = |tx: Tx, keyed_with| async move {
-            match checked(tx, keyed_with).await {
+        let (body, refused, renamed) = (&body, &Mutex::new(None), &Mutex::new(None));
+        let attempt = |tx: Tx| async move {
+            match body(tx).await {
                 Ok(results) => Ok(results.iter().map(json).collect()),
                 Err(Error::Client(error)) => Err(error),
                 Err(refusal) if request_key.is_some() => Err(client::Error::Declined(refusal.into_stored())),
@@ -231,21 +245,28 @@ impl Freight {
         let evidence = |result: &String, rows: &[Row]| {
             Some(serde_json::from_str(result).is_ok_and(|result| is_borne_out(&result, rows)))
         };
-        let mut unmatched = Vec::new();
-        let mut key = self.keyring().find(|_| true).expect("a keyring is never empty");
+        let mut key = self.keyring().keys().last().expect("a keyring is never empty").clone();
         loop {
-            let (digest, keyed_with) = (key.digest(&request), key.public());
+            let (name, digest, named_by) =
+                (request_key.map(|text| key.marker_name(text)), key.digest(&request), key.public());
+            let guard = |tx: Tx| -> BoxFuture<Result<(), client::Error>> {
+                Box::pin(async move {
+                    match self.naming_key(&tx, request_key.unwrap_or_default()).await {
+                        Ok(naming) if naming.public() == named_by => Ok(()),
+                        Ok(other) => {
+                            *renamed.lock() = Some(other);
+                            Err(client::Error::unsettled("its marker has another name"))
+                        }
+                        Err(Error::Client(trouble)) => Err(trouble),
+                        Err(trouble) => Err(client::Error::unsettled(trouble)),
+                    }
+                })
+            };
             let request = name.iter().fold(self.shared.broker.request(), |request, name| request.key(name));
-            let done = request
-                .min_height(self.floor)
-                .offer::<String, _>(&digest, prefetch, &evidence, |tx| attempt(tx, keyed_with))
-                .await;
-            let present = announced.lock().take();
-            if let Some(present) = present {
-                key = self
-                    .find_key(|key| key == present)
-                    .await?
-                    .ok_or_else(|| client::Error::unsettled(LACKS_KEY))?;
+            let request = request.guard(&guard).min_height(self.floor);
+            let done = request.offer::<String, _>(&digest, prefetch, &evidence, attempt).await;
+            if let Some(other) = renamed.lock().take() {
+                key = other;
                 continue;
             }
             let refusal = refused.lock().take();
@@ -253,11 +274,7 @@ impl Freight {
             match (done, refusal) {
                 // An earlier attempt's refusal is no answer, since it may rest on an old read.
                 (Err(error), Some(refusal)) if error == REFUSED => return Err(refusal),
-                // The marker may have been written while another key was announced.
-                (Err(client::Error::KeyReused { .. }), _) => {
-                    unmatched.push(keyed_with);
-                    key = self.find_key(|key| !unmatched.contains(&key)).await?.ok_or_else(reused)?;
-                }
+                (Err(client::Error::KeyReused { .. }), _) => return Err(reused().into()),
                 (Err(client::Error::Declined(stored)), _) => {
                     return Err(
                         serde_json::from_str(&stored).unwrap_or(client::Error::Declined(stored).into())

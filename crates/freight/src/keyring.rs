@@ -67,14 +67,12 @@ impl Keyring {
         Ok((place, sealed))
     }
 
-    /// The name of a request key's marker. It stays the same when a key is added, so request keys outlive a change of root.
-    pub(crate) fn marker_name(&self, request_key: &str) -> String {
-        self.0[0].digest(request_key).to_string()
+    pub(crate) fn keys(&self) -> &[SealingKey] {
+        &self.0
     }
 
-    /// The newest key whose public half is `wanted`.
-    pub(crate) fn find(&self, wanted: impl Fn(PeerKey) -> bool) -> Option<SealingKey> {
-        self.0.iter().rev().find(|key| wanted(key.public())).cloned()
+    pub(crate) fn find(&self, public: PeerKey) -> Option<SealingKey> {
+        self.0.iter().find(|key| key.public() == public).cloned()
     }
 
     pub(crate) fn open(&self, place: &Key, sealed: &Value) -> Option<Vec<u8>> {
@@ -86,6 +84,11 @@ impl SealingKey {
     /// A digest that only this key's holders can compute, so that no one else can test a guess at `text` against it.
     pub(crate) fn digest(&self, text: &str) -> Hash {
         Hash::of("sealed digest", &(self.seed(), text))
+    }
+
+    /// The name of the marker of a request key that was first used while this key was announced.
+    pub(crate) fn marker_name(&self, request_key: &str) -> String {
+        self.digest(request_key).to_string()
     }
 
     /// The row that has every broker seal to this key from now on. Grant the key to the broker's peers first.

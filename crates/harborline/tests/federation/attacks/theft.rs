@@ -410,6 +410,27 @@ fn a_marker_that_a_thief_planted_tells_of_no_appointment_after_its_revocation() 
 }
 
 #[test]
+fn a_marker_that_a_thief_planted_under_another_sealing_key_disowns_no_appointment() {
+    let federation = Federation::start("--peers 1");
+    let acme = &federation.peers[0];
+    add_facility(acme);
+    let rekey = |new: &str, signer: &str| {
+        federation.out(&format!("keygen {new} --name b0"));
+        federation.out(&format!("rekey {new} {signer}"));
+    };
+    let wish = json!({"facility": "ORD-9", "start": format!("{DAY}T08:00:00Z"), "minutes": 30, "load": "L1"});
+    let book = || acme.ask("POST /v1/appointments", &[("idempotency-key", "in")], &wish.to_string()).1;
+    rekey("second.root", "--broker b0");
+    has(&book(), json!({"result": "booked"}));
+    let first_name = Hash::of("sealed digest", &(acme.secret("sealing"), "in")).to_string();
+    tamper(&federation, &first_name, Some(b"rubbish".into()));
+    federation.out("revoke b0-writer --root second.root");
+    rekey("third.root", "--root second.root");
+    let again = book();
+    assert!(again["result"] == "booked" || again["result"] == "unknown", "it was saved: {again}");
+}
+
+#[test]
 fn a_revoked_token_leaves_no_token_and_no_webhook_behind() {
     let mut federation = Federation::start("--peers 1");
     let (thief, honest) = (federation.token("stolen", "admin"), federation.token("ann", "admin"));

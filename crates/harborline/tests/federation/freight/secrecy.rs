@@ -8,11 +8,12 @@ use client::Client;
 use freight::{AppointmentRequest, Freight, MoveRequest, SealingKey, Secret, SpaceRequest};
 use proofs::codec::encode;
 use proofs::row::Row;
+use proofs::transaction::Write;
 use proofs::{Hash, SecretKey};
 use serde_json::{Value, json};
 
 use super::{DAY, at, columns, plan, wish, with};
-use crate::harness::{Federation, has};
+use crate::harness::{Federation, eventually, has};
 
 const LOAD: &str = "quinces-4471";
 const DRIVER: &str = "Zebulon Thackeray";
@@ -90,7 +91,7 @@ fn no_rivals_disk_or_traffic_has_a_loads_text() {
     // Keepers store rows once they are folded.
     for rival in &federation.peers[2..] {
         let is_stored = || String::from_utf8_lossy(&files(&rival.data)).contains(CONTROL).then_some(());
-        crate::harness::eventually("the rival has stored the last write", is_stored);
+        eventually("the rival has stored the last write", is_stored);
     }
     assert!(federation.stop(rustix::process::Signal::TERM).success());
     for rival in &federation.peers[2..] {
@@ -152,7 +153,7 @@ fn a_broker_with_only_its_root_key_reads_its_loads_again_and_shuts_a_thief_out()
     let loads = |board: &Value| columns(&board["holdings"], &["load"]);
     let own_day =
         || Some(loads(&federation.run(&format!("facility day OWN {DAY} --json --dir ann")).json(0)));
-    crate::harness::eventually("the owner reads it", || own_day().filter(|loads| *loads == json!([["L3"]])));
+    eventually("the owner reads it", || own_day().filter(|loads| *loads == json!([["L3"]])));
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let client = Client::connect(federation.client_config()).unwrap();
         let stolen = Secret::new(&SecretKey::from_seed(identity), Some(SealingKey::from_seed(sealing)));
@@ -203,7 +204,6 @@ fn after_a_theft() -> ([u8; 32], Row) {
 }
 
 #[test]
-#[should_panic(expected = "the thief found the request key")]
 fn a_thief_cannot_test_guesses_at_a_request_key_that_is_used_after_rekey() {
     let (sealing, marker) = after_a_theft();
     let is_the_key = |key: &String| {
@@ -232,6 +232,57 @@ fn a_thief_cannot_test_guesses_at_a_load_that_is_booked_after_rekey() {
         None,
         "the thief found the load"
     );
+}
+
+/// A federation with a facility, whose broker b1 is about to change its keys, and the sealing key that a thief has.
+fn before_a_rekey() -> (Federation, [u8; 32]) {
+    let federation = Federation::start("");
+    federation.peers[0].expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+    federation.out("keygen new.root --name b1");
+    let sealing = federation.peers[1].secret("sealing");
+    (federation, sealing)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a keeper is asked for")]
+async fn a_keeper_that_helps_a_thief_cannot_test_guesses_at_a_request_key_that_is_used_after_rekey() {
+    let (federation, sealing) = before_a_rekey();
+    federation.out("rekey new.root --broker b1");
+    let (client, sent) = federation.tapped_client(Duration::ZERO);
+    let (_, freight) = federation.program(&client, 1).await;
+    freight.book(&AppointmentRequest::new("F", &at("08:00"), 60, "L4471"), Some("L4471")).await.unwrap();
+    let name = Hash::of("sealed digest", &(sealing, "L4471")).to_string();
+    let guess = &Hash::of("request key", &name).to_string()[2..32];
+    let sent = Vec::from_iter(sent.lock().iter().flat_map(|(_, message)| encode(message)));
+    assert!(!String::from_utf8_lossy(&sent).contains(guess), "a keeper is asked for the old key's marker");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the thief opened the load")]
+async fn a_booking_that_rekey_overtakes_is_not_sealed_to_the_old_key() {
+    let (federation, sealing) = before_a_rekey();
+    let (client, withheld) = federation.client_that_withholds_transactions();
+    let (broker, freight) = federation.program(&client, 1).await;
+    let request =
+        AppointmentRequest { door: Some("A".into()), ..AppointmentRequest::new("F", &at("08:00"), 60, LOAD) };
+    let booking = tokio::spawn(async move { freight.book(&request, Some("in")).await });
+    let is_load = |write: &Write| write.key.as_str().contains("/.freight/loads/");
+    let Write { key, value, .. } = eventually("it is sent", || {
+        withheld
+            .lock()
+            .iter()
+            .flatten()
+            .find_map(|offer| offer.writes(0).find(|write| is_load(write)).cloned())
+    });
+    federation.out("rekey new.root --broker b1");
+    *withheld.lock() = None;
+    let id = booking.await.unwrap().unwrap().value.id;
+
+    // What a batcher was sent opens only under its own key, so the thief is shown it there.
+    broker.request().put(&[(key, value)]).await.unwrap();
+    let stolen = Secret::new(&SecretKey::from_seed(rand::random()), Some(SealingKey::from_seed(sealing)));
+    let opened = Freight::open(broker, stolen).await.unwrap().appointment(&id).await.unwrap().load;
+    assert_eq!(opened, None, "the thief opened the load");
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use client::{Client, Transport};
 use parking_lot::Mutex;
+use proofs::transaction::Offer;
 use proofs::{Contact, Time};
 use protocol::message::Message;
 
@@ -33,7 +34,33 @@ impl Transport for Tap {
     }
 }
 
+/// The transactions that have not been let through. With none, all are.
+pub type Withheld = Arc<Mutex<Option<Vec<Offer>>>>;
+
+struct Dam(Arc<dyn Transport>, Withheld);
+
+impl Transport for Dam {
+    fn send(&self, to: &Contact, message: Message) {
+        match (&message, &mut *self.1.lock()) {
+            (Message::Submit { transactions, .. }, Some(withheld)) => {
+                withheld.extend(transactions.iter().map(|each| each.transaction.offer()));
+            }
+            _ => self.0.send(to, message),
+        }
+    }
+
+    fn time(&self) -> Time {
+        self.0.time()
+    }
+}
+
 impl Federation {
+    pub(super) fn client_that_withholds_transactions(&self) -> (Client, Withheld) {
+        let withheld = Withheld::new(Some(Vec::new()).into());
+        let dam = |network| Dam(network, withheld.clone());
+        (Client::connect_through(self.client_config(), dam).unwrap(), withheld)
+    }
+
     /// A client that holds each message back for `delay`, and the list of what it has sent.
     pub(super) fn tapped_client(&self, delay: Duration) -> (Client, Sent) {
         let sent = Sent::default();
