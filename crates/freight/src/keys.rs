@@ -71,6 +71,14 @@ pub fn pallet(run: &Key, position: u16) -> Key {
     key(format!("{run}/{position:04}"))
 }
 
+/// Whether `key` may be one whose holder owns a facility or a run. Whoever takes it next reads the loads booked there.
+pub fn confers_ownership(key: &Key) -> bool {
+    matches!(
+        Vec::from_iter(key.as_str().split('/'))[..],
+        ["facility", _] | ["facility", _, "plan"] | ["space", _, _]
+    )
+}
+
 /// The rest lie in a broker's own namespace, where no rival can write.
 pub fn appointments(broker: &str) -> Folder {
     folder(format!("@{broker}/.freight/appointments/"))

@@ -49,7 +49,7 @@ pub use facility::{Facilities, Facility, FacilityEntry, Stranding};
 pub use freight::{Freight, Saved};
 pub use holding::Holding;
 pub use keyring::{Keyring, Secret};
-pub use keys::{NAMESPACES, plan_key};
+pub use keys::{NAMESPACES, confers_ownership, plan_key};
 pub use load::Details;
 pub use plan::{Closure, Hours, Plan};
 pub use receipt::appointments_in;

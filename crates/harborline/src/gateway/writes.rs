@@ -1,7 +1,7 @@
 //! Requests that write. Once a transaction may have been sent, the answer is never an error: it says what is proved.
 
 use axum::Json;
-use axum::extract::{Path, State};
+use axum::extract::{Extension, Path, State};
 use axum::http::{HeaderMap, StatusCode};
 use client::{Attempt, BadTicket, Booked, Broker, Done, Error, Fate, Request, Ticket, Won};
 use proofs::outcome::Searched;
@@ -12,6 +12,7 @@ use protocol::recovery::{inherited, search_inherited};
 use super::guard::{Body, Refusal};
 use super::once::Once;
 use super::shapes::{self, Answer, Booking, Ending, Held, Move, Outcome, Transaction};
+use super::tokens::{Grant, Scope};
 use super::{Gateway, Reply, Shared};
 
 /// One write, with the record of its attempts.
@@ -25,6 +26,7 @@ struct Call {
 #[utoipa::path(post, path = "/v1/transactions", params(Once), request_body = Transaction, responses((status = 200, description = "What became of it", body = Answer)))]
 pub async fn transact(
     State(gateway): Shared,
+    Extension(by): Extension<Grant>,
     headers: HeaderMap,
     Body(body): Body<Transaction>,
 ) -> Reply<Answer> {
@@ -33,7 +35,7 @@ pub async fn transact(
     };
     let reads = body.reads.iter().map(read).collect::<Result<Vec<_>, Refusal>>()?;
     let writes = shapes::writes(body.writes)?;
-    check_no_markers(writes.iter().map(|(key, _)| key))?;
+    check_writable(&by, writes.iter().map(|(key, _)| key))?;
     let mut call = Call::new(&gateway, &headers).await?;
     let done = match body.read_height {
         Some(height) => call.request().submit(Height(height), &reads, &writes).await,
@@ -45,14 +47,19 @@ pub async fn transact(
 
 /// Book the best of some slots that is free.
 #[utoipa::path(post, path = "/v1/bookings", params(Once), request_body = Booking, responses((status = 200, description = "What became of it", body = Answer)))]
-pub async fn book(State(gateway): Shared, headers: HeaderMap, Body(body): Body<Booking>) -> Reply<Answer> {
+pub async fn book(
+    State(gateway): Shared,
+    Extension(by): Extension<Grant>,
+    headers: HeaderMap,
+    Body(body): Body<Booking>,
+) -> Reply<Answer> {
     let booking = client::Booking {
         any_of: body.any_of.iter().map(|keys| shapes::keys(keys)).collect::<Result<_, _>>()?,
         value: body.value.into_value()?,
         also: shapes::writes(body.also)?,
-        replaces: body.replaces.map(won).transpose()?,
+        replaces: body.replaces.map(|held| won(&by, held)).transpose()?,
     };
-    check_no_markers(booking.any_of.iter().flatten().chain(booking.also.iter().map(|(key, _)| key)))?;
+    check_writable(&by, booking.any_of.iter().flatten().chain(booking.also.iter().map(|(key, _)| key)))?;
     let mut call = Call::new(&gateway, &headers).await?;
     let done = call.request().book(&booking).await;
     let holders = match &done {
@@ -93,16 +100,26 @@ pub async fn book(State(gateway): Shared, headers: HeaderMap, Body(body): Body<B
 
 /// Move a booking to the best of some slots that is free.
 #[utoipa::path(post, path = "/v1/moves", params(Once), request_body = Move, responses((status = 200, description = "What became of it", body = Answer)))]
-pub async fn move_booking(gateway: Shared, headers: HeaderMap, Body(body): Body<Move>) -> Reply<Answer> {
+pub async fn move_booking(
+    gateway: Shared,
+    by: Extension<Grant>,
+    headers: HeaderMap,
+    Body(body): Body<Move>,
+) -> Reply<Answer> {
     let (value, also) = (body.from.value.clone(), Default::default());
-    book(gateway, headers, Body(Booking { any_of: body.any_of, value, also, replaces: Some(body.from) }))
+    book(gateway, by, headers, Body(Booking { any_of: body.any_of, value, also, replaces: Some(body.from) }))
         .await
 }
 
 /// Delete those of a booking's keys that still hold its value, as this broker wrote it.
 #[utoipa::path(post, path = "/v1/releases", params(Once), request_body = Held, responses((status = 200, description = "What became of it", body = Answer)))]
-pub async fn release(State(gateway): Shared, headers: HeaderMap, Body(body): Body<Held>) -> Reply<Answer> {
-    let (won, mut call) = (won(body)?, Call::new(&gateway, &headers).await?);
+pub async fn release(
+    State(gateway): Shared,
+    Extension(by): Extension<Grant>,
+    headers: HeaderMap,
+    Body(body): Body<Held>,
+) -> Reply<Answer> {
+    let (won, mut call) = (won(&by, body)?, Call::new(&gateway, &headers).await?);
     let done = call.request().release(&won).await;
     let tell = |was_held, answer: Answer| {
         let message = "Not released: the slot no longer holds that booking. Nothing changed.".into();
@@ -194,19 +211,27 @@ async fn inherited_fate(gateway: &Gateway, ticket: Ticket) -> Fate {
     }
 }
 
-fn won(held: Held) -> Result<Won, Refusal> {
+fn won(by: &Grant, held: Held) -> Result<Won, Refusal> {
     let keys = shapes::keys(&held.keys)?;
-    check_no_markers(&keys)?;
+    check_writable(by, &keys)?;
     Ok(Won { keys, value: held.value.into_value()? })
 }
 
-/// A marker that a token planted or deleted would change what a request key does, long after the token's revocation.
-fn check_no_markers<'a>(keys: impl IntoIterator<Item = &'a Key>) -> Result<(), Refusal> {
-    keys.into_iter().find(|key| client::is_marker(key)).map_or(Ok(()), |key| {
-        Err(Refusal::bad(format!(
-            "nothing changed: {key} is where request keys are kept. Choose another key"
-        )))
-    })
+/// What a token did to a marker, or to a key that says who owns a facility or a run, would long outlast its revocation.
+fn check_writable<'a>(by: &Grant, keys: impl IntoIterator<Item = &'a Key>) -> Result<(), Refusal> {
+    for key in keys {
+        if client::is_marker(key) {
+            return Err(Refusal::bad(format!(
+                "nothing changed: {key} is where request keys are kept. Choose another key"
+            )));
+        }
+        if by.token.scope < Scope::Admin && freight::confers_ownership(key) {
+            let why =
+                format!("{key} says who owns a facility or a run. Edit that, or use a token of scope admin");
+            return Err(Refusal(StatusCode::FORBIDDEN, why));
+        }
+    }
+    Ok(())
 }
 
 /// Who had the keys that were asked for, at the height where the booking found them taken.

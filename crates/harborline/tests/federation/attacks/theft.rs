@@ -431,6 +431,32 @@ fn a_marker_that_a_thief_planted_under_another_sealing_key_disowns_no_appointmen
 }
 
 #[test]
+fn a_token_that_books_cannot_hand_its_brokers_facility_or_run_to_a_rival() {
+    let federation = Federation::start("--peers 1");
+    let (owner, thief) = (&federation.peers[0], federation.token("stolen", "book"));
+    add_facility(owner);
+    federation.out(&format!("trailer put T {DAY} --pallets 4"));
+    for key in ["facility/ord-9".into(), "facility/ord-9/plan".into(), format!("space/{DAY}/t")] {
+        let value = || owner.get(&format!("/v1/keys/{key}"))["value"].clone();
+        let held = json!({"keys": [key], "value": value()});
+        for (request, body) in [
+            ("POST /v1/transactions", json!({"writes": {&key: null}})),
+            ("POST /v1/bookings", json!({"any_of": [[SLOT]], "value": "x", "also": {&key: null}})),
+            ("POST /v1/moves", json!({"from": held, "any_of": [[SLOT]]})),
+            ("POST /v1/releases", held),
+        ] {
+            let answer = thief.ask(request, &[], &body.to_string());
+            assert!(
+                answer.0 == 403 && !value().is_null(),
+                "the name is free for a rival: {request} {answer:?}"
+            );
+        }
+    }
+    add_facility(&thief);
+    appoint(&thief, "L1");
+}
+
+#[test]
 fn a_revoked_token_leaves_no_token_and_no_webhook_behind() {
     let mut federation = Federation::start("--peers 1");
     let (thief, honest) = (federation.token("stolen", "admin"), federation.token("ann", "admin"));
