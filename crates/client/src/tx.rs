@@ -229,6 +229,10 @@ impl Tx {
         }
     }
 
+    pub(crate) fn reader(&self) -> (&Core, Instant) {
+        (&self.0.core, self.0.deadline)
+    }
+
     pub(crate) fn choice_count(&self) -> usize {
         self.0.draft.lock().choices.len()
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use client::{Choice, Tx};
 use proofs::Key;
 use proofs::row::Row;
-use proofs::transaction::NAMES_MAX;
+use proofs::transaction::{NAMES_MAX, TRANSACTION_BYTES_MAX};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -25,6 +25,8 @@ const DOORS_OFFERED_MAX: usize = 8;
 pub const KEYS_OFFERED_MAX: usize = 256;
 /// An answer of "taken" names every cell that it looked at, and a move also names up to a day of old cells.
 const CELLS_READ_MAX: usize = NAMES_MAX - 300;
+/// So many cells are proved in one transaction, however many keys a rival has put beside them in their shard's tree.
+const CELLS_SURE_TO_FIT: usize = 16;
 
 /// What a broker asks for.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -226,6 +228,9 @@ impl Freight {
     /// Gives up an appointment's door. Cancelling a cancelled appointment writes nothing, and is no error.
     ///
     /// `replaces` is its `sequence` when it was read. If it has been moved since, it is not cancelled.
+    ///
+    /// If a rival has made the cells too costly to prove at once, they are given up after the cancellation is saved.
+    /// Should that be cut short, the ending is unknown, and the same call goes on with it.
     pub async fn cancel(
         &self,
         id: &str,
@@ -235,18 +240,23 @@ impl Freight {
         let key = &self.record_key(id)?;
         let body = |tx: Tx| async move {
             let old = self.read_record(&tx, id).await?;
+            let cells = self.own_cells(&tx, &old).await?;
+            let leaves_cells = cells.len() > CELLS_SURE_TO_FIT
+                && tx.holders_bytes(&cells).await? > TRANSACTION_BYTES_MAX * 3 / 4;
+            if !leaves_cells {
+                cells.into_iter().for_each(|cell| tx.delete(cell));
+            }
             if old.record.state == State::Booked {
                 old.check_sequence(replaces)?;
-                self.own_cells(&tx, &old).await?.into_iter().for_each(|cell| tx.delete(cell));
                 tx.delete(keys::day_entry(self.broker_name(), old.day, old.id));
                 let sequence = old.record.sequence.saturating_add(1);
                 tx.put(key.clone(), to_value(&Record { state: State::Cancelled, sequence, ..old.record })?);
             }
-            Ok(vec![()])
+            Ok(vec![leaves_cells])
         };
         let request = (Replaces::sequence(replaces).qualify("cancel"), key.as_str());
         // One that found it cancelled wrote nothing. But a cancellation is final, so the record can bear any out.
-        let saved = self.write(&request, request_key, std::slice::from_ref(key), |(), _| true, body).await?;
+        let saved = self.write(&request, request_key, std::slice::from_ref(key), |_, _| true, body).await?;
         if saved.is_repeat {
             match self.at_least(saved.height.unwrap_or_default()).placed(id).await {
                 Ok((placed, _)) if placed.record.state == State::Cancelled => {}
@@ -258,7 +268,25 @@ impl Freight {
                 }
             }
         }
-        Ok(saved)
+        if saved.value && self.at_least(saved.height.unwrap_or_default()).vacate(id).await.is_err() {
+            let why = "the appointment is cancelled, but some of its door's time may still be held for it";
+            return Err(client::Error::unsettled(why).into());
+        }
+        Ok(saved.with(()))
+    }
+
+    /// Gives up the cells of an appointment that is cancelled, a few at a time.
+    async fn vacate(&self, id: &str) -> Result<(), Error> {
+        let (placed, _) = self.placed(id).await?;
+        for cells in placed.cells().chunks(CELLS_SURE_TO_FIT) {
+            let body = |tx: Tx| async move {
+                let rows = tx.rows(cells).await?.into_iter().flatten();
+                rows.filter(|row| self.holds(row, placed.id)).for_each(|row| tx.delete(row.key));
+                Ok(vec![()])
+            };
+            self.write(&(), None, &[], |(), _| true, body).await?;
+        }
+        Ok(())
     }
 
     async fn read_record(&self, tx: &Tx, id: &str) -> Result<Placed, Error> {

@@ -17,7 +17,7 @@ use crate::name::Name;
 use crate::plan::{Schedule, is_title};
 use crate::time::{Minute, Span};
 use crate::version::version_of;
-use crate::{Closure, Error, Freight, Holding, Hours, Plan, Replaces, Saved, keys};
+use crate::{Closure, Error, Freight, Holding, Hours, Plan, Replaces, Saved, State, keys};
 
 /// A plan keeps every change of a cell's length, and must fit in a value.
 const RECUTS_MAX: usize = 32;
@@ -132,13 +132,11 @@ impl Freight {
             replaces.check(rows[0].as_ref().map(version_of), &format!("facility {id}"))?;
             let old = rows[0].clone().and_then(|row| Published::parse(id, row)).map(|old| old.schedule);
             let new = Schedule::new(old.as_ref().map_or(id, |old| &old.id).clone(), plan.clone())?;
-            let recuts = if let Some(old) = &old {
+            let recuts = old.as_ref().map_or(Ok(Vec::new()), |old| self.recuts(old, &new))?;
+            self.check_cells(&tx, old.as_deref(), &new, !recuts.is_empty()).await?;
+            if let Some(old) = &old {
                 self.check_edit(&tx, old, &new, stranding).await?;
-                self.recuts(old, &new)?
-            } else {
-                self.check_first_plan(&tx, &new).await?;
-                Vec::new()
-            };
+            }
             let (id, Plan { name, time_zone, .. }) = (new.id.to_string(), new.plan.clone());
             tx.put(places[0].clone(), to_value(&StoredPlan { id: id.clone(), plan: new.plan, recuts })?);
             tx.put(places[1].clone(), to_value(&StoredEntry { id: id.clone(), name, time_zone })?);
@@ -171,56 +169,68 @@ impl Freight {
         new: &Schedule,
         stranding: Stranding,
     ) -> Result<(), Error> {
-        let is_recut = old.cell_minutes() != new.cell_minutes();
-        if !is_recut && (stranding == Stranding::Allow || !new.may_narrow(old)) {
+        if stranding == Stranding::Allow || !new.may_narrow(old) {
             return Ok(());
         }
         tx.depend_on(&keys::facility(&old.id));
         let at = At::Exactly(tx.height().expect("the plan has been read"));
-        if is_recut {
-            let (ahead, _) = self.scan(old, self.future(old), at).await?;
-            if ahead.iter().any(|stretch| stretch.id.is_some()) {
-                return Err(Error::Conflict(format!(
-                    "slots of {} minutes cannot replace slots of {} while {} has appointments to come. Either both \
-                     lengths or neither must be a multiple of 15",
-                    new.plan.slot_minutes, old.plan.slot_minutes, old.id
-                )));
-            }
-            return Ok(());
-        }
         let was_allowed = |stretch: &Stretch| old.strands(&stretch.door, stretch.span).is_none();
         let stranded = self.stranded(old, new, at, was_allowed).await?;
         if stranded.is_empty() { Ok(()) } else { Err(Error::Strands(stranded)) }
     }
 
-    /// Appointments outlast a plan that is deleted or spoilt, and cells of another length would not keep rivals from
-    /// their doors. Only their records still say how long their cells are.
-    async fn check_first_plan(&self, tx: &Tx, new: &Schedule) -> Result<(), Error> {
-        tx.depend_on(&keys::facility(&new.id));
+    /// Cells of another length would not keep rivals from the doors of the appointments to come. Those outlast a plan
+    /// that is deleted or spoilt, and only their records say how long their cells are.
+    ///
+    /// A plan that `has_recuts` is checked whenever it gains a door, so doors that it lacks can wait until then.
+    async fn check_cells(
+        &self,
+        tx: &Tx,
+        old: Option<&Schedule>,
+        new: &Schedule,
+        has_recuts: bool,
+    ) -> Result<(), Error> {
+        let is_recut = old.is_none_or(|old| old.cell_minutes() != new.cell_minutes());
+        let had = |door: &Name| old.is_some_and(|old| old.doors.contains(door));
+        if is_recut {
+            tx.depend_on(&keys::facility(&new.id));
+        } else if !has_recuts || new.doors.iter().all(had) {
+            return Ok(());
+        }
+        let counts = |door: &Name| match is_recut {
+            true => !has_recuts || had(door) || new.doors.contains(door),
+            false => !had(door) && new.doors.contains(door),
+        };
         let at = At::Exactly(tx.height().expect("the plan has been read"));
         let finest = Schedule::new(new.id.clone(), Plan { slot_minutes: 5, ..new.plan.clone() })?;
-        let ahead = Span { start: self.now().floor(15), end: Minute::NEVER };
+        let ahead =
+            Span { start: self.now().floor(old.map_or(15, Schedule::cell_minutes)), end: Minute::NEVER };
         let ((stretches, height), mut records) = (self.scan(&finest, ahead, at).await?, BTreeSet::new());
-        for stretch in stretches {
+        for stretch in stretches.iter().filter(|stretch| counts(&stretch.door)) {
             if let Some(id) = stretch.id {
-                records.insert(keys::appointment(&self.holding(&finest, &stretch).await?.holder, id));
+                records.insert(keys::appointment(&self.holding(&finest, stretch).await?.holder, id));
             }
         }
-        let rows = self.rows(&Vec::from_iter(records), height).await?;
-        let is_cut_otherwise =
-            |each: &Placed| each.facility == new.id && each.record.cell_minutes != new.cell_minutes();
-        match rows.iter().flatten().filter_map(Placed::parse).find(is_cut_otherwise) {
-            None => Ok(()),
-            Some(Placed { door, span, .. }) => Err(Error::Conflict(format!(
-                "{} has appointments to come from an earlier plan, as at door {door} at {}. Either both slot lengths \
-                 or neither must be a multiple of 15",
-                new.id,
-                span.start.in_zone(&new.zone)
-            ))),
+        for row in self.rows(&Vec::from_iter(records), height).await?.iter().flatten() {
+            let Some(Placed { record, facility, door, span, .. }) = Placed::parse(row) else { continue };
+            if facility == new.id
+                && record.state == State::Booked
+                && record.cell_minutes != new.cell_minutes()
+            {
+                return Err(Error::Conflict(format!(
+                    "slots of {} minutes cannot replace those of the appointments to come at {}: {} has door {door} at \
+                     {}. Either both lengths or neither must be a multiple of 15",
+                    new.plan.slot_minutes,
+                    new.id,
+                    self.writer_of(row).await?,
+                    span.start.in_zone(&new.zone)
+                )));
+            }
         }
+        Ok(())
     }
 
-    /// What the plan that follows `old` stores as its `recuts`, once no appointment to come stands in the way.
+    /// What the plan that follows `old` stores as its `recuts`.
     fn recuts(&self, old: &Schedule, new: &Schedule) -> Result<Vec<String>, Error> {
         let (mut recuts, now) = (old.recuts.clone(), self.future(old).start);
         if old.cell_minutes() != new.cell_minutes() {

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use fixtures::may_fail;
 use serde_json::{Map, Value, json};
 
 use super::{DAY, always_open, at, plan, wish, with};
@@ -84,7 +83,20 @@ fn a_rival_gets_no_receipt_that_verifies_for_ten_minutes_in_cells_that_the_facil
 }
 
 #[test]
-#[should_panic(expected = "PUT /v1/facilities/F?strand=true")]
+fn an_appointment_at_no_door_holds_up_a_slot_length_only_until_its_door_is_left_out() {
+    let (federation, id) = with_an_appointment();
+    let put = |doors, slot_minutes: u32| with(plan(doors), json!({"slot_minutes": slot_minutes}));
+    let (owner, request) = (&federation.peers[0], "PUT /v1/facilities/F?strand=true");
+    owner.refuses(409, request, put(&["A"], 20), "b1 has door A");
+    owner.expect(200, request, put(&["B"], 30));
+    owner.expect(200, request, put(&["B"], 20));
+    // Cells of five minutes would leave most of the appointment's time to a rival.
+    owner.refuses(409, request, put(&["A", "B"], 20), "b1 has door A");
+    federation.out(&format!("appointment cancel {id} --broker b1"));
+    owner.expect(200, request, put(&["A", "B"], 20));
+}
+
+#[test]
 fn a_rivals_cell_at_no_door_does_not_fix_the_slot_length_for_good() {
     let federation = Federation::start("");
     let [owner, _, rogue, _] = &federation.peers[..] else { panic!() };
@@ -105,26 +117,25 @@ fn forks(name: &str) -> impl Iterator<Item = String> {
 
 #[test]
 fn a_rival_cannot_keep_a_long_appointment_from_being_cancelled() {
-    may_fail("split it", || {
-        const DOOR: &str = "reefer yard, north side, spot 12";
-        let federation = Federation::start("");
-        let [owner, acme, rogue, _] = &federation.peers[..] else { panic!() };
-        owner.expect(200, "PUT /v1/facilities/F", with(always_open("UTC", 30), json!({"doors": [DOOR]})));
-        let id =
-            acme.appoint(with(wish("F", "00:00", 1440, "L1"), json!({"start": format!("{DAY}T00:00:00Z")})));
-        let cells = (0..96).map(|nth| format!("{DAY}T{:02}:{:02}Z {DOOR}", nth / 4, nth % 4 * 15));
-        let names = BTreeSet::from_iter(cells.flat_map(|cell| Vec::from_iter(forks(&cell))));
-        for names in Vec::from_iter(names).chunks(1000) {
-            let writes = Map::from_iter(names.iter().map(|name| (format!("facility/f/{name}"), json!(""))));
-            let put = || rogue.post("/v1/transactions", json!({"writes": writes}));
-            eventually("it is saved", || (put()["result"] == "done").then_some(()));
-        }
-        // Once those are folded into the shard's tree, every proof of the cells must pass all of them.
-        (0..100).for_each(|_| _ = rogue.put(json!({"facility/f/tick": "tock"})));
-        federation.settle();
-        has(
-            &acme.expect(200, &format!("DELETE /v1/appointments/{id}"), Value::Null),
-            json!({"result": "done"}),
-        );
-    });
+    const DOOR: &str = "reefer yard, north side, spot 12";
+    let federation = Federation::start("");
+    let [owner, acme, rogue, _] = &federation.peers[..] else { panic!() };
+    owner.expect(200, "PUT /v1/facilities/F", with(always_open("UTC", 30), json!({"doors": [DOOR]})));
+    let id = acme.appoint(with(wish("F", "00:00", 1440, "L1"), json!({"start": format!("{DAY}T00:00:00Z")})));
+    let cells = (0..96).map(|nth| format!("{DAY}T{:02}:{:02}Z {DOOR}", nth / 4, nth % 4 * 15));
+    let names = BTreeSet::from_iter(cells.flat_map(|cell| Vec::from_iter(forks(&cell))));
+    for names in Vec::from_iter(names).chunks(1000) {
+        let writes = Map::from_iter(names.iter().map(|name| (format!("facility/f/{name}"), json!(""))));
+        let put = || rogue.post("/v1/transactions", json!({"writes": writes}));
+        eventually("it is saved", || (put()["result"] == "done").then_some(()));
+    }
+    // Once those are folded into the shard's tree, every proof of the cells must pass all of them.
+    (0..100).for_each(|_| _ = rogue.put(json!({"facility/f/tick": "tock"})));
+    federation.settle();
+    let cancel = || acme.ask(&format!("DELETE /v1/appointments/{id}"), &[("idempotency-key", "off")], "").1;
+    has(&cancel(), json!({"result": "done"}));
+    has(&cancel(), json!({"result": "done", "repeat": true}));
+    has(&acme.get(&format!("/v1/appointments/{id}")), json!({"state": "cancelled"}));
+    let free = acme.get(&format!("/v1/facilities/F/free?day={DAY}"));
+    assert_eq!(free["free"].as_array().unwrap().len(), 48);
 }

@@ -1,0 +1,13 @@
+# A rival kept an appointment from being cancelled, or a slot length from changing
+
+| how it showed | the cause | the fix | the test |
+| --- | --- | --- | --- |
+| A day-long appointment could not be cancelled: "it is larger than 768 KiB" | A rival wrote a key for each bit of each cell's name, so the proof of who holds the cells did not fit | A cancellation of over 16 cells measures that proof. If it is too large, the record is cancelled first, and the cells are given up 16 at a time. A repeat goes on with that | `a_rival_cannot_keep_a_long_appointment_from_being_cancelled` |
+| One cell at no door, in the year 8999, refused every change between slots of 30 and 20 minutes | Any cell with an id counted as an appointment | Only a booked record counts, at a door of the old plan or the new, and the refusal names it. A door that is added later is checked then | `a_rivals_cell_at_no_door_does_not_fix_the_slot_length_for_good`, `an_appointment_at_no_door_holds_up_a_slot_length_only_until_its_door_is_left_out` |
+
+**Wrong guesses.** To try the whole cancellation first would store "too large" under its request key for good. To refuse what might not fit would refuse every long appointment.
+
+**The cost.** Cancelling over 16 cells takes one more read. A change of slot length that strands is refused for that too.
+
+**What it does not do.** A rival can still make a *move* of such an appointment too large, as it can refuse it by booking the new time. It can then be cancelled, and booked in parts.
+A true appointment holds the slot length until it ends, or until its door is renamed. The owner's day reads the cells at a door that is gone by the new length.
