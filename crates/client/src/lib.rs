@@ -50,6 +50,7 @@ mod registry;
 mod remote;
 mod request;
 mod shard;
+mod sift;
 mod standing;
 mod stored;
 mod submit;

@@ -2,12 +2,13 @@
 
 use std::collections::HashMap;
 
-use client::{At, Height, Watched};
+use client::{Height, Watched};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::load::Load;
 use crate::name::{Id, Name};
+use crate::plan::Schedule;
 use crate::time::{DAY_MINUTES, Span, parse_day};
 use crate::version::version_of;
 use crate::{Error, Facility, Freight, Holding, keys};
@@ -46,12 +47,14 @@ impl Freight {
     /// Who holds the doors of `facility` on `day`, with the loads that this broker may open.
     pub async fn day(&self, facility: &str, day: &str) -> Result<FacilityDay, Error> {
         let date = parse_day(day)?;
-        let (published, height) = self.look_up(facility).await?;
-        let (schedule, is_owner) = (&published.schedule, self.wrote(&published.row));
-        let whole = Span::of_day(date, &schedule.zone);
         // An appointment that crosses midnight is shown whole.
-        let around = Span { start: whole.start.minus(DAY_MINUTES), end: whole.end.plus(DAY_MINUTES) };
-        let (stretches, height) = self.scan(schedule, around, At::Exactly(height)).await?;
+        let around = |schedule: &Schedule| {
+            let whole = Span::of_day(date, &schedule.zone);
+            Span { start: whole.start.minus(DAY_MINUTES), end: whole.end.plus(DAY_MINUTES) }
+        };
+        let (published, stretches, height) = self.survey(facility, |schedule| Ok(around(schedule))).await?;
+        let (schedule, is_owner) = (&published.schedule, self.wrote(&published.row));
+        let (whole, around) = (Span::of_day(date, &schedule.zone), around(schedule));
 
         let (mut holdings, mut places) = (Vec::new(), Vec::new());
         for stretch in stretches.iter().filter(|stretch| stretch.span.overlaps(whole)) {
@@ -98,14 +101,18 @@ impl Freight {
         moving: Option<&str>,
     ) -> Result<FreeDoors, Error> {
         let (date, moving) = (parse_day(day)?, moving.and_then(Id::parse));
-        let (published, height) = self.look_up(facility).await?;
-        let schedule = &published.schedule;
-        let minutes = minutes.unwrap_or(schedule.plan.slot_minutes);
-        schedule.check_length(minutes)?;
-        let (whole, now) = (Span::of_day(date, &schedule.zone), self.now());
-        let reach = Span { end: whole.end.plus(minutes), ..whole };
+        let length = |schedule: &Schedule| minutes.unwrap_or(schedule.plan.slot_minutes);
+        let reach = |schedule: &Schedule| {
+            let whole = Span::of_day(date, &schedule.zone);
+            schedule
+                .check_length(length(schedule))
+                .map(|()| Span { end: whole.end.plus(length(schedule)), ..whole })
+        };
+        let (published, stretches, height) = self.survey(facility, reach).await?;
+        let (schedule, now) = (&published.schedule, self.now());
+        let (whole, minutes) = (Span::of_day(date, &schedule.zone), length(schedule));
         let mut held = HashMap::<_, Vec<_>>::new();
-        for stretch in self.scan(schedule, reach, At::Exactly(height)).await?.0 {
+        for stretch in stretches {
             if moving.is_none() || stretch.id != moving || stretch.holder != self.broker_id() {
                 held.entry(stretch.door.folded().to_owned()).or_default().push(stretch.span);
             }

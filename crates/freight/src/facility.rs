@@ -285,21 +285,20 @@ impl Freight {
 
     /// Every facility, whoever owns it.
     pub async fn facilities(&self) -> Result<Facilities, Error> {
-        let (listing, mut facilities) =
-            (self.client().list(&keys::facilities(), self.floor()).await?, Vec::new());
-        for row in &listing.rows {
-            let Some(StoredEntry { id, name, time_zone }) = from_row(row) else { continue };
-            let Ok(id) = Name::new("facility", &id) else { continue };
-            if keys::facility_entry(&id) == row.key && is_title(&name) && is_title(&time_zone) {
-                facilities.push(FacilityEntry {
-                    id: id.to_string(),
-                    owner: self.writer_of(row).await?,
-                    name,
-                    time_zone,
-                });
-            }
+        let parse = |row: Row| {
+            let StoredEntry { id, name, time_zone } = from_row(&row)?;
+            let id = Name::new("facility", &id).ok()?;
+            let is_sound = keys::facility_entry(&id) == row.key && is_title(&name) && is_title(&time_zone);
+            is_sound.then_some((id, row.writer.broker, name, time_zone))
+        };
+        let (entries, height) =
+            self.client().sift(&keys::facilities(), None, At::AtLeast(self.floor()), parse).await?;
+        let mut facilities = Vec::new();
+        for (id, owner, name, time_zone) in entries {
+            let owner = self.client().broker_name(owner).await?.to_string();
+            facilities.push(FacilityEntry { id: id.to_string(), owner, name, time_zone });
         }
-        Ok(Facilities { height: listing.header.height.0, facilities })
+        Ok(Facilities { height: height.0, facilities })
     }
 
     /// A facility's plan, and the height that it was read at.

@@ -9,6 +9,7 @@ use proofs::{BrokerId, Height};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::facility::Published;
 use crate::name::{Id, Name};
 use crate::plan::Schedule;
 use crate::time::Span;
@@ -75,24 +76,39 @@ impl Freight {
         &self,
         schedule: &Schedule,
         span: Span,
-        mut at: At,
+        at: At,
     ) -> Result<(Vec<Stretch>, Height), Error> {
-        /// A page that reaches far past a quiet facility's day would be wasted.
-        const PAGE_ROWS: usize = 500;
-        let (folder, end) = (keys::facility(&schedule.id), keys::before_cells(&schedule.id, span.end));
-        let (mut after, mut rows) = (keys::before_cells(&schedule.id, span.start), Vec::new());
-        loop {
-            let page = self.client().page(&folder, Some(&after), at, PAGE_ROWS).await?;
-            at = At::Exactly(page.header.height);
-            // Only an id is kept of each value, however much rubbish the folder holds.
-            let slim =
-                |row: Row| Row { value: row.value.as_ref().and_then(Id::held_in).map(Id::to_value), ..row };
-            rows.extend(page.rows.into_iter().filter(|row| row.key < end).map(slim));
-            match page.next.filter(|next| *next < end) {
-                Some(next) => after = next,
-                None => return Ok((stretches(schedule, &rows), page.header.height)),
+        let [start, end] = [span.start, span.end].map(|edge| keys::before_cells(&schedule.id, edge));
+        // Only cells are kept, and only an id of each value, however much rubbish the folder holds.
+        let slim = |row: Row| {
+            keys::parse_cell(&schedule.id, &row.key)?;
+            Some(Row { value: row.value.as_ref().and_then(Id::held_in).map(Id::to_value), ..row })
+        };
+        let (rows, height) =
+            self.client().sift(&keys::facility(&schedule.id), Some((&start, &end)), at, slim).await?;
+        Ok((stretches(schedule, &rows), height))
+    }
+
+    /// A facility's plan, and all that is held within the `span` that follows from it, both of the height returned.
+    pub(crate) async fn survey(
+        &self,
+        facility: &str,
+        span: impl Fn(&Schedule) -> Result<Span, Error>,
+    ) -> Result<(Published, Vec<Stretch>, Height), Error> {
+        const TRIES: usize = 3;
+        let (mut published, mut height) = self.look_up(facility).await?;
+        for _ in 0..TRIES {
+            let schedule = &published.schedule;
+            let (stretches, scanned) = self.scan(schedule, span(schedule)?, At::Exactly(height)).await?;
+            let planned = published.row.position;
+            if scanned > height {
+                (published, height) = self.at_least(scanned).look_up(facility).await?;
+            }
+            if published.row.position == planned {
+                return Ok((published, stretches, scanned));
             }
         }
+        Err(Error::Conflict(format!("the plan of {} keeps changing. Ask again", published.schedule.id)))
     }
 
     /// `stretch` with its holder named, and without its load.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use client::{Choice, Tx};
+use client::{At, Choice, Tx};
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
 use proofs::row::Row;
@@ -349,15 +349,21 @@ impl Freight {
     /// Every run on `day`, whoever owns it.
     pub async fn trailers(&self, day: &str) -> Result<TrailerRuns, Error> {
         let day = parse_day(day)?;
-        let (listing, mut trailers) =
-            (self.client().list(&keys::trailer_runs(day), self.floor()).await?, Vec::new());
-        for row in &listing.rows {
-            if let Some(run) = Run::parse(day, row) {
-                let (trailer, pallets) = (run.trailer.to_string(), run.positions.len() as u16);
-                trailers.push(TrailerEntry { trailer, owner: self.writer_of(row).await?, pallets });
-            }
+        let parse = |row: Row| {
+            Run::parse(day, &row)
+                .map(|run| (run.trailer.to_string(), row.writer.broker, run.positions.len() as u16))
+        };
+        let (runs, height) =
+            self.client().sift(&keys::trailer_runs(day), None, At::AtLeast(self.floor()), parse).await?;
+        let mut trailers = Vec::new();
+        for (trailer, owner, pallets) in runs {
+            trailers.push(TrailerEntry {
+                trailer,
+                owner: self.client().broker_name(owner).await?.to_string(),
+                pallets,
+            });
         }
-        Ok(TrailerRuns { height: listing.header.height.0, trailers })
+        Ok(TrailerRuns { height: height.0, trailers })
     }
 
     /// A run has no time zone, so its day is past only once that day has ended everywhere.

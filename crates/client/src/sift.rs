@@ -1,0 +1,73 @@
+//! Listing a folder that anyone may have filled with rubbish, which can take more memory than there is, and more
+//! blocks than keepers hold one height for.
+
+use std::collections::BTreeMap;
+
+use futures::future::{OptionFuture, join};
+use proofs::read::{ProvenChanges, Watched};
+use proofs::row::Row;
+use proofs::transaction::WINDOW_BLOCKS;
+use proofs::{Folder, Height, Key};
+use protocol::keeper::{Answer, Question, WATCH_PATIENCE};
+
+use crate::ask::Pace;
+use crate::{At, Client, Error, Trouble};
+
+/// A page that reaches far past the keys that are wanted would be wasted.
+const PAGE_ROWS: usize = 500;
+/// A listing goes on at a newer height once its own is this far behind.
+const LAG_BLOCKS_MAX: u64 = WINDOW_BLOCKS / 4;
+
+impl Client {
+    /// What `keep` makes of the rows in `folder`, or of those strictly `between` two keys, in order. They are all of the
+    /// height returned, with none left out. That is higher than `at` asks for only if the listing takes many blocks.
+    pub async fn sift<T>(
+        &self,
+        folder: &Folder,
+        between: Option<(&Key, &Key)>,
+        mut at: At,
+        keep: impl Fn(Row) -> Option<T>,
+    ) -> Result<(Vec<T>, Height), Error> {
+        let is_wanted = |key: &Key| between.is_none_or(|(start, end)| start < key && key < end);
+        let (mut after, mut kept) = (between.map(|(start, _)| start.clone()), BTreeMap::new());
+        let mut take = |row: Row| {
+            let key = row.key.clone();
+            match Some(row).filter(|row| row.value.is_some() && is_wanted(&row.key)).and_then(&keep) {
+                Some(made) => kept.insert(key, made),
+                None => kept.remove(&key),
+            };
+        };
+        let mut pages = 0;
+        let height = loop {
+            let latest = OptionFuture::from((pages > 0).then(|| self.latest()));
+            let (page, _) = join(self.page(folder, after.as_ref(), at, PAGE_ROWS), latest).await;
+            let page = page?;
+            let mut height = page.header.height;
+            page.rows.into_iter().for_each(&mut take);
+            (after, pages) = (page.next.filter(is_wanted), pages + 1);
+            if after.is_none() {
+                break height;
+            }
+            if self.tip().height.since(height) > LAG_BLOCKS_MAX {
+                let changes = self.changes(folder, height).await?;
+                changes.rows().iter().cloned().for_each(&mut take);
+                height = changes.to();
+            }
+            at = At::Exactly(height);
+        };
+        Ok((kept.into_values().collect(), height))
+    }
+
+    /// Every change in `folder` after `from`, up to some height.
+    async fn changes(&self, folder: &Folder, from: Height) -> Result<ProvenChanges, Error> {
+        let (core, watched) = (&self.core, Watched::Folder(folder.clone()));
+        let question = |_| Question::Changes { watched: watched.clone(), from };
+        let check = |answer, table| match answer {
+            Answer::Changes(proof) => Ok(proof.check(table, &watched, from)?),
+            _ => Err(Trouble::OFF_THE_POINT),
+        };
+        let (shard, pace) = (core.shard(&folder.hash()), Pace::Parked(WATCH_PATIENCE));
+        let deadline = core.deadline() + WATCH_PATIENCE;
+        Ok(core.ask_keepers(shard, At::AtLeast(core.height()), pace, deadline, question, check).await?.1)
+    }
+}
