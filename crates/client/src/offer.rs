@@ -3,9 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::row::Row;
 use proofs::transaction::Read;
-use proofs::{Folder, Height, Key, Value};
+use proofs::{Folder, Height, Key, Value, codec};
 
-use crate::{Done, Error, Request, Tx};
+use crate::{At, Done, Error, Evidence, Request, Tx};
 
 /// One way for a transaction to commit. The seats take the first choice whose `takes` are all unchanged.
 #[derive(Clone, Debug)]
@@ -35,6 +35,19 @@ impl Tx {
         self.header().map(|header| header.height)
     }
 
+    /// The most bytes that it takes to prove who holds `keys`, which a transaction must do to write them. Rivals can
+    /// make that large, by writing keys with names close to these.
+    pub async fn holders_bytes(&self, keys: &[Key]) -> Result<usize, Error> {
+        self.fetch(keys.iter()).await?;
+        let ((core, deadline), mut bytes) = (self.reader(), 0);
+        for (shard, places) in core.by_shard(keys) {
+            let keys = Vec::from_iter(places.into_iter().map(|place| keys[place].clone()));
+            let at = At::Exactly(self.height().expect("the keys have been read"));
+            bytes += codec::encode(&core.read_shard(shard, &keys, at, deadline).await?.proof).len();
+        }
+        Ok(bytes)
+    }
+
     /// Makes any write in `folder` a conflict, for a caller that pages through the folder at [`Self::height`].
     pub fn depend_on(&self, folder: &Folder) {
         self.check(Read::Folder(folder.clone()));
@@ -60,16 +73,18 @@ impl Request<'_> {
     /// or a single result if it makes none, and the caller gets the result of the choice that committed.
     ///
     /// A request key that was used for another `request` is refused. `prefetch` is read in the first round trip.
+    /// A result that was stored by a key that has since been revoked is held to `evidence`.
     pub async fn offer<T, F>(
         self,
         request: &(impl BorshSerialize + Sync),
         prefetch: &[Key],
+        evidence: Evidence<'_, T>,
         body: impl FnMut(Tx) -> F,
     ) -> Result<Done<T>, Error>
     where
         T: BorshSerialize + BorshDeserialize,
         F: Future<Output = Result<Vec<T>, Error>>,
     {
-        self.once(&("offer", request), prefetch, body).await
+        self.once(&("offer", request), prefetch, evidence, body).await
     }
 }

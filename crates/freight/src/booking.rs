@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use client::{Choice, Tx};
 use proofs::Key;
-use proofs::transaction::NAMES_MAX;
+use proofs::row::Row;
+use proofs::transaction::{NAMES_MAX, TRANSACTION_BYTES_MAX};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -24,6 +25,8 @@ const DOORS_OFFERED_MAX: usize = 8;
 pub const KEYS_OFFERED_MAX: usize = 256;
 /// An answer of "taken" names every cell that it looked at, and a move also names up to a day of old cells.
 const CELLS_READ_MAX: usize = NAMES_MAX - 300;
+/// So many cells are proved in one transaction, however many keys a rival has put beside them in their shard's tree.
+const CELLS_SURE_TO_FIT: usize = 16;
 
 /// What a broker asks for.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -101,6 +104,12 @@ fn parse_door(door: Option<&str>) -> Result<Option<Name>, Error> {
     door.map(|door| Name::new("door", door)).transpose()
 }
 
+/// Whether a transaction's `writes` made the appointment that `result` tells of, at `start`.
+fn is_placed(result: &Result<Record, Taken>, start: Minute, writes: &[Row]) -> bool {
+    let Ok(record) = result else { return true };
+    Placed::new(record.clone()).is_some_and(|placed| placed.span.start == start && placed.is_held_by(writes))
+}
+
 impl<'a> Candidates<'a> {
     fn new(schedule: &'a Schedule, wish: &Wish, now: Minute) -> Result<Self, Error> {
         let mut doors = match &wish.door {
@@ -161,7 +170,8 @@ impl Freight {
             }
             Self::settle(offered, request_key)
         };
-        let saved = self.write(&("book", request), request_key, &prefetch, body).await?;
+        let is_booked = |result: &_, writes: &[Row]| is_placed(result, start, writes);
+        let saved = self.write(&("book", request), request_key, &prefetch, is_booked, body).await?;
         let record = saved.value.clone().map_err(Error::Taken)?;
         Ok(saved.with(record.show(Some(load.clone()))))
     }
@@ -196,8 +206,9 @@ impl Freight {
             candidates.doors.sort_by_key(|door| **door != old.door);
             Self::settle(self.offer_doors(&tx, &candidates, old.id, Some(&old)).await, request_key)
         };
-        let saved =
-            self.write(&("move", key.as_str(), to), request_key, std::slice::from_ref(&key), body).await?;
+        let (request, is_moved) =
+            (("move", key.as_str(), to), |result: &_, writes: &[Row]| is_placed(result, start, writes));
+        let saved = self.write(&request, request_key, std::slice::from_ref(&key), is_moved, body).await?;
         let record = saved.value.clone().map_err(Error::Taken)?;
         let Appointment { load, details, .. } = match before {
             Some(before) => before,
@@ -217,6 +228,9 @@ impl Freight {
     /// Gives up an appointment's door. Cancelling a cancelled appointment writes nothing, and is no error.
     ///
     /// `replaces` is its `sequence` when it was read. If it has been moved since, it is not cancelled.
+    ///
+    /// If a rival has made the cells too costly to prove at once, they are given up after the cancellation is saved.
+    /// Should that be cut short, the ending is unknown, and the same call goes on with it.
     pub async fn cancel(
         &self,
         id: &str,
@@ -226,17 +240,53 @@ impl Freight {
         let key = &self.record_key(id)?;
         let body = |tx: Tx| async move {
             let old = self.read_record(&tx, id).await?;
+            let cells = self.own_cells(&tx, &old).await?;
+            let leaves_cells = cells.len() > CELLS_SURE_TO_FIT
+                && tx.holders_bytes(&cells).await? > TRANSACTION_BYTES_MAX * 3 / 4;
+            if !leaves_cells {
+                cells.into_iter().for_each(|cell| tx.delete(cell));
+            }
             if old.record.state == State::Booked {
                 old.check_sequence(replaces)?;
-                self.own_cells(&tx, &old).await?.into_iter().for_each(|cell| tx.delete(cell));
                 tx.delete(keys::day_entry(self.broker_name(), old.day, old.id));
                 let sequence = old.record.sequence.saturating_add(1);
                 tx.put(key.clone(), to_value(&Record { state: State::Cancelled, sequence, ..old.record })?);
             }
-            Ok(vec![()])
+            Ok(vec![leaves_cells])
         };
         let request = (Replaces::sequence(replaces).qualify("cancel"), key.as_str());
-        self.write(&request, request_key, std::slice::from_ref(key), body).await
+        // One that found it cancelled wrote nothing. But a cancellation is final, so the record can bear any out.
+        let saved = self.write(&request, request_key, std::slice::from_ref(key), |_, _| true, body).await?;
+        if saved.is_repeat {
+            match self.at_least(saved.height.unwrap_or_default()).placed(id).await {
+                Ok((placed, _)) if placed.record.state == State::Cancelled => {}
+                Err(trouble @ Error::Client(_)) => return Err(trouble.under_key(request_key)),
+                _ => {
+                    return Err(
+                        client::Error::KeyReused { key: request_key.unwrap_or_default().into() }.into()
+                    );
+                }
+            }
+        }
+        if saved.value && self.at_least(saved.height.unwrap_or_default()).vacate(id).await.is_err() {
+            let why = "the appointment is cancelled, but some of its door's time may still be held for it";
+            return Err(client::Error::unsettled(why).into());
+        }
+        Ok(saved.with(()))
+    }
+
+    /// Gives up the cells of an appointment that is cancelled, a few at a time.
+    async fn vacate(&self, id: &str) -> Result<(), Error> {
+        let (placed, _) = self.placed(id).await?;
+        for cells in placed.cells().chunks(CELLS_SURE_TO_FIT) {
+            let body = |tx: Tx| async move {
+                let rows = tx.rows(cells).await?.into_iter().flatten();
+                rows.filter(|row| self.holds(row, placed.id)).for_each(|row| tx.delete(row.key));
+                Ok(vec![()])
+            };
+            self.write(&(), None, &[], |(), _| true, body).await?;
+        }
+        Ok(())
     }
 
     async fn read_record(&self, tx: &Tx, id: &str) -> Result<Placed, Error> {

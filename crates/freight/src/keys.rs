@@ -6,6 +6,7 @@
 use jiff::civil::Date;
 use proofs::{Folder, Key};
 
+use crate::Error;
 use crate::name::{Id, Name};
 use crate::time::Minute;
 
@@ -37,6 +38,11 @@ pub fn plan(facility: &Name) -> Key {
     key(format!("facility/{}/plan", facility.folded()))
 }
 
+/// Where the plan of the facility `id` lies.
+pub fn plan_key(id: &str) -> Result<Key, Error> {
+    Ok(plan(&Name::new("facility", id)?))
+}
+
 pub fn cell(facility: &Name, door: &Name, start: Minute) -> Key {
     key(format!("{} {}", before_cells(facility, start), door.folded()))
 }
@@ -65,6 +71,14 @@ pub fn pallet(run: &Key, position: u16) -> Key {
     key(format!("{run}/{position:04}"))
 }
 
+/// Whether `key` may be one whose holder owns a facility or a run. Whoever takes it next reads the loads booked there.
+pub fn confers_ownership(key: &Key) -> bool {
+    matches!(
+        Vec::from_iter(key.as_str().split('/'))[..],
+        ["facility", _] | ["facility", _, "plan"] | ["space", _, _]
+    )
+}
+
 /// The rest lie in a broker's own namespace, where no rival can write.
 pub fn appointments(broker: &str) -> Folder {
     folder(format!("@{broker}/.freight/appointments/"))
@@ -80,6 +94,13 @@ pub fn day(broker: &str, day: Date) -> Folder {
 
 pub fn day_entry(broker: &str, on: Date, id: Id) -> Key {
     key(format!("{}{id}", day(broker, on)))
+}
+
+/// Whether `key` lies where some broker keeps its appointments' records, or their copies.
+pub fn is_record(key: &Key) -> bool {
+    let own = &key.as_str()[key.namespace().len()..];
+    key.namespace().starts_with('@')
+        && ["/.freight/appointments/", "/.freight/days/"].iter().any(|folder| own.starts_with(folder))
 }
 
 pub fn load(broker: &str, id: Id) -> Key {

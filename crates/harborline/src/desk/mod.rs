@@ -22,6 +22,7 @@ pub use self::remote::{IN_URL, Remote, Whose};
 use self::remote::{Unsettled, under_key};
 use crate::gateway::history::{History, Written};
 use crate::gateway::shapes::{self, Answer, Changes, Displaced, Ending, Listing, Problem, Reading};
+use crate::terminal::printable;
 
 #[derive(Debug, clap::Args)]
 pub struct How {
@@ -134,7 +135,7 @@ impl How {
     }
 
     fn show(&self, json: &impl Serialize, words: String) -> Result<ExitCode> {
-        writeln!(stdout(), "{}", if self.json { serde_json::to_string(json)? } else { words })?;
+        writeln!(stdout(), "{}", printable(&if self.json { serde_json::to_string(json)? } else { words }))?;
         Ok(ExitCode::SUCCESS)
     }
 
@@ -205,13 +206,18 @@ fn list(gateway: &Remote, folder: &Folder, how: &How) -> Result<ExitCode> {
     how.show(&all, format!("{rows}{} in all (proved complete at height {height}). {covers}", all.rows.len()))
 }
 
-fn history(gateway: &Remote, key: &Key, how: &How) -> Result<ExitCode> {
+fn whole_history(gateway: &Remote, key: &Key) -> Result<History> {
     let path = format!("/v1/history/{key}");
     let mut all: History = gateway.get(&path, &[])?;
     while let Some(after) = all.next {
         let page: History = gateway.get(&path, &[("after", Some(after.to_string()))])?;
         all = History { writes: all.writes.into_iter().chain(page.writes).collect(), ..page };
     }
+    Ok(all)
+}
+
+fn history(gateway: &Remote, key: &Key, how: &How) -> Result<ExitCode> {
+    let all = whole_history(gateway, key)?;
     let mut words =
         String::from(if all.imported { "It had a value when the federation was founded.\n" } else { "" });
     for Written { height, time, writer, value, .. } in &all.writes {

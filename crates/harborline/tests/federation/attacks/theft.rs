@@ -312,7 +312,6 @@ fn a_rekey_to_another_brokers_root_key_does_not_give_that_broker_the_sealing_key
 }
 
 #[test]
-#[should_panic(expected = "it was booked again")]
 fn a_stolen_peer_cannot_make_a_request_key_book_again_after_its_revocation() {
     let federation = Federation::start("--peers 1");
     let wish = json!({"any_of": [[SLOT]], "value": "L1"}).to_string();
@@ -329,6 +328,132 @@ fn a_stolen_peer_cannot_make_a_request_key_book_again_after_its_revocation() {
     federation.out("revoke b0-writer");
     federation.settle();
     assert_eq!(book()["height"], first["height"], "it was booked again");
+}
+
+/// With b0's stolen key, writes `value` where `request_key` keeps its marker.
+fn tamper(federation: &Federation, request_key: &str, value: Option<Vec<u8>>) {
+    let digest = Hash::of("request key", request_key).to_string();
+    let marker = format!("@b0/.requests/{}/{}", &digest[..2], &digest[2..32]).parse().unwrap();
+    let writes = [(marker, value.map(|bytes| proofs::Value::new(bytes).unwrap()))];
+    Runtime::new().unwrap().block_on(async {
+        connect(federation).broker(writer(federation, 0)).request().put(&writes).await.unwrap();
+    });
+}
+
+/// What the marker of `request` holds if its result is `result`.
+fn marker_of(request: &impl borsh::BorshSerialize, result: &[u8]) -> Vec<u8> {
+    [&Hash::of("request", request).0[..16], result].concat()
+}
+
+#[test]
+fn a_marker_that_a_thief_overwrote_or_planted_gives_no_wrong_answer_after_its_revocation() {
+    let federation = Federation::start("--peers 1");
+    let book = |key: &str| {
+        let wish = json!({"any_of": [[format!("dock/D/{key}")]], "value": "L1"}).to_string();
+        federation.peers[0].ask("POST /v1/bookings", &[("idempotency-key", key)], &wish)
+    };
+    let booking = |key| {
+        client::Booking::new(vec![vec![format!("dock/D/{key}").parse().unwrap()]], "L1".parse().unwrap())
+    };
+    let first = book("overwritten").1;
+    tamper(&federation, "overwritten", Some(b"rubbish".into()));
+    tamper(&federation, "planted", Some(marker_of(&("book", booking("planted")), &[0; 9])));
+    tamper(&federation, "planted body", Some(marker_of(&"transact", &[1])));
+    tamper(&federation, "only deleted", None);
+    let before_the_theft = Runtime::new().unwrap().block_on(async {
+        let program = connect(&federation).broker(writer(&federation, 0));
+        program.request().key("honest").book(&booking("honest")).await.unwrap().position.unwrap().height
+    });
+    federation.out("revoke b0-writer");
+    federation.settle();
+
+    has(&book("overwritten").1, json!({"result": "booked", "height": first["height"]}));
+    has(&book("honest").1, json!({"result": "booked", "height": before_the_theft.0}));
+    has(&book("only deleted").1, json!({"result": "booked", "repeat": false}));
+    has(&book("only deleted").1, json!({"result": "booked", "repeat": true}));
+    assert_eq!(book("planted").0, 409, "it is told of a booking that was never made");
+    let done = Runtime::new().unwrap().block_on(async {
+        let peer = connect(&federation).broker(SecretKey::from_seed(federation.peers[0].secret("identity")));
+        peer.request().key("planted body").transact(async |_| Ok(true)).await
+    });
+    assert!(matches!(done, Err(client::Error::Unsettled { .. })), "{done:?}");
+}
+
+#[test]
+fn a_marker_that_a_thief_planted_tells_of_no_appointment_after_its_revocation() {
+    let federation = Federation::start("--peers 1");
+    let acme = &federation.peers[0];
+    add_facility(acme);
+    let sealed = |text: &str| Hash::of("sealed digest", &(acme.secret("sealing"), text));
+    let plant = |key: &str, request: String, result: Value| {
+        let result = proofs::codec::encode(&result.to_string());
+        let marker = marker_of(&("offer", sealed(&request)), &result);
+        tamper(&federation, &sealed(key).to_string(), Some(marker));
+    };
+    let wish = freight::AppointmentRequest::new("ORD-9", &format!("{DAY}T09:00:00Z"), 30, "L2");
+    let id = appoint(acme, "L1")["appointment"]["id"].as_str().unwrap().to_owned();
+    let place = format!("@b0/.freight/appointments/{id}");
+    let record = acme.get(&format!("/v1/keys/{place}"))["value"].as_str().unwrap().replace("T08:", "T09:");
+    let record: Value = serde_json::from_str(&record).unwrap();
+    plant("book", serde_json::to_string(&("book", &wish)).unwrap(), json!({"Ok": record}));
+    plant("cancel", json!(["cancel", place]).to_string(), json!(false));
+    federation.out("revoke b0-writer");
+    federation.settle();
+
+    let ask =
+        |request: &str, key, body: Value| acme.ask(request, &[("idempotency-key", key)], &body.to_string());
+    let answers = [
+        ask("POST /v1/appointments", "book", json!(wish)),
+        ask(&format!("DELETE /v1/appointments/{id}"), "cancel", Value::Null),
+    ];
+    assert!(answers.iter().all(|(status, _)| *status == 409), "neither was ever done: {answers:?}");
+}
+
+#[test]
+fn a_marker_that_a_thief_planted_under_another_sealing_key_disowns_no_appointment() {
+    let federation = Federation::start("--peers 1");
+    let acme = &federation.peers[0];
+    add_facility(acme);
+    let rekey = |new: &str, signer: &str| {
+        federation.out(&format!("keygen {new} --name b0"));
+        federation.out(&format!("rekey {new} {signer}"));
+    };
+    let wish = json!({"facility": "ORD-9", "start": format!("{DAY}T08:00:00Z"), "minutes": 30, "load": "L1"});
+    let book = || acme.ask("POST /v1/appointments", &[("idempotency-key", "in")], &wish.to_string()).1;
+    rekey("second.root", "--broker b0");
+    has(&book(), json!({"result": "booked"}));
+    let first_name = Hash::of("sealed digest", &(acme.secret("sealing"), "in")).to_string();
+    tamper(&federation, &first_name, Some(b"rubbish".into()));
+    federation.out("revoke b0-writer --root second.root");
+    rekey("third.root", "--root second.root");
+    let again = book();
+    assert!(again["result"] == "booked" || again["result"] == "unknown", "it was saved: {again}");
+}
+
+#[test]
+fn a_token_that_books_cannot_hand_its_brokers_facility_or_run_to_a_rival() {
+    let federation = Federation::start("--peers 1");
+    let (owner, thief) = (&federation.peers[0], federation.token("stolen", "book"));
+    add_facility(owner);
+    federation.out(&format!("trailer put T {DAY} --pallets 4"));
+    for key in ["facility/ord-9".into(), "facility/ord-9/plan".into(), format!("space/{DAY}/t")] {
+        let value = || owner.get(&format!("/v1/keys/{key}"))["value"].clone();
+        let held = json!({"keys": [key], "value": value()});
+        for (request, body) in [
+            ("POST /v1/transactions", json!({"writes": {&key: null}})),
+            ("POST /v1/bookings", json!({"any_of": [[SLOT]], "value": "x", "also": {&key: null}})),
+            ("POST /v1/moves", json!({"from": held, "any_of": [[SLOT]]})),
+            ("POST /v1/releases", held),
+        ] {
+            let answer = thief.ask(request, &[], &body.to_string());
+            assert!(
+                answer.0 == 403 && !value().is_null(),
+                "the name is free for a rival: {request} {answer:?}"
+            );
+        }
+    }
+    add_facility(&thief);
+    appoint(&thief, "L1");
 }
 
 #[test]
@@ -371,15 +496,31 @@ fn another_user_who_listens_on_a_stopped_peers_port_is_not_given_its_token() {
 }
 
 #[test]
-#[should_panic(expected = "it prints controls")]
 fn a_rivals_key_cannot_command_a_terminal() {
     let federation = Federation::start("--peers 2");
     // These are CSI and OSC, as single characters.
     let key = "dock/D/day/\u{9b}2J\u{9d}0;title\u{9c}";
     federation.peers[1].ask("POST /v1/transactions", &[], &json!({"writes": {key: "x"}}).to_string());
     federation.peers[0].put(json!({"dock/D/day/0900": "y"}));
-    let listed = federation.out("list dock/D/day/");
-    assert!(!listed.chars().any(|each| each.is_control() && each != '\n'), "it prints controls: {listed:?}");
+    federation.peers[1].put(json!({"dock/D/day/1000": "\u{9b}2J\u{202e}"}));
+    fs::write(federation.path("day.csv"), format!("key,value\n{key},L1\n")).unwrap();
+    let commands = [
+        "list dock/D/day/".into(),
+        "list dock/D/day/ --json".into(),
+        "history dock/D/day/1000 --json".into(),
+        format!("book {key} L1"),
+        "book-csv day.csv".into(),
+        "book-csv day.csv --json".into(),
+        format!("receipt {key} theirs"),
+        "verify theirs --genesis genesis".into(),
+    ];
+    for words in commands {
+        let ran = federation.run(&words);
+        let shown = ran.out + &ran.errors;
+        let commands = |each: char| each.is_control() && each != '\n' || each == '\u{202e}';
+        assert!(!shown.contains(commands), "it prints controls: {words:?}: {shown:?}");
+    }
+    assert_eq!(federation.run("list dock/D/day/ --json").json(0)["rows"][2]["key"], key);
 }
 
 /// The code holds the broker's keys for sealed loads and for landmarks, even once it has been used.

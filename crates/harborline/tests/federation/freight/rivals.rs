@@ -2,14 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use fixtures::may_fail;
 use serde_json::{Map, Value, json};
 
-use super::{DAY, always_open, plan, wish, with};
-use crate::harness::{Federation, eventually, has};
+use super::{DAY, always_open, at, plan, wish, with};
+use crate::harness::{Federation, Ran, eventually, has};
 
 #[test]
-#[should_panic(expected = "the forgery passes")]
 fn a_rival_gets_no_receipt_that_verifies_for_a_door_that_another_broker_holds() {
     let federation = Federation::start("");
     let [owner, acme, rogue, _] = &federation.peers[..] else { panic!() };
@@ -29,8 +27,76 @@ fn a_rival_gets_no_receipt_that_verifies_for_a_door_that_another_broker_holds() 
     assert_ne!(verified.code, Some(0), "the forgery passes: {}", verified.out);
 }
 
+/// Has b2 write the record of an appointment at door A of F, with these cells, and returns what `verify` says of it.
+fn forge(federation: &Federation, id: char, change: Value, cells: &[&str]) -> Ran {
+    let (id, start) = (id.to_string().repeat(20), format!("{DAY}T14:00:00Z"));
+    let record = json!({
+        "id": id, "facility": "F", "door": "A", "start": start, "minutes": 15, "cell_minutes": 15,
+        "state": "booked", "sequence": 0,
+    });
+    let place = format!("@b2/.freight/appointments/{id}");
+    let cells = cells.iter().map(|cell| (format!("facility/f/{DAY}T{cell}"), json!(id)));
+    let record = (place.clone(), json!(with(record, change).to_string()));
+    federation.peers[2].put(Map::from_iter(cells.chain([record])).into());
+    federation.out(&format!("receipt {place} {id} --broker b2"));
+    federation.run(&format!("verify {id} --genesis genesis"))
+}
+
+/// A federation in which b1 has door A of F for half an hour from 14:00 UTC, and that appointment's id.
+fn with_an_appointment() -> (Federation, String) {
+    let federation = Federation::start("");
+    federation.peers[0].expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+    let id = federation.peers[1].appoint(wish("F", "08:00", 30, "L1"));
+    (federation, id)
+}
+
 #[test]
-#[should_panic(expected = "PUT /v1/facilities/F?strand=true")]
+fn a_receipt_says_which_door_and_time_it_proves_and_fails_unless_it_has_all_of_their_cells() {
+    let (federation, id) = with_an_appointment();
+    for (fake, change, cells) in [
+        ('1', json!({"start": format!("{DAY}T14:05:00Z")}), &["14:05Z a"][..]),
+        ('2', json!({"minutes": 0}), &[]),
+        ('3', json!({"door": "A\u{200b}"}), &["14:00Z a\u{200b}"]),
+        ('4', json!({"start": format!("{DAY}T14:15:00Z"), "minutes": 30}), &["14:30Z a"]),
+    ] {
+        let verified = forge(&federation, fake, change, cells);
+        assert_eq!(verified.code, Some(1), "the forgery passes: {}", verified.out);
+    }
+    let verify = |file: &str| {
+        federation.out(&format!("appointment receipt {id} {file} --broker b1"));
+        federation.run(&format!("verify {file} --genesis genesis"))
+    };
+    verify("booked").says(0, &format!(r#"b1 held door "A" at "F" from {} for 30 minutes"#, at("08:00")));
+    federation.out(&format!("appointment move {id} {} --minutes 60 --broker b1", at("07:30")));
+    verify("moved").says(0, "for 60 minutes");
+    federation.out(&format!("appointment cancel {id} --broker b1"));
+    assert!(verify("cancelled").out.contains("Verified") && !verify("again").out.contains("held door"));
+}
+
+#[test]
+#[should_panic(expected = "the forgery passes")]
+fn a_rival_gets_no_receipt_that_verifies_for_ten_minutes_in_cells_that_the_facility_does_not_use() {
+    let (federation, _) = with_an_appointment();
+    let change = json!({"start": format!("{DAY}T14:05:00Z"), "minutes": 10, "cell_minutes": 5});
+    let verified = forge(&federation, '1', change, &["14:05Z a", "14:10Z a"]);
+    assert_ne!(verified.code, Some(0), "the forgery passes: {}", verified.out);
+}
+
+#[test]
+fn an_appointment_at_no_door_holds_up_a_slot_length_only_until_its_door_is_left_out() {
+    let (federation, id) = with_an_appointment();
+    let put = |doors, slot_minutes: u32| with(plan(doors), json!({"slot_minutes": slot_minutes}));
+    let (owner, request) = (&federation.peers[0], "PUT /v1/facilities/F?strand=true");
+    owner.refuses(409, request, put(&["A"], 20), "b1 has door A");
+    owner.expect(200, request, put(&["B"], 30));
+    owner.expect(200, request, put(&["B"], 20));
+    // Cells of five minutes would leave most of the appointment's time to a rival.
+    owner.refuses(409, request, put(&["A", "B"], 20), "b1 has door A");
+    federation.out(&format!("appointment cancel {id} --broker b1"));
+    owner.expect(200, request, put(&["A", "B"], 20));
+}
+
+#[test]
 fn a_rivals_cell_at_no_door_does_not_fix_the_slot_length_for_good() {
     let federation = Federation::start("");
     let [owner, _, rogue, _] = &federation.peers[..] else { panic!() };
@@ -51,26 +117,25 @@ fn forks(name: &str) -> impl Iterator<Item = String> {
 
 #[test]
 fn a_rival_cannot_keep_a_long_appointment_from_being_cancelled() {
-    may_fail("split it", || {
-        const DOOR: &str = "reefer yard, north side, spot 12";
-        let federation = Federation::start("");
-        let [owner, acme, rogue, _] = &federation.peers[..] else { panic!() };
-        owner.expect(200, "PUT /v1/facilities/F", with(always_open("UTC", 30), json!({"doors": [DOOR]})));
-        let id =
-            acme.appoint(with(wish("F", "00:00", 1440, "L1"), json!({"start": format!("{DAY}T00:00:00Z")})));
-        let cells = (0..96).map(|nth| format!("{DAY}T{:02}:{:02}Z {DOOR}", nth / 4, nth % 4 * 15));
-        let names = BTreeSet::from_iter(cells.flat_map(|cell| Vec::from_iter(forks(&cell))));
-        for names in Vec::from_iter(names).chunks(1000) {
-            let writes = Map::from_iter(names.iter().map(|name| (format!("facility/f/{name}"), json!(""))));
-            let put = || rogue.post("/v1/transactions", json!({"writes": writes}));
-            eventually("it is saved", || (put()["result"] == "done").then_some(()));
-        }
-        // Once those are folded into the shard's tree, every proof of the cells must pass all of them.
-        (0..100).for_each(|_| _ = rogue.put(json!({"facility/f/tick": "tock"})));
-        federation.settle();
-        has(
-            &acme.expect(200, &format!("DELETE /v1/appointments/{id}"), Value::Null),
-            json!({"result": "done"}),
-        );
-    });
+    const DOOR: &str = "reefer yard, north side, spot 12";
+    let federation = Federation::start("");
+    let [owner, acme, rogue, _] = &federation.peers[..] else { panic!() };
+    owner.expect(200, "PUT /v1/facilities/F", with(always_open("UTC", 30), json!({"doors": [DOOR]})));
+    let id = acme.appoint(with(wish("F", "00:00", 1440, "L1"), json!({"start": format!("{DAY}T00:00:00Z")})));
+    let cells = (0..96).map(|nth| format!("{DAY}T{:02}:{:02}Z {DOOR}", nth / 4, nth % 4 * 15));
+    let names = BTreeSet::from_iter(cells.flat_map(|cell| Vec::from_iter(forks(&cell))));
+    for names in Vec::from_iter(names).chunks(1000) {
+        let writes = Map::from_iter(names.iter().map(|name| (format!("facility/f/{name}"), json!(""))));
+        let put = || rogue.post("/v1/transactions", json!({"writes": writes}));
+        eventually("it is saved", || (put()["result"] == "done").then_some(()));
+    }
+    // Once those are folded into the shard's tree, every proof of the cells must pass all of them.
+    (0..100).for_each(|_| _ = rogue.put(json!({"facility/f/tick": "tock"})));
+    federation.settle();
+    let cancel = || acme.ask(&format!("DELETE /v1/appointments/{id}"), &[("idempotency-key", "off")], "").1;
+    has(&cancel(), json!({"result": "done"}));
+    has(&cancel(), json!({"result": "done", "repeat": true}));
+    has(&acme.get(&format!("/v1/appointments/{id}")), json!({"state": "cancelled"}));
+    let free = acme.get(&format!("/v1/facilities/F/free?day={DAY}"));
+    assert_eq!(free["free"].as_array().unwrap().len(), 48);
 }
