@@ -7,6 +7,7 @@ import signal
 import subprocess
 import sys
 import threading
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -49,7 +50,6 @@ def test_the_types_are_complete_and_match_the_rust(tmp_path):
         subprocess.run([sys.executable, "-m", *check.split()], cwd=tmp_path, check=True)
 
 
-@pytest.mark.xfail(strict=False, reason="it depends on timing")
 def test_a_fork_does_not_keep_the_gateways_header_file_locked(federation, dock):
     script = f"""if True:
         import fcntl, harborline, os, signal, threading, time
@@ -81,6 +81,14 @@ def test_a_fork_does_not_keep_the_gateways_header_file_locked(federation, dock):
         os._exit(0)
     """
     assert subprocess.check_output([sys.executable, "-c", script], cwd=federation.folder, text=True, timeout=200) == ""
+
+
+def test_a_damaged_header_file_is_made_again_and_no_height_goes_back(federation, brokers, tmp_path):
+    peer, file, shown = federation.folder / "p3", tmp_path / "header", brokers[3].height()
+    secret = bytes.fromhex(tomllib.loads((peer / "secrets.toml").read_text())["identity"])
+    file.write_bytes(b"torn" * 3000)
+    assert harborline.Broker((peer / "genesis").read_bytes(), secret, header_file=file).height() > shown
+    assert not file.read_bytes().startswith(b"torn")
 
 
 @contextmanager

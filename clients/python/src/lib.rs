@@ -53,6 +53,7 @@ struct Watch {
 impl Connection {
     #[new]
     fn new(
+        py: Python,
         genesis: &[u8],
         secret: [u8; 32],
         contacts: Vec<String>,
@@ -64,16 +65,17 @@ impl Connection {
             let (leaf, block) = codec::decode(bytes).map_err(invalid)?;
             CertifiedHeader::vouched(leaf, block).map_err(invalid)
         };
+        let key = SecretKey::from_seed(secret);
         let config = Config {
             contacts: contacts.iter().map(|text| text.parse().map_err(invalid)).collect::<PyResult<_>>()?,
             pin: pin.map(vouched).transpose()?,
             header_file,
             patience,
+            reader: Some(key.clone()),
             ..Config::new(Genesis::from_front(&mut { genesis }).map_err(invalid)?.into())
         };
         let waiter = Waiter::for_this_process()?;
-        let client = waiter.inside(|| Client::connect(config)).map_err(errors::raise)?;
-        let key = SecretKey::from_seed(secret);
+        let client = waiter.call(py, Client::connect_mending(config))?;
         Ok(Self { waiter, broker: client.broker(key.clone()), key })
     }
 

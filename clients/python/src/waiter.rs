@@ -33,11 +33,6 @@ impl Waiter {
         Ok(*last.insert(Self { runtime: Box::leak(Box::new(runtime)), process }))
     }
 
-    pub fn inside<T>(self, start: impl FnOnce() -> T) -> T {
-        let _inside = self.runtime.enter();
-        start()
-    }
-
     pub fn wait<T: Send>(self, py: Python, work: impl Future<Output = T> + Send) -> PyResult<T> {
         if self.process != process::id() {
             return Err(PyRuntimeError::new_err("this connection was made before a fork: connect again"));

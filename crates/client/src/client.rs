@@ -32,6 +32,7 @@ use crate::{Error, Inbox, Transport};
 pub struct Config {
     pub genesis: Arc<Genesis>,
     /// Where the certified header is kept. Without a file, a restarted client begins again from genesis.
+    /// Programs that share one also keep spares beside it, whose names end with a number.
     pub header_file: Option<PathBuf>,
     /// How long an operation goes on trying. A transaction that was sent late gets a quarter as long again.
     pub patience: Duration,

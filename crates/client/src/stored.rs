@@ -1,127 +1,215 @@
 //! The certified header on disk. Nothing is reported at a height until the file holds at least that height.
 //!
 //! The file has two slots, and a write fills one and then the other. So neither a torn write nor damage to a slot
-//! loses what was reported, and two syncs a block serve every caller. Several processes may share the file.
+//! loses what was reported, and two syncs a block serve every caller.
+//!
+//! Several processes may share the file, and any of them may be paused with its lock. So none waits for another: one that
+//! finds the file locked writes a spare beside it, and a client starts from the highest header in any of them.
 
-use std::fs::File;
-use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::fs::{File, TryLockError};
+use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use parking_lot::Mutex;
 use proofs::{CertifiedHeader, FederationId, Genesis, Hash, Height, SealedHeader, codec};
 use tokio::sync::Notify;
+use tokio::time::timeout;
 
-use crate::Error;
 use crate::client::{Core, until};
+use crate::{Client, Config, Error};
 
 /// A header, its frontier and a descendant's proof come to about 5 KiB at most.
 const SLOT_BYTES: u64 = 8 << 10;
+const SPARES: usize = 7;
+const LOCK_GAP: Duration = Duration::from_millis(5);
+/// How often a lock is tried before its file is read without it, and how often all are before a write fails.
+const READ_TRIES: usize = 40;
+const WRITE_TRIES: usize = 1000;
+/// Neither slot is sound.
+const DAMAGED: ErrorKind = ErrorKind::InvalidData;
+
+type Slots = [Option<CertifiedHeader>; 2];
 
 pub struct Stored {
     path: PathBuf,
-    federation: FederationId,
+    genesis: Arc<Genesis>,
     /// The last height that a write was tried for, and how that went.
     tried: Mutex<(Height, Result<(), Error>)>,
     changed: Notify,
 }
 
 impl Stored {
-    pub fn open(path: PathBuf, genesis: &Genesis) -> Result<(Self, Option<CertifiedHeader>), Error> {
-        let federation = genesis.id();
-        let newest = create(&path).and_then(|mut file| {
-            leave_predecessor(&mut file, genesis)?;
-            let newest = newest(&read_slots(&mut file, federation)?).cloned();
-            // It can be reported at once, and a write may have been cut short between the slots.
-            newest.iter().try_for_each(|header| fill(&mut file, federation, header)).map(|()| newest)
-        });
-        let newest = newest.map_err(|error| failed(&path, error))?;
-        let tried = Mutex::new((newest.as_ref().map_or(Height(0), |header| header.height), Ok(())));
-        Ok((Self { path, federation, tried, changed: Notify::new() }, newest))
-    }
-
-    fn write(&self, header: &CertifiedHeader) -> io::Result<()> {
-        fill(&mut lock(&self.path)?, self.federation, header)
-    }
-}
-
-fn newest(slots: &[Option<CertifiedHeader>; 2]) -> Option<&CertifiedHeader> {
-    slots.iter().flatten().max_by_key(|header| header.height)
-}
-
-/// Brings both slots up to `header`. The lower goes first, so that the other is sound if that write is torn.
-fn fill(file: &mut File, federation: FederationId, header: &CertifiedHeader) -> io::Result<()> {
-    let heights = read_slots(file, federation)?.map(|slot| slot.map(|header| header.height));
-    let (lower, content) = (usize::from(heights[1] < heights[0]), (federation, header.sealed()));
-    for slot in [lower, 1 - lower] {
-        if heights[slot] < Some(header.height) {
-            file.seek(SeekFrom::Start(slot as u64 * SLOT_BYTES))?;
-            file.write_all(&codec::encode(&(content, Hash::of("stored header", &content))))?;
+    pub fn open(path: PathBuf, genesis: &Arc<Genesis>) -> Result<(Self, Option<CertifiedHeader>), Error> {
+        let mut newest = None::<CertifiedHeader>;
+        for each in in_use(&path) {
+            let slots = Shared::open(&each, READ_TRIES).and_then(|mut file| file.slots(genesis));
+            let slots = slots.map_err(|error| failed(&each, error))?;
+            newest = slots.into_iter().flatten().chain(newest).max_by_key(|header| header.height);
         }
-        file.sync_data()?;
+        let tried = Mutex::new((newest.as_ref().map_or(Height(0), |header| header.height), Ok(())));
+        let stored = Self { path, genesis: genesis.clone(), tried, changed: Notify::new() };
+        // It can be reported at once, and a write may have been cut short between the slots.
+        newest.iter().try_for_each(|header| stored.write(header))?;
+        Ok((stored, newest))
     }
-    Ok(())
+
+    /// A damaged file is left as it is, since it may have held a higher header than this one.
+    fn write(&self, header: &CertifiedHeader) -> Result<(), Error> {
+        for _ in 0..WRITE_TRIES {
+            for each in with_spares(&self.path) {
+                let mut file = Shared::open(&each, 1).map_err(|error| failed(&each, error))?;
+                let slots = file.is_locked.then(|| file.slots(&self.genesis));
+                if let Some(slots) = slots.filter(|slots| !is_damaged(slots)) {
+                    let filled = slots.and_then(|slots| file.fill(slots, self.genesis.id(), header));
+                    return filled.map_err(|error| failed(&each, error));
+                }
+            }
+            std::thread::sleep(LOCK_GAP);
+        }
+        Err(failed(&self.path, "it and all its spares are damaged, or locked by other programs"))
+    }
+}
+
+fn with_spares(path: &Path) -> impl Iterator<Item = PathBuf> {
+    let spares = (1..=SPARES).map(|nth| path.with_added_extension(nth.to_string()));
+    [path.to_owned()].into_iter().chain(spares)
+}
+
+fn in_use(path: &Path) -> impl Iterator<Item = PathBuf> {
+    with_spares(path).filter(move |each| each == path || each.exists())
+}
+
+fn is_damaged(slots: &io::Result<Slots>) -> bool {
+    slots.as_ref().is_err_and(|error| error.kind() == DAMAGED)
 }
 
 fn failed(path: &Path, error: impl ToString) -> Error {
     Error::HeaderFile { path: path.to_owned(), why: error.to_string() }
 }
 
-fn lock(path: &Path) -> io::Result<File> {
-    let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
-    file.lock().map(|()| file)
+/// The header file or a spare. It may be read without its lock, since a write spoils only one slot at a time.
+struct Shared {
+    file: File,
+    is_locked: bool,
 }
 
-fn create(path: &Path) -> io::Result<File> {
-    let file = lock(path)?;
-    // Only Unix can sync a folder, and only there is it needed.
-    if cfg!(unix) && file.metadata()?.len() == 0 {
-        File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()?;
+impl Shared {
+    fn open(path: &Path, lock_tries: usize) -> io::Result<Self> {
+        let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+        // Only Unix can sync a folder, and only there is it needed.
+        if cfg!(unix) && file.metadata()?.len() == 0 {
+            File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()?;
+        }
+        for left in (0..lock_tries).rev() {
+            match file.try_lock() {
+                Ok(()) => return Ok(Self { file, is_locked: true }),
+                Err(TryLockError::Error(error)) => return Err(error),
+                Err(TryLockError::WouldBlock) if left > 0 => std::thread::sleep(LOCK_GAP),
+                Err(TryLockError::WouldBlock) => {}
+            }
+        }
+        Ok(Self { file, is_locked: false })
     }
-    Ok(file)
+
+    /// Being given a recovered federation's genesis is how a client accepts it. It must still lose nothing by that.
+    fn slots(&mut self, genesis: &Genesis) -> io::Result<Slots> {
+        if let Some(old) = genesis.predecessor()
+            && let slots = self.slots_of(old.id).unwrap_or_default()
+            && let Some(last) = slots.iter().flatten().max_by_key(|header| header.height)
+        {
+            let refused = |why: &dyn ToString| {
+                io::Error::other(format!("the new genesis is refused, since {}", why.to_string()))
+            };
+            genesis.check_succeeds(old.id, last.leaf()).map_err(|why| refused(&why))?;
+            genesis.check_signed().map_err(|why| refused(&why))?;
+            if self.is_locked {
+                self.file.set_len(0)?;
+            }
+            return Ok(Slots::default());
+        }
+        self.slots_of(genesis.id())
+    }
+
+    fn slots_of(&mut self, federation: FederationId) -> io::Result<Slots> {
+        let mut bytes = Vec::new();
+        self.file.rewind()?;
+        (&self.file).take(2 * SLOT_BYTES).read_to_end(&mut bytes)?;
+        let slots = [0, SLOT_BYTES as usize].map(|start| {
+            let (content, digest) =
+                <((FederationId, SealedHeader), Hash)>::deserialize(&mut bytes.get(start..)?).ok()?;
+            (Hash::of("stored header", &content) == digest).then_some(content)
+        });
+        if slots.iter().flatten().any(|(found, _)| *found != federation) {
+            return Err(io::Error::other("it is of another federation, so name another file"));
+        }
+        if !bytes.is_empty() && slots.iter().all(Option::is_none) {
+            return Err(io::Error::new(DAMAGED, "it is damaged, so remove it to start again from genesis"));
+        }
+        Ok(slots.map(|slot| slot.map(|(_, sealed)| CertifiedHeader::trust(sealed))))
+    }
+
+    /// Brings both slots up to `header`. The lower goes first, so that the other is sound if that write is torn.
+    fn fill(&mut self, slots: Slots, federation: FederationId, header: &CertifiedHeader) -> io::Result<()> {
+        let heights = slots.map(|slot| slot.map(|header| header.height));
+        let (lower, content) = (usize::from(heights[1] < heights[0]), (federation, header.sealed()));
+        for slot in [lower, 1 - lower] {
+            if heights[slot] < Some(header.height) {
+                self.file.seek(SeekFrom::Start(slot as u64 * SLOT_BYTES))?;
+                self.file.write_all(&codec::encode(&(content, Hash::of("stored header", &content))))?;
+            }
+            self.file.sync_data()?;
+        }
+        Ok(())
+    }
 }
 
-/// Being given a recovered federation's genesis is how a client accepts it. It must still lose nothing by that.
-fn leave_predecessor(file: &mut File, genesis: &Genesis) -> io::Result<()> {
-    let Some(old) = genesis.predecessor() else { return Ok(()) };
-    let slots = read_slots(file, old.id).unwrap_or_default();
-    if let Some(last) = newest(&slots) {
-        let refused = |why: &dyn ToString| {
-            io::Error::other(format!("the new genesis is refused, since {}", why.to_string()))
+/// To close the file is not enough: a child that was forked meanwhile has it open too.
+impl Drop for Shared {
+    fn drop(&mut self) {
+        if self.is_locked {
+            _ = self.file.unlock();
+        }
+    }
+}
+
+impl Client {
+    /// Like [`Self::connect`], but a damaged header file is first made again, from a height that is proved fresh and so is
+    /// above all that the file can have held. That takes a block, so it fails while the log is stalled or out of reach.
+    pub async fn connect_mending(config: Config) -> Result<Self, Error> {
+        let (path, genesis) = match Self::connect(config.clone()) {
+            Err(Error::HeaderFile { path, .. }) => {
+                (config.header_file.clone().unwrap_or(path), &config.genesis)
+            }
+            connected => return connected,
         };
-        genesis.check_succeeds(old.id, last.leaf()).map_err(|why| refused(&why))?;
-        genesis.check_signed().map_err(|why| refused(&why))?;
-        file.set_len(0)?;
+        let open_if_damaged = |path: &Path| {
+            let mut file = Shared::open(path, READ_TRIES).ok().filter(|file| file.is_locked)?;
+            is_damaged(&file.slots(genesis)).then_some(file)
+        };
+        let damaged = Vec::from_iter(in_use(&path).filter(|each| open_if_damaged(each).is_some()));
+        if !damaged.is_empty() {
+            let scout = Self::connect(Config { header_file: None, ..config.clone() })?;
+            scout.fresh_height().await?;
+            for each in &damaged {
+                let Some(mut file) = open_if_damaged(each) else { continue };
+                file.fill(Slots::default(), genesis.id(), &scout.tip())
+                    .map_err(|error| failed(each, error))?;
+            }
+        }
+        Self::connect(config)
     }
-    Ok(())
-}
-
-fn read_slots(file: &mut File, federation: FederationId) -> io::Result<[Option<CertifiedHeader>; 2]> {
-    let mut bytes = Vec::new();
-    file.rewind()?;
-    file.take(2 * SLOT_BYTES).read_to_end(&mut bytes)?;
-    let slots = [0, SLOT_BYTES as usize].map(|start| {
-        let (content, digest) =
-            <((FederationId, SealedHeader), Hash)>::deserialize(&mut bytes.get(start..)?).ok()?;
-        (Hash::of("stored header", &content) == digest).then_some(content)
-    });
-    if slots.iter().flatten().any(|(found, _)| *found != federation) {
-        return Err(io::Error::other("it is of another federation, so name another file"));
-    }
-    if !bytes.is_empty() && slots.iter().all(Option::is_none) {
-        return Err(io::Error::other("it is damaged, so remove it to start again from genesis"));
-    }
-    Ok(slots.map(|slot| slot.map(|(_, sealed)| CertifiedHeader::trust(sealed))))
 }
 
 impl Core {
     /// Gives `header` back once a restart could no longer take this client below it.
     pub async fn report(&self, header: CertifiedHeader) -> Result<CertifiedHeader, Error> {
-        if let Some(Stored { tried, changed, .. }) = &self.stored {
-            until(changed, || Some(tried.lock().clone()).filter(|(height, _)| *height >= header.height))
-                .await
-                .1?;
+        if let Some(Stored { path, tried, changed, .. }) = &self.stored {
+            let is_tried = || Some(tried.lock().clone()).filter(|(height, _)| *height >= header.height);
+            let written = timeout(self.config.patience, until(changed, is_tried)).await;
+            written.map_err(|_| failed(path, "the disk does not answer"))?.1?;
         }
         Ok(header)
     }
@@ -133,8 +221,8 @@ impl Core {
             let tip = until(&self.tip_moved, || Some(self.tip()).filter(|tip| tip.height > last)).await;
             let (core, height) = (self.clone(), tip.height);
             let write = move || core.stored.iter().try_for_each(|stored| stored.write(&tip));
-            let written = tokio::task::spawn_blocking(write).await.unwrap_or_else(|error| Err(error.into()));
-            *stored.tried.lock() = (height, written.map_err(|error| failed(&stored.path, error)));
+            let written = tokio::task::spawn_blocking(write).await;
+            *stored.tried.lock() = (height, written.unwrap_or_else(|error| Err(failed(&stored.path, error))));
             stored.changed.notify_waiters();
         }
     }

@@ -227,6 +227,33 @@ async fn a_flipped_bit_in_the_header_file_takes_no_client_back() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_header_file_that_stays_locked_holds_up_no_client_and_takes_none_back() {
+    let (federation, dir) = (Federation::start().await, tempfile::tempdir().unwrap());
+    let path = dir.path().join("header");
+    let config = Config { header_file: Some(path.clone()), ..Config::new(federation.genesis.clone()) };
+    let restart = || federation.client_with(config.clone()).0;
+    put(&broker_of(&restart(), 0), A, "L1").await;
+    let paused = std::fs::File::open(&path).unwrap();
+    paused.lock().unwrap();
+    let reported = put(&broker_of(&restart(), 0), B, "L2").await;
+    assert!(restart().tip().height >= reported);
+    drop(paused);
+    assert!(restart().tip().height >= reported);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_goes_on_beside_a_damaged_header_file_and_does_not_hide_the_damage() {
+    let (federation, dir) = (Federation::start().await, tempfile::tempdir().unwrap());
+    let path = dir.path().join("header");
+    let config = Config { header_file: Some(path.clone()), ..Config::new(federation.genesis.clone()) };
+    let client = federation.client_with(config.clone()).0;
+    std::fs::write(&path, [7; 700]).unwrap();
+    assert_eq!(get(&client, A).await, None);
+    // Another program may have reported more than this client has seen.
+    assert!(matches!(Client::connect(config), Err(Error::HeaderFile { .. })));
+}
+
 /// The first member that is asked about the registry answers with this instead.
 fn first_member_answers(wire: &Wire, advance: Option<Box<Advance>>, answer: Answer) {
     let liar = OnceLock::new();

@@ -36,6 +36,7 @@ use peer::Peer;
 use proofs::{BrokerId, Height, Key, SecretKey};
 use tokio::net::TcpListener;
 use tokio::sync::OnceCell;
+use tokio::time::timeout;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{ContentBuilder, OpenApi, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
@@ -145,7 +146,10 @@ impl Gateway {
 
     /// Its client may not have caught up. That does not matter to an answer that is a transaction's own verdict.
     async fn writer(&self) -> Result<&client::Broker, Refusal> {
-        let client = self.client.get_or_try_init(async || Client::connect(self.config.clone())).await?;
+        // Callers take turns at connecting, and none is to wait out the patience of all those before it.
+        let client = self.client.get_or_try_init(|| Box::pin(Client::connect_mending(self.config.clone())));
+        let client = timeout(self.config.patience, client).await;
+        let client = client.map_err(|_| client::Error::Stale { height: self.floor() })??;
         Ok(self.writer.get_or_init(async || client.broker(self.secret.clone())).await)
     }
 

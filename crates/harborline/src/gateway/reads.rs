@@ -53,7 +53,7 @@ pub struct Page {
 
 impl Gateway {
     /// The highest that this peer or its client has shown. No read is lower.
-    fn floor(&self) -> Height {
+    pub fn floor(&self) -> Height {
         let own = self.peer.status().node.tip.height.max(self.first_height().unwrap_or_default());
         self.client.get().map_or(own, |client| client.tip().height.max(own))
     }

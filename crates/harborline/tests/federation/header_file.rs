@@ -7,7 +7,6 @@ use serde_json::json;
 use crate::harness::{Federation, SLOT, has};
 
 #[test]
-#[should_panic(expected = "gateway.header")]
 fn a_gateway_does_without_a_header_file_that_is_damaged() {
     let federation = Federation::start("");
     let ann = &federation.peers[0];
@@ -21,7 +20,6 @@ fn a_gateway_does_without_a_header_file_that_is_damaged() {
 }
 
 #[test]
-#[should_panic(expected = "it was saved, and the gateway did not answer")]
 fn a_paused_program_that_shares_the_header_file_does_not_hang_the_gateway() {
     let federation = Federation::start("");
     let [ann, bob, ..] = &federation.peers[..] else { panic!() };
@@ -33,4 +31,5 @@ fn a_paused_program_that_shares_the_header_file_does_not_hang_the_gateway() {
     has(&bob.get(&format!("/v1/keys/{SLOT}")), json!({"value": "L1"}));
     assert_eq!(booked.code, Some(0), "it was saved, and the gateway did not answer: {booked:?}");
     booked.says(0, "Booked");
+    has(&ann.get(&format!("/v1/keys/{SLOT}")), json!({"value": "L1"}));
 }
