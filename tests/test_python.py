@@ -110,7 +110,6 @@ def busy(broker):
         [each.join() for each in clerks]
 
 
-@pytest.mark.xfail(strict=False, reason="it depends on timing")
 def test_a_watch_that_is_polled_through_a_quiet_spell_hears_the_next_change(tmp_path):
     with running("dev", "--dir", tmp_path, "--shards", "2") as dev:
         assert any(line.startswith("ready") for line in dev.stdout)

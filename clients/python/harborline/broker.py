@@ -75,7 +75,10 @@ class Watch:
         """A new watch after this height misses nothing and repeats nothing."""
 
     def next(self, timeout: float | None = None) -> Rows:
-        """Waits for at least one change, and raises `TimeoutError` after `timeout` seconds without one."""
+        """Waits for at least one change, and raises `TimeoutError` after `timeout` seconds without one.
+
+        It raises a `HarborlineError` if the log has been stalled or out of reach for the connection's patience.
+        """
         changes = self._core.next(None if timeout is None else timedelta(seconds=timeout))
         if changes is None:
             raise TimeoutError(f"no change was heard of in {timeout} s")

@@ -47,6 +47,9 @@ struct Watch {
     waiter: Waiter,
     client: Client,
     watch: client::Watch,
+    /// Changes that the watch has passed, and whose writers are not named yet.
+    pending: Option<client::Changes>,
+    naming: client::Errand<Result<Rows, Error>>,
 }
 
 #[pymethods]
@@ -119,7 +122,8 @@ impl Connection {
             false => Watched::Key(parse_key(path)?),
         };
         let client = self.broker.client().clone();
-        Ok(Watch { waiter: self.waiter, watch: client.watch(watched, Height(after)), client })
+        let watch = client.watch(watched, Height(after));
+        Ok(Watch { waiter: self.waiter, watch, client, pending: None, naming: Default::default() })
     }
 
     /// Which choice was booked, if any; where that was saved; and the height that the choices were last read at.
@@ -202,19 +206,20 @@ impl Connection {
 impl Watch {
     /// Returns nothing if `timeout` passes first. A call that ends early loses no change.
     fn next(&mut self, py: Python, timeout: Option<Duration>) -> PyResult<Option<Rows>> {
-        // The watch moves on before its writers are named, so a copy goes ahead.
-        let (client, mut watch) = (&self.client, self.watch.clone());
+        let Self { waiter, client, watch, pending, naming } = self;
         let next = async {
-            let changes = watch.next().await?;
-            name_writers(client, changes.to, changes.rows).await
+            let client::Changes { rows, to } = match pending {
+                Some(changes) => changes.clone(),
+                None => pending.insert(watch.next().await?).clone(),
+            };
+            let client = client.clone();
+            let named = naming.finish(async move { name_writers(&client, to, rows).await }).await?;
+            *pending = None;
+            Ok(named)
         };
         let next =
             async { tokio::time::timeout(timeout.unwrap_or(Duration::MAX), next).await.ok().transpose() };
-        let rows = self.waiter.call(py, next)?;
-        if rows.is_some() {
-            self.watch = watch;
-        }
-        Ok(rows)
+        waiter.call(py, next)
     }
 }
 

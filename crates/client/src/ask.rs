@@ -75,7 +75,8 @@ impl Core {
                 survey.begin(remote.clone(), now);
                 let answer = ask(remote.clone());
                 running.push(async move { (remote, now, answer.await) });
-                let wait = gap + parked;
+                // Once one peer has kept the question too long, the others do not each get as long to themselves.
+                let wait = gap + parked.saturating_sub(now - began);
                 gap = (gap * 3 / 2).min(GAP_MAX);
                 wait
             } else if survey.is_shut_out(peers) && now - began >= ENROLMENT_LAG {
@@ -125,6 +126,12 @@ impl Core {
 
     /// Names the most telling trouble.
     fn give_up(&self, survey: Survey) -> Error {
+        // Silent peers can use up a watch's patience before all have been asked, so its next try must begin with others.
+        for (remote, asked) in survey.waiting.iter().filter(|_| !survey.parked.is_zero()) {
+            if asked.elapsed() > survey.parked {
+                remote.standing.blame(Blame::STALE, *asked);
+            }
+        }
         let silent = survey.waiting.into_iter().map(|(remote, _)| (remote, Trouble::Silent));
         let worst = silent.chain(survey.troubles).max_by_key(|(_, trouble)| match trouble {
             Trouble::Cannot(Cannot::NotHeld) => 3,

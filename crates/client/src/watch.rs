@@ -2,33 +2,51 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use futures::TryStreamExt;
+use parking_lot::Mutex;
 use proofs::body::Body;
 use proofs::read::{ChangesProof, Watched};
 use proofs::row::Row;
 use proofs::transaction::Transaction;
 use proofs::{CertifiedHeader, Height, Key};
 use protocol::keeper::{Answer, Question, WATCH_PATIENCE};
-use tokio::time::{Instant, sleep_until};
+use protocol::message::Cannot;
+use tokio::time::Instant;
 
 use crate::ask::Pace;
-use crate::client::{Core, RESPITE, persist};
-use crate::{At, Broker, Client, Error, Trouble};
+use crate::client::{Core, persist};
+use crate::{At, Broker, Client, Errand, Error, Trouble};
 
-/// How many old blocks are rebuilt before the keepers are tried again.
+/// How many old blocks are rebuilt in one step.
 const REBUILT_MAX: u64 = 32;
-/// Keepers that have refused to follow a key are not tried again while it is this far behind. Liars make that slow.
-const FAR_BLOCKS: u64 = 96;
+/// Liars make a turn round the keepers slow. So once those have refused, a watch that is over a step behind
+/// rebuilds blocks for this long before it asks them again.
+const REFUSAL_LASTS: Duration = Duration::from_secs(60);
+/// A watch whose newest header is this much older than usual may be being fed old blocks.
+const LAG_MAX_MS: i64 = 20_000;
 
-/// A place in the changes to a key or a folder. An error or a cancelled call leaves it where it was.
-#[derive(Clone)]
+/// A place in the changes to a key or a folder. An error or a cancelled call loses no change, and the watch goes on
+/// looking between cancelled calls, so it may be polled with any timeout.
 pub struct Watch {
     client: Client,
     watched: Watched,
+    /// The errand moves this past blocks that change nothing, and the caller past those that it is given.
+    place: Arc<Mutex<Place>>,
+    errand: Errand<Result<(Vec<Displaced>, Place), Error>>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Place {
     height: Height,
-    /// Whether the keepers, when they were last asked, did not reach back to it.
-    was_refused: bool,
+    /// When the keepers last did not reach back to it.
+    refused_at: Option<Instant>,
+    /// How far our clock is ahead of a new header's date.
+    usual_lag_ms: i64,
+    /// Whether it has all that peers will show, and that looks old.
+    is_doubted: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -56,53 +74,44 @@ pub enum Witness {
     Transaction(Transaction),
 }
 
-/// Every write up to a height.
-type Step = (Vec<Displaced>, Height);
+/// Every write up to a height, and the newest header that came with them.
+type Step = (Vec<Displaced>, Height, CertifiedHeader);
 
 impl Client {
     /// Follows the changes after height `from`.
     pub fn watch(&self, watched: Watched, from: Height) -> Watch {
-        Watch { client: self.clone(), watched, height: from, was_refused: false }
+        let place = Arc::new(Mutex::new(Place { height: from, ..Place::default() }));
+        Watch { client: self.clone(), watched, place, errand: Errand::default() }
     }
 }
 
 impl Watch {
     /// Every change up to here has been returned.
     pub fn height(&self) -> Height {
-        self.height
+        self.place.lock().height
     }
 
-    /// Waits for at least one change.
+    /// Waits for at least one change. Even an idle log grows, so this fails if the watch gets no further for the
+    /// client's patience: the log is then stalled or out of reach. It may be called again after an error.
     pub async fn next(&mut self) -> Result<Changes, Error> {
         let rows = self.next_writes().await?.into_iter().map(|write| write.row).collect();
-        Ok(Changes { rows, to: self.height })
+        Ok(Changes { rows, to: self.height() })
     }
 
     async fn next_writes(&mut self) -> Result<Vec<Displaced>, Error> {
-        let core = &self.client.core;
-        loop {
-            let (began, deadline) = (Instant::now(), core.deadline() + WATCH_PATIENCE);
-            let (watched, from) = (&self.watched, self.height);
-            let is_far = matches!(watched, Watched::Key(_)) && core.height().since(from) > FAR_BLOCKS;
-            let asks_keepers = !(self.was_refused && is_far);
-            let step = || async move {
-                if asks_keepers {
-                    match core.writes_after(watched, from, deadline).await {
-                        Err(Error::NotHeld) => {}
-                        answer => return Ok((answer?, false)),
-                    }
+        let (core, watched, shared) = (self.client.core.clone(), self.watched.clone(), self.place.clone());
+        let look = async move {
+            loop {
+                let place = *shared.lock();
+                match core.watch_step(&watched, place).await? {
+                    (writes, place) if writes.is_empty() => *shared.lock() = place,
+                    found => return Ok(found),
                 }
-                Ok((core.old_writes_after(watched, from, deadline).await?, true))
-            };
-            let ((writes, to), was_refused) = persist(deadline, step).await?;
-            core.report(core.tip()).await?;
-            (self.height, self.was_refused) = (to, was_refused);
-            if !writes.is_empty() {
-                return Ok(writes);
             }
-            // A keeper that will not hold the question must not make this spin.
-            sleep_until(began + RESPITE).await;
-        }
+        };
+        let (writes, place) = self.errand.finish(look).await?;
+        *self.place.lock() = place;
+        Ok(writes)
     }
 }
 
@@ -122,10 +131,45 @@ impl Broker {
 }
 
 impl Core {
+    /// Gets at least one block further, or fails.
+    async fn watch_step(
+        &self,
+        watched: &Watched,
+        mut place: Place,
+    ) -> Result<(Vec<Displaced>, Place), Error> {
+        let (from, deadline) = (place.height, self.deadline() + WATCH_PATIENCE);
+        let lag_ms = |header: &CertifiedHeader| self.transport.time().0.wrapping_sub(header.time.0) as i64;
+        // A date only raises the doubt. Once a proof has laid that, a wrong clock does not raise it again.
+        if place.is_doubted {
+            self.fresh_height(deadline).await?;
+            place.usual_lag_ms = lag_ms(&self.tip());
+        }
+        let is_refused = place.refused_at.is_some_and(|at| at.elapsed() < REFUSAL_LASTS);
+        let skips_keepers = &AtomicBool::new(is_refused && self.height().since(from) > REBUILT_MAX);
+        let step = || async move {
+            let mut refused_at = place.refused_at;
+            if !skips_keepers.swap(false, Relaxed) {
+                match self.writes_after(watched, from, deadline).await {
+                    Err(Error::NotHeld) => refused_at = Some(Instant::now()),
+                    answer => return Ok((answer?, None)),
+                }
+            }
+            Ok((self.old_writes_after(watched, from, deadline).await?, refused_at))
+        };
+        let ((writes, height, newest), refused_at) = persist(deadline, step).await?;
+        let lag_ms = lag_ms(&newest);
+        let is_doubted = height >= newest.height && lag_ms.saturating_sub(place.usual_lag_ms) > LAG_MAX_MS;
+        self.report(self.tip()).await?;
+        Ok((writes, Place { height, refused_at, usual_lag_ms: place.usual_lag_ms.min(lag_ms), is_doubted }))
+    }
+
     async fn writes_after(&self, watched: &Watched, from: Height, deadline: Instant) -> Result<Step, Error> {
         let question = |_| Question::Changes { watched: watched.clone(), from };
         let check = |answer, table| match answer {
-            Answer::Changes(proof) => Ok((proof.check(table, watched, from)?, Arc::from(proof))),
+            Answer::Changes(proof) => match proof.check(table, watched, from)? {
+                changes if changes.to() == from => Err(Trouble::Cannot(Cannot::Behind(from))),
+                changes => Ok((changes, Arc::from(proof))),
+            },
             _ => Err(Trouble::OFF_THE_POINT),
         };
         let (shard, pace) = (self.shard(&watched.folder_hash()), Pace::Parked(WATCH_PATIENCE));
@@ -133,7 +177,7 @@ impl Core {
             self.ask_keepers(shard, At::AtLeast(from), pace, deadline, question, check).await?;
         let proof = Witness::Changes(from, proof);
         let write = |row: &Row| Displaced { row: row.clone(), header: header.clone(), proof: proof.clone() };
-        Ok((changes.rows().iter().map(write).collect(), changes.to()))
+        Ok((changes.rows().iter().map(write).collect(), changes.to(), header))
     }
 
     /// Goes on from a height that keepers no longer reach back to.
@@ -143,14 +187,18 @@ impl Core {
         from: Height,
         deadline: Instant,
     ) -> Result<Step, Error> {
-        let (from, to) = match watched {
+        let (unchanged_to, to) = match watched {
             Watched::Key(key) => self.next_written(key, from, deadline).await?,
             Watched::Folder(_) => (from, from.plus(REBUILT_MAX)),
         };
-        let to = to.min(self.latest(deadline).await?.height).max(from);
-        let bodies =
-            self.bodies(from, to, deadline).map_ok(|(header, body)| writes_in(watched, &header, &body));
-        Ok((bodies.try_concat().await?, to))
+        let newest = self.latest(deadline).await?;
+        let to = to.min(newest.height).max(unchanged_to);
+        if to <= from {
+            return Err(Error::Stale { height: newest.height });
+        }
+        let bodies = self.bodies(unchanged_to, to, deadline);
+        let writes = bodies.map_ok(|(header, body)| writes_in(watched, &header, &body)).try_concat().await?;
+        Ok((writes, to, newest))
     }
 
     /// How far `key` is proved to have gone unwritten after `from`, which saves rebuilding the blocks between,

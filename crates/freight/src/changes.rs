@@ -14,6 +14,7 @@ pub struct ChangeFeed {
     watch: client::Watch,
     /// Changes that the watch has passed and whose loads are not opened yet, with the height that they follow.
     pending: Option<(Height, client::Changes)>,
+    opening: client::Errand<Result<Vec<Appointment>, Error>>,
 }
 
 /// Every change after the last batch and up to `height`, in the order of the log.
@@ -58,7 +59,7 @@ impl Freight {
     /// Follows the changes after height `from`, however old that is.
     pub fn changes(&self, from: Height) -> ChangeFeed {
         let watch = self.client().watch(Watched::Folder(keys::appointments(self.broker_name())), from);
-        ChangeFeed { freight: self.clone(), watch, pending: None }
+        ChangeFeed { freight: self.clone(), watch, pending: None, opening: Default::default() }
     }
 }
 
@@ -74,12 +75,18 @@ impl ChangeFeed {
         loop {
             let (_, written) = match &self.pending {
                 Some(pending) => pending,
-                None => self.pending.insert((self.watch.height(), self.watch.next().await?)),
+                None => {
+                    let written = self.watch.next().await?;
+                    let first = written.rows.first().map_or(written.to, |row| row.position.height.previous());
+                    self.pending.insert((first, written))
+                }
             };
             // Every change reads the record that it writes, so no block holds two changes to one appointment.
             let parse = |row: &proofs::row::Row| Some((row.position.height.0, Placed::parse(row)?));
             let (heights, placed): (Vec<_>, Vec<_>) = written.rows.iter().filter_map(parse).unzip();
-            let (appointments, to) = (self.freight.open_all(&placed, written.to).await?, written.to);
+            let (freight, to) = (self.freight.clone(), written.to);
+            let appointments =
+                self.opening.finish(async move { freight.open_all(&placed, to).await }).await?;
             self.pending = None;
             let change = |(height, appointment): (u64, Appointment)| AppointmentChange {
                 kind: appointment.last_change(),

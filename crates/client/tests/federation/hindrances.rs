@@ -61,7 +61,6 @@ async fn a_folders_watch_that_resumes_catches_up_when_every_keeper_answers() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "and two minutes later it is")]
 async fn a_folders_watch_that_resumes_catches_up_though_one_keeper_says_busy() {
     let [first, last] = resume_a_watch(|peer, message| match message {
         Message::Ask { id, question: Question::Keeper(_), .. } if peer == 0 => refusal(id, Cannot::Busy),
@@ -72,7 +71,6 @@ async fn a_folders_watch_that_resumes_catches_up_though_one_keeper_says_busy() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "and two minutes later it is")]
 async fn a_folders_watch_that_resumes_catches_up_though_two_keepers_are_silent() {
     let [first, last] = resume_a_watch(|peer, message| match message {
         Message::Ask { question: Question::Keeper(_), .. } if peer < 2 => Vec::new(),
@@ -95,7 +93,6 @@ fn silence_the_first_keepers(wire: &Wire, count: usize) {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it heard nothing and gave no error")]
 async fn a_watch_that_is_polled_gets_past_one_silent_keeper() {
     let federation = Federation::start().await;
     let height = put(&federation.broker(0).0, A, "L1").await;
@@ -111,7 +108,6 @@ async fn a_watch_that_is_polled_gets_past_one_silent_keeper() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "after 8 tries")]
 async fn a_watch_that_is_tried_again_reaches_the_one_honest_keeper() {
     let federation = Federation::start().await;
     let height = put(&federation.broker(0).0, A, "L1").await;
@@ -123,6 +119,20 @@ async fn a_watch_that_is_tried_again_reaches_the_one_honest_keeper() {
     while let Err(error) = watch.next().await {
         tries += 1;
         assert!(tries < 8, "after {tries} tries: {error}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_watch_whose_patience_silent_keepers_use_up_begins_its_next_try_with_another() {
+    let federation = Federation::start().await;
+    let height = put(&federation.broker(0).0, A, "L1").await;
+    let config = Config { patience: Duration::from_millis(1500), ..Config::new(federation.genesis.clone()) };
+    let (client, wire) = federation.client_with(config);
+    silence_the_first_keepers(&wire, 3);
+    let (mut watch, mut tries) = (client.watch(Watched::Key(key(A)), height.previous()), 0);
+    while let Err(error) = watch.next().await {
+        tries += 1;
+        assert!(tries < 4, "after {tries} tries: {error}");
     }
 }
 

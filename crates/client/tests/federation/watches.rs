@@ -1,11 +1,17 @@
 //! A watch misses nothing, however long it was away and whatever keepers leave out.
 
-use harborline_client::{Watch, Witness};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::FutureExt;
+use harborline_client::{Error, Watch, Witness};
 use proofs::Height;
 use proofs::read::Watched;
 use protocol::Message;
 use protocol::keeper::Question::Changes;
 use protocol::message::Question;
+use tokio::time::{sleep, timeout};
 
 use crate::harness::{Federation, key, put, value};
 
@@ -88,4 +94,53 @@ async fn a_broker_hears_who_displaced_its_booking() {
     let booked_at = put(&broker, "dock/a/0900", "L3").await;
     broker.request().put(&[(key("dock/a/0900"), None)]).await.unwrap();
     assert!(broker.displaced(key("dock/a/0900"), booked_at).await.unwrap().is_none());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_watch_that_is_seldom_polled_keeps_up_between_the_polls() {
+    let federation = Federation::start().await;
+    let mut watch = federation.client().0.watch(folder(), Height(1));
+    assert!(watch.next().now_or_never().is_none());
+    sleep(Duration::from_secs(100)).await;
+    let height = put(&federation.broker(0).0, "dock/a/0800", "1").await;
+    sleep(Duration::from_secs(100)).await;
+    assert!(watch.height() < height, "it has not returned that change");
+    assert_eq!(watch.next().now_or_never().unwrap().unwrap().rows[0].position.height, height);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_open_watch_sends_no_stream_of_transactions_however_wrong_the_dates_are() {
+    for (fast_by, most) in [(0, 0), (3600, 1)] {
+        let federation = Federation::start().await;
+        *federation.fast_by.lock() = Duration::from_secs(fast_by);
+        let ((client, wire), sent) = (federation.client(), Arc::new(AtomicUsize::new(0)));
+        let count = sent.clone();
+        wire.tamper(move |_, message| {
+            count.fetch_add(matches!(message, Message::Submit { .. }).into(), Relaxed);
+            vec![message]
+        });
+        assert!(timeout(Duration::from_secs(120), client.watch(folder(), Height(1)).next()).await.is_err());
+        assert!(sent.load(Relaxed) <= most, "{sent:?} with clocks {fast_by} s apart");
+    }
+}
+
+/// What a watch of a quiet folder says within `seconds`, if it reaches only peers that are kept at `pace` of real time.
+async fn watch_slow_peers(pace: f64, seconds: u64) -> Option<Error> {
+    let federation = Federation::start().await;
+    let (began, from) = (tokio::time::Instant::now(), federation.client().0.latest().await.unwrap().height);
+    // Each answer is a true one of when it was given, and no transaction gets through.
+    let client = federation.slow_client(move |_, message| {
+        if let Message::Submit { transactions, .. } = message {
+            *transactions = Default::default();
+        }
+        began.elapsed().mul_f64(1.0 / pace - 1.0)
+    });
+    let mut watch = client.watch(folder(), from);
+    timeout(Duration::from_secs(seconds), watch.next()).await.ok()?.err()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_watch_that_is_fed_ever_older_blocks_says_so() {
+    assert_eq!(watch_slow_peers(1.0, 120).await, None);
+    assert!(watch_slow_peers(0.8, 240).await.is_some());
 }

@@ -145,7 +145,11 @@ impl Sender {
                     self.pause = PAUSE_MIN;
                 }
             }
-            self.to.delivered_through = feed.height().0;
+            // Only progress shows that an error has passed.
+            if self.to.delivered_through == feed.height().0 {
+                continue;
+            }
+            (self.to.delivered_through, self.pause) = (feed.height().0, PAUSE_MIN);
             let stored = self.gateway.webhooks.change(|all| {
                 if let Some(own) = self.own(all) {
                     (own.delivered_through, own.error) = (self.to.delivered_through, None);

@@ -196,15 +196,13 @@ fn status_shows_no_height_below_one_that_its_gateway_has_confirmed() {
 
 #[test]
 fn a_watch_at_a_gateway_that_is_cut_off_says_so_within_a_minute() {
-    may_fail("it looks like a quiet folder", || {
-        let mut wired = Wired::start();
-        let lines = watch(&wired.federation.peers[3], &[]);
-        wired.leave_behind(|_| Value::Null);
-        let deadline = Instant::now() + Duration::from_secs(60);
-        let is_warning = |line: &str| ["event: notice", "event: error"].contains(&line);
-        let next = || lines.recv_timeout(deadline.saturating_duration_since(Instant::now())).ok();
-        assert!(std::iter::from_fn(next).any(|line| is_warning(&line)), "it looks like a quiet folder");
-    });
+    let mut wired = Wired::start();
+    let lines = watch(&wired.federation.peers[3], &[]);
+    wired.leave_behind(|_| Value::Null);
+    let deadline = Instant::now() + Duration::from_secs(60);
+    let is_warning = |line: &str| ["event: notice", "event: error"].contains(&line);
+    let next = || lines.recv_timeout(deadline.saturating_duration_since(Instant::now())).ok();
+    assert!(std::iter::from_fn(next).any(|line| is_warning(&line)), "it looks like a quiet folder");
 }
 
 #[test]

@@ -97,8 +97,10 @@ impl ChangesProof {
     pub fn check(&self, table: Hash, watched: &Watched, from: Height) -> Result<ProvenChanges, BadProof> {
         self.chain.entry.check(table)?;
         BadProof::unless(self.chain.base.height <= from, "the runs do not reach back far enough")?;
-        let stops_early =
-            self.to < self.height() && self.rows.last().is_some_and(|row| row.position.height == self.to);
+        // A keeper that could stop at will would give a busy folder's watch a block at a time, and leave it ever further behind.
+        let stops_early = self.to < self.height()
+            && self.rows.last().is_some_and(|row| row.position.height == self.to)
+            && self.rows.iter().map(Row::bytes).sum::<usize>() > Self::ROW_BYTES;
         BadProof::unless(
             from <= self.to && (self.to == self.height() || stops_early),
             "it ends at a wrong height",

@@ -106,9 +106,7 @@ fn no_byte_changes_a_listing() {
 fn no_byte_changes_a_watch() {
     let (world, watched) = (world(), Watched::Folder("yard/7/".parse().unwrap()));
     let proof = ChangesProof::prove(world.view(), &watched, Height(2)).unwrap();
-    // A proof may stop at its last change, which is as true and is where the next watch would start.
-    let check = |proof: ChangesProof| Ok(proof.check(world.root(), &watched, Height(2))?.rows().to_vec());
-    no_byte_changes_what_it_proves(proof, check);
+    no_byte_changes_what_it_proves(proof, |proof| proof.check(world.root(), &watched, Height(2)));
 }
 
 #[test]
