@@ -157,8 +157,7 @@ impl Core {
             let mut wake = Instant::now() + gathering.patience;
             while gathering.missing() > 0 {
                 for peer in gathering.to_ask() {
-                    let (from, question) =
-                        (self.remotes.meet_stranger(peer), Question::Archive(gathering.question));
+                    let (from, question) = (self.meet_stranger(peer), Question::Archive(gathering.question));
                     asked.push(async move { (from.key, self.ask(&from, question).await) });
                 }
                 match next_by(&mut asked, wake.min(deadline)).await {

@@ -122,7 +122,7 @@ impl Core {
     async fn ask_the_way(&self, turn: usize, deadline: Instant) {
         if !self.config.contacts.is_empty() && self.age(&self.tip()) > AWAY {
             let (later, first) = self.config.contacts.split_at(turn % self.config.contacts.len());
-            let contacts = self.remotes.strangers(&[first, later].concat());
+            let contacts = self.strangers(&[first, later].concat());
             let ask = |from: Arc<Remote>| async move { self.tip_of(&from).await };
             _ = Box::pin(self.ask_any(&contacts, Pace::Slow, deadline, ask)).await;
         }

@@ -39,7 +39,7 @@ impl Core {
                     return Ok(end.clone());
                 }
                 for peer in unasked.by_ref().take(room) {
-                    let from = self.remotes.meet_stranger(peer.clone());
+                    let from = self.meet_stranger(peer.clone());
                     asked.push(async move { self.ask(&from, Question::Archive(question)).await });
                 }
                 if asked.is_empty() || Instant::now() >= deadline {

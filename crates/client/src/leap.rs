@@ -44,7 +44,7 @@ impl Core {
         let mut referred = None;
         if found.is_none() {
             let ask = async |member: Contact| {
-                let member = self.remotes.meet_stranger(member);
+                let member = self.meet_stranger(member);
                 Some((
                     timeout(REFERRAL_TIME_MAX, self.landmark_of(&member, &tip)).await.ok()?.ok()?.0?,
                     member,
@@ -97,7 +97,7 @@ impl Core {
 
     async fn carries(&self, mut seconding: Seconding, landmark: Height) -> bool {
         let ask = |peer: &Contact| {
-            let peer = self.remotes.meet_stranger(peer.clone());
+            let peer = self.meet_stranger(peer.clone());
             async move { (peer.key, self.ask_as_of(landmark, &peer, Question::Tip).await) }
         };
         let mut asked: FuturesUnordered<_> = seconding.awaited().map(ask).collect();
@@ -124,7 +124,7 @@ impl Core {
         if walked.is_err() {
             for member in self.landmark_of(from, &tip).await?.1 {
                 if walked.is_err() && member.key != from.key {
-                    walked = self.archived(&self.remotes.meet_stranger(member), epoch, walk).await;
+                    walked = self.archived(&self.meet_stranger(member), epoch, walk).await;
                 }
             }
         }
@@ -173,7 +173,7 @@ impl Core {
         let ask = |from: Arc<Remote>| async move {
             Ok(read(self.catalog_of(&from, Bundle::Epoch(epoch), digest).await?)?)
         };
-        let (archivists, deadline) = (self.remotes.strangers(&archivists), Instant::now() + ARCHIVE_TIME_MAX);
+        let (archivists, deadline) = (self.strangers(&archivists), Instant::now() + ARCHIVE_TIME_MAX);
         self.ask_any(&archivists, Pace::Slow, deadline, ask).await.map_err(|_| NOT_HELD)
     }
 

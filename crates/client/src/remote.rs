@@ -85,6 +85,10 @@ impl<K: Ord + Copy, T> Owed<K, T> {
         all.into_values().for_each(|sender| _ = sender.send(Err(trouble.clone())));
     }
 
+    pub fn has(&self, key: &K) -> bool {
+        self.waiting.lock().contains_key(key)
+    }
+
     pub fn count(&self) -> usize {
         self.count.load(Relaxed)
     }

@@ -22,6 +22,9 @@ const BUSY_SPELL: Duration = Duration::from_secs(5);
 const QUESTIONS_IN_HAND: usize = 32;
 const BYTES_IN_HAND: usize = 24 << 10;
 
+/// How many peers that are known only on someone's word are remembered, besides those that are being asked.
+const HEARSAY_MAX: usize = 256;
+
 /// A transaction is usually in one of the next four blocks, however long those take.
 const PROMPT_BLOCKS: u64 = 6;
 
@@ -170,12 +173,14 @@ pub struct Remotes {
     /// Gives each client its own order, so that clients spread over peers.
     salt: Hash,
     by_key: RwLock<BTreeMap<PeerKey, Arc<Remote>>>,
+    /// Those that were first met on someone's word, oldest first.
+    hearsay: Mutex<VecDeque<Arc<Remote>>>,
     batchers: RwLock<BTreeMap<Epoch, Arc<Order>>>,
 }
 
 impl Remotes {
     pub fn new(salt: Hash) -> Self {
-        Self { salt, by_key: RwLock::default(), batchers: RwLock::default() }
+        Self { salt, by_key: RwLock::default(), hearsay: Mutex::default(), batchers: RwLock::default() }
     }
 
     pub fn get(&self, key: &PeerKey) -> Option<Arc<Remote>> {
@@ -187,14 +192,12 @@ impl Remotes {
         self.note(contact, Source::Log)
     }
 
-    /// For one on someone's word, which replaces only another's word. Were the first to stand, a liar could put any
-    /// peer out of reach by naming it early.
-    pub fn meet_stranger(&self, contact: Contact) -> Arc<Remote> {
-        self.note(contact, Source::Hearsay)
-    }
-
     fn note(&self, contact: Contact, source: Source) -> Arc<Remote> {
-        let new = || Arc::new(Remote::new(contact.clone()));
+        let new = || {
+            let remote = Arc::new(Remote::new(contact.clone()));
+            self.hearsay.lock().extend((source == Source::Hearsay).then(|| remote.clone()));
+            remote
+        };
         let remote = self.by_key.write().entry(contact.key).or_insert_with(new).clone();
         let mut address = remote.address.write();
         if source >= address.1 {
@@ -204,9 +207,22 @@ impl Remotes {
         remote
     }
 
-    pub fn strangers(&self, contacts: &[Contact]) -> Order {
-        let remotes = contacts.iter().map(|contact| self.meet_stranger(contact.clone())).collect();
-        Order { remotes }
+    /// Forgets the oldest hearsay that is over the bound and not in use, and says whose that was.
+    fn trim_hearsay(&self) -> Vec<PeerKey> {
+        let (mut by_key, mut hearsay) = (self.by_key.write(), self.hearsay.lock());
+        let (mut excess, mut forgotten) = (hearsay.len().saturating_sub(HEARSAY_MAX), Vec::new());
+        hearsay.retain(|remote| {
+            let is_hearsay = remote.address.read().1 == Source::Hearsay;
+            // Only these two lists hold one that is not in use.
+            let goes = is_hearsay && excess > 0 && Arc::strong_count(remote) == 2;
+            if goes {
+                by_key.remove(&remote.key);
+                forgotten.push(remote.key);
+                excess -= 1;
+            }
+            is_hearsay && !goes
+        });
+        forgotten
     }
 
     /// Peers come and go, so those who are on no list and have no blame to remember are not kept.
@@ -227,6 +243,18 @@ impl Remotes {
 }
 
 impl Core {
+    /// For a contact on someone's word, which replaces only another's word. Were the first to stand, a liar could put any
+    /// peer out of reach by naming it early.
+    pub fn meet_stranger(&self, contact: Contact) -> Arc<Remote> {
+        let remote = self.remotes.note(contact, Source::Hearsay);
+        self.remotes.trim_hearsay().iter().for_each(|key| self.transport.forget(key));
+        remote
+    }
+
+    pub fn strangers(&self, contacts: &[Contact]) -> Order {
+        Order { remotes: contacts.iter().map(|contact| self.meet_stranger(contact.clone())).collect() }
+    }
+
     /// The members of the newest known pool to hand transactions to, and to ask about the log.
     pub fn batchers(&self) -> Arc<Order> {
         let open = self.settings().epoch_of(self.height().next());

@@ -18,6 +18,9 @@ pub trait Transport: Send + Sync + 'static {
     /// Must not wait, or call the [`Inbox`]. The message may be lost.
     fn send(&self, to: &Contact, message: Message);
 
+    /// The client has no more use for `peer`, so its address and its link should take no room.
+    fn forget(&self, _peer: &PeerKey) {}
+
     /// The time of day, which tells a header's age.
     fn time(&self) -> Time;
 }
@@ -97,6 +100,11 @@ impl Transport for Network {
         }
         let lane = if matches!(message, Message::Submit { .. }) { Lane::Bulk } else { Lane::Urgent };
         self.links.send(&to.key, lane, codec::encode(&message).into());
+    }
+
+    fn forget(&self, peer: &PeerKey) {
+        self.links.forget(peer);
+        self.reader.forgotten_by(peer);
     }
 
     fn time(&self) -> Time {

@@ -147,6 +147,11 @@ impl Links {
         self.shared.table.lock().learn(contact);
     }
 
+    /// Takes a peer out of the address book, and hangs up on it.
+    pub fn forget(&self, key: &PeerKey) {
+        self.shared.table.lock().forget(key);
+    }
+
     /// Lets a peer be dialled at an address that is only hearsay. It stays a stranger, and only the last few are kept.
     pub fn introduce(&self, contact: Contact) {
         self.shared.table.lock().introduce(contact);

@@ -135,6 +135,13 @@ impl Table {
         self.book.insert(contact.key, contact.address);
     }
 
+    pub fn forget(&mut self, key: &PeerKey) {
+        self.book.remove(key);
+        if let Some(line) = self.links.get(key).and_then(|link| link.current.as_ref()) {
+            line.cut.cancel();
+        }
+    }
+
     pub fn introduce(&mut self, contact: Contact) {
         self.introduced.retain(|other| other.key != contact.key);
         self.introduced.truncate(INTRODUCED_MAX - 1);

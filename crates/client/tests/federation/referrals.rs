@@ -16,10 +16,13 @@ use tokio::time::sleep;
 use crate::harness::{Federation, peer_key};
 
 /// Links on which peer 0 names three new members whenever it is asked for a landmark, and no one else can be reached.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 struct Referrals {
     inbox: Arc<OnceLock<Inbox>>,
     dialled: Arc<Mutex<BTreeSet<PeerKey>>>,
+    forgotten: Arc<Mutex<BTreeSet<PeerKey>>>,
+    /// What peer 0 says that the newest header is.
+    tip: Arc<OnceLock<Box<Advance>>>,
 }
 
 impl Transport for Referrals {
@@ -31,7 +34,9 @@ impl Transport for Referrals {
             key: PeerKey(Hash::of("named", &(id.0, nth)).0),
             address: "127.0.0.1:1".parse().unwrap(),
         };
+        let advance = self.tip.get().filter(|_| matches!(question, Question::Tip)).cloned();
         let answer = match question {
+            Question::Tip if advance.is_some() => Answer::Header,
             Question::Landmark { .. } => {
                 Answer::Landmark { route: None, members: List::first_of((0..3).map(named)) }
             }
@@ -39,10 +44,14 @@ impl Transport for Referrals {
         };
         tokio::spawn(async move {
             match to == peer_key(0) {
-                true => inbox.heard(to, Message::Answer { id, advance: None, answer }),
+                true => inbox.heard(to, Message::Answer { id, advance, answer }),
                 false => inbox.link_down(to, links::Fault::Idle),
             }
         });
+    }
+
+    fn forget(&self, peer: &PeerKey) {
+        self.forgotten.lock().insert(*peer);
     }
 
     fn time(&self) -> Time {
@@ -50,12 +59,10 @@ impl Transport for Referrals {
     }
 }
 
-/// Real links keep every address that they are given, for good.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "in 5 s it dialled")]
-async fn a_liar_cannot_make_an_idle_client_learn_addresses_without_end() {
+/// A client that has met the liar, and the far header that the liar claims.
+async fn meet_the_liar() -> (Client, Referrals, Box<Advance>) {
     let genesis = Federation::start().await.genesis;
-    let links = Referrals { inbox: Arc::default(), dialled: Arc::default() };
+    let links = Referrals::default();
     let config = Config { patience: Duration::from_secs(1), ..Config::new(genesis) };
     let (client, inbox) = Client::over(config, links.clone(), [1; 32]).unwrap();
     links.inbox.get_or_init(|| inbox.clone());
@@ -65,13 +72,29 @@ async fn a_liar_cannot_make_an_idle_client_learn_addresses_without_end() {
     let before = (1u64 << 20, List::<Hash, 64>::first_of([Hash::ZERO]));
     (header.leaf.header.height, header.leaf.before) =
         (Height(before.0), codec::decode(&codec::encode(&before)).unwrap());
-    let (advance, outcomes) =
-        (Box::new(Advance { header, consistency: None }), Outcomes::default().tree().prove(&[]));
+    (client, links, Box::new(Advance { header, consistency: None }))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_liar_cannot_make_an_idle_client_learn_addresses_without_end() {
+    let (_client, links, advance) = meet_the_liar().await;
+    let outcomes = Outcomes::default().tree().prove(&[]);
     for _ in 0..5000 {
         let unasked = Message::Receipts { advance: advance.clone(), outcomes: outcomes.clone() };
-        inbox.heard(peer_key(0), unasked);
+        links.inbox.get().unwrap().heard(peer_key(0), unasked);
         sleep(Duration::from_millis(1)).await;
     }
     let dialled = links.dialled.lock().len();
     assert!(dialled < 1000, "in 5 s it dialled {dialled} keys");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_goes_on_asking_a_liar_forgets_the_addresses_that_it_is_given() {
+    let (client, links, advance) = meet_the_liar().await;
+    links.tip.get_or_init(|| advance);
+    for _ in 0..500 {
+        client.latest().await.unwrap_err();
+    }
+    let (dialled, forgotten) = (links.dialled.lock().len(), links.forgotten.lock().len());
+    assert!(dialled > 1000 && dialled - forgotten < 300, "it dialled {dialled} keys, and forgot {forgotten}");
 }
