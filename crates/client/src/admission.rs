@@ -24,6 +24,8 @@ const READING_MIN: f64 = 8.0;
 const READING_MAX: f64 = 2048.0;
 /// An answer takes one round trip and no agreement, so one that takes this long has been in a queue.
 const ANSWER_LATE: Duration = Duration::from_millis(500);
+/// A read that takes this long is not in a queue but at a silent shard, and must not keep out those of other shards.
+const READ_STUCK: Duration = Duration::from_secs(3);
 /// While the batchers are busy, each operation that ends widens the window by this much. So about this share of
 /// transactions is turned back in a steady overload.
 const GROWTH: f64 = 0.25;
@@ -227,8 +229,17 @@ impl State {
 }
 
 impl Permit<'_> {
-    /// The operation has read what it needs, so another may begin to.
-    pub fn has_read(&mut self) {
+    /// Waits for `read`. Another operation may begin to read once that is done, or is stuck.
+    pub async fn read<T>(&mut self, mut read: impl Future<Output = T> + Unpin) -> T {
+        let done = timeout(READ_STUCK, &mut read).await;
+        self.has_read();
+        match done {
+            Ok(done) => done,
+            Err(_) => read.await,
+        }
+    }
+
+    fn has_read(&mut self) {
         if std::mem::take(&mut self.is_reading) {
             let state = &mut *self.admission.state.lock();
             state.reading -= 1;

@@ -21,7 +21,9 @@ pub const HEDGES_MAX: usize = 128;
 /// After this, a question is taken to be lost.
 const SILENCE: Duration = Duration::from_secs(2);
 /// A liar can say "busy" for ever. After this long, the caller is told that others do not hold what it wants.
-const EXCUSES_MAX: Duration = Duration::from_secs(5);
+pub const EXCUSES_MAX: Duration = Duration::from_secs(5);
+/// How long a peer gets to answer once another has said that it does not hold what is wanted, if it may well not.
+pub const GRACE: Duration = Duration::from_secs(1);
 
 /// A key that has just been enrolled is refused until a peer has that block.
 const ENROLMENT_LAG: Duration = Duration::from_secs(2);
@@ -49,10 +51,21 @@ pub async fn next_by<F: Future>(running: &mut FuturesUnordered<F>, wake: Instant
 
 impl Core {
     /// Asks the best of `peers`, and the next as well whenever one fails or is late.
-    pub async fn ask_any<T, F>(
+    pub async fn ask_any<T, F: Future<Output = Result<T, Trouble>>>(
         &self,
         peers: &Order,
         pace: Pace,
+        deadline: Instant,
+        ask: impl Fn(Arc<Remote>) -> F,
+    ) -> Result<T, Error> {
+        self.ask_with_grace(peers, (pace, GRACE), deadline, ask).await
+    }
+
+    /// Likewise, but one peer's "not held" ends the search only once the others have had `grace` to answer.
+    pub async fn ask_with_grace<T, F>(
+        &self,
+        peers: &Order,
+        (pace, grace): (Pace, Duration),
         deadline: Instant,
         ask: impl Fn(Arc<Remote>) -> F,
     ) -> Result<T, Error>
@@ -66,7 +79,7 @@ impl Core {
             Pace::Slow => (GAP_MAX / 2, Duration::ZERO),
             Pace::Parked(longest) => (GAP_MAX, longest),
         };
-        let (began, mut survey) = (Instant::now(), Survey { parked, ..Survey::default() });
+        let (began, mut survey) = (Instant::now(), Survey { parked, grace, ..Survey::default() });
         let (mut pause, mut hedge) = (Duration::from_millis(5), None);
         loop {
             self.unforked()?;
@@ -149,6 +162,7 @@ impl Core {
 struct Survey {
     /// How long an honest peer may keep the question.
     parked: Duration,
+    grace: Duration,
     /// Those who are not to be asked again in this turn.
     passed: Vec<PeerKey>,
     waiting: Vec<(Arc<Remote>, Instant)>,
@@ -188,8 +202,8 @@ impl Survey {
         let mut unheard = self.waiting.iter().filter(|(remote, _)| !has_refused(remote));
         let is_excuse =
             |trouble: &Trouble| matches!(trouble, Trouble::Cannot(Cannot::Behind(_) | Cannot::Busy));
-        let may_answer = waited < self.parked + EXCUSES_MAX
-            && (unheard.any(|(_, asked)| asked.elapsed() < self.parked + SILENCE / 2)
+        let may_answer = waited < self.parked + EXCUSES_MAX.max(self.grace)
+            && (unheard.any(|(_, asked)| asked.elapsed() < self.parked + self.grace)
                 || troubles().any(is_excuse));
         troubles().filter(|trouble| trouble.is_final()).count() == peers.all().len()
             || !may_answer && troubles().any(|trouble| *trouble == Trouble::Cannot(Cannot::NotHeld))

@@ -95,11 +95,11 @@ impl Core {
         })
     }
 
-    /// Like [`Self::ask_any`], among whoever keeps `shard`. Also returns who those turned out to be.
+    /// Like [`Self::ask_with_grace`], among whoever keeps `shard`. Also returns who those turned out to be.
     pub async fn ask_any_keeper<T, F>(
         &self,
         shard: Shard,
-        pace: Pace,
+        (pace, grace): (Pace, Duration),
         deadline: Instant,
         ask: impl Fn(Arc<Remote>) -> F,
     ) -> Result<(T, Arc<Order>), Error>
@@ -131,7 +131,7 @@ impl Core {
             }
             tokio::select! {
                 biased;
-                answer = self.ask_any(&keepers, pace, deadline, ask) => {
+                answer = self.ask_with_grace(&keepers, (pace, grace), deadline, ask) => {
                     // Keepers that lie never say that they have been replaced.
                     return Ok((answer.inspect_err(|_| self.keepers.doubt(shard))?, keepers.clone()));
                 }

@@ -8,13 +8,13 @@ use futures::future::try_join_all;
 use proofs::codec::List;
 use proofs::read::{KnownRuns, ListProof, ProvenRow, ReadProof};
 use proofs::row::Row;
-use proofs::{CertifiedHeader, Folder, Hash, Height, Key, PeerKey, Shard};
+use proofs::{BadProof, CertifiedHeader, Folder, Hash, Height, Key, PeerKey, Shard};
 pub use protocol::keeper::At;
 use protocol::keeper::{Answer, Question};
 use protocol::message::{self, Cannot};
 use tokio::time::Instant;
 
-use crate::ask::Pace;
+use crate::ask::{EXCUSES_MAX, GRACE, Pace};
 use crate::client::{Core, persist};
 use crate::remote::Remote;
 use crate::{Client, Error, Trouble};
@@ -45,7 +45,8 @@ pub struct ShardRead {
 impl Client {
     /// What `keys` hold at `min_height` or later. With 0, that is after every write that has been confirmed to anyone.
     pub async fn get(&self, keys: &[Key], min_height: Height) -> Result<Rows, Error> {
-        let rows = self.admit(min_height, |at, deadline| self.core.read(keys, at, deadline)).await?;
+        let folder = keys.first().map_or(Hash::ZERO, Key::folder_hash);
+        let rows = self.admit(folder, min_height, |at, deadline| self.core.read(keys, at, deadline)).await?;
         Ok(Rows { header: self.core.report(rows.header).await?, ..rows })
     }
 
@@ -57,7 +58,9 @@ impl Client {
 
     /// Every key directly in `folder`.
     pub async fn list(&self, folder: &Folder, min_height: Height) -> Result<Listing, Error> {
-        let listing = self.admit(min_height, |at, deadline| self.core.list(folder, at, deadline)).await?;
+        let listing = self
+            .admit(folder.hash(), min_height, |at, deadline| self.core.list(folder, at, deadline))
+            .await?;
         Ok(Listing { header: self.core.report(listing.header).await?, ..listing })
     }
 
@@ -72,22 +75,32 @@ impl Client {
     ) -> Result<Listing, Error> {
         let page = match at {
             At::AtLeast(height) => {
-                self.admit(height, |at, deadline| self.core.page(folder, after, at, limit, deadline)).await?
+                self.admit(folder.hash(), height, |at, deadline| {
+                    self.core.page(folder, after, at, limit, deadline)
+                })
+                .await?
             }
             At::Exactly(_) => self.core.page(folder, after, at, limit, self.core.deadline()).await?,
         };
         Ok(Listing { header: self.core.report(page.header).await?, ..page })
     }
 
-    async fn admit<T, F>(&self, min_height: Height, read: impl Fn(At, Instant) -> F) -> Result<T, Error>
+    async fn admit<T, F>(
+        &self,
+        folder: Hash,
+        min_height: Height,
+        read: impl Fn(At, Instant) -> F,
+    ) -> Result<T, Error>
     where
         F: Future<Output = Result<T, Error>>,
     {
         let at = At::AtLeast(self.core.floor(min_height, self.core.deadline()).await?);
-        // Reads are no broker's, so they share one queue.
-        let _permit = self.core.reads.enter(PeerKey([0; 32])).await?;
+        // Reads are no broker's. Shards take turns instead, so that those of a silent one cannot crowd out the rest.
+        let mut queue = PeerKey([0; 32]);
+        queue.0[..2].copy_from_slice(&self.core.shard(&folder).0.to_be_bytes());
+        let mut permit = self.core.reads.enter(queue).await?;
         let deadline = self.core.deadline();
-        Box::pin(persist(deadline, || read(at, deadline))).await
+        permit.read(Box::pin(persist(deadline, || read(at, deadline)))).await
     }
 }
 
@@ -205,7 +218,10 @@ impl Core {
         let limit = limit.min(ListProof::ROWS_MAX) as u16;
         let question = |at| Question::List { folder: folder.clone(), after: after.cloned(), limit, at };
         let check = |answer, table| match answer {
-            Answer::List(proof) => Ok(proof.check(table, folder, after)?),
+            Answer::List(proof) => match proof.check(table, folder, after)? {
+                page if page.is_ample(limit.into()) => Ok(page),
+                _ => Err(BadProof("the page is cut short").into()),
+            },
             _ => Err(Trouble::OFF_THE_POINT),
         };
         let shard = self.shard(&folder.hash());
@@ -225,6 +241,13 @@ impl Core {
         check: impl Fn(Answer, Hash) -> Result<T, Trouble>,
     ) -> Result<(CertifiedHeader, T), Error> {
         let (question, check) = (&question, &check);
+        let grace = match (pace, at) {
+            // A watch has another way.
+            (Pace::Parked(_), _) => GRACE,
+            // Some keeper holds the present, however slow that one is.
+            (_, At::AtLeast(_)) => self.config.patience,
+            (_, At::Exactly(_)) => EXCUSES_MAX,
+        };
         let (mut at, mut is_second_try) = (at, false);
         loop {
             let ask = |from: Arc<Remote>| async move {
@@ -243,7 +266,8 @@ impl Core {
                 let header = self.certify(&from, height, reply.advance).await?;
                 Ok((check(answer, header.table)?, header, from))
             };
-            let ((proven, header, from), keepers) = self.ask_any_keeper(shard, pace, deadline, ask).await?;
+            let ((proven, header, from), keepers) =
+                self.ask_any_keeper(shard, (pace, grace), deadline, ask).await?;
             match at {
                 At::Exactly(_) => return Ok((header, proven)),
                 _ if !is_second_try && Box::pin(self.is_outdated(&header, &from, &keepers)).await => {

@@ -148,8 +148,7 @@ impl<'a> Request<'a> {
                 tx.prove_whole();
             }
             // Reading takes far more memory than the wait that follows, so that is given back at once.
-            let prepared = Box::pin(Self::prepare(self.broker, &tx, &mut body)).await;
-            permit.has_read();
+            let prepared = permit.read(Box::pin(Self::prepare(self.broker, &tx, &mut body))).await;
             let may_be_stale = self.may_be_stale();
             if may_be_stale && is_unchecked(&tx, &prepared) {
                 core.fresh_height(deadline).await?;

@@ -12,7 +12,7 @@ use protocol::keeper::{self, At};
 use protocol::message::{Answer, Question};
 use tokio::time::Instant;
 
-use crate::ask::Pace;
+use crate::ask::{EXCUSES_MAX, Pace};
 use crate::client::{Core, persist};
 use crate::remote::Remote;
 use crate::{Client, Error, Trouble};
@@ -62,7 +62,10 @@ impl Client {
         persist(deadline, || async {
             let tree = core.newest_entry(shard, deadline).await?.entry.tree;
             let check = |answer| match answer {
-                keeper::Answer::Chunk(chunk) => chunk.check(tree, after),
+                keeper::Answer::Chunk(chunk) => {
+                    let chunk = chunk.check(tree, after)?;
+                    BadProof::unless(keeper::is_ample(&chunk), "the chunk is cut short").map(|()| chunk)
+                }
                 _ => Err(BadProof("it sent no chunk")),
             };
             core.copy(shard, keeper::Question::Chunk { shard, tree, after: after.cloned() }, deadline, check)
@@ -100,6 +103,6 @@ impl Core {
                 _ => Err(Trouble::OFF_THE_POINT),
             }
         };
-        Ok(self.ask_any_keeper(shard, Pace::Slow, deadline, ask).await?.0)
+        Ok(self.ask_any_keeper(shard, (Pace::Slow, EXCUSES_MAX), deadline, ask).await?.0)
     }
 }

@@ -137,7 +137,6 @@ async fn a_watch_whose_patience_silent_keepers_use_up_begins_its_next_try_with_a
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "three keepers would give whole pages")]
 async fn a_keeper_that_gives_a_row_at_a_time_does_not_keep_a_folder_from_being_listed() {
     let federation = Federation::start().await;
     let (broker, _) = federation.broker(0);
@@ -162,7 +161,6 @@ async fn a_keeper_that_gives_a_row_at_a_time_does_not_keep_a_folder_from_being_l
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the keeper that lacks it: Some(0)")]
 async fn a_keeper_that_lacks_a_shard_does_not_keep_slow_ones_from_being_heard() {
     let federation = Federation::start().await;
     let height = put(&federation.broker(0).0, A, "L1").await;
@@ -180,7 +178,6 @@ async fn a_keeper_that_lacks_a_shard_does_not_keep_slow_ones_from_being_heard() 
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "this shard answers")]
 async fn reads_of_a_shard_that_is_silent_do_not_shut_out_the_others() {
     let federation = Federation::start().await;
     let (shards, (client, wire)) = (federation.genesis.federation().settings.shards, federation.client());
@@ -204,4 +201,24 @@ async fn reads_of_a_shard_that_is_silent_do_not_shut_out_the_others() {
         assert_eq!(client.get(&[well.unwrap()], Height(0)).await.err(), None, "this shard answers");
     };
     select(pin!(read), pin!(stuck)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_folder_is_listed_while_its_large_rows_are_being_written_over_with_small_ones() {
+    let federation = Federation::start().await;
+    let (broker, _) = federation.broker(0);
+    let rows =
+        |text: &str| Vec::from_iter((0..80).map(|nth| (key(&format!("dock/d/{nth}")), Some(value(text)))));
+    for some in rows(&"x".repeat(proofs::Value::BYTES_MAX)).chunks(2) {
+        broker.request().put(some).await.unwrap();
+    }
+    let (client, folder) = (broker.client(), "dock/d/".parse::<proofs::Folder>().unwrap());
+    let shard = federation.genesis.federation().settings.shards.of(&folder.hash());
+    while !client.unfolded(shard).await.unwrap().1.is_empty() {
+        sleep(Duration::from_secs(5)).await;
+    }
+    let height = broker.request().put(&rows("x")).await.unwrap().position.unwrap().height;
+    let first = client.page(&folder, None, keeper::At::Exactly(height), 1000).await.unwrap();
+    assert!(first.next.is_some(), "an honest page is short here");
+    assert_eq!(client.list(&folder, height).await.unwrap().rows.len(), 80);
 }

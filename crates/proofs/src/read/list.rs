@@ -10,7 +10,7 @@ use crate::lent::LentRow;
 use crate::row::{Leaf, Path, Row};
 use crate::tree::Damaged;
 use crate::trie::{PartialTree, Span};
-use crate::{BadProof, Folder, Hash, Height, Key};
+use crate::{BadProof, Folder, Hash, Height, Key, Value};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ListProof {
@@ -26,6 +26,8 @@ pub struct ProvenPage {
     rows: Vec<Row>,
     next: Option<Key>,
     height: Height,
+    /// How many rows it had, tombstones included, and the most bytes that its keeper can have read for them.
+    size: (usize, usize),
 }
 
 impl ProvenPage {
@@ -41,6 +43,12 @@ impl ProvenPage {
 
     pub fn height(&self) -> Height {
         self.height
+    }
+
+    /// Whether it is as large as an honest keeper makes a page of up to `limit` rows. Small ones could draw a listing out.
+    pub fn is_ample(&self, limit: usize) -> bool {
+        let (rows, bytes) = self.size;
+        self.next.is_none() || rows >= limit.min(ListProof::ROWS_MAX) || bytes > ListProof::ROW_BYTES
     }
 }
 
@@ -105,6 +113,7 @@ impl ListProof {
         let (runs, tree) = (self.chain.runs(&folder)?, self.chain.tree(&self.tree)?);
         let mut newest: BTreeMap<_, _> =
             tree.range(page)?.into_iter().map(|(path, leaf)| (path, leaf.row)).collect();
+        let folded = newest.clone();
         for run in runs.iter().rev() {
             newest.extend(run.trie.range(page)?);
         }
@@ -113,7 +122,13 @@ impl ListProof {
         };
         let complete = self.rows.len() == newest.len() && self.rows.iter().zip(&newest).all(same);
         BadProof::unless(complete, "the rows are not the folder's")?;
+        // A keeper stops when the tree's rows fill a page, and one that a run has since written over may have been of any size.
+        let replaced = folded.iter().filter(|(path, digest)| newest.get(*path) != Some(digest)).count();
+        let size = (
+            self.rows.len(),
+            self.rows.iter().map(Row::bytes).sum::<usize>() + replaced * (Value::BYTES_MAX + 2),
+        );
         let rows = self.rows.iter().filter(|row| row.value.is_some()).cloned().collect();
-        Ok(ProvenPage { rows, next: last_row.map(|row| row.key.clone()), height: self.height() })
+        Ok(ProvenPage { rows, next: last_row.map(|row| row.key.clone()), height: self.height(), size })
     }
 }

@@ -9,7 +9,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofs::chunk::ProvenChunk;
-use proofs::row::Kept;
 use proofs::run::{Link, Run};
 use proofs::{Hash, Key, PeerKey};
 
@@ -18,7 +17,7 @@ use super::chain::AHEAD_MAX;
 use super::holding::{Holding, REPLAY_RUNS, Stage};
 use super::message::{Answer, Question};
 use super::restore::Restoring;
-use super::serve::BULK_BYTES;
+use super::serve::{BULK_BYTES, is_ample};
 use crate::message::AskId;
 use crate::time::{Tick, ms};
 
@@ -218,9 +217,6 @@ impl Holding {
                 self.chain.offer(before, &runs, last) && is_ample
             }
             (Some(Sought::Chunk { folded, tree, after }), Some(Answer::Chunk(chunk))) => {
-                let is_ample = |chunk: &ProvenChunk| {
-                    chunk.next.is_none() || chunk.rows.iter().map(Kept::bytes).sum::<usize>() >= BULK_BYTES
-                };
                 let chunk = chunk.check(tree, after.as_ref()).ok().filter(is_ample);
                 let is_taken = chunk.is_some_and(|chunk| self.copy(folded, after.is_none(), chunk, context));
                 if is_taken && after.is_none() {

@@ -39,6 +39,7 @@ use self::job::{Finding, Outcome, Spell};
 pub use self::lane::Lane;
 pub use self::message::{Answer, At, Feed, Question};
 use self::serve::Request;
+pub use self::serve::is_ample;
 use crate::archive::{Commission, Restored};
 use crate::message::{self as wire, Cannot, Message};
 use crate::recent::Recent;

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use proofs::chunk::Chunk;
+use proofs::chunk::{Chunk, ProvenChunk};
 use proofs::codec::List;
 use proofs::read::{ChangesProof, HistoryProof, ListProof, ReadProof, View, Watched};
+use proofs::row::Kept;
 use proofs::run::{Link, Run};
 use proofs::table::EntryProof;
 use proofs::tree::Damaged;
@@ -25,6 +26,11 @@ const READ_PATIENCE: Duration = ms(1000);
 const WAITING_KEYS_MAX: usize = 8192;
 /// About how large an answer to another keeper grows.
 pub const BULK_BYTES: usize = 2 << 20;
+
+/// Whether `chunk` is as large as an honest keeper makes one. Small ones could draw a copy out without end.
+pub fn is_ample(chunk: &ProvenChunk) -> bool {
+    chunk.next.is_none() || chunk.rows.iter().map(Kept::bytes).sum::<usize>() >= BULK_BYTES
+}
 
 pub struct Request {
     pub from: PeerKey,
