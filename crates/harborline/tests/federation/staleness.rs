@@ -206,7 +206,6 @@ fn a_watch_at_a_gateway_that_is_cut_off_says_so_within_a_minute() {
 }
 
 #[test]
-#[should_panic(expected = "no displacement in")]
 fn a_watch_that_reconnects_after_a_quiet_spell_still_hears_of_a_displacement() {
     let federation = Federation::start("");
     let [ann, bob, ..] = &federation.peers[..] else { panic!() };
@@ -222,6 +221,28 @@ fn a_watch_that_reconnects_after_a_quiet_spell_still_hears_of_a_displacement() {
         lines.push(second.recv_timeout(PATIENCE).unwrap());
     }
     assert!(lines.iter().any(|line| line == "event: displaced"), "no displacement in {lines:#?}");
+}
+
+#[test]
+fn a_watch_that_resumes_after_a_long_break_hears_of_displacements_during_it_and_after_it() {
+    let federation = Federation::start("");
+    let [ann, bob, ..] = &federation.peers[..] else { panic!() };
+    let [during, after, freed, never] = ["1", "2", "3", "4"].map(|name| format!("{DAY}{name}"));
+    ann.put(json!({&during: "L1", &after: "L2", &freed: "L3"}));
+    let left = ann.put(json!({&freed: null}))["height"].as_u64().unwrap();
+    bob.put(json!({&during: "M1", &freed: "M3", &never: "M4"}));
+    while ann.put(json!({"@b0/clock/tick": "tock"}))["height"].as_u64().unwrap() <= left + 100 {}
+
+    let resumed = watch(ann, &[("last-event-id", &left.to_string())]);
+    bob.put(json!({&after: "M2"}));
+    let mut displaced = Vec::new();
+    while displaced.last() != Some(&json!("L2")) {
+        let line = resumed.recv_timeout(PATIENCE).unwrap();
+        let data: Value = line.strip_prefix("data: ").map_or(Value::Null, |data| data.parse().unwrap());
+        assert!(data["error"].is_null(), "{data}");
+        displaced.extend(data.get("was").map(|was| was["value"].clone()));
+    }
+    assert_eq!(displaced, ["L1", "L2"]);
 }
 
 #[test]
