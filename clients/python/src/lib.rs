@@ -47,12 +47,16 @@ struct Watch {
     waiter: Waiter,
     client: Client,
     watch: client::Watch,
+    /// Changes that the watch has passed, and whose writers are not named yet.
+    pending: Option<client::Changes>,
+    naming: client::Errand<Result<Rows, Error>>,
 }
 
 #[pymethods]
 impl Connection {
     #[new]
     fn new(
+        py: Python,
         genesis: &[u8],
         secret: [u8; 32],
         contacts: Vec<String>,
@@ -64,16 +68,17 @@ impl Connection {
             let (leaf, block) = codec::decode(bytes).map_err(invalid)?;
             CertifiedHeader::vouched(leaf, block).map_err(invalid)
         };
+        let key = SecretKey::from_seed(secret);
         let config = Config {
             contacts: contacts.iter().map(|text| text.parse().map_err(invalid)).collect::<PyResult<_>>()?,
             pin: pin.map(vouched).transpose()?,
             header_file,
             patience,
+            reader: Some(key.clone()),
             ..Config::new(Genesis::from_front(&mut { genesis }).map_err(invalid)?.into())
         };
         let waiter = Waiter::for_this_process()?;
-        let client = waiter.inside(|| Client::connect(config)).map_err(errors::raise)?;
-        let key = SecretKey::from_seed(secret);
+        let client = waiter.call(py, Client::connect_mending(config))?;
         Ok(Self { waiter, broker: client.broker(key.clone()), key })
     }
 
@@ -117,7 +122,8 @@ impl Connection {
             false => Watched::Key(parse_key(path)?),
         };
         let client = self.broker.client().clone();
-        Ok(Watch { waiter: self.waiter, watch: client.watch(watched, Height(after)), client })
+        let watch = client.watch(watched, Height(after));
+        Ok(Watch { waiter: self.waiter, watch, client, pending: None, naming: Default::default() })
     }
 
     /// Which choice was booked, if any; where that was saved; and the height that the choices were last read at.
@@ -200,19 +206,20 @@ impl Connection {
 impl Watch {
     /// Returns nothing if `timeout` passes first. A call that ends early loses no change.
     fn next(&mut self, py: Python, timeout: Option<Duration>) -> PyResult<Option<Rows>> {
-        // The watch moves on before its writers are named, so a copy goes ahead.
-        let (client, mut watch) = (&self.client, self.watch.clone());
+        let Self { waiter, client, watch, pending, naming } = self;
         let next = async {
-            let changes = watch.next().await?;
-            name_writers(client, changes.to, changes.rows).await
+            let client::Changes { rows, to } = match pending {
+                Some(changes) => changes.clone(),
+                None => pending.insert(watch.next().await?).clone(),
+            };
+            let client = client.clone();
+            let named = naming.finish(async move { name_writers(&client, to, rows).await }).await?;
+            *pending = None;
+            Ok(named)
         };
         let next =
             async { tokio::time::timeout(timeout.unwrap_or(Duration::MAX), next).await.ok().transpose() };
-        let rows = self.waiter.call(py, next)?;
-        if rows.is_some() {
-            self.watch = watch;
-        }
-        Ok(rows)
+        waiter.call(py, next)
     }
 }
 

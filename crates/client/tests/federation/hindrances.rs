@@ -61,7 +61,6 @@ async fn a_folders_watch_that_resumes_catches_up_when_every_keeper_answers() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "and two minutes later it is")]
 async fn a_folders_watch_that_resumes_catches_up_though_one_keeper_says_busy() {
     let [first, last] = resume_a_watch(|peer, message| match message {
         Message::Ask { id, question: Question::Keeper(_), .. } if peer == 0 => refusal(id, Cannot::Busy),
@@ -72,7 +71,6 @@ async fn a_folders_watch_that_resumes_catches_up_though_one_keeper_says_busy() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "and two minutes later it is")]
 async fn a_folders_watch_that_resumes_catches_up_though_two_keepers_are_silent() {
     let [first, last] = resume_a_watch(|peer, message| match message {
         Message::Ask { question: Question::Keeper(_), .. } if peer < 2 => Vec::new(),
@@ -95,7 +93,6 @@ fn silence_the_first_keepers(wire: &Wire, count: usize) {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it heard nothing and gave no error")]
 async fn a_watch_that_is_polled_gets_past_one_silent_keeper() {
     let federation = Federation::start().await;
     let height = put(&federation.broker(0).0, A, "L1").await;
@@ -111,7 +108,6 @@ async fn a_watch_that_is_polled_gets_past_one_silent_keeper() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "after 8 tries")]
 async fn a_watch_that_is_tried_again_reaches_the_one_honest_keeper() {
     let federation = Federation::start().await;
     let height = put(&federation.broker(0).0, A, "L1").await;
@@ -127,7 +123,20 @@ async fn a_watch_that_is_tried_again_reaches_the_one_honest_keeper() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "three keepers would give whole pages")]
+async fn a_watch_whose_patience_silent_keepers_use_up_begins_its_next_try_with_another() {
+    let federation = Federation::start().await;
+    let height = put(&federation.broker(0).0, A, "L1").await;
+    let config = Config { patience: Duration::from_millis(1500), ..Config::new(federation.genesis.clone()) };
+    let (client, wire) = federation.client_with(config);
+    silence_the_first_keepers(&wire, 3);
+    let (mut watch, mut tries) = (client.watch(Watched::Key(key(A)), height.previous()), 0);
+    while let Err(error) = watch.next().await {
+        tries += 1;
+        assert!(tries < 4, "after {tries} tries: {error}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_keeper_that_gives_a_row_at_a_time_does_not_keep_a_folder_from_being_listed() {
     let federation = Federation::start().await;
     let (broker, _) = federation.broker(0);
@@ -152,7 +161,6 @@ async fn a_keeper_that_gives_a_row_at_a_time_does_not_keep_a_folder_from_being_l
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the keeper that lacks it: Some(0)")]
 async fn a_keeper_that_lacks_a_shard_does_not_keep_slow_ones_from_being_heard() {
     let federation = Federation::start().await;
     let height = put(&federation.broker(0).0, A, "L1").await;
@@ -170,7 +178,6 @@ async fn a_keeper_that_lacks_a_shard_does_not_keep_slow_ones_from_being_heard() 
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "this shard answers")]
 async fn reads_of_a_shard_that_is_silent_do_not_shut_out_the_others() {
     let federation = Federation::start().await;
     let (shards, (client, wire)) = (federation.genesis.federation().settings.shards, federation.client());
@@ -194,4 +201,24 @@ async fn reads_of_a_shard_that_is_silent_do_not_shut_out_the_others() {
         assert_eq!(client.get(&[well.unwrap()], Height(0)).await.err(), None, "this shard answers");
     };
     select(pin!(read), pin!(stuck)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_folder_is_listed_while_its_large_rows_are_being_written_over_with_small_ones() {
+    let federation = Federation::start().await;
+    let (broker, _) = federation.broker(0);
+    let rows =
+        |text: &str| Vec::from_iter((0..80).map(|nth| (key(&format!("dock/d/{nth}")), Some(value(text)))));
+    for some in rows(&"x".repeat(proofs::Value::BYTES_MAX)).chunks(2) {
+        broker.request().put(some).await.unwrap();
+    }
+    let (client, folder) = (broker.client(), "dock/d/".parse::<proofs::Folder>().unwrap());
+    let shard = federation.genesis.federation().settings.shards.of(&folder.hash());
+    while !client.unfolded(shard).await.unwrap().1.is_empty() {
+        sleep(Duration::from_secs(5)).await;
+    }
+    let height = broker.request().put(&rows("x")).await.unwrap().position.unwrap().height;
+    let first = client.page(&folder, None, keeper::At::Exactly(height), 1000).await.unwrap();
+    assert!(first.next.is_some(), "an honest page is short here");
+    assert_eq!(client.list(&folder, height).await.unwrap().rows.len(), 80);
 }
