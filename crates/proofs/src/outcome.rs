@@ -22,7 +22,7 @@ pub enum Verdict {
     Committed {
         choice: u8,
     },
-    /// Every choice had read something that has changed. This is what spoiled the first.
+    /// Every choice had read something that has changed, up to one that may be free again. This is what spoiled the first.
     Conflict {
         name: u16,
         changed_at: Height,

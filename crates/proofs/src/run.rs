@@ -280,9 +280,9 @@ impl Run {
         (0..self.count()).map(|index| self.row(index))
     }
 
-    /// The keys that it writes. Those of one folder come together.
-    pub fn keys(&self) -> impl Iterator<Item = &[u8]> {
-        (0..self.count()).map(|index| self.inner.rows.key(index))
+    /// The keys that it writes, and whether it deletes each. Those of one folder come together.
+    pub fn keys(&self) -> impl Iterator<Item = (&[u8], bool)> {
+        (0..self.count()).map(|index| self.inner.rows.get(index)).map(|row| (row.key, row.value.is_none()))
     }
 
     /// This run's link, given the one before it.

@@ -287,3 +287,19 @@ async fn a_literal_request_goes_by_values_alone() {
     let moved = broker.request().literal().move_to(won(A, "load 1001"), vec![vec![key(B)]]).await.unwrap();
     assert_eq!(moved.value, Booked::Choice(0));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_rival_that_keeps_deleting_the_first_choice_neither_starves_an_offer_nor_moves_it_to_its_fallback()
+{
+    let federation = Federation::start().await;
+    let ((broker, _), (rival, _)) = (federation.broker(0), federation.broker(1));
+    let delete = async |nth: u32| {
+        tokio::time::sleep(Duration::from_millis(200) * nth).await;
+        _ = rival.request().put(&[(key(A), None)]).await;
+    };
+    let offer = booking(&[A, B], "L1");
+    tokio::select! {
+        _ = join_all((0..1000).map(delete)) => panic!("the offer outlasted its patience"),
+        booked = broker.request().book(&offer) => assert_eq!(booked.unwrap().value, Booked::Choice(0)),
+    }
+}

@@ -1,7 +1,8 @@
 //! Transactions: what a broker read, what it wants written, and its signature.
 //!
 //! Every transaction is an offer. Its `common` part is joined to the first of its `choices` whose reads are
-//! unchanged, and no other choice takes effect. With no choices, the common part stands alone.
+//! unchanged, and no other choice takes effect. A choice is not passed over for keys that were last deleted, since it
+//! may be free: the offer then conflicts. With no choices, the common part stands alone.
 
 mod batch;
 mod encoded;
@@ -57,12 +58,15 @@ pub enum Basis {
     Read,
     /// The write is wanted whatever the key holds. A key in a held namespace counts as read all the same.
     Overwrite,
+    /// The key was read and was free. It may have been written since, if an earlier block has left it free again.
+    Vacant,
 }
 
 impl Basis {
     /// Whether the write conflicts with any other since its read height. A broker's own key has no `sharing`.
     pub fn counts_as_read(self, sharing: Option<Sharing>) -> bool {
         match sharing {
+            _ if self == Self::Vacant => false,
             None => self == Self::Read,
             Some(Sharing::Open) => self != Self::Overwrite,
             Some(Sharing::Held { .. }) => true,

@@ -72,6 +72,8 @@ pub struct Ran {
 struct Draft<'a> {
     /// The keys that it has written, and their folders.
     written: HashSet<&'a [u8]>,
+    /// Those of the keys that it last deleted.
+    deleted: HashSet<&'a [u8]>,
     /// The keys that a write in it has asked to overwrite.
     overwritten: HashSet<&'a [u8]>,
     /// Without it, every write fits.
@@ -86,6 +88,16 @@ struct Judge<'a> {
     broker: BrokerId,
     /// The window's answers for the transaction's first names, if they were looked up ahead.
     looked_up: &'a [Option<Height>],
+}
+
+/// A write by another that stops one part of a transaction from committing.
+struct Obstacle<'a> {
+    /// The key or folder, and its place among the offer's names.
+    name: &'a [u8],
+    place: u16,
+    changed_at: Height,
+    /// Whether no later block can remove it.
+    is_lasting: bool,
 }
 
 /// A transaction that gets an outcome, with what can be found out before its turn is known.
@@ -168,7 +180,8 @@ impl State {
         room: Option<Room>,
     ) -> Vec<Verdict> {
         let mut enacted = enacted.iter();
-        let mut draft = Draft { written: HashSet::new(), overwritten: HashSet::new(), room };
+        let mut draft =
+            Draft { written: HashSet::new(), deleted: HashSet::new(), overwritten: HashSet::new(), room };
         let judge = |each: &&Candidate<'a>| match (each.alone, each.writer) {
             _ if each.transaction.action().is_some() => *enacted.next().expect("one for each action"),
             // Where room is short, all contend for that.
@@ -281,9 +294,14 @@ impl State {
     /// Whether each of the transaction's choices has read something that has changed already, or it is a spare
     /// cosignature.
     pub fn dooms(&self, transaction: &Admissible) -> bool {
-        let verdict = self.judge_alone(transaction, self.registry.writer(&transaction.signer()), &[]);
+        let writer = self.registry.writer(&transaction.signer());
+        let is_lasting = |Writer { broker, .. }| {
+            Judge { parent: self, draft: None, transaction, broker, looked_up: &[] }.conflicts_for_good()
+        };
         let is_spare = |action: &Arc<Action>| self.registry.has_heard(&transaction.signer(), action);
-        matches!(verdict, Verdict::Conflict { .. }) || transaction.action().is_some_and(is_spare)
+        matches!(self.judge_alone(transaction, writer, &[]), Verdict::Conflict { .. })
+            && writer.is_some_and(is_lasting)
+            || transaction.action().is_some_and(is_spare)
     }
 
     fn judge_alone(
@@ -309,15 +327,17 @@ fn likely_parts(transaction: &Transaction) -> impl Iterator<Item = LentPart<'_>>
 
 /// The mark of each key that `runs` write, and of each such key's folder.
 fn written_marks(runs: &Runs) -> impl Iterator<Item = Mark> {
-    let (mut marker, mut last_folder) = (Marker::default(), None);
-    for key in runs.values().flat_map(Run::keys) {
+    let (mut marker, mut deletions, mut last_folder) = (Marker::default(), Vec::new(), None);
+    for (key, is_deleted) in runs.values().flat_map(Run::keys) {
         let folder = Key::split_bytes(key).0;
         marker.push(key);
+        deletions.push(is_deleted);
         if last_folder.replace(folder) != Some(folder) {
             marker.push(folder);
+            deletions.push(false);
         }
     }
-    marker.finish()
+    marker.finish().zip(deletions).map(|(mark, is_deleted)| mark.with_deletion(is_deleted))
 }
 
 /// Orders transactions by a lot that none of their signers could know, so that a faster link wins no race.
@@ -351,8 +371,9 @@ impl<'a> Draft<'a> {
                 self.written.remove(key);
             }
         }
-        if fits {
-            self.overwritten.extend(writes.filter(|write| write.basis == Basis::Overwrite).map(|it| it.key));
+        for LentWrite { key, value, basis } in writes.filter(|_| fits) {
+            self.overwritten.extend((basis == Basis::Overwrite).then_some(key));
+            _ = if value.is_none() { self.deleted.insert(key) } else { self.deleted.remove(key) };
         }
         fits
     }
@@ -415,29 +436,57 @@ impl Judge<'_> {
     }
 
     fn choose(&self) -> Verdict {
-        let mut conflicts = self.parts().map(|(first, part)| self.conflict(first, part));
-        if let Some(Some(conflict)) = conflicts.next() {
-            return conflict;
+        let conflict = |it: &Obstacle| Verdict::Conflict { name: it.place, changed_at: it.changed_at };
+        let mut parts = self.parts().map(|(first, part)| self.obstacles(first, part).peekable());
+        if let Some(obstacle) = parts.next().into_iter().flatten().next() {
+            return conflict(&obstacle);
         }
-        let Some(Some(first)) = conflicts.next() else { return Verdict::Committed { choice: 0 } };
-        (1..)
-            .zip(conflicts)
-            .find(|(_, conflict)| conflict.is_none())
-            .map_or(first, |(choice, _)| Verdict::Committed { choice })
+        let mut lost = None;
+        for (choice, mut obstacles) in (0..).zip(parts) {
+            let Some(obstacle) = obstacles.peek() else { return Verdict::Committed { choice } };
+            lost.get_or_insert(conflict(obstacle));
+            // The choice may be free again, so its signer must look before it settles for a worse one.
+            if obstacles.all(|each| self.was_deleted_at(each.name, each.changed_at)) {
+                break;
+            }
+        }
+        lost.unwrap_or(Verdict::Committed { choice: 0 })
     }
 
-    fn conflict(&self, first: u16, part: LentPart) -> Option<Verdict> {
-        let conflict =
-            |name, changed_at: Option<_>| Some(Verdict::Conflict { name, changed_at: changed_at? });
-        let mut reads = (first..).zip(part.reads());
-        let mut writes = (first + part.read_count()..).zip(part.writes());
-        reads
-            .find_map(|(name, read)| conflict(name, self.changed_at(name, read)))
-            .or_else(|| writes.find_map(|(name, write)| conflict(name, self.spoiled_at(name, write))))
+    /// Whether a transaction that conflicts now will do so in every later block.
+    fn conflicts_for_good(&self) -> bool {
+        let mut parts = self.parts().map(|(first, part)| self.obstacles(first, part).any(|it| it.is_lasting));
+        parts.next() == Some(true) || parts.reduce(|all, each| all && each) == Some(true)
+    }
+
+    fn obstacles<'a>(&'a self, first: u16, part: LentPart<'a>) -> impl Iterator<Item = Obstacle<'a>> {
+        let reads = (first..).zip(part.reads()).filter_map(|(place, name)| {
+            Some(Obstacle { name, place, changed_at: self.changed_at(place, name)?, is_lasting: true })
+        });
+        let writes = (first + part.read_count()..).zip(part.writes()).filter_map(|(place, write)| {
+            let (changed_at, is_lasting) = (self.spoiled_at(place, write)?, write.basis != Basis::Vacant);
+            Some(Obstacle { name: write.key, place, changed_at, is_lasting })
+        });
+        reads.chain(writes)
+    }
+
+    /// Whether the last write to `name` at `height`, which may be this block's, deleted it.
+    fn was_deleted_at(&self, name: &[u8], height: Height) -> bool {
+        match self.draft.filter(|_| height > self.parent.id.height) {
+            Some(draft) => draft.deleted.contains(name),
+            None => self.parent.window.was_deleted_at(Mark::of(name), height),
+        }
     }
 
     /// The height of another write to the key that stops `write` from committing.
     fn spoiled_at(&self, place: u16, write: LentWrite) -> Option<Height> {
+        if write.basis == Basis::Vacant {
+            // A deletion in this block would be in no run if it were written over. And a key that has been deleted is
+            // not deleted again unread, or one rival could spoil it in every block.
+            let is_free_again =
+                |at| write.value.is_some() && self.parent.window.was_deleted_at(Mark::of(write.key), at);
+            return self.changed_at(place, write.key).filter(|at| !is_free_again(*at));
+        }
         let sharing = self.parent.registry.sharing(write.key);
         if write.basis.counts_as_read(sharing) {
             return self.changed_at(place, write.key);

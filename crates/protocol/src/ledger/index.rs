@@ -107,7 +107,7 @@ impl Index {
     fn prefetch(&self, buckets: &[Bucket], marks: &[Mark]) -> impl Iterator<Item = (usize, u16)> + use<> {
         let mut places = [(0, 0); PREFETCHED];
         for (place, mark) in places.iter_mut().zip(marks) {
-            let hash = self.key.hash_one(mark);
+            let hash = self.key.hash_one(mark.with_deletion(false));
             *place = ((hash >> 16) as usize & (self.count - 1), hash as u16);
         }
         let loaded = places[..marks.len()].iter().fold(0, |sum, (bucket, _)| sum ^ buckets[*bucket].tags[0]);

@@ -1,7 +1,8 @@
 //! Fingerprints of the keys, folders and ids that a block touched.
 //!
 //! A name's mark is the same in every block, so anyone can search at leisure for a name of their own with another's
-//! mark. With 96 bits, even one who would be content to hit any of a billion keys needs 2^66 tries.
+//! mark. With 95 bits, even one who would be content to hit any of a billion keys needs 2^65 tries. The 96th bit says
+//! that the block's last write to a key deleted it.
 
 use std::io::{self, Read, Write};
 use std::sync::Arc;
@@ -28,7 +29,12 @@ impl Mark {
 
     /// An id is a hash already.
     pub fn of_id(id: &[u8; 32]) -> Self {
-        Self::from_bytes(*id.first_chunk().expect("a hash is longer than a mark"))
+        Self::from_bytes(*id.first_chunk().expect("a hash is longer than a mark")).with_deletion(false)
+    }
+
+    /// The same name's mark in a block that has deleted it, or has not. Names are looked up by the second kind.
+    pub fn with_deletion(self, is_deleted: bool) -> Self {
+        Self(self.0, self.1 & !1 | u32::from(is_deleted))
     }
 
     fn from_bytes([high @ .., a, b, c, d]: [u8; 12]) -> Self {
@@ -85,6 +91,7 @@ impl Marks {
         size_of_val(self.all())
     }
 
+    /// Whether the block touched the name that has `mark`, in any way.
     pub fn contains(&self, mark: Mark) -> bool {
         // Marks are spread evenly, so two guesses tell where one should be to within a few cache lines.
         let len = self.sorted.len();
@@ -93,7 +100,12 @@ impl Marks {
         let guess = (2 * place(mark)).saturating_sub(place(*found)).min(len);
         let near = &self.sorted[guess.saturating_sub(NEAR)..len.min(guess + NEAR)];
         let is_within = near.first().is_some_and(|first| *first <= mark) && near.last() >= Some(&mark);
-        if is_within { near } else { &self.sorted[..] }.binary_search(&mark).is_ok()
+        let searched = if is_within { near } else { &self.sorted[..] };
+        searched.binary_search_by_key(&mark, |each| each.with_deletion(false)).is_ok()
+    }
+
+    pub fn has_deleted(&self, mark: Mark) -> bool {
+        self.sorted.binary_search(&mark.with_deletion(true)).is_ok()
     }
 }
 

@@ -125,6 +125,11 @@ impl Window {
         lasts
     }
 
+    /// Whether the block at `height` ended by deleting the key that has `mark`.
+    pub(super) fn was_deleted_at(&self, mark: Mark, height: Height) -> bool {
+        self.blocks.iter().rfind(|block| block.height == height).is_some_and(|it| it.marks.has_deleted(mark))
+    }
+
     /// Nearly always there is no block to look in, or the first has the mark.
     fn search(&self, mark: Mark, since: Height, bound: Height) -> Option<Height> {
         if bound <= since {

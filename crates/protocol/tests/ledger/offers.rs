@@ -73,7 +73,6 @@ fn the_lottery_is_fair_over_200_races_and_ignores_who_came_first() {
 }
 
 #[test]
-#[should_panic(expected = "its first choice is free")]
 fn an_offer_takes_no_fallback_while_its_first_choice_is_free() {
     let mut log = Log::default();
     let offer = log.draft(0, "").choosing(["dock/0800:=a", "dock/1700:=a"]).sign();
@@ -81,4 +80,54 @@ fn an_offer_takes_no_fallback_while_its_first_choice_is_free() {
         assert_eq!(log.submit(log.sign(1, steps)), COMMITTED);
     }
     assert_ne!(log.submit(offer), chose(1), "its first choice is free");
+}
+
+#[test]
+fn an_offer_falls_through_a_choice_of_which_any_key_is_still_booked() {
+    let mut log = Log::default();
+    let offer = log.draft(0, "").choosing(["dock/1:=a dock/2:=a", "dock/3:=a", "dock/4:=a"]).sign();
+    for steps in ["dock/1:=b dock/2:=b dock/3:=b", "dock/1:= dock/3:=", "dock/3:=b"] {
+        assert_eq!(log.submit(log.sign(1, steps)), COMMITTED);
+    }
+    assert_eq!(log.submit(offer), chose(2));
+}
+
+#[test]
+fn an_offer_takes_no_fallback_after_a_release_in_its_own_block() {
+    let (mut log, mut verdicts) = (Log::default(), Vec::new());
+    for race in 0..20 {
+        let offer = log.draft(0, "").choosing([0, 1].map(|nth| format!("dock/{race}/{nth}:=a"))).sign();
+        log.submit(log.sign(1, &format!("dock/{race}/0:=b")));
+        let id = offer.id();
+        log.add(&[offer, log.sign(1, &format!("dock/{race}/0:="))]);
+        let outcome = *log.block(log.tip.id.height.0).step.changes.outcomes.get(&id).unwrap();
+        verdicts.push((outcome.index, Some(outcome.verdict) == chose(1)));
+    }
+    verdicts.sort_unstable();
+    verdicts.dedup();
+    assert_eq!(verdicts, [(0, true), (1, false)]);
+}
+
+#[test]
+fn an_offer_that_asks_only_for_free_keys_takes_one_that_is_free_again_and_no_other() {
+    let mut log = Log::default();
+    let offer = |broker| log.draft(broker, "").choosing(["dock/1?=a", "dock/2?=a"]).sign();
+    let ([first, second, third], deletion) = ([0, 2, 3].map(offer), log.sign(1, "dock/1?="));
+    log.submit(log.sign(1, "dock/1:=b dock/2:=b"));
+    // It may yet commit, so no batcher may tell its client to send another.
+    assert!(!log.tip.dooms(&first));
+    log.submit(log.sign(1, "dock/1:="));
+    assert_eq!(log.submit(deletion), conflict(0, 2));
+    assert_eq!(winners(&log.add(&[first, second])).len(), 1);
+    assert_eq!(log.submit(third), conflict(0, 4));
+}
+
+#[test]
+fn an_offer_is_not_doomed_while_its_fallback_may_yet_commit() {
+    let mut log = Log::default();
+    let offer = log.draft(0, "").choosing(["dock/1:=a", "dock/2:=a"]).sign();
+    log.submit(log.sign(1, "dock/1:="));
+    assert!(!log.tip.dooms(&offer));
+    log.submit(log.sign(1, "dock/2:=b"));
+    assert!(log.tip.dooms(&offer));
 }

@@ -164,7 +164,13 @@ impl Model {
         }
         let is_unchanged =
             |key: &Key| self.newest(key).is_none_or(|row| row.position.height <= offer.read_height);
-        let may_stand = |Write { key, basis, .. }: &Write| match (key.namespace(), basis) {
+        let deletion = |key: &Key| self.newest(key).filter(|row| row.value.is_none());
+        let may_stand = |Write { key, basis, value }: &Write| match (key.namespace(), basis) {
+            (_, Basis::Vacant)
+                if value.is_some() && deletion(key).is_some_and(|row| row.position.height < height) =>
+            {
+                true
+            }
             ("dock", Basis::Overwrite) => {
                 self.newest(key).is_none_or(|row| row.position.height < height)
                     || self.overwritten.get(key) == Some(&height)
@@ -172,18 +178,20 @@ impl Model {
             (namespace, Basis::Unread | Basis::Overwrite) if namespace == own => true,
             _ => is_unchanged(key),
         };
-        let holds = |part: &Part| {
+        let holds_but_for = |part: &Part, is_excused: &dyn Fn(&Key) -> bool| {
             let read = part.reads.iter().all(|read| match read {
-                Read::Key(key) => is_unchanged(key),
+                Read::Key(key) => is_unchanged(key) || is_excused(key),
                 Read::Folder(folder) => {
                     self.folders.get(folder).is_none_or(|height| *height <= offer.read_height)
                 }
             });
-            read && part.writes.iter().all(may_stand)
+            read && part.writes.iter().all(|write| may_stand(write) || is_excused(&write.key))
         };
-        let choice = if offer.choices.is_empty() { Some(0) } else { offer.choices.iter().position(holds) };
-        choice
-            .filter(|_| holds(&offer.common))
+        let holds = |part: &Part| holds_but_for(part, &|_| false);
+        let may_be_free = |part: &Part| holds_but_for(part, &|key| deletion(key).is_some());
+        let best =
+            if offer.choices.is_empty() { Some(0) } else { offer.choices.iter().position(may_be_free) };
+        best.filter(|choice| holds(&offer.common) && offer.choices.get(*choice).is_none_or(holds))
             .map_or(Expected::Conflict, |choice| Expected::Committed(choice as u8))
     }
 
