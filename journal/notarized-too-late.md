@@ -32,14 +32,14 @@ The fix at first kept the higher limit too, and **that let liars slow the log.**
 patience to its limit. In a model of the pacemaker alone, with a third of the leaders doing so, the slowest round in a hundred went from 5.8 s to 11.4 s.
 The limit is back at half of the longest timeout. The ranges in the table are the same with it and without.
 
-## What is left
+## Votes that take over 12 s
 
-Seats wait about 12 s at most. If every vote takes longer, blocks are still notarized and not saved, until votes are quicker again. With no limit, liars
-could make timeouts as long as they liked while an honest peer was down, and so put off the log's resuming.
+That left seats waiting about 12 s at most, so with every vote taking 20 s nothing was saved. A higher limit on the backoff would let liars put off the log's resuming.
+
+Now a seat that has voted also waits twice as long as the *quickest* of its last nine quorums took. Liars can raise that only while the log cannot move without them, and the first round of an honest leader undoes it.
+The cost is that after such an outage each liar that leads before an honest leader can hold its round for that long. So it stops at two minutes, and votes that all take longer still save nothing.
 
 ## Tests
 
-`sim`: `seats_learn_to_wait_when_every_round_is_notarized_only_after_they_have_given_up`. `blocks_are_saved_though_every_vote_takes_twenty_seconds` is expected to fail.
-`protocol`: `leaders_that_are_late_on_purpose_get_at_most_half_of_the_longest_timeout`.
-
-The expected failure does not hang on its seed. A seat gives up 13 s after it has decided a block at the latest, and no quorum comes within 20 s. Three other seeds failed alike.
+`sim`: `seats_learn_to_wait_when_every_round_is_notarized_only_after_they_have_given_up` and `blocks_are_saved_though_every_vote_takes_twenty_seconds`.
+`protocol`: `leaders_that_are_late_on_purpose_get_at_most_half_of_the_longest_timeout` and `a_seat_waits_for_slow_votes_within_a_bound_and_only_while_all_are_slow`.

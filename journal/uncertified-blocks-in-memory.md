@@ -9,28 +9,33 @@ nothing. After two minutes an honest peer held 1,014 MiB.
 
 A seat kept every block that it had decided, with its rows, until a block at that height was certified.
 
-## The fix, which is not whole
+## The fix
 
 Only the last eight keep their rows. If an older one is certified after all, its keepers are not fed, and rebuild it from its pieces.
 
-**Deltas and states are still kept**, so memory still grows while a liar and an absent peer keep every round from being certified. With payloads
+Deltas and states were still kept, so memory still grew while a liar and an absent peer kept every round from being certified. With payloads
 of 20,000 keys it grew by 35 MiB in twenty minutes, and a payload can have several times as many. It is all freed when a block is certified.
 
-We looked at two ways to end that:
+These ways to end that would not do:
 
 - *Forget the blocks of skipped rounds.* A skipped round may have been notarized too, with the certificate kept back. Once that is shown, honest leaders
   must extend the block, and if its voters have forgotten it, the log stops for good.
 - *Vote for nothing but empty blocks while holding too much.* A liar can fill one seat and not the leaders. That seat then refuses their blocks, and the log stops.
 
-What would do is to leave those deltas on disk, and read one back when it is wanted. The journal is read only at a start, and is rewritten from memory, so that needs a new store.
+- *Leave those deltas on disk.* The journal is read whole at a start, and is rewritten from memory, so that needs a new store.
+
+The second works once it rests on what a leader can know and prove. **A payload may have transactions only if one of the 32 rounds before its own is certified.** A leader that knows of none seals an empty one, and one that does shows the certificate.
+A seat does not even decide a block that breaks the rule. It only withholds votes, so agreement is as safe as it was.
+
+The cost is that after 32 rounds without a certificate, the first blocks to be certified are empty, and bookings wait two or three rounds more. A proposal has room for a ninth certificate.
+A seat still keeps each round's votes, certificates and empty block until one is certified.
 
 ## What was tried against it
 
 A booking was put early in a chain of 140 blocks that were only notarized, so that no seat had its rows when it was certified. It could be read, and a rival was refused:
 `a_booking_early_in_a_long_chain_that_is_only_notarized_can_be_read_once_that_is_saved`.
 
-The expected failure does not hang on its seed. Memory grew by 33 to 35 MiB on three others, and the test allows under 10.
-
 ## Tests
 
-`sim`: `a_liar_cannot_fill_the_seats_memory_with_blocks_that_are_never_certified`. `a_liar_cannot_fill_the_seats_memory_with_the_deltas_of_skipped_rounds` is expected to fail.
+`sim`: `a_liar_cannot_fill_the_seats_memory_with_blocks_that_are_never_certified`, `a_liar_cannot_fill_the_seats_memory_with_the_deltas_of_skipped_rounds` and
+`a_liar_cannot_fill_the_seats_memory_with_the_deltas_of_notarized_rounds`.

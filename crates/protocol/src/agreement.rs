@@ -15,6 +15,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use proofs::certificate::{BlockId, Motion};
 use proofs::{Height, Round};
 
+/// How many rounds after the last certified one may have transactions.
+const FILLED_ROUNDS_MAX: u32 = 32;
+
 /// A block, and a round that notarized it. Round 0 stands for the epoch before.
 pub type Notarized = (Round, BlockId);
 
@@ -55,6 +58,12 @@ impl Agreement {
 
     pub fn notarized(&self) -> impl DoubleEndedIterator<Item = Notarized> {
         self.notarized.iter().map(|(round, block)| (*round, *block))
+    }
+
+    /// Whether a block of `round` may have transactions. A seat must keep every block that it has voted for until a
+    /// later round is certified, so while none is, it votes only for blocks that cost little to keep.
+    pub fn may_fill(&self, round: Round) -> bool {
+        round.since(self.certified.0) <= FILLED_ROUNDS_MAX
     }
 
     pub fn is_closing(&self, block: BlockId) -> bool {

@@ -24,6 +24,8 @@ const BACKDATING_MAX: Duration = ms(150);
 const SEALING_ROUNDS_MAX: u32 = 2;
 const TIMEOUT_MIN: Duration = ms(330);
 const TIMEOUT_MAX: Duration = ms(8_000);
+/// The most that a seat which has voted waits for the others, however slow they have been.
+const VOTING_MAX: Duration = ms(120_000);
 /// All the time that a leader gets, if it has been silent since it last failed.
 const SILENT_TIMEOUT: Duration = ms(60);
 /// With a third of the leaders silent, this many skips in a row says nothing about the network.
@@ -96,6 +98,11 @@ impl Lately {
         let mut sorted = Vec::from(self.times.clone());
         sorted.sort_unstable();
         (self.least, self.usual) = (sorted[0], sorted[(sorted.len() - 1) * 2 / 3]);
+    }
+
+    /// What the step has taken in every one of those rounds, so that one honest leader's quick round undoes it.
+    fn always(&self) -> Duration {
+        if self.times.len() == Self::ROUNDS { self.least } else { Duration::ZERO }
     }
 }
 
@@ -222,7 +229,10 @@ impl Pacemaker {
             }
             Progress::Working(heard_at) => heard_at + 6 * timeout,
             // The others may still be fetching. With 66 faulty seats, one early vote to skip leaves the block uncertified.
-            Progress::Decided(at) => (at + timeout).max(self.skip_at(round, Progress::Waiting(at))),
+            Progress::Decided(at) => {
+                let voting = (2 * self.voting.always()).min(VOTING_MAX);
+                (at + timeout.max(voting)).max(self.skip_at(round, Progress::Waiting(at)))
+            }
         }
     }
 
@@ -315,6 +325,17 @@ mod tests {
         assert!(pacemaker.timeout() > TIMEOUT_MIN);
         pacemaker.notarized(None, false);
         assert_eq!(pacemaker.timeout(), TIMEOUT_MIN);
+    }
+
+    #[test]
+    fn a_seat_waits_for_slow_votes_within_a_bound_and_only_while_all_are_slow() {
+        let (mut pacemaker, at) = (Pacemaker::default(), Tick::default());
+        let round = Timing { entered_at: at, due: at, is_busy: true };
+        let mut wait_after = |(rounds, seconds)| {
+            (0..rounds).for_each(|_| pacemaker.voting.note(Duration::from_secs(seconds)));
+            pacemaker.skip_at(round, Progress::Decided(at)).since(at).as_secs()
+        };
+        assert_eq!([(8, 20), (1, 20), (9, 3600), (1, 0)].map(&mut wait_after), [2, 40, 120, 1]);
     }
 
     /// Liars lead three rounds running by chance. Each has its block notarized just after the seats have given up.

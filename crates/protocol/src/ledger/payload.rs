@@ -57,6 +57,10 @@ fn checks(committee: &Committee, seats: Seats) -> impl Fn(usize) -> bool + use<>
 }
 
 impl Payload {
+    pub fn has_transactions(&self) -> bool {
+        !self.transactions.is_empty()
+    }
+
     pub fn transaction_count(&self) -> usize {
         self.transactions.len()
     }

@@ -257,6 +257,7 @@ impl Builder {
         (schedule, pacemaker): (&Schedule, &Pacemaker),
         (tip, is_awaited): (&State, bool),
         cap: usize,
+        may_fill: impl Fn(Round) -> bool,
     ) {
         let present = schedule.round();
         self.open.retain(|round, _| *round >= present);
@@ -268,6 +269,9 @@ impl Builder {
                 && pacemaker.seal_at(timing, ahead, open.first_part_at).is_some_and(|at| cx.is_time(at))
                 && (ahead == 0 || !has_unchecked || *open.due_at_job.get_or_insert(jobs) + LAST_JOBS <= jobs)
             {
+                if !may_fill(round) {
+                    open.parts.clear();
+                }
                 self.seal(cx, schedule, round, schedule.parent.as_deref().unwrap_or(tip), cap);
             }
         }

@@ -304,8 +304,8 @@ impl Duty {
 
     /// Does whatever has become possible.
     pub fn advance(&mut self, cx: &mut Context, held: &mut Held) {
-        for proposed in self.proposals.values_mut() {
-            proposed.advance(cx, &held.blocks, &self.payloads);
+        for (round, proposed) in &mut self.proposals {
+            proposed.advance(cx, &held.blocks, &self.payloads, self.agreement.may_fill(*round));
         }
         self.certify(cx, held);
         // Transactions that are notarized but not certified are saved only by another block.
@@ -316,6 +316,7 @@ impl Duty {
             (&self.schedule, &held.pacemaker),
             (&held.blocks.tip, is_awaited),
             held.cap.weight(),
+            |round| self.agreement.may_fill(round),
         );
         self.lead(cx, held);
         if self.schedule.is_on_duty() {
@@ -439,7 +440,14 @@ impl Duty {
             let lot = cx.me.voting.as_ref()?.sign(&self.schedule.committee.lot_digest());
             Some(Content { time: Pacemaker::date(cx.now, state.header()), lot, payload })
         };
-        let certificates = self.certificates(cx, held, parent.0.max(round.minus(ROUNDS_NEAR)));
+        let recent: List<_, 8> = self.certificates(cx, held, parent.0.max(round.minus(ROUNDS_NEAR)));
+        // A seat that has missed the last round to be certified might think that the payload should be empty.
+        let (certified, block) = self.agreement.certified();
+        let is_last = |each: &Aggregate| each.statement.motion == Motion::Certify(block);
+        let known = held.journal.certificates(epoch, certified).map(|each| **each);
+        let last = known.chain([*cx.chain.tip().certified_by()]).find(is_last);
+        let last = last.filter(|_| round.since(certified) > ROUNDS_NEAR && certified > Round(0));
+        let certificates = List::first_of(last.into_iter().chain(recent));
         self.turn.own_proposal = Some(Arc::new(Proposal { epoch, round, parent, certificates, content }));
         self.turn.resend_at = cx.now.tick + held.pacemaker.resend_gap(1);
         self.payloads.proposed(round);

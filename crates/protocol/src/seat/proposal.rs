@@ -29,8 +29,8 @@ pub struct Proposal {
     pub epoch: Epoch,
     pub round: Round,
     pub parent: Notarized,
-    /// The latest of the certificates that justify the parent. A seat asks for any others that it lacks.
-    pub certificates: List<Aggregate, 8>,
+    /// The latest of the certificates that justify the parent and the payload. A seat asks for any others that it lacks.
+    pub certificates: List<Aggregate, 9>,
     /// Nothing, if the parent is the closing block and is only being proposed again.
     pub content: Option<Content>,
 }
@@ -132,7 +132,7 @@ impl Proposed {
     }
 
     /// Starts deciding the block once its parent's state and its payload are here.
-    pub fn advance(&mut self, cx: &mut Context, blocks: &Blocks, payloads: &Payloads) {
+    pub fn advance(&mut self, cx: &mut Context, blocks: &Blocks, payloads: &Payloads, may_fill: bool) {
         let (Stage::Waiting | Stage::Checking, Some(content)) = (self.stage, &self.proposal.content) else {
             return;
         };
@@ -151,6 +151,7 @@ impl Proposed {
             self.date = Date::Wrong;
         }
         let is_valid = content.time >= parent.header().time + BLOCK_GAP
+            && (may_fill || !payload.has_transactions())
             && cx.federation().settings.epoch_of(parent.id.height.next()) == pool.epoch();
         self.stage = if is_valid { Stage::Deciding } else { Stage::Invalid };
         if is_valid {

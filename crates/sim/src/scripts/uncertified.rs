@@ -63,9 +63,7 @@ fn seats_learn_to_wait_when_every_round_is_notarized_only_after_they_have_given_
     expect_blocks_to_be_saved(7000);
 }
 
-/// Seats wait for about 12 s at most.
 #[test]
-#[should_panic(expected = "is notarized and only block")]
 fn blocks_are_saved_though_every_vote_takes_twenty_seconds() {
     expect_blocks_to_be_saved(20_000);
 }
@@ -161,14 +159,22 @@ fn a_liar_cannot_fill_the_seats_memory_with_blocks_that_are_never_certified() {
 
 /// A seat keeps the delta and the state of each block that it has voted for, until one is certified at that height.
 #[test]
-#[should_panic(expected = "an honest peer's memory grew by")]
 fn a_liar_cannot_fill_the_seats_memory_with_the_deltas_of_skipped_rounds() {
+    expect_memory_to_level_off([600, 1800], |motion| motion == Motion::Skip);
+}
+
+fn expect_memory_to_level_off(outages: [u64; 2], is_sent: fn(Motion) -> bool) {
     let keys = |number| {
         let key = |nth| text(format!("@b3/{number}-{nth}/0"));
         Vec::from_iter((0..100).map(|nth| Write { key: key(nth), value: None, basis: Basis::Unread }))
     };
-    let [early, late] = [600, 1800].map(|outage| {
-        held_after(outage, |sim| fill_blocks(sim, 3, |motion| motion == Motion::Skip, 200, keys))
-    });
-    assert!(late < early + 10, "in twenty minutes an honest peer's memory grew by {} MiB", late - early);
+    let [early, late] =
+        outages.map(|outage| held_after(outage, |sim| fill_blocks(sim, 3, is_sent, 200, keys)));
+    assert!(late < early + 10, "an honest peer's memory grew by {} MiB", late - early);
+}
+
+/// Nor can it by having every block notarized, and none certified.
+#[test]
+fn a_liar_cannot_fill_the_seats_memory_with_the_deltas_of_notarized_rounds() {
+    expect_memory_to_level_off([60, 180], |motion| !matches!(motion, Motion::Certify(_)));
 }
