@@ -88,7 +88,6 @@ impl Batcher {
 }
 
 #[test]
-#[should_panic(expected = "which blocks it has outcomes of")]
 fn a_liar_that_is_asked_for_a_delta_cannot_withhold_its_outcomes_or_wipe_earlier_ones() {
     let mut batcher = Batcher::start();
     let asked = batcher.certify(1);

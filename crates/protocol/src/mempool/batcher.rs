@@ -462,24 +462,22 @@ impl Batcher {
     }
 
     /// Lets go of what was sent for the rounds up to `last`, now that `tip` is certified and they are settled.
-    pub fn settle(&mut self, tip: &State, last: Round) {
+    pub fn settle(&mut self, cx: &mut Context, tip: &State, last: Round) {
         let later = self.sent.split_off(&last.next());
         let settled =
             std::mem::replace(&mut self.sent, later).into_values().flat_map(|sent| sent.parts).flatten();
         let waiting = settled.filter(|each| self.clients.contains_key(&each.transaction.id()));
         let (decided, lacking): (Vec<_>, Vec<_>) =
             waiting.partition(|each| tip.has_decided(&each.transaction));
-        // Such a one is in a block that we did not follow, and its client must look there.
-        for each in decided {
-            self.clients.remove(&each.transaction.id());
-        }
+        // Such a one is in a block whose outcomes we lack, so its client must ask another batcher.
+        self.give_back(cx, decided.iter().map(|each| each.transaction.id()), TurnedBack::NotGathering);
         self.requeue(lacking.into_iter());
         self.suspects.retain(|_, (until, _)| last < *until);
     }
 
     /// No payload crosses an epoch's edge, so all that is undecided is for the new pool's leaders.
-    pub fn enter_epoch(&mut self, tip: &State) {
-        self.settle(tip, Round(u32::MAX - 1));
+    pub fn enter_epoch(&mut self, cx: &mut Context, tip: &State) {
+        self.settle(cx, tip, Round(u32::MAX - 1));
         self.suspects.clear();
         self.count_payload(self.shares[2]);
     }

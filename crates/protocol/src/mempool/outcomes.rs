@@ -1,17 +1,22 @@
 //! The outcomes of the last few hundred blocks, which answer "did it book?".
+//!
+//! A delta may come without its outcomes, and the state must not wait for them. A batcher then asks for them afresh.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
+use proofs::certificate::BlockId;
 use proofs::codec::List;
 use proofs::outcome::{Outcome, OutcomeTree, Outcomes, Search};
 use proofs::transaction::{TransactionId, WINDOW_BLOCKS};
 use proofs::{Height, PeerKey};
 
 use super::ingress::Client;
-use crate::ledger::Block;
-use crate::message::{Answer, AskId, Cannot, Message};
+use crate::ledger::{Block, Step};
+use crate::message::{Answer, AskId, Cannot, Message, SeatMessage};
 use crate::node::Context;
+use crate::time::{Tick, ms};
 
 const BLOCKS_MAX: usize = 256;
 /// A search stops once it has had to hash this many outcomes again. Its asker goes on from there.
@@ -21,12 +26,18 @@ const BLOCKS_ASSURED: usize = 3 * WINDOW_BLOCKS as usize / 2;
 const OUTCOMES_SPARE: usize = (8 << 20) / size_of::<Outcome>();
 /// At the heaviest loads this bound comes first, and still leaves a whole window.
 const OUTCOMES_MAX: usize = (64 << 20) / size_of::<Outcome>();
+/// A block's outcomes are asked for this often, while members are likely to hold its delta.
+const ASK_GAP: Duration = ms(300);
+const ASKS_MAX: u32 = 12;
+const ASKED_BLOCKS: usize = 40;
 
 #[derive(Clone)]
 struct Kept {
     outcomes: Outcomes,
     /// A trie is four times the size of its outcomes, so it is kept only while the block itself is.
     tree: Weak<OutcomeTree>,
+    /// While the outcomes are missing, how often they have been asked for.
+    asks: Option<u32>,
 }
 
 impl Kept {
@@ -40,23 +51,56 @@ pub struct RecentOutcomes {
     /// Of consecutive heights.
     blocks: VecDeque<(Height, Kept)>,
     count: usize,
+    /// Who may answer for which block's outcomes. Only one answer is hashed for each question.
+    asked: Option<(PeerKey, BlockId)>,
+    ask_at: Tick,
 }
 
 impl RecentOutcomes {
     pub fn push(&mut self, block: &Block) {
         let (height, outcomes) = (block.state.id.height, block.step.changes.outcomes.clone());
-        if !block.step.has_outcomes() {
-            return *self = Self::default();
-        }
         if self.blocks.back().is_some_and(|(last, _)| last.next() != height) {
             *self = Self::default();
         }
         self.count += outcomes.all().len();
-        self.blocks.push_back((height, Kept { outcomes, tree: Arc::downgrade(&block.outcomes) }));
+        let (tree, asks) = (Arc::downgrade(&block.outcomes), (!block.step.has_outcomes()).then_some(0));
+        self.blocks.push_back((height, Kept { outcomes, tree, asks }));
         let blocks_max = |count| if count > OUTCOMES_SPARE { BLOCKS_ASSURED } else { BLOCKS_MAX };
         while self.blocks.len() > blocks_max(self.count) || self.count > OUTCOMES_MAX {
             self.count -= self.blocks.pop_front().map_or(0, |(_, kept)| kept.outcomes.all().len());
         }
+    }
+
+    /// Asks one of its voters for a recent block's outcomes, if any are missing.
+    pub fn seek(&mut self, cx: &mut Context) -> Option<()> {
+        let recent = self.blocks.iter_mut().rev().take(ASKED_BLOCKS);
+        let lacking = recent.filter_map(|(height, kept)| Some((*height, kept.asks.as_mut()?)));
+        let (height, asks) = lacking.filter(|(_, asks)| **asks < ASKS_MAX).min_by_key(|(_, asks)| **asks)?;
+        cx.is_time(self.ask_at).then_some(())?;
+        (*asks, self.ask_at) = (*asks + 1, cx.wake_by(cx.now.tick + ASK_GAP));
+        let header = cx.chain.recent.get(height)?;
+        let (to, votes) = (header.id(), header.claim().votes);
+        let pool = cx.chain.pool(votes.statement.epoch)?;
+        let voters = pool.committee(votes.statement.round).holders_of(votes.seats.iter());
+        let voters =
+            Vec::from_iter(voters.into_iter().map(|id| pool.key(id)).filter(|key| *key != cx.me.key));
+        let voter = *cx.pick(&voters)?;
+        self.asked = Some((voter, to));
+        cx.out.send(voter, SeatMessage::WantSteps { after: height.previous(), to });
+        Some(())
+    }
+
+    /// Takes the outcomes from a delta, if they are the ones that [`Self::seek`] has asked for.
+    pub fn hear_step(&mut self, from: PeerKey, step: &Step) -> Option<()> {
+        let is_answer = |(asked, id): &mut (_, BlockId)| {
+            *asked == from && step.leaf.is_well_formed() && step.leaf.id() == *id
+        };
+        let ((_, id), outcomes) = (self.asked.take_if(is_answer)?, &step.changes.outcomes);
+        let (_, kept) = self.blocks.iter_mut().rfind(|(height, _)| *height == id.height)?;
+        (outcomes.tree().root() == step.leaf.header.outcomes).then(|| {
+            *kept = Kept { outcomes: outcomes.clone(), tree: Weak::new(), asks: None };
+            self.count += outcomes.all().len();
+        })
     }
 
     fn after(&self, height: Height) -> impl Iterator<Item = &(Height, Kept)> {
@@ -115,6 +159,11 @@ impl RecentOutcomes {
     ) -> Result<(), Cannot> {
         let (mut blocks, mut hashed) = (Vec::new(), 0);
         for (height, kept) in self.after(after).take(WINDOW_BLOCKS as usize + 1) {
+            match (kept.asks, blocks.is_empty()) {
+                (Some(_), true) => return Err(Cannot::NotHeld),
+                (Some(_), false) => break,
+                (None, _) => {}
+            }
             blocks.push((cx.chain.recent.get(*height).ok_or(Cannot::NotHeld)?.clone(), kept.clone()));
             hashed += if kept.tree.strong_count() == 0 { kept.outcomes.all().len() } else { 0 };
             if kept.outcomes.get(&id).is_some() || hashed >= SEARCH_HASHED_MAX {

@@ -156,7 +156,10 @@ impl Seat {
                 .filter(|epoch| *epoch > self.epoch)
                 .into_iter()
                 .for_each(|_| cx.catch_up(from)),
-            SeatMessage::Step(step) if self.is_following => held.blocks.hear_step(cx, from, step),
+            SeatMessage::Step(step) if self.is_following => {
+                held.outcomes.hear_step(from, &step);
+                held.blocks.hear_step(cx, from, step)
+            }
             SeatMessage::Snapshot(snapshot) => held.blocks.hear_snapshot(cx, from, snapshot),
             SeatMessage::Rows(rows) => held.blocks.hear_rows(cx.now.tick, from, &rows),
             SeatMessage::WantRows(height, gap) => held.blocks.serve_rows(cx, from, height, gap),
@@ -407,6 +410,9 @@ impl Seat {
         }
         if self.is_following {
             self.seek_state(cx);
+            if cx.chain.is_batcher(&cx.me.key) {
+                self.held.outcomes.seek(cx);
+            }
         }
     }
 
@@ -423,7 +429,7 @@ impl Seat {
         let tip = held.blocks.tip.clone();
         if tip.id != before {
             if tip.header().epoch == self.epoch {
-                self.batcher.settle(&tip, tip.header().round);
+                self.batcher.settle(cx, &tip, tip.header().round);
             }
             tip.next_pool.iter().for_each(|pool| cx.chain.adopt(pool, cx.out));
             // Each member has its own turn, so that a quorum never waits for the disk at once.
@@ -439,7 +445,7 @@ impl Seat {
         let pool = cx.chain.latest_pool().clone();
         let me = pool.find(&cx.me.key).filter(|_| cx.me.voting.is_some());
         self.epoch = pool.epoch();
-        self.batcher.enter_epoch(&self.held.blocks.tip);
+        self.batcher.enter_epoch(cx, &self.held.blocks.tip);
         self.folds.enter_epoch(me.is_some());
         self.duty = me.and_then(|me| Duty::start(cx, &mut self.held, pool, me));
         self.held.pacemaker.silent.retain(|peer| cx.chain.is_member(peer));
