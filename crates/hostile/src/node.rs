@@ -292,6 +292,12 @@ pub fn samples() -> Vec<Message> {
             shard: log.shard(KEY),
             signature: certificate.signatures[0].1,
         },
+        SeatMessage::WantAttestation {
+            epoch,
+            round,
+            shard: log.shard(KEY),
+            to: certificate.result.to.height,
+        },
         SeatMessage::FoldCertificate { epoch, certificate },
         SeatMessage::Part(Part {
             epoch,

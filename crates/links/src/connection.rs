@@ -1,4 +1,4 @@
-//! Carries both lanes, both ways, over any authenticated stream.
+//! Carries all lanes, both ways, over any authenticated stream.
 //!
 //! Reading and writing go on independently, so two peers that are slow to listen cannot block each other. A
 //! connection at rest holds no buffer of its own, and one timer that is minutes away.
@@ -21,7 +21,7 @@ use crate::frame::{Incoming, Outgoing, PROBE};
 use crate::links::Shared;
 use crate::queue::Charge;
 use crate::table::Line;
-use crate::{Event, Fault, Lane, MESSAGE_BYTES_MAX, STRANGER_MESSAGE_BYTES_MAX};
+use crate::{Event, Fault, LANES, Lane, MESSAGE_BYTES_MAX, STRANGER_MESSAGE_BYTES_MAX};
 
 /// Longer than an epoch, so that a link dialled early for the next pool is still there when it is wanted.
 const IDLE_MAX: Duration = Duration::from_secs(600);
@@ -101,7 +101,7 @@ impl Connection {
     /// Writes until the connection is retired, and then says goodbye.
     async fn write(&self, mut writer: impl AsyncWrite + Unpin) -> Result<(), Fault> {
         let mut outgoing = Outgoing::default();
-        let mut charges: [Vec<Charge>; 2] = Default::default();
+        let mut charges: [Vec<Charge>; LANES] = Default::default();
         let mut written_bytes = 0;
         loop {
             let current = self.refill(&mut outgoing, &mut charges, written_bytes);
@@ -134,12 +134,17 @@ impl Connection {
     }
 
     /// Takes more for each lane that has nothing in hand. Says whether the connection is still the current one.
-    fn refill(&self, outgoing: &mut Outgoing, charges: &mut [Vec<Charge>; 2], written_bytes: usize) -> bool {
+    fn refill(
+        &self,
+        outgoing: &mut Outgoing,
+        charges: &mut [Vec<Charge>; LANES],
+        written_bytes: usize,
+    ) -> bool {
         let mut table = self.shared.table.lock();
         table.counters.sent_bytes += written_bytes as u64;
         let Some(queues) = table.queues(&self.key, &self.line) else { return false };
         let mut taken = 0;
-        for lane in [Lane::Urgent, Lane::Bulk] {
+        for lane in Lane::ALL {
             let hand = outgoing.lane(lane);
             if hand.is_empty() {
                 charges[lane as usize] = queues[lane as usize].take_turn(hand);

@@ -1,4 +1,4 @@
-//! Two lanes of messages on one stream of bytes.
+//! Four lanes of messages on one stream of bytes.
 //!
 //! A message travels as fragments, so an urgent one waits for at most one write of bulk. A fragment's header is
 //! a byte of flags and a two-byte length. Nothing announces a message's size, so a receiver never holds memory
@@ -9,21 +9,24 @@ use std::mem;
 
 use bytes::{Buf, Bytes};
 
-use crate::{Fault, Lane};
+use crate::{Fault, LANES, Lane};
 
 const HEADER_BYTES: usize = 3;
-const BULK: u8 = 1;
+/// Each lane's flags.
+const LANE_FLAGS: [u8; LANES] = [0, 1, 4, 5];
 const LAST: u8 = 2;
 
-/// What each lane may put into one write. Equal shares mean that neither lane can starve the other.
+/// The most that a lane may put into one write.
 pub const TURN_BYTES: usize = u16::MAX as usize;
+/// Each lane has a share of every write, so none can starve another. Votes wait for the whole of a write.
+const SHARES: [usize; LANES] = [TURN_BYTES, TURN_BYTES, 16 << 10, 16 << 10];
 
 /// A fragment that adds nothing to any message.
 pub const PROBE: [u8; HEADER_BYTES] = [0; HEADER_BYTES];
 
 /// The messages that a connection has taken from its queues and not yet written in full.
 #[derive(Default)]
-pub struct Outgoing([VecDeque<Bytes>; 2]);
+pub struct Outgoing([VecDeque<Bytes>; LANES]);
 
 impl Outgoing {
     pub fn lane(&mut self, lane: Lane) -> &mut VecDeque<Bytes> {
@@ -34,8 +37,7 @@ impl Outgoing {
     pub fn next_write(&mut self) -> Vec<u8> {
         let bytes = self.0.iter().flatten().map(|message| HEADER_BYTES + message.len().min(TURN_BYTES));
         let mut write = Vec::with_capacity(bytes.sum());
-        for (messages, lane_flag) in self.0.iter_mut().zip([0, BULK]) {
-            let mut room = TURN_BYTES;
+        for ((messages, lane_flag), mut room) in self.0.iter_mut().zip(LANE_FLAGS).zip(SHARES) {
             while let Some(message) = messages.front_mut().filter(|_| room > 0) {
                 let len = message.len().min(room);
                 let last = len == message.len();
@@ -60,7 +62,7 @@ pub struct Incoming {
     header: [u8; HEADER_BYTES],
     header_len: usize,
     fragment_bytes_left: usize,
-    unfinished: [Vec<u8>; 2],
+    unfinished: [Vec<u8>; LANES],
 }
 
 impl Incoming {
@@ -79,11 +81,12 @@ impl Incoming {
                 self.fragment_bytes_left = u16::from_le_bytes([self.header[1], self.header[2]]).into();
             }
             let flags = self.header[0];
-            if flags & !(BULK | LAST) != 0 {
+            let Some(lane) = LANE_FLAGS.iter().position(|lane| *lane == flags & !LAST) else {
                 return Err(Fault::Misbehaved("it sent a malformed fragment"));
-            }
-            let message = &mut self.unfinished[usize::from(flags & BULK)];
-            if message.len() + self.fragment_bytes_left > bytes_max {
+            };
+            let (held, coming) = (self.unfinished_bytes(), self.fragment_bytes_left);
+            let message = &mut self.unfinished[lane];
+            if message.len() + coming > bytes_max || held + coming > bytes_max.saturating_mul(2) {
                 return Err(Fault::Misbehaved("it sent a message that is too long"));
             }
             let arrived;
@@ -123,6 +126,25 @@ mod tests {
     }
 
     #[test]
+    fn no_lane_waits_for_a_long_message_in_the_background() {
+        let (mut outgoing, mut incoming, mut heard) = (Outgoing::default(), Incoming::default(), Vec::new());
+        outgoing.lane(Lane::background(1 << 20)).push_back(vec![0; 1 << 20].into());
+        outgoing.lane(Lane::background(4)).push_back("fold".into());
+        outgoing.lane(Lane::Bulk).push_back("shred".into());
+        incoming.feed(&outgoing.next_write(), usize::MAX, &mut heard).unwrap();
+        assert_eq!(heard, ["shred", "fold"]);
+    }
+
+    #[test]
+    fn all_lanes_together_hold_no_more_than_two_messages() {
+        let feed = |lanes: &[u8]| {
+            let stream = Vec::from_iter(lanes.iter().flat_map(|flags| [*flags, 1, 0, 7]));
+            Incoming::default().feed(&stream, 1, &mut Vec::new()).is_ok()
+        };
+        assert!(feed(&LANE_FLAGS[..2]) && !feed(&LANE_FLAGS[..3]));
+    }
+
+    #[test]
     fn the_limit_on_a_message_is_exact() {
         let feed =
             |bytes_max| Incoming::default().feed(&[0, 1, 0, 7, LAST, 1, 0, 8], bytes_max, &mut Vec::new());
@@ -133,13 +155,13 @@ mod tests {
     proptest! {
         #[test]
         fn each_lane_arrives_whole_and_in_order(
-            lens in vec((any::<bool>(), prop_oneof![1..9usize, 1..200_000usize]), 0..12),
+            lens in vec((0..LANES, prop_oneof![1..9usize, 1..200_000usize]), 0..12),
             cut in prop_oneof![1..9usize, 1..100_000usize],
         ) {
             let mut outgoing = Outgoing::default();
-            for (number, &(bulk, len)) in lens.iter().enumerate() {
-                let message = vec![2 * number as u8 + u8::from(bulk); len];
-                outgoing.lane(if bulk { Lane::Bulk } else { Lane::Urgent }).push_back(message.into());
+            for (number, &(lane, len)) in lens.iter().enumerate() {
+                let message = vec![(LANES * number + lane) as u8; len];
+                outgoing.lane(Lane::ALL[lane]).push_back(message.into());
             }
             let sent: Vec<Bytes> = outgoing.0.iter().flatten().cloned().collect();
             let mut stream = PROBE.to_vec();
@@ -147,8 +169,8 @@ mod tests {
                 stream.extend(write);
             }
             let (mut incoming, mut heard) = (Incoming::default(), Vec::new());
-            stream.chunks(cut).for_each(|bytes| incoming.feed(bytes, 200_000, &mut heard).unwrap());
-            heard.sort_by_key(|message| message[0] % 2);
+            stream.chunks(cut).for_each(|bytes| incoming.feed(bytes, 400_000, &mut heard).unwrap());
+            heard.sort_by_key(|message| usize::from(message[0]) % LANES);
             prop_assert!(heard == sent);
         }
 
@@ -156,7 +178,7 @@ mod tests {
         fn junk_takes_no_more_memory_than_its_own_size(junk in vec(prop_oneof![0..4u8, any::<u8>()], 0..99)) {
             let mut incoming = Incoming::default();
             let _ = incoming.feed(&junk, usize::MAX, &mut Vec::new());
-            prop_assert!(incoming.unfinished.iter().map(Vec::capacity).sum::<usize>() <= 16 + 2 * junk.len());
+            prop_assert!(incoming.unfinished.iter().map(Vec::capacity).sum::<usize>() <= 8 * LANES + 2 * junk.len());
         }
     }
 }

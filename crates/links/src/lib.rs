@@ -40,10 +40,24 @@ pub const STRANGER_MESSAGE_BYTES_MAX: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lane {
-    /// Votes, requests and replies. They overtake whatever is in the other lane.
+    /// Votes, requests and replies. They overtake whatever is in the other lanes.
     Urgent,
-    /// Batches, folds and chunks.
+    /// Batches and chunks.
     Bulk,
+    /// What no round waits for. It has a smaller share of the link.
+    Background,
+    /// The same, for messages that are so long that the others must not wait behind them.
+    LongBackground,
+}
+
+const LANES: usize = 4;
+
+impl Lane {
+    const ALL: [Self; LANES] = [Self::Urgent, Self::Bulk, Self::Background, Self::LongBackground];
+
+    pub fn background(bytes: usize) -> Self {
+        if bytes > 256 << 10 { Self::LongBackground } else { Self::Background }
+    }
 }
 
 #[derive(Clone, Debug)]

@@ -17,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::links::HANDSHAKE_TIME_MAX;
 use crate::queue::{Budget, Queue};
-use crate::{Event, Fault, Lane, MESSAGE_BYTES_MAX};
+use crate::{Event, Fault, LANES, Lane, MESSAGE_BYTES_MAX};
 
 const INTRODUCED_MAX: usize = 64;
 
@@ -59,7 +59,7 @@ impl Line {
 
 #[derive(Default)]
 struct Link {
-    queues: [Queue; 2],
+    queues: [Queue; LANES],
     current: Option<Arc<Line>>,
     retired: Option<Arc<Line>>,
     dialling: bool,
@@ -297,7 +297,7 @@ impl Table {
     }
 
     /// The queues that `line` serves, unless it has been retired.
-    pub fn queues(&mut self, key: &PeerKey, line: &Arc<Line>) -> Option<&mut [Queue; 2]> {
+    pub fn queues(&mut self, key: &PeerKey, line: &Arc<Line>) -> Option<&mut [Queue; LANES]> {
         self.links.get_mut(key).filter(|link| link.is_current(line)).map(|link| &mut link.queues)
     }
 

@@ -76,9 +76,13 @@ impl Kind {
         match message {
             Message::Seat(Vote { .. } | Certificates(_)) => Self::Votes,
             Message::Seat(Proposal(_)) => Self::Leading,
-            Message::Seat(Fold(_) | Witness { .. } | Attestation { .. } | FoldCertificate { .. }) => {
-                Self::Folds
-            }
+            Message::Seat(
+                Fold(_)
+                | Witness { .. }
+                | WantAttestation { .. }
+                | Attestation { .. }
+                | FoldCertificate { .. },
+            ) => Self::Folds,
             Message::Seat(Part(_) | Taken(_)) => Self::Parts,
             Message::Seat(Shred { .. } | WantShreds { .. }) => Self::Shreds,
             Message::Seat(_) => Self::Steps,

@@ -175,8 +175,12 @@ impl Post {
         let own = self.links.key();
         let mut others = to.iter().filter(|peer| **peer != own).peekable();
         if others.peek().is_some() {
-            let lane = if message.is_bulk() { Lane::Bulk } else { Lane::Urgent };
             let bytes = Bytes::from(codec::encode(&message));
+            let lane = match &message {
+                _ if message.is_fold() => Lane::background(bytes.len()),
+                _ if message.is_bulk() => Lane::Bulk,
+                _ => Lane::Urgent,
+            };
             if let (Message::Answer { answer: Answer::Keeper(_), .. }, [client]) = (&message, to)
                 && bytes.len() > CHEAP_ANSWER_BYTES_MAX
             {

@@ -285,9 +285,21 @@ pub enum SeatMessage {
         epoch: Epoch,
         doubt: Doubt,
     },
+    /// From a carrier to a seat of `round` that has been sent the fold up to `to`, perhaps for an earlier round.
+    WantAttestation {
+        epoch: Epoch,
+        round: Round,
+        shard: Shard,
+        to: Height,
+    },
 }
 
 impl Message {
+    /// Whether this carries a fold, which no round waits for.
+    pub fn is_fold(&self) -> bool {
+        matches!(self, Self::Seat(SeatMessage::Fold(_) | SeatMessage::Witness { .. }))
+    }
+
     /// Whether this may be large, and so must let votes and answers pass it.
     pub fn is_bulk(&self) -> bool {
         use SeatMessage::{Fold, Part, Rows, Shred, Snapshot, Step, Witness};
@@ -326,6 +338,7 @@ impl SeatMessage {
     pub fn epoch(&self) -> Option<Epoch> {
         match self {
             Self::Witness { epoch, .. }
+            | Self::WantAttestation { epoch, .. }
             | Self::Attestation { epoch, .. }
             | Self::FoldCertificate { epoch, .. }
             | Self::Part(Part { epoch, .. })

@@ -3,6 +3,9 @@
 //!
 //! No booking waits for a fold, so a carrier asks few seats at first, sends at a gentle pace, and counts its patience
 //! in rounds. If it fails, another of the shard's keepers steps in with another carrier.
+//!
+//! A large witness may take longer to arrive than a signature is good for. So a seat that has been sent it is asked
+//! again by a short message, and is sent another copy ever more seldom.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -13,7 +16,7 @@ use proofs::committee::{Committee, ONE_HONEST, SEATS, Seats};
 use proofs::fold::{Fold, FoldResult};
 use proofs::identity::{Signature, all_signed};
 use proofs::pool::MemberId;
-use proofs::{Round, Shard};
+use proofs::{PeerKey, Round, Shard};
 
 use crate::consensus::{Pacemaker, ROUNDS_AHEAD, Schedule};
 use crate::ledger::{FOLD_CERTIFICATE_ROUNDS, FoldCertificate, State};
@@ -30,8 +33,11 @@ const PATIENCE_ROUNDS: u32 = 3;
 const BYTES_A_SECOND: f64 = 32e6;
 /// However large a witness is, its shard must not wait longer than this for each copy.
 const COPY_TIME_MAX: Duration = ms(100);
+/// A copy is given as long as it would take at this rate, before another is sent.
+pub const SLOW_BYTES_A_SECOND: usize = 250_000;
 /// Copies go this much time's worth together, so that each is not encoded and woken for alone.
 const BURST: Duration = ms(20);
+const DOUBLINGS_MAX: u32 = 4;
 /// A carrier that holds this much takes no more folds.
 const BYTES_MAX: usize = 64 << 20;
 
@@ -44,6 +50,8 @@ struct Carried {
     /// How many of its seats have been asked, and the holders that have yet to be sent the witness.
     asked: usize,
     unsent: Vec<MemberId>,
+    /// How many copies each member has been given, for any round, and when it may be given the next.
+    shown: BTreeMap<PeerKey, (u32, Tick)>,
     signatures: BTreeMap<MemberId, Signature>,
     /// The signers whose signatures are known to be good.
     sound: BTreeSet<MemberId>,
@@ -100,7 +108,14 @@ impl Carrier {
             let count = (BURST.div_duration_f64(each) as usize).clamp(1, carried.unsent.len());
             let (pool, round) = (carried.committee.pool(), carried.committee.round());
             let witness = SeatMessage::Witness { epoch: pool.epoch(), round, fold: carried.fold.clone() };
-            cx.out.send_all(carried.unsent.drain(..count).map(|member| pool.key(member)), witness);
+            let to = Vec::from_iter(carried.unsent.drain(..count).map(|member| pool.key(member)));
+            for member in &to {
+                let (copies, again_at) = carried.shown.entry(*member).or_default();
+                let slowly = Duration::from_secs_f64(carried.bytes as f64 / SLOW_BYTES_A_SECOND as f64);
+                (*copies, *again_at) =
+                    (*copies + 1, cx.now.tick + slowly * (1 << (*copies).min(DOUBLINGS_MAX)));
+            }
+            cx.out.send_all(to, witness);
             self.send_at = cx.now.tick + each * count as u32;
             carried.next_try = schedule.round().plus(PATIENCE_ROUNDS);
         }
@@ -116,6 +131,7 @@ impl Carried {
             committee: schedule.committee.clone(),
             asked: 0,
             unsent: Vec::new(),
+            shown: BTreeMap::new(),
             signatures: BTreeMap::new(),
             sound: BTreeSet::new(),
             answered: Seats::default(),
@@ -164,12 +180,15 @@ impl Carried {
         let is_stale = pool.epoch() != self.committee.pool().epoch()
             || round.plus(ROUNDS_AHEAD).since(self.committee.round()) > FOLD_CERTIFICATE_ROUNDS;
         if is_stale || is_due && self.certificate.is_none() && self.asked == SEATS {
-            *self = Self::new(schedule, self.fold.clone(), self.result);
+            *self = Self {
+                shown: std::mem::take(&mut self.shown),
+                ..Self::new(schedule, self.fold.clone(), self.result)
+            };
         } else if !is_due {
             return;
         }
         if self.certificate.is_none() {
-            self.ask(cx, schedule.me);
+            self.ask(cx, schedule);
         }
         // A notarized block may have taken it, and not be certified yet.
         if let Some(certificate) = &self.certificate
@@ -185,7 +204,8 @@ impl Carried {
     }
 
     /// Asks the next seats. They are neighbours, from our own on, so that in a small pool few members need check.
-    fn ask(&mut self, cx: &Context, me: MemberId) {
+    fn ask(&mut self, cx: &mut Context, schedule: &Schedule) {
+        let me = schedule.me;
         let (pool, own) = (self.committee.pool().clone(), self.committee.seats_of(me).iter().next());
         let digest = FoldCertificate::digest(&pool, self.committee.round(), &self.result);
         let first = own.unwrap_or(digest.number() as usize % SEATS);
@@ -194,6 +214,15 @@ impl Carried {
         let before = holders(self.asked);
         self.unsent =
             holders(asked).into_iter().filter(|each| *each != me && !before.contains(each)).collect();
+        let (epoch, round, FoldResult { shard, to, .. }) =
+            (pool.epoch(), self.committee.round(), self.result);
+        let shown = self.unsent.iter().map(|each| pool.key(*each)).filter(|key| self.shown.contains_key(key));
+        let shown = Vec::from_iter(shown);
+        if !shown.is_empty() {
+            self.next_try = schedule.round().plus(PATIENCE_ROUNDS);
+        }
+        cx.out.send_all(shown, SeatMessage::WantAttestation { epoch, round, shard, to: to.height });
+        self.unsent.retain(|each| self.shown.get(&pool.key(*each)).is_none_or(|(_, at)| *at <= cx.now.tick));
         if std::mem::replace(&mut self.asked, asked) == 0 {
             self.sign(me, cx.me.secret.sign(&digest));
         }

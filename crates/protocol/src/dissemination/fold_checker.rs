@@ -119,6 +119,11 @@ impl FoldChecker {
         known
     }
 
+    /// The result of the fold up to a shard's cut at that height, if we have checked one.
+    pub fn result(&self, cut: (Shard, Height)) -> Option<&FoldResult> {
+        self.results.get(&cut)
+    }
+
     /// Takes in the result of a job that [`Self::advance`] started.
     pub fn checked(&mut self, checked: &CheckedFold) {
         (self.is_checking, self.looked_at) = (false, None);

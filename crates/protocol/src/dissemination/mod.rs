@@ -22,7 +22,7 @@ use proofs::pool::MemberId;
 
 use self::assembly::Assembly;
 pub use self::assembly::Supply;
-pub(crate) use self::carrier::Carrier;
+pub(crate) use self::carrier::{Carrier, SLOW_BYTES_A_SECOND};
 pub(crate) use self::fold_checker::{CheckedFold, FoldChecker, Purpose};
 pub use self::shred::{PayloadId, Sealed, Shred};
 use self::spread::Spread;

@@ -6,12 +6,15 @@
 use std::sync::Arc;
 
 use proofs::Height;
+use proofs::codec::encoded_len;
 use proofs::fold::Fold;
 use proofs::run::Link;
 
 use super::holding::{Holding, Stage};
 use super::job::Job;
 use super::{CARRIER_CREWS, Context, Effect};
+use crate::consensus::BLOCK_GAP;
+use crate::dissemination::SLOW_BYTES_A_SECOND;
 use crate::message::SeatMessage;
 
 /// Counted in blocks, so that no one steps in while the log stands still. A fold lands in about half of this. One
@@ -75,6 +78,9 @@ impl Holding {
 
     pub fn send_fold(&mut self, fold: Arc<Fold>, context: &mut Context) {
         if let Some(turn) = &mut self.turn {
+            // A large one gets the time that a slow link needs, so that copies do not pile up.
+            let slowly_ms = encoded_len(&fold) / (SLOW_BYTES_A_SECOND / 1000);
+            turn.at = turn.at.plus(slowly_ms as u64 / BLOCK_GAP.as_millis() as u64);
             context.send_to_pool(turn.sent % CARRIER_CREWS, SeatMessage::Fold(fold).into());
             turn.sent += 1;
         }

@@ -414,7 +414,7 @@ impl Judge<'_> {
     }
 
     /// Who held each key that the offer proves, at its read height. If one has changed hands since, the
-    /// offer conflicts anyway, because a held key that is written counts as read.
+    /// offer conflicts anyway, unless the key is free again.
     fn holders(&self) -> HashMap<&[u8], Option<BrokerId>> {
         let table = match self.transaction.read_height() {
             height if height == self.parent.id.height => Some(self.parent.header().table),

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use proofs::fold::Fold;
-use proofs::{PeerKey, Round};
+use proofs::fold::{Fold, FoldResult};
+use proofs::{Height, PeerKey, Round, Shard};
 
 use crate::consensus::{Pacemaker, ROUNDS_AHEAD, Schedule};
 use crate::dissemination::{Carrier, CheckedFold, FoldChecker, Purpose};
@@ -16,6 +16,19 @@ use crate::node::Context;
 pub struct Folds {
     checker: FoldChecker,
     pub carrier: Carrier,
+}
+
+/// Whether we hold a seat in `round`, which must not be far ahead.
+fn has_seat(schedule: &Schedule, round: Round) -> bool {
+    round <= schedule.round().plus(ROUNDS_AHEAD) && schedule.pool().committee(round).has(schedule.me)
+}
+
+fn attest(cx: &mut Context, schedule: &Schedule, carrier: PeerKey, round: Round, result: &FoldResult) {
+    if schedule.round().since(round) <= FOLD_CERTIFICATE_ROUNDS {
+        let (pool, shard) = (schedule.pool(), result.shard);
+        let signature = cx.me.secret.sign(&FoldCertificate::digest(pool, round, result));
+        cx.out.send(carrier, SeatMessage::Attestation { epoch: pool.epoch(), round, shard, signature });
+    }
 }
 
 impl Folds {
@@ -41,9 +54,22 @@ impl Folds {
         round: Round,
         fold: Arc<Fold>,
     ) {
-        let near = schedule.round().minus(FOLD_CERTIFICATE_ROUNDS)..=schedule.round().plus(ROUNDS_AHEAD);
-        if near.contains(&round) && schedule.pool().committee(round).has(schedule.me) {
+        // One that has taken too long for its round is checked all the same, since its carrier will ask again.
+        if has_seat(schedule, round) {
             self.checker.hear(tip, from, Purpose::Attest(round), fold);
+        }
+    }
+
+    pub fn hear_want(
+        &self,
+        cx: &mut Context,
+        schedule: &Schedule,
+        from: PeerKey,
+        round: Round,
+        cut: (Shard, Height),
+    ) {
+        if let Some(result) = self.checker.result(cut).filter(|_| has_seat(schedule, round)) {
+            attest(cx, schedule, from, round, result);
         }
     }
 
@@ -58,11 +84,7 @@ impl Folds {
         let CheckedFold { from, purpose, fold, result: Some(result) } = checked else { return };
         match purpose {
             Purpose::Carry => self.carrier.carry(schedule, fold, result),
-            Purpose::Attest(round) => {
-                let (pool, shard) = (schedule.pool(), result.shard);
-                let signature = cx.me.secret.sign(&FoldCertificate::digest(pool, round, &result));
-                cx.out.send(from, SeatMessage::Attestation { epoch: pool.epoch(), round, shard, signature });
-            }
+            Purpose::Attest(round) => attest(cx, schedule, from, round, &result),
         }
     }
 

@@ -205,6 +205,9 @@ impl Seat {
             SeatMessage::Witness { round, fold, .. } => {
                 self.folds.hear_witness(&duty.schedule, &self.held.blocks.tip, key, round, fold)
             }
+            SeatMessage::WantAttestation { round, shard, to, .. } => {
+                self.folds.hear_want(cx, &duty.schedule, key, round, (shard, to))
+            }
             SeatMessage::Attestation { round, shard, signature, .. } => {
                 self.folds.carrier.hear_attestation(from, round, shard, signature)
             }

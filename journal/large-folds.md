@@ -1,0 +1,17 @@
+# One broker's large folds stopped the log
+
+**How it showed.** A broker filled a folder with names that branch at every bit, so that deleting 7,600 short keys made a fold of over 20 MB. With uploads of 20 Mbit/s the log then stood still for a minute at a time.
+
+**The cause.** Folds shared a lane of each link with shreds, parts and deltas, and a lane keeps its order.
+
+**The fix.** Folds have two lanes of their own, each with a quarter of the others' share of a write. One is for folds over 256 KB, so that other shards' small ones do not wait for them. With a lane for large folds alone, many middling ones would do the same harm.
+
+By reading, lanes alone would have made a worse bug. The log now goes on while a copy travels, so it arrives after the 64 rounds that its signature is good for. It would be dropped and sent again for ever, and the shard would be stuck for everyone.
+So a seat checks a late fold and remembers the result, and a carrier asks again with a short message. Carriers and keepers wait longer before they resend a large fold.
+
+**The cost.** Links have two more lanes, and there is one more message. A link holds two more queues, and no more of unfinished messages than before.
+
+**What is left.** Four peers were tried. In a large pool a carrier sends 80 copies or more, so on a slow link such a fold takes many minutes, and the rogue's shard fills meanwhile. Lanes do nothing about a queue in the network.
+The simulation's links still have two lanes.
+
+**Tests.** `a_broker_that_makes_large_folds_does_not_stop_the_log`, which now also demands that a large fold lands. It lost none of 750 writes. In `links`, `no_lane_waits_for_a_long_message_in_the_background`.
