@@ -206,6 +206,19 @@ fn as_an_epoch_begins_bookings_commit_within_five_seconds_though_66_seats_tell_e
     may_fail("the p99 is", || assert_within_five_seconds(&measure(&with_66_faulty_seats(None, 1))));
 }
 
+#[test]
+fn as_an_epoch_begins_literal_bookings_commit_within_five_seconds_though_66_seats_withhold_all() {
+    assert_within_five_seconds(&measure(&Load {
+        literal: true,
+        ..with_66_faulty_seats(Some(withholding()), 1)
+    }));
+}
+
+#[test]
+fn as_an_epoch_begins_literal_bookings_commit_within_five_seconds_though_66_seats_tell_every_lie() {
+    assert_within_five_seconds(&measure(&Load { literal: true, ..with_66_faulty_seats(None, 1) }));
+}
+
 /// One broker offers three times the capacity of [`small`], and gives each transaction to three batchers.
 fn beside_a_flood(load: Load) -> Vec<Measurement> {
     let (schemes, lies) = (vec![Scheme::FloodTransactions], Some(Vec::new()));
