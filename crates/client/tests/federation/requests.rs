@@ -10,7 +10,7 @@ use proofs::transaction::Read;
 use proofs::{BrokerId, Height};
 use tokio::time::Instant;
 
-use crate::harness::{Federation, booking, get, key, put, value, won};
+use crate::harness::{Federation, booking, broker_of, get, key, put, value, won};
 
 const A: &str = "dock/d/0800";
 const B: &str = "dock/d/0900";
@@ -292,7 +292,9 @@ async fn a_literal_request_goes_by_values_alone() {
 async fn a_rival_that_keeps_deleting_the_first_choice_neither_starves_an_offer_nor_moves_it_to_its_fallback()
 {
     let federation = Federation::start().await;
-    let ((broker, _), (rival, _)) = (federation.broker(0), federation.broker(1));
+    // Each of its reads is a few blocks old when it is used.
+    let slow = federation.slow_client(|_, _| Duration::from_millis(500));
+    let (broker, (rival, _)) = (broker_of(&slow, 0), federation.broker(1));
     let delete = async |nth: u32| {
         tokio::time::sleep(Duration::from_millis(200) * nth).await;
         _ = rival.request().put(&[(key(A), None)]).await;
