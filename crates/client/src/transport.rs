@@ -53,8 +53,8 @@ impl Inbox {
         match event {
             Event::Heard { from, messages } => {
                 for message in messages {
-                    match codec::decode(&message) {
-                        Ok(message) => self.heard(from, message),
+                    match Message::decode(&message) {
+                        Ok((message, _)) => self.heard(from, message),
                         Err(_) => self.link_down(from, Fault::Misbehaved("it sent a malformed message")),
                     }
                 }

@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::frame::{Incoming, Outgoing, PROBE};
 use crate::links::Shared;
-use crate::queue::Charge;
+use crate::queue::{Budget, Charge, OVERHEAD_BYTES};
 use crate::table::Line;
 use crate::{Event, Fault, Lane, MESSAGE_BYTES_MAX, STRANGER_MESSAGE_BYTES_MAX};
 
@@ -155,20 +155,18 @@ impl Connection {
     /// Reads until the other end says goodbye.
     async fn read(&self, mut reader: impl AsyncRead + Unpin) -> Result<(), Fault> {
         let mut incoming = Incoming::default();
-        let mut budget = self.shared.table.lock().budget_of(&self.key);
-        let mut _charge = None;
-        let mut deadline = None;
+        let (mut is_known, mut charge, mut deadline) = (false, Charge::default(), None);
         loop {
             let mut messages = Vec::new();
             let read = poll_fn(|cx| {
                 // A stranger may have been entered in the address book since the last read.
-                budget = budget.take().and_then(|_| self.shared.table.lock().budget_of(&self.key));
-                let bytes_max = match budget {
-                    None => MESSAGE_BYTES_MAX,
-                    Some(_) if self.shared.table.lock().address_of(&self.key).is_some() => {
+                is_known = is_known || self.shared.table.lock().knows(&self.key);
+                let bytes_max = match is_known {
+                    true => MESSAGE_BYTES_MAX,
+                    false if self.shared.table.lock().address_of(&self.key).is_some() => {
                         self.shared.introduced_bytes_max
                     }
-                    Some(_) => STRANGER_MESSAGE_BYTES_MAX,
+                    false => STRANGER_MESSAGE_BYTES_MAX,
                 };
                 read_arrived(Pin::new(&mut reader), cx, &mut incoming, bytes_max, &mut messages)
             });
@@ -179,23 +177,33 @@ impl Connection {
             };
             self.shared.table.lock().heard(&self.key, bytes, messages.len());
             // A stranger cannot keep its memory by sending a byte now and then.
-            let progressed = budget.is_none() || !messages.is_empty();
+            let progressed = is_known || !messages.is_empty();
+            let (arrived, held) = (std::time::Instant::now(), incoming.unfinished_bytes());
+            let since = incoming.unfinished_since(arrived).unwrap_or(arrived);
             if !messages.is_empty() {
+                let whole: usize = messages.iter().map(|message| message.len() + OVERHEAD_BYTES).sum();
+                self.hold(&mut charge, since, held + whole)?;
                 (self.shared.handler)(Event::Heard { from: self.key, messages }).await;
             }
             if let Some(ended) = ended {
                 return ended;
             }
-            let (now, held) = (Instant::now(), incoming.unfinished_bytes());
+            let now = Instant::now();
             *self.used.lock() = now;
             deadline = (held > 0).then(|| deadline.filter(|_| !progressed).unwrap_or(now + STALL_MAX));
-            _charge = None;
-            if let Some(budget) = &budget {
-                note(&self.line.unread, held, progressed);
-                _charge =
-                    Some(budget.charge(0, held).ok_or(Fault::Broken("too many clients at once".into()))?);
-            }
+            self.hold(&mut charge, since, held)?;
         }
+    }
+
+    /// Makes `charge` pay for the `bytes` that have been read and not yet handled.
+    fn hold(&self, charge: &mut Charge, since: std::time::Instant, bytes: usize) -> Result<(), Fault> {
+        *charge = Charge::default();
+        *self.line.unread.lock() = (bytes > 0).then_some((since, bytes));
+        if bytes > Budget::FREE_BYTES {
+            let paid = self.shared.table.lock().budget_of(&self.key).charge(0, bytes);
+            *charge = paid.ok_or_else(|| Fault::Broken("too many long messages at once".into()))?;
+        }
+        Ok(())
     }
 }
 

@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 use std::mem;
+use std::time::Instant;
 
 use bytes::{Buf, Bytes};
 
@@ -61,6 +62,7 @@ pub struct Incoming {
     header_len: usize,
     fragment_bytes_left: usize,
     unfinished: [Vec<u8>; 2],
+    began: [Option<Instant>; 2],
 }
 
 impl Incoming {
@@ -96,8 +98,15 @@ impl Incoming {
             self.header_len = 0;
             if flags & LAST != 0 {
                 messages.push(mem::take(message).into());
+                self.began[usize::from(flags & BULK)] = None;
             }
         }
+    }
+
+    /// When the older unfinished message was first seen here. Finishing others in the other lane does not change that.
+    pub fn unfinished_since(&mut self, now: Instant) -> Option<Instant> {
+        let lanes = self.unfinished.iter().zip(&mut self.began).filter(|(message, _)| !message.is_empty());
+        lanes.map(|(_, began)| *began.get_or_insert(now)).min()
     }
 
     pub fn unfinished_bytes(&self) -> usize {

@@ -120,7 +120,9 @@ impl Links {
         });
         shared.spawn(shared.clone().deliver_news(unread_news));
         shared.spawn(shared.clone().deliver_own_mail(local));
-        shared.spawn(shared.clone().keep_to_budget());
+        for of_strangers in [true, false] {
+            shared.spawn(shared.clone().keep_to_budget(of_strangers));
+        }
         let port_free = CancellationToken::new();
         let port_held = port_free.clone().drop_guard();
         if let Some(listener) = config.listener {
@@ -154,7 +156,7 @@ impl Links {
 
     /// Whether `key` is in the address book.
     pub fn knows(&self, key: &PeerKey) -> bool {
-        self.shared.table.lock().budget_of(key).is_none()
+        self.shared.table.lock().knows(key)
     }
 
     /// Queues `message`, and dials if there is no connection.
@@ -204,11 +206,14 @@ impl Shared {
     }
 
     /// To refuse whoever comes last would let a few who never read, or never finish, stop all large messages.
-    async fn keep_to_budget(self: Arc<Self>) {
-        let overdrawn = self.table.lock().budget.overdrawn.clone();
+    async fn keep_to_budget(self: Arc<Self>, of_strangers: bool) {
+        let overdrawn = {
+            let table = self.table.lock();
+            if of_strangers { &table.budget } else { &table.peers_budget }.overdrawn.clone()
+        };
         loop {
             overdrawn.notified().await;
-            self.table.lock().call_in_debts();
+            self.table.lock().call_in_debts(of_strangers);
             sleep(PAUSE_MIN).await;
         }
     }

@@ -12,11 +12,11 @@ use crate::frame::TURN_BYTES;
 /// A queue takes a message of any size while it holds less than this.
 const BYTES_MAX: usize = 16 << 20;
 /// What it costs to hold a message besides its bytes.
-const OVERHEAD_BYTES: usize = 96;
+pub const OVERHEAD_BYTES: usize = 96;
 /// By this age, a message to a peer that cannot be reached has been sent again or is no longer wanted.
 const STALE_AFTER: Duration = Duration::from_secs(3);
 
-/// The memory that all strangers share. It can be overdrawn by as much again, while some are made to give theirs back.
+/// Memory that many links share. It can be overdrawn by as much again, while some are made to give theirs back.
 #[derive(Clone)]
 pub struct Budget {
     left: Arc<Semaphore>,

@@ -144,7 +144,7 @@ impl Door {
         if request.uri().query() != self.url.query() || !claim.iter().all(is_signed) {
             return None;
         }
-        let (has_claim, is_stranger) = (claim.is_some(), shared.table.lock().budget_of(&key).is_some());
+        let (has_claim, is_stranger) = (claim.is_some(), !shared.table.lock().knows(&key));
 
         let mut callers = self.callers.lock();
         let earlier = callers.iter().position(|caller| caller.id == id);

@@ -20,6 +20,9 @@ use crate::queue::{Budget, Queue};
 use crate::{Event, Fault, Lane, MESSAGE_BYTES_MAX};
 
 const INTRODUCED_MAX: usize = 64;
+const STRANGERS_BUDGET_BYTES: usize = 128 << 20;
+/// Eight of the longest messages.
+const PEERS_BUDGET_BYTES: usize = 8 * MESSAGE_BYTES_MAX;
 
 /// Totals since the links were started, and how many connections are open now.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -45,7 +48,7 @@ pub struct Line {
     /// Asks its writer to send something, which will show whether the other end still knows the connection.
     pub doubted: AtomicBool,
     pub cut: CancellationToken,
-    /// Since when a stranger's message has been partly read from it, and partly written to it, with their bytes.
+    /// Since when messages have been read from it and not yet handled, and partly written to it, with their bytes.
     pub unread: Mutex<Option<(Instant, usize)>>,
     pub unwritten: Mutex<Option<(Instant, usize)>>,
 }
@@ -80,7 +83,8 @@ impl Link {
     fn debt(&self) -> Option<(Instant, usize, &Line)> {
         let line = self.current.as_deref()?;
         let in_hand = [*line.unread.lock(), *line.unwritten.lock()];
-        let held = self.queues.iter().map(Queue::backlog).chain(in_hand).flatten();
+        let charged = self.queues.iter().filter(|_| self.stranger_used.is_some());
+        let held = charged.map(Queue::backlog).chain(in_hand).flatten();
         let (since, bytes) = held.reduce(|(one, some), (other, more)| (one.min(other), some + more))?;
         (bytes > Budget::FREE_BYTES).then_some((since, bytes, line))
     }
@@ -101,7 +105,10 @@ pub struct Table {
     links: HashMap<PeerKey, Link>,
     strangers: usize,
     strangers_max: usize,
+    /// For all that strangers send and are sent.
     pub budget: Budget,
+    /// For all that keys in the address book send, of which one broker may have thousands.
+    pub peers_budget: Budget,
     /// Ups and downs are queued under the table's lock, so the handler sees them in the order that they happened.
     news: mpsc::Sender<Event>,
     pub counters: Counters,
@@ -117,7 +124,8 @@ impl Table {
             links: HashMap::from([(own, Link { current: Some(local), ..Link::default() })]),
             strangers: 0,
             strangers_max,
-            budget: Budget::new(128 << 20),
+            budget: Budget::new(STRANGERS_BUDGET_BYTES),
+            peers_budget: Budget::new(PEERS_BUDGET_BYTES),
             news,
             counters: Counters::default(),
         }
@@ -150,9 +158,13 @@ impl Table {
         self.links.get(key).is_some_and(|link| link.current.is_some())
     }
 
-    /// The budget that `key` draws on, if it is a stranger's.
-    pub fn budget_of(&self, key: &PeerKey) -> Option<Budget> {
-        (!self.book.contains_key(key)).then(|| self.budget.clone())
+    pub fn knows(&self, key: &PeerKey) -> bool {
+        self.book.contains_key(key)
+    }
+
+    /// The budget for what `key` sends.
+    pub fn budget_of(&self, key: &PeerKey) -> &Budget {
+        if self.knows(key) { &self.peers_budget } else { &self.budget }
     }
 
     /// Says whether the caller must start dialling.
@@ -257,12 +269,12 @@ impl Table {
         }
     }
 
-    /// Hangs up on the strangers who have held memory longest, until the rest are within the budget.
-    pub fn call_in_debts(&mut self) {
-        let strangers = self.links.values().filter(|link| link.stranger_used.is_some());
-        let mut debts: Vec<_> = strangers.filter_map(Link::debt).collect();
+    /// Hangs up on the strangers, or the peers, who have held memory longest, until the rest are within their budget.
+    pub fn call_in_debts(&mut self, of_strangers: bool) {
+        let debtors = self.links.values().filter(|link| link.stranger_used.is_some() == of_strangers);
+        let mut debts: Vec<_> = debtors.filter_map(Link::debt).collect();
         debts.sort_by_key(|(since, ..)| *since);
-        let mut overdraft = self.budget.overdraft();
+        let mut overdraft = if of_strangers { &self.budget } else { &self.peers_budget }.overdraft();
         for (_, bytes, line) in debts {
             if overdraft > 0 {
                 line.cut.cancel();

@@ -274,6 +274,29 @@ async fn a_peer_that_does_not_listen_fills_a_queue_and_no_more() {
 }
 
 #[tokio::test]
+async fn peers_whose_messages_wait_to_be_handled_share_a_budget() {
+    let config = listening(1);
+    let address = config.listener.as_ref().unwrap().address().to_string().parse().unwrap();
+    let deaf = Links::start(config, async |event| {
+        if matches!(event, Event::Heard { .. }) {
+            std::future::pending().await
+        }
+    });
+    let (contact, longest) = (Contact { key: deaf.key(), address }, Bytes::from(vec![0; MESSAGE_BYTES_MAX]));
+    let mut senders = Vec::new();
+    for seed in 2..12 {
+        let (sender, before) = (End::start(listening(seed)), deaf.counters().received_messages);
+        deaf.learn(sender.contact());
+        sender.links.learn(contact.clone());
+        sender.links.send(&deaf.key(), Lane::Bulk, longest.clone());
+        until(|| deaf.counters().received_messages > before).await;
+        senders.push(sender);
+    }
+    until(|| deaf.counters().connections <= 8).await;
+    assert!(!deaf.is_up(&senders[0].key) && deaf.is_up(&senders[9].key));
+}
+
+#[tokio::test]
 async fn mail_for_an_unreachable_peer_is_given_up() {
     let gone = End::start(config(1));
     let sender = End::start(config(2));

@@ -122,7 +122,7 @@ impl<T> Default for Inbox<T> {
 }
 
 impl<T> Inbox<T> {
-    /// Queues a message that was `bytes` long, or hands it back if there is no room.
+    /// Queues a message that takes `bytes` of memory, or hands it back if there is no room.
     pub fn offer(&self, rank: Rank, from: PeerKey, item: T, bytes: usize) -> Result<(), T> {
         let mut state = self.state.lock();
         let State { ranks, is_closed } = &mut *state;

@@ -10,6 +10,7 @@
 //! Every arrow is an inbox in which votes pass bulk and clients. When one is full, a client is told so at once,
 //! and a peer's message is dropped, as the network might have dropped it.
 
+mod asked;
 mod data;
 mod inbox;
 mod metrics;

@@ -6,17 +6,22 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use links::{Event, Fault, Lane, Links};
+use parking_lot::Mutex;
 use proofs::codec::{self, List};
 use proofs::{Federation, FederationId, PeerKey};
 use protocol::message::{Answer, Cannot, Message, Question, TurnedBack};
 use protocol::{keeper, node};
+use tokio::sync::Semaphore;
 
+use crate::asked::Asked;
 use crate::inbox::{Inbox, Rank};
 use crate::metrics::{Kind, Metrics};
 use crate::readers::{Access, Readers};
 
 /// Decoding more than this would hold up the other links on the same thread.
 const QUICK_DECODE_BYTES_MAX: usize = 512 << 10;
+/// How many longer messages are decoded at once: from strangers, and from peers in the address book.
+const SLOW_DECODES_MAX: [usize; 2] = [1, 3];
 /// Whoever has a keeper make a longer answer gives way to other clients, for a microsecond a byte.
 const CHEAP_ANSWER_BYTES_MAX: usize = 64 << 10;
 pub const HOLD_BACK: Duration = Duration::from_secs(1);
@@ -34,7 +39,12 @@ pub struct Post {
     /// Whether a peer in the address book has answered as one of another federation.
     pub has_met_another: AtomicBool,
     federation: Federation,
+    asked: Mutex<Asked>,
+    slow_decodes: [Arc<Semaphore>; 2],
 }
+
+/// A question that needs enrolment, what it takes in memory, and the bytes that it came in.
+type Read = (Message, usize, Bytes);
 
 impl Post {
     /// `keepers` is how many threads share out this peer's shards.
@@ -56,6 +66,8 @@ impl Post {
                 is_joining: AtomicBool::new(true),
                 has_met_another: AtomicBool::new(false),
                 federation,
+                asked: Mutex::default(),
+                slow_decodes: SLOW_DECODES_MAX.map(|count| Semaphore::new(count).into()),
             }
         })
     }
@@ -63,7 +75,10 @@ impl Post {
     async fn handle(post: Option<Arc<Self>>, event: Event) {
         let Some(post) = post else { return };
         match event {
-            Event::Heard { from, messages } => {
+            Event::Heard { from, mut messages } => {
+                messages.retain(|bytes| {
+                    Message::answered_by(bytes).is_none_or(|id| post.asked.lock().settle(from, id))
+                });
                 // Its link is not read meanwhile, so what it goes on sending is not even decrypted.
                 if let Some(until) = post.node.held_back_until(&from).filter(|_| !post.links.knows(&from)) {
                     tokio::time::sleep_until(until.into()).await;
@@ -72,8 +87,10 @@ impl Post {
                 let reads = if is_quick {
                     post.hear(from, &messages)
                 } else {
-                    let post = post.clone();
-                    tokio::task::spawn_blocking(move || post.hear(from, &messages)).await.unwrap_or_default()
+                    let turns = post.slow_decodes[usize::from(post.links.knows(&from))].clone();
+                    let (post, turn) = (post.clone(), turns.acquire_owned().await);
+                    let hear = move || (post.hear(from, &messages), turn).0;
+                    tokio::task::spawn_blocking(hear).await.unwrap_or_default()
                 };
                 post.admit(from, reads).await;
             }
@@ -93,11 +110,11 @@ impl Post {
         }
     }
 
-    /// Delivers all but the questions that need enrolment, which it returns with their lengths.
-    fn hear(&self, from: PeerKey, messages: &[Bytes]) -> Vec<(Message, usize)> {
+    /// Delivers all but the questions that need enrolment, which it returns.
+    fn hear(&self, from: PeerKey, messages: &[Bytes]) -> Vec<Read> {
         let (is_known, mut reads) = (self.links.knows(&from), Vec::new());
         for bytes in messages {
-            let Ok(message) = codec::decode::<Message>(bytes) else {
+            let Ok((message, cost)) = Message::decode(bytes) else {
                 self.metrics.malformed_messages.add(1);
                 continue;
             };
@@ -111,9 +128,9 @@ impl Post {
             };
             match message {
                 Some(Message::Ask { ref question, .. }) if question.needs_enrolment() => {
-                    reads.extend(message.map(|read| (read, bytes.len())))
+                    reads.extend(message.map(|read| (read, cost, bytes.clone())))
                 }
-                Some(message) => self.deliver(rank, from, message, bytes.len()),
+                Some(message) => self.deliver(rank, from, message, cost),
                 None => {}
             }
         }
@@ -121,12 +138,16 @@ impl Post {
     }
 
     /// Delivers `reads` if their link may read, and otherwise says why not.
-    async fn admit(self: &Arc<Self>, from: PeerKey, reads: Vec<(Message, usize)>) {
+    async fn admit(self: &Arc<Self>, from: PeerKey, mut reads: Vec<Read>) {
         let readers = self.readers.as_ref().filter(|_| !reads.is_empty());
         let access = || readers.map_or(Access::Granted, |readers| readers.access(self, from));
         let access = match access() {
             Access::Pending(lookup) => {
+                // A link is charged only for the bytes, so nothing more may be held while it waits.
+                let encoded = Vec::from_iter(reads.iter().map(|(.., bytes)| bytes.clone()));
+                drop(reads);
                 lookup.wait().await;
+                reads = self.hear(from, &encoded);
                 access()
             }
             settled => settled,
@@ -136,12 +157,12 @@ impl Post {
             Access::Refused(why) => Some(why),
             Access::Pending(_) => Some(Cannot::Busy),
         };
-        for (read, bytes) in reads {
+        for (read, cost, _) in reads {
             if let (Some(why), Message::Ask { id, .. }) = (refusal, &read) {
                 self.metrics.refused_reads.add(1);
                 self.send(&[from], Message::Answer { id: *id, advance: None, answer: Answer::Cannot(why) });
             } else {
-                self.deliver(rank(&read), from, read, bytes);
+                self.deliver(rank(&read), from, read, cost);
             }
         }
     }
@@ -182,6 +203,9 @@ impl Post {
             {
                 let time = Duration::from_micros(bytes.len() as u64);
                 self.keepers.iter().for_each(|keeper| keeper.hold_back(*client, time));
+            }
+            if let Message::Ask { id, .. } = message {
+                to.iter().for_each(|peer| self.asked.lock().note(*peer, id));
             }
             let count = others.map(|peer| self.links.send(peer, lane, bytes.clone())).count();
             self.metrics.note_sent(Kind::of(&message), count, bytes.len());

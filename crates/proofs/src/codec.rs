@@ -2,6 +2,7 @@
 //!
 //! A value has exactly one encoding, and a decoder allocates only in proportion to the bytes that it was given.
 
+use std::cell::Cell;
 use std::io::{self, Read, Write};
 use std::ops::Deref;
 use std::sync::Arc;
@@ -19,6 +20,26 @@ pub fn encode(value: &(impl BorshSerialize + ?Sized)) -> Vec<u8> {
 /// Decodes all of `bytes`; anything left over is an error.
 pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, Malformed> {
     borsh::from_slice(bytes).map_err(|error| Malformed(error.to_string()))
+}
+
+thread_local! {
+    /// What is left of the room of [`decode_in`], while that runs. Borsh hands its decoders nothing but a reader.
+    static ROOM: Cell<Option<usize>> = const { Cell::new(None) };
+}
+
+/// Like [`decode`], but fails once the value's lists and trees would take over `room` bytes of memory. Says how many
+/// they do take.
+pub fn decode_in<T: BorshDeserialize>(room: usize, bytes: &[u8]) -> Result<(T, usize), Malformed> {
+    ROOM.set(Some(room));
+    let (decoded, left) = (decode(bytes), ROOM.take());
+    Ok((decoded?, room - left.unwrap_or_default()))
+}
+
+/// A decoder calls this before it allocates for anything that may be much larger than its encoding.
+pub fn take_room(bytes: usize) -> io::Result<()> {
+    let Some(room) = ROOM.get() else { return Ok(()) };
+    ROOM.set(Some(room.checked_sub(bytes).ok_or_else(|| invalid("it takes too much memory"))?));
+    Ok(())
 }
 
 pub fn encoded_len(value: &(impl BorshSerialize + ?Sized)) -> usize {
@@ -110,6 +131,7 @@ impl<T: BorshDeserialize, const MAX: usize> BorshDeserialize for List<T, MAX> {
         if len > MAX {
             return Err(invalid(TooMany { len, max: MAX }));
         }
+        take_room(len.saturating_mul(size_of::<T>()))?;
         // The length is only a claim until that many items have been read.
         let mut items = Vec::with_capacity(len.min(64));
         for _ in 0..len {
@@ -174,6 +196,14 @@ mod tests {
     fn a_list_longer_than_its_bound_is_not_decoded() {
         assert_eq!(*decode::<List<u8, 2>>(&[2, 7, 8]).unwrap(), [7, 8]);
         assert!(decode::<List<u8, 2>>(&[3, 7, 8, 9]).is_err());
+    }
+
+    #[test]
+    fn a_list_is_charged_for_its_items_as_they_are_in_memory() {
+        type Sparse = List<Option<[u8; 99]>, 9>;
+        assert_eq!(decode_in::<Sparse>(200, &[2, 0, 0]).unwrap().1, 200);
+        assert!(decode_in::<Sparse>(200, &[3, 0, 0, 0]).is_err());
+        assert!(decode::<Sparse>(&[3, 0, 0, 0]).is_ok());
     }
 
     #[test]

@@ -341,7 +341,9 @@ impl BorshSerialize for Run {
 
 impl BorshDeserialize for Run {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let (shard, height, rows) = BorshDeserialize::deserialize_reader(reader)?;
+        let (shard, height, count) = <(_, _, u32)>::deserialize_reader(reader)?;
+        crate::codec::take_room((count as usize).saturating_mul(size_of::<Row>()))?;
+        let rows = (0..count).map(|_| Row::deserialize_reader(reader)).collect::<io::Result<_>>()?;
         Ok(Self::new(shard, height, rows))
     }
 }

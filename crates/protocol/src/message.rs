@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::bundle::Bundle;
 use proofs::bundle::Contents;
 use proofs::certificate::{Aggregate, BlockId, Vote};
-use proofs::codec::{List, within};
+use proofs::codec::{self, List, Malformed, within};
 use proofs::committee::Seats;
 use proofs::fold::Fold;
 use proofs::identity::Signature;
@@ -288,6 +288,22 @@ pub enum SeatMessage {
 }
 
 impl Message {
+    /// What a message may take in memory, besides twice its length. A part of the sparsest registry takes less.
+    const ROOM_BYTES: usize = 64 << 20;
+
+    /// Decodes what a link has brought, and says about how much memory that takes.
+    pub fn decode(bytes: &[u8]) -> Result<(Self, usize), Malformed> {
+        let (message, taken) = codec::decode_in(Self::ROOM_BYTES + 2 * bytes.len(), bytes)?;
+        Ok((message, taken.max(bytes.len())))
+    }
+
+    /// The question that an encoded message answers, if it is an answer. This decodes nothing else.
+    pub fn answered_by(mut bytes: &[u8]) -> Option<AskId> {
+        const ANSWER: u8 = 1;
+        let (tag, id) = <(u8, AskId)>::deserialize(&mut bytes).ok()?;
+        (tag == ANSWER).then_some(id)
+    }
+
     /// Whether this may be large, and so must let votes and answers pass it.
     pub fn is_bulk(&self) -> bool {
         use SeatMessage::{Fold, Part, Rows, Shred, Snapshot, Step, Witness};

@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::Hash;
-use crate::codec::{encode, encoded_len, invalid};
+use crate::codec::{encode, encoded_len, invalid, take_room};
 
 /// Room for a million rows, and for the gaps between them.
 const NODES_MAX: usize = 4 << 20;
@@ -275,8 +275,12 @@ impl<T: Clone + BorshDeserialize> BorshDeserialize for Column<T> {
 
 fn read<T: BorshDeserialize>(reader: &mut impl Read, level: u32, room: &mut usize) -> io::Result<Link<T>> {
     *room = room.checked_sub(1).ok_or_else(|| invalid("a column is too large"))?;
-    let node = match u8::deserialize_reader(reader)? {
-        EMPTY => return Ok(None),
+    let tag = u8::deserialize_reader(reader)?;
+    if tag == EMPTY {
+        return Ok(None);
+    }
+    take_room(size_of::<([usize; 2], Node<T>)>() + if level == 0 { size_of::<T>() } else { 0 })?;
+    let node = match tag {
         // Otherwise an empty part could pass for a hidden one.
         HIDDEN => Some(Hash::deserialize_reader(reader)?).filter(|hash| *hash != Hash::ZERO).and_then(hidden),
         SHOWN if level == 0 => link(Kind::Row(T::deserialize_reader(reader)?.into())),

@@ -10,9 +10,10 @@ mod strangers;
 use std::fs;
 
 use bytes::Bytes;
-use proofs::registry::{Registry, Topic};
+use proofs::registry::{Excerpt, Registry, Topic};
 use proofs::{Contact, Height, SecretKey, codec};
-use protocol::message::{Answer, AskId, Message};
+use protocol::ledger::Patch;
+use protocol::message::{Answer, AskId, Message, SeatMessage};
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
 use super::{Caller, Siege, allow_many_files, seed};
@@ -53,9 +54,23 @@ fn files(peer: &Peer) -> (usize, Vec<String>) {
     (fs::read_dir(format!("/proc/{}/fd", peer.pid)).unwrap().count(), errors)
 }
 
-/// A well-formed answer that no one asked for. The first `columns` of its four, which are those of the registry's
-/// brokers, accounts, peers and keepers, each have 2^`forks` long branches, in which two bytes make one node.
+/// A well-formed answer that no one asked for.
 fn bushy_excerpt(forks: u32, columns: usize) -> Bytes {
+    bushy(forks, columns, |rows| Message::Answer {
+        id: AskId(0),
+        advance: None,
+        answer: Answer::Registry(Height(0), rows),
+    })
+}
+
+/// The same rows, in a message that needs no question.
+fn bushy_patch(forks: u32, columns: usize) -> Bytes {
+    bushy(forks, columns, |rows| SeatMessage::Rows(Patch::Rows(rows)).into())
+}
+
+/// The first `columns` of the excerpt's four, which are those of the registry's brokers, accounts, peers and keepers,
+/// each have 2^`forks` long branches, in which two bytes make one node.
+fn bushy(forks: u32, columns: usize, carry: fn(Box<Excerpt>) -> Message) -> Bytes {
     const EMPTY: u8 = 0;
     const HIDDEN: u8 = 1;
     const SHOWN: u8 = 2;
@@ -70,8 +85,7 @@ fn bushy_excerpt(forks: u32, columns: usize) -> Bytes {
             (0..2).for_each(|_| tree(forks - 1, level - 1, bytes));
         }
     }
-    let answer = Answer::Registry(Height(0), Box::new(Registry::default().excerpt(Topic::Brokers)));
-    let empty = codec::encode(&Message::Answer { id: AskId(0), advance: None, answer });
+    let empty = codec::encode(&carry(Box::new(Registry::default().excerpt(Topic::Brokers))));
     let mut column = u32::MAX.to_le_bytes().to_vec();
     tree(forks, 32, &mut column);
     // An empty column is its length and its top, in five bytes.

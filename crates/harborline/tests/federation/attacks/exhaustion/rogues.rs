@@ -11,26 +11,35 @@ use proofs::transaction::Offer;
 use proofs::{Address, Epoch, SecretKey};
 
 use super::super::{HONEST, ROGUE, Siege, anyone, submit};
-use super::{bushy_excerpt, files, limit_files};
+use super::{bushy_excerpt, bushy_patch, files, limit_files};
 use crate::harness::eventually;
 
 #[test]
 fn one_members_unasked_answers_do_not_take_gigabytes() {
-    may_fail("bytes took it from", || {
-        let siege = Siege::start("");
-        let (ann, rogue, message) = (&siege.federation.peers[0], siege.rogue(), bushy_excerpt(17, 4));
-        let before = ann.peak_megabytes();
-        for _ in 0..10 {
-            rogue.links.send(&rogue.peers[0], Lane::Bulk, message.clone());
-            thread::sleep(Duration::from_millis(500));
-        }
-        let after = ann.peak_megabytes();
-        assert!(
-            after < before + 300,
-            "messages of {} bytes took it from {before} MB to {after} MB",
-            message.len()
-        );
-    });
+    let siege = Siege::start("");
+    let (ann, rogue, message) = (&siege.federation.peers[0], siege.rogue(), bushy_excerpt(17, 4));
+    let before = ann.peak_megabytes();
+    for _ in 0..10 {
+        rogue.links.send(&rogue.peers[0], Lane::Bulk, message.clone());
+        thread::sleep(Duration::from_millis(500));
+    }
+    let after = ann.peak_megabytes();
+    assert!(
+        after < before + 300,
+        "messages of {} bytes took it from {before} MB to {after} MB",
+        message.len()
+    );
+}
+
+#[test]
+fn a_members_message_is_given_up_before_it_is_decoded_to_many_times_its_length() {
+    let siege = Siege::start("");
+    let (ann, rogue) = (&siege.federation.peers[0], siege.rogue());
+    let before = ann.peak_megabytes();
+    rogue.links.send(&rogue.peers[0], Lane::Bulk, bushy_patch(17, 4));
+    eventually("it is refused", || (ann.metric("malformed_messages_total") > 0.0).then_some(()));
+    let after = ann.peak_megabytes();
+    assert!(after < before + 400, "it took the peer from {before} MB to {after} MB");
 }
 
 impl Siege {

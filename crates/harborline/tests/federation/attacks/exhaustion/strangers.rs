@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
+use bytes::Bytes;
 use fixtures::may_fail;
 use links::Lane;
 use proofs::Height;
@@ -16,7 +17,7 @@ use protocol::message::{Answer, AskId, Message, Question};
 use rustix::process::Signal;
 
 use super::super::{Caller, Finish, Siege, allow_many_files};
-use super::{FILES, bushy_excerpt, files, limit_files};
+use super::{FILES, bushy_excerpt, bushy_patch, files, limit_files};
 use crate::harness::{Federation, SLOT};
 
 #[test]
@@ -52,26 +53,33 @@ fn callers_who_never_finish_at_a_relay_do_not_take_its_peers_files() {
 
 #[test]
 fn strangers_messages_stay_within_their_budget_once_they_are_decoded() {
-    may_fail("bytes took it from", || {
-        let siege = Siege::start("");
-        let (ann, message) = (&siege.federation.peers[0], bushy_excerpt(13, 1));
-        let (before, strangers) = (ann.peak_megabytes(), Vec::from_iter((0..200).map(|_| siege.stranger())));
-        for Caller { links, peers, .. } in &strangers {
-            (0..8).for_each(|_| links.send(&peers[0], Lane::Urgent, message.clone()));
-        }
-        for slot in 0..5 {
-            let began = Instant::now();
-            let answer = ann.book(&format!("dock/D/day/{slot}"), "load L1");
-            println!("{} in {:.1?}", answer["result"], began.elapsed());
-        }
-        thread::sleep(Duration::from_secs(5));
-        let after = ann.peak_megabytes();
-        assert!(
-            after < before + 600,
-            "messages of {} bytes took it from {before} MB to {after} MB",
-            message.len()
-        );
-    });
+    stays_within_the_strangers_budget(bushy_excerpt(13, 1));
+}
+
+#[test]
+fn strangers_messages_that_need_no_question_stay_within_their_budget_too() {
+    stays_within_the_strangers_budget(bushy_patch(13, 1));
+}
+
+fn stays_within_the_strangers_budget(message: Bytes) {
+    let siege = Siege::start("");
+    let ann = &siege.federation.peers[0];
+    let (before, strangers) = (ann.peak_megabytes(), Vec::from_iter((0..200).map(|_| siege.stranger())));
+    for Caller { links, peers, .. } in &strangers {
+        (0..8).for_each(|_| links.send(&peers[0], Lane::Urgent, message.clone()));
+    }
+    for slot in 0..5 {
+        let began = Instant::now();
+        let answer = ann.book(&format!("dock/D/day/{slot}"), "load L1");
+        println!("{} in {:.1?}", answer["result"], began.elapsed());
+    }
+    thread::sleep(Duration::from_secs(5));
+    let after = ann.peak_megabytes();
+    assert!(
+        after < before + 600,
+        "messages of {} bytes took it from {before} MB to {after} MB",
+        message.len()
+    );
 }
 
 #[test]
