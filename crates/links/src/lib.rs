@@ -9,11 +9,13 @@
 
 mod connection;
 mod fault;
+pub mod files;
 mod frame;
 mod greeting;
 mod limit;
 mod links;
 mod nat;
+mod packets;
 mod queue;
 mod relay;
 mod table;

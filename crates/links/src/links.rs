@@ -27,7 +27,9 @@ use crate::nat::{Nat, relays_of};
 use crate::relay::Relay;
 use crate::table::{Line, Table};
 use crate::tls::Tls;
-use crate::{Counters, Event, Fault, Lane, Listener, MESSAGE_BYTES_MAX, STRANGER_MESSAGE_BYTES_MAX, tcp};
+use crate::{
+    Counters, Event, Fault, Lane, Listener, MESSAGE_BYTES_MAX, STRANGER_MESSAGE_BYTES_MAX, files, tcp,
+};
 
 pub const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(10);
 /// Enough for a whole pool to call at once.
@@ -44,7 +46,8 @@ pub struct Config {
     pub address: Option<Address>,
     /// Whether its listener also relays for peers behind NAT, who must name it by that address.
     pub relay: bool,
-    /// How many keys outside the address book may be connected. One more displaces the quietest.
+    /// How many keys outside the address book may be connected, if the limit on files allows. One more displaces the
+    /// quietest.
     pub strangers_max: usize,
     /// The most that a message may hold from a stranger who has been [introduced](Links::introduce).
     pub introduced_bytes_max: usize,
@@ -315,7 +318,7 @@ impl Shared {
     ) {
         handshakes.retain(|handshake| !handshake.is_finished());
         // The oldest gives way, so callers that never finish cannot keep the port to themselves.
-        if handshakes.len() == HANDSHAKES_MAX {
+        while handshakes.len() >= files::share(HANDSHAKES_MAX, 8) {
             handshakes.pop_front().inspect(AbortHandle::abort);
         }
         handshakes.push_back(self.spawn(async move {
@@ -330,7 +333,7 @@ impl Shared {
         if let Some(relay) = &self.relay
             && Relay::is_wanted_by(&socket).await
         {
-            return relay.serve(socket).await;
+            return relay.serve(socket, self.clone()).boxed().await;
         }
         let (key, stream) = self.tls.accept(socket).await?;
         self.welcome(key, stream, false).await

@@ -9,9 +9,9 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 use std::{fmt, future};
 
-use futures::future::BoxFuture;
-use futures::{FutureExt, TryFutureExt};
+use futures::FutureExt;
 use hyper::body::Incoming;
+use hyper::header::SEC_WEBSOCKET_PROTOCOL;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper::{Request, Response};
@@ -19,11 +19,13 @@ use hyper_util::rt::TokioIo;
 use iroh::{EndpointId, RelayUrl};
 use iroh_relay::KeyCache;
 use iroh_relay::client::ClientBuilder;
-use iroh_relay::http::RELAY_PROBE_PATH;
+use iroh_relay::http::{ProtocolVersion, RELAY_PROBE_PATH};
+use iroh_relay::protos::handshake;
 use iroh_relay::server::http_server::{BytesBody, RelayService, RelayServiceWithNotify};
-use iroh_relay::server::streams::MaybeTlsStream;
+use iroh_relay::server::streams::RelayedStream;
 use iroh_relay::server::{
-    Access, AccessControl, ClientRequest, ConnectionId, QuicConfig, Server, ServerConfig,
+    Access, AccessControl, ClientRequest, ConnectionId, DynAccessControl, Metrics, QuicConfig, Server,
+    ServerConfig, client,
 };
 use parking_lot::Mutex;
 use proofs::{FederationId, Hash, PeerKey, SecretKey, codec};
@@ -32,7 +34,8 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::links::{Shared, in_time};
-use crate::{Config, Fault, nat, tcp, tls};
+use crate::packets::{Backlog, Frames};
+use crate::{Config, Fault, files, nat, tcp, tls};
 
 /// The first byte of a TLS handshake, which no HTTP request starts with.
 const TLS_HANDSHAKE: u8 = 22;
@@ -63,6 +66,10 @@ fn claimed(relay: &RelayUrl) -> Hash {
 
 pub(crate) struct Relay {
     service: RelayService,
+    door: Arc<dyn DynAccessControl>,
+    keys: KeyCache,
+    metrics: Arc<Metrics>,
+    backlog: Arc<Backlog>,
     secret: SecretKey,
 }
 
@@ -71,10 +78,11 @@ impl Relay {
     pub fn new(config: &Config, shared: Weak<Shared>) -> Option<Self> {
         let url = nat::url_of(config.address.as_ref().filter(|_| config.relay)?, &config.federation).ok()?;
         let door = Door { shared, url, callers: Mutex::default(), strangers_max: config.strangers_max };
-        let (handlers, headers, metrics) = Default::default();
-        let keys = KeyCache::new(config.strangers_max);
-        let service = RelayService::new(handlers, headers, None, keys, Arc::new(door), metrics);
-        Some(Self { service, secret: config.secret.clone() })
+        let (handlers, headers, backlog) = Default::default();
+        let (door, keys, metrics) =
+            (Arc::new(door), KeyCache::new(config.strangers_max), Arc::<Metrics>::default());
+        let service = RelayService::new(handlers, headers, None, keys.clone(), door.clone(), metrics.clone());
+        Some(Self { service, door, keys, metrics, backlog, secret: config.secret.clone() })
     }
 
     /// Answers over UDP until `closed`, and then lets every caller go. It ends once the port is free.
@@ -105,17 +113,43 @@ impl Relay {
         socket.peek(&mut first).await.is_ok() && first != [TLS_HANDSHAKE]
     }
 
-    /// Ends once the caller has been handed to the relay, or has had its answer.
-    pub fn serve(&self, socket: TcpStream) -> BoxFuture<'static, Result<(), Fault>> {
-        let relay = RelayServiceWithNotify::new(self.service.clone(), Arc::default());
-        let route = service_fn(move |request: Request<Incoming>| match request.uri().path() {
-            RELAY_PROBE_PATH => future::ready(Ok(Response::new(Box::new(String::new()) as BytesBody))),
-            _ => relay.call(request),
+    /// Ends once the caller has proved its key and has its place, or has had its answer. Until then, the socket is this
+    /// future's alone. The library would hand it to a task that waits for the proof for ever.
+    pub async fn serve(&self, socket: TcpStream, shared: Arc<Shared>) -> Result<(), Fault> {
+        let (library, upgraded) =
+            (RelayServiceWithNotify::new(self.service.clone(), Arc::default()), Mutex::new(None));
+        let route = service_fn(|mut request: Request<Incoming>| {
+            if request.uri().path() == RELAY_PROBE_PATH {
+                return future::ready(Ok(Response::new(Box::new(String::new()) as BytesBody)));
+            }
+            // With its upgrade taken, the library only checks the request and answers it.
+            let (upgrade, (head, body)) = (hyper::upgrade::on(&mut request), request.into_parts());
+            let response = library.call(Request::from_parts(head.clone(), body)).into_inner();
+            let version = response.as_ref().ok().and_then(|response| {
+                ProtocolVersion::match_from_str(
+                    response.headers().get(SEC_WEBSOCKET_PROTOCOL)?.to_str().ok()?,
+                )
+            });
+            *upgraded.lock() = version.map(|version| (upgrade, head, version));
+            future::ready(response)
         });
-        let socket = TokioIo::new(MaybeTlsStream::Plain(socket));
-        let served = http1::Builder::new().max_buf_size(8 << 10).serve_connection(socket, route);
-        served.with_upgrades().map_err(|why| Fault::Broken(why.to_string())).boxed()
+        let served =
+            http1::Builder::new().max_buf_size(8 << 10).serve_connection(TokioIo::new(socket), route);
+        served.with_upgrades().boxed().await.map_err(broken)?;
+        let Some((upgrade, head, version)) = upgraded.into_inner() else { return Ok(()) };
+
+        let mut frames = Frames::new(upgrade.await.map_err(broken)?, shared, self.backlog.clone());
+        let proof = handshake::serverside(&mut frames, None).await.map_err(broken)?;
+        let request = ClientRequest::new(proof.client_key, version, head);
+        let place = proof.authorize_with(&request, &self.door, &mut frames).await.map_err(broken)?;
+        let caller = client::Config::new(place, RelayedStream::new(frames, self.keys.clone()), version);
+        self.service.clients().register(caller, self.metrics.clone());
+        Ok(())
     }
+}
+
+fn broken(why: impl ToString) -> Fault {
+    Fault::Broken(why.to_string())
 }
 
 struct Door {
@@ -153,7 +187,7 @@ impl Door {
         }
         callers.push(Caller { id, connection: request.connection_id(), has_claim, is_stranger });
         let mut strangers = (0..callers.len()).filter(|at| callers[*at].is_stranger);
-        let is_crowded = strangers.clone().count() > self.strangers_max;
+        let is_crowded = strangers.clone().count() > files::share(self.strangers_max, 8);
         let displaced = earlier.or(strangers.next().filter(|_| is_crowded)).map(|at| callers.remove(at));
         drop(callers);
         if let Some(Caller { id, connection, .. }) = displaced {

@@ -17,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::links::HANDSHAKE_TIME_MAX;
 use crate::queue::{Budget, Queue};
-use crate::{Event, Fault, Lane, MESSAGE_BYTES_MAX};
+use crate::{Event, Fault, Lane, MESSAGE_BYTES_MAX, files};
 
 const INTRODUCED_MAX: usize = 64;
 const STRANGERS_BUDGET_BYTES: usize = 128 << 20;
@@ -257,7 +257,7 @@ impl Table {
 
     /// Refusing newcomers instead would let idle sockets lock every client out.
     fn make_room_for_a_stranger(&mut self) {
-        if self.strangers < self.strangers_max {
+        if self.strangers < files::share(self.strangers_max, 4) {
             return;
         }
         let strangers = self.links.iter().filter_map(|(key, link)| Some((link.stranger_used?, *key)));

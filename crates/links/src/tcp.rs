@@ -7,7 +7,7 @@ use std::time::Duration;
 use socket2::{Domain, Type};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
-use crate::Fault;
+use crate::{Fault, files};
 
 /// TCP doubles its pauses between tries, so after a long partition a new connection is far quicker than the old.
 const SILENCE_MAX: Duration = Duration::from_secs(3);
@@ -71,7 +71,10 @@ pub async fn connect(address: &str, own: Option<IpAddr>) -> Result<TcpStream, Fa
     };
     let connected = tokio::time::timeout(SILENCE_MAX, call).await;
     let socket = connected.unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into()));
-    socket.and_then(tuned).map_err(|error| Fault::Unreachable(format!("{address}: {}", error.kind())))
+    socket.and_then(tuned).map_err(|error| match files::shortage(&error) {
+        Some(why) => Fault::Broken(why.into()),
+        None => Fault::Unreachable(format!("{address}: {}", error.kind())),
+    })
 }
 
 /// A loopback address that the system would not choose by itself.
@@ -80,6 +83,7 @@ fn is_alias(address: Ipv4Addr) -> bool {
 }
 
 pub fn tuned(socket: TcpStream) -> io::Result<TcpStream> {
+    let socket = files::spare(socket)?;
     socket.set_nodelay(true)?;
     #[cfg(target_os = "linux")]
     {

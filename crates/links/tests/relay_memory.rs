@@ -3,7 +3,6 @@
 
 use std::time::Duration;
 
-use fixtures::may_fail;
 use futures::{SinkExt, StreamExt};
 use harborline_links::*;
 use iroh_relay::client::{Client, ClientBuilder};
@@ -27,35 +26,32 @@ async fn call_at(relay: &str, secret: iroh::SecretKey) -> Client {
 /// All strangers together have a budget of 128 MB, which may be overdrawn by as much again.
 #[test]
 fn strangers_who_read_slowly_at_a_relay_stay_within_their_budget() {
-    may_fail("40 strangers took the relay from", || {
-        Runtime::new().unwrap().block_on(async {
-            let listener = Listener::bind("127.0.0.1:0").unwrap();
-            let relay = listener.address().to_string();
-            let config = Config::new(SecretKey::from_seed([1; 32]), FederationId(Hash::ZERO));
-            let config =
-                Config { listener: Some(listener), address: relay.parse().ok(), relay: true, ..config };
-            let (_links, before) = (Links::start(config, |_| async {}), resident_mb());
+    Runtime::new().unwrap().block_on(async {
+        let listener = Listener::bind("127.0.0.1:0").unwrap();
+        let relay = listener.address().to_string();
+        let config = Config::new(SecretKey::from_seed([1; 32]), FederationId(Hash::ZERO));
+        let config = Config { listener: Some(listener), address: relay.parse().ok(), relay: true, ..config };
+        let (_links, before) = (Links::start(config, |_| async {}), resident_mb());
 
-            let mut sender = call_at(&relay, iroh::SecretKey::from_bytes(&[2; 32])).await;
-            for seed in 3..43 {
-                let secret = iroh::SecretKey::from_bytes(&[seed; 32]);
-                let (dst_endpoint_id, mut slow) = (secret.public(), call_at(&relay, secret).await);
-                tokio::spawn(async move {
-                    while let Some(Ok(message)) = slow.next().await {
-                        if let RelayToClientMsg::Ping(data) = message {
-                            _ = slow.send(ClientToRelayMsg::Pong(data)).await;
-                        }
-                        sleep(Duration::from_millis(200)).await;
+        let mut sender = call_at(&relay, iroh::SecretKey::from_bytes(&[2; 32])).await;
+        for seed in 3..43 {
+            let secret = iroh::SecretKey::from_bytes(&[seed; 32]);
+            let (dst_endpoint_id, mut slow) = (secret.public(), call_at(&relay, secret).await);
+            tokio::spawn(async move {
+                while let Some(Ok(message)) = slow.next().await {
+                    if let RelayToClientMsg::Ping(data) = message {
+                        _ = slow.send(ClientToRelayMsg::Pong(data)).await;
                     }
-                });
-                for _ in 0..512 {
-                    let datagrams = vec![0u8; 60_000].into();
-                    _ = sender.send(ClientToRelayMsg::Datagrams { dst_endpoint_id, datagrams }).await;
+                    sleep(Duration::from_millis(200)).await;
                 }
+            });
+            for _ in 0..512 {
+                let datagrams = vec![0u8; 60_000].into();
+                _ = sender.send(ClientToRelayMsg::Datagrams { dst_endpoint_id, datagrams }).await;
             }
-            sleep(Duration::from_secs(5)).await;
-            let after = resident_mb();
-            assert!(after < before + 400, "40 strangers took the relay from {before} MB to {after} MB");
-        })
-    });
+        }
+        sleep(Duration::from_secs(5)).await;
+        let after = resident_mb();
+        assert!(after < before + 400, "40 strangers took the relay from {before} MB to {after} MB");
+    })
 }

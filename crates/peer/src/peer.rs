@@ -193,11 +193,17 @@ impl Shared {
         // The operator spoke of the disk as it was then.
         config.trust_disk = false;
         while let Err(error) = self.roles().run(machines) {
-            let trouble = format!(
-                "This peer has stopped because {} cannot be written ({error}). No booking is lost. \
-                 Free some space or mend the disk, and it will go on by itself.",
-                config.data.display()
-            );
+            let trouble = match links::files::shortage(&error) {
+                Some(why) => format!(
+                    "This peer has stopped because {why} ({error}). No booking is lost. \
+                     It will go on by itself. Raise its limit on open files, or this may happen again."
+                ),
+                None => format!(
+                    "This peer has stopped because {} cannot be written ({error}). No booking is lost. \
+                     Free some space or mend the disk, and it will go on by itself.",
+                    config.data.display()
+                ),
+            };
             tracing::error!("{trouble}");
             self.state.lock().trouble = Some(trouble);
             // A relay whose old socket was still open would do without UDP from then on.

@@ -42,8 +42,12 @@ impl Siege {
 }
 
 fn limit_files(peer: &Peer) {
+    limit_files_to(peer, FILES);
+}
+
+fn limit_files_to(peer: &Peer, files: u64) {
     allow_many_files();
-    let few = Rlimit { current: Some(FILES), maximum: Some(FILES) };
+    let few = Rlimit { current: Some(files), maximum: Some(files) };
     prlimit(Pid::from_raw(peer.pid as i32), Resource::Nofile, few).unwrap();
 }
 

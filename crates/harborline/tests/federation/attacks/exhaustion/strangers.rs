@@ -17,38 +17,61 @@ use protocol::message::{Answer, AskId, Message, Question};
 use rustix::process::Signal;
 
 use super::super::{Caller, Finish, Siege, allow_many_files};
-use super::{FILES, bushy_excerpt, bushy_patch, files, limit_files};
-use crate::harness::{Federation, SLOT};
+use super::{FILES, bushy_excerpt, bushy_patch, files, limit_files, limit_files_to};
+use crate::harness::{Federation, SLOT, eventually};
 
 #[test]
 fn callers_who_never_finish_at_a_relay_do_not_take_its_peers_files() {
-    may_fail("files open, and says", || {
-        let mut federation = Federation::start("--peers 1");
-        federation.stop(Signal::TERM);
-        let settings = federation.path("p0/settings.toml");
-        fs::write(&settings, fs::read_to_string(&settings).unwrap().replace("relay = false", "relay = true"))
-            .unwrap();
-        federation.resume();
-        let ann = &federation.peers[0];
-        limit_files(ann);
+    let mut federation = Federation::start("--peers 1");
+    federation.stop(Signal::TERM);
+    let settings = federation.path("p0/settings.toml");
+    fs::write(&settings, fs::read_to_string(&settings).unwrap().replace("relay = false", "relay = true"))
+        .unwrap();
+    federation.resume();
+    let ann = &federation.peers[0];
+    limit_files(ann);
 
-        // It does not even name the federation.
-        let upgrade = "GET /relay HTTP/1.1\r\nhost: x\r\nconnection: upgrade\r\nupgrade: websocket\r\n\
-        sec-websocket-key: AAAAAAAAAAAAAAAAAAAAAA==\r\nsec-websocket-version: 13\r\n\
-        sec-websocket-protocol: iroh-relay-v1\r\n\r\n";
-        let (port, mut sockets) = (ann.setting("listen"), Vec::new());
-        for _ in 0..FILES + 100 {
-            let Ok(mut socket) = TcpStream::connect(&port) else { continue };
-            socket.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
-            _ = socket.write_all(upgrade.as_bytes());
-            _ = socket.read(&mut [0; 1024]);
-            sockets.push(socket);
-        }
-        // A handshake is given ten seconds.
-        thread::sleep(Duration::from_secs(25));
-        let (files, errors) = files(ann);
-        assert!(files < 2048 && errors.is_empty(), "the peer has {files} files open, and says {errors:?}");
-    });
+    // It does not even name the federation.
+    let upgrade = "GET /relay HTTP/1.1\r\nhost: x\r\nconnection: upgrade\r\nupgrade: websocket\r\n\
+    sec-websocket-key: AAAAAAAAAAAAAAAAAAAAAA==\r\nsec-websocket-version: 13\r\n\
+    sec-websocket-protocol: iroh-relay-v1\r\n\r\n";
+    let (port, mut sockets) = (ann.setting("listen"), Vec::new());
+    for _ in 0..FILES + 100 {
+        let Ok(mut socket) = TcpStream::connect(&port) else { continue };
+        socket.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
+        _ = socket.write_all(upgrade.as_bytes());
+        _ = socket.read(&mut [0; 1024]);
+        sockets.push(socket);
+    }
+    // A handshake is given ten seconds.
+    thread::sleep(Duration::from_secs(25));
+    let (files, errors) = files(ann);
+    assert!(files < 2048 && errors.is_empty(), "the peer has {files} files open, and says {errors:?}");
+}
+
+#[test]
+fn strangers_links_do_not_take_a_peers_files() {
+    let siege = Siege::start("");
+    let (ann, files_max) = (&siege.federation.peers[0], 512);
+    limit_files_to(ann, files_max);
+    let link = |_| {
+        let stranger = siege.stranger();
+        stranger.tip(0);
+        stranger
+    };
+    let _strangers = Vec::from_iter((0..files_max + 100).map(link));
+    assert_eq!(ann.book(SLOT, "load L1")["result"], "booked");
+    let (files, errors) = files(ann);
+    assert!(files < 384 && errors.is_empty(), "the peer has {files} files open, and says {errors:?}");
+}
+
+#[test]
+fn a_peer_that_is_out_of_files_does_not_blame_its_disk() {
+    let federation = Federation::start("--peers 1");
+    limit_files_to(&federation.peers[0], 3);
+    let error = eventually("it stops", || files(&federation.peers[0]).1.pop());
+    assert!(error.contains("may open no more files"), "{error}");
+    federation.peers[0].kill();
 }
 
 #[test]

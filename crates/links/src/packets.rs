@@ -1,0 +1,159 @@
+//! A caller's connection to a relay, which pays for each packet that it brings until that has been passed on.
+//!
+//! The library counts only packets, for each receiver by itself, so receivers that read slowly could fill the memory.
+
+use std::collections::HashMap;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+use bytes::Bytes;
+use futures::{Sink, SinkExt, Stream, StreamExt};
+use hyper::upgrade::Upgraded;
+use hyper_util::rt::TokioIo;
+use iroh_relay::protos::common::FrameType;
+use iroh_relay::protos::streams::StreamError;
+use iroh_relay::{ExportKeyingMaterial, MAX_PACKET_SIZE};
+use parking_lot::Mutex;
+use proofs::PeerKey;
+use tokio_websockets::{Limits, Message, ServerBuilder, WebSocketStream};
+
+use crate::links::Shared;
+use crate::queue::{Budget, Charge, OVERHEAD_BYTES};
+
+/// Four links' windows.
+const RECEIVER_BYTES_MAX: usize = 2 << 20;
+/// Half of it is for keys in the address book, and half for all others.
+const RELAYED_BYTES_MAX: usize = 128 << 20;
+
+/// What a relay holds for those who have yet to read it.
+pub struct Backlog {
+    by_receiver: Mutex<HashMap<PeerKey, usize>>,
+    /// For strangers, and for peers.
+    budgets: [Budget; 2],
+}
+
+struct Packet {
+    frame: Vec<u8>,
+    receiver: PeerKey,
+    backlog: Arc<Backlog>,
+    _charge: Charge,
+}
+
+impl Default for Backlog {
+    fn default() -> Self {
+        // A budget lends twice its size.
+        Self { by_receiver: Mutex::default(), budgets: [(); 2].map(|()| Budget::new(RELAYED_BYTES_MAX / 4)) }
+    }
+}
+
+impl Backlog {
+    /// A copy of `frame` that is paid for while any part of it is held, unless there is no room.
+    fn hold(self: &Arc<Self>, frame: &[u8], receiver: PeerKey, is_known: bool) -> Option<Bytes> {
+        let (mut by_receiver, bytes) = (self.by_receiver.lock(), frame.len() + OVERHEAD_BYTES);
+        let held = by_receiver.get(&receiver).copied().unwrap_or_default();
+        let charge =
+            self.budgets[usize::from(is_known)].charge(held, bytes).filter(|_| held < RECEIVER_BYTES_MAX)?;
+        by_receiver.insert(receiver, held + bytes);
+        drop(by_receiver);
+        // The frame itself would keep all of the buffer that it was read into.
+        Some(Bytes::from_owner(Packet {
+            frame: frame.into(),
+            receiver,
+            backlog: self.clone(),
+            _charge: charge,
+        }))
+    }
+}
+
+impl AsRef<[u8]> for Packet {
+    fn as_ref(&self) -> &[u8] {
+        &self.frame
+    }
+}
+
+impl Drop for Packet {
+    fn drop(&mut self) {
+        let mut by_receiver = self.backlog.by_receiver.lock();
+        let held = by_receiver.remove(&self.receiver).unwrap_or_default();
+        let left = held.saturating_sub(self.frame.len() + OVERHEAD_BYTES);
+        by_receiver.extend((left > 0).then_some((self.receiver, left)));
+    }
+}
+
+/// Whom `frame` is for, unless it is for the relay itself. A type that is spelled at length is `Err`.
+fn receiver_of(frame: &[u8]) -> Result<Option<PeerKey>, ()> {
+    const PACKETS: [u8; 2] =
+        [FrameType::ClientToRelayDatagram as u8, FrameType::ClientToRelayDatagramBatch as u8];
+    match frame.split_first().ok_or(())? {
+        (64.., _) => Err(()),
+        (kind, rest) if PACKETS.contains(kind) => Ok(Some(PeerKey(*rest.first_chunk().ok_or(())?))),
+        _ => Ok(None),
+    }
+}
+
+/// The frames of one WebSocket. Packets that there is no room for are dropped, as a router would drop them.
+pub struct Frames {
+    socket: WebSocketStream<TokioIo<Upgraded>>,
+    shared: Arc<Shared>,
+    backlog: Arc<Backlog>,
+}
+
+impl Frames {
+    pub fn new(socket: Upgraded, shared: Arc<Shared>, backlog: Arc<Backlog>) -> Self {
+        let limits = Limits::default().max_payload_len(Some(1 + MAX_PACKET_SIZE));
+        Self { socket: ServerBuilder::new().limits(limits).serve(TokioIo::new(socket)), shared, backlog }
+    }
+}
+
+impl Stream for Frames {
+    type Item = Result<Bytes, StreamError>;
+
+    fn poll_next(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<Option<Self::Item>> {
+        loop {
+            // A WebSocket's own pings end it too, since their answers would queue without a bound.
+            let message = ready!(self.socket.poll_next_unpin(cx)).and_then(Result::ok);
+            let Some(frame) = message.filter(Message::is_binary).map(Message::into_payload) else {
+                return Poll::Ready(None);
+            };
+            let kept = match receiver_of(&frame) {
+                Err(()) => return Poll::Ready(None),
+                Ok(None) => Some(frame.into()),
+                Ok(Some(receiver)) => {
+                    let is_known = self.shared.table.lock().knows(&receiver);
+                    self.backlog.hold(&frame, receiver, is_known)
+                }
+            };
+            if kept.is_some() {
+                return Poll::Ready(kept.map(Ok));
+            }
+        }
+    }
+}
+
+impl Sink<Bytes> for Frames {
+    type Error = StreamError;
+
+    fn poll_ready(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<Result<(), StreamError>> {
+        self.socket.poll_ready_unpin(cx).map_err(StreamError::from_std)
+    }
+
+    fn start_send(mut self: Pin<&mut Self>, frame: Bytes) -> Result<(), StreamError> {
+        self.socket.start_send_unpin(Message::binary(frame)).map_err(StreamError::from_std)
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<Result<(), StreamError>> {
+        self.socket.poll_flush_unpin(cx).map_err(StreamError::from_std)
+    }
+
+    fn poll_close(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<Result<(), StreamError>> {
+        self.socket.poll_close_unpin(cx).map_err(StreamError::from_std)
+    }
+}
+
+/// There is no TLS here, so a caller proves its key by a challenge.
+impl ExportKeyingMaterial for Frames {
+    fn export_keying_material<T: AsMut<[u8]>>(&self, _: T, _: &[u8], _: Option<&[u8]>) -> Option<T> {
+        None
+    }
+}
