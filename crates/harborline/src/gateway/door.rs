@@ -1,9 +1,9 @@
 //! Takes the gateway's calls. It shares its files, memory and threads with the peer, and anyone who reaches its port can
-//! call it, so those who have not shown a token get only a little of each. Those who have are not limited.
+//! call it, so those who have not shown a token get only a little of each. Those who have get their token's share, until
+//! that is revoked.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::Router;
@@ -12,15 +12,21 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
+use links::files;
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
-use tokio::sync::Mutex;
-use tokio::task::AbortHandle;
+use tokio::sync::{oneshot, watch};
+use tokio_util::sync::CancellationToken;
 
 use super::https::Certificate;
+use super::shares::{Share, Total};
+use super::tokens::Grant;
 
 /// A broker's own connections count until their first request is read, and it may open hundreds at once.
 const STRANGERS_MAX: usize = 1024;
+/// For all tokens together, on both listeners.
+const CONNECTIONS_MAX: usize = 16_384;
 /// A browser sends the cookies of everything else on this machine.
 const HEAD_BYTES_MAX: usize = 64 << 10;
 /// Requests without the token are answered one at a time, this far apart. The console's files are among them.
@@ -31,46 +37,87 @@ const STRANGERS_GAP: Duration = Duration::from_millis(5);
 pub struct Caller {
     /// Whether it came to the plain listener on loopback, and not over TLS.
     pub is_loopback: bool,
-    has_shown_token: Arc<AtomicBool>,
-    strangers_turn: Arc<Mutex<()>>,
+    /// The place that a token has given it, and that token's revocation.
+    place: watch::Sender<Option<(Share, CancellationToken)>>,
+    strangers: Arc<Strangers>,
+}
+
+/// One listener's connections that have no token's place.
+#[derive(Default)]
+struct Strangers {
+    /// Oldest first. Dropping one closes its connection.
+    waiting: Mutex<VecDeque<oneshot::Sender<()>>>,
+    turn: tokio::sync::Mutex<()>,
+}
+
+impl Strangers {
+    /// The result ends once the newcomer has been displaced in its turn.
+    fn join(&self) -> oneshot::Receiver<()> {
+        let (mut waiting, (stays, displaced)) = (self.waiting.lock(), oneshot::channel());
+        waiting.retain(|stays| !stays.is_closed());
+        // The oldest gives way, so callers that never finish cannot keep the port to themselves.
+        let excess = (waiting.len() + 1).saturating_sub(files::share(STRANGERS_MAX, 16));
+        waiting.drain(..excess);
+        waiting.push_back(stays);
+        displaced
+    }
 }
 
 impl Caller {
-    pub async fn let_in(&self, has_token: bool) {
-        if has_token {
-            self.has_shown_token.store(true, Ordering::Relaxed);
-        } else {
-            let _turn = self.strangers_turn.lock().await;
-            tokio::time::sleep(STRANGERS_GAP).await;
+    /// Says whether the connection has a place, or has just been given one by `grant`. Any other waits its turn.
+    pub async fn let_in(&self, grant: Option<&Grant>, connections: &Total) -> bool {
+        let take = |grant: &Grant| {
+            let mut share = connections.share(&grant.connections);
+            let has_room = share.grow(1, files::share(CONNECTIONS_MAX, 4));
+            has_room.then(|| self.place.send_replace(Some((share, grant.revoked.clone())))).is_some()
+        };
+        let has_place = self.place.borrow().is_some();
+        if grant.is_some_and(|grant| has_place || take(grant)) {
+            return true;
+        }
+        let _turn = self.strangers.turn.lock().await;
+        tokio::time::sleep(STRANGERS_GAP).await;
+        false
+    }
+
+    /// Returns once the connection must be closed. Before it shows a token, and after that is revoked, it is a stranger.
+    async fn until_displaced(&self, mut displaced: oneshot::Receiver<()>) -> Option<()> {
+        let mut place = self.place.subscribe();
+        loop {
+            let revoked = tokio::select! {
+                biased;
+                taken = place.wait_for(Option::is_some) => taken.ok()?.as_ref()?.1.clone(),
+                _ = displaced => return None,
+            };
+            revoked.cancelled().await;
+            self.place.send_replace(None);
+            displaced = self.strangers.join();
         }
     }
 }
 
-/// Each listener has its own limits, so a flood from the network leaves loopback alone.
+/// Each listener has its own limits for strangers, so a flood from the network leaves loopback alone.
 pub async fn serve(mut listener: TcpListener, certificate: Option<Certificate>, router: Router) {
-    let strangers_turn = Arc::default();
-    let mut strangers = VecDeque::<(Arc<AtomicBool>, AbortHandle)>::new();
+    let strangers = Arc::<Strangers>::default();
     loop {
-        let (socket, _) = Listener::accept(&mut listener).await;
+        let Ok(socket) = files::spare(Listener::accept(&mut listener).await.0) else { continue };
         _ = socket.set_nodelay(true);
-        strangers.retain(|(has_shown_token, task)| {
-            !has_shown_token.load(Ordering::Relaxed) && !task.is_finished()
-        });
-        // The oldest gives way, so callers that never finish cannot keep the port to themselves.
-        if strangers.len() == STRANGERS_MAX {
-            strangers.pop_front().inspect(|(_, task)| task.abort());
-        }
-        let (has_shown_token, strangers_turn) = (Arc::<AtomicBool>::default(), Arc::clone(&strangers_turn));
-        let is_loopback = certificate.is_none();
-        let caller = Caller { is_loopback, has_shown_token: has_shown_token.clone(), strangers_turn };
+        let (displaced, is_loopback) = (strangers.join(), certificate.is_none());
+        let caller = Caller { is_loopback, place: watch::Sender::new(None), strangers: strangers.clone() };
         let (tls, router) = (certificate.as_ref().map(Certificate::acceptor), router.clone());
-        let served = tokio::spawn(async move {
-            match tls {
-                Some(tls) => answer(tls.accept(socket).await.ok()?, caller, router).await,
-                None => answer(socket, caller, router).await,
+        tokio::spawn(async move {
+            let served = async {
+                match tls {
+                    Some(tls) => answer(tls.accept(socket).await.ok()?, caller.clone(), router).await,
+                    None => answer(socket, caller.clone(), router).await,
+                }
+            };
+            tokio::select! {
+                biased;
+                _ = served => {}
+                _ = caller.until_displaced(displaced) => {}
             }
         });
-        strangers.push_back((has_shown_token, served.abort_handle()));
     }
 }
 

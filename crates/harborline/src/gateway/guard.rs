@@ -3,6 +3,7 @@
 //! Every refusal is JSON that says what to change, whichever layer made it.
 
 use std::pin::pin;
+use std::sync::Arc;
 
 use axum::body::to_bytes;
 use axum::extract::{Extension, FromRequest, Query, Request, State};
@@ -12,6 +13,7 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use client::Ending;
 use futures::StreamExt;
+use parking_lot::Mutex;
 use proofs::BadKey;
 use proofs::transaction::TRANSACTION_BYTES_MAX;
 use serde::de::DeserializeOwned;
@@ -19,13 +21,19 @@ use serde::de::DeserializeOwned;
 use super::calendar::{self, Subscriber};
 use super::door::Caller;
 use super::shapes::Problem;
+use super::shares::Share;
 use super::tokens::{Grant, Scope};
 use super::{DOCUMENT, Shared, console};
 
 /// JSON may spell one byte with six, so this fits any transaction that is within the limits.
 const BODY_BYTES_MAX: usize = 8 * TRANSACTION_BYTES_MAX;
+/// For the requests of all tokens together.
+const BODIES_BYTES_MAX: usize = 512 << 20;
 /// A sender hears an answer only once it has finished sending, so a body that is too long is read this far.
 const DISCARD_BYTES_MAX: usize = 256 << 20;
+
+/// What a request's body has taken of its token's share.
+type Room = Arc<Mutex<Share>>;
 
 #[derive(Clone, Debug)]
 pub struct Refusal(pub StatusCode, pub String);
@@ -33,6 +41,11 @@ pub struct Refusal(pub StatusCode, pub String);
 impl Refusal {
     pub fn revoked() -> Self {
         Self(StatusCode::UNAUTHORIZED, "this token has been revoked: ask for a new one".into())
+    }
+
+    fn too_many(what: &str) -> Self {
+        let why = format!("this token has too many {what} at the gateway: try again with fewer");
+        Self(StatusCode::SERVICE_UNAVAILABLE, why)
     }
 
     pub fn bad(why: impl ToString) -> Self {
@@ -86,7 +99,7 @@ pub async fn admit(
         find(&token?).filter(|grant| grant.token.scope == Scope::Read)
     };
     let grant = secret.and_then(find).or_else(|| (path == calendar::PATH).then(subscriber)?);
-    caller.let_in(grant.is_some()).await;
+    let has_place = caller.let_in(grant.as_ref(), &gateway.connections).await;
 
     // Another site can point its own name at loopback, but its pages then send that name. Over TLS, a browser has
     // already held the name to the certificate.
@@ -115,6 +128,12 @@ pub async fn admit(
             "nothing changed: token {name} has scope {scope}. Use one of scope {needed}"
         ));
     }
+    if !has_place {
+        return Err(Refusal::too_many("connections"));
+    }
+    // The body stays paid for until the handler has done with it.
+    let room = Room::new(gateway.body_bytes.share(&grant.body_bytes).into());
+    request.extensions_mut().insert(room.clone());
     request.extensions_mut().insert(grant.clone());
     let response = in_json(next.run(request).await).await;
     if response.headers().get(CONTENT_TYPE).is_some_and(|kind| kind == "text/event-stream") {
@@ -154,14 +173,17 @@ impl<T: DeserializeOwned, S: Sync> FromRequest<S> for Body<T> {
         // A sender can hold its body back for as long as it likes, so a token must still be good at the last byte.
         let revoked =
             request.extensions().get::<Grant>().map(|grant| grant.revoked.clone()).unwrap_or_default();
+        let room = request.extensions().get::<Room>().cloned();
+        let fits = |bytes| room.as_ref().is_none_or(|room| room.lock().grow(bytes, BODIES_BYTES_MAX));
         let mut chunks = pin!(request.into_body().into_data_stream().take_until(revoked.cancelled()));
         let (mut bytes, mut len) = (Vec::new(), 0);
         while len <= DISCARD_BYTES_MAX
             && let Some(chunk) = chunks.next().await
         {
             let chunk = chunk.map_err(|_| cut_short.clone())?;
+            let is_whole = bytes.len() == len;
             len += chunk.len();
-            if len <= BODY_BYTES_MAX {
+            if is_whole && len <= BODY_BYTES_MAX && fits(chunk.len()) {
                 bytes.extend(chunk);
             }
         }
@@ -171,6 +193,9 @@ impl<T: DeserializeOwned, S: Sync> FromRequest<S> for Body<T> {
         if len > BODY_BYTES_MAX {
             let advice = format!("a transaction holds at most {} KiB: split it", TRANSACTION_BYTES_MAX >> 10);
             return Err(Refusal(StatusCode::PAYLOAD_TOO_LARGE, advice));
+        }
+        if bytes.len() < len {
+            return Err(Refusal::too_many("long requests"));
         }
         let malformed = |why| Refusal::bad(format!("the body is not what {DOCUMENT} describes: {why}"));
         serde_json::from_slice(&bytes).map(Self).map_err(malformed)

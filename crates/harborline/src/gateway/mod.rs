@@ -19,6 +19,7 @@ mod parameters;
 mod reads;
 mod rules;
 pub mod shapes;
+mod shares;
 mod stored;
 pub mod tokens;
 mod watch;
@@ -71,6 +72,9 @@ pub struct Gateway {
     broker: BrokerId,
     secret: SecretKey,
     tokens: Tokens,
+    /// What all tokens hold.
+    connections: shares::Total,
+    body_bytes: shares::Total,
     webhooks: Webhooks,
     metrics: Metrics,
     config: client::Config,
@@ -95,7 +99,7 @@ impl Gateway {
         sealing: ::freight::Secret,
     ) -> Self {
         let (name, broker) = (settings.name.clone(), BrokerId(settings.broker));
-        let (metrics, client, writer, proved) = Default::default();
+        let (connections, body_bytes, metrics, client, writer, proved) = Default::default();
         let freight = freight::Lazy::new(sealing);
         Self {
             peer,
@@ -103,6 +107,8 @@ impl Gateway {
             broker,
             secret,
             tokens,
+            connections,
+            body_bytes,
             webhooks,
             metrics,
             config,

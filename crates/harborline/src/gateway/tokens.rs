@@ -14,6 +14,7 @@ use tokio_util::sync::CancellationToken;
 use utoipa::ToSchema;
 
 use super::guard::{Body, Refusal};
+use super::shares::Total;
 use super::stored::Stored;
 use super::{Reply, Shared, webhooks};
 
@@ -93,11 +94,24 @@ pub struct Grant {
     /// Ends the answers that are still being streamed under this token.
     #[serde(skip)]
     pub revoked: CancellationToken,
+    #[serde(skip)]
+    pub connections: Total,
+    /// Of the requests that are being read or answered.
+    #[serde(skip)]
+    pub body_bytes: Total,
+}
+
+impl Grant {
+    fn new(token: Token, made_by: String) -> Self {
+        let (revoked, connections, body_bytes) = Default::default();
+        Self { token, made_by, revoked, connections, body_bytes }
+    }
 }
 
 /// The tokens that a gateway accepts.
 pub struct Tokens {
-    owner: String,
+    owner_digest: String,
+    owner: Grant,
     by_digest: Stored<Grant>,
 }
 
@@ -136,15 +150,16 @@ pub fn check_name(name: &str) -> Result<(), Refusal> {
 impl Tokens {
     /// Reads `file` if it exists. `owner` is the token in `secrets.toml`.
     pub fn open(file: PathBuf, owner: &str) -> anyhow::Result<Self> {
-        Ok(Self { by_digest: Stored::open(file)?, owner: digest(owner) })
+        let token = Token { name: OWNER.into(), scope: Scope::Admin, created: String::new() };
+        let (owner_digest, owner) = (digest(owner), Grant::new(token, String::new()));
+        Ok(Self { by_digest: Stored::open(file)?, owner_digest, owner })
     }
 
     /// What `secret` grants, if anything.
     pub fn find(&self, secret: &str, is_loopback: bool) -> Option<Grant> {
         let digest = digest(secret);
-        if is_loopback && digest == self.owner {
-            let token = Token { name: OWNER.into(), scope: Scope::Admin, created: String::new() };
-            return Some(Grant { token, made_by: String::new(), revoked: CancellationToken::new() });
+        if is_loopback && digest == self.owner_digest {
+            return Some(self.owner.clone());
         }
         self.by_digest.rows().get(&digest).cloned()
     }
@@ -189,8 +204,7 @@ pub async fn create_token(
             return refuse(format!("a gateway has at most {TOKENS_MAX} tokens: revoke one first"));
         }
         let token = Token { name: name.clone(), scope, created: crate::past::date(crate::now()) };
-        let made_by = by.token.name.clone();
-        all.insert(digest(&secret), Grant { token, made_by, revoked: CancellationToken::new() });
+        all.insert(digest(&secret), Grant::new(token, by.token.name.clone()));
         Ok(())
     })?;
     tracing::info!(name, %scope, by = by.token.name, "made a token");

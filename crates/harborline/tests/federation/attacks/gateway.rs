@@ -94,3 +94,19 @@ fn a_long_head_is_not_waited_for() {
         Err(why) => assert_eq!(why.kind(), ErrorKind::ConnectionReset),
     }
 }
+
+#[test]
+fn a_token_that_holds_back_long_bodies_is_refused_more_and_keeps_no_other_token_out() {
+    let federation = Federation::start("--peers 1");
+    let (ann, thief) = (&federation.peers[0], federation.token("stolen", "book"));
+    let head = format!(
+        "POST /v1/bookings HTTP/1.1\r\nhost: localhost\r\nauthorization: Bearer {}\r\n\
+        content-length: 6000000\r\n\r\n",
+        thief.token
+    );
+    let all_but_a_byte = head + &" ".repeat(5_999_999);
+    let (mut held, mut status) = (Vec::from_iter((0..64).map(|_| call(ann, &all_but_a_byte))), [0; 12]);
+    held[63].write_all(b" ").and_then(|()| held[63].read_exact(&mut status)).unwrap();
+    assert_eq!(str::from_utf8(&status), Ok("HTTP/1.1 503"));
+    book(ann, || {});
+}

@@ -153,31 +153,27 @@ fn strangers_do_not_keep_an_enrolled_reader_from_a_keeper_outside_the_pool() {
 
 #[test]
 fn a_token_that_only_sees_metrics_cannot_take_the_peers_files_nor_keep_them_once_revoked() {
-    may_fail("after the revocation it had", || {
-        let federation = Federation::start("--peers 1");
-        let (ann, thief) = (&federation.peers[0], federation.token("stolen", "metrics"));
-        limit_files(ann);
-        let request = format!(
-            "GET /v1/me HTTP/1.1\r\nhost: localhost\r\nauthorization: Bearer {}\r\n\r\n",
-            thief.token
-        );
-        let call = |_| {
-            let mut socket = TcpStream::connect(&ann.http["http://".len()..]).ok()?;
-            socket.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
-            _ = socket.write_all(request.as_bytes()).and_then(|()| socket.read(&mut [0; 1024]));
-            Some(socket)
-        };
-        let _most = Vec::from_iter((0..FILES - 1000).filter_map(call));
-        federation.run("token revoke stolen").says(0, "revoked");
-        thread::sleep(Duration::from_secs(2));
-        let kept = files(ann).0;
-        // These are only strangers now.
-        let _rest = Vec::from_iter((0..1024).filter_map(call));
-        thread::sleep(Duration::from_secs(20));
-        let errors = files(ann).1;
-        assert!(
-            kept < 2048 && errors.is_empty(),
-            "after the revocation it had {kept} files open. It says {errors:?}"
-        );
-    });
+    let federation = Federation::start("--peers 1");
+    let (ann, thief) = (&federation.peers[0], federation.token("stolen", "metrics"));
+    limit_files(ann);
+    let request =
+        format!("GET /v1/me HTTP/1.1\r\nhost: localhost\r\nauthorization: Bearer {}\r\n\r\n", thief.token);
+    let call = |_| {
+        let mut socket = TcpStream::connect(&ann.http["http://".len()..]).ok()?;
+        socket.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
+        _ = socket.write_all(request.as_bytes()).and_then(|()| socket.read(&mut [0; 1024]));
+        Some(socket)
+    };
+    let _most = Vec::from_iter((0..FILES - 1000).filter_map(call));
+    federation.run("token revoke stolen").says(0, "revoked");
+    thread::sleep(Duration::from_secs(2));
+    let kept = files(ann).0;
+    // These are only strangers now.
+    let _rest = Vec::from_iter((0..1024).filter_map(call));
+    thread::sleep(Duration::from_secs(20));
+    let errors = files(ann).1;
+    assert!(
+        kept < 2048 && errors.is_empty(),
+        "after the revocation it had {kept} files open. It says {errors:?}"
+    );
 }

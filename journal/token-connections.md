@@ -1,0 +1,18 @@
+# The least token could stop its peer, and revoking it freed nothing
+
+**How it showed.** A token of scope `metrics` held 3,000 connections, which stayed open after `token revoke`, and the peer ran out of files.
+
+**The cause.** A connection that had once shown a token was never counted again.
+
+**The fix.** A connection takes a place in the share of the first token that it shows. All tokens have a quarter of the limit on files, and 16,384 places at most.
+Each may hold as many as are still free, and always one. The bodies of requests are shared in the same way, as they arrive, out of 512 MB.
+Once its token is revoked a connection is a stranger again, and strangers have a sixteenth of the files on each listener.
+
+**Tests.** `a_token_that_only_sees_metrics_cannot_take_the_peers_files_nor_keep_them_once_revoked`, `a_token_that_holds_back_long_bodies_is_refused_more_and_keeps_no_other_token_out`.
+
+**The cost.** One token can have at most an eighth of the files: 512 connections where the limit is 4,096. A request on one more is answered with 503.
+
+**Also considered.** Charging a body by its stated length would count each chunked one as the longest.
+Closing a revoked token's connections at once would race with a caller's next request, which should hear 401, and a proxy may carry several tokens on one connection.
+
+**What is left.** Answers that are not read are bounded only by connection.
