@@ -1,8 +1,9 @@
 //! Runs one peer and its gateway from a folder. Whatever can be wrong with that is found before anything is stored.
 
-use std::fs::{self, OpenOptions};
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, Write};
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, anyhow};
 use indicatif::{ProgressBar, ProgressStyle};
@@ -23,7 +24,7 @@ use crate::gateway::webhooks::Webhooks;
 use crate::home::{self, Home, Secrets, Settings};
 use crate::signals::Signals;
 
-/// A log that is longer than this when the peer starts is set aside, in place of the one before it.
+/// A log that is longer than this is set aside, in place of the one before it.
 const LOG_BYTES_MAX: u64 = 16 << 20;
 /// For the links and the gateway. They carry 30,000 bookings a second, and each more would hold memory off duty.
 const RUNTIME_THREADS_MAX: usize = 3;
@@ -196,13 +197,38 @@ async fn show_progress(peer: Peer, url: String) {
     }
 }
 
+/// `peer.log`, which with the one that was set aside stays within twice [`LOG_BYTES_MAX`].
+struct Log {
+    path: PathBuf,
+    file: File,
+}
+
+impl Log {
+    fn open(path: PathBuf) -> io::Result<Self> {
+        Ok(Self { file: OpenOptions::new().create(true).append(true).open(&path)?, path })
+    }
+}
+
+/// Each write is one whole line.
+impl Write for Log {
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        if self.file.metadata()?.len() > LOG_BYTES_MAX {
+            // An earlier try, or an operator, may have moved it already.
+            _ = fs::rename(&self.path, self.path.with_extension("old.log"));
+            *self = Self::open(self.path.clone())?;
+        }
+        self.file.write_all(line).map(|()| line.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
 fn start_log(home: &Home, level: LevelFilter) -> Result<()> {
     let path = home.log();
-    if fs::metadata(&path).is_ok_and(|log| log.len() > LOG_BYTES_MAX) {
-        _ = fs::rename(&path, path.with_extension("old.log"));
-    }
-    let opened = OpenOptions::new().create(true).append(true).open(&path);
-    let file = opened.with_context(|| format!("cannot write {}", path.display()))?;
+    let file =
+        Mutex::new(Log::open(path.clone()).with_context(|| format!("cannot write {}", path.display()))?);
     // A full disk is reported by `status`, and not once for each line that is lost.
     let log = tracing_subscriber::fmt().log_internal_errors(false).json().flatten_event(true);
     // These warn of every caller who goes away.
@@ -214,4 +240,18 @@ fn start_log(home: &Home, level: LevelFilter) -> Result<()> {
     ]);
     log.with_max_level(level).with_writer(file).finish().with(wanted).init();
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_log_is_set_aside_while_its_peer_runs() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut log = Log::open(folder.path().join("peer.log")).unwrap();
+        (0..4 * (LOG_BYTES_MAX >> 20)).for_each(|_| log.write_all(&vec![b'\n'; 1 << 20]).unwrap());
+        let files = fs::read_dir(folder.path()).unwrap().map(|file| file.unwrap().metadata().unwrap().len());
+        assert!((LOG_BYTES_MAX..2 * LOG_BYTES_MAX).contains(&files.sum()));
+    }
 }

@@ -257,11 +257,15 @@ impl Shared {
     }
 
     async fn call(self: &Arc<Self>, key: PeerKey, address: &Address) -> Result<(), Fault> {
+        if self.table.lock().is_misaddressed(&key) {
+            return Err(Fault::WrongKey);
+        }
         let relays = relays_of(address);
         let mut stream = if relays.is_empty() {
             let socket = tcp::connect(address, self.own_ip).await?;
             let (answered, stream) = self.tls.connect(socket).await?;
             if answered != key {
+                self.table.lock().note_wrong_answer(key, address);
                 return Err(Fault::WrongKey);
             }
             stream

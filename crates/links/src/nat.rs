@@ -15,7 +15,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::pin::Pin;
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, select_ok};
@@ -27,14 +27,13 @@ use iroh::{Endpoint, EndpointAddr, EndpointId, RelayConfig, RelayMode, RelayUrl,
 use iroh_relay::RelayQuicConfig;
 use proofs::{Address, FederationId, PeerKey, SecretKey};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::lookup_host;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::connection::Stream;
 use crate::links::HANDSHAKE_TIME_MAX;
-use crate::{Fault, relay, tcp, tls};
+use crate::{Fault, files, relay, tcp, tls};
 
 const PREFIX: &str = "via/";
 pub const RELAYS_MAX: usize = 4;
@@ -50,6 +49,12 @@ const WINDOW_BYTES: u32 = 512 << 10;
 const ABSENCE_MAX: Duration = Duration::from_millis(500);
 /// An endpoint outlasts its last link by up to this, since a second try often follows.
 const LINGER: Duration = Duration::from_secs(30);
+/// At other peers' relays, of which one broker can name thousands. Each endpoint takes a few files.
+const ENDPOINTS_MAX: usize = 256;
+/// How many relays are checked at once: of those that were silent when last checked, and of the rest.
+const CHECKS_MAX: usize = 64;
+/// With this many relays remembered, those that nothing is using are forgotten.
+const RELAYS_KEPT: usize = 1 << 16;
 
 /// The relays that `address` names, each as `host:port`, or none if it can be dialled.
 pub fn relays_of(address: &str) -> Vec<&str> {
@@ -90,7 +95,7 @@ type Found<T> = BoxFuture<'static, Result<BoxIter<T>, DnsError>>;
 
 fn look_up<T: 'static>(host: String, wanted: fn(IpAddr) -> Option<T>) -> Found<T> {
     Box::pin(async move {
-        let found = Vec::from_iter(lookup_host((host, 0)).await.into_iter().flatten());
+        let found = tcp::look_up(format!("{host}:0")).await.unwrap_or_default();
         Ok(Box::new(found.into_iter().filter_map(move |address| wanted(address.ip()))) as BoxIter<T>)
     })
 }
@@ -121,9 +126,21 @@ pub(crate) struct Nat {
     federation: FederationId,
     /// The relays that this key's own address names.
     pub homes: Vec<String>,
-    /// By relay. Each is kept open by whatever waits at it, calls from it or is linked through it.
-    endpoints: Arc<Mutex<HashMap<String, Weak<Endpoint>>>>,
+    /// By relay. Whoever holds one's lock is checking that relay, or binding its endpoint.
+    relays: parking_lot::Mutex<HashMap<String, Arc<Mutex<Known>>>>,
+    /// Relays that never answer wait for each other, and not in front of the rest.
+    checks: [Semaphore; 2],
+    /// Each endpoint at another peer's relay holds a clone.
+    abroad: Arc<()>,
     closed: CancellationToken,
+}
+
+#[derive(Default)]
+struct Known {
+    /// It is kept open by whatever waits at it, calls from it or is linked through it.
+    endpoint: Weak<Endpoint>,
+    /// Whether its last check was given up on, or was slow to fail.
+    is_silent: bool,
 }
 
 impl Nat {
@@ -133,7 +150,9 @@ impl Nat {
             secret: config.secret.clone(),
             federation: config.federation,
             homes: homes.into_iter().map(str::to_owned).collect(),
-            endpoints: Arc::default(),
+            relays: Default::default(),
+            checks: [(); 2].map(|()| Semaphore::new(CHECKS_MAX)),
+            abroad: Arc::default(),
             closed,
         }
     }
@@ -141,27 +160,52 @@ impl Nat {
     /// It closes once its relay is lost. The library would wait up to 16 s between tries, and keep the links waiting too.
     pub async fn endpoint_at(&self, relay: &str) -> Result<Arc<Endpoint>, Fault> {
         let url = url_of(relay, &self.federation)?;
-        if !self.endpoints.lock().await.contains_key(relay) {
-            tcp::connect(relay, None).await?;
-        }
-        let mut endpoints = self.endpoints.lock().await;
-        if let Some(endpoint) = endpoints.get(relay).and_then(Weak::upgrade) {
+        let entry = {
+            let mut relays = self.relays.lock();
+            if relays.len() >= RELAYS_KEPT {
+                relays.retain(|_, entry| Arc::strong_count(entry) > 1);
+            }
+            relays.entry(relay.into()).or_default().clone()
+        };
+        let mut known = entry.lock().await;
+        if let Some(endpoint) = known.endpoint.upgrade() {
             return Ok(endpoint);
         }
+        let place = if self.homes.iter().any(|home| home == relay) {
+            tcp::connect(relay, None).await.map(|_| None)?
+        } else {
+            self.check(relay, &mut known).await.map(Some)?
+        };
         let endpoint = Arc::new(self.bind(relay, url).await?);
-        endpoints.insert(relay.into(), Arc::downgrade(&endpoint));
-        let (open, relay) = (endpoint.clone(), relay.to_owned());
-        let (endpoints, closed) = (self.endpoints.clone(), self.closed.clone());
+        known.endpoint = Arc::downgrade(&endpoint);
+        drop(known);
+        let (open, closed) = (endpoint.clone(), self.closed.clone());
         tokio::spawn(async move {
             tokio::select! {
                 () = closed.cancelled() => {}
                 () = until_lost(&open) => {}
                 () = until_unused(&open) => {}
             }
-            endpoints.lock().await.remove(&relay);
+            entry.lock().await.endpoint = Weak::new();
             open.close().await;
+            drop(place);
         });
         Ok(endpoint)
+    }
+
+    /// A place for an endpoint at `relay`, if there is one and that really is a relay.
+    async fn check(&self, relay: &str, known: &mut Known) -> Result<Arc<()>, Fault> {
+        let place = || {
+            let has_room = Arc::strong_count(&self.abroad) <= files::share(ENDPOINTS_MAX, 32);
+            has_room.then(|| self.abroad.clone()).ok_or(Fault::Broken("too many relays are in use".into()))
+        };
+        place()?;
+        let _turn = self.checks[usize::from(known.is_silent)].acquire().await;
+        known.is_silent = true;
+        let began = Instant::now();
+        let checked = relay::check_relay(relay, &self.federation).await;
+        known.is_silent = checked.is_err() && began.elapsed() > CALL_TIME_MAX / 5;
+        checked.and_then(|()| place())
     }
 
     async fn bind(&self, relay: &str, url: RelayUrl) -> Result<Endpoint, Fault> {

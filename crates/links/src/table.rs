@@ -7,7 +7,7 @@
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -20,6 +20,9 @@ use crate::queue::{Budget, Queue};
 use crate::{Event, Fault, Lane, MESSAGE_BYTES_MAX, files};
 
 const INTRODUCED_MAX: usize = 64;
+/// An address at which another key answers is left alone for twice as long each time. It may be an honest peer's.
+const WRONG_ADDRESS_REST_MIN: Duration = Duration::from_millis(250);
+const WRONG_ADDRESS_REST_MAX: Duration = Duration::from_secs(300);
 const STRANGERS_BUDGET_BYTES: usize = 128 << 20;
 /// Eight of the longest messages.
 const PEERS_BUDGET_BYTES: usize = 8 * MESSAGE_BYTES_MAX;
@@ -100,6 +103,8 @@ impl Link {
 pub struct Table {
     own: PeerKey,
     book: HashMap<PeerKey, Address>,
+    /// The keys in the book at whose address another key has answered: when it last did, and how long that stands.
+    misaddressed: HashMap<PeerKey, (Instant, Duration)>,
     /// Strangers that can be dialled, newest first.
     introduced: VecDeque<Contact>,
     links: HashMap<PeerKey, Link>,
@@ -120,6 +125,7 @@ impl Table {
         Self {
             own,
             book: HashMap::new(),
+            misaddressed: HashMap::new(),
             introduced: VecDeque::new(),
             links: HashMap::from([(own, Link { current: Some(local), ..Link::default() })]),
             strangers: 0,
@@ -140,7 +146,21 @@ impl Table {
         if self.links.get_mut(&contact.key).and_then(|link| link.stranger_used.take()).is_some() {
             self.strangers -= 1;
         }
-        self.book.insert(contact.key, contact.address);
+        if self.book.insert(contact.key, contact.address.clone()).is_some_and(|old| old != contact.address) {
+            self.misaddressed.remove(&contact.key);
+        }
+    }
+
+    /// Whether another key answered at `key`'s address so lately that a call is not worth making.
+    pub fn is_misaddressed(&self, key: &PeerKey) -> bool {
+        self.misaddressed.get(key).is_some_and(|(answered, rest)| answered.elapsed() < *rest)
+    }
+
+    pub fn note_wrong_answer(&mut self, key: PeerKey, address: &Address) {
+        if self.book.get(&key) == Some(address) {
+            let rest = self.misaddressed.get(&key).map_or(WRONG_ADDRESS_REST_MIN, |(_, rest)| 2 * *rest);
+            self.misaddressed.insert(key, (Instant::now(), rest.min(WRONG_ADDRESS_REST_MAX)));
+        }
     }
 
     pub fn introduce(&mut self, contact: Contact) {
@@ -224,6 +244,7 @@ impl Table {
     }
 
     pub fn attach(&mut self, key: PeerKey, line: &Arc<Line>) {
+        self.misaddressed.remove(&key);
         self.counters.handshakes += 1;
         self.counters.connections += 1;
         let stranger = !self.book.contains_key(&key);

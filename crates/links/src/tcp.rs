@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use socket2::{Domain, Type};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::Semaphore;
 
 use crate::{Fault, files};
 
@@ -66,7 +67,8 @@ pub async fn connect(address: &str, own: Option<IpAddr>) -> Result<TcpStream, Fa
                 socket.bind((own, 0).into())?;
                 socket.connect(far.into()).await
             }
-            _ => TcpStream::connect(address).await,
+            (_, Ok(far)) => TcpStream::connect(far).await,
+            (_, Err(_)) => TcpStream::connect(&look_up(address.into()).await?[..]).await,
         }
     };
     let connected = tokio::time::timeout(SILENCE_MAX, call).await;
@@ -75,6 +77,13 @@ pub async fn connect(address: &str, own: Option<IpAddr>) -> Result<TcpStream, Fa
         Some(why) => Fault::Broken(why.into()),
         None => Fault::Unreachable(format!("{address}: {}", error.kind())),
     })
+}
+
+/// A look-up holds a thread until it ends, however soon its caller gives up, and a rival's names may take long.
+pub async fn look_up(address: String) -> io::Result<Vec<SocketAddr>> {
+    static TURNS: Semaphore = Semaphore::const_new(128);
+    let turn = TURNS.acquire().await;
+    tokio::task::spawn_blocking(move || (address.to_socket_addrs().map(Vec::from_iter), turn).0).await?
 }
 
 /// A loopback address that the system would not choose by itself.

@@ -1,6 +1,8 @@
 //! Links over real sockets on loopback.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,7 +11,7 @@ use harborline_links::*;
 use iroh_relay::client::{Client, ClientBuilder};
 use iroh_relay::protos::relay::{ClientToRelayMsg, RelayToClientMsg};
 use proofs::{Contact, FederationId, Hash, PeerKey, SecretKey};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
@@ -211,6 +213,32 @@ async fn the_wrong_federation_or_key_is_named() {
     misled.send(&foreigner, "secret");
     assert_eq!(misled.down().await, (foreigner.key, Fault::WrongKey));
     assert_eq!(peer.links.counters().received_bytes, 0);
+}
+
+#[tokio::test]
+async fn an_address_at_which_another_key_answers_is_called_ever_less_often_until_it_changes() {
+    let (honest, mut named) = (End::start(listening(1)), End::start(listening(2)));
+    let (front, calls) =
+        (tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap(), Arc::new(AtomicUsize::new(0)));
+    let (mut caller, counted, behind) =
+        (End::start(config(3)), calls.clone(), honest.address.clone().unwrap());
+    let address = front.local_addr().unwrap().to_string().parse().unwrap();
+    tokio::spawn(async move {
+        while let Ok((mut socket, _)) = front.accept().await {
+            counted.fetch_add(1, Ordering::Relaxed);
+            _ = copy_bidirectional(&mut socket, &mut TcpStream::connect(&behind).await.unwrap()).await;
+        }
+    });
+    caller.links.learn(Contact { key: named.key, address });
+    for _ in 0..12 {
+        caller.send(&named, "feed");
+        assert_eq!(caller.down().await, (named.key, Fault::WrongKey));
+    }
+    // Nine calls take over a minute.
+    assert!(calls.load(Ordering::Relaxed) <= 9);
+    caller.links.learn(named.contact());
+    caller.send(&named, "feed");
+    assert_eq!(named.hear(caller.key).await, "feed");
 }
 
 #[tokio::test]

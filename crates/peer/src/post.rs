@@ -1,8 +1,10 @@
 //! Gets each message from a link to the thread that it is for, and from any thread to a link.
 
+use std::collections::HashMap;
+use std::mem::{Discriminant, discriminant};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use links::{Event, Fault, Lane, Links};
@@ -26,6 +28,8 @@ const SLOW_DECODES_MAX: [usize; 2] = [1, 3];
 const CHEAP_ANSWER_BYTES_MAX: usize = 64 << 10;
 pub const HOLD_BACK: Duration = Duration::from_secs(1);
 const RETRY_AFTER_MS: u32 = 500;
+/// The log is told of each kind of fault of each peer no more often than this.
+const WARNING_GAP: Duration = Duration::from_secs(3600);
 
 pub struct Post {
     pub links: Links,
@@ -40,6 +44,7 @@ pub struct Post {
     pub has_met_another: AtomicBool,
     federation: Federation,
     asked: Mutex<Asked>,
+    warned: Mutex<HashMap<(PeerKey, Discriminant<Fault>), Instant>>,
     slow_decodes: [Arc<Semaphore>; 2],
 }
 
@@ -67,6 +72,7 @@ impl Post {
                 has_met_another: AtomicBool::new(false),
                 federation,
                 asked: Mutex::default(),
+                warned: Mutex::default(),
                 slow_decodes: SLOW_DECODES_MAX.map(|count| Semaphore::new(count).into()),
             }
         })
@@ -98,7 +104,7 @@ impl Post {
             Event::Down(peer, _) if !post.links.knows(&peer) => {}
             Event::Down(peer, fault) => {
                 if !matches!(fault, Fault::Unreachable(_) | Fault::NotAtRelay(_) | Fault::Broken(_)) {
-                    tracing::warn!(?peer, "{fault}");
+                    post.warn(peer, &fault);
                 }
                 post.has_met_another.fetch_or(fault == Fault::OtherFederation, Ordering::Relaxed);
                 // These rank with that peer's votes, so that a link that flaps can crowd out no one else.
@@ -107,6 +113,14 @@ impl Post {
                     let _ = keeper.offer(Rank::Votes, peer, keeper::Input::LinkDown(peer), 0);
                 }
             }
+        }
+    }
+
+    fn warn(&self, peer: PeerKey, fault: &Fault) {
+        let (mut warned, kind) = (self.warned.lock(), (peer, discriminant(fault)));
+        if warned.get(&kind).is_none_or(|at| at.elapsed() >= WARNING_GAP) {
+            warned.insert(kind, Instant::now());
+            tracing::warn!(?peer, "{fault}");
         }
     }
 
@@ -277,7 +291,7 @@ mod tests {
         for id in (0..20_000).map(AskId) {
             client.send(&[peer.links.key()], Message::Ask { id, known: Height(0), question: Question::Tip });
         }
-        let deadline = std::time::Instant::now() + std::time::Duration::from_secs(60);
+        let deadline = Instant::now() + Duration::from_secs(60);
         let heard = tokio::task::spawn_blocking(move || client.node.take(Rank::Clients, Some(deadline)));
         let crate::inbox::Taken::Item(node::Input::Heard(_, answer)) = heard.await.unwrap() else {
             panic!("no answer came")

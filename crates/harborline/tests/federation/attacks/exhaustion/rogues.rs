@@ -4,7 +4,6 @@ use std::net::TcpListener;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use fixtures::may_fail;
 use links::{Lane, RELAYS_MAX};
 use proofs::registry::{Action, Card, Terms};
 use proofs::transaction::Offer;
@@ -73,48 +72,44 @@ impl Siege {
 
 #[test]
 fn a_broker_whose_peers_name_many_relays_does_not_take_a_members_files() {
-    may_fail("files open and", || {
-        let siege = Siege::start("");
-        let honest = &siege.federation.peers[..HONEST];
-        honest.iter().for_each(limit_files);
-        let ports = Vec::from_iter((0..900 * RELAYS_MAX).map(|_| TcpListener::bind("127.0.0.1:0").unwrap()));
-        let relays = Vec::from_iter(ports.iter().map(|port| port.local_addr().unwrap().to_string()));
-        siege.enrol_idle(relays.chunks(RELAYS_MAX).map(|relays| links::via(relays).unwrap()).collect());
-        let mut most = 0;
-        for _ in 0..30 {
-            thread::sleep(Duration::from_secs(1));
-            most = most.max(files(&honest[0]).0);
-        }
-        let errors = Vec::from_iter(honest.iter().flat_map(|peer| files(peer).1));
-        let mb = honest[0].peak_megabytes();
-        assert!(
-            most < 1024 && errors.is_empty(),
-            "p0 had {most} files open and {mb} MB. The peers say {errors:#?}"
-        );
-    });
+    let siege = Siege::start("");
+    let honest = &siege.federation.peers[..HONEST];
+    honest.iter().for_each(limit_files);
+    let ports = Vec::from_iter((0..900 * RELAYS_MAX).map(|_| TcpListener::bind("127.0.0.1:0").unwrap()));
+    let relays = Vec::from_iter(ports.iter().map(|port| port.local_addr().unwrap().to_string()));
+    siege.enrol_idle(relays.chunks(RELAYS_MAX).map(|relays| links::via(relays).unwrap()).collect());
+    let mut most = 0;
+    for _ in 0..30 {
+        thread::sleep(Duration::from_secs(1));
+        most = most.max(files(&honest[0]).0);
+    }
+    let errors = Vec::from_iter(honest.iter().flat_map(|peer| files(peer).1));
+    let mb = honest[0].peak_megabytes();
+    assert!(
+        most < 1024 && errors.is_empty(),
+        "p0 had {most} files open and {mb} MB. The peers say {errors:#?}"
+    );
 }
 
 #[test]
 fn a_broker_whose_peers_name_an_honest_peers_address_does_not_have_the_members_flood_it() {
-    may_fail("each second p0 logs", || {
-        let siege = Siege::start("");
-        let [ann, bob, ..] = &siege.federation.peers[..] else { panic!() };
-        siege.enrol_idle(vec![bob.setting("listen").parse().unwrap(); 900]);
-        thread::sleep(Duration::from_secs(10));
-        let log = || std::fs::read_to_string(siege.federation.path("p0/peer.log")).unwrap();
-        let (before, began) = (log(), Instant::now());
-        while began.elapsed() < Duration::from_secs(20) {
-            let asked = Instant::now();
-            let answer = ann.book(&format!("dock/D/day/{}", rand::random::<u32>()), "load L1");
-            println!("{} in {:.1?}", answer["result"], asked.elapsed());
-            thread::sleep(Duration::from_secs(1));
-        }
-        let (seconds, new) = (began.elapsed().as_secs() as usize, log()[before.len()..].to_owned());
-        let (lines, bytes) = (new.lines().count() / seconds, new.len() / seconds);
-        assert!(
-            lines < 50,
-            "each second p0 logs {lines} lines, of {bytes} bytes, such as {:?}",
-            new.lines().next()
-        );
-    });
+    let siege = Siege::start("");
+    let [ann, bob, ..] = &siege.federation.peers[..] else { panic!() };
+    siege.enrol_idle(vec![bob.setting("listen").parse().unwrap(); 900]);
+    thread::sleep(Duration::from_secs(10));
+    let log = || std::fs::read_to_string(siege.federation.path("p0/peer.log")).unwrap();
+    let (before, began) = (log(), Instant::now());
+    while began.elapsed() < Duration::from_secs(20) {
+        let asked = Instant::now();
+        let answer = ann.book(&format!("dock/D/day/{}", rand::random::<u32>()), "load L1");
+        println!("{} in {:.1?}", answer["result"], asked.elapsed());
+        thread::sleep(Duration::from_secs(1));
+    }
+    let (seconds, new) = (began.elapsed().as_secs() as usize, log()[before.len()..].to_owned());
+    let (lines, bytes) = (new.lines().count() / seconds, new.len() / seconds);
+    assert!(
+        lines < 50,
+        "each second p0 logs {lines} lines, of {bytes} bytes, such as {:?}",
+        new.lines().next()
+    );
 }
