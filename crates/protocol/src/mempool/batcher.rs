@@ -15,7 +15,7 @@ use proofs::{BrokerId, CertifiedHeader, PeerKey, Round};
 
 use super::cap::Cap;
 use super::fair_queue::FairQueue;
-use super::ingress::{Arrival, Client, Ingress};
+use super::ingress::{Arrival, Client, Ingress, Way};
 use super::sponsors::{Sponsors, is_proof_of_freshness};
 use super::{LIGHT_WEIGHT_MAX, PART_WEIGHT, PARTS_MAX, Part, RecentOutcomes, Taken};
 use crate::consensus::{BLOCK_GAP, Schedule};
@@ -191,7 +191,7 @@ impl Batcher {
     ) {
         self.ingress.verified(cx.now.tick, &arrivals);
         let (mut refused, mut decided) = (Vec::new(), Vec::new());
-        for Arrival { client, insist, transaction, host, .. } in arrivals {
+        for Arrival { client, insist, transaction, way, .. } in arrivals {
             let transaction = match transaction {
                 Ok(transaction) => transaction,
                 Err((id, why)) => {
@@ -205,8 +205,8 @@ impl Batcher {
                 continue;
             }
             let broker = self.sponsors.of(tip, transaction.transaction());
-            if let Some(broker) = broker.filter(|_| host.is_none()) {
-                self.ingress.vouch(cx.now.tick, client.key, broker);
+            if let Some(broker) = broker.filter(|_| matches!(way, Way::Unauthenticated)) {
+                self.ingress.vouch(client.key, broker);
             }
             let pending = Pending { weight: weight(&transaction), transaction, broker, since: self.payloads };
             if let Err(why) =

@@ -3,6 +3,9 @@
 //! Until its signature is checked, a transaction could be anyone's, and a link's key says nothing. So a link waits in
 //! the unauthenticated queue, where all share one worker, until it has brought something new that a broker signed. From
 //! then on it is let in on that broker's account.
+//!
+//! A rival can borrow that account with a transaction that it has seen. So a forgery sends back only its own link. For a
+//! while the broker's other links are checked apart, where they can slow no other broker and strangers cannot crowd them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -33,7 +36,7 @@ const UNAUTHENTICATED_WEIGHT_ASSURED: usize = 8 << 10;
 const LINKS_MAX: usize = 4096;
 /// What is checked of the unauthenticated queue at a time. If it is all forged, that takes a worker about 15 ms.
 const UNAUTHENTICATED_JOB_WEIGHT: usize = 64 << 10;
-/// How long a broker's links stay in the unauthenticated queue, once one of them has brought a forgery.
+/// How long a broker's links stay in the doubted queue, once one of them has brought a forgery.
 const DOUBT: Duration = ms(60_000);
 
 /// Who submitted something, and the height that it had reached.
@@ -47,21 +50,48 @@ pub struct Arrival {
     pub client: Client,
     pub insist: bool,
     pub transaction: Result<SignedTransaction, Rejected>,
-    /// The broker on whose account it was let in, unless it came through the unauthenticated queue.
-    pub host: Option<BrokerId>,
+    pub way: Way,
     weight: usize,
 }
 
 type Unchecked = (Client, Submission, usize);
 
+/// The queue that a transaction waited in.
+#[derive(Clone, Copy)]
+pub enum Way {
+    Vouched(BrokerId),
+    Doubted,
+    Unauthenticated,
+}
+
+/// Links that may bring forgeries, which share one worker.
+#[derive(Default)]
+struct Suspects {
+    queue: FairQueue<PeerKey, (Way, Unchecked)>,
+    is_checking: bool,
+}
+
+impl Suspects {
+    fn has_room(&self, link: &PeerKey, weight: usize) -> bool {
+        let (used, all) = (self.queue.weight_of(link), self.queue.weight());
+        let is_assured = used + weight <= UNAUTHENTICATED_WEIGHT_ASSURED
+            && all < UNAUTHENTICATED_WEIGHT_MAX + LINKS_MAX * UNAUTHENTICATED_WEIGHT_ASSURED;
+        is_assured || used < SENDER_WEIGHT_MAX && all < UNAUTHENTICATED_WEIGHT_MAX
+    }
+
+    fn has_work(&self) -> bool {
+        self.queue.weight() > 0 && !self.is_checking
+    }
+}
+
 #[derive(Default)]
 pub struct Ingress {
-    waiting: Vec<(Option<BrokerId>, Unchecked)>,
+    waiting: Vec<(Way, Unchecked)>,
     check_at: Tick,
     weights: BTreeMap<BrokerId, usize>,
     weight: usize,
-    unauthenticated: FairQueue<PeerKey, Unchecked>,
-    is_checking_unauthenticated: bool,
+    doubted: Suspects,
+    unauthenticated: Suspects,
     hosts: BTreeMap<PeerKey, BrokerId>,
     doubted_until: BTreeMap<BrokerId, Tick>,
 }
@@ -70,30 +100,32 @@ impl Ingress {
     /// Gives the submission back if there is no room for it.
     pub fn admit(&mut self, client: Client, submission: Submission) -> Result<(), Submission> {
         let weight = proofs::codec::encoded_len(&submission).max(checking_weight(&submission.transaction));
-        if let Some(&host) = self.hosts.get(&client.key)
+        let host = self.hosts.get(&client.key).copied();
+        let is_doubted = host.is_some_and(|host| self.doubted_until.contains_key(&host));
+        if let Some(host) = host.filter(|_| !is_doubted)
             && self.weight < VOUCHED_WEIGHT_MAX
             && let used = self.weights.entry(host).or_default()
             && *used < SENDER_WEIGHT_MAX
         {
             *used += weight;
             self.weight += weight;
-            self.waiting.push((Some(host), (client, submission, weight)));
+            self.waiting.push((Way::Vouched(host), (client, submission, weight)));
             return Ok(());
         }
-        let (used, all) = (self.unauthenticated.weight_of(&client.key), self.unauthenticated.weight());
-        let is_assured = used + weight <= UNAUTHENTICATED_WEIGHT_ASSURED
-            && all < UNAUTHENTICATED_WEIGHT_MAX + LINKS_MAX * UNAUTHENTICATED_WEIGHT_ASSURED;
-        if !is_assured && (used >= SENDER_WEIGHT_MAX || all >= UNAUTHENTICATED_WEIGHT_MAX) {
-            return Err(submission);
-        }
-        self.unauthenticated.push(client.key, (client, submission, weight), weight);
+        let (suspects, way) = match is_doubted {
+            true if self.doubted.has_room(&client.key, weight) => (&mut self.doubted, Way::Doubted),
+            _ if self.unauthenticated.has_room(&client.key, weight) => {
+                (&mut self.unauthenticated, Way::Unauthenticated)
+            }
+            _ => return Err(submission),
+        };
+        suspects.queue.push(client.key, (way, (client, submission, weight)), weight);
         Ok(())
     }
 
     /// Starts checking signatures, as soon as the pace allows.
     pub fn advance(&mut self, cx: &mut Context) {
-        let has_unauthenticated = self.unauthenticated.weight() > 0 && !self.is_checking_unauthenticated;
-        let has_work = has_unauthenticated || !self.waiting.is_empty();
+        let has_work = self.doubted.has_work() || self.unauthenticated.has_work() || !self.waiting.is_empty();
         if self.waiting.len() < CHECK_COUNT && !(has_work && cx.is_time(self.check_at)) {
             return;
         }
@@ -102,26 +134,37 @@ impl Ingress {
         if !self.waiting.is_empty() {
             check(cx, std::mem::take(&mut self.waiting));
         }
-        if has_unauthenticated {
-            self.is_checking_unauthenticated = true;
-            let some = self.unauthenticated.take(UNAUTHENTICATED_JOB_WEIGHT);
-            check(cx, some.into_iter().map(|each| (None, each)).collect());
+        for suspects in
+            [&mut self.doubted, &mut self.unauthenticated].into_iter().filter(|each| each.has_work())
+        {
+            suspects.is_checking = true;
+            check(cx, suspects.queue.take(UNAUTHENTICATED_JOB_WEIGHT));
         }
     }
 
     pub fn verified(&mut self, now: Tick, arrivals: &[Arrival]) {
-        if arrivals.iter().all(|arrival| arrival.host.is_none()) {
-            return self.is_checking_unauthenticated = false;
-        }
-        for (arrival, host) in arrivals.iter().filter_map(|arrival| Some((arrival, arrival.host?))) {
-            self.weight -= arrival.weight;
-            self.weights.entry(host).and_modify(|used| *used -= arrival.weight);
-            if matches!(arrival.transaction, Err((_, BadTransaction::BadSignature)))
-                && self.doubted_until.insert(host, now + DOUBT).is_none_or(|until| until <= now)
-            {
-                self.hosts.retain(|_, other| *other != host);
+        self.doubted_until.retain(|_, until| now < *until);
+        for Arrival { client, transaction, way, weight, .. } in arrivals {
+            let is_forged = matches!(transaction, Err((_, BadTransaction::BadSignature)));
+            match *way {
+                Way::Vouched(host) => {
+                    self.weight -= weight;
+                    self.weights.entry(host).and_modify(|used| *used -= weight);
+                    self.doubted_until.extend(is_forged.then(|| (host, now + DOUBT)));
+                }
+                Way::Doubted => self.doubted.is_checking = false,
+                Way::Unauthenticated => self.unauthenticated.is_checking = false,
+            }
+            if is_forged && self.hosts.remove(&client.key).is_some() {
+                let queued = self.doubted.queue.remove(&client.key);
+                self.admit_again(queued);
             }
         }
+    }
+
+    /// What there is no room for now is dropped, and its client sends it again.
+    fn admit_again(&mut self, queued: impl Iterator<Item = (Way, Unchecked)>) {
+        queued.for_each(|(_, (client, submission, _))| _ = self.admit(client, submission));
     }
 
     pub fn is_vouched_for(&self, link: &PeerKey) -> bool {
@@ -129,8 +172,8 @@ impl Ingress {
     }
 
     /// `link` has brought a transaction of `broker`'s that it cannot have copied from the log.
-    pub fn vouch(&mut self, now: Tick, link: PeerKey, broker: BrokerId) {
-        if self.is_vouched_for(&link) || self.doubted_until.get(&broker).is_some_and(|until| now < *until) {
+    pub fn vouch(&mut self, link: PeerKey, broker: BrokerId) {
+        if self.is_vouched_for(&link) {
             return;
         }
         // Most of them have gone, and the rest are vouched for again by their next transaction.
@@ -138,24 +181,22 @@ impl Ingress {
             self.hosts.clear();
         }
         self.hosts.insert(link, broker);
-        for (client, submission, _) in self.unauthenticated.remove(&link) {
-            // There was room for it before.
-            _ = self.admit(client, submission);
-        }
+        let queued = self.unauthenticated.queue.remove(&link);
+        self.admit_again(queued);
     }
 }
 
-fn check(cx: &mut Context, waiting: Vec<(Option<BrokerId>, Unchecked)>) {
+fn check(cx: &mut Context, waiting: Vec<(Way, Unchecked)>) {
     let federation = cx.federation().id;
     // Work on the present round comes first, however much clients send.
     cx.out.work(Urgency::Soon, move || {
         let transactions = waiting.iter().map(|(_, (_, each, _))| each.transaction.clone()).collect();
         let checked = waiting.into_iter().zip(SignedTransaction::sift(federation, transactions));
-        let arrivals = checked.map(|((host, (client, each, weight)), transaction)| Arrival {
+        let arrivals = checked.map(|((way, (client, each, weight)), transaction)| Arrival {
             client,
             insist: each.insist,
             transaction,
-            host,
+            way,
             weight,
         });
         Vec::from_iter(arrivals)
@@ -188,23 +229,36 @@ mod tests {
         assert!(
             !admit(&mut ingress, 1, &heavy) && admit(&mut ingress, 1, &light) && ingress.waiting.is_empty()
         );
-        ingress.vouch(Tick::default(), PeerKey([1; 32]), BrokerId(1));
+        ingress.vouch(PeerKey([1; 32]), BrokerId(1));
         assert!(admit(&mut ingress, 1, &heavy));
         assert_eq!(ingress.waiting.len(), 2);
     }
 
     #[test]
-    fn a_forgery_keeps_its_brokers_links_in_the_unauthenticated_queue_for_a_while() {
+    fn a_forgery_sends_back_its_own_link_and_keeps_its_brokers_others_apart_for_a_while() {
         let (log, mut ingress, start) = (Log::default(), Ingress::default(), Tick::default());
-        let (sound, links) = (log.sign(0, "dock/a=1"), [1, 2, 3].map(|link| PeerKey([link; 32])));
-        links.iter().zip([0, 0, 1]).for_each(|(link, broker)| ingress.vouch(start, *link, BrokerId(broker)));
+        let (sound, links) = (log.sign(0, "dock/a=1"), [1, 2, 3, 4].map(|link| PeerKey([link; 32])));
+        links.iter().zip([0, 0, 1]).for_each(|(link, broker)| ingress.vouch(*link, BrokerId(broker)));
+        let forge = |ingress: &mut Ingress, (way, (client, _, weight)): (Way, Unchecked)| {
+            let transaction = Err((sound.id(), BadTransaction::BadSignature));
+            ingress.verified(start, &[Arrival { client, insist: false, transaction, way, weight }]);
+        };
+        let senders = |ingress: &Ingress| {
+            [ingress.waiting.len(), ingress.doubted.queue.senders(), ingress.unauthenticated.queue.senders()]
+        };
         admit(&mut ingress, 1, &sound);
-        let (host, (client, _, weight)) = ingress.waiting.remove(0);
-        let transaction = Err((sound.id(), BadTransaction::BadSignature));
-        ingress.verified(start, &[Arrival { client, insist: false, transaction, host, weight }]);
-        for (now, known) in [(start, &links[2..]), (start + DOUBT, &links[1..])] {
-            ingress.vouch(now, links[1], BrokerId(0));
-            assert!(ingress.hosts.keys().eq(known));
-        }
+        let first = ingress.waiting.remove(0);
+        forge(&mut ingress, first);
+        ingress.vouch(links[3], BrokerId(0));
+        assert!([1, 2, 2, 3, 4].iter().all(|link| admit(&mut ingress, *link, &sound)));
+        assert_eq!(senders(&ingress), [1, 2, 1]);
+
+        let second = ingress.doubted.queue.front(&links[1]).unwrap().clone();
+        forge(&mut ingress, second);
+        assert_eq!(senders(&ingress), [1, 1, 2]);
+
+        ingress.verified(start + DOUBT, &[]);
+        assert!([2, 4].iter().all(|link| admit(&mut ingress, *link, &sound)));
+        assert_eq!(senders(&ingress), [2, 1, 2]);
     }
 }

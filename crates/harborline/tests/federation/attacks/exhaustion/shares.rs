@@ -118,35 +118,32 @@ impl Caller {
 /// Every batcher is handed its rivals' transactions before they are in the log.
 #[test]
 fn a_rival_that_has_seen_one_of_a_brokers_transactions_cannot_have_its_links_taken_for_strangers() {
-    may_fail("of 24 writes of 10 KB", || {
-        let siege = Siege::start("");
-        let write = |broker: usize, length| {
-            siege.write(&siege.writer(broker), &format!("@b{broker}/a/b"), Some(&"x".repeat(length)))
-        };
-        let links = [0, 1].map(|broker| (broker, siege.stranger()));
-        links.iter().for_each(|(broker, link)| assert_eq!(link.hand(write(*broker, 1)), None));
+    let siege = Siege::start("");
+    let write = |broker: usize, length| {
+        siege.write(&siege.writer(broker), &format!("@b{broker}/a/b"), Some(&"x".repeat(length)))
+    };
+    let links = [0, 1].map(|broker| (broker, siege.stranger()));
+    links.iter().for_each(|(broker, link)| assert_eq!(link.hand(write(*broker, 1)), None));
 
-        let (rival, seen, model) = (siege.stranger(), write(0, 1), siege.write(&anyone(), "a/b", None));
-        let forgery = || siege.forge(&anyone(), &Offer { nonce: rand::random(), ..model.offer() }, &model);
-        rival.hand(seen);
-        rival.hand(forgery());
+    let (rival, seen, model) = (siege.stranger(), write(0, 1), siege.write(&anyone(), "a/b", None));
+    let forgery = || siege.forge(&anyone(), &Offer { nonce: rand::random(), ..model.offer() }, &model);
+    rival.hand(seen);
+    rival.hand(forgery());
 
-        let (is_over, strangers) =
-            (AtomicBool::new(false), Vec::from_iter((0..64).map(|_| siege.stranger())));
-        let turned_back = thread::scope(|scope| {
-            let (_finish, junk) = (Finish(&is_over), submit((0..1024).map(|_| forgery())));
-            let (is_over, strangers) = (&is_over, &strangers);
-            scope.spawn(move || {
-                for stranger in strangers.iter().cycle().take_while(|_| !is_over.load(Ordering::Relaxed)) {
-                    stranger.send(0, &junk);
-                    thread::sleep(Duration::from_millis(10));
-                }
-            });
-            thread::sleep(Duration::from_secs(3));
-            links
-                .each_ref()
-                .map(|(broker, link)| (0..24).filter_map(|_| link.hand(write(*broker, 10_000))).count())
+    let (is_over, strangers) = (AtomicBool::new(false), Vec::from_iter((0..64).map(|_| siege.stranger())));
+    let turned_back = thread::scope(|scope| {
+        let (_finish, junk) = (Finish(&is_over), submit((0..1024).map(|_| forgery())));
+        let (is_over, strangers) = (&is_over, &strangers);
+        scope.spawn(move || {
+            for stranger in strangers.iter().cycle().take_while(|_| !is_over.load(Ordering::Relaxed)) {
+                stranger.send(0, &junk);
+                thread::sleep(Duration::from_millis(10));
+            }
         });
-        assert_eq!(turned_back, [0, 0], "of 24 writes of 10 KB by that broker, and of 24 by another");
+        thread::sleep(Duration::from_secs(3));
+        links
+            .each_ref()
+            .map(|(broker, link)| (0..24).filter_map(|_| link.hand(write(*broker, 10_000))).count())
     });
+    assert_eq!(turned_back, [0, 0], "of 24 writes of 10 KB by that broker, and of 24 by another");
 }
