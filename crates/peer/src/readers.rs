@@ -18,6 +18,7 @@ use proofs::{Height, PeerKey};
 use protocol::message::{Advance, Answer, AskId, Cannot, Message, Question};
 use protocol::{Stored, node};
 use tokio::sync::{oneshot, watch};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::post::Post;
@@ -29,11 +30,12 @@ const PROOF_BLOCKS_MAX: u64 = 32;
 /// That a key is not enrolled cannot be proved, so this many members are asked before it is believed.
 const MEMBERS_ASKED: usize = 3;
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(1);
+/// The next member is asked too once one has said nothing for this long.
+const HEDGE_AFTER: Duration = Duration::from_millis(150);
 /// A link is not read while its question waits for a look-up. After this long it is told to ask elsewhere.
 const WAIT_MAX: Duration = Duration::from_millis(500);
 /// No key is looked up again this soon.
 const LOOKUP_GAP: Duration = Duration::from_millis(500);
-const LOOKUPS_MAX: usize = 64;
 /// Twice as many as there can be links to clients.
 const ENTRIES_MAX: usize = 8192;
 /// Tells these questions from those of the peer's roles.
@@ -58,8 +60,28 @@ pub enum Access {
 /// A look-up of one key among the pool's members.
 #[derive(Clone)]
 pub struct Lookup {
+    need: Need,
     began: Instant,
     ended: watch::Receiver<()>,
+}
+
+/// Why a key is looked up. Each need has places of its own, so that strangers mostly crowd each other.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Need {
+    /// It has been proved to be enrolled before.
+    Renewal,
+    /// It is new here, and has signed a pass, as a client does.
+    Client,
+    /// It is new here, and is a link's own, as a peer's is.
+    Peer,
+    /// It was not enrolled when it was last looked up.
+    Appeal,
+}
+
+impl Need {
+    fn places(self) -> usize {
+        if self == Self::Appeal { 8 } else { 64 }
+    }
 }
 
 struct State {
@@ -69,6 +91,8 @@ struct State {
     /// The key that each link reads as, if it has shown a pass. A link with a bad pass reads as itself.
     passes: HashMap<PeerKey, PeerKey>,
     leases: HashMap<PeerKey, Lease>,
+    /// Keys that are not proved are kept apart, since anyone can make enough to fill a table.
+    refusals: HashMap<PeerKey, Lease>,
     lookups: HashMap<PeerKey, Lookup>,
     awaited: HashMap<(PeerKey, AskId), oneshot::Sender<Reply>>,
     asked: u64,
@@ -99,10 +123,11 @@ impl Lease {
 
 impl Readers {
     pub fn new(stored: Stored, status: &node::Status) -> Self {
-        let (passes, leases, lookups, awaited) = Default::default();
+        let (passes, leases, refusals, lookups, awaited) = Default::default();
         let (tip, pool, registry) = (status.tip.height, status.pool.clone(), status.registry.clone());
         let informant = rand::random::<u16>().into();
-        let state = State { tip, pool, registry, passes, leases, lookups, awaited, asked: 0, informant };
+        let state =
+            State { tip, pool, registry, passes, leases, refusals, lookups, awaited, asked: 0, informant };
         Self { stored, state: Mutex::new(state) }
     }
 
@@ -154,12 +179,20 @@ impl Readers {
         if let Some(registry) = &state.registry {
             return registry.find(&reader).map_or(Access::Refused(Cannot::NotEnrolled), |_| Access::Granted);
         }
-        let lease = state.leases.get(&reader);
+        let lease = state.leases.get(&reader).or(state.refusals.get(&reader));
         let is_old = lease.map_or(Err(Cannot::Busy), |lease| lease.is_old(state.tip, self.lease_blocks()));
         let is_due = is_old != Ok(false) && lease.is_none_or(|lease| lease.looked_up.elapsed() >= LOOKUP_GAP);
-        if is_due && state.lookups.len() < LOOKUPS_MAX && !state.lookups.contains_key(&reader) {
+        let need = match lease.map(|lease| lease.proved_at) {
+            Some(Ok(_)) => Need::Renewal,
+            Some(Err(Cannot::NotEnrolled)) => Need::Appeal,
+            _ if reader == link => Need::Peer,
+            _ => Need::Client,
+        };
+        let has_place =
+            || state.lookups.values().filter(|lookup| lookup.need == need).count() < need.places();
+        if is_due && !state.lookups.contains_key(&reader) && has_place() {
             let (end, ended) = watch::channel(());
-            state.lookups.insert(reader, Lookup { began: Instant::now(), ended });
+            state.lookups.insert(reader, Lookup { need, began: Instant::now(), ended });
             let (readers, post) = (self.clone(), post.clone());
             tokio::spawn(async move {
                 readers.settle(reader, readers.look_up(&post, reader).await);
@@ -174,22 +207,24 @@ impl Readers {
     }
 
     fn settle(&self, reader: PeerKey, found: Result<Height, Cannot>) {
-        let State { tip, leases, lookups, .. } = &mut *self.state.lock();
+        let State { tip, leases, refusals, lookups, .. } = &mut *self.state.lock();
         lookups.remove(&reader);
+        refusals.remove(&reader);
         // A lease outlives a renewal that no one answered.
         let old = leases.remove(&reader).map(|lease| lease.proved_at).filter(|_| found == Err(Cannot::Busy));
-        if leases.len() >= ENTRIES_MAX {
-            leases.retain(|_, lease| lease.is_old(*tip, self.lease_blocks()) == Ok(false));
+        let proved_at = old.unwrap_or(found);
+        let table = if proved_at.is_ok() { leases } else { refusals };
+        if table.len() >= ENTRIES_MAX {
+            table.retain(|_, lease| lease.is_old(*tip, self.lease_blocks()) == Ok(false));
         }
-        if leases.len() >= ENTRIES_MAX {
-            leases.clear();
+        if table.len() >= ENTRIES_MAX {
+            table.clear();
         }
-        let proved_at = old.filter(Result::is_ok).unwrap_or(found);
-        leases.insert(reader, Lease { proved_at, looked_up: Instant::now() });
+        table.insert(reader, Lease { proved_at, looked_up: Instant::now() });
     }
 
     /// A height at which `reader` is proved to be enrolled.
-    async fn look_up(&self, post: &Post, reader: PeerKey) -> Result<Height, Cannot> {
+    async fn look_up(self: &Arc<Self>, post: &Arc<Post>, reader: PeerKey) -> Result<Height, Cannot> {
         let (pool, first) = {
             let state = self.state.lock();
             (state.pool.clone(), state.informant)
@@ -197,15 +232,24 @@ impl Readers {
         let members = &pool.roster().members;
         let places =
             (first..first + members.len()).map(|place| (place, members[place % members.len()].contact.key));
-        let (mut verdict, mut silent) = (Cannot::Busy, None);
-        for (place, member) in places.filter(|(_, key)| *key != post.links.key()).take(MEMBERS_ASKED) {
-            match self.ask(post, &pool, member, reader).await {
-                Some(Some(height)) => {
+        let mut places = places.filter(|(_, key)| *key != post.links.key()).take(MEMBERS_ASKED);
+        let (mut verdict, mut silent, mut asks) = (Cannot::Busy, None, JoinSet::new());
+        loop {
+            if let Some((place, member)) = places.next() {
+                let (readers, post, pool) = (self.clone(), post.clone(), pool.clone());
+                asks.spawn(async move { (place, readers.ask(&post, &pool, member, reader).await) });
+            }
+            match timeout(HEDGE_AFTER, asks.join_next()).await {
+                Ok(Some(Ok((place, Some(Some(height)))))) => {
+                    // Each of the others takes itself off the list of what is awaited.
+                    asks.detach_all();
                     self.state.lock().informant = place;
                     return Ok(height);
                 }
-                Some(None) => verdict = Cannot::NotEnrolled,
-                None => silent = Some(place),
+                Ok(Some(Ok((_, Some(None))))) => verdict = Cannot::NotEnrolled,
+                Ok(Some(Ok((place, None)))) => silent = silent.max(Some(place)),
+                Ok(Some(Err(_))) | Err(_) => {}
+                Ok(None) => break,
             }
         }
         // Otherwise three members that are down, or that lie, would shut every reader out of this peer.

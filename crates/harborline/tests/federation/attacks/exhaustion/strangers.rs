@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use bytes::Bytes;
-use fixtures::may_fail;
 use links::Lane;
 use proofs::Height;
 use proofs::codec::List;
@@ -107,48 +106,41 @@ fn stays_within_the_strangers_budget(message: Bytes) {
 
 #[test]
 fn strangers_do_not_keep_an_enrolled_reader_from_a_keeper_outside_the_pool() {
-    may_fail("each reader was first refused", || {
-        let siege = Siege::start("--shards 2");
-        allow_many_files();
-        let _kiosk = siege.federation.join("kiosk", "--kiosk");
-        let kiosk = siege.contact("kiosk");
-        let caller = || siege.stranger_at(&kiosk);
-        let keys = List::first_of([SLOT.parse().unwrap()]);
-        let read =
-            keeper::Question::Read { keys, at: keeper::At::AtLeast(Height(0)), known: Default::default() };
-        let ask = Message::Ask { id: AskId(0), known: Height(0), question: Question::Keeper(read) };
-        let (is_over, strangers) = (AtomicBool::new(false), Vec::from_iter((0..1000).map(|_| caller())));
-        let refusals = thread::scope(|scope| {
-            let _finish = Finish(&is_over);
-            scope.spawn(|| {
-                for some in strangers.chunks(10).cycle().take_while(|_| !is_over.load(Ordering::Relaxed)) {
-                    some.iter().for_each(|stranger| stranger.send(0, &ask));
-                    thread::sleep(Duration::from_millis(5));
-                }
-            });
-            thread::sleep(Duration::from_secs(5));
-            let refusals = |broker| {
-                let reader = caller();
-                reader.send(
-                    0,
-                    &Message::Pass(Pass::sign(siege.genesis.id(), &siege.writer(broker), reader.links.key())),
-                );
-                let is_refused = |_: &usize| {
-                    thread::sleep(Duration::from_millis(100));
-                    reader.send(0, &ask);
-                    reader.hear(|answer| {
-                        Some(matches!(answer, Message::Answer { answer: Answer::Cannot(_), .. }))
-                    })
-                };
-                (0..100).take_while(is_refused).count()
-            };
-            Vec::from_iter((0..5).map(refusals))
+    let siege = Siege::start("--shards 2");
+    allow_many_files();
+    let _kiosk = siege.federation.join("kiosk", "--kiosk");
+    let kiosk = siege.contact("kiosk");
+    let caller = || siege.stranger_at(&kiosk);
+    let keys = List::first_of([SLOT.parse().unwrap()]);
+    let read = keeper::Question::Read { keys, at: keeper::At::AtLeast(Height(0)), known: Default::default() };
+    let ask = Message::Ask { id: AskId(0), known: Height(0), question: Question::Keeper(read) };
+    let (is_over, strangers) = (AtomicBool::new(false), Vec::from_iter((0..1000).map(|_| caller())));
+    let refusals = thread::scope(|scope| {
+        let _finish = Finish(&is_over);
+        scope.spawn(|| {
+            for some in strangers.chunks(10).cycle().take_while(|_| !is_over.load(Ordering::Relaxed)) {
+                some.iter().for_each(|stranger| stranger.send(0, &ask));
+                thread::sleep(Duration::from_millis(5));
+            }
         });
-        assert!(
-            refusals.iter().all(|count| *count <= 3),
-            "each reader was first refused so often: {refusals:?}"
-        );
+        thread::sleep(Duration::from_secs(5));
+        let refusals = |broker| {
+            let reader = caller();
+            reader.send(
+                0,
+                &Message::Pass(Pass::sign(siege.genesis.id(), &siege.writer(broker), reader.links.key())),
+            );
+            let is_refused = |_: &usize| {
+                thread::sleep(Duration::from_millis(100));
+                reader.send(0, &ask);
+                reader
+                    .hear(|answer| Some(matches!(answer, Message::Answer { answer: Answer::Cannot(_), .. })))
+            };
+            (0..100).take_while(is_refused).count()
+        };
+        Vec::from_iter((0..5).map(refusals))
     });
+    assert!(refusals.iter().all(|count| *count <= 3), "each reader was first refused so often: {refusals:?}");
 }
 
 #[test]
