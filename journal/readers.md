@@ -21,8 +21,8 @@ A liar that is shown a pass cannot use it, since the handshake proves the link k
 
 **The check is in `peer/readers.rs`, where messages come off a link**, once for each batch that a link delivers. The protocol's state machines
 do not know of it, and so the simulator does not run it. A member of the pool looks the key up in its own registry. Any other peer asks a member for a proof of
-that one row, checks the proof and its certificate, and holds a lease for an epoch, or for 128 blocks if that is longer ([why](large-pools.md)). Use renews a lease in the background from
-its middle. A lease is counted in blocks because only a block can revoke a key: with seconds, a stalled log would also have ended all reads.
+that one row, checks the proof and its certificate, and holds a lease for 96 blocks ([why](revoked-readers.md)). Use renews a lease in the background from
+its 64th. A lease is counted in blocks because only a block can revoke a key: with seconds, a stalled log would also have ended all reads.
 
 A key's absence cannot be proved, so a peer asks three members before it refuses, and remembers a refusal for half a second. A client
 believes that it is not enrolled only once most of the peers that it can ask have said so, for two seconds.

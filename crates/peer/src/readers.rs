@@ -23,8 +23,10 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::post::Post;
 
-/// A lease lasts an epoch, or this many blocks if that is longer. A revoked key is answered for no more than that.
-const LEASE_BLOCKS_MIN: u64 = 128;
+/// A revoked key is answered for no more than 128 blocks, even by a peer that is 32 behind.
+const LEASE_BLOCKS: u64 = 96;
+/// A lease that is used at this age is renewed.
+const RENEWAL_BLOCKS: u64 = 64;
 /// A proof from further below the tip than this gives no lease.
 const PROOF_BLOCKS_MAX: u64 = 32;
 /// That a key is not enrolled cannot be proved, so this many members are asked before it is believed.
@@ -114,10 +116,10 @@ impl Lookup {
 }
 
 impl Lease {
-    /// Whether it is due to be renewed, which is half way through its `blocks`, unless it has run out.
-    fn is_old(&self, tip: Height, blocks: u64) -> Result<bool, Cannot> {
+    /// Whether it is due to be renewed, unless it has run out.
+    fn is_old(&self, tip: Height) -> Result<bool, Cannot> {
         let age = tip.since(self.proved_at?);
-        if age < blocks { Ok(age >= blocks / 2) } else { Err(Cannot::Busy) }
+        if age < LEASE_BLOCKS { Ok(age >= RENEWAL_BLOCKS) } else { Err(Cannot::Busy) }
     }
 }
 
@@ -129,10 +131,6 @@ impl Readers {
         let state =
             State { tip, pool, registry, passes, leases, refusals, lookups, awaited, asked: 0, informant };
         Self { stored, state: Mutex::new(state) }
-    }
-
-    fn lease_blocks(&self) -> u64 {
-        self.stored.federation.settings.epoch_blocks.max(LEASE_BLOCKS_MIN)
     }
 
     /// Takes in how far the node has got.
@@ -180,7 +178,7 @@ impl Readers {
             return registry.find(&reader).map_or(Access::Refused(Cannot::NotEnrolled), |_| Access::Granted);
         }
         let lease = state.leases.get(&reader).or(state.refusals.get(&reader));
-        let is_old = lease.map_or(Err(Cannot::Busy), |lease| lease.is_old(state.tip, self.lease_blocks()));
+        let is_old = lease.map_or(Err(Cannot::Busy), |lease| lease.is_old(state.tip));
         let is_due = is_old != Ok(false) && lease.is_none_or(|lease| lease.looked_up.elapsed() >= LOOKUP_GAP);
         let need = match lease.map(|lease| lease.proved_at) {
             Some(Ok(_)) => Need::Renewal,
@@ -215,7 +213,7 @@ impl Readers {
         let proved_at = old.unwrap_or(found);
         let table = if proved_at.is_ok() { leases } else { refusals };
         if table.len() >= ENTRIES_MAX {
-            table.retain(|_, lease| lease.is_old(*tip, self.lease_blocks()) == Ok(false));
+            table.retain(|_, lease| lease.is_old(*tip) == Ok(false));
         }
         if table.len() >= ENTRIES_MAX {
             table.clear();

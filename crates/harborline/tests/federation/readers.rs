@@ -152,9 +152,7 @@ fn only_enrolled_keys_read_and_a_revoked_key_stops_in_the_pool_and_outside_it() 
     federation.run(&format!("get {SLOT} --dir kiosk")).says(0, LOAD);
 }
 
-/// A peer outside the pool remembers a reader for an epoch.
 #[test]
-#[should_panic(expected = "it still reads")]
 fn a_revoked_key_stops_reading_outside_the_pool_within_128_blocks_however_long_an_epoch_is() {
     let federation = Federation::start("--epoch-blocks 1000 --shards 2");
     let (_kiosk, _ann) = (federation.join("kiosk", "--kiosk"), federation.join("ann", "--kiosk"));
