@@ -12,7 +12,6 @@
 
 **The cost.** A command opens one more file for each request.
 
-**What is left.** A browser, or a program that speaks HTTP, cannot look at the lock, so a console that is left open still sends its token to the port:
-`test_another_user_who_takes_a_stopped_peers_port_is_not_sent_the_consoles_token` is expected to fail. And a peer could die between a command's look and its call.
+**What is left.** A browser, or a program that speaks HTTP, cannot look at the lock, so the console [keeps no token on loopback](console-sessions.md). And a peer could die between a command's look and its call.
 
 **What was tried against it.** By reading, `console` asks the gateway before it prints or opens a link, and the Python client uses no token.

@@ -3,10 +3,12 @@
 import re
 import socket
 from contextlib import suppress
+from urllib.error import HTTPError
 from urllib.parse import urlsplit
+from urllib.request import Request
 
 import pytest
-from conftest import Federation, known_issue, running
+from conftest import Federation, fetch, running
 from console import LAG_MS, hold
 from playwright.sync_api import expect
 from test_console import DAY, PATIENCE_MS, at, book, browser, button, cell, desk, facility, result, size, visit  # noqa: F401
@@ -73,7 +75,6 @@ def test_a_receipt_is_asked_for_at_a_height_so_that_it_needs_no_new_block(federa
     assert asked.value.ok and "min_height=" in asked.value.url
 
 
-@pytest.mark.xfail(strict=False, reason="it depends on timing")
 def test_another_user_who_takes_a_stopped_peers_port_is_not_sent_the_consoles_token(tmp_path, visit):
     federation = Federation(tmp_path / ".harborline")
     with running("dev", "--peers", "1", "--dir", federation.folder) as dev:
@@ -86,5 +87,22 @@ def test_another_user_who_takes_a_stopped_peers_port_is_not_sent_the_consoles_to
             with port.accept()[0] as call:
                 call.settimeout(LAG_MS / 1000)
                 is_sent = peer["token"].encode() in call.recv(65536)
-            with known_issue():
-                assert not is_sent, "the token was sent to the port"
+            assert not is_sent, "the token was sent to the port"
+
+
+def test_what_a_browser_keeps_on_loopback_is_of_no_use_once_the_peer_has_restarted(tmp_path, visit):
+    federation = Federation(tmp_path / ".harborline")
+
+    def ask_with(bearer):
+        return fetch(Request(federation.peers[0]["http"] + "/v1/me", headers={"Authorization": f"Bearer {bearer}"}))
+
+    with running("dev", "--peers", "1", "--dir", federation.folder) as dev:
+        assert any(line.startswith("ready") for line in dev.stdout)
+        page = visit(federation.run("console"))
+        expect(page.locator("#view")).to_contain_text("No appointments")
+        kept = page.evaluate("localStorage.token")
+        assert ask_with(kept).status == 200
+    with running("dev", "--dir", federation.folder) as dev:
+        assert any(line.startswith("ready") for line in dev.stdout)
+        with pytest.raises(HTTPError, match="401"):
+            ask_with(kept)

@@ -6,7 +6,11 @@ const SILENCE_MS_MAX = 40_000;
 
 export const token = {
   get: () => localStorage.getItem("token"),
-  set: (text) => localStorage.setItem("token", text.trim()),
+  /** Another user can take a stopped peer's port on loopback. So there the page keeps only a session, which ends with the peer. */
+  async trade(bearer) {
+    const session = await (await send("/console/session", { bearer })).json();
+    localStorage.setItem("token", session ?? bearer);
+  },
   forget: () => localStorage.removeItem("token"),
 };
 

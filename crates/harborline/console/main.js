@@ -11,7 +11,7 @@ import { showOperator } from "./operator.js";
 import { closePanel, runPanel } from "./panel.js";
 import { address, place } from "./place.js";
 import { clearResult, followResult, resumeRequest } from "./request.js";
-import { forgetDoubts, pulse, session } from "./session.js";
+import { forgetDoubts, pulse, session, signIn } from "./session.js";
 import { showTrailers } from "./trailers.js";
 
 const VIEWS = { day: showDay, doors: showDoors, trailers: showTrailers, facilities: showFacilities };
@@ -25,12 +25,10 @@ function route() {
   // A browser sends no one what follows the `#`. From here on it is not in the address bar either.
   const given = new URLSearchParams(location.hash.slice(1));
   if (given.has("token")) {
-    const before = token.get();
-    token.set(given.get("token"));
+    const text = given.get("token");
     given.delete("token");
     history.replaceState(null, "", `#${given}`);
-    // What the page holds was read, or typed, for whoever had the last token.
-    if (session.broker && token.get() !== before) return location.reload();
+    return enter(text);
   }
   const { view, facility } = place();
   // Another window may change which facility is remembered, and this one must keep to its own.
@@ -62,11 +60,12 @@ function route() {
   });
 }
 
+const enter = async (text) => (await signIn(text)) && route();
+
 $("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
-  token.set(event.target.elements.token.value);
+  enter(event.target.elements.token.value);
   event.target.reset();
-  route();
 });
 $("sign-out").addEventListener("click", () => {
   token.forget();

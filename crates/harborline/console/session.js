@@ -35,14 +35,28 @@ export async function pulse(signal) {
     return status;
   } catch (error) {
     if (error.status === 401) {
-      token.forget();
-      // Nothing that a revoked token has read stays in the page.
-      if (session.broker) location.reload();
-      say("bad", null, "That is not this peer's token, or it has been revoked.");
+      signOut("You are signed out: the token has been revoked, or the peer has restarted.");
     } else if (!signal.aborted) {
       say("bad", "No answer", `${explain(error)} What you see may be out of date. The console keeps trying.`);
     }
   }
+}
+
+/** Says whether the page can go on as it is. The token is sent once, and never tried again. */
+export async function signIn(text) {
+  const before = token.get();
+  const refused = (error) => signOut(error.status === 401 ? "That is not this peer's token, or it has been revoked." : explain(error));
+  await token.trade(text.trim()).catch(refused);
+  // What the page holds was read, or typed, for whoever had the last token.
+  if (!session.broker || token.get() === before) return true;
+  location.reload();
+}
+
+function signOut(why) {
+  token.forget();
+  // Nothing that a revoked token has read stays in the page.
+  if (session.broker) location.reload();
+  say("bad", null, why);
 }
 
 function stalled({ why, waiting_for: names }) {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use axum::body::to_bytes;
 use axum::extract::{Extension, FromRequest, Query, Request, State};
 use axum::http::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, HOST, ORIGIN, WWW_AUTHENTICATE};
-use axum::http::{HeaderValue, StatusCode};
+use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use client::Ending;
@@ -81,6 +81,11 @@ impl IntoResponse for Refusal {
     }
 }
 
+pub fn bearer(headers: &HeaderMap) -> Option<&str> {
+    let (scheme, secret) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then_some(secret)
+}
+
 pub async fn admit(
     State(gateway): Shared,
     Extension(caller): Extension<Caller>,
@@ -91,14 +96,12 @@ pub async fn admit(
     let header = |name| headers.get(name).map(|value| value.to_str().unwrap_or_default());
     let forbid = |why: &str| Err(Refusal(StatusCode::FORBIDDEN, why.into()));
 
-    let shown = header(AUTHORIZATION).and_then(|text| text.split_once(' '));
-    let secret = shown.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")).map(|(_, secret)| secret);
     let find = |secret: &str| gateway.tokens.find(secret, caller.is_loopback);
     let subscriber = || {
         let Query(Subscriber { token, .. }) = Query::try_from_uri(uri).ok()?;
         find(&token?).filter(|grant| grant.token.scope == Scope::Read)
     };
-    let grant = secret.and_then(find).or_else(|| (path == calendar::PATH).then(subscriber)?);
+    let grant = bearer(headers).and_then(find).or_else(|| (path == calendar::PATH).then(subscriber)?);
     let has_place = caller.let_in(grant.as_ref(), &gateway.connections).await;
 
     // Another site can point its own name at loopback, but its pages then send that name. Over TLS, a browser has

@@ -125,6 +125,7 @@ impl Gateway {
         let router = (routes().0.route_layer(middleware::from_fn(parameters::check)))
             .route_layer(middleware::from_fn_with_state(gateway.clone(), metrics::measure));
         let router = (router.route(DOCUMENT, get(async || Json(document()))).merge(console::routes()))
+            .route(tokens::SESSION_PATH, get(tokens::session))
             .layer(middleware::from_fn_with_state(gateway.clone(), once::admit))
             .with_state(gateway.clone());
         if let Some((listener, certificate)) = office {

@@ -7,13 +7,14 @@ use std::path::PathBuf;
 
 use axum::Json;
 use axum::extract::{Extension, Path, State};
-use axum::http::{Method, StatusCode};
+use axum::http::{HeaderMap, Method, StatusCode};
 use proofs::Hash;
 use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
 use utoipa::ToSchema;
 
-use super::guard::{Body, Refusal};
+use super::door::Caller;
+use super::guard::{self, Body, Refusal};
 use super::shares::Total;
 use super::stored::Stored;
 use super::{Reply, Shared, webhooks};
@@ -23,6 +24,8 @@ const OWNER: &str = "owner";
 const TOKENS_MAX: usize = 1024;
 /// Lets a scanner of leaked secrets tell what it has found.
 const PREFIX: &str = "hlt_";
+/// Where the console trades a token for what it keeps.
+pub const SESSION_PATH: &str = "/console/session";
 
 /// What a token may do. Each scope includes those before it.
 #[derive(
@@ -112,6 +115,8 @@ impl Grant {
 pub struct Tokens {
     owner_digest: String,
     owner: Grant,
+    /// Sessions are made with it. It is never stored, so they end when the peer does.
+    session_secret: [u8; 32],
     by_digest: Stored<Grant>,
 }
 
@@ -119,7 +124,7 @@ impl Scope {
     /// The least scope that may make this request. A route that is not named here needs `Read` or `Book`.
     pub fn needed_for(method: &Method, path: &str) -> Self {
         match path {
-            "/metrics" | "/v1/health" | "/v1/status" | "/v1/me" => Self::Metrics,
+            "/metrics" | "/v1/health" | "/v1/status" | "/v1/me" | SESSION_PATH => Self::Metrics,
             _ if path.starts_with("/v1/tokens") || path.starts_with("/v1/webhooks") => Self::Admin,
             _ if method.is_safe() => Self::Read,
             _ => Self::Book,
@@ -152,12 +157,25 @@ impl Tokens {
     pub fn open(file: PathBuf, owner: &str) -> anyhow::Result<Self> {
         let token = Token { name: OWNER.into(), scope: Scope::Admin, created: String::new() };
         let (owner_digest, owner) = (digest(owner), Grant::new(token, String::new()));
-        Ok(Self { by_digest: Stored::open(file)?, owner_digest, owner })
+        Ok(Self { by_digest: Stored::open(file)?, owner_digest, owner, session_secret: links::entropy() })
+    }
+
+    /// What stands for the token with this digest until the peer stops.
+    fn session(&self, digest: &str) -> String {
+        format!("{digest}.{}", Hash::of("session", &(self.session_secret, digest)))
+    }
+
+    /// The digest of the token that `secret` is, or is a session of.
+    fn digest_behind(&self, secret: &str) -> String {
+        match (secret.split_once('.'), digest(secret)) {
+            (Some((named, _)), shown) if digest(&self.session(named)) == shown => named.into(),
+            (_, shown) => shown,
+        }
     }
 
     /// What `secret` grants, if anything.
     pub fn find(&self, secret: &str, is_loopback: bool) -> Option<Grant> {
-        let digest = digest(secret);
+        let digest = self.digest_behind(secret);
         if is_loopback && digest == self.owner_digest {
             return Some(self.owner.clone());
         }
@@ -172,6 +190,17 @@ pub async fn me(State(gateway): Shared, Extension(grant): Extension<Grant>) -> J
     let peer_may_write = !node.seems_revoked && node.enrolled.is_some_and(|own| own.entry.peer.may_write);
     let may_write = peer_may_write && scope >= Scope::Book;
     Json(Me { name, scope, broker: gateway.broker_name(gateway.broker), may_write })
+}
+
+/// What a browser is to keep in place of the token that it shows. On loopback it cannot tell the gateway from another
+/// user's program that has taken the port, so it must hold nothing that outlasts the peer. Over TLS it can.
+pub async fn session(
+    State(gateway): Shared,
+    Extension(caller): Extension<Caller>,
+    headers: HeaderMap,
+) -> Json<Option<String>> {
+    let secret = guard::bearer(&headers).filter(|_| caller.is_loopback);
+    Json(secret.map(|secret| gateway.tokens.session(&gateway.tokens.digest_behind(secret))))
 }
 
 /// List the named tokens.
