@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 use std::mem;
+use std::time::Instant;
 
 use bytes::{Buf, Bytes};
 
@@ -63,6 +64,7 @@ pub struct Incoming {
     header_len: usize,
     fragment_bytes_left: usize,
     unfinished: [Vec<u8>; LANES],
+    began: [Option<Instant>; LANES],
 }
 
 impl Incoming {
@@ -99,8 +101,15 @@ impl Incoming {
             self.header_len = 0;
             if flags & LAST != 0 {
                 messages.push(mem::take(message).into());
+                self.began[lane] = None;
             }
         }
+    }
+
+    /// When the oldest unfinished message was first seen here. Finishing others in other lanes does not change that.
+    pub fn unfinished_since(&mut self, now: Instant) -> Option<Instant> {
+        let lanes = self.unfinished.iter().zip(&mut self.began).filter(|(message, _)| !message.is_empty());
+        lanes.map(|(_, began)| *began.get_or_insert(now)).min()
     }
 
     pub fn unfinished_bytes(&self) -> usize {

@@ -27,7 +27,9 @@ use crate::nat::{Nat, relays_of};
 use crate::relay::Relay;
 use crate::table::{Line, Table};
 use crate::tls::Tls;
-use crate::{Counters, Event, Fault, Lane, Listener, MESSAGE_BYTES_MAX, STRANGER_MESSAGE_BYTES_MAX, tcp};
+use crate::{
+    Counters, Event, Fault, Lane, Listener, MESSAGE_BYTES_MAX, STRANGER_MESSAGE_BYTES_MAX, files, tcp,
+};
 
 pub const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(10);
 /// Enough for a whole pool to call at once.
@@ -44,7 +46,8 @@ pub struct Config {
     pub address: Option<Address>,
     /// Whether its listener also relays for peers behind NAT, who must name it by that address.
     pub relay: bool,
-    /// How many keys outside the address book may be connected. One more displaces the quietest.
+    /// How many keys outside the address book may be connected, if the limit on files allows. One more displaces the
+    /// quietest.
     pub strangers_max: usize,
     /// The most that a message may hold from a stranger who has been [introduced](Links::introduce).
     pub introduced_bytes_max: usize,
@@ -120,7 +123,9 @@ impl Links {
         });
         shared.spawn(shared.clone().deliver_news(unread_news));
         shared.spawn(shared.clone().deliver_own_mail(local));
-        shared.spawn(shared.clone().keep_to_budget());
+        for of_strangers in [true, false] {
+            shared.spawn(shared.clone().keep_to_budget(of_strangers));
+        }
         let port_free = CancellationToken::new();
         let port_held = port_free.clone().drop_guard();
         if let Some(listener) = config.listener {
@@ -159,7 +164,7 @@ impl Links {
 
     /// Whether `key` is in the address book.
     pub fn knows(&self, key: &PeerKey) -> bool {
-        self.shared.table.lock().budget_of(key).is_none()
+        self.shared.table.lock().knows(key)
     }
 
     /// Queues `message`, and dials if there is no connection.
@@ -209,11 +214,14 @@ impl Shared {
     }
 
     /// To refuse whoever comes last would let a few who never read, or never finish, stop all large messages.
-    async fn keep_to_budget(self: Arc<Self>) {
-        let overdrawn = self.table.lock().budget.overdrawn.clone();
+    async fn keep_to_budget(self: Arc<Self>, of_strangers: bool) {
+        let overdrawn = {
+            let table = self.table.lock();
+            if of_strangers { &table.budget } else { &table.peers_budget }.overdrawn.clone()
+        };
         loop {
             overdrawn.notified().await;
-            self.table.lock().call_in_debts();
+            self.table.lock().call_in_debts(of_strangers);
             sleep(PAUSE_MIN).await;
         }
     }
@@ -254,11 +262,15 @@ impl Shared {
     }
 
     async fn call(self: &Arc<Self>, key: PeerKey, address: &Address) -> Result<(), Fault> {
+        if self.table.lock().is_misaddressed(&key) {
+            return Err(Fault::WrongKey);
+        }
         let relays = relays_of(address);
         let mut stream = if relays.is_empty() {
             let socket = tcp::connect(address, self.own_ip).await?;
             let (answered, stream) = self.tls.connect(socket).await?;
             if answered != key {
+                self.table.lock().note_wrong_answer(key, address);
                 return Err(Fault::WrongKey);
             }
             stream
@@ -315,7 +327,7 @@ impl Shared {
     ) {
         handshakes.retain(|handshake| !handshake.is_finished());
         // The oldest gives way, so callers that never finish cannot keep the port to themselves.
-        if handshakes.len() == HANDSHAKES_MAX {
+        while handshakes.len() >= files::share(HANDSHAKES_MAX, 8) {
             handshakes.pop_front().inspect(AbortHandle::abort);
         }
         handshakes.push_back(self.spawn(async move {
@@ -330,7 +342,7 @@ impl Shared {
         if let Some(relay) = &self.relay
             && Relay::is_wanted_by(&socket).await
         {
-            return relay.serve(socket).await;
+            return relay.serve(socket, self.clone()).boxed().await;
         }
         let (key, stream) = self.tls.accept(socket).await?;
         self.welcome(key, stream, false).await

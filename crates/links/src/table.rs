@@ -7,7 +7,7 @@
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -17,9 +17,15 @@ use tokio_util::sync::CancellationToken;
 
 use crate::links::HANDSHAKE_TIME_MAX;
 use crate::queue::{Budget, Queue};
-use crate::{Event, Fault, LANES, Lane, MESSAGE_BYTES_MAX};
+use crate::{Event, Fault, LANES, Lane, MESSAGE_BYTES_MAX, files};
 
 const INTRODUCED_MAX: usize = 64;
+/// An address at which another key answers is left alone for twice as long each time. It may be an honest peer's.
+const WRONG_ADDRESS_REST_MIN: Duration = Duration::from_millis(250);
+const WRONG_ADDRESS_REST_MAX: Duration = Duration::from_secs(300);
+const STRANGERS_BUDGET_BYTES: usize = 128 << 20;
+/// Eight of the longest messages.
+const PEERS_BUDGET_BYTES: usize = 8 * MESSAGE_BYTES_MAX;
 
 /// Totals since the links were started, and how many connections are open now.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -45,7 +51,7 @@ pub struct Line {
     /// Asks its writer to send something, which will show whether the other end still knows the connection.
     pub doubted: AtomicBool,
     pub cut: CancellationToken,
-    /// Since when a stranger's message has been partly read from it, and partly written to it, with their bytes.
+    /// Since when messages have been read from it and not yet handled, and partly written to it, with their bytes.
     pub unread: Mutex<Option<(Instant, usize)>>,
     pub unwritten: Mutex<Option<(Instant, usize)>>,
 }
@@ -80,7 +86,8 @@ impl Link {
     fn debt(&self) -> Option<(Instant, usize, &Line)> {
         let line = self.current.as_deref()?;
         let in_hand = [*line.unread.lock(), *line.unwritten.lock()];
-        let held = self.queues.iter().map(Queue::backlog).chain(in_hand).flatten();
+        let charged = self.queues.iter().filter(|_| self.stranger_used.is_some());
+        let held = charged.map(Queue::backlog).chain(in_hand).flatten();
         let (since, bytes) = held.reduce(|(one, some), (other, more)| (one.min(other), some + more))?;
         (bytes > Budget::FREE_BYTES).then_some((since, bytes, line))
     }
@@ -96,12 +103,17 @@ impl Link {
 pub struct Table {
     own: PeerKey,
     book: HashMap<PeerKey, Address>,
+    /// The keys in the book at whose address another key has answered: when it last did, and how long that stands.
+    misaddressed: HashMap<PeerKey, (Instant, Duration)>,
     /// Strangers that can be dialled, newest first.
     introduced: VecDeque<Contact>,
     links: HashMap<PeerKey, Link>,
     strangers: usize,
     strangers_max: usize,
+    /// For all that strangers send and are sent.
     pub budget: Budget,
+    /// For all that keys in the address book send, of which one broker may have thousands.
+    pub peers_budget: Budget,
     /// Ups and downs are queued under the table's lock, so the handler sees them in the order that they happened.
     news: mpsc::Sender<Event>,
     pub counters: Counters,
@@ -113,11 +125,13 @@ impl Table {
         Self {
             own,
             book: HashMap::new(),
+            misaddressed: HashMap::new(),
             introduced: VecDeque::new(),
             links: HashMap::from([(own, Link { current: Some(local), ..Link::default() })]),
             strangers: 0,
             strangers_max,
-            budget: Budget::new(128 << 20),
+            budget: Budget::new(STRANGERS_BUDGET_BYTES),
+            peers_budget: Budget::new(PEERS_BUDGET_BYTES),
             news,
             counters: Counters::default(),
         }
@@ -132,11 +146,26 @@ impl Table {
         if self.links.get_mut(&contact.key).and_then(|link| link.stranger_used.take()).is_some() {
             self.strangers -= 1;
         }
-        self.book.insert(contact.key, contact.address);
+        if self.book.insert(contact.key, contact.address.clone()).is_some_and(|old| old != contact.address) {
+            self.misaddressed.remove(&contact.key);
+        }
+    }
+
+    /// Whether another key answered at `key`'s address so lately that a call is not worth making.
+    pub fn is_misaddressed(&self, key: &PeerKey) -> bool {
+        self.misaddressed.get(key).is_some_and(|(answered, rest)| answered.elapsed() < *rest)
+    }
+
+    pub fn note_wrong_answer(&mut self, key: PeerKey, address: &Address) {
+        if self.book.get(&key) == Some(address) {
+            let rest = self.misaddressed.get(&key).map_or(WRONG_ADDRESS_REST_MIN, |(_, rest)| 2 * *rest);
+            self.misaddressed.insert(key, (Instant::now(), rest.min(WRONG_ADDRESS_REST_MAX)));
+        }
     }
 
     pub fn forget(&mut self, key: &PeerKey) {
         self.book.remove(key);
+        self.misaddressed.remove(key);
         if let Some(line) = self.links.get(key).and_then(|link| link.current.as_ref()) {
             line.cut.cancel();
         }
@@ -157,9 +186,13 @@ impl Table {
         self.links.get(key).is_some_and(|link| link.current.is_some())
     }
 
-    /// The budget that `key` draws on, if it is a stranger's.
-    pub fn budget_of(&self, key: &PeerKey) -> Option<Budget> {
-        (!self.book.contains_key(key)).then(|| self.budget.clone())
+    pub fn knows(&self, key: &PeerKey) -> bool {
+        self.book.contains_key(key)
+    }
+
+    /// The budget for what `key` sends.
+    pub fn budget_of(&self, key: &PeerKey) -> &Budget {
+        if self.knows(key) { &self.peers_budget } else { &self.budget }
     }
 
     /// Says whether the caller must start dialling.
@@ -219,6 +252,7 @@ impl Table {
     }
 
     pub fn attach(&mut self, key: PeerKey, line: &Arc<Line>) {
+        self.misaddressed.remove(&key);
         self.counters.handshakes += 1;
         self.counters.connections += 1;
         let stranger = !self.book.contains_key(&key);
@@ -252,7 +286,7 @@ impl Table {
 
     /// Refusing newcomers instead would let idle sockets lock every client out.
     fn make_room_for_a_stranger(&mut self) {
-        if self.strangers < self.strangers_max {
+        if self.strangers < files::share(self.strangers_max, 4) {
             return;
         }
         let strangers = self.links.iter().filter_map(|(key, link)| Some((link.stranger_used?, *key)));
@@ -264,12 +298,12 @@ impl Table {
         }
     }
 
-    /// Hangs up on the strangers who have held memory longest, until the rest are within the budget.
-    pub fn call_in_debts(&mut self) {
-        let strangers = self.links.values().filter(|link| link.stranger_used.is_some());
-        let mut debts: Vec<_> = strangers.filter_map(Link::debt).collect();
+    /// Hangs up on the strangers, or the peers, who have held memory longest, until the rest are within their budget.
+    pub fn call_in_debts(&mut self, of_strangers: bool) {
+        let debtors = self.links.values().filter(|link| link.stranger_used.is_some() == of_strangers);
+        let mut debts: Vec<_> = debtors.filter_map(Link::debt).collect();
         debts.sort_by_key(|(since, ..)| *since);
-        let mut overdraft = self.budget.overdraft();
+        let mut overdraft = if of_strangers { &self.budget } else { &self.peers_budget }.overdraft();
         for (_, bytes, line) in debts {
             if overdraft > 0 {
                 line.cut.cancel();

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use socket2::{Domain, Type};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::Semaphore;
 
-use crate::Fault;
+use crate::{Fault, files};
 
 /// TCP doubles its pauses between tries, so after a long partition a new connection is far quicker than the old.
 const SILENCE_MAX: Duration = Duration::from_secs(3);
@@ -66,12 +67,23 @@ pub async fn connect(address: &str, own: Option<IpAddr>) -> Result<TcpStream, Fa
                 socket.bind((own, 0).into())?;
                 socket.connect(far.into()).await
             }
-            _ => TcpStream::connect(address).await,
+            (_, Ok(far)) => TcpStream::connect(far).await,
+            (_, Err(_)) => TcpStream::connect(&look_up(address.into()).await?[..]).await,
         }
     };
     let connected = tokio::time::timeout(SILENCE_MAX, call).await;
     let socket = connected.unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into()));
-    socket.and_then(tuned).map_err(|error| Fault::Unreachable(format!("{address}: {}", error.kind())))
+    socket.and_then(tuned).map_err(|error| match files::shortage(&error) {
+        Some(why) => Fault::Broken(why.into()),
+        None => Fault::Unreachable(format!("{address}: {}", error.kind())),
+    })
+}
+
+/// A look-up holds a thread until it ends, however soon its caller gives up, and a rival's names may take long.
+pub async fn look_up(address: String) -> io::Result<Vec<SocketAddr>> {
+    static TURNS: Semaphore = Semaphore::const_new(128);
+    let turn = TURNS.acquire().await;
+    tokio::task::spawn_blocking(move || (address.to_socket_addrs().map(Vec::from_iter), turn).0).await?
 }
 
 /// A loopback address that the system would not choose by itself.
@@ -80,6 +92,7 @@ fn is_alias(address: Ipv4Addr) -> bool {
 }
 
 pub fn tuned(socket: TcpStream) -> io::Result<TcpStream> {
+    let socket = files::spare(socket)?;
     socket.set_nodelay(true)?;
     #[cfg(target_os = "linux")]
     {

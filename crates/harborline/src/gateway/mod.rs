@@ -19,6 +19,7 @@ mod parameters;
 mod reads;
 mod rules;
 pub mod shapes;
+mod shares;
 mod stored;
 pub mod tokens;
 mod watch;
@@ -72,6 +73,9 @@ pub struct Gateway {
     broker: BrokerId,
     secret: SecretKey,
     tokens: Tokens,
+    /// What all tokens hold.
+    connections: shares::Total,
+    body_bytes: shares::Total,
     webhooks: Webhooks,
     metrics: Metrics,
     config: client::Config,
@@ -96,7 +100,7 @@ impl Gateway {
         sealing: ::freight::Secret,
     ) -> Self {
         let (name, broker) = (settings.name.clone(), BrokerId(settings.broker));
-        let (metrics, client, writer, proved) = Default::default();
+        let (connections, body_bytes, metrics, client, writer, proved) = Default::default();
         let freight = freight::Lazy::new(sealing);
         Self {
             peer,
@@ -104,6 +108,8 @@ impl Gateway {
             broker,
             secret,
             tokens,
+            connections,
+            body_bytes,
             webhooks,
             metrics,
             config,
@@ -120,6 +126,7 @@ impl Gateway {
         let router = (routes().0.route_layer(middleware::from_fn(parameters::check)))
             .route_layer(middleware::from_fn_with_state(gateway.clone(), metrics::measure));
         let router = (router.route(DOCUMENT, get(async || Json(document()))).merge(console::routes()))
+            .route(tokens::SESSION_PATH, get(tokens::session))
             .layer(middleware::from_fn_with_state(gateway.clone(), once::admit))
             .with_state(gateway.clone());
         if let Some((listener, certificate)) = office {
