@@ -32,7 +32,7 @@ used to leap over headers that it could have had. Its headers are now dropped fi
 - A sleeper walks as far as the shelves reach: up to eight rosters with the usual settings, where it fetched three.
 - A leap without a peer of one's own asks up to 200 members for a tip, about 1 KB and a handshake each, and may wait 1.5 s. An invited newcomer walks from its pin and asks none.
 - A client with only genesis and no contacts walks the whole archive once two-thirds of the first pool has gone. It needs contacts to leap.
-- A broker whose witness is down signs no landmark, and a dead one is not replaced until it is revoked: `a_witness_that_has_lapsed_is_replaced_by_a_voter_that_is_present` is expected to fail.
+- A broker whose witness is down signs no landmark, and a dead one is not replaced until it is revoked.
   Each change of witness stays on record, and adds a card to the routes that cross it.
 - Accounts have one more field, and codes and `secrets.toml` one less.
 

@@ -15,7 +15,7 @@ use crate::genesis::Settings;
 use crate::{Address, BrokerId, Epoch, Header, Height, Leaf, PeerId, PeerKey, Shard, Time};
 
 /// A broker may change its keys this many times running, and earns one change back in this many landmarks' time.
-const REKEYS_MAX: u64 = 8;
+pub(super) const REKEYS_MAX: u64 = 8;
 const REKEY_LANDMARKS: u64 = 64;
 
 /// The registry as the block after `parent` has changed it so far.
@@ -66,6 +66,7 @@ impl Registry {
         let mut draft = self.draft(settings, last, time);
         deeds.iter().for_each(|deed| _ = draft.enact(deed));
         draft.expire();
+        draft.relieve_absent_witness();
         if last.header.epoch == Epoch(0) {
             draft.open_archive(&last.header);
         }

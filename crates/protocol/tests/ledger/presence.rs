@@ -342,7 +342,6 @@ fn peers_that_keep_leaving_do_not_hold_up_a_dead_peers_lapse() {
 
 /// Only its witness signs a broker's landmarks.
 #[test]
-#[should_panic(expected = "the dead peer is still the witness")]
 fn a_witness_that_has_lapsed_is_replaced_by_a_voter_that_is_present() {
     let mut log = Log::new(found(&[(1, 2); 4], settings()));
     let is_witness = |log: &Log, name: &str| {
@@ -355,4 +354,15 @@ fn a_witness_that_has_lapsed_is_replaced_by_a_voter_that_is_present() {
     live(&mut log, settings().presence_blocks() + 4 * settings().landmark_blocks(), |name| name != "b0.1");
     assert!(presence(&log, "b0.0").is_present() && !presence(&log, "b0.1").is_present());
     assert!(is_witness(&log, "b0.0"), "the dead peer is still the witness");
+
+    // The two take turns to be away. Once that has had its half of the ration, a retirement still finds an heir.
+    let mut changes = 1;
+    for [away, there] in [["b0.0", "b0.1"], ["b0.1", "b0.0"]].into_iter().cycle().take(5) {
+        let was_there = is_witness(&log, there);
+        live(&mut log, settings().presence_blocks() + 2 * settings().landmark_blocks(), |name| name != away);
+        changes += usize::from(!was_there && is_witness(&log, there));
+    }
+    assert_eq!(changes, 4);
+    assert_eq!(log.submit(log.order(0, Order::Revoke(PeerId(1)))), COMMITTED);
+    assert!(is_witness(&log, "b0.0"));
 }
