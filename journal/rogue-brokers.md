@@ -83,5 +83,5 @@ The first version counted a broker as served even when nothing was set aside for
 | keeper | A stranger's unasked answers could take all 16 places for early feeds, by having low keys | only members' feeds wait |
 | archive | Anyone could fill the room in which couriers' parcels wait | whoever takes up most gives way |
 
-Left as they are: 245 brokers with 4,096 peers each can fill the registry; strangers can use up the room for questions that wait at a keeper; and a
+Left as they are: strangers can use up the room for questions that wait at a keeper; and a
 stranger with many keys can still crowd parcels out, after which archivists rebuild stripes for themselves.

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use super::rows::{BROKER_PEERS_MAX, PEERS_MAX, is_plain};
+use super::rows::{has_room, is_plain};
 use super::{
     Account, Action, Applicant, Approval, BROKERS_MAX, Broker, Card, Decree, Deed, Entry, Invitation, Order,
     Peer, Presence, Refusal, Registry, Resolution, Voter,
@@ -255,8 +255,9 @@ impl Draft<'_> {
     fn enrol(&mut self, broker: BrokerId, card: &Card, may_write: bool) -> Result<(), Refusal> {
         let (registry, Card { name, key, address, voter, .. }) = (&mut self.registry, card.clone());
         unless(registry.find(&key).is_none(), Refusal::Taken)?;
-        let has_room = registry.index.keys.len() < PEERS_MAX && registry.rows.peers.len() < u32::MAX;
-        unless(has_room && registry.peers_of(broker).count() < BROKER_PEERS_MAX, Refusal::NoRoom)?;
+        let (own, brokers) = (registry.peers_of(broker).count(), registry.rows.brokers.len() as usize);
+        let has_room = has_room(own, registry.index.keys.len(), brokers);
+        unless(has_room && registry.rows.peers.len() < u32::MAX, Refusal::NoRoom)?;
         let peer = Peer { name, key, broker, address, may_write, voter };
         registry.add(Entry { changed: self.height, ..Entry::new(peer, Presence::Never) });
         self.tend_witness(broker, None)

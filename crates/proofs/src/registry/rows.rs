@@ -12,6 +12,13 @@ pub const PEERS_MAX: usize = 1_000_000;
 /// So that no one broker can fill the registry.
 pub const BROKER_PEERS_MAX: usize = 4096;
 
+/// Whether a broker that has `own` of the registry's peers may enrol another. Half of the room goes to whoever comes
+/// first. The other half is shared equally among the brokers, so that none can take another's part of it.
+pub(super) fn has_room(own: usize, peers: usize, brokers: usize) -> bool {
+    let half = PEERS_MAX / 2;
+    own < BROKER_PEERS_MAX && peers < PEERS_MAX && (peers < half || own < half / brokers.max(1))
+}
+
 pub type Name = Text<64>;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -143,4 +150,21 @@ impl Entry {
 /// Whether a broker or a namespace may have this name.
 pub(super) fn is_plain(name: &Name) -> bool {
     !name.is_empty() && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn brokers_that_enrol_all_that_they_may_leave_every_other_its_share_of_the_registry() {
+        for brokers in [246, 3000, BROKERS_MAX] {
+            let mut peers = 0;
+            for _ in 0..brokers {
+                let own = (0..).find(|own| !has_room(*own, peers + own, brokers)).unwrap();
+                assert!(own >= PEERS_MAX / 2 / brokers, "one of {brokers} brokers has room for {own} peers");
+                peers += own;
+            }
+        }
+    }
 }
