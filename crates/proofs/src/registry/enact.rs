@@ -80,18 +80,24 @@ impl Registry {
     pub fn sponsor(&self, signer: &PeerKey, action: Option<&Action>, now: Time) -> Option<BrokerId> {
         let (broker, root) = match action {
             Some(Action::Order { broker, .. }) => (*broker, *signer),
-            // Anyone can copy an invitation or a resolution out of the log.
+            // Anyone can copy an invitation out of the log.
             Some(Action::Join(Invitation { terms, root, .. }, _)) if terms.key == *signer => {
                 // Whoever has had a code keeps it.
                 let is_spent = self.account(terms.broker)?.spent.iter().any(|(key, _)| *key == terms.key);
                 (!is_spent && now < terms.expires).then_some((terms.broker, *root))?
             }
-            Some(Action::Resolve(resolution, approvals)) if resolution.sequence == self.resolutions() => {
-                approvals.first().map(|first| (first.broker, first.root))?
-            }
             _ => return self.index.keys.get(signer).map(|(writer, _)| writer.broker),
         };
         self.is_root(broker, &root).then_some(broker)
+    }
+
+    /// Whether these are of the root keys of over two-thirds of the stake. Their signatures are not looked at.
+    pub fn is_approved_by(&self, approvals: &[Approval]) -> bool {
+        let stake = |id: BrokerId| self.broker(id).map_or(0, |broker| u64::from(broker.stake));
+        let good = approvals.iter().filter(|approval| self.is_root(approval.broker, &approval.root));
+        let signed: u64 = good.map(|approval| stake(approval.broker)).sum();
+        let total: u64 = self.brokers().map(|(_, broker)| u64::from(broker.stake)).sum();
+        approvals.is_sorted_by(|a, b| a.broker < b.broker) && 3 * signed > 2 * total
     }
 
     /// Whether `action` is a cosignature that its broker has given already. Each of a broker's peers may send one.
@@ -287,12 +293,7 @@ impl Draft<'_> {
         unless(self.registry.resolutions() == resolution.sequence, Refusal::OutOfTurn)?;
         // A second in one block would be judged by stakes that the first may have changed.
         unless(self.parent.resolutions() == resolution.sequence, Refusal::OutOfTurn)?;
-        let stake = |id: BrokerId| self.parent.broker(id).map_or(0, |broker| u64::from(broker.stake));
-        let good = approvals.iter().filter(|approval| self.parent.is_root(approval.broker, &approval.root));
-        let signed: u64 = good.map(|approval| stake(approval.broker)).sum();
-        let total: u64 = self.parent.brokers().map(|(_, broker)| u64::from(broker.stake)).sum();
-        let is_each_once = approvals.is_sorted_by(|a, b| a.broker < b.broker);
-        unless(is_each_once && 3 * signed > 2 * total, Refusal::TooFewApprovals)?;
+        unless(self.parent.is_approved_by(approvals), Refusal::TooFewApprovals)?;
         self.registry.rows.head.resolutions += 1;
         resolution.decrees.iter().try_for_each(|decree| self.decree(decree))?;
         unless(!self.registry.line().is_empty(), Refusal::NoVoters)

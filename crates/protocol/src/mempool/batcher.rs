@@ -9,14 +9,14 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use proofs::codec::List;
 use proofs::committee::TERM_SPAN;
 use proofs::pool::MemberId;
-use proofs::registry::Action;
 use proofs::transaction::{SignedTransaction, Transaction, TransactionId};
 use proofs::{BrokerId, CertifiedHeader, PeerKey, Round};
 
 use super::cap::Cap;
 use super::fair_queue::FairQueue;
+use super::hogs::Hogs;
 use super::ingress::{Arrival, Client, Ingress};
-use super::sponsors::{Sponsors, is_proof_of_freshness};
+use super::sponsors::{Errand, Sponsors, author};
 use super::{LIGHT_WEIGHT_MAX, PART_WEIGHT, PARTS_MAX, Part, RecentOutcomes, Taken};
 use crate::consensus::{BLOCK_GAP, Schedule};
 use crate::effect::Effect;
@@ -74,9 +74,9 @@ pub struct Batcher {
     /// Who is waiting for each transaction that is queued or sent.
     clients: HashMap<TransactionId, Vec<Client>>,
     sponsors: Sponsors,
-    /// Each key has room for one proof of freshness, whatever its broker has queued. These have taken that room, for as
-    /// long as a client waits for them.
-    proofs: HashMap<PeerKey, TransactionId>,
+    hogs: Hogs,
+    /// Those that have taken their key's room for an errand, for as long as a client waits for them.
+    errands: HashMap<(PeerKey, Errand), TransactionId>,
     /// By the rounds of the present epoch.
     sent: BTreeMap<Round, Sent>,
     /// Leaders whose blocks lacked what they were sent, each with the round by which its term is surely over, and
@@ -109,20 +109,16 @@ fn busy(misses: u64) -> TurnedBack {
     TurnedBack::Busy { retry_after_ms: (BLOCK_GAP.as_millis() as u64 * misses.clamp(1, 10)) as u32 }
 }
 
-/// A peer that is not heard from loses its stake's seats, so its broker's bookings must not keep its heartbeat out.
-fn is_heartbeat(transaction: &Transaction, broker: Option<BrokerId>) -> bool {
-    broker.is_some() && transaction.action().is_some_and(|action| matches!(**action, Action::Present(_)))
-}
-
 impl Default for Batcher {
     fn default() -> Self {
-        let (ingress, queue, clients, sponsors, proofs, sent, suspects) = Default::default();
+        let (ingress, queue, clients, sponsors, hogs, errands, sent, suspects) = Default::default();
         Self {
             ingress,
             queue,
             clients,
             sponsors,
-            proofs,
+            hogs,
+            errands,
             sent,
             suspects,
             shares: [BLOCK_WEIGHT_MAX; 3],
@@ -250,24 +246,40 @@ impl Batcher {
             }
             (self.strangers, self.payloads_since_stranger) = (used + weight, 0);
         }
-        let is_reserved = self.is_reserved_for(transaction.transaction(), broker);
-        if is_reserved {
-            self.proofs.insert(transaction.transaction().signer(), transaction.id());
-        }
+        let errand = self.room_reserved_for(transaction.transaction(), broker);
+        self.errands.extend(errand.map(|errand| (errand, transaction.id())));
         self.clients.insert(transaction.id(), vec![client]);
-        match is_reserved || is_heartbeat(transaction.transaction(), broker) {
-            true => self.queue.push_front(broker, pending, weight),
-            false => self.queue.push(broker, pending, weight),
-        }
+        self.enqueue(pending, errand.is_some());
         Ok(())
     }
 
-    /// Whether this is a proof of freshness whose key's room for one is free.
-    fn is_reserved_for(&self, transaction: &Transaction, broker: Option<BrokerId>) -> bool {
-        let is_waiting = |id| self.clients.contains_key(id);
-        broker.is_some()
-            && is_proof_of_freshness(transaction)
-            && !self.proofs.get(&transaction.signer()).is_some_and(is_waiting)
+    fn enqueue(&mut self, pending: Pending, goes_first: bool) {
+        let (broker, weight) = (pending.broker, pending.weight);
+        if let Some(broker) = broker {
+            self.hogs.add(broker, author(pending.transaction.transaction()), weight);
+        }
+        match goes_first {
+            true => self.queue.push_front(broker, pending, weight),
+            false => self.queue.push(broker, pending, weight),
+        }
+    }
+
+    fn dequeue(&mut self, wanted: usize) -> Vec<Pending> {
+        let taken = self.queue.take(wanted);
+        for (each, broker) in taken.iter().filter_map(|each| Some((each, each.broker?))) {
+            self.hogs.remove(broker, author(each.transaction.transaction()), each.weight);
+        }
+        taken
+    }
+
+    /// The room that its key has for such an errand, if this is one and that is free.
+    fn room_reserved_for(
+        &self,
+        transaction: &Transaction,
+        broker: Option<BrokerId>,
+    ) -> Option<(PeerKey, Errand)> {
+        let room = (transaction.signer(), broker.and(Errand::of(transaction))?);
+        self.errands.get(&room).is_none_or(|id| !self.clients.contains_key(id)).then_some(room)
     }
 
     fn check_room(
@@ -276,17 +288,20 @@ impl Batcher {
         broker: Option<BrokerId>,
         weight: usize,
     ) -> Result<(), TurnedBack> {
-        if self.is_reserved_for(transaction, broker) {
+        if self.room_reserved_for(transaction, broker).is_some() {
             return Ok(());
         }
-        let misses = self.queue.front(&broker).map_or(0, |oldest| self.payloads - oldest.since);
-        let limit = match is_heartbeat(transaction, broker) {
-            true => QUEUE_WEIGHT,
-            false if misses >= MISSES_MAX => return Err(busy(misses)),
-            false => QUEUE_WEIGHT.min(MISSES_MAX as usize * self.room_a_payload()),
-        };
-        let own = self.queue.weight_of(&broker);
-        let share = limit / (self.queue.senders() + usize::from(own == 0));
+        // What one key has heaped up, and how long that has waited, is not held against its broker's other keys.
+        let queued = self.queue.weight_of(&broker);
+        let hogged = broker.and_then(|broker| self.hogs.other_than(author(transaction), broker, queued));
+        let oldest = self.queue.front(&broker).filter(|_| hogged.is_none());
+        let misses = oldest.map_or(0, |oldest| self.payloads - oldest.since);
+        if misses >= MISSES_MAX {
+            return Err(busy(misses));
+        }
+        let limit = QUEUE_WEIGHT.min(MISSES_MAX as usize * self.room_a_payload());
+        let own = queued - hogged.unwrap_or(0);
+        let share = limit / (self.queue.senders() + usize::from(queued == 0));
         let has_room =
             self.queue.weight() < limit || own + weight.saturating_sub(LIGHT_WEIGHT_MAX) < share.max(1);
         has_room.then_some(()).ok_or(busy(misses))
@@ -301,7 +316,7 @@ impl Batcher {
         self.shares = [self.shares[1], self.shares[2], share];
         (self.payloads, self.payloads_since_stranger) = (self.payloads + 1, self.payloads_since_stranger + 1);
         self.unwanted.clear();
-        self.proofs.retain(|_, id| self.clients.contains_key(id));
+        self.errands.retain(|_, id| self.clients.contains_key(id));
     }
 
     /// Lets go of transactions, and tells their clients why.
@@ -313,9 +328,10 @@ impl Batcher {
 
     /// Puts transactions back at the front of their brokers' queues, in the order given.
     fn requeue(&mut self, all: impl DoubleEndedIterator<Item = Pending>) {
-        for pending in all.rev().filter(|each| self.clients.contains_key(&each.transaction.id())) {
-            let (broker, weight) = (pending.broker, pending.weight);
-            self.queue.push_front(broker, pending, weight);
+        for pending in all.rev() {
+            if self.clients.contains_key(&pending.transaction.id()) {
+                self.enqueue(pending, true);
+            }
         }
     }
 
@@ -412,7 +428,8 @@ impl Batcher {
         let sent = self.sent.entry(round).or_insert(Sent::new(leader));
         let room =
             allowed.checked_sub(sent.weights[0]).filter(|room| *room > 0 && sent.parts.len() < PARTS_MAX)?;
-        let taken = self.queue.take(room.min(PART_WEIGHT)).into_iter();
+        let taken = self.dequeue(room.min(PART_WEIGHT)).into_iter();
+        let sent = self.sent.get_mut(&round)?;
         let taken = taken.filter(|each| self.clients.contains_key(&each.transaction.id()));
         let (heavy, light): (Vec<_>, Vec<_>) = taken.partition(|each| each.weight > LIGHT_WEIGHT_MAX);
         let mut refused = Vec::new();
@@ -489,7 +506,7 @@ impl Batcher {
         if !self.clients.is_empty() || !self.sent.is_empty() {
             let ids = BTreeSet::from_iter(self.clients.keys().copied());
             self.give_back(cx, ids, TurnedBack::NotGathering);
-            (self.queue, self.sent) = Default::default();
+            (self.queue, self.hogs, self.sent) = Default::default();
             self.shares = Self::default().shares;
         }
     }
@@ -499,6 +516,7 @@ impl Batcher {
 mod tests {
     use fixtures::{Draft, Log, secret};
     use proofs::Height;
+    use proofs::registry::{Action, Decree, Order};
 
     use super::*;
 
@@ -582,6 +600,46 @@ mod tests {
         assert!(prove(&mut batcher, &log, "b0.0") && !prove(&mut batcher, &log, "b0.0"));
         batcher.clients.clear();
         assert!(prove(&mut batcher, &log, "b0.0"));
+    }
+
+    /// Whether the batcher takes it, in the share that it is due to take.
+    fn offer(batcher: &mut Batcher, log: &Log, transaction: SignedTransaction) -> bool {
+        let broker = batcher.sponsors.of(&State::genesis(&log.genesis), transaction.transaction());
+        take(batcher, log, broker.map(|broker| broker.0), transaction)
+    }
+
+    #[test]
+    fn a_key_that_floods_keeps_out_nothing_that_its_brokers_other_keys_sign() {
+        let log = Log::new(fixtures::found(&[(1, 2); 4], fixtures::settings()));
+        let cosign = Action::Cosign(Height(1), proofs::bls::BlsSignature::NONE);
+        for flood in [cosign, Action::Present(proofs::Epoch(1))] {
+            let mut batcher = Batcher::default();
+            (0..3).for_each(|_| batcher.count_payload(64 << 10));
+            while offer(&mut batcher, &log, log.act("b0.1", flood.clone())) {}
+            batcher.payloads += MISSES_MAX;
+            assert!((0..20).all(|_| offer(&mut batcher, &log, log.sign(0, "dock/a=1"))));
+            // That room has its end too, and then the root key's is still there.
+            assert!((0..1000).any(|_| !offer(&mut batcher, &log, log.sign(0, "dock/a=1"))));
+            assert!(offer(&mut batcher, &log, log.order(0, Order::Revoke(proofs::PeerId(1)))));
+            assert!(!offer(&mut batcher, &log, log.act("b0.1", flood)));
+            assert_eq!(batcher.dequeue(1)[0].transaction.transaction().signer(), secret("b0").peer_key());
+            assert!(prove(&mut batcher, &log, "b0.0") && prove(&mut batcher, &log, "b0.1"));
+        }
+    }
+
+    #[test]
+    fn a_resolution_that_is_sent_again_and_again_keeps_out_neither_its_brokers_nor_another_resolution() {
+        let log = Log::default();
+        let stake = |broker| [Decree::Stake(BrokerId(broker), 2)];
+        // The second has enough approvals, and is refused since there is no such broker.
+        for (signers, broker) in [(&[0][..], 3), (&[0, 1, 2], 9)] {
+            let mut batcher = Batcher::default();
+            (0..3).for_each(|_| batcher.count_payload(64 << 10));
+            while offer(&mut batcher, &log, log.resolve(signers, &stake(broker))) {}
+            batcher.payloads += MISSES_MAX;
+            assert_eq!(batcher.queue.weight_of(&Some(BrokerId(0))), 0);
+            assert!(offer(&mut batcher, &log, log.resolve(&[0, 1, 2], &stake(0))));
+        }
     }
 
     #[test]

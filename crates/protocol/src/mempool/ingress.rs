@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use proofs::registry::{Action, Order};
 use proofs::transaction::{BadTransaction, Rejected, SignedTransaction};
 use proofs::{BrokerId, Height, PeerKey};
 
@@ -69,7 +70,12 @@ pub struct Ingress {
 impl Ingress {
     /// Gives the submission back if there is no room for it.
     pub fn admit(&mut self, client: Client, submission: Submission) -> Result<(), Submission> {
-        let weight = proofs::codec::encoded_len(&submission).max(checking_weight(&submission.transaction));
+        let bytes = proofs::codec::encoded_len(&submission);
+        let weight = match submission.transaction.action().map(AsRef::as_ref) {
+            // It is heavy only to carry out, and must fit a link's assured room, since it may be what ends a flood.
+            Some(Action::Order { order: Order::Revoke(_), .. }) => bytes,
+            _ => bytes.max(checking_weight(&submission.transaction)),
+        };
         if let Some(&host) = self.hosts.get(&client.key)
             && self.weight < VOUCHED_WEIGHT_MAX
             && let used = self.weights.entry(host).or_default()
@@ -188,6 +194,7 @@ mod tests {
         assert!(
             !admit(&mut ingress, 1, &heavy) && admit(&mut ingress, 1, &light) && ingress.waiting.is_empty()
         );
+        assert!(admit(&mut ingress, 0, &log.order(0, Order::Revoke(proofs::PeerId(0)))));
         ingress.vouch(Tick::default(), PeerKey([1; 32]), BrokerId(1));
         assert!(admit(&mut ingress, 1, &heavy));
         assert_eq!(ingress.waiting.len(), 2);

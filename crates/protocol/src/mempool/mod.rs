@@ -8,6 +8,7 @@ mod batcher;
 mod builder;
 mod cap;
 mod fair_queue;
+mod hogs;
 mod ingress;
 mod outcomes;
 mod sponsors;

@@ -2,13 +2,28 @@
 
 use std::collections::HashMap;
 
+use proofs::registry::Action;
 use proofs::transaction::{Transaction, WINDOW_BLOCKS};
 use proofs::{BrokerId, Hash, PeerKey};
 
+use super::LIGHT_WEIGHT_MAX;
 use crate::ledger::{State, weight};
 
 /// An empty transaction with a signature of its own weighs less than this.
 const PROOF_WEIGHT_MAX: usize = 1 << 10;
+/// Anyone can send a resolution again and again, so those with enough approvals have a share that is no broker's.
+const RESOLUTIONS: BrokerId = BrokerId(u32::MAX);
+
+/// What a key has room for one of, whatever its broker has queued.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Errand {
+    /// It does nothing but get a receipt, which is how a client proves a read fresh.
+    ProofOfFreshness,
+    /// A peer that is not heard from loses its stake's seats.
+    Heartbeat,
+    /// It may revoke the very key that is flooding. Only a root key's has a sponsor.
+    Order,
+}
 
 #[derive(Default)]
 pub struct Sponsors {
@@ -17,9 +32,25 @@ pub struct Sponsors {
     table: Option<Hash>,
 }
 
-/// Whether it does nothing but get a receipt, which is how a client proves a read fresh.
-pub fn is_proof_of_freshness(transaction: &Transaction) -> bool {
-    transaction.action().is_none() && transaction.name_count() == 0 && weight(transaction) <= PROOF_WEIGHT_MAX
+impl Errand {
+    pub fn of(transaction: &Transaction) -> Option<Self> {
+        let (errand, weight_max) = match transaction.action().map(AsRef::as_ref) {
+            None => (Self::ProofOfFreshness, PROOF_WEIGHT_MAX),
+            Some(Action::Present(_)) => (Self::Heartbeat, PROOF_WEIGHT_MAX),
+            Some(Action::Order { .. }) => (Self::Order, LIGHT_WEIGHT_MAX),
+            Some(_) => return None,
+        };
+        (transaction.name_count() == 0 && weight(transaction) <= weight_max).then_some(errand)
+    }
+}
+
+/// Who is behind a transaction, among those who take one share: its signer or, since anyone may sign for a resolution,
+/// the resolution itself.
+pub fn author(transaction: &Transaction) -> PeerKey {
+    match transaction.action().map(AsRef::as_ref) {
+        Some(Action::Resolve(resolution, _)) => PeerKey(Hash::of("resolution as author", resolution).0),
+        _ => transaction.signer(),
+    }
 }
 
 impl Sponsors {
@@ -29,8 +60,13 @@ impl Sponsors {
             return None;
         }
         let (registry, signer) = (&tip.registry, transaction.signer());
-        let broker = registry.sponsor(&signer, transaction.action().map(AsRef::as_ref), tip.header().time);
-        if broker.is_some() || !is_proof_of_freshness(transaction) {
+        let action = transaction.action().map(AsRef::as_ref);
+        if let Some(Action::Resolve(resolution, approvals)) = action {
+            let is_due = resolution.sequence == registry.resolutions() && registry.is_approved_by(approvals);
+            return is_due.then_some(RESOLUTIONS);
+        }
+        let broker = registry.sponsor(&signer, action, tip.header().time);
+        if broker.is_some() || Errand::of(transaction) != Some(Errand::ProofOfFreshness) {
             return broker;
         }
         // A proof names no broker, and a root key is no peer's.

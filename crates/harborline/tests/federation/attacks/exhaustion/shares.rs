@@ -62,45 +62,36 @@ impl Siege {
 /// A resolution goes from broker to broker as a file, and one that was refused stays in the log.
 #[test]
 fn a_resolution_that_has_not_passed_does_not_use_up_the_share_of_a_broker_that_signed_it() {
-    may_fail("of 12 writes by the broker that signed", || {
-        let siege = Siege::start("");
-        let decrees = List::first_of([Decree::Stake(BrokerId(ROGUE as u32), 0)]);
-        let resolution = Resolution { sequence: 0, decrees };
-        let approval = resolution.approve(siege.genesis.id(), BrokerId(0), &siege.root(0));
-        let turned_back =
-            siege.amid(&anyone(), &Action::Resolve(resolution, List::first_of([approval])), 12, || {
-                [1, 0].into_iter().for_each(|peer| siege.show_bookings(peer));
-                [0, 1].map(|broker| siege.writes_turned_back(broker))
-            });
-        assert_eq!(turned_back, [0, 0], "of 12 writes by the broker that signed, and of 12 by another");
-    });
+    let siege = Siege::start("");
+    let decrees = List::first_of([Decree::Stake(BrokerId(ROGUE as u32), 0)]);
+    let resolution = Resolution { sequence: 0, decrees };
+    let approval = resolution.approve(siege.genesis.id(), BrokerId(0), &siege.root(0));
+    let turned_back =
+        siege.amid(&anyone(), &Action::Resolve(resolution, List::first_of([approval])), 12, || {
+            [1, 0].into_iter().for_each(|peer| siege.show_bookings(peer));
+            [0, 1].map(|broker| siege.writes_turned_back(broker))
+        });
+    assert_eq!(turned_back, [0, 0], "of 12 writes by the broker that signed, and of 12 by another");
 }
 
 #[test]
 fn a_stolen_key_that_may_only_read_does_not_keep_out_its_own_revocation() {
-    may_fail("of 12 orders by", || {
-        let (siege, kiosk) = (Siege::start(""), anyone());
-        let card =
-            Card::sign((siege.genesis.id(), BrokerId(0)), &kiosk, "kiosk".parse().unwrap(), None, None);
-        let order = |sequence, order| Action::Order { broker: BrokerId(0), sequence, order };
-        let enrol = order(0, Order::Enrol { card, may_write: false });
-        siege.verdict(0, &siege.act(&siege.root(0), enrol)).unwrap();
-        let turned_back = siege.amid(&kiosk, &Action::Cosign(Height(1), BlsSignature::NONE), 32, || {
-            // Its number is out of turn, so it would change nothing.
-            let revoke = order(9, Order::Revoke(proofs::PeerId(0)));
-            let offer = || Offer::to_act(rand::random(), siege.height(), revoke.clone());
-            let turned_back = [siege.turned_back(&siege.root(0), offer), siege.writes_turned_back(0)];
-            let began = Instant::now();
-            let revoked = siege.federation.run("revoke kiosk --broker b0");
-            println!("after {:.1?}: {revoked:?}", began.elapsed());
-            turned_back
-        });
-        assert_eq!(
-            turned_back,
-            [0, 0],
-            "of 12 orders by its broker's root key, and of 12 writes by its broker"
-        );
+    let (siege, kiosk) = (Siege::start(""), anyone());
+    let card = Card::sign((siege.genesis.id(), BrokerId(0)), &kiosk, "kiosk".parse().unwrap(), None, None);
+    let order = |sequence, order| Action::Order { broker: BrokerId(0), sequence, order };
+    let enrol = order(0, Order::Enrol { card, may_write: false });
+    siege.verdict(0, &siege.act(&siege.root(0), enrol)).unwrap();
+    let turned_back = siege.amid(&kiosk, &Action::Cosign(Height(1), BlsSignature::NONE), 32, || {
+        // Its number is out of turn, so it would change nothing.
+        let revoke = order(9, Order::Revoke(proofs::PeerId(0)));
+        let offer = || Offer::to_act(rand::random(), siege.height(), revoke.clone());
+        let turned_back = [siege.turned_back(&siege.root(0), offer), siege.writes_turned_back(0)];
+        let began = Instant::now();
+        let revoked = siege.federation.run("revoke kiosk --broker b0");
+        println!("after {:.1?}: {revoked:?}", began.elapsed());
+        turned_back
     });
+    assert_eq!(turned_back, [0, 0], "of 12 orders by its broker's root key, and of 12 writes by its broker");
 }
 
 impl Caller {

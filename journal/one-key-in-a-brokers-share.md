@@ -1,0 +1,20 @@
+# One key, or one resolution, could use up a broker's share
+
+**How it showed.** While a stolen kiosk's key flooded the batchers, all of its broker's writes were turned back, and so was the order that would have revoked it. Anyone could do the same to a broker with
+a resolution that it had signed and that had not passed.
+
+**Cause.** A batcher's queue knew only brokers, and a resolution was charged to its first signer. Heartbeats went first however many there were, so they made a flood too.
+
+**Fix** (`mempool/sponsors.rs`, `hogs.rs`).
+
+- A key has room for one proof of freshness and one heartbeat, and a root key for one order. These go first, and any more are ordinary. A revocation also fits the room that each link is assured of for having signatures checked.
+- If one key has over three-quarters of what its broker has queued, the broker's other keys are judged without that.
+- A resolution takes no broker's share. Those with enough approvals have one of their own, in which each resolution counts as a key, since one that is approved may still be refused for good. The rest are strangers'.
+
+**Tests.** `harborline`: `a_stolen_key_that_may_only_read_does_not_keep_out_its_own_revocation`, `a_resolution_that_has_not_passed_does_not_use_up_the_share_of_a_broker_that_signed_it`. `protocol`:
+`a_key_that_floods_keeps_out_nothing_that_its_brokers_other_keys_sign`, `a_resolution_that_is_sent_again_and_again_keeps_out_neither_its_brokers_nor_another_resolution`.
+
+**What it costs.** A batcher makes a few more lookups for each booking. A broker with one busy key may queue a third more. Its other keys' bookings still wait behind what the thief has queued, and two stolen keys
+can have them refused, until the revocation, which no number of keys can keep out.
+
+**Weighed and dropped.** A queue for each key would give a broker a turn for each key that it enrols, or need a second level of turns on every booking's path.
