@@ -138,7 +138,7 @@ fn add_block(log: &mut Log, transactions: Vec<SignedTransaction>, samples: &mut 
     log.push(Block { runs: None, ..block });
     let (sealed, key) = (log.sealed(height), voting("b0.0"));
     samples.time("certificate", || sealed.verify(&pool).unwrap());
-    samples.time("lot", || assert!(committee.is_leaders(&opening.lot)));
+    samples.time("lot", || assert!(committee.is_leaders(&opening.lot, |round| round < opening.round)));
     let statement = Statement { epoch: pool.epoch(), round: opening.round, motion: Motion::Certify(id) };
     samples.time("vote", || statement.sign(pool.federation().id, &key));
     run

@@ -168,11 +168,10 @@ impl Committee {
         first.map_or_else(|| self.drawn_leader(), |first| self.pool.committee(first).drawn_leader())
     }
 
-    /// Whether `lot` is by one who could have led, however the earlier rounds ended.
-    pub fn is_leaders(&self, lot: &BlsSignature) -> bool {
-        let firsts = Vec::from_iter([self.round].into_iter().chain(self.term()));
-        let voting = |first| &self.pool.member(self.pool.committee(first).drawn_leader()).voting;
-        firsts.into_iter().rev().any(|first| lot.is_by([voting(first)], &self.lot_digest()))
+    /// Whether `lot` is by one of the two whom seats allow: the round's drawn leader, and the one who has the term.
+    pub fn is_leaders(&self, lot: &BlsSignature, have_blocks: impl Fn(Round) -> bool) -> bool {
+        let is_by = |id| lot.is_by([&self.pool.member(id).voting], &self.lot_digest());
+        is_by(self.leader(have_blocks)) || is_by(self.drawn_leader())
     }
 
     /// Up to `count` different members who turn this round's votes into certificates. Those not known to be present

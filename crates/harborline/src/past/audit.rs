@@ -1,5 +1,6 @@
 //! Runs old blocks again, to see that the seats decided each as the rules say.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -7,9 +8,10 @@ use anyhow::{Context, Result, ensure};
 use client::Client;
 use futures::{StreamExt, TryStreamExt, stream};
 use proofs::body::Body;
+use proofs::committee::TERM_SPAN;
 use proofs::pool::Pool;
 use proofs::transaction::SignedTransaction;
-use proofs::{CertifiedHeader, Epoch, Genesis, Height};
+use proofs::{CertifiedHeader, Epoch, Genesis, Height, Round};
 use protocol::ledger::State;
 use tokio::task::spawn_blocking;
 
@@ -57,19 +59,21 @@ pub async fn run(args: &Args) -> Result<()> {
         .transpose()?
         .map(|genesis| Arc::new(State::genesis(&genesis)));
 
-    let (mut last, mut transactions) = (None, 0);
+    let (mut last, mut transactions, mut rounds) = (None, 0, rounds_before(&client, from).await?);
     let mut blocks =
         stream::iter(from.through(to)).map(|height| check(&client, height)).buffered(BLOCKS_AT_ONCE);
     while let Some(Checked { header, pool, body }) = blocks.try_next().await? {
         let failed = || format!("the audit FAILED at block {}", header.height);
         let follows = last.replace(header.id()).is_none_or(|last| last == header.leaf().parent());
         ensure!(follows, "{}: it does not follow the block before", failed());
+        let has_block = |round| rounds.contains(&(header.epoch, round));
+        let is_leaders = pool.committee(header.round).is_leaders(&header.lot, has_block);
+        ensure!(is_leaders, "{}: its lot is not its leader's", failed());
+        rounds.retain(|(epoch, round)| {
+            *epoch == header.epoch && *round >= header.round.minus(TERM_SPAN as u32)
+        });
+        rounds.insert((header.epoch, header.round));
         if let Some(state) = &mut state {
-            // The blocks before it leave only two who could have led.
-            let committee = pool.committee(header.round);
-            let is_by = |id| header.lot.is_by([&pool.member(id).voting], &committee.lot_digest());
-            let is_leaders = is_by(state.leader(&committee)) || is_by(committee.drawn_leader());
-            ensure!(is_leaders, "{}: its lot is not its leader's", failed());
             *state = state.replay(&pool, &header, &body).with_context(failed)?;
         }
         transactions += body.transactions.len();
@@ -84,6 +88,17 @@ pub async fn run(args: &Args) -> Result<()> {
     };
     say!("The audit passed: blocks {from} to {to}, with {transactions} transactions. {how}.");
     Ok(())
+}
+
+/// The rounds of the blocks before `from`, as far back as they bear on who leads.
+async fn rounds_before(client: &Client, from: Height) -> Result<BTreeSet<(Epoch, Round)>> {
+    let settings = client.genesis().federation().settings;
+    let first = settings.closing(settings.epoch_of(from).previous()).next().max(from.minus(TERM_SPAN as u64));
+    let round = async |height| {
+        let unfetched = || format!("the audit stopped, since header {height} cannot be fetched");
+        client.header(height).await.map(|header| (header.epoch, header.round)).with_context(unfetched)
+    };
+    stream::iter(first.through(from.previous())).map(round).buffered(BLOCKS_AT_ONCE).try_collect().await
 }
 
 fn whole_genesis(args: &Args, client: &Client) -> Result<Genesis> {
@@ -103,8 +118,7 @@ async fn check(client: &Client, height: Height) -> Result<Checked> {
     let check = move || {
         let federation = pool.federation().id;
         let header = header.sealed().clone().verify(&pool)?;
-        let (committee, transactions) = (pool.committee(header.round), body.transactions.iter());
-        ensure!(committee.is_leaders(&header.lot), "its lot is not its leader's");
+        let transactions = body.transactions.iter();
         let signed = SignedTransaction::verify_all(
             federation,
             transactions.map(|each| each.transaction.clone()).collect(),

@@ -142,11 +142,13 @@ fn one_who_fails_leads_only_when_a_term_begins_and_no_one_leads_for_long() {
 
 /// This is all that `audit --from` asks of a lot. Seats allow a round's drawn leader, and the one who has the term.
 #[test]
-#[should_panic(expected = "so many members' lots pass")]
 fn an_audit_from_a_later_block_allows_no_more_leaders_than_seats_do() {
     let genesis = found(&[(1, 1); 16], settings());
     let committee = genesis.pool().committee(Round(891));
     let lot = |broker: u32| fixtures::voting(&format!("b{broker}.0")).sign(&committee.lot_digest());
-    let passing = (0..16).filter(|broker| committee.is_leaders(&lot(*broker))).count();
-    assert!(passing <= 2, "so many members' lots pass: {passing}");
+    for skipped in [0, 450, 882] {
+        let passes = |broker: &u32| committee.is_leaders(&lot(*broker), |round| round != Round(skipped));
+        let passing = (0..16).filter(passes).count();
+        assert!((1..=2).contains(&passing), "so many members' lots pass: {passing}");
+    }
 }
