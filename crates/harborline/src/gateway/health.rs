@@ -21,6 +21,8 @@ const REMINDER_GAP: Duration = Duration::from_secs(30);
 pub struct Health {
     /// Why nothing can be booked through this peer now. Null while it is healthy.
     error: Option<String>,
+    /// What to do about absent brokers, before they stop the log. Null while over 80% of the stake is present.
+    presence_warning: Option<String>,
     /// When this peer's newest block was proposed, in Unix milliseconds by its leader's clock.
     block_time: u64,
     /// How long after that this peer had its certificate, by this machine's clock.
@@ -93,7 +95,8 @@ pub async fn log_stalls(gateway: Arc<Gateway>) {
     (status = 503, description = "The log is stuck, or this peer has stopped or is revoked", body = Health),
 ))]
 pub async fn health(State(gateway): Shared) -> (StatusCode, Json<Health>) {
-    let error = fault(&status_of(&gateway));
+    let status = status_of(&gateway);
+    let error = fault(&status);
     let code = if error.is_some() { StatusCode::SERVICE_UNAVAILABLE } else { StatusCode::OK };
     let peer::Status { node, still_for, .. } = gateway.peer.status();
     let shards = gateway.peer.shards().into_iter().map(|(shard, progress)| {
@@ -106,6 +109,7 @@ pub async fn health(State(gateway): Shared) -> (StatusCode, Json<Health>) {
     });
     let health = Health {
         error,
+        presence_warning: status.presence_warning,
         block_time: node.tip.time.0,
         certified_after_ms: crate::now().since(node.tip.time).saturating_sub(still_for).as_millis() as u64,
         present: node.enrolled.is_some_and(|own| own.entry.presence.is_present()),

@@ -32,6 +32,8 @@ fn a_peer_that_slept_until_it_was_absent_and_then_moved_is_needed_for_a_quorum_a
         ann.put(json!({"@b0/clock/tick": "tock"}));
         federation.run("status").out.contains("Warning: only 75% of the stake is present").then_some(())
     });
+    let health = ann.get("/v1/health");
+    assert!(health["presence_warning"].as_str().is_some_and(|it| it.contains("resolution")), "{health}");
     signal(dan.pid, Signal::CONT);
     has(&dan.read(SLOT, &booked), json!({"value": "load L1"}));
     busy_until("p3\tpresent");
