@@ -51,19 +51,5 @@ The cost is that a verifier which has lost half of its contacts and two-thirds o
 its operator names new contacts. By reading, these fail: a second voter or an invitation does not displace a witness; a recovery and a broker's removal go through
 `revoke`; a clock that is a day fast only gives contacts their say; no honest tip extends a forged landmark, whatever its height.
 
-**What is left.** No rule can tell a verifier of a change that came after its own header, unless someone honest reaches it. So the
-retired disks of a quorum of its last pool can still forge a branch for it, as they count as faulty seats of that pool. If it is new or
-has slept for a day, and that pool is silent, it rests on its contacts or on half of the witnesses. `verify` has no one to ask, and rests
-on the witnesses: `a_receipt_that_only_the_witnesses_of_most_of_the_stake_vouch_for_is_refused` is expected to fail. To close that, a
-receipt would need a roster for every epoch since genesis. [threats.md](../docs/threats.md) says so.
-
-Two more tests are expected to fail, and this is what was weighed for each.
-
-- `a_newcomer_whose_pool_is_silent_does_not_leap_on_the_word_of_its_contacts`. A silent pool looks the same whether it is slow or gone. Never to
-  go by contacts closes this, but then a newcomer with only genesis reads the whole archive once the founders have left, and no longer joins from logarithmic proofs.
-- `the_disks_of_a_pool_that_has_been_retired_cannot_forge_a_branch_for_one_who_knows_no_later_pool`. Those disks can make, byte for byte, the log that
-  their peers would have made had they never been retired, and the verifier must accept that one. So the cure cannot be in the verifier: the keys must be gone from the disks. A peer
-  could erase its own after its last seat, but it only ever *seems* revoked, on others' word, and a disk that was switched off or copied first is out of reach.
-  Voting keys that change each epoch and forget their past would cover the epochs before a copy was made, and need another kind of signature.
-
-For receipts, votes from the pool that the landmark names add nothing, since a forged landmark names the forgers. Votes from the first pool cannot be had once it has gone.
+**What was left,** and has been changed since: [a leap on the word of contacts, or of 67 seats](leap-on-silence.md), whose tests were replaced with that rule;
+[the disks of retired peers](retired-keys.md); [receipts that rest on a landmark](receipt-on-a-landmark.md); and [a witness that is dead](absent-witness.md).

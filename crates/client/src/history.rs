@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use proofs::body::Body;
-use proofs::codec::List;
+use proofs::codec::{List, encoded_len};
+use proofs::landmark::Route;
 use proofs::log::{ConsistencyProof, InclusionProof, Subtree};
 use proofs::provenance::{Provenance, ReceiptFile};
 use proofs::read::ProvenHistory;
 use proofs::row::Row;
 use proofs::transaction::TransactionId;
-use proofs::{CertifiedHeader, Epoch, Hash, Height, Key, Time};
+use proofs::{CertifiedHeader, Epoch, Hash, Height, Key, Leaf, Time};
 use protocol::keeper::{self, At};
 use protocol::message::{Answer, Cannot, Question};
 use tokio::time::Instant;
@@ -22,6 +23,10 @@ use crate::remote::Remote;
 use crate::{Client, Error, Trouble};
 
 const BLOCKS_AT_ONCE: usize = 4;
+/// The most that is spent on showing every epoch since genesis. Each may have to be fetched from the archive.
+const EPOCHS_MAX: usize = 256;
+const ROSTERS_BYTES_MAX: usize = 4 << 20;
+const EPOCHS_TIME_MAX: Duration = Duration::from_secs(10);
 /// A federation may have no landmark, and no one can prove that.
 const LANDMARK_TIME_MAX: Duration = Duration::from_secs(3);
 
@@ -69,28 +74,43 @@ impl Client {
         Ok(Some(ReceiptFile { provenance: self.provenance(&header).await?, body, index: row.position.index }))
     }
 
-    /// What shows that `block` is saved, to one who has only the genesis file.
+    /// What shows that `block` is saved, to one who has only the genesis file. That is the votes of every epoch up to
+    /// its own. Where those are too many or cannot be had, it begins at a landmark, and so does not prove it alone.
     pub async fn provenance(&self, block: &CertifiedHeader) -> Result<Provenance, Error> {
-        let (core, first) = (&self.core, CertifiedHeader::genesis(self.genesis()));
-        let (settings, deadline, first) = (core.settings(), core.deadline(), &first);
+        let first = CertifiedHeader::genesis(self.genesis());
+        let epochs_max = EPOCHS_MAX.min(ROSTERS_BYTES_MAX / encoded_len(self.genesis().pool().roster()));
+        let deadline = self.core.deadline().min(Instant::now() + EPOCHS_TIME_MAX);
+        // A recovery's genesis vouches for every block before it.
+        if block.height < first.height {
+            return self.provenance_from((first, None), block, self.core.deadline()).await;
+        }
+        if block.epoch.0 as usize <= epochs_max
+            && let Ok(whole) = self.provenance_from((first.clone(), None), block, deadline).await
+        {
+            return Ok(whole);
+        }
+        let (core, deadline, first) = (&self.core, self.core.deadline(), &first);
         let ask = |from: Arc<Remote>| async move {
             let answer = core.ask(&from, Question::Landmark { from: first.height }).await?.answer;
             let Answer::Landmark { route, .. } = answer else { return Err(Trouble::OFF_THE_POINT) };
             let found = route.ok_or(Trouble::Cannot(Cannot::NotHeld))?;
             Ok((found.0.verify(self.genesis(), first, found.1.clone())?, Some(found)))
         };
-        let found = match block.height < first.height {
-            // A recovery's genesis vouches for every block before it.
-            true => None,
-            false => core
-                .ask_members(Pace::Prompt, deadline.min(Instant::now() + LANDMARK_TIME_MAX), ask)
-                .await
-                .ok(),
-        };
-        let ((mut last, landmark), mut epochs) = (found.unwrap_or((first.clone(), None)), Vec::new());
+        let found =
+            core.ask_members(Pace::Prompt, deadline.min(Instant::now() + LANDMARK_TIME_MAX), ask).await;
+        self.provenance_from(found.unwrap_or((first.clone(), None)), block, deadline).await
+    }
+
+    async fn provenance_from(
+        &self,
+        (mut last, landmark): (CertifiedHeader, Option<Box<(Route, Leaf)>>),
+        block: &CertifiedHeader,
+        deadline: Instant,
+    ) -> Result<Provenance, Error> {
+        let (core, mut epochs) = (&self.core, Vec::new());
         while last.height < block.height {
             let epoch: Epoch = last.epoch.next();
-            last = core.header(block.height.min(settings.closing(epoch)), deadline).await?;
+            last = core.header(block.height.min(core.settings().closing(epoch)), deadline).await?;
             epochs.push((core.pool(epoch, deadline).await?.roster().clone(), last.sealed().clone()));
         }
 

@@ -87,12 +87,9 @@ impl Core {
     }
 
     async fn is_seconded(&self, landmark: &CertifiedHeader, tip: &CertifiedHeader) -> bool {
-        let motion = || Seconding::of(landmark.id(), self.settings());
-        let by_own = motion().by_contacts(self.config.own_peer.as_slice());
-        let pool = |epoch| self.trust.read().pool(epoch).cloned();
-        let by_others =
-            motion().by_pool_or_contacts((tip, self.transport.time()), pool, &self.config.contacts);
-        self.carries(by_own, landmark.height).await || self.carries(by_others, landmark.height).await
+        let by_own = Seconding::by_own_peer(landmark.id(), self.config.own_peer.as_ref());
+        let by_pool = Seconding::by_pool(landmark.id(), tip, |epoch| self.trust.read().pool(epoch).cloned());
+        self.carries(by_own, landmark.height).await || self.carries(by_pool, landmark.height).await
     }
 
     async fn carries(&self, mut seconding: Seconding, landmark: Height) -> bool {
@@ -105,11 +102,7 @@ impl Core {
         while !seconding.is_settled()
             && let Some((peer, reply)) = next_by(&mut asked, deadline).await
         {
-            match reply {
-                Ok(reply) => seconding.hear(peer, reply.advance.as_deref()),
-                Err(Trouble::Cannot(_)) => seconding.hear(peer, None),
-                Err(_) => seconding.miss(peer),
-            }
+            seconding.hear(peer, reply.ok().and_then(|reply| reply.advance).as_deref());
         }
         seconding.is_carried()
     }

@@ -121,6 +121,18 @@ impl Home {
         write_toml(&self.0.join("settings.toml"), settings)
     }
 
+    /// Replaces its keys by new ones that nothing has ever known, and writes over the old file.
+    pub fn erase_keys(&self) -> Result<()> {
+        let (path, old) = (self.0.join("secrets.toml"), self.secrets()?);
+        let mut file = OpenOptions::new().write(true).open(&path)?;
+        write_toml(
+            &path,
+            &Secrets { identity: rand::random(), voting: rand::random(), sealing: None, ..old },
+        )?;
+        file.write_all(&vec![0; file.metadata()?.len() as usize])?;
+        Ok(file.sync_all()?)
+    }
+
     pub fn set_genesis(&self, genesis: &[u8]) -> Result<()> {
         write_private(&self.0.join("genesis"), genesis)
     }

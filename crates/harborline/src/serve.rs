@@ -21,6 +21,7 @@ use crate::gateway::https::{Certificate, Https};
 use crate::gateway::tokens::Tokens;
 use crate::gateway::webhooks::Webhooks;
 use crate::home::{self, Home, Secrets, Settings};
+use crate::roll::erase;
 use crate::signals::Signals;
 
 /// A log that is longer than this when the peer starts is set aside, in place of the one before it.
@@ -144,13 +145,24 @@ async fn serve(
         reader: Some(secret.clone()),
         ..client::Config::new(genesis.clone())
     };
+    let unstored = client::Config { header_file: None, ..config.clone() };
+    let spent = erase::until_spent(home, &peer, secret.peer_key(), unstored);
     let gateway =
         Gateway::new(peer.clone(), settings, secret, (tokens, webhooks), config, secrets.for_freight());
     tokio::spawn(gateway.serve(http, office));
     if args.progress {
         tokio::spawn(show_progress(peer.clone(), settings.gateway_url()));
     }
-    let trouble = signals.until_stopped(peer.stopped()).await;
+    let trouble = tokio::select! {
+        trouble = signals.until_stopped(peer.stopped()) => trouble,
+        () = spent => {
+            peer.stop().await;
+            home.erase_keys().context("this peer is retired, and cannot erase its keys: delete its secrets.toml")?;
+            tracing::info!("retired, and erased its keys");
+            say!("this peer is retired, and has handed on all that it held. It has erased its keys");
+            return Ok(());
+        }
+    };
     if trouble.is_none() {
         peer.leave().await;
     }

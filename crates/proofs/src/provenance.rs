@@ -11,13 +11,21 @@ use crate::row::Row;
 use crate::transaction::TransactionId;
 use crate::{BadProof, CertifiedHeader, Epoch, Genesis, Height, Leaf, SealedHeader};
 
-/// A claim that a block is saved: a landmark, each epoch from there on, and the block's place under the last of them.
+/// A claim that a block is saved: each epoch from genesis or from a landmark, and the block's place under the last of them.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Provenance {
     pub landmark: Option<Box<(Route, Leaf)>>,
     pub epochs: List<(Roster, SealedHeader), 4096>,
     pub leaf: Leaf,
     pub tie: ConsistencyProof,
+}
+
+/// What a verifier makes of a landmark. A few machines can sign one, and a file cannot show that it was seconded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Witnesses {
+    Doubted,
+    /// For one who goes on to look for the block in the log, or who has chosen to rest on those machines.
+    Believed,
 }
 
 /// A block, and whose word it is that it was saved.
@@ -48,7 +56,11 @@ pub struct Committed {
 }
 
 impl Provenance {
-    pub fn verify(self, genesis: &Genesis) -> Result<Vouched, BadProof> {
+    pub fn verify(self, genesis: &Genesis, witnesses: Witnesses) -> Result<Vouched, BadProof> {
+        BadProof::unless(
+            self.landmark.is_none() || witnesses == Witnesses::Believed,
+            "it rests on a landmark, which a few machines can sign",
+        )?;
         let (federation, mut trusted) = (genesis.federation(), CertifiedHeader::genesis(genesis));
         let landmark = self.landmark.map(|found| found.0.verify(genesis, &trusted, found.1)).transpose()?;
         trusted = landmark.clone().unwrap_or(trusted);
@@ -76,10 +88,10 @@ impl ReceiptFile {
         codec::encode(&(Self::MAGIC, self))
     }
 
-    pub fn verify(file: &[u8], genesis: &Genesis) -> Result<Committed, BadProof> {
+    pub fn verify(file: &[u8], genesis: &Genesis, witnesses: Witnesses) -> Result<Committed, BadProof> {
         let claim = file.strip_prefix(Self::MAGIC).and_then(|rest| codec::decode::<Self>(rest).ok());
         let Self { provenance, body, index } = claim.ok_or(BadProof("it is damaged, or is not a receipt"))?;
-        let block = provenance.verify(genesis)?;
+        let block = provenance.verify(genesis, witnesses)?;
         BadProof::unless(
             body.code().coding() == block.header.body,
             "those are not that block's transactions",

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use client::{Attempt, Booked, Booking, Broker, Client, Done, Ending, Error, Fate, Outcome, Ticket, Won};
 use futures::future::{join, join_all, select};
+use proofs::provenance::Witnesses;
 use proofs::read::Watched;
 use proofs::row::Row;
 use proofs::{BrokerId, CertifiedHeader, Folder, Height, Key, SecretKey, Value};
@@ -153,7 +154,8 @@ impl Office {
             Ok::<_, Box<dyn std::error::Error>>(())
         };
         let provenance = client::export::read(&file[..], keep).expect("an export can be read");
-        let header = provenance.verify(self.client.genesis()).expect("an export verifies").header;
+        let header =
+            provenance.verify(self.client.genesis(), Witnesses::Believed).expect("an export verifies").header;
         self.check_header(&header, floor);
         rows.sort_by(|a, b| a.key.cmp(&b.key));
         let is_true =

@@ -376,16 +376,25 @@ fn three_peers_of_sixteen_cannot_lead_an_empty_disk_to_a_forged_log_though_one_i
     });
 }
 
-#[test]
-fn one_contact_of_three_cannot_lead_an_empty_disk_to_a_forged_log_while_the_honest_are_slow() {
+fn an_empty_disk_keeps_to_the_true_log_while_the_honest_are_slow(contacts: [Place; 3]) {
     a_peer_keeps_to_the_true_log(|World { hosts, outside, .. }| {
         hosts[VICTIM].disks = Disks::default();
         outside.oracle.damage(VICTIM, false);
         let contact = |peer: Place| Contact { key: hosts[peer].key, address: text(format!("p{peer}:1")) };
-        hosts[VICTIM].options.contacts = [0, 4, 5].map(contact).into();
+        hosts[VICTIM].options.contacts = contacts.map(contact).into();
         let honest = hosts.iter_mut().filter(|host| !host.is_faulty && host.peer != VICTIM);
         honest.for_each(|host| host.paused_until = outside.now + 5000);
     });
+}
+
+#[test]
+fn one_contact_of_three_cannot_lead_an_empty_disk_to_a_forged_log_while_the_honest_are_slow() {
+    an_empty_disk_keeps_to_the_true_log_while_the_honest_are_slow([0, 4, 5]);
+}
+
+#[test]
+fn all_of_its_contacts_cannot_lead_an_empty_disk_to_a_forged_log_while_the_honest_are_slow() {
+    an_empty_disk_keeps_to_the_true_log_while_the_honest_are_slow(THREE_PEERS);
 }
 
 /// That is more lying than any promise allows for, and the peer must still not go back on what it has seen saved.

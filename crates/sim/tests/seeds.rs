@@ -591,7 +591,8 @@ fn a_revoked_peer_that_alone_has_enough_of_a_snapshot_hands_it_on() {
 fn a_vault_that_has_lost_some_epochs_keeps_the_others_and_takes_new_ones() {
     let mut plan = Plan { ordeal: Some(Ordeal::LostEpochs), ..equals(1, 10, &[Lie::Garbled]) }.with_churn();
     (plan.settings.shards, plan.settings.epoch_blocks) = (proofs::Shards::new(1).unwrap(), 4);
-    pass(plan);
+    // No one can walk through a lost epoch, and the founders who could second a leap have gone.
+    pass(Plan { has_own_peers: true, ..plan });
 }
 
 #[test]
@@ -634,7 +635,8 @@ fn an_archive_of_500_epochs_is_handed_on_amid_faults_while_new_ones_become_safe(
     let mut plan =
         Plan { faults, churn_from: 1000, latency_ms: 60, rest_ms: 1000, ..equals(1, 4, &[Lie::Garbled]) };
     (plan.settings.shards, plan.settings.epoch_blocks) = (proofs::Shards::new(1).unwrap(), 2);
-    let report = pass(plan.with_churn());
+    // Each order is given by a new client, which could not walk so many epochs within its patience.
+    let report = pass(Plan { has_own_peers: true, ..plan.with_churn() });
     assert!(report.count("most epochs that were not safe") < 30, "{report:?}");
 }
 

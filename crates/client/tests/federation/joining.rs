@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use harborline_client::Config;
 use proofs::codec::List;
+use proofs::provenance::Witnesses;
 use proofs::{Contact, Height, PeerKey, codec};
 use protocol::Message;
 use protocol::message::{Answer, Cannot, Question};
@@ -57,6 +58,34 @@ async fn newcomers_and_sleepers_skip_the_epochs_before_a_landmark() {
         vec![message]
     });
     assert_eq!(get(napper.client(), "dock/a/1").await.as_deref(), Some("late"));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "rosters")]
+async fn a_newcomer_with_only_genesis_skips_epochs_though_half_of_the_first_pool_is_silent() {
+    let federation = Federation::with_epochs_of(12).await;
+    federation.reach(Height(8 * 12)).await;
+    let (newcomer, wire) = federation.client();
+    let rosters = Arc::new(AtomicU32::new(0));
+    let counted = rosters.clone();
+    wire.tamper(move |peer, message| {
+        let is_heard = peer >= 2;
+        let is_roster = matches!(message, Message::Answer { answer: Answer::Roster(_), .. });
+        counted.fetch_add(u32::from(is_heard && is_roster), Relaxed);
+        Vec::from_iter(is_heard.then_some(message))
+    });
+    newcomer.latest().await.unwrap();
+    assert!(rosters.load(Relaxed) <= 3, "it fetched {rosters:?} rosters");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it rests on a landmark")]
+async fn a_receipt_verifies_with_no_network_however_late_its_block() {
+    let federation = Federation::with_epochs_of(2).await;
+    federation.reach(Height(2 * 258)).await;
+    let (client, _) = federation.client();
+    let provenance = client.provenance(&client.latest().await.unwrap()).await.unwrap();
+    provenance.verify(&federation.genesis, Witnesses::Doubted).unwrap();
 }
 
 /// Otherwise a liar could silence those who would object to its landmark.

@@ -4,9 +4,9 @@ pub mod audit;
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
-use proofs::provenance::{ReceiptFile, Vouched};
-use proofs::{Genesis, Time};
+use anyhow::{Context, Result, ensure};
+use proofs::provenance::{ReceiptFile, Vouched, Witnesses};
+use proofs::{CertifiedHeader, Genesis, Height, Time};
 
 use crate::bulk::snapshot;
 use crate::gateway::shapes::Content;
@@ -14,13 +14,19 @@ use crate::{home, roll};
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
-    /// Check a receipt or a snapshot, with no network
+    /// Check a receipt or a snapshot. That needs no network, unless it rests on a landmark
     #[command(after_help = "Example:\n  harborline verify 0800.receipt --genesis .harborline/genesis")]
     Verify {
         file: PathBuf,
         /// The federation's genesis file. Use your own copy, not one that came with the receipt
         #[arg(long, value_name = "FILE", env = "HARBORLINE_GENESIS", default_value = ".harborline/genesis")]
         genesis: PathBuf,
+        /// A folder from which the log can be asked about a file that rests on a landmark [default: the genesis file's]
+        #[arg(long)]
+        dir: Option<PathBuf>,
+        /// Ask no one, and believe such a file. One machine each of brokers with over half of the stake can forge it
+        #[arg(long, conflicts_with = "dir")]
+        trust_witnesses: bool,
     },
     /// Write every row, as of one block, to a file that `verify` checks and `--import` takes
     #[command(after_help = "Example:\n  harborline export rows.snapshot")]
@@ -35,13 +41,10 @@ pub enum Command {
 
 pub async fn run(command: Command) -> Result<()> {
     match command {
-        Command::Verify { file, genesis } => {
-            let genesis = home::read_front_of(&genesis)?;
-            let verified = if snapshot::is_one(&file) {
-                verify_snapshot(&file, &genesis)
-            } else {
-                verify_receipt(&file, &genesis)
-            };
+        Command::Verify { file, genesis: path, dir, trust_witnesses } => {
+            let genesis = home::read_front_of(&path)?;
+            let dir = dir.unwrap_or(std::path::absolute(path)?.with_file_name(""));
+            let verified = verify(&file, &genesis, (!trust_witnesses).then_some(&dir)).await;
             verified.with_context(|| {
                 format!("{} proves nothing about federation {}", file.display(), genesis.id())
             })
@@ -49,7 +52,7 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Export { file, dir } => {
             let (client, _) = roll::connect(&dir)?;
             snapshot::export(&client, &file).await?;
-            verify_snapshot(&file, client.genesis())
+            verify(&file, client.genesis(), Some(&dir)).await
         }
         Command::Audit(args) => audit::run(&args).await,
     }
@@ -61,43 +64,69 @@ pub fn date(time: Time) -> String {
     humantime::format_rfc3339_millis(std::time::UNIX_EPOCH + time).to_string()
 }
 
-fn verify_receipt(file: &Path, genesis: &Genesis) -> Result<()> {
-    let committed = ReceiptFile::verify(&home::read(file)?, genesis)?;
+/// A file that rests on a landmark must be of a block that the log has, unless there is no `dir` to ask that from.
+async fn verify(file: &Path, genesis: &Genesis, dir: Option<&Path>) -> Result<()> {
+    let read = if snapshot::is_one(file) { read_snapshot } else { read_receipt };
+    let (block, words) = read(file, genesis)?;
+    let grounds = match dir.filter(|_| block.landmark.is_some()) {
+        Some(dir) => {
+            let logged = header_in_the_log(dir, genesis, block.header.height).await.context(
+                "it rests on a landmark, which a few machines can sign, and the log could not be asked about it. Name \
+                 a peer's folder with --dir, or rest on those machines with --trust-witnesses",
+            )?;
+            ensure!(
+                logged.id() == block.header.id(),
+                "it is forged: the log has another block at that height"
+            );
+            "This rests on the log, which was asked just now.".into()
+        }
+        None => whose_word(&block),
+    };
+    say!("Verified. {words}\n{grounds}");
+    Ok(())
+}
+
+async fn header_in_the_log(dir: &Path, genesis: &Genesis, height: Height) -> Result<CertifiedHeader> {
+    let (client, _) = roll::connect(dir)?;
+    let is_its_own = client.genesis().id_at(height) == genesis.id_at(height);
+    ensure!(is_its_own, "{} is of another federation", dir.display());
+    Ok(client.header(height).await?)
+}
+
+fn read_receipt(file: &Path, genesis: &Genesis) -> Result<(Vouched, String)> {
+    let committed = ReceiptFile::verify(&home::read(file)?, genesis, Witnesses::Believed)?;
     let (header, broker) = (&committed.block.header, committed.writes[0].writer.broker);
     let broker = genesis
         .registry()
         .broker(broker)
         .map_or(format!("number {broker}"), |broker| broker.name.to_string());
-    say!(
-        "Verified. At height {}, on {}, broker {broker} saved transaction {}:",
+    let mut words = format!(
+        "At height {}, on {}, broker {broker} saved transaction {}:",
         header.height,
         date(header.time),
         committed.id
     );
     for row in &committed.writes {
-        match &row.value {
-            Some(value) => say!("  {} = {}", row.key, Content::from(value)),
-            None => say!("  {} was deleted", row.key),
-        }
+        words += &match &row.value {
+            Some(value) => format!("\n  {} = {}", row.key, Content::from(value)),
+            None => format!("\n  {} was deleted", row.key),
+        };
     }
-    say!(
-        "{}\nIt may have been changed since, which `harborline history` would show.",
-        whose_word(&committed.block)
-    );
-    Ok(())
+    Ok((committed.block, words + "\nIt may have been changed since, which `harborline history` would show."))
 }
 
-fn verify_snapshot(file: &Path, genesis: &Genesis) -> Result<()> {
+fn read_snapshot(file: &Path, genesis: &Genesis) -> Result<(Vouched, String)> {
     let mut keys = 0u64;
     let count = |_| {
         keys += 1;
         Ok(())
     };
-    let block = snapshot::read(file, count)?.verify(genesis)?;
+    let block = snapshot::read(file, count)?.verify(genesis, Witnesses::Believed)?;
     let (height, date) = (block.header.height, date(block.header.time));
-    say!("Verified. {} has all {keys} keys that had a value at height {height}, on {date}.", file.display());
-    say!("{}", whose_word(&block));
-    Ok(())
+    Ok((
+        block,
+        format!("{} has all {keys} keys that had a value at height {height}, on {date}.", file.display()),
+    ))
 }
 
 fn whose_word(block: &Vouched) -> String {

@@ -54,6 +54,10 @@ pub struct Apply {
     /// Any peer that is running, as KEY@HOST:PORT
     #[arg(long)]
     contact: Contact,
+    /// Take that peer's word for where the log has got to, as an invitation's is taken. Give this only for a peer of your
+    /// own. Without it, a new peer checks every epoch since the founding, once a third of the founders have left
+    #[arg(long)]
+    trust_contact: bool,
     #[command(flatten)]
     new: Newcomer,
 }
@@ -176,11 +180,24 @@ pub async fn apply(mut args: Apply) -> Result<()> {
     }
     let client = Client::connect(client::Config {
         contacts: contacts.clone(),
+        own_peer: args.trust_contact.then(|| contacts[0].clone()),
         ..client::Config::new(genesis.clone())
     })?;
     let settings = args.new.settings(super::broker_named(&client, &args.broker).await?, &contacts)?;
     if !home.exists() {
         create(&home, &genesis, &settings, None)?;
+    }
+    if args.trust_contact {
+        ensure!(
+            home::read_front(home.dir())?.id() == genesis.id(),
+            "{} is a peer of another federation: choose another --dir",
+            home.dir().display()
+        );
+        let settings = genesis.federation().settings;
+        let opening = settings.closing(client.latest().await?.epoch.previous());
+        if opening > settings.origin {
+            home.set_pin(&client.header(opening).await?)?;
+        }
     }
     say!("{}", code::write(&card(&home, true)?));
     Ok(())

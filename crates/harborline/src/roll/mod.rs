@@ -4,6 +4,7 @@
 //! no peer is ever given that.
 
 pub mod code;
+pub mod erase;
 mod grant;
 pub mod join;
 mod passphrase;

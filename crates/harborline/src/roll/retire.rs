@@ -19,7 +19,7 @@ const VAULTS_AT_ONCE: usize = 16;
 const PATIENCE: Duration = Duration::from_secs(2);
 
 /// How many of `shards` have a vault that passes `test`.
-async fn count_vaults(
+pub(super) async fn count_vaults(
     client: &Client,
     shards: impl Iterator<Item = Shard>,
     test: impl Fn(&Vault) -> bool,
@@ -95,6 +95,10 @@ pub async fn check_may_stop(home: &Home) -> Result<()> {
         count == 0,
         "nothing changed: this peer is revoked, and {count} of the archive's vaults still need its pieces. Leave it \
          running and try again later, or stop it with --force"
+    );
+    warn!(
+        "this peer is revoked, and its folder still has its keys, which could help to forge the past. Delete its \
+         secrets.toml, or start it again and leave it until it erases them and stops by itself"
     );
     Ok(())
 }

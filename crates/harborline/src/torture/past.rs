@@ -7,7 +7,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use client::Client;
 use load::history::Record;
-use proofs::provenance::ReceiptFile;
+use proofs::provenance::{ReceiptFile, Witnesses};
 use proofs::row::{Past, Row};
 use proofs::{Height, Key};
 
@@ -41,7 +41,9 @@ pub async fn check_history(client: &Client, watch: &Followed, first: Height) -> 
     for (change, height) in &sample {
         let wrong = || format!("the receipt for {change:?} does not show it");
         let receipt = client.receipt(&key, *height).await?.with_context(wrong)?;
-        let shown = ReceiptFile::verify(&receipt.to_file(), client.genesis()).with_context(wrong)?.writes;
+        let shown = ReceiptFile::verify(&receipt.to_file(), client.genesis(), Witnesses::Believed)
+            .with_context(wrong)?
+            .writes;
         ensure!(shown.iter().any(|row| row.key == key && value(row) == change.value), wrong());
     }
     Ok(sample.len())
@@ -64,7 +66,7 @@ pub async fn check_export(client: &Client, file: &Path, read_back: &[Record], im
         );
         Ok(())
     };
-    snapshot::read(file, compare)?.verify(client.genesis())?;
+    snapshot::read(file, compare)?.verify(client.genesis(), Witnesses::Believed)?;
     expected.retain(|_, read| read.is_some());
     ensure!(expected.is_empty(), "the export lacks {:?}", expected.keys().next());
     ensure!(unwritten == imported, "the export has {unwritten} of the first rows");

@@ -1,8 +1,14 @@
 //! History, receipts and rows in bulk, and what is left of them when peers are destroyed.
 
 use std::fs;
+use std::path::Path;
+use std::process::Command;
 use std::time::{Duration, Instant};
 
+use proofs::bls::VotingSecret;
+use proofs::codec::{decode, encode};
+use proofs::provenance::{Provenance, ReceiptFile};
+use proofs::{Genesis, landmark};
 use serde_json::{Value, json};
 
 use crate::harness::{Federation, Peer, Running, SLOT, eventually, has};
@@ -69,6 +75,53 @@ fn the_past_can_be_shown_proved_and_carried_to_another_federation() {
 }
 
 #[test]
+fn a_receipt_that_rests_on_a_landmark_passes_only_if_the_log_has_its_block() {
+    let mut federation = Federation::start("--peers 1 --epoch-blocks 4 --shards 1");
+    // The same keys make two logs, so each has landmarks that the other's witness would have signed.
+    federation.stop(rustix::process::Signal::TERM);
+    let copy = tempfile::tempdir().unwrap();
+    let copy_over = |from: &Path, to: &Path| {
+        crate::harness::run(Command::new("cp").arg("-a").arg(from.join(".")).arg(to)).says(0, "")
+    };
+    copy_over(&federation.path(""), copy.path());
+    let book = |federation: &mut Federation, load: &str| {
+        federation.resume();
+        let (peer, genesis) = (&federation.peers[0], fs::read(federation.path("genesis")).unwrap());
+        let height = peer.book(SLOT, load)["height"].as_u64().unwrap();
+        while peer.put(json!({"@b0/busy/key": "work"}))["height"].as_u64() < Some(height + 20) {}
+        federation.out(&format!("receipt {SLOT} whole"));
+        rest_on_a_landmark(&fs::read(federation.path("whole")).unwrap(), &genesis, peer.secret("voting"))
+    };
+    let forged = book(&mut federation, "load L2");
+    federation.stop(rustix::process::Signal::TERM);
+    fs::remove_dir_all(federation.path("p0")).unwrap();
+    fs::remove_file(federation.path("whole")).unwrap();
+    copy_over(copy.path(), &federation.path(""));
+    let real = book(&mut federation, "load L1");
+    fs::write(federation.path("forged"), forged).unwrap();
+    fs::write(federation.path("real"), real).unwrap();
+
+    federation.run("verify real --genesis genesis").says(0, "rests on the log");
+    federation.run("verify forged --genesis genesis").says(1, "it is forged");
+    federation.run("verify forged --genesis genesis --dir nowhere").says(1, "could not be asked");
+    federation.run("verify forged --genesis genesis --trust-witnesses").says(0, "landmark");
+}
+
+/// The same receipt, with no votes. The only broker's witness signs its very block as a landmark.
+fn rest_on_a_landmark(receipt: &[u8], genesis: &[u8], witness: [u8; 32]) -> Vec<u8> {
+    let mut receipt: ReceiptFile = decode(&receipt[ReceiptFile::MAGIC.len()..]).unwrap();
+    let Provenance { leaf, tie, .. } = receipt.provenance;
+    let (block, brokers) = (leaf.id(), leaf.header.brokers);
+    let digest = landmark::digest(Genesis::from_file(genesis).unwrap().id(), block, brokers);
+    let (no_drift, hops, signers) = (0u16, 1u8, (1u16, 1u8));
+    let signature = VotingSecret::from_seed(witness).sign(&digest);
+    let route = decode(&encode(&(no_drift, hops, no_drift, block, brokers, signers, signature))).unwrap();
+    let landmark = Some(Box::new((route, leaf.clone())));
+    receipt.provenance = Provenance { landmark, epochs: Default::default(), leaf, tie };
+    receipt.to_file()
+}
+
+#[test]
 fn imported_rows_outlive_every_keeper_of_their_shard() {
     let mut rows = tempfile::NamedTempFile::new().unwrap();
     let row = |number| {
@@ -104,7 +157,7 @@ fn imported_rows_outlive_every_keeper_of_their_shard() {
 
 #[test]
 fn an_export_syncs_its_folder_once_the_file_has_its_name() {
-    let strace = || std::process::Command::new("strace");
+    let strace = || Command::new("strace");
     if !strace().arg("true").output().is_ok_and(|ended| ended.status.success()) {
         return eprintln!("skipped: the order of syncs, which needs strace");
     }

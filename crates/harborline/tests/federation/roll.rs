@@ -227,3 +227,63 @@ fn the_log_goes_on_beside_empty_seats_and_revoke_refuses_to_leave_too_many() {
     federation.run("revoke p2 --broker b2").says(1, "--force");
     federation.out("revoke p2 --broker b2 --force");
 }
+
+/// Whether any file under `dir` has `seed` in it, as it is or in hex.
+fn holds(dir: &std::path::Path, seed: &[u8; 32]) -> bool {
+    let has_seed = |bytes: Vec<u8>| {
+        bytes.windows(32).any(|some| some == seed)
+            || String::from_utf8_lossy(&bytes).contains(&hex::encode(seed))
+    };
+    let mut paths = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
+    paths.any(|path| if path.is_dir() { holds(&path, seed) } else { fs::read(path).is_ok_and(has_seed) })
+}
+
+#[test]
+fn a_retired_peer_erases_its_keys_and_one_that_is_yet_to_be_enrolled_does_not() {
+    let federation = Federation::start("--peers 5 --brokers 4 --epoch-blocks 6 --shards 2");
+    let (asked, retired) = (&federation.peers[1], &federation.peers[4]);
+    let contacts = fs::read_to_string(federation.path("contacts")).unwrap();
+    let contact = contacts.lines().next().unwrap();
+    federation.out(&format!("apply b0 --genesis genesis --contact {contact} --dir bob --name bob"));
+    let waiting = fs::read(federation.path("bob/secrets.toml")).unwrap();
+    let _bob = Running::start(&mut federation.command("peer --dir bob"));
+
+    // It is revoked while it is switched off.
+    let seeds = ["identity", "voting"].map(|name| retired.secret(name));
+    eventually("it has noted its enrolment", || federation.path("p4/enrolled").exists().then_some(()));
+    federation.out("stop --dir p4");
+    federation.out("revoke p4 --broker b0");
+    let (revoked, _retired) = (asked.height(), retired.restart());
+    let is_held = |seed| holds(&federation.path("p4"), seed);
+    assert!(seeds.iter().all(is_held));
+    let (mut height, began) = (revoked, retired.secret("voting"));
+    while retired.secret("voting") == began {
+        assert!(height < revoked + 600, "the retired peer still has its keys");
+        height = asked.put(json!({"@b1/busy/key": "work"}))["height"].as_u64().unwrap();
+    }
+    assert!(asked.height() > revoked + 128 && !seeds.iter().any(is_held));
+    assert_eq!(fs::read(federation.path("bob/secrets.toml")).unwrap(), waiting);
+}
+
+#[test]
+fn a_peer_that_applies_starts_from_the_newest_epoch_only_if_told_to_trust_its_contact() {
+    let federation = Federation::start("--peers 5 --epoch-blocks 4 --shards 2");
+    while federation.peers[0].put(json!({"@b0/busy/key": "work"}))["height"].as_u64() < Some(20) {}
+    let contacts = fs::read_to_string(federation.path("contacts")).unwrap();
+    let apply =
+        format!("apply b0 --genesis genesis --contact {} --dir bob", contacts.lines().next().unwrap());
+    let card = federation.out(&apply);
+    assert!(!federation.path("bob/pin").exists());
+    assert_eq!(federation.out(&format!("{apply} --trust-contact")), card);
+    assert!(federation.path("bob/pin").exists());
+    federation.out(&format!("enrol {card} --broker b0"));
+    let serve = || Running::start(&mut federation.command("peer --progress --dir bob")).line_with("serving");
+    serve();
+
+    // A peer that has slept is given a later pin in the same way.
+    let (pin, asleep) = (fs::read(federation.path("bob/pin")).unwrap(), federation.peers[0].height());
+    while federation.peers[0].put(json!({"@b0/busy/key": "work"}))["height"].as_u64() < Some(asleep + 20) {}
+    federation.out(&format!("{apply} --trust-contact"));
+    assert_ne!(fs::read(federation.path("bob/pin")).unwrap(), pin);
+    serve();
+}

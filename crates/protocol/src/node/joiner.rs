@@ -206,9 +206,7 @@ impl Joiner {
     }
 
     pub fn link_down(&mut self, cx: &mut Context, peer: PeerKey) {
-        if let Some(Journey { stage: Stage::Seconding(seconding, _), .. }) = &mut self.journey {
-            seconding.miss(peer);
-        }
+        self.hear_tip(peer, None);
         self.hear(cx, peer, None, Answer::Cannot(Cannot::Busy));
     }
 
@@ -304,12 +302,9 @@ impl Journey {
     }
 
     fn seek_seconds(&mut self, cx: &mut Context, landmark: CertifiedHeader) {
-        let mut seconding = Seconding::of(landmark.id(), cx.federation().settings).by_pool_or_contacts(
-            (&self.anchor, cx.now.wall),
-            |epoch| cx.chain.pool(epoch).cloned(),
-            &cx.me.options.contacts,
-        );
-        seconding.miss(cx.me.key);
+        let mut seconding =
+            Seconding::by_pool(landmark.id(), &self.anchor, |epoch| cx.chain.pool(epoch).cloned());
+        seconding.hear(cx.me.key, None);
         let ask = Message::Ask { id: SECOND_ASK, known: landmark.height, question: Question::Tip };
         cx.out.send_all(seconding.awaited().map(|peer| peer.key), ask);
         let patience = if seconding.is_settled() { Duration::ZERO } else { seconding::PATIENCE };

@@ -1,7 +1,5 @@
 //! Landmarks, as a newcomer checks them, and the forgeries that it must refuse.
 
-use std::time::Duration;
-
 use fixtures::{Log, card, found, secret, settings, voting};
 use harborline_protocol::message::Advance;
 use harborline_protocol::seconding::Seconding;
@@ -11,7 +9,7 @@ use proofs::genesis::{Founding, Settings};
 use proofs::landmark::{self, Route};
 use proofs::log::ConsistencyProof;
 use proofs::pool::Roster;
-use proofs::provenance::Provenance;
+use proofs::provenance::{Provenance, Witnesses};
 use proofs::registry::{Action, Decree, Order, Refusal, Topic, Voter};
 use proofs::transaction::SignedTransaction;
 use proofs::{
@@ -227,7 +225,6 @@ fn the_key_that_signs_landmarks_is_one_peers_and_is_withdrawn_with_that_peer() {
 struct Verifier<'a> {
     log: &'a Log,
     tip: CertifiedHeader,
-    hours_asleep: u64,
     knows_its_pool: bool,
     /// Those who answer that they are busy.
     busy: &'a str,
@@ -237,25 +234,22 @@ impl<'a> Verifier<'a> {
     fn new(log: &'a mut Log) -> Self {
         to_landmark(log);
         let tip = CertifiedHeader::genesis(&log.genesis);
-        Self { log, tip, hours_asleep: 0, knows_its_pool: true, busy: "" }
+        Self { log, tip, knows_its_pool: true, busy: "" }
     }
 
-    fn asleep_for(&self, hours_asleep: u64) -> Self {
-        Self { tip: self.log.certified(2), hours_asleep, ..self.clone() }
+    fn asleep(&self) -> Self {
+        Self { tip: self.log.certified(2), ..self.clone() }
     }
 
-    /// Each `m` is a member with 50 seats, and each of three `c`s a contact that is no member. The rest are silent.
+    /// Each `m` is a member with 50 seats, and each `c` a contact that is no member. The rest are silent.
     fn leaps(&self, ayes: &str, noes: &str) -> bool {
         let Self { log, tip, .. } = self;
         let contact = |name: &str| match name.strip_prefix('m') {
             Some(broker) => fixtures::peer(broker.parse().unwrap(), 0).contact().unwrap(),
             None => Contact { key: secret(name).peer_key(), address: "contact:1".parse().unwrap() },
         };
-        let mut seconding = Seconding::of(log.tip.id, settings()).by_pool_or_contacts(
-            (tip, tip.time + Duration::from_secs(3600 * self.hours_asleep)),
-            |_| self.knows_its_pool.then(|| log.genesis.pool().clone()),
-            &["c0", "c1", "c2"].map(contact),
-        );
+        let pool = |_| self.knows_its_pool.then(|| log.genesis.pool().clone());
+        let mut seconding = Seconding::by_pool(log.tip.id, tip, pool);
         for (names, height) in [(ayes, Some(PERIOD)), (noes, Some(PERIOD - 1)), (self.busy, None)] {
             let tip = height.map(|height| Advance { header: log.sealed(height), consistency: None });
             names.split_whitespace().for_each(|name| seconding.hear(contact(name).key, tip.as_ref()));
@@ -265,48 +259,28 @@ impl<'a> Verifier<'a> {
 }
 
 #[test]
-fn a_landmark_is_seconded_by_a_third_of_the_seats_and_by_contacts_only_where_those_have_gone() {
+fn a_landmark_is_seconded_only_by_a_quorum_of_the_seats_whatever_the_rest_do() {
     let mut log = Log::default();
     let new = Verifier::new(&mut log);
-    assert!(!new.leaps("m0 m0 stranger", ""));
-    assert!(new.leaps("m0 m1", "m2"));
-    assert!(!new.leaps("m0 m1", "c0"));
-    assert!(new.leaps("m0 m1 m2", "m3 c0"));
-    assert!(new.leaps("c0 c1", "m0 c2"));
-    assert!(!new.leaps("c0", "c1"));
-    assert!(!new.leaps("c0 c1 c2", "m0 m1"));
-    assert!(!new.asleep_for(23).leaps("c0 c1 c2", ""));
-    assert!(new.asleep_for(25).leaps("c0 c1", ""));
-}
-
-#[test]
-fn one_contact_of_three_seconds_nothing_though_all_others_are_silent() {
-    let mut log = Log::default();
-    let new = Verifier::new(&mut log);
-    assert!(!new.leaps("c0", "") && !new.asleep_for(25).leaps("c0", ""));
+    for verifier in [new.asleep(), Verifier { busy: "m2 m3", ..new.clone() }, new.clone()] {
+        for ayes in ["c0", "c0 c1 c2", "m0 m0 m0 stranger", "m0 m1", "m0 m1 c0 c1 c2"] {
+            assert!(["", "m2", "m2 m3", "c0"].iter().all(|noes| !verifier.leaps(ayes, noes)), "{ayes}");
+        }
+        assert!(verifier.leaps("m0 m1 m2", "") && verifier.leaps("m0 m1 m2", "m3 c0"));
+    }
+    assert!(!new.leaps("m0", "m1 m2 m3"));
 }
 
 /// A command starts from its invitation's pin, and a gateway from its header file. Neither has that epoch's roster.
 #[test]
-fn contacts_have_no_say_with_a_verifier_that_could_not_ask_its_own_pool() {
+fn no_one_has_a_say_with_a_verifier_that_could_not_ask_its_own_pool() {
     let mut log = Log::default();
-    let restarted = Verifier { knows_its_pool: false, ..Verifier::new(&mut log).asleep_for(25) };
-    assert!(!restarted.leaps("c0 c1 c2", ""));
-}
-
-/// Any stranger can keep a member busy.
-#[test]
-fn a_pool_that_is_busy_has_not_gone() {
-    let mut log = Log::default();
-    let new = Verifier::new(&mut log);
-    assert!(!Verifier { busy: "m0 m1", ..new.clone() }.leaps("c0 c1 c2", ""));
-    assert!(Verifier { busy: "m0", ..new.clone() }.leaps("c0 c1 c2", ""));
-    assert!(Verifier { busy: "m2 m3", ..new }.leaps("m0 m1", ""));
+    let restarted = Verifier { knows_its_pool: false, ..Verifier::new(&mut log).asleep() };
+    assert!(!restarted.leaps("m0 m1 m2 m3 c0 c1 c2", ""));
 }
 
 /// A pool that is slow looks like one that has gone.
 #[test]
-#[should_panic(expected = "no seat has vouched for it")]
 fn a_newcomer_whose_pool_is_silent_does_not_leap_on_the_word_of_its_contacts() {
     let mut log = Log::default();
     assert!(!Verifier::new(&mut log).leaps("c0 c1", ""), "no seat has vouched for it");
@@ -315,7 +289,7 @@ fn a_newcomer_whose_pool_is_silent_does_not_leap_on_the_word_of_its_contacts() {
 /// Nothing that the verifier has tells it that those keys were ever retired.
 #[test]
 #[should_panic(expected = "retired keys certified it")]
-fn the_disks_of_a_pool_that_has_been_retired_cannot_forge_a_branch_for_one_who_knows_no_later_pool() {
+fn keys_that_a_retired_quorum_never_erased_cannot_forge_a_branch_for_one_who_knows_no_later_pool() {
     let mut real = Log::default();
     for broker in 0..4 {
         let successor = card(&real.genesis, broker, &format!("successor{broker}"));
@@ -328,7 +302,7 @@ fn the_disks_of_a_pool_that_has_been_retired_cannot_forge_a_branch_for_one_who_k
     assert_ne!(forged.tip.id, real.block(2).state.id);
     let epochs = List::first_of([(forged.pool(2).roster().clone(), forged.sealed(2))]);
     let claim = Provenance { landmark: None, epochs, leaf: forged.tip.leaf.clone(), tie: Default::default() };
-    assert!(claim.verify(&real.genesis).is_err(), "retired keys certified it");
+    assert!(claim.verify(&real.genesis, Witnesses::Doubted).is_err(), "retired keys certified it");
 }
 
 /// A verifier that walks the archive has the contents' digest only on a guide's word.
@@ -353,7 +327,6 @@ fn contents_whose_roster_has_seats_without_members_are_refused() {
 
 /// `verify` has only the genesis file, and no one to second a landmark.
 #[test]
-#[should_panic(expected = "it rests on three machines")]
 fn a_receipt_that_only_the_witnesses_of_most_of_the_stake_vouch_for_is_refused() {
     let mut forged = Log::new(found(&[(1, 4); 4], settings()));
     landmark(&mut forged, &["b0", "b1", "b2"]);
@@ -363,7 +336,9 @@ fn a_receipt_that_only_the_witnesses_of_most_of_the_stake_vouch_for_is_refused()
         ConsistencyProof::from_leaves(Height(PERIOD), Height(PERIOD), std::slice::from_ref(&leaf)).unwrap();
     let claim =
         Provenance { landmark: Some((route, leaf.clone()).into()), epochs: Default::default(), leaf, tie };
-    assert!(claim.verify(&forged.genesis).is_err(), "it rests on three machines, and on no seat's vote");
+    assert!(claim.clone().verify(&forged.genesis, Witnesses::Believed).is_ok());
+    let verified = claim.verify(&forged.genesis, Witnesses::Doubted);
+    assert!(verified.is_err(), "it rests on three machines, and on no seat's vote");
 }
 
 #[test]

@@ -1,0 +1,89 @@
+//! A retired peer erases its keys. They had seats in old pools, and so could sign another past for whoever knows no later one.
+//!
+//! That cannot be undone, so it rests only on proofs: that the peer was enrolled, that it is not now, and that the
+//! federation needs nothing more of it.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use borsh::{BorshDeserialize, BorshSerialize};
+use client::Client;
+use peer::Peer;
+use proofs::registry::{Topic, Vault};
+use proofs::{BrokerId, Epoch, FederationId, Height, PeerKey, codec};
+use tokio::time::sleep;
+
+use super::retire::count_vaults;
+use crate::home::{self, Home};
+
+const LOOK_GAP: Duration = Duration::from_secs(2);
+/// After its last seat, a peer that was revoked by mistake can be enrolled again for this long.
+const GRACE_BLOCKS: u64 = 128;
+
+/// That a key was one of a broker's at some height. The registry cannot tell a revoked key from one that is yet to be enrolled.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Enrolment {
+    of: (FederationId, PeerKey),
+    broker: BrokerId,
+    height: Height,
+}
+
+/// Returns once `peer`, which has `key`, is retired and has nothing left to hand on.
+pub async fn until_spent(home: &Home, peer: &Peer, key: PeerKey, config: client::Config) {
+    let (path, of) = (home.dir().join("enrolled"), (config.genesis.id(), key));
+    let stored = home::read(&path).ok().and_then(|bytes| codec::decode::<Enrolment>(&bytes).ok());
+    let (mut enrolment, mut retirement) = (stored.filter(|stored| stored.of == of), None);
+    loop {
+        let node = peer.status().node;
+        if let Some(own) = node.enrolled {
+            let seen = Enrolment { of, broker: own.entry.peer.broker, height: own.entry.changed };
+            if enrolment.is_none_or(|old| old.broker != seen.broker && old.height < seen.height) {
+                let written = home::write_private(&path, &codec::encode(&seen));
+                (enrolment, retirement) = (written.ok().map(|()| seen), None);
+            }
+        }
+        retirement = match enrolment.filter(|_| node.seems_revoked) {
+            Some(enrolment) => retirement.or_else(|| {
+                Some(Retirement {
+                    client: Client::connect(config.clone()).ok()?,
+                    enrolment,
+                    last_seated: None,
+                })
+            }),
+            None => None,
+        };
+        if let Some(retirement) = &mut retirement
+            && retirement.is_over().await.unwrap_or(false)
+        {
+            return;
+        }
+        sleep(LOOK_GAP).await;
+    }
+}
+
+struct Retirement {
+    client: Client,
+    enrolment: Enrolment,
+    /// No later epoch can have a seat for it. This is known once it is proved to be out of the registry.
+    last_seated: Option<Epoch>,
+}
+
+impl Retirement {
+    async fn is_over(&mut self) -> Result<bool> {
+        let (client, Enrolment { of: (_, key), broker, height }) = (&self.client, self.enrolment);
+        let (tip, settings) = (client.latest().await?, client.genesis().federation().settings);
+        // This is no older than the tip, and shows every peer of the broker's.
+        let own = client.known_registry(Topic::Broker(broker)).await?;
+        if tip.height < height || own.find(&key).is_some() {
+            self.last_seated = None;
+            return Ok(false);
+        }
+        let (last, archive) = (*self.last_seated.get_or_insert(client.tip().epoch.plus(2)), own.archive());
+        if archive.archived < last || tip.height < settings.closing(last).plus(GRACE_BLOCKS) {
+            return Ok(false);
+        }
+        // Imported rows that have no snapshot may be on this disk alone.
+        let needs_it = |vault: &Vault| vault.needs(&key) || archive.began_with_rows && !vault.can_rebuild;
+        Ok(count_vaults(client, settings.shards.all(), needs_it).await? == 0)
+    }
+}

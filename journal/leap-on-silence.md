@@ -1,0 +1,23 @@
+# A verifier leapt because its pool was silent
+
+**How it showed.** A client or peer that was new, or had slept for a day, took the word of most of its contacts once its pool had said nothing for 1.5 s.
+Three liars who were its contacts and the brokers' witnesses so led it to a forged log. The retired keys of 67 seats did as well, if the rest were silent.
+
+**Cause.** The rule counted objections, and liars can keep those from arriving.
+
+**Fix** (`protocol/seconding.rs`). Only a yes counts, and it takes 134 seats of the verifier's own pool, or the operator's own peer. So more silence never
+turns a refusal into a leap, and whoever can have a leap seconded could as well have certified a header for a walk. The clock and the contacts are gone from the rule.
+
+**Tests.** `protocol`: `a_newcomer_whose_pool_is_silent_does_not_leap_on_the_word_of_its_contacts`, and
+`a_landmark_is_seconded_only_by_a_quorum_of_the_seats_whatever_the_rest_do`, which replaces the old rule's three and refuses all that they refused, but for a quorum
+that others contradict, which they allowed too. `sim`: `all_of_its_contacts_cannot_lead_an_empty_disk_to_a_forged_log_while_the_honest_are_slow`.
+
+**What it costs.** Nothing on a booking's path. Once a third of its last pool has gone, a verifier walks: over half a megabyte for each epoch, by arithmetic, which is
+over 200 MB for each day of a busy log. It cannot pass an epoch that the archive has lost. `a_newcomer_with_only_genesis_skips_epochs_though_half_of_the_first_pool_is_silent`
+is expected to fail. An invited newcomer starts from its pin, and a gateway or a command asks its own peer, as before. For a peer with neither, or one that has slept
+for long, `apply --trust-contact` pins what a peer of the operator's own says.
+
+Two of the simulation's tests showed that cost, and never ended: `a_vault_that_has_lost_some_epochs_...` and `an_archive_of_500_epochs_...`. Their clients began from genesis after the founders had gone, and leapt on
+their contacts' word. They now have a peer of their own, as a command has. A command whose own peer is down walks from its pin, and may run out of patience.
+
+**Weighed and dropped.** With 67 seats one is honest, but only while no retired key counts. To need every contact is no help to one who has a single contact.

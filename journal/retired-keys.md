@@ -1,0 +1,25 @@
+# A retired peer's disk kept its keys
+
+**How it showed.** The keys of 134 seats of an old pool can certify another branch, and whoever knows no later pool accepts it. Revoking a peer left those keys
+on its disk, so discarded laptops were enough.
+
+**Fix** (`harborline/roll/erase.rs`). A peer notes in its folder that it has been enrolled. Once it seems revoked, it asks for all of its broker's peers, which is a proof
+that it is not among them. It waits until the archive has the last epoch in which it can have had seats, 128 more blocks have passed, no vault needs its pieces and all imported rows have
+a snapshot. Then it stops, puts new keys in place of its two, drops the sealing key, and writes over the old file. Replacing a peer's keys retires the old folder in the same way.
+`stop` warns of a revoked peer that has not got so far. [A leap now needs 134 seats too](leap-on-silence.md), so fewer retired keys are worth nothing.
+
+**Test.** `harborline`: `a_retired_peer_erases_its_keys_and_one_that_is_yet_to_be_enrolled_does_not`.
+
+**What it costs.** A peer that was revoked by mistake, and left running, has to `apply` again. The folder has one more small file.
+
+**Wrong guess.** We had thought that a peer only ever *seems* revoked. That holds for a question about one key, but a broker's account counts its peers.
+
+## What no rule can close
+
+This is the long-range attack. Take two worlds with one past, up to a header that a verifier has. In the first, that header's pool stays, and certifies log A. In the second it is retired in log B, and
+someone with copies of 134 seats' keys runs the first world's peers, on the same inputs, and so makes A byte for byte. A verifier that hears only from those peers sees the same in both. It must accept A in
+the first, or no one could ever catch up, so it accepts A in the second. A clock does not help: the copies can sign any date, and a federation may really keep its pool for years.
+
+So the keys must be gone, or the verifier must be told of a later header, as an invitation does. Erasing cannot reach a backup, a theft, a disk that was switched off first, or what a
+flash disk keeps of a block that was written over. Keys that change each epoch would still sign all the epochs after a copy was made.
+`keys_that_a_retired_quorum_never_erased_cannot_forge_a_branch_for_one_who_knows_no_later_pool` is expected to fail.
