@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use super::rows::{BROKER_PEERS_MAX, PEERS_MAX, is_plain};
+use super::rows::{has_room, is_plain};
 use super::{
     Account, Action, Applicant, Approval, BROKERS_MAX, Broker, Card, Decree, Deed, Entry, Invitation, Order,
     Peer, Presence, Refusal, Registry, Resolution, Voter,
@@ -15,7 +15,7 @@ use crate::genesis::Settings;
 use crate::{Address, BrokerId, Epoch, Header, Height, Leaf, PeerId, PeerKey, Shard, Time};
 
 /// A broker may change its keys this many times running, and earns one change back in this many landmarks' time.
-const REKEYS_MAX: u64 = 8;
+pub(super) const REKEYS_MAX: u64 = 8;
 const REKEY_LANDMARKS: u64 = 64;
 
 /// The registry as the block after `parent` has changed it so far.
@@ -66,6 +66,7 @@ impl Registry {
         let mut draft = self.draft(settings, last, time);
         deeds.iter().for_each(|deed| _ = draft.enact(deed));
         draft.expire();
+        draft.relieve_absent_witness();
         if last.header.epoch == Epoch(0) {
             draft.open_archive(&last.header);
         }
@@ -79,18 +80,24 @@ impl Registry {
     pub fn sponsor(&self, signer: &PeerKey, action: Option<&Action>, now: Time) -> Option<BrokerId> {
         let (broker, root) = match action {
             Some(Action::Order { broker, .. }) => (*broker, *signer),
-            // Anyone can copy an invitation or a resolution out of the log.
+            // Anyone can copy an invitation out of the log.
             Some(Action::Join(Invitation { terms, root, .. }, _)) if terms.key == *signer => {
                 // Whoever has had a code keeps it.
                 let is_spent = self.account(terms.broker)?.spent.iter().any(|(key, _)| *key == terms.key);
                 (!is_spent && now < terms.expires).then_some((terms.broker, *root))?
             }
-            Some(Action::Resolve(resolution, approvals)) if resolution.sequence == self.resolutions() => {
-                approvals.first().map(|first| (first.broker, first.root))?
-            }
             _ => return self.index.keys.get(signer).map(|(writer, _)| writer.broker),
         };
         self.is_root(broker, &root).then_some(broker)
+    }
+
+    /// Whether these are of the root keys of over two-thirds of the stake. Their signatures are not looked at.
+    pub fn is_approved_by(&self, approvals: &[Approval]) -> bool {
+        let stake = |id: BrokerId| self.broker(id).map_or(0, |broker| u64::from(broker.stake));
+        let good = approvals.iter().filter(|approval| self.is_root(approval.broker, &approval.root));
+        let signed: u64 = good.map(|approval| stake(approval.broker)).sum();
+        let total: u64 = self.brokers().map(|(_, broker)| u64::from(broker.stake)).sum();
+        approvals.is_sorted_by(|a, b| a.broker < b.broker) && 3 * signed > 2 * total
     }
 
     /// Whether `action` is a cosignature that its broker has given already. Each of a broker's peers may send one.
@@ -254,8 +261,9 @@ impl Draft<'_> {
     fn enrol(&mut self, broker: BrokerId, card: &Card, may_write: bool) -> Result<(), Refusal> {
         let (registry, Card { name, key, address, voter, .. }) = (&mut self.registry, card.clone());
         unless(registry.find(&key).is_none(), Refusal::Taken)?;
-        let has_room = registry.index.keys.len() < PEERS_MAX && registry.rows.peers.len() < u32::MAX;
-        unless(has_room && registry.peers_of(broker).count() < BROKER_PEERS_MAX, Refusal::NoRoom)?;
+        let (own, brokers) = (registry.peers_of(broker).count(), registry.rows.brokers.len() as usize);
+        let has_room = has_room(own, registry.index.keys.len(), brokers);
+        unless(has_room && registry.rows.peers.len() < u32::MAX, Refusal::NoRoom)?;
         let peer = Peer { name, key, broker, address, may_write, voter };
         registry.add(Entry { changed: self.height, ..Entry::new(peer, Presence::Never) });
         self.tend_witness(broker, None)
@@ -285,12 +293,7 @@ impl Draft<'_> {
         unless(self.registry.resolutions() == resolution.sequence, Refusal::OutOfTurn)?;
         // A second in one block would be judged by stakes that the first may have changed.
         unless(self.parent.resolutions() == resolution.sequence, Refusal::OutOfTurn)?;
-        let stake = |id: BrokerId| self.parent.broker(id).map_or(0, |broker| u64::from(broker.stake));
-        let good = approvals.iter().filter(|approval| self.parent.is_root(approval.broker, &approval.root));
-        let signed: u64 = good.map(|approval| stake(approval.broker)).sum();
-        let total: u64 = self.parent.brokers().map(|(_, broker)| u64::from(broker.stake)).sum();
-        let is_each_once = approvals.is_sorted_by(|a, b| a.broker < b.broker);
-        unless(is_each_once && 3 * signed > 2 * total, Refusal::TooFewApprovals)?;
+        unless(self.parent.is_approved_by(approvals), Refusal::TooFewApprovals)?;
         self.registry.rows.head.resolutions += 1;
         resolution.decrees.iter().try_for_each(|decree| self.decree(decree))?;
         unless(!self.registry.line().is_empty(), Refusal::NoVoters)
