@@ -10,5 +10,4 @@
 
 **Test.** `sim`: `a_revoked_peer_that_is_enrolled_again_keeps_the_pieces_that_it_has_yet_to_hand_on`.
 
-**What is left.** Its keeper has no such rule, and frees the shards that it is not given back. If it was revoked with `--force` before they had a snapshot, those may be the only copies.
-`a_revoked_peer_that_is_enrolled_again_keeps_the_only_copy_of_its_old_shards` is expected to fail.
+Its keeper [had the same fault](stranded-shards.md).

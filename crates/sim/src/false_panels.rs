@@ -315,6 +315,10 @@ fn a_revoked_peer_that_is_enrolled_again_keeps_the_only_copy_of_its_old_shards()
         };
         assert!(!had.is_empty());
         assert_eq!(within(sim, 60, lost).await, None, "the only copy of a shard has been freed");
+        let is_copied = |world: &mut World| {
+            had.iter().all(|shard| (0..3).any(|place| whole(world, place).contains(shard))).then_some(())
+        };
+        within(sim, 120, is_copied).await.expect("its heirs copy them from it");
     };
-    fixtures::may_fail("the only copy of a shard has been freed", || play(plan, script));
+    play(plan, script);
 }

@@ -159,7 +159,8 @@ impl Draft<'_> {
         BTreeSet::from_iter(busy)
             .into_iter()
             .for_each(|id| _ = self.edit(id, |entry| entry.duties = List::default()));
-        (self.registry.rows.vaults, self.registry.rows.head.archive) = Default::default();
+        let rows = &mut self.registry.rows;
+        (rows.vaults, rows.head.archive, rows.head.rebuildable) = Default::default();
     }
 
     pub(super) fn open_archive(&mut self, genesis: &Header) {
@@ -362,6 +363,8 @@ impl Draft<'_> {
             health.fragile += u16::from(vault.is_fragile);
             health.snapshots += u16::from(vault.snapshot.is_some());
         }
+        let rebuildable = registry.rows.vaults.iter().filter(|(_, vault)| vault.can_rebuild);
+        self.registry.rows.head.rebuildable = rebuildable.map(|(number, _)| Shard(number as u16)).collect();
         self.registry.rows.head.archive = health;
     }
 }

@@ -64,11 +64,11 @@ impl Registry {
     /// The registry after a block that committed `deeds`.
     pub fn next(&self, settings: Settings, last: &Leaf, time: Time, deeds: &[Deed]) -> Self {
         let mut draft = self.draft(settings, last, time);
-        deeds.iter().for_each(|deed| _ = draft.enact(deed));
-        draft.expire();
         if last.header.epoch == Epoch(0) {
             draft.open_archive(&last.header);
         }
+        deeds.iter().for_each(|deed| _ = draft.enact(deed));
+        draft.expire();
         draft.reassign();
         draft.tend_archive(last);
         draft.rotate(&last.header);
@@ -199,6 +199,7 @@ impl Draft<'_> {
                 }
                 if old.key != *key {
                     self.leave_posts_behind(*id);
+                    self.strand_shards(*id);
                     let height = self.height;
                     self.edit(*id, |entry| {
                         entry.filling = List::first_of(entry.shards.iter().map(|shard| (*shard, height)))
@@ -258,12 +259,14 @@ impl Draft<'_> {
         unless(has_room && registry.peers_of(broker).count() < BROKER_PEERS_MAX, Refusal::NoRoom)?;
         let peer = Peer { name, key, broker, address, may_write, voter };
         registry.add(Entry { changed: self.height, ..Entry::new(peer, Presence::Never) });
+        self.return_stranded_shards(PeerId(self.registry.rows.peers.len() - 1));
         self.tend_witness(broker, None)
     }
 
     pub(super) fn revoke(&mut self, id: PeerId) {
         let shards = self.registry.shards_kept_by(id).to_vec();
         self.vacate(id);
+        self.strand_shards(id);
         let retired = self.registry.peer(id).cloned();
         self.keep_address(id);
         self.registry.put(id, None);

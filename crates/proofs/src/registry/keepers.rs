@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use super::index::ANYONE;
 use super::places::{Line, owner_of};
-use super::{Draft, Entry, Keepers, Peer, Refusal};
+use super::{Account, Draft, Entry, Keepers, Peer, Refusal};
 use crate::codec::List;
 use crate::{BrokerId, Hash, Height, PeerId, Shard, Shards};
 
@@ -104,6 +104,33 @@ impl Draft<'_> {
             entry.filling =
                 List::first_of(entry.filling.iter().copied().filter(|(other, _)| *other != shard));
         });
+    }
+
+    /// The key of `id` is being revoked or replaced, and its disk may have the only copy of rows that no block wrote.
+    pub(super) fn strand_shards(&mut self, id: PeerId) -> Option<()> {
+        let Entry { peer, shards, filling, .. } =
+            self.registry.entry(id).filter(|_| self.registry.archive().began_with_rows)?;
+        let (account, unfilled) =
+            (self.account(peer.broker).ok()?, BTreeSet::from_iter(filling.iter().map(|(shard, _)| shard)));
+        let held = shards.iter().filter(|shard| !unfilled.contains(shard)).map(|shard| (*shard, peer.key));
+        let stranded = account.stranded.iter().copied().chain(held);
+        let stranded = List::first_of(stranded.filter(|(shard, _)| !self.registry.rebuildable().has(*shard)));
+        self.put_account(peer.broker, Account { stranded, ..account });
+        Some(())
+    }
+
+    /// `id` has just been enrolled. No one copies from a peer that is not a keeper, so it gets back what its key stranded.
+    pub(super) fn return_stranded_shards(&mut self, id: PeerId) -> Option<()> {
+        let &Peer { key, broker, .. } = self.registry.peer(id).filter(|peer| peer.address.is_some())?;
+        let account = self.account(broker).ok()?;
+        let (own, others): (Vec<_>, Vec<_>) = account.stranded.iter().partition(|(_, holder)| *holder == key);
+        self.put_account(broker, Account { stranded: List::first_of(others), ..account });
+        for shard in BTreeSet::from_iter(own.into_iter().map(|(shard, _): (Shard, _)| shard)) {
+            if !self.registry.rebuildable().has(shard) && self.room(shard)(broker) {
+                self.appoint(id, shard);
+            }
+        }
+        Some(())
     }
 
     pub(super) fn filled(&mut self, id: PeerId, shards: &[Shard]) -> Result<(), Refusal> {

@@ -86,6 +86,8 @@ pub struct Account {
     pub(super) witnesses_earned: Height,
     /// Invitations that have been used, each until it would have expired anyway.
     pub(super) spent: List<(PeerKey, Time), BROKER_PEERS_MAX>,
+    /// Shards that the archive could not rebuild, each with a key that held it when that was revoked or replaced.
+    pub(super) stranded: List<(Shard, PeerKey), { Shards::COUNT_MAX }>,
 }
 
 /// A peer, and what the log has made of it.

@@ -120,6 +120,27 @@ pub struct Health {
     pub began_with_rows: bool,
 }
 
+/// The shards whose vaults can rebuild them, a bit for each. Every excerpt shows it, since a keeper frees no others.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Rebuildable(List<u8, { Shards::COUNT_MAX / 8 }>);
+
+impl Rebuildable {
+    pub fn has(&self, shard: Shard) -> bool {
+        self.0.get(usize::from(shard.0 / 8)).is_some_and(|byte| byte >> (shard.0 % 8) & 1 == 1)
+    }
+}
+
+impl FromIterator<Shard> for Rebuildable {
+    fn from_iter<T: IntoIterator<Item = Shard>>(shards: T) -> Self {
+        let mut bytes = Vec::new();
+        for Shard(shard) in shards {
+            bytes.resize(bytes.len().max(usize::from(shard / 8) + 1), 0);
+            bytes[usize::from(shard / 8)] |= 1 << (shard % 8);
+        }
+        Self(List::first_of(bytes))
+    }
+}
+
 /// The places that make the audit that began at `since`. Most of them must hold a snapshot that was asked for then.
 pub fn panel(since: Height) -> Seats {
     let step = SEATS / PANEL;
@@ -256,6 +277,10 @@ impl Registry {
 
     pub fn archive(&self) -> Health {
         self.rows.head.archive
+    }
+
+    pub fn rebuildable(&self) -> &Rebuildable {
+        &self.rows.head.rebuildable
     }
 
     pub(super) fn is_safe(&self, epoch: Epoch, shards: Shards) -> bool {

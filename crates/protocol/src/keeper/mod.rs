@@ -25,6 +25,7 @@ use std::time::Duration;
 use proofs::body::Runs;
 use proofs::codec::List;
 use proofs::pool::Pool;
+use proofs::registry::Rebuildable;
 use proofs::table::Table;
 use proofs::tree::Damaged;
 use proofs::{CertifiedHeader, Contact, Genesis, Height, PeerId, PeerKey, Shard};
@@ -71,6 +72,8 @@ pub enum Input {
         /// Whether that registry is from after this peer started, and has it present. An older one may lack a shard
         /// that the peer has filled since, and one that has it absent is about to give it shards.
         is_current: bool,
+        /// Any other shard stays on the disk, whoever is to keep it, since that may be its only copy.
+        rebuildable: Rebuildable,
     },
     /// Asks which of these shards it serves by now. The answer is a [`Message::Filled`] to this same peer.
     Filling(Vec<Shard>),
@@ -138,6 +141,7 @@ pub struct Keeper {
     is_storing: bool,
     /// Until its assignment is current it frees nothing, and cannot know that it has all its shards.
     is_current: bool,
+    rebuildable: Rebuildable,
     must_free: bool,
     flush_at: Tick,
 }
@@ -173,6 +177,7 @@ impl Keeper {
             unfed: None,
             is_storing: false,
             is_current: false,
+            rebuildable: Rebuildable::default(),
             must_free: false,
             // Reads are slower during a flush, so keepers that start together must not flush together.
             flush_at: Tick(FLUSH_PERIOD * key.0[0].into() / 256),
@@ -242,8 +247,9 @@ impl Keeper {
                 std::mem::take(&mut self.put_off).into_iter().for_each(|request| self.asked(request))
             }
             Input::Pool(pool) => context.pool = pool,
-            Input::Assigned { me, shards, is_current } => {
-                self.is_current = is_current;
+            Input::Assigned { me, shards, is_current, rebuildable } => {
+                self.must_free |= rebuildable != self.rebuildable;
+                (self.is_current, self.rebuildable) = (is_current, rebuildable);
                 self.assign(me, shards)
             }
             Input::Filling(shards) => self.tell_filled(&shards),
@@ -420,7 +426,8 @@ impl Keeper {
         }
         let is_freed = (self.is_current && std::mem::take(&mut self.must_free)).then(|| {
             let (lane, kept) = (context.lane, BTreeSet::from_iter(holdings.keys().copied()));
-            move |shard: &Shard| lane.holds(*shard) && !kept.contains(shard)
+            let rebuildable = self.rebuildable.clone();
+            move |shard: &Shard| lane.holds(*shard) && rebuildable.has(*shard) && !kept.contains(shard)
         });
         if !errands.is_empty() || is_freed.is_some() {
             self.is_storing = true;

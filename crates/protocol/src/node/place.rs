@@ -174,7 +174,8 @@ impl Place {
                 shards.iter().flat_map(|(_, keepers)| keepers).filter(|fellow| met.insert(fellow.key));
             fellows.for_each(|fellow| cx.out.push(Effect::Learn(fellow.clone())));
             let is_current = is_fresh && entry.presence.is_present();
-            cx.out.push(Effect::Keeper(keeper::Input::Assigned { me: id, shards, is_current }));
+            let rebuildable = registry.rebuildable().clone();
+            cx.out.push(Effect::Keeper(keeper::Input::Assigned { me: id, shards, is_current, rebuildable }));
         }
         Some(())
     }

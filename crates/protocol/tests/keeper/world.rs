@@ -190,7 +190,8 @@ impl World {
         let contact = |index| Contact { key: peer(index), address: "keeper:1".parse().unwrap() };
         let keepers: Vec<_> = (0..self.machines.len()).map(contact).collect();
         let shards = shards.iter().map(|shard| (*shard, keepers.clone())).collect();
-        self.give(index, Input::Assigned { me: PeerId(index as u32), shards, is_current: true });
+        let (me, rebuildable) = (PeerId(index as u32), [Shard(0), Shard(1)].into_iter().collect());
+        self.give(index, Input::Assigned { me, shards, is_current: true, rebuildable });
     }
 
     pub fn is_serving(&self, index: usize) -> bool {
