@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::places::{Lines, Places, WEAK_PLACES_MAX};
 use super::vault::{PANEL, places};
-use super::{Draft, Duty, Health, Post, Refusal, Renewal, Report, Vault, panel};
+use super::{Draft, Duty, Entry, Health, Post, Refusal, Renewal, Report, Vault, panel};
 use crate::bundle::Bundle;
 use crate::codec::List;
 use crate::committee::{QUORUM, SEATS, Seats};
@@ -102,14 +102,13 @@ impl Draft<'_> {
         Ok(())
     }
 
-    /// `id` is being revoked. Its pieces prove themselves, so there is no harm in asking it for them.
-    pub(super) fn keep_address(&mut self, id: PeerId) -> Option<()> {
-        let entry = self.registry.entry(id)?;
+    /// `id` had `entry`, and has been revoked. Its pieces prove themselves, so there is no harm in asking it for them.
+    pub(super) fn keep_address(&mut self, id: PeerId, entry: &Entry) -> Option<()> {
         let contact = entry.peer.contact()?;
         for Duty { vault: number, .. } in entry.duties.clone() {
             let mut vault = self.registry.vault(number)?.clone();
             vault.revoked = List::first_of(vault.revoked.into_iter().chain([(id, contact.clone())]));
-            self.file(number, vault, BTreeSet::new());
+            self.file_without(id, number, vault);
         }
         Some(())
     }
@@ -123,14 +122,24 @@ impl Draft<'_> {
             let mut vault = self.registry.vault(number)?.clone();
             vault.edit_posts(|post| {
                 if post.peer == id {
-                    (post.is_relieved, post.may_return, post.counted) = (true, false, Seats::default());
+                    (post.is_relieved, post.may_return) = (true, false);
                     post.former.get_or_insert_with(|| contact.clone());
                 }
             });
-            vault.can_rebuild &= vault.is_snapshot_held();
-            self.file(number, vault, [id].into());
+            self.file_without(id, number, vault);
         }
         Some(())
+    }
+
+    /// Stores a vault in which the posts of `id` no longer count. Its repair can wait for its turn, but the truth cannot.
+    fn file_without(&mut self, id: PeerId, number: Shard, mut vault: Vault) {
+        vault.edit_posts(|post| {
+            if post.peer == id {
+                post.counted = Seats::default();
+            }
+        });
+        self.assess(&mut vault);
+        self.file(number, vault, [id].into());
     }
 
     /// Files the epoch that `last` closed, if it did, and looks at a few vaults in turn.
@@ -143,12 +152,12 @@ impl Draft<'_> {
         }
         let each = count.div_ceil(settings.epoch_blocks).min(VAULTS_A_BLOCK_MAX);
         let turn = (0..each).map(|nth| Shard(((self.height.0 % count * each + nth) % count) as u16));
-        let (mut has_changed, lines) = (false, Lines::default());
+        let lines = Lines::default();
         for number in BTreeSet::from_iter(turn.chain(grown).chain(std::mem::take(&mut self.reported))) {
             let closing = (grown == Some(number)).then(|| last.id().root);
-            has_changed |= self.tend(number, closing, &last.header, &lines).is_some();
+            self.tend(number, closing, &last.header, &lines);
         }
-        if has_changed {
+        if self.has_filed {
             self.sum_up();
         }
     }
@@ -188,7 +197,6 @@ impl Draft<'_> {
         Some(())
     }
 
-    /// Returns something if the vault has changed.
     fn tend(&mut self, number: Shard, closing: Option<Hash>, last: &Header, lines: &Lines) -> Option<()> {
         let was = self.registry.vault(number)?;
         let mut vault = was.clone();
@@ -348,6 +356,7 @@ impl Draft<'_> {
         let renewals = &mut self.registry.rows.head.archive.renewals;
         *renewals = (*renewals + u16::from(vault.has_turn)).saturating_sub(had_turn.into());
         self.registry.rows.vaults.set(number.0.into(), Some(vault));
+        self.has_filed = true;
     }
 
     fn sum_up(&mut self) {

@@ -29,6 +29,8 @@ pub struct Draft<'a> {
     pub(super) arrivals: Vec<PeerId>,
     /// The vaults that have had reports in this block.
     pub(super) reported: BTreeSet<Shard>,
+    /// Whether a vault may have changed in this block.
+    pub(super) has_filed: bool,
     /// The shards whose keepers something has happened to in this block.
     pub(super) touched: Vec<Shard>,
 }
@@ -58,6 +60,7 @@ impl Registry {
             arrivals: Vec::new(),
             touched: Vec::new(),
             reported: BTreeSet::new(),
+            has_filed: false,
         }
     }
 
@@ -264,14 +267,13 @@ impl Draft<'_> {
     }
 
     pub(super) fn revoke(&mut self, id: PeerId) {
-        let shards = self.registry.shards_kept_by(id).to_vec();
+        let Some(entry) = self.registry.entry(id).cloned() else { return };
         self.vacate(id);
         self.strand_shards(id);
-        let retired = self.registry.peer(id).cloned();
-        self.keep_address(id);
         self.registry.put(id, None);
-        _ = retired.map(|peer| self.tend_witness(peer.broker, peer.voter));
-        shards.into_iter().for_each(|shard| self.dismiss(id, shard));
+        self.keep_address(id, &entry);
+        _ = self.tend_witness(entry.peer.broker, entry.peer.voter);
+        entry.shards.into_iter().for_each(|shard| self.dismiss(id, shard));
     }
 
     pub(super) fn amend(&mut self, id: BrokerId, edit: impl FnOnce(&mut Broker)) -> Result<(), Refusal> {
