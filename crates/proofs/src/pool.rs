@@ -14,7 +14,7 @@ use crate::bls::VotingKey;
 use crate::codec::List;
 use crate::committee::{Committee, SEATS, Seats, spread};
 use crate::registry::{Attendance, Name, Peer, Registry, Stake};
-use crate::{BadProof, BrokerId, CertifiedHeader, Contact, Epoch, Federation, Hash, Header, PeerKey, Round};
+use crate::{BadProof, BrokerId, CertifiedHeader, Contact, Epoch, Federation, Hash, Header, PeerId, PeerKey, Round};
 
 /// Enough to share 40,000 transactions a second, and few enough for a leader to hear from all in each round.
 pub const PRESENT_BATCHERS_MAX: usize = 64;
@@ -31,6 +31,8 @@ pub struct MemberId(pub u16);
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Member {
+    /// Its number in the registry, which outlasts its name and its keys. Empty seats have none.
+    pub peer: Option<PeerId>,
     pub name: Name,
     pub contact: Contact,
     pub broker: BrokerId,
@@ -66,8 +68,9 @@ pub struct Pool {
 }
 
 impl Member {
-    fn of(peer: &Peer, may_lead: bool, is_present: bool) -> Self {
+    fn of(registry: &Registry, peer: &Peer, may_lead: bool, is_present: bool) -> Self {
         Self {
+            peer: registry.find(&peer.key).map(|(id, _)| id),
             name: peer.name.clone(),
             contact: peer.contact().expect("voters can be reached"),
             broker: peer.broker,
@@ -80,6 +83,7 @@ impl Member {
     /// Holds the seats of a broker that has no voter left. Its key is a hash, so no one has the secret.
     fn empty(broker: BrokerId) -> Self {
         Self {
+            peer: None,
             name: format!("the empty seats of broker {broker}").parse().expect("it is short"),
             contact: Contact {
                 key: PeerKey(Hash::of("empty seats", &broker).0),
@@ -154,7 +158,7 @@ impl Pool {
         for (place, peer, stake @ Stake { broker, .. }) in drawn {
             crews[place] = *ids.entry((broker, peer.map(|peer| peer.key))).or_insert_with(|| {
                 members.push(match peer {
-                    Some(peer) => Member::of(peer, !benched.contains(broker), stake.is_present()),
+                    Some(peer) => Member::of(registry, peer, !benched.contains(broker), stake.is_present()),
                     None => Member::empty(*broker),
                 });
                 MemberId(members.len() as u16 - 1)

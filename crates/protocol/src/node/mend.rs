@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use proofs::committee::Seats;
 use proofs::genesis::Settings;
-use proofs::pool::{Member, MemberId, Pool, Roster};
-use proofs::registry::{Entry, Peer, Presence};
-use proofs::{CertifiedHeader, Epoch, Height, Leaf, PeerKey, SealedHeader};
+use proofs::pool::{MemberId, Pool, Roster};
+use proofs::registry::Presence;
+use proofs::{CertifiedHeader, Epoch, Height, Leaf, PeerId, PeerKey, SealedHeader};
 
 use super::rebuild::Rebuilder;
-use super::{Context, Done, Finished};
+use super::{Context, Done, Enrolled, Finished};
 use crate::chain::Stored;
 use crate::effect::{Disk, Urgency};
 use crate::message::{Advance, AskId, Message, Question};
@@ -88,7 +88,7 @@ impl Mender {
         &mut self,
         cx: &mut Context,
         rebuilder: &Rebuilder,
-        own: &Entry,
+        Enrolled { id, entry: own, .. }: &Enrolled,
         (pruned, fresh): (Height, Option<Height>),
     ) {
         self.next = self
@@ -100,9 +100,9 @@ impl Mender {
         let Some(first) = self.next.filter(|first| *first <= last) else { return };
         if !self.is_scanning && rebuilder.mending().count() < MENDING_MAX && cx.is_time(self.scan_at) {
             self.is_scanning = true;
-            let (stored, me) = (cx.chain.stored.clone(), own.peer.clone());
+            let (stored, me) = (cx.chain.stored.clone(), (*id, own.peer.key));
             let last = last.min(first.plus(SCAN_BLOCKS));
-            cx.out.work(Urgency::Later, move || Done(Finished::Scanned(scan(&stored, &me, first, last))));
+            cx.out.work(Urgency::Later, move || Done(Finished::Scanned(scan(&stored, me, first, last))));
         }
     }
 
@@ -183,14 +183,12 @@ fn opening(settings: &Settings, height: Height) -> Height {
     settings.closing(settings.epoch_of(height).previous())
 }
 
-/// A peer that has been given new keys is in older pools under its name.
-fn find(pool: &Pool, me: &Peer) -> Option<MemberId> {
-    let is_namesake = |member: &Member| (member.broker, &member.name) == (me.broker, &me.name);
-    pool.find(&me.key)
-        .or_else(|| pool.find(&pool.roster().members.iter().find(|each| is_namesake(each))?.contact.key))
+/// A peer that has been given new keys is in older pools under its number.
+fn find(pool: &Pool, (id, key): (PeerId, PeerKey)) -> Option<MemberId> {
+    pool.find(&key).or_else(|| Some(pool.members().find(|(_, member)| member.peer == Some(id))?.0))
 }
 
-fn scan(stored: &Stored, me: &Peer, first: Height, last: Height) -> Scanned {
+fn scan(stored: &Stored, me: (PeerId, PeerKey), first: Height, last: Height) -> Scanned {
     let mut pool = None;
     for next in first.through(last) {
         let stop = |lack| Scanned { next, lacks: Some(lack) };

@@ -401,7 +401,7 @@ impl Roles {
         }
         if let Some(own) = &self.place.enrolled {
             let fresh = self.seat.fresh_height();
-            self.mender.advance(cx, &self.rebuilder, &own.entry, (self.pruned, fresh));
+            self.mender.advance(cx, &self.rebuilder, own, (self.pruned, fresh));
             self.archivist.mend(self.pruned, self.mender.stuck_in(cx));
             // A peer that was never present before has nothing to mend.
             let fresh =

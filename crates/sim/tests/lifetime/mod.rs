@@ -49,7 +49,6 @@ fn an_empty_disk_is_mended_with_the_pieces_that_its_peer_held_under_its_old_keys
 }
 
 #[test]
-#[should_panic(expected = "lacks pieces that it voted for")]
 fn an_empty_disk_is_mended_with_the_pieces_that_its_peer_held_under_its_old_keys_and_name() {
     pass(with_new_keys(&[0], true));
 }
