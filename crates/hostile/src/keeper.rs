@@ -51,7 +51,10 @@ impl World {
         let shards = HISTORY.log.tip.table.shards().all();
         let shards = shards.map(|shard| (shard, genesis.registry().keepers(shard).collect())).collect();
         self.give(&mut keeper, Input::Certified(HISTORY.headers[self.height as usize].clone()));
-        self.give(&mut keeper, Input::Assigned { me: PeerId(0), shards, is_current: true, rebuildable: Default::default() });
+        self.give(
+            &mut keeper,
+            Input::Assigned { me: PeerId(0), shards, is_current: true, rebuildable: Default::default() },
+        );
         keeper
     }
 

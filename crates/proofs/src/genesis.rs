@@ -122,6 +122,8 @@ impl Default for Settings {
 }
 
 impl Settings {
+    pub const EPOCH_BLOCKS_MAX: u64 = 32_000;
+
     pub fn epoch_of(&self, height: Height) -> Epoch {
         Epoch(height.since(self.origin).div_ceil(self.epoch_blocks).try_into().unwrap_or(u32::MAX))
     }
@@ -172,7 +174,8 @@ impl Settings {
 
     pub fn check(&self) -> Result<(), BadGenesis> {
         let need = |holds, otherwise| if holds { Ok(()) } else { Err(BadGenesis::Setting(otherwise)) };
-        need((2..=1 << 20).contains(&self.epoch_blocks), "an epoch has 2 to 1,048,576 blocks")?;
+        // The archive sends an epoch's headers in one message.
+        need((2..=Self::EPOCH_BLOCKS_MAX).contains(&self.epoch_blocks), "an epoch has 2 to 32,000 blocks")?;
         need((1..=Roster::CREW_MAX).contains(&self.crew.into()), "a crew has 1 to 5 members")?;
         need((1..=64).contains(&self.fold_period), "folds are 1 to 64 blocks apart")?;
         need(

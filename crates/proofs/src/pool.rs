@@ -14,7 +14,9 @@ use crate::bls::VotingKey;
 use crate::codec::List;
 use crate::committee::{Committee, SEATS, Seats, spread};
 use crate::registry::{Attendance, Name, Peer, Registry, Stake};
-use crate::{BadProof, BrokerId, CertifiedHeader, Contact, Epoch, Federation, Hash, Header, PeerId, PeerKey, Round};
+use crate::{
+    BadProof, BrokerId, CertifiedHeader, Contact, Epoch, Federation, Hash, Header, PeerId, PeerKey, Round,
+};
 
 /// Enough to share 40,000 transactions a second, and few enough for a leader to hear from all in each round.
 pub const PRESENT_BATCHERS_MAX: usize = 64;

@@ -142,7 +142,15 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         (Keeper::new(&genesis, me, Lane::ONLY, file), Now { tick: Tick::default(), wall: Time(0) });
     let mut bench = Bench { keeper, now, folds: Vec::new(), costs: Costs::default() };
     let assigned = shards.all().take(kept).map(|shard| (shard, Vec::new())).collect();
-    bench.give("write: keeper", vec![Input::Assigned { me: PeerId(0), shards: assigned, is_current: true, rebuildable: Default::default() }]);
+    bench.give(
+        "write: keeper",
+        vec![Input::Assigned {
+            me: PeerId(0),
+            shards: assigned,
+            is_current: true,
+            rebuildable: Default::default(),
+        }],
+    );
 
     let (mut header, mut table) = (CertifiedHeader::genesis(&genesis), genesis.table());
     let (half, mut counts) = (Height(blocks.len() as u64 / 2), [0, 0]);

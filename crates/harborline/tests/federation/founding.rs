@@ -5,6 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::process::{Command, Stdio};
 
 use base64::prelude::*;
+use proofs::genesis::Settings;
 use serde_json::json;
 use tempfile::TempDir;
 
@@ -215,7 +216,6 @@ fn a_founder_that_is_restored_from_before_the_founding_is_not_told_that_it_never
 
 /// An epoch's contents go in one message. An epoch that is never archived keeps all later ones on the shelves too.
 #[test]
-#[should_panic(expected = "can never be archived")]
 fn an_epoch_that_is_too_long_to_archive_is_refused() {
     let dir = tempfile::tempdir().unwrap();
     let ran = |words: &str| run(&mut command_in(&dir, words));
@@ -227,4 +227,6 @@ fn an_epoch_that_is_too_long_to_archive_is_refused() {
         founded.code != Some(0) || bytes <= links::MESSAGE_BYTES_MAX,
         "an epoch whose contents take {bytes} bytes can never be archived"
     );
+    let longest = Settings { epoch_blocks: Settings::EPOCH_BLOCKS_MAX, ..Settings::default() };
+    assert!(proofs::bundle::Contents::epoch_bytes_max(longest) < links::MESSAGE_BYTES_MAX);
 }
