@@ -44,11 +44,8 @@ A keeper that needs a lost block goes on asking eight peers a second for it, and
 
 ## What is left
 
-The old archive is not audited or repaired. Rows stop depending on it once their shard has a new snapshot, but old histories and receipts last only while 50 pieces do.
-`a_history_from_before_a_recovery_outlives_the_loss_of_each_disk_in_turn` shows that. The cure is to file the old epochs in the new vaults.
-
-No record says who has an old piece, so the first pool and the present one are asked in turn, and a draft counts only the first pool's pieces. Where those pools are a small part of the
-survivors, old blocks come slowly or not at all, and a draft names the loss of a shard that all the disks together could have rebuilt.
+The old blocks are now [filed in the new vaults](former-epochs.md). A draft counts only the first pool's pieces, so where that pool is a small part of the survivors,
+it may name the loss of a shard that all the disks together could have rebuilt.
 
 ## Turned down
 

@@ -1,11 +1,14 @@
-//! Blocks from before a recovery, from what the survivors' old disks have. Genesis alone proves them.
+//! Blocks from before a recovery, from the pools' members or else from the vault that has each. Genesis alone proves them.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
+use proofs::bundle::Bundle;
 use proofs::pieces::Gathered;
-use proofs::{CertifiedHeader, Height};
-use protocol::archive::{ASKED_AT_ONCE, Part, Trail, survivors};
+use proofs::registry::Topic;
+use proofs::{CertifiedHeader, Contact, Height};
+use protocol::archive::{ASKED_AT_ONCE, Part, Trail, View, survivors};
 use protocol::message::{Answer, Question};
 use tokio::time::Instant;
 
@@ -32,32 +35,49 @@ impl Core {
         let start = usize::from(self.nonce()[0]) * peers.len() / 256;
         peers.rotate_left(start);
         loop {
-            let (sought, question) = (trail.sought(), trail.question());
-            let (mut unasked, mut asked, mut room) = (peers.iter(), FuturesUnordered::new(), ASKED_AT_ONCE);
-            while trail.sought() == sought {
-                if let Some(end) = trail.end() {
-                    return Ok(end.clone());
-                }
-                for peer in unasked.by_ref().take(room) {
-                    let from = self.remotes.meet_stranger(peer.clone());
-                    asked.push(async move { self.ask(&from, Question::Archive(question)).await });
-                }
-                if asked.is_empty() || Instant::now() >= deadline {
+            if let Some(end) = trail.end() {
+                return Ok(end.clone());
+            }
+            if !self.follow_trail(&mut trail, &peers, deadline).await {
+                let number = genesis.former_epochs().with(trail.sought().height).ok_or(Error::NotHeld)?;
+                let (bundle, shards) = (Bundle::Former(number), self.settings().shards);
+                let registry = self.registry(Topic::Archivists(bundle.vault(shards)), deadline).await.ok();
+                let view = registry.and_then(|it| View::of(&it, self.height(), bundle.vault(shards), shards));
+                let archivists = view.ok_or(Error::NotHeld)?.archivists(bundle, start).into_iter();
+                let mut met = BTreeSet::from_iter(peers.iter().map(|peer| peer.key));
+                let others = archivists.map(|(peer, _)| peer).filter(|peer| met.insert(peer.key));
+                if !self.follow_trail(&mut trail, &Vec::from_iter(others), deadline).await {
                     return Err(Error::NotHeld);
                 }
-                let is_last = unasked.len() == 0;
-                let wake = deadline.min(Instant::now() + if is_last { SILENCE } else { PATIENCE });
-                room = match next_by(&mut asked, wake).await {
-                    Some(reply) => {
-                        if let Ok(Answer::Former(block)) = reply.map(|reply| reply.answer) {
-                            _ = trail.hear(&mut self.leaves.lock(), *block);
-                        }
-                        1
-                    }
-                    None if is_last => return Err(Error::NotHeld),
-                    None => ASKED_AT_ONCE,
-                };
             }
         }
+    }
+
+    /// Asks `peers` until the trail has gone one step further, or has ended. Returns whether it has.
+    async fn follow_trail(&self, trail: &mut Trail, peers: &[Contact], deadline: Instant) -> bool {
+        let (sought, question) = (trail.sought(), trail.question());
+        let (mut unasked, mut asked, mut room) = (peers.iter(), FuturesUnordered::new(), ASKED_AT_ONCE);
+        while trail.sought() == sought && trail.end().is_none() {
+            for peer in unasked.by_ref().take(room) {
+                let from = self.remotes.meet_stranger(peer.clone());
+                asked.push(async move { self.ask(&from, Question::Archive(question)).await });
+            }
+            if asked.is_empty() || Instant::now() >= deadline {
+                return false;
+            }
+            let is_last = unasked.len() == 0;
+            let wake = deadline.min(Instant::now() + if is_last { SILENCE } else { PATIENCE });
+            room = match next_by(&mut asked, wake).await {
+                Some(reply) => {
+                    if let Ok(Answer::Former(block)) = reply.map(|reply| reply.answer) {
+                        _ = trail.hear(&mut self.leaves.lock(), *block);
+                    }
+                    1
+                }
+                None if is_last => return false,
+                None => ASKED_AT_ONCE,
+            };
+        }
+        true
     }
 }

@@ -4,7 +4,7 @@
 //! checked by itself, whoever sends it. Every archivist keeps the contents whole.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -12,8 +12,9 @@ use crate::certificate::Aggregate;
 use crate::codec::List;
 use crate::genesis::Settings;
 use crate::log::ConsistencyProof;
-use crate::pieces::Coding;
+use crate::pieces::{Coded, Coding};
 use crate::pool::{Pool, Roster};
+use crate::succession::LAST_BLOCKS_MAX;
 use crate::table::EntryProof;
 use crate::{
     BadProof, CertifiedHeader, Descendant, Epoch, Federation, Hash, Header, Height, Leaf, SealedHeader,
@@ -28,12 +29,17 @@ const STRIPE_BYTES: u64 = 1 << 20;
 pub const CHUNKS_MAX: usize = 1 << 16;
 const CHUNK_BYTES_MAX: u32 = 2 << 20;
 
+/// Stands in a former epoch for each block that is empty or lost, since no survivor need have pieces of those.
+pub static BLANK: LazyLock<Coded> = LazyLock::new(|| Coded::new(vec![0]));
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Bundle {
     /// Its items are the blocks' bodies, in the pieces that their headers commit to.
     Epoch(Epoch),
     /// Its items are the chunks of one of the shard's trees. It is known by the block that asked for it.
     Snapshot(Shard, Height),
+    /// One of the [epochs from before a recovery](crate::succession::FormerEpochs). Its items are the blocks' bodies.
+    Former(u32),
 }
 
 /// A claim about what a bundle holds.
@@ -48,6 +54,11 @@ pub enum Contents {
     Snapshot {
         entry: Box<EntryProof>,
         chunks: List<Coding, CHUNKS_MAX>,
+    },
+    Former {
+        first: Box<Leaf>,
+        later: List<Header, { 1 << 20 }>,
+        lost: List<Height, LAST_BLOCKS_MAX>,
     },
 }
 
@@ -75,6 +86,7 @@ impl Bundle {
         match self {
             Self::Epoch(epoch) => Shard((epoch.previous().0 as usize % shards.count()) as u16),
             Self::Snapshot(shard, _) => shard,
+            Self::Former(number) => Shard((number as usize % shards.count()) as u16),
         }
     }
 }
@@ -84,6 +96,7 @@ impl std::fmt::Display for Bundle {
         match self {
             Self::Epoch(epoch) => write!(f, "epoch {epoch}"),
             Self::Snapshot(shard, _) => write!(f, "the snapshot of shard {shard}"),
+            Self::Former(number) => write!(f, "epoch {} from before a recovery", u64::from(*number) + 1),
         }
     }
 }
@@ -106,7 +119,16 @@ impl Contents {
                 blocks.iter().fold(opening.after(), |log, (header, ..)| log.with(header.leaf_hash())).root()
             }
             Self::Snapshot { .. } => Hash::of("snapshot", self),
+            Self::Former { first, later, lost } => {
+                let log = later.iter().fold(first.after(), |log, header| log.with(header.leaf_hash()));
+                Self::former_digest(first.header.height, log.root(), lost)
+            }
         }
+    }
+
+    /// `root` is the log's at the former epoch's last block.
+    pub(crate) fn former_digest(first: Height, root: Hash, lost: &[Height]) -> Hash {
+        Hash::of("former epoch", &(first, root, lost))
     }
 
     pub fn check(self, federation: Federation, bundle: Bundle, digest: Hash) -> Result<Catalog, BadProof> {
@@ -133,10 +155,19 @@ impl Contents {
                 )?;
                 (None, chunks.to_vec())
             }
+            (Self::Former { first, later, lost }, Bundle::Former(_)) => {
+                BadProof::unless(first.is_well_formed(), "these are not that epoch's blocks")?;
+                let coding = |header: &Header| match header.transactions == 0 || lost.contains(&header.height)
+                {
+                    true => BLANK.coding(),
+                    false => header.body,
+                };
+                (None, [&first.header].into_iter().chain(later).map(coding).collect())
+            }
             _ => return Err(BadProof("the contents are of another kind of bundle")),
         };
         BadProof::unless(self.digest() == digest, "the log names other contents")?;
-        let stripes = stripes(&codings, if pool.is_some() { STRIPE_ITEMS_MAX } else { 1 });
+        let stripes = stripes(&codings, if let Bundle::Snapshot(..) = bundle { 1 } else { STRIPE_ITEMS_MAX });
         Ok(Catalog { bundle, contents: self, pool, stripes, codings })
     }
 }
@@ -197,7 +228,7 @@ impl Catalog {
     pub fn headers(&self) -> impl Iterator<Item = SealedHeader> {
         let (mut log, blocks) = match &self.contents {
             Contents::Epoch { opening, blocks, .. } => (opening.after(), &blocks[..]),
-            Contents::Snapshot { .. } => Default::default(),
+            Contents::Snapshot { .. } | Contents::Former { .. } => Default::default(),
         };
         blocks.iter().cloned().map(move |(header, votes, descendant)| {
             let after = log.with(header.leaf_hash());
@@ -207,6 +238,16 @@ impl Catalog {
                 descendant,
             }
         })
+    }
+
+    /// The blocks of an epoch, be it this federation's or a former one's.
+    pub fn leaves(&self) -> Vec<Leaf> {
+        let Contents::Former { first, later, .. } = &self.contents else {
+            return self.headers().map(|sealed| sealed.leaf).collect();
+        };
+        let mut later = later.iter().cloned();
+        let next = |last: &Leaf| Some(Leaf { header: later.next()?, before: last.after() });
+        std::iter::successors(Some((**first).clone()), next).collect()
     }
 
     /// Walks from `tip`, which opens this epoch or is in it, to the epoch's end. Nothing else need vouch for the

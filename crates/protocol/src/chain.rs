@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use proofs::certificate::{Certificate, Motion};
 use proofs::pool::{Pool, Roster};
+use proofs::succession::FormerEpochs;
 use proofs::{CertifiedHeader, Contact, Epoch, Federation, Genesis, Height, PeerKey, SealedHeader};
 
 use crate::effect::{Disk, Effect, Effects, Urgency};
@@ -38,6 +39,7 @@ const DAMAGED_MAX: usize = 4096;
 pub struct Stored {
     pub federation: Federation,
     pub shelf: Arc<dyn Shelf>,
+    pub(crate) former: Arc<FormerEpochs>,
     genesis: CertifiedHeader,
     first_pool: Arc<Pool>,
 }
@@ -45,7 +47,8 @@ pub struct Stored {
 impl Stored {
     pub fn new(genesis: &Genesis, shelf: Arc<dyn Shelf>) -> Self {
         let (federation, first_pool) = (genesis.federation(), genesis.pool().clone());
-        Self { federation, shelf, genesis: CertifiedHeader::genesis(genesis), first_pool }
+        let former = Arc::new(genesis.former_epochs());
+        Self { federation, shelf, former, genesis: CertifiedHeader::genesis(genesis), first_pool }
     }
 
     pub fn header(&self, height: Height) -> Option<CertifiedHeader> {

@@ -10,7 +10,7 @@ use harborline_protocol::archive::{self, FormerBlock, Leaves, Page, Part, Trail,
 use harborline_protocol::keeper::{Change, Disk as _, MemoryDisk, Save};
 use harborline_protocol::record::{Record, Shelf};
 use harborline_protocol::recovery::{CannotRecover, LacksBlock, LastBlocks, Loss, Remains, Salvage};
-use proofs::bundle::Bundle;
+use proofs::bundle::{BLANK, Bundle, Contents};
 use proofs::certificate::{Aggregate, BlockId, Motion};
 use proofs::codec::{List, decode, encode};
 use proofs::committee::SEATS;
@@ -20,7 +20,7 @@ use proofs::pool::Roster;
 use proofs::registry::Dropped;
 use proofs::run::Link;
 use proofs::succession::{BadSuccession, Predecessor};
-use proofs::{BrokerId, Epoch, Genesis, Height, Leaf, SealedHeader, Shard};
+use proofs::{BrokerId, Epoch, Genesis, Height, Leaf, PeerId, SealedHeader, Shard};
 
 /// Twelve blocks, the eighth of which closes an epoch.
 struct Stopped {
@@ -402,4 +402,29 @@ fn a_liars_claim_to_hold_a_shard_does_not_make_a_draft_silent_about_its_loss() {
         rows.write(&[Change::Save(Box::new(save))]).unwrap();
     }
     assert!(names_a_shard(&rows), "the liar's word is taken for its rows");
+}
+
+#[test]
+fn a_recovery_files_every_old_epoch_and_a_lost_block_spoils_none() {
+    let old = Stopped::new();
+    let genesis = old.successor(&[old.salvage(0, 9, 9, 0..25, &[]), old.salvage(1, 7, 7, 25..50, &[])]);
+    let (epochs, shards) = (genesis.former_epochs(), settings().shards);
+    let leaf = |height| if height == 0 { old.log.genesis.leaf() } else { old.log.sealed(height).leaf };
+    let blanks = |number, first: u64, last, lost| {
+        let later = List::first_of((first + 1..=last).map(|height| leaf(height).header));
+        let (contents, bundle) =
+            (Contents::Former { first: leaf(first).into(), later, lost }, Bundle::Former(number));
+        let digest = genesis.registry().vault(bundle.vault(shards))?.digest(bundle, shards)?;
+        let catalog = contents.check(genesis.federation(), bundle, digest).ok()?;
+        let codings = catalog.stripes().iter().flat_map(|items| catalog.codings(items));
+        Some(codings.filter(|coding| **coding == BLANK.coding()).count())
+    };
+    let lost = |number| epochs.lost(&epochs.heights(number).unwrap());
+    // The founding is empty, and blocks 8 and 9 are lost.
+    assert_eq!(
+        [blanks(0, 0, 8, lost(0)), blanks(1, 9, 9, lost(1)), blanks(2, 9, 9, lost(1))],
+        [Some(2), Some(1), None]
+    );
+    assert_eq!([blanks(0, 1, 8, lost(0)), blanks(0, 0, 7, lost(0)), blanks(0, 0, 8, lost(1))], [None; 3]);
+    assert_eq!(genesis.registry().vault(Shard(1)).unwrap().elders[..], [PeerId(0), PeerId(1)]);
 }

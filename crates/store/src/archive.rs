@@ -46,6 +46,9 @@ impl Volumes {
             Bundle::Snapshot(_, since) => {
                 format!("archive-{:?}-{vault}-snapshot-{since}-{post}", self.federation.0)
             }
+            Bundle::Former(number) => {
+                format!("archive-{:?}-{vault}-former-{number}-{post}", self.federation.0)
+            }
         };
         [name.clone(), name + ".index"]
     }
@@ -55,6 +58,7 @@ impl Volumes {
         let vault = Shard(vault.parse().ok()?);
         let bundle = match kind {
             "epoch" => Bundle::Epoch(Epoch(number.parse().ok()?)),
+            "former" => Bundle::Former(number.parse().ok()?),
             _ => Bundle::Snapshot(vault, Height(number.parse().ok()?)),
         };
         Some(Volume { vault, bundle, post: Height(post.parse().ok()?) })

@@ -4,7 +4,6 @@ use std::fs;
 use std::time::{Duration, Instant};
 
 use client::{Client, Config};
-use fixtures::may_fail;
 use proofs::read::Watched;
 use proofs::{Folder, Genesis, Height, Key, SecretKey, Shards};
 use rustix::process::Signal;
@@ -195,19 +194,49 @@ fn a_history_whose_old_blocks_are_gone_is_refused() {
 
 #[test]
 fn a_history_from_before_a_recovery_outlives_the_loss_of_each_disk_in_turn() {
-    may_fail("no peer holds what was asked for", || {
-        let mut federation = recovered_long_after_a_booking();
+    let mut federation = recovered_long_after_a_booking();
+    federation.resume();
+    let replace = |peer: &Peer| {
+        peer.kill();
+        lose_retired_folder(peer);
+        let running = peer.restart();
+        peer.wait_until_serving();
+        running
+    };
+    let _running = Vec::from_iter(federation.peers.iter().map(replace));
+    federation.run(&format!("history {SLOT}")).says(0, "load L1");
+}
+
+/// No peer has a whole block. Each has its new pieces from the others' old disks, and then from their new ones.
+#[test]
+fn the_new_archive_takes_over_the_blocks_of_two_recoveries_and_repairs_them() {
+    let mut federation = Federation::start("--peers 6 --shards 2 --epoch-blocks 40");
+    let peer = federation.peers[0].clone();
+    for load in ["load L1", "load L2"] {
+        let saved = peer.put(json!({SLOT: load}))["height"].as_u64().unwrap();
+        hurry_until(&peer, "that is old", |status| status["height"].as_u64().unwrap() > saved + 140);
+        federation.stop(Signal::TERM);
+        federation.run("dev recover").says(0, "resumes it");
         federation.resume();
-        let replace = |peer: &Peer| {
-            peer.kill();
-            lose_retired_folder(peer);
-            let running = peer.restart();
-            peer.wait_until_serving();
-            running
-        };
-        let _running = Vec::from_iter(federation.peers.iter().map(replace));
-        federation.run(&format!("history {SLOT}")).says(0, "load L1");
-    });
+    }
+    hurry_until(&peer, "the old blocks are taken over", |status| status["archive"]["weakest_places"] == 200);
+    federation.stop(Signal::TERM);
+    federation.peers.iter().for_each(lose_retired_folder);
+    federation.resume();
+    let replace = |peer: &Peer| {
+        peer.kill();
+        let files = fs::read_dir(&peer.data).unwrap().map(|entry| entry.unwrap());
+        let volumes = files.filter(|file| file.file_name().to_string_lossy().starts_with("archive-"));
+        volumes.for_each(|file| fs::remove_file(file.path()).unwrap());
+        let running = peer.restart();
+        peer.wait_until_serving();
+        hurry_until(peer, "it is mended", |status| status["mending"] == false);
+        running
+    };
+    let _running = Vec::from_iter(federation.peers.iter().map(replace));
+    let history = peer.get(&format!("/v1/history/{SLOT}"));
+    assert_eq!(history["writes"].as_array().unwrap().len(), 2, "{history}");
+    federation.run(&format!("receipt {SLOT} receipt")).says(0, "Saved");
 }
 
 #[test]

@@ -174,7 +174,8 @@ impl Draft<'_> {
 
     pub(super) fn open_archive(&mut self, genesis: &Header) {
         let (rows, shards) = (&mut self.registry.rows, self.settings.shards);
-        rows.vaults = shards.all().map(|_| Vault::default()).collect();
+        let inherited = |number: Shard| rows.vaults.get(number.0.into()).cloned().unwrap_or_default();
+        rows.vaults = shards.all().map(inherited).collect();
         rows.head.archive =
             Health { began_with_rows: genesis.table != Table::empty(shards).root(), ..Health::default() };
     }
@@ -212,6 +213,10 @@ impl Draft<'_> {
         }
         let has_post = |(id, _): &&(PeerId, _)| vault.posts.iter().any(|post| post.peer == *id);
         vault.revoked = List::first_of(vault.revoked.iter().filter(has_post).cloned());
+        let has_former = |post: &Post| post.epochs.lacking(0..vault.former).next().is_none();
+        if !vault.elders.is_empty() && vault.snapshot.is_some() && vault.vouching(has_former).is_quorum() {
+            vault.elders = List::default();
+        }
         self.assess(&mut vault);
         if vault == *was {
             return None;

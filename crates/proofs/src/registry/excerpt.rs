@@ -61,7 +61,10 @@ impl Registry {
             Topic::Vault(vault) => wanted.vault = Some(vault.0.into()),
             Topic::Archivists(vault) => {
                 wanted.vault = Some(vault.0.into());
-                wanted.peers.extend(self.vault(vault).into_iter().flat_map(|vault| vault.peers()));
+                let vault = self.vault(vault).into_iter();
+                wanted
+                    .peers
+                    .extend(vault.flat_map(|vault| vault.peers().chain(vault.elders.iter().copied())));
             }
             Topic::Brokers => {
                 wanted.brokers.extend(0..self.rows.brokers.len().min(super::BROKERS_MAX as u32))

@@ -267,7 +267,7 @@ impl Places<'_> {
     fn is_held_up(&self, vault: &Vault) -> bool {
         let Draft { settings, height, .. } = self.draft;
         let is_overdue = |epoch| height.since(settings.closing(epoch)) > settings.archive_patience();
-        matches!(Vault::epoch(self.number, vault.safe, settings.shards), Bundle::Epoch(next) if is_overdue(next))
+        matches!(vault.epoch(self.number, vault.safe, settings.shards), Bundle::Epoch(next) if is_overdue(next))
             || vault.lapses > 0
             || vault.snapshot.is_some() && !vault.is_snapshot_held()
     }

@@ -1,9 +1,14 @@
 //! The registry that a recovered federation starts with. Brokers and peers keep their numbers, so rows keep
 //! their writers, and keepers keep their shards.
 
-use super::{Account, Decree, Entry, Presence, Refusal, Registry};
+use std::collections::BTreeSet;
+
+use super::{Account, Decree, Entry, Presence, Refusal, Registry, Vault};
+use crate::bundle::{Bundle, Contents};
+use crate::codec::List;
 use crate::genesis::Settings;
-use crate::{BrokerId, Epoch, Leaf, PeerId, PeerKey};
+use crate::succession::{FormerEpochs, Predecessor};
+use crate::{BrokerId, Epoch, Leaf, PeerId, PeerKey, Shard};
 
 /// Whom a recovery leaves behind for good.
 #[derive(Clone, Debug, Default)]
@@ -38,5 +43,40 @@ impl Registry {
         // They were signed for the old identity.
         registry.rows.landmarks = Default::default();
         if registry.line().is_empty() { Err(Refusal::NoVoters) } else { Ok(registry) }
+    }
+
+    /// Files every epoch of `predecessor`'s log in new vaults, which have no archivists yet. `old` is the registry that
+    /// its last block left, and the `seated` may have pieces of the epochs that were not yet safe.
+    pub fn inherit_archive(
+        &mut self,
+        old: &Self,
+        Settings { shards, epoch_blocks, .. }: Settings,
+        predecessor: &Predecessor,
+        seated: &BTreeSet<PeerId>,
+    ) {
+        let (epochs, nothing) = (FormerEpochs::new(Some(predecessor), epoch_blocks), Vault::default());
+        let earlier: u32 = old.rows.vaults.iter().map(|(_, vault)| vault.former).sum();
+        let inherit = |own: Shard| {
+            let (mut digests, mut sources, mut is_all_safe) = (Vec::new(), BTreeSet::from([own]), true);
+            let numbers = (u32::from(own.0)..).step_by(shards.count());
+            for (number, heights) in numbers.map_while(|number| Some((number, epochs.heights(number)?))) {
+                let epoch = number.checked_sub(earlier).map(|nth| Bundle::Epoch(Epoch(nth + 1)));
+                let was = epoch.unwrap_or(Bundle::Former(number));
+                let vault = old.vault(was.vault(shards)).unwrap_or(&nothing);
+                // Only the last was never filed.
+                let digest = vault.digest(was, shards).unwrap_or_else(|| predecessor.last.id().root);
+                let anew = |_| Contents::former_digest(*heights.start(), digest, &epochs.lost(&heights));
+                digests.push(epoch.map_or(digest, anew));
+                sources.insert(was.vault(shards));
+                is_all_safe &= vault.is_safe(was, shards);
+            }
+            let sources = sources.into_iter().filter_map(|number| old.vault(number));
+            let holders = sources.flat_map(|vault| vault.peers().chain(vault.elders.iter().copied()));
+            let elders = BTreeSet::from_iter(holders.chain(seated.iter().copied().filter(|_| !is_all_safe)));
+            let elders = List::first_of(elders.into_iter().filter(|id| self.entry(*id).is_some()));
+            let former = digests.len() as u32;
+            Vault { epochs: List::first_of(digests), former, safe: former, elders, ..Vault::default() }
+        };
+        self.rows.vaults = shards.all().map(inherit).collect();
     }
 }

@@ -26,7 +26,12 @@ pub struct Vault {
     pub revoked: List<(PeerId, Contact), POSTS_MAX>,
     /// The digests of its epochs, oldest first.
     pub(super) epochs: List<Hash, { (1 << 24) - 1 }>,
-    /// How many of them a quorum of places has held.
+    /// How many of them are from before a recovery. Those come first, and count as safe, so that one which was lost
+    /// holds up no other.
+    pub(super) former: u32,
+    /// Those who had a part in those, or in the shard's old snapshot. They are listed until the vault needs neither.
+    pub elders: List<PeerId, { 2 * POSTS_MAX }>,
+    /// How many of its epochs a quorum of places has held.
     pub safe: u32,
     /// The newest snapshot that a quorum has held, and found to be right.
     pub snapshot: Option<(Height, Hash)>,
@@ -213,22 +218,32 @@ impl Vault {
     }
 
     /// Its epoch that has `order` others before it. `own` is this vault's number.
-    pub fn epoch(own: Shard, order: u32, shards: Shards) -> Bundle {
-        Bundle::Epoch(Epoch(order * shards.count() as u32 + u32::from(own.0) + 1))
+    pub fn epoch(&self, own: Shard, order: u32, shards: Shards) -> Bundle {
+        let number = |order| order * shards.count() as u32 + u32::from(own.0);
+        match order.checked_sub(self.former) {
+            Some(order) => Bundle::Epoch(Epoch(number(order) + 1)),
+            None => Bundle::Former(number(order)),
+        }
     }
 
-    /// How many others come before `epoch` in its vault.
-    pub fn order(epoch: Epoch, shards: Shards) -> Option<u32> {
-        Some(epoch.0.checked_sub(1)? / shards.count() as u32)
+    /// How many other epochs come before `bundle`, if that is one. It must belong in this vault.
+    pub fn order(&self, bundle: Bundle, shards: Shards) -> Option<u32> {
+        match bundle {
+            Bundle::Epoch(epoch) => self.former.checked_add(epoch.0.checked_sub(1)? / shards.count() as u32),
+            Bundle::Former(number) => {
+                Some(number / shards.count() as u32).filter(|order| *order < self.former)
+            }
+            Bundle::Snapshot(..) => None,
+        }
     }
 
     /// The digest of `bundle`, which belongs in this vault, if it is there.
     pub fn digest(&self, bundle: Bundle, shards: Shards) -> Option<Hash> {
         match bundle {
-            Bundle::Epoch(epoch) => self.epochs.get(Self::order(epoch, shards)? as usize).copied(),
             Bundle::Snapshot(_, since) => {
                 self.snapshots().find(|(at, _)| *at == since).map(|(_, digest)| digest)
             }
+            epoch => self.epochs.get(self.order(epoch, shards)? as usize).copied(),
         }
     }
 
@@ -241,17 +256,17 @@ impl Vault {
 
     pub fn is_safe(&self, bundle: Bundle, shards: Shards) -> bool {
         match bundle {
-            Bundle::Epoch(epoch) => Self::order(epoch, shards).is_some_and(|order| order < self.safe),
             Bundle::Snapshot(_, since) => self.snapshot.is_some_and(|(at, _)| at == since),
+            epoch => self.order(epoch, shards).is_some_and(|order| order < self.safe),
         }
     }
 
     /// Whether `post` has said that it holds `bundle`.
     pub fn holds(&self, post: &Post, bundle: Bundle, shards: Shards) -> bool {
         match bundle {
-            Bundle::Epoch(epoch) => Self::order(epoch, shards).is_some_and(|order| post.epochs.has(order)),
-            _ if self.is_safe(bundle, shards) => post.has_snapshot,
+            Bundle::Snapshot(..) if self.is_safe(bundle, shards) => post.has_snapshot,
             Bundle::Snapshot(..) => post.has_renewal,
+            epoch => self.order(epoch, shards).is_some_and(|order| post.epochs.has(order)),
         }
     }
 

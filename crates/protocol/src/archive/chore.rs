@@ -9,7 +9,7 @@ use proofs::bundle::{Bundle, Contents};
 use proofs::codec::{List, decode};
 use proofs::committee::Seats;
 use proofs::genesis::Settings;
-use proofs::registry::{Post, Report, Vault, panel};
+use proofs::registry::{Post, Report, panel};
 use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{Hash, Height, PeerId, Shard};
 
@@ -195,7 +195,7 @@ impl Chore {
         let is_new = |since: &Height| self.faults.is_none_or(|(done, _)| done != *since);
         let Some(since) = Self::open_audit(view, me).filter(is_new) else { return true };
         if self.audit.is_none() {
-            let epochs = (0..view.vault.safe).map(|order| Vault::epoch(self.number, order, view.shards));
+            let epochs = (0..view.vault.safe).map(|order| view.vault.epoch(self.number, order, view.shards));
             let safe =
                 epochs.chain(view.vault.snapshot.map(|(since, _)| Bundle::Snapshot(self.number, since)));
             // One that this peer lacks may be lost, contents and all.
@@ -262,12 +262,13 @@ impl Chore {
                 let filed = match bundle {
                     Bundle::Epoch(epoch) => settings.closing(epoch),
                     Bundle::Snapshot(_, since) => since,
+                    Bundle::Former(_) => settings.origin,
                 };
                 view.holds(post, bundle) || is_open && filed.max(post.since) < fresh
             };
             let oldest = held.epochs.lacking(0..view.vault.epochs()).take(1);
             let snapshots = view.vault.snapshots().filter(|(since, _)| !held.snapshots.contains(since));
-            let mut lacking = (oldest.map(|order| Vault::epoch(self.number, order, view.shards)))
+            let mut lacking = (oldest.map(|order| view.vault.epoch(self.number, order, view.shards)))
                 .chain(snapshots.map(|(since, _)| Bundle::Snapshot(self.number, since)));
             held.epochs.has_all(&post.epochs) && !lacking.any(may_be_claimed)
         }))

@@ -51,16 +51,24 @@ pub(super) fn volumes(stored: &Stored, bundle: Bundle) -> impl Iterator<Item = V
     stored.shelf.archive().volumes(bundle.vault(stored.federation.settings.shards), Some(bundle)).into_iter()
 }
 
-/// From this peer's volumes, or else from its shelf if `is_fit` accepts each of the epoch's headers.
+pub(super) fn kept_contents(stored: &Stored, bundle: Bundle) -> Option<Contents> {
+    volumes(stored, bundle)
+        .find_map(|volume| decode(&stored.shelf.archive().read(volume, Page::Contents)?).ok())
+}
+
+/// From this peer's volumes, or else from its old disks, or from its shelf if `is_fit` accepts each of the epoch's headers.
 pub(super) fn contents(
     stored: &Stored,
     bundle: Bundle,
     mut is_fit: impl FnMut(&CertifiedHeader) -> bool,
 ) -> Option<Contents> {
-    let (disk, settings) = (stored.shelf.archive(), stored.federation.settings);
-    let kept = volumes(stored, bundle).find_map(|volume| decode(&disk.read(volume, Page::Contents)?).ok());
-    kept.or_else(|| {
-        let Bundle::Epoch(epoch) = bundle else { return None };
+    let settings = stored.federation.settings;
+    kept_contents(stored, bundle).or_else(|| {
+        let epoch = match bundle {
+            Bundle::Epoch(epoch) => epoch,
+            Bundle::Former(number) => return former::contents(stored, number),
+            Bundle::Snapshot(..) => return None,
+        };
         let opening = settings.closing(epoch.previous());
         let claim = |height| Some(stored.header(height).filter(&mut is_fit)?.claim());
         let headers: Vec<_> =
@@ -88,7 +96,9 @@ pub fn answer(stored: &Stored, question: Question) -> Option<Answer> {
         Question::Pieces { bundle, first, count } => {
             let read = |volume| decode::<Pieces>(&disk.read(volume, Page::Stripe(first))?).ok();
             let mut pieces: Vec<_> = volumes(stored, bundle).filter_map(read).flatten().collect();
-            if let Bundle::Epoch(epoch) = bundle
+            if let Bundle::Former(number) = bundle {
+                former::add_to_stripe(stored, number, (first, count), &mut pieces);
+            } else if let Bundle::Epoch(epoch) = bundle
                 && pieces.is_empty()
             {
                 let opening = settings.closing(epoch.previous());

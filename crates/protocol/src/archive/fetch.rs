@@ -2,7 +2,7 @@
 //!
 //! Each is asked for again and again until it is there. What no one asks for any more is forgotten.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,6 +15,7 @@ use proofs::{CertifiedHeader, Contact, Hash, Height, PeerKey, Shard};
 use super::disk::contents;
 use super::former::{ASKED_AT_ONCE, Leaves, Part, Trail, survivors};
 use super::gather::Gathering;
+use super::read::lately;
 use super::view::View;
 use super::{Done, FIRST_ASK, Question};
 use crate::Stored;
@@ -127,7 +128,7 @@ impl Fetcher {
             && let Some(mut view) = View::of(&registry, height, number, shards)
         {
             match own.view.as_ref().filter(|_| topic == Topic::Vault(number)) {
-                Some(old) => view.contacts = old.contacts.clone(),
+                Some(old) => (view.contacts, view.survivors) = (old.contacts.clone(), old.survivors.clone()),
                 None => own.met_at = height,
             }
             own.view = Some(view.into());
@@ -236,6 +237,14 @@ impl Fetcher {
         part: Part,
     ) -> Option<(CertifiedHeader, Gathered)> {
         let (trail, now) = (Trail::new(&cx.me.genesis, &self.leaves, height, part)?, cx.now.tick);
+        // Those of the vault that has the block are asked only if the pools' members do not help.
+        let members = cx.me.genesis.pool().members().len();
+        let stuck = self.trails.get(&(height, part)).filter(|fetch| fetch.state.asked >= members);
+        let bundle = stuck.and_then(|fetch| cx.chain.stored.former.with(fetch.state.trail.sought().height));
+        let view = bundle.map(Bundle::Former).and_then(|bundle| {
+            let (vault, least) = (bundle.vault(cx.federation().settings.shards), lately(cx));
+            Some((bundle, self.view(cx, None, vault, (least, least))?))
+        });
         let new = || Following { trail, turn: cx.random() as u16 as usize, awaited: 0, asked: 0 };
         let fetch = wanted((&mut self.trails, &mut self.serial), (height, part), now, new);
         let own = &mut fetch.state;
@@ -246,10 +255,13 @@ impl Fetcher {
             return Some(end);
         }
         // Once everyone has been asked in vain, it goes on only slowly.
-        let has_more = own.asked < cx.me.genesis.pool().members().len();
+        let has_more = own.asked < members + view.as_ref().map_or(0, |(_, view)| view.vault.posts.len());
         if own.awaited == 0 && has_more || cx.is_time(fetch.ask_at) {
             fetch.ask_at = cx.wake_by(now + ASK_AGAIN);
-            let all = survivors(&cx.me.genesis, cx.chain.latest_pool());
+            let mut all = survivors(&cx.me.genesis, cx.chain.latest_pool());
+            let mut met = BTreeSet::from_iter(all.iter().map(|peer| peer.key));
+            let archivists = view.iter().flat_map(|(bundle, view)| view.archivists(*bundle, 0));
+            all.extend(archivists.map(|(peer, _)| peer).filter(|peer| met.insert(peer.key)));
             let next = all.iter().cycle().skip(own.turn % all.len().max(1));
             let peers = Vec::from_iter(next.take(ASKED_AT_ONCE.min(all.len())).cloned());
             (own.turn, own.asked, own.awaited) =

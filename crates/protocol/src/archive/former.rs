@@ -1,22 +1,24 @@
-//! The archive of the federations that this one was recovered from. Each survivor serves what its old disk has.
+//! The archive of the federations that this one was recovered from. Each survivor serves what its old disk has, and
+//! the new vaults fill their former epochs from that.
 //!
 //! Their registries and committees are gone, so nothing here rests on either. A recovery's genesis is a leaf of the same
 //! log, which proves every earlier header, and it names the last snapshots.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::collections::btree_map::Entry;
+use std::ops::{Range, RangeInclusive};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofs::bundle::{Bundle, Catalog, STRIPE_ITEMS_MAX};
+use proofs::bundle::{Bundle, Catalog, Contents, STRIPE_ITEMS_MAX};
 use proofs::certificate::BlockId;
 use proofs::codec::{List, decode};
 use proofs::committee::{SEATS, Seats};
-use proofs::pieces::{Gathered, Share};
+use proofs::pieces::{Gathered, PIECES_NEEDED, Share};
 use proofs::pool::Pool;
 use proofs::succession::LAST_BLOCKS_MAX;
 use proofs::{BadProof, CertifiedHeader, Contact, Genesis, Height, Leaf};
 
-use super::disk::{Page, Volume, contents, volumes};
+use super::disk::{Page, Volume, kept_contents, volumes};
 use super::{Pieces, Question};
 use crate::Stored;
 
@@ -62,7 +64,7 @@ pub struct Inventory {
     pub snapshots: Vec<(Bundle, Height, Seats)>,
 }
 
-/// Who is asked: the first pool, all of whom are survivors, and then the others in `pool`.
+/// Who is asked first: the first pool, all of whom are survivors, and then the others in `pool`.
 pub fn survivors(genesis: &Genesis, pool: &Pool) -> Vec<Contact> {
     let (first, members) = (genesis.pool(), pool.members().map(|(_, member)| &member.contact));
     let later = members.filter(|contact| first.find(&contact.key).is_none());
@@ -135,37 +137,109 @@ fn disks(stored: &Stored) -> impl Iterator<Item = &Stored> {
     std::iter::once(stored).chain(stored.shelf.retired())
 }
 
-/// Answers from the old disks, or from the blocks that the recovery handed on.
+/// Answers from this peer's volumes, from its old disks, or from the blocks that the recovery handed on.
 pub(super) fn answer(stored: &Stored, block: BlockId, with_pieces: bool) -> Option<FormerBlock> {
-    let (mut leaf, mut shares) = (None, Vec::new());
-    for disk in disks(stored) {
-        let (shelved, share) = disk.shelf.share(block).unzip();
-        let shelved = shelved.or_else(|| Some(disk.header(block.height)?.leaf().clone()));
-        let shelved = shelved.filter(|leaf| leaf.id() == block);
-        let is_needed = with_pieces || shelved.is_none();
-        let (archived, more) = is_needed.then(|| archived(disk, block)).flatten().unzip();
-        if let Some(found) = shelved.or(archived) {
-            shares.extend(share.into_iter().chain(more.into_iter().flatten()).filter(|_| with_pieces));
-            leaf = Some(found);
-        }
+    let found = Found::among(stored, block.height..=block.height);
+    let (leaf, mut pieces) = (found.leaves.first().filter(|leaf| leaf.id() == block)?.clone(), Vec::new());
+    if with_pieces {
+        found.add_pieces(block.height, &mut pieces);
     }
-    shares.retain(|share| share.seats().count() > 0);
-    Some(FormerBlock { leaf: leaf?, shares: List::first_of(shares) })
+    Some(FormerBlock { leaf, shares: List::first_of(pieces.into_iter().map(|(_, share)| share)) })
 }
 
-fn archived(disk: &Stored, block: BlockId) -> Option<(Leaf, Vec<Share>)> {
-    let bundle = Bundle::Epoch(disk.federation.settings.epoch_of(block.height));
-    let catalog = volumes(disk, bundle).next().and_then(|_| catalog(disk, bundle))?;
-    let (item, sealed) =
-        (0..).zip(catalog.headers()).find(|(_, each)| each.leaf.header.height == block.height)?;
-    let first = catalog.stripe_of(item)?.start;
-    let pieces = volumes(disk, bundle).flat_map(|volume| stripe(disk, volume, first));
-    let shares = pieces.filter(|(nth, _)| u32::from(*nth) == item - first).map(|(_, share)| share);
-    (sealed.leaf.id() == block).then(|| (sealed.leaf, shares.collect()))
+/// A former epoch's contents, if this peer's disks have all of its headers.
+pub(super) fn contents(stored: &Stored, number: u32) -> Option<Contents> {
+    disks(stored).find_map(|disk| kept_contents(disk, Bundle::Former(number))).or_else(|| {
+        let heights = stored.former.heights(number)?;
+        let heirs = disks(stored).filter(|disk| disk.federation.settings.origin > *heights.end());
+        let lost = heirs.min_by_key(|disk| disk.federation.settings.origin)?.former.lost(&heights);
+        let (count, mut leaves) =
+            (heights.end().since(*heights.start()), Found::among(stored, heights).leaves.into_iter());
+        let first = leaves.next().filter(|_| leaves.len() as u64 == count)?.into();
+        Some(Contents::Former { first, later: List::first_of(leaves.map(|leaf| leaf.header)), lost })
+    })
+}
+
+/// Adds what else this peer has of `count` items of a former epoch, from the `first`.
+pub(super) fn add_to_stripe(
+    stored: &Stored,
+    number: u32,
+    (first, count): (u32, u8),
+    pieces: &mut Vec<(u8, Share)>,
+) -> Option<()> {
+    let heights = stored.former.heights(number)?;
+    let (first, more) =
+        (heights.start().plus(first.into()), count.min(STRIPE_ITEMS_MAX as u8).checked_sub(1)?);
+    Found::among(stored, first..=first.plus(more.into()).min(*heights.end())).add_pieces(first, pieces);
+    Some(())
+}
+
+/// What this peer's disks have of some blocks of one former epoch.
+struct Found<'a> {
+    /// In order.
+    leaves: Vec<Leaf>,
+    /// Each disk, with the bundle in which it has those blocks, if it has one, and that bundle's first height.
+    disks: Vec<(&'a Stored, Option<(Catalog, Height)>)>,
+}
+
+impl<'a> Found<'a> {
+    fn among(stored: &'a Stored, heights: RangeInclusive<Height>) -> Self {
+        let (first, last, mut leaves) = (*heights.start(), *heights.end(), BTreeMap::new());
+        let look = |disk: &'a Stored| {
+            let epoch = Bundle::Epoch(disk.federation.settings.epoch_of(last));
+            let filed = catalog(disk, disk.former.with(last).map_or(epoch, Bundle::Former));
+            let archived = filed.as_ref().map(Catalog::leaves).unwrap_or_default();
+            let filed = filed.zip(archived.first().map(|leaf| leaf.header.height));
+            let archived = archived.into_iter().map(|leaf| (leaf.header.height, leaf));
+            leaves.extend(archived.filter(|(height, _)| heights.contains(height)));
+            for height in first.through(last) {
+                let handed = || Some(disk.shelf.share(disk.former.handed(height)?)?.0);
+                if let Entry::Vacant(entry) = leaves.entry(height)
+                    && let Some(leaf) =
+                        disk.header(height).map(|header| header.leaf().clone()).or_else(handed)
+                {
+                    entry.insert(leaf);
+                }
+            }
+            (disk, filed)
+        };
+        let disks = disks(stored).map(look).collect();
+        Self { leaves: leaves.into_values().collect(), disks }
+    }
+
+    /// Adds each share that helps to rebuild one of the blocks, which are counted from `first`.
+    fn add_pieces(&self, first: Height, pieces: &mut Vec<(u8, Share)>) {
+        let mut held = BTreeMap::<u8, Seats>::new();
+        pieces.iter().for_each(|(nth, share)| *held.entry(*nth).or_default() |= share.seats());
+        for (disk, filed) in &self.disks {
+            let mut read = BTreeMap::<u32, Vec<_>>::new();
+            for leaf in &self.leaves {
+                let nth = leaf.header.height.since(first) as u8;
+                let held = held.entry(nth).or_default();
+                let archived = filed.as_ref().and_then(|(catalog, start)| {
+                    let item = leaf.header.height.0.checked_sub(start.0)? as u32;
+                    let items = catalog.stripe_of(item)?;
+                    let place = (item - items.start) as usize;
+                    (catalog.codings(&items)[place] == leaf.header.body).then_some(())?;
+                    let all =
+                        volumes(disk, catalog.bundle()).flat_map(|each| stripe(disk, each, items.start));
+                    let all = read.entry(items.start).or_insert_with(|| all.collect()).iter();
+                    Some(all.filter(move |(at, _)| usize::from(*at) == place).map(|(_, share)| share.clone()))
+                });
+                let shelved = disk.shelf.share(leaf.id()).map(|(_, share)| share);
+                for share in archived.into_iter().flatten().chain(shelved) {
+                    if held.count() < PIECES_NEEDED && *held & share.seats() != share.seats() {
+                        *held |= share.seats();
+                        pieces.push((nth, share));
+                    }
+                }
+            }
+        }
+    }
 }
 
 fn catalog(disk: &Stored, bundle: Bundle) -> Option<Catalog> {
-    let contents = contents(disk, bundle, |_| false)?;
+    let contents = kept_contents(disk, bundle)?;
     let digest = contents.digest();
     contents.check(disk.federation, bundle, digest).ok()
 }
@@ -213,14 +287,17 @@ impl Inventory {
     fn add_volume(&mut self, disk: &Stored, volume: Volume) -> Option<()> {
         let catalog = catalog(disk, volume.bundle)?;
         let held = catalog.stripes().iter().map(|items| (items, places(disk, volume, items)));
-        if let Bundle::Epoch(epoch) = volume.bundle {
-            let first = disk.federation.settings.closing(epoch.previous()).next();
-            held.for_each(|(items, seats)| {
-                self.add_blocks(first.plus(items.start.into()), items.len() as u32, seats)
-            });
-        } else {
+        if let Some(entry) = catalog.entry() {
             let seats = held.map(|(_, seats)| seats).reduce(|all, seats| all & seats)?;
-            self.snapshots.push((volume.bundle, catalog.entry()?.folded_through(), seats));
+            self.snapshots.push((volume.bundle, entry.folded_through(), seats));
+        } else {
+            let each =
+                held.flat_map(|(items, seats)| catalog.codings(items).iter().map(move |it| (it, seats)));
+            for (Leaf { header, .. }, (coding, seats)) in catalog.leaves().into_iter().zip(each) {
+                if header.transactions == 0 || *coding == header.body {
+                    self.add_blocks(header.height, 1, seats);
+                }
+            }
         }
         Some(())
     }

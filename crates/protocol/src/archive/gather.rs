@@ -4,8 +4,8 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use proofs::bundle::Catalog;
-use proofs::pieces::Gathered;
+use proofs::bundle::{BLANK, Catalog};
+use proofs::pieces::{Coding, Gathered, PIECES_NEEDED};
 use proofs::{Contact, PeerKey};
 
 use super::view::Source;
@@ -28,6 +28,13 @@ impl Gathering {
     pub fn new(catalog: &Catalog, items: &Range<u32>, sources: Vec<Source>) -> Self {
         let codings = catalog.codings(items);
         let bytes: u64 = codings.iter().map(|coding| u64::from(coding.len)).sum();
+        let begin = |coding: &Coding| {
+            let mut item = Gathered::new(*coding);
+            if *coding == BLANK.coding() {
+                _ = item.add(BLANK.share((0..PIECES_NEEDED).collect()));
+            }
+            item
+        };
         Self {
             question: Question::Pieces {
                 bundle: catalog.bundle(),
@@ -35,7 +42,7 @@ impl Gathering {
                 count: items.len() as u8,
             },
             patience: ms(700 + bytes / 2000),
-            items: codings.iter().map(|coding| Gathered::new(*coding)).collect(),
+            items: codings.iter().map(begin).collect(),
             unasked: sources.len(),
             sources: sources.into(),
             awaited: BTreeSet::new(),

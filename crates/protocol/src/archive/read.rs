@@ -233,7 +233,7 @@ fn table_at(cx: &mut Context, fetcher: &mut Fetcher, state: Option<&State>, heig
 }
 
 /// A height that moves seldom, and is recent enough that a vault's archivists have not all changed since.
-fn lately(cx: &Context) -> Height {
+pub(super) fn lately(cx: &Context) -> Height {
     let tip = cx.chain.tip().height;
     tip.minus(tip.0 % 256 + 2)
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofs::bundle::Bundle;
-use proofs::registry::{Orders, Post, Vault};
+use proofs::registry::{Orders, Post};
 use proofs::{Height, PeerId};
 
 use super::chore::Outcome;
@@ -88,7 +88,7 @@ impl Queue {
 
     /// The first `count` bundles in this queue that `post` lacks.
     fn wants(self, view: &View, post: &Post, held: &Held, count: usize) -> Vec<Bundle> {
-        let (vault, epoch) = (&view.vault, |order| Vault::epoch(view.number, order, view.shards));
+        let (vault, epoch) = (&view.vault, |order| view.vault.epoch(view.number, order, view.shards));
         let safe = |are_claimed| {
             let stretches = post.epochs.stretches(0..vault.safe, are_claimed).into_iter();
             stretches.flat_map(|among| held.epochs.lacking(among)).map(epoch)
@@ -117,16 +117,16 @@ impl Holdings {
 
     fn has(&self, view: &View, post: &Post, bundle: Bundle) -> bool {
         self.posts.get(&post.since).is_some_and(|held| match bundle {
-            Bundle::Epoch(epoch) => Vault::order(epoch, view.shards).is_some_and(|at| held.epochs.has(at)),
             Bundle::Snapshot(_, since) => held.snapshots.contains(&since),
+            epoch => view.vault.order(epoch, view.shards).is_some_and(|at| held.epochs.has(at)),
         })
     }
 
     fn add(&mut self, view: &View, post: &Post, bundle: Bundle) {
         let held = self.posts.entry(post.since).or_default();
         match bundle {
-            Bundle::Epoch(epoch) => {
-                let order = Vault::order(epoch, view.shards).unwrap_or(0);
+            Bundle::Epoch(_) | Bundle::Former(_) => {
+                let order = view.vault.order(bundle, view.shards).unwrap_or(0);
                 held.epochs = held.epochs.with(&Orders::<2>::of(order..order + 1), u32::MAX);
             }
             Bundle::Snapshot(_, since) => {

@@ -20,8 +20,8 @@ pub struct View {
     pub(super) shards: Shards,
     /// With whether each is present.
     pub(super) contacts: BTreeMap<PeerId, (Contact, bool)>,
-    /// For a snapshot from before a recovery, which has no posts, those who may have its pieces.
-    survivors: Vec<Contact>,
+    /// Those who may have pieces from before a recovery on their old disks.
+    pub(super) survivors: Vec<Contact>,
 }
 
 /// A peer that may have pieces of a stripe, and how many.
@@ -37,13 +37,17 @@ impl View {
         };
         let revoked = vault.revoked.iter().map(|(id, contact)| (*id, (contact.clone(), false)));
         let contacts = vault.peers().filter_map(contact).chain(revoked).collect();
-        Some(Self { height, vault, number, shards, contacts, survivors: Vec::new() })
+        let survivors = vault.elders.iter().filter_map(|id| registry.peer(*id)?.contact()).collect();
+        Some(Self { height, vault, number, shards, contacts, survivors })
     }
 
     /// This vault as if all that it had were `snapshot`, which is from before a recovery.
-    pub(super) fn with_former(&self, snapshot: (Height, Hash), survivors: Vec<Contact>) -> Self {
+    pub(super) fn with_former(&self, snapshot: (Height, Hash), members: Vec<Contact>) -> Self {
         let mut vault = Vault::default();
         vault.snapshot = Some(snapshot);
+        let others =
+            members.into_iter().filter(|member| self.survivors.iter().all(|it| it.key != member.key));
+        let survivors = self.survivors.iter().cloned().chain(others).collect();
         Self { vault, contacts: BTreeMap::new(), survivors, ..*self }
     }
 
@@ -128,7 +132,8 @@ impl View {
             Some((self.contacts.get(&id)?.0.clone(), places.min(PIECES_NEEDED)))
         };
         let former = |post: &Post| Some((post.former.clone()?, post.places.count().min(PIECES_NEEDED)));
-        let count = self.survivors.len();
+        let is_from_before = matches!(bundle, Bundle::Former(_)) || self.vault.posts.is_empty();
+        let count = if is_from_before { self.survivors.len() } else { 0 };
         let survivor = |nth: usize| {
             (self.survivors[(start % count + nth) % count].clone(), SEATS.div_ceil(count).min(PIECES_NEEDED))
         };

@@ -12,7 +12,7 @@ use proofs::pieces::{Coded, Gathered, PIECES_NEEDED, Share};
 use proofs::pool::Pool;
 use proofs::registry::{Dropped, Refusal};
 use proofs::succession::{Beginning, Handed, LAST_BLOCKS_MAX, Predecessor};
-use proofs::{CertifiedHeader, Epoch, Genesis, Height, Leaf, PeerKey, Round, Shard};
+use proofs::{CertifiedHeader, Epoch, Genesis, Height, Leaf, PeerId, PeerKey, Round, Shard};
 
 use super::Salvage;
 use super::stock::Stock;
@@ -63,6 +63,8 @@ pub struct Remains {
     /// Who gave a salvage, with the shards that each has whole and the height that it has them up to.
     alive: BTreeMap<PeerKey, BTreeMap<Shard, Height>>,
     inventories: Vec<(PeerKey, Inventory)>,
+    /// The members of the pools whose epochs the archive does not have yet.
+    seated: BTreeSet<PeerId>,
 }
 
 struct Heap<'a> {
@@ -147,7 +149,9 @@ impl Remains {
             let share = body.map(|body| Coded::new(body).share((0..PIECES_NEEDED).collect()));
             last_blocks.extend(leaf.map(|leaf| (leaf.clone(), share.unwrap_or_default())));
         }
+        let pools = heap.pools.range(kept.registry.archive().archived.next()..).map(|(_, pool)| pool);
         Ok(Self {
+            seated: pools.flat_map(|pool| pool.members()).filter_map(|(_, member)| member.peer).collect(),
             abandoned: notarized.first().filter(|block| **block != kept.id).map(|block| block.height),
             seats_heard,
             certified,
@@ -201,7 +205,7 @@ impl Remains {
     /// The genesis that follows from these remains. It is the same for everyone, and is yet to be signed.
     pub fn successor(&self, old: &Genesis, dropped: &Dropped) -> Result<Genesis, CannotRecover> {
         let (last, settings) = (&self.kept.leaf, old.federation().settings);
-        let registry =
+        let mut registry =
             self.kept.registry.recovered(settings, last, |peer| self.alive.contains_key(peer), dropped)?;
         let beginning = |shard| {
             let (before, vault) = (old.beginning(shard), self.kept.registry.vault(shard));
@@ -218,6 +222,7 @@ impl Remains {
             earlier,
             signers: Arc::new(self.certified.registry.only_brokers()),
         };
+        registry.inherit_archive(&self.kept.registry, settings, &predecessor, &self.seated);
         Ok(Genesis::new(Founding {
             name: old.founding().name.clone(),
             time: last.header.time,
