@@ -31,6 +31,9 @@ const CUT_RUNS_MAX: u64 = 144;
 /// How many blocks apart neighbouring shards' turns are. A prime spreads even a few shards over all turns.
 const STAGGER: u64 = 67;
 
+/// A shard has stalled if it is full, and has had a cut waiting for twice this many blocks. It is named this seldom.
+const STALL_BLOCKS: u64 = 256;
+
 /// When shards are cut.
 #[derive(Clone, Copy, Debug)]
 pub struct Cadence {
@@ -182,6 +185,17 @@ impl Table {
     /// so that a broker who outruns them slows down long before the others have no room left.
     pub fn room_for_one(&self, shard: Shard) -> u32 {
         self.entry(shard).map_or(0, |entry| entry.room() >> entry.cuts.len().saturating_sub(CUTS_USUAL))
+    }
+
+    /// The shards whose keepers have long folded nothing, of those whose turn it is at this height.
+    pub fn stalled(&self) -> Vec<Shard> {
+        let has_stalled = |entry: &Entry| {
+            (entry.room() == 0 || entry.cuts.len() == CUTS_MAX)
+                && entry.cuts.first().is_some_and(|cut| self.height.since(cut.link.height) > 2 * STALL_BLOCKS)
+        };
+        let in_turn =
+            self.shards.all().skip((self.height.0 % STALL_BLOCKS) as usize).step_by(STALL_BLOCKS as usize);
+        in_turn.filter(|shard| self.entry(*shard).is_some_and(has_stalled)).collect()
     }
 
     pub fn accepts(&self, fold: &FoldResult) -> bool {

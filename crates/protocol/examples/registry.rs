@@ -73,7 +73,7 @@ fn holding(peers: u32) {
     log.idle(draw - 1 - log.tip.id.height.0);
     let tip = log.tip.clone();
     time("a block that draws a keeper", 50, &mut || {
-        _ = tip.registry.next(settings, &tip.leaf, Time(0), &[]).root()
+        _ = tip.registry.next(settings, &tip.leaf, Time(0), &[], &[]).root()
     });
     log.idle(1);
     for count in [0, 100] {
@@ -82,6 +82,6 @@ fn holding(peers: u32) {
         };
         let (deeds, tip): (Vec<_>, _) = ((0..count).map(beat).collect(), &log.tip);
         let what = format!("a block with {count} heartbeats");
-        time(&what, 50, &mut || _ = tip.registry.next(settings, &tip.leaf, Time(0), &deeds).root());
+        time(&what, 50, &mut || _ = tip.registry.next(settings, &tip.leaf, Time(0), &deeds, &[]).root());
     }
 }

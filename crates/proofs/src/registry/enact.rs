@@ -64,8 +64,15 @@ impl Registry {
         }
     }
 
-    /// The registry after a block that committed `deeds`.
-    pub fn next(&self, settings: Settings, last: &Leaf, time: Time, deeds: &[Deed]) -> Self {
+    /// The registry after a block that committed `deeds`. `last` left the `stalled` shards with no room and no folds.
+    pub fn next(
+        &self,
+        settings: Settings,
+        last: &Leaf,
+        time: Time,
+        deeds: &[Deed],
+        stalled: &[Shard],
+    ) -> Self {
         let mut draft = self.draft(settings, last, time);
         if last.header.epoch == Epoch(0) {
             draft.open_archive(&last.header);
@@ -74,7 +81,7 @@ impl Registry {
         draft.expire();
         draft.reassign();
         draft.tend_archive(last);
-        draft.rotate(&last.header);
+        draft.rotate(&last.header, stalled);
         draft.registry
     }
 

@@ -4,6 +4,8 @@
 //! one is accused. A drawn keeper has a tenure in which no other broker's peer can displace it, and once it has
 //! filled, a keeper without tenure makes way.
 
+use std::collections::BTreeSet;
+
 use super::places::owner_of;
 use super::{Draft, Registry};
 use crate::codec::List;
@@ -13,6 +15,8 @@ use crate::{BrokerId, Hash, Header, Height, PeerId, Shard};
 const TRIES_MAX: u8 = 16;
 /// A drawn keeper has this many terms to fill. If the others all refuse it, the archive can take hours.
 const FILLING_TERMS: u64 = 32;
+/// A shard that no one can fold draws only this many keepers out of turn, so that its list has room for successors.
+const RESCUERS_MAX: usize = 32;
 
 impl Registry {
     /// The height until which `id` has tenure in `shard`, or zero if it has none at `height`.
@@ -23,11 +27,20 @@ impl Registry {
 }
 
 impl Draft<'_> {
-    /// Makes the draw of the shard whose turn it is, if any.
-    pub(super) fn rotate(&mut self, last: &Header) -> Option<()> {
+    /// Makes the draws of the shard whose turn it is, if any, and of the `stalled`, which cannot wait for theirs.
+    pub(super) fn rotate(&mut self, last: &Header, stalled: &[Shard]) {
         let (gap, age) = (self.settings.keeper_draw_blocks(), self.height.since(self.settings.origin));
-        let turn = age.is_multiple_of(gap).then_some(age / gap)?;
-        let shard = Shard((turn % self.settings.shards.count() as u64) as u16);
+        let in_turn =
+            age.is_multiple_of(gap).then(|| Shard((age / gap % self.settings.shards.count() as u64) as u16));
+        let listed_max = usize::from(self.settings.keepers_per_shard) + RESCUERS_MAX;
+        let stalled =
+            stalled.iter().copied().filter(|shard| self.registry.keeper_ids(*shard).len() < listed_max);
+        for shard in BTreeSet::from_iter(stalled.chain(in_turn)) {
+            self.draw_keeper(shard, last);
+        }
+    }
+
+    fn draw_keeper(&mut self, shard: Shard, last: &Header) -> Option<()> {
         // No keeper could make way yet, and a drawn one could not fill from the archive.
         if self.registry.archive().began_with_rows && self.registry.vault(shard)?.snapshot.is_none() {
             return None;

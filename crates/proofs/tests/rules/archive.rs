@@ -82,7 +82,7 @@ impl Archive {
 
     fn enact(&mut self, deeds: &[Deed]) {
         let height = self.last.header.height;
-        self.registry = self.registry.next(self.settings, &self.last, self.last.header.time, deeds);
+        self.registry = self.registry.next(self.settings, &self.last, self.last.header.time, deeds, &[]);
         self.last.before = self.last.after();
         let header = &mut self.last.header;
         (header.height, header.epoch) = (height.next(), self.settings.epoch_of(height.next()));

@@ -136,7 +136,9 @@ impl State {
         } else {
             self.next_pool.clone().filter(|_| !starts_epoch)
         };
-        let registry = Arc::new(self.registry.next(settings, &self.leaf, opening.time, &changes.deeds));
+        let stalled = self.table.stalled();
+        let registry =
+            Arc::new(self.registry.next(settings, &self.leaf, opening.time, &changes.deeds, &stalled));
         let table = self.table.advance(height, settings.cadence(), &changes.runs, &changes.folds);
         let window =
             self.window.with(Marked { height, table_before: parent.table, marks: changes.marks.clone() });

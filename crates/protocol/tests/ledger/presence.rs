@@ -333,7 +333,7 @@ fn peers_that_keep_leaving_do_not_hold_up_a_dead_peers_lapse() {
             Some(Deed { signer: peer.key, read_height, action: action.into() })
         };
         let deeds = Vec::from_iter(registry.peers().filter_map(word));
-        registry = registry.next(settings(), &last, last.header.time, &deeds);
+        registry = registry.next(settings(), &last, last.header.time, &deeds, &[]);
         last.header.height = read_height.next();
     }
     let dead = registry.entry(PeerId(0)).unwrap().presence;

@@ -132,7 +132,7 @@ fn steps_bodies_and_snapshots_all_give_the_same_registry() {
     pieces.add(ran.coded.share((0..50).collect())).unwrap();
     let body: proofs::body::Body = proofs::codec::decode(&pieces.rebuild().unwrap()).unwrap();
     let replayed =
-        parent.registry.next(settings(), &parent.leaf, opening.time, &body.deeds().collect::<Vec<_>>());
+        parent.registry.next(settings(), &parent.leaf, opening.time, &body.deeds().collect::<Vec<_>>(), &[]);
     assert_eq!(parent.apply(&pool, &ran.block.step).unwrap().state.id, ran.block.state.id);
     log.push(ran.block);
     assert_eq!(replayed.root(), log.tip.header().registry);

@@ -133,7 +133,6 @@ fn no_keeper_is_drawn_while_keepers_have_the_only_copies_of_imported_rows() {
 
 /// A keeper's term is hours long, and a shard that is full of unfolded runs takes no writes.
 #[test]
-#[should_panic(expected = "it has the same keepers")]
 fn a_shard_whose_keepers_fold_nothing_gets_another_within_a_thousand_blocks() {
     let keeper_term_blocks = Settings::default().keeper_term_blocks;
     let mut log = Log::new(found(&[(1, 1); 12], Settings { keeper_term_blocks, ..rotating(1, 2) }));

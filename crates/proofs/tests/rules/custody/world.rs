@@ -232,7 +232,7 @@ impl World {
         };
         said.retain(|(id, action)| registry.peer(*id).is_some() && may_speak(id, action));
         deeds.extend(said.into_iter().map(|(id, action)| self.deed(id, action)));
-        self.registry = registry.next(self.settings, &self.last, self.last.header.time, &deeds);
+        self.registry = registry.next(self.settings, &self.last, self.last.header.time, &deeds, &[]);
         self.last.before = self.last.after();
         let header = &mut self.last.header;
         (header.height, header.epoch) = (height.next(), self.settings.epoch_of(height.next()));
