@@ -13,7 +13,7 @@ use proofs::succession::FormerEpochs;
 use proofs::{CertifiedHeader, Contact, Epoch, Federation, Genesis, Height, PeerKey, SealedHeader};
 
 use crate::effect::{Disk, Effect, Effects, Urgency};
-use crate::message::{AskId, Message, Question};
+use crate::message::{Advance, AskId, Message, Question};
 use crate::node::{Done, Finished};
 use crate::recent::Recent;
 use crate::record::{Shelf, Shelved};
@@ -31,6 +31,7 @@ const ASKED_MAX: usize = 8;
 /// Anyone can say that it is ahead, so those in no pool that we know share this pace, and half of those places.
 const STRANGER_GAP: Duration = ms(100);
 pub const NEXT_ASK: AskId = AskId(2);
+pub const SKIPPED_ASK: AskId = AskId(6);
 /// How far below the shelf's tip a readable header is looked for.
 const DAMAGED_MAX: usize = 4096;
 
@@ -82,6 +83,8 @@ pub struct Chain {
     fresh: Vec<CertifiedHeader>,
     pub moved_at: Tick,
     asked: BTreeMap<PeerKey, Tick>,
+    /// The headers that were skipped and are wanted after all, each with when it was last asked for.
+    sought: BTreeMap<Height, Tick>,
     poll_at: Tick,
     polls: usize,
     /// The member that last fed us.
@@ -113,6 +116,7 @@ impl Chain {
             fresh: vec![tip.clone()],
             moved_at: now,
             asked: BTreeMap::new(),
+            sought: BTreeMap::new(),
             poll_at: now,
             polls: 0,
             feeder: None,
@@ -139,6 +143,31 @@ impl Chain {
     pub fn header(&self, height: Height) -> Option<CertifiedHeader> {
         let held = self.recent.get(height).or(self.anchor.as_ref().filter(|anchor| anchor.height == height));
         (height <= self.tip().height).then(|| held.cloned().or_else(|| self.stored.header(height)))?
+    }
+
+    /// Asks a member, by `lot`, for a header that was skipped, unless that was done just now. Returns when to ask again.
+    pub fn seek(&mut self, now: Tick, height: Height, lot: usize, out: &mut Effects) -> Tick {
+        self.sought.retain(|_, at| now.since(*at) < ASK_AGAIN_MAX);
+        if self.sought.get(&height).is_none_or(|at| now.since(*at) >= ASK_AGAIN) {
+            self.sought.insert(height, now);
+            let (known, question) = (self.tip().height, Question::Header(height));
+            out.send(self.some_member(lot).key, Message::Ask { id: SKIPPED_ASK, known, question });
+        }
+        self.sought[&height] + ASK_AGAIN
+    }
+
+    pub fn hear_skipped(&mut self, advance: Advance, out: &mut Effects) -> Option<()> {
+        self.sought.get(&advance.header.leaf.header.height)?;
+        out.disk(Disk::Shelve((&self.vouch_for(advance)?).into()));
+        Some(())
+    }
+
+    /// A header that the shelf lacks, if one that it has is shown to extend it. That needs no pool to check votes by.
+    pub fn vouch_for(&self, Advance { header, consistency }: Advance) -> Option<CertifiedHeader> {
+        let (known, proof) = consistency.filter(|_| header.leaf.is_well_formed())?;
+        let id = Some(header.leaf.id()).filter(|id| id.height < known && self.header(id.height).is_none())?;
+        proof.check(id.log(), self.header(known)?.id().log()).ok()?;
+        CertifiedHeader::vouched(header.leaf, id).ok()
     }
 
     /// The epoch of the next block.

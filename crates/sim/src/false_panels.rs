@@ -23,7 +23,7 @@ use tokio::time::sleep;
 
 use crate::brokers::Office;
 use crate::churn::invite;
-use crate::network::Place;
+use crate::network::{Partition, Place};
 use crate::plan::WRITERS;
 use crate::world::{Sim, World};
 use crate::{Character, Plan, story};
@@ -321,4 +321,56 @@ fn a_revoked_peer_that_is_enrolled_again_keeps_the_only_copy_of_its_old_shards()
         within(sim, 120, is_copied).await.expect("its heirs copy them from it");
     };
     play(plan, script);
+}
+
+/// Cuts `place` off until `meanwhile` is done and the log has gone so far that it will skip ahead.
+async fn leave_behind(sim: &Sim, place: Place, meanwhile: impl AsyncFnOnce()) {
+    let sides = (0..256).map(|other| u8::from(other == place)).collect();
+    sim.with(|world| world.outside.network.partitions.insert(0, Partition { sides, is_one_way: false }));
+    meanwhile().await;
+    let far = sim.oracle().saved.plus(200);
+    within(sim, 900, |world| (world.outside.oracle.saved > far).then_some(()))
+        .await
+        .expect("the log goes on");
+    sim.with(|world| world.outside.network.partitions.clear());
+}
+
+/// It has no seats to speak of, so no block's header comes to it by another way.
+#[test]
+fn an_only_keeper_that_skips_ahead_serves_again_before_its_epoch_ends() {
+    let mut plan = calm(5, 5, &[]);
+    (plan.settings.keepers_per_shard, plan.settings.epoch_blocks) = (1, 4000);
+    play(plan, async |sim| {
+        sleep(PATIENCE).await;
+        let key = sim.oracle().registry().keepers(Shard(0)).next().unwrap().key;
+        let keeper = sim.with(|world| world.hosts.iter().position(|host| host.key == key).unwrap());
+        let (client, slot) = (sim.connect(WRITERS, PATIENCE), proofs::Key::new("dock/1/1").unwrap());
+        let writer = client.broker(sim.plan.secrets((keeper + 1) % 5).0);
+        let writes = [(slot.clone(), Some(proofs::Value::new("load").unwrap()))];
+        leave_behind(sim, keeper, async || _ = writer.request().put(&writes).await.unwrap()).await;
+        sleep(PATIENCE).await;
+        client.get(&[slot], Height(0)).await.expect("its keeper serves it");
+    });
+}
+
+/// One peer has no room, so the snapshot is safe only once the one that was cut off has inspected it.
+#[test]
+fn an_archivist_inspects_a_snapshot_whose_header_it_skipped() {
+    let mut plan = Plan { imported: 50, ..calm(4, 4, &[]) };
+    (plan.settings.epoch_blocks, plan.settings.presence_epochs) = (300, 255);
+    play(plan, async |sim| {
+        let hide =
+            |hides| sim.with(|world| world.hosts.iter_mut().for_each(|host| host.hides_snapshots = hides));
+        hide(true);
+        let asked = within(sim, 1800, |world| vault(world).renewal).await.expect("a snapshot is asked for");
+        let [full, late] = [1, 2].map(|nth| (asked.keeper.0 as Place + nth) % 4);
+        sim.with(|World { hosts, outside, .. }| {
+            hosts[full].kill(outside, false);
+            hosts[full].options.archive_bytes_max = Some(0);
+            hosts[full].release(outside, 0);
+        });
+        leave_behind(sim, late, async || hide(false)).await;
+        let safe = within(sim, 120, |world| vault(world).snapshot).await;
+        assert_eq!(safe.map(|(since, _)| since), Some(asked.since));
+    });
 }

@@ -19,6 +19,7 @@ use proofs::registry::Post;
 use proofs::{Hash, Key, PeerId, PeerKey};
 
 use super::disk::{Disk, Page, Volume};
+use super::read::table_at;
 use super::snapshot::inspect;
 use super::view::View;
 use super::{BYTES_A_SECOND, Parcel, Pieces, Tools, fetch, time_for};
@@ -166,14 +167,14 @@ impl Filling {
             Stage::Receiving { .. } => self.unpack(tools).or_else(|| self.rebuild(cx, tools)),
             Stage::Inspecting { stripe, after, is_begun } => {
                 let items = catalog.stripes()[*stripe].clone();
+                let table = table_at(cx, &mut tools.fetcher, None, catalog.entry()?.height)?;
                 *is_begun = *is_begun || tools.take_turn(cx, is_safe, stripe_bytes(&catalog, &items));
                 let gathered =
                     is_begun.then(|| tools.fetcher.stripe(cx, (&self.view, &catalog), &items, true))??;
                 tools.fetcher.forget_stripe(catalog.bundle(), &items);
-                let (after, header) =
-                    (after.clone(), catalog.entry().and_then(|entry| cx.chain.header(entry.height)));
+                let after = after.clone();
                 Some(Box::new(move |_| {
-                    inspect(&catalog, header, &items, &gathered, after).map(Step::Inspected)
+                    inspect(&catalog, table, &items, &gathered, after).map(Step::Inspected)
                 }))
             }
             Stage::Syncing { at } => cx.is_time(*at).then_some(Box::new(move |disk| {

@@ -219,12 +219,17 @@ fn open_epoch(
     Some((view, catalog))
 }
 
-/// The root of the shard table in a certified header, from this peer's shelf or else from the archive.
-fn table_at(cx: &mut Context, fetcher: &mut Fetcher, state: Option<&State>, height: Height) -> Option<Hash> {
+/// The root of the shard table in a certified header, from this peer's shelf, from a member or from the archive.
+pub(super) fn table_at(
+    cx: &mut Context,
+    fetcher: &mut Fetcher,
+    state: Option<&State>,
+    height: Height,
+) -> Option<Hash> {
     if height < cx.federation().settings.origin {
         return fetcher.former(cx, height, Part::Header).map(|(header, _)| header.table);
     }
-    cx.chain.header(height).map(|header| header.table).or_else(|| {
+    cx.seek_header(height).map(|header| header.table).or_else(|| {
         let epoch = cx.federation().settings.epoch_of(height.min(cx.chain.tip().height));
         let (_, catalog) = open_epoch(cx, fetcher, state, epoch)?;
         let Contents::Epoch { blocks, .. } = catalog.contents() else { return None };

@@ -10,7 +10,7 @@ use proofs::codec::{List, decode, encode};
 use proofs::pieces::{Coded, Gathered, PIECES_NEEDED};
 use proofs::table::EntryProof;
 use proofs::tree::{Damaged, Rows, Tree};
-use proofs::{CertifiedHeader, Federation, Height, Key, Shard};
+use proofs::{Federation, Hash, Height, Key, Shard};
 
 use super::Pieces;
 use super::disk::{Page, Volume};
@@ -63,20 +63,16 @@ pub fn unpack(catalog: &Catalog, chunk: &Gathered, after: Option<&Key>) -> Optio
     decode::<Chunk>(&chunk.rebuild()?).ok()?.check(catalog.entry()?.entry.tree, after).ok()
 }
 
-/// Checks that `items` carry on from `after` in the tree that `header` certifies, and returns where they end.
+/// Checks that `items` carry on from `after` in a tree of the certified `table`, and returns where they end.
 pub fn inspect(
     catalog: &Catalog,
-    header: Option<CertifiedHeader>,
+    table: Hash,
     items: &Range<u32>,
     gathered: &[Gathered],
     mut after: Option<Key>,
 ) -> io::Result<Option<Key>> {
     let wrong = || io::Error::other("it is not shown to be the shard's certified tree");
-    catalog
-        .entry()
-        .zip(header)
-        .and_then(|(entry, header)| entry.check(header.table).ok())
-        .ok_or_else(wrong)?;
+    catalog.entry().and_then(|entry| entry.check(table).ok()).ok_or_else(wrong)?;
     recode(catalog, items, gathered)?;
     for (item, chunk) in items.clone().zip(gathered) {
         after = unpack(catalog, chunk, after.as_ref()).ok_or_else(wrong)?.next;

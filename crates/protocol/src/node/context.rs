@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofs::bls::VotingSecret;
-use proofs::{Contact, Federation, Genesis, Hash, PeerKey, SecretKey};
+use proofs::{CertifiedHeader, Contact, Federation, Genesis, Hash, Height, PeerKey, SecretKey};
 
 use super::{Done, Finished, Options, Served};
 use crate::chain::Chain;
@@ -66,6 +66,17 @@ impl Context<'_> {
     pub fn some_member(&mut self) -> Contact {
         let lot = self.random() as usize;
         self.chain.some_member(lot).clone()
+    }
+
+    /// The header at `height`. If this peer skipped it, it is asked for, and is here at a later call.
+    pub fn seek_header(&mut self, height: Height) -> Option<CertifiedHeader> {
+        let header = self.chain.header(height);
+        if header.is_none() && height < self.chain.tip().height {
+            let lot = self.random() as usize;
+            let again = self.chain.seek(self.now.tick, height, lot, self.out);
+            self.wake_by(again);
+        }
+        header
     }
 
     /// Asks `peer`, who seems to be ahead of us, for headers.

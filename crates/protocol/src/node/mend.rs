@@ -159,12 +159,9 @@ impl Mender {
     }
 
     /// Its votes cannot be checked without the pool before it, but the tip can be shown to extend it.
-    pub fn hear_opening(&mut self, cx: &mut Context, Advance { header, consistency }: Advance) -> Option<()> {
-        let (id, (known, proof)) = (header.leaf.id(), consistency?);
-        let is_sought = id.height == opening(&cx.federation().settings, self.next?)
-            && cx.chain.header(id.height).is_none();
-        proof.check(id.log(), cx.chain.header(known).filter(|_| is_sought)?.id().log()).ok()?;
-        let opening = CertifiedHeader::vouched(header.leaf, id).ok()?;
+    pub fn hear_opening(&mut self, cx: &mut Context, advance: Advance) -> Option<()> {
+        let is_sought = advance.header.leaf.header.height == opening(&cx.federation().settings, self.next?);
+        let opening = cx.chain.vouch_for(is_sought.then_some(advance)?)?;
         self.shelve(cx, Shelved::Header(Box::new(opening.sealed().clone())));
         Some(())
     }

@@ -32,7 +32,7 @@ pub(crate) use self::rebuild::Wanted;
 use self::unopened::{Fed, Unopened};
 use self::warm::Warmer;
 use crate::archive::{self, Archivist};
-use crate::chain::{Chain, NEXT_ASK, Stored};
+use crate::chain::{Chain, NEXT_ASK, SKIPPED_ASK, Stored};
 use crate::effect::{Disk, Effect, Effects, SyncId};
 use crate::keeper;
 use crate::mempool::Client;
@@ -346,6 +346,7 @@ impl Roles {
             (_, answer) if Archivist::asked(id) => self.archivist.hear(cx, from, id, answer),
             (JOIN_ASK, answer) => self.joiner.hear(cx, from, advance, answer),
             (SECOND_ASK, _) => self.joiner.hear_tip(from, advance.as_deref()),
+            (SKIPPED_ASK, _) => _ = advance.map(|advance| cx.chain.hear_skipped(*advance, cx.out)),
             (NEXT_ASK, Answer::Far) => self.joiner.turned_away(cx, from, true),
             (NEXT_ASK, Answer::Cannot(Cannot::NotHeld)) => self.joiner.turned_away(cx, from, false),
             (NEXT_ASK, _) if cx.chain.tip().height < cx.chain.floor => {

@@ -173,8 +173,9 @@ pub fn inherited(cx: &mut Context, height: Height) {
 
 impl Gathering {
     fn start(cx: &mut Context, height: Height) -> Option<Self> {
-        let header = cx.chain.header(height)?;
-        let pool = cx.chain.pool(header.epoch).cloned().or_else(|| cx.chain.stored.pool(header.epoch))?;
+        let epoch = cx.federation().settings.epoch_of(height);
+        let pool = cx.chain.pool(epoch).cloned().or_else(|| cx.chain.stored.pool(epoch))?;
+        let header = cx.seek_header(height)?;
         let committee = pool.committee(header.round);
         let mut holders = VecDeque::from(committee.members());
         let first = holders.iter().position(|holder| pool.key(*holder) == cx.me.key);
