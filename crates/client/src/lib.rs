@@ -49,6 +49,7 @@ mod rebuild;
 mod registry;
 mod remote;
 mod request;
+mod rewind;
 mod shard;
 mod standing;
 mod stored;

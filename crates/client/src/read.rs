@@ -51,7 +51,11 @@ impl Client {
 
     /// What `keys` held at exactly `height`, which keepers can answer for during 64 blocks.
     pub async fn get_at(&self, keys: &[Key], height: Height) -> Result<Rows, Error> {
-        let rows = self.core.read(keys, At::Exactly(height), self.core.deadline()).await?;
+        let (core, deadline) = (&self.core, self.core.deadline());
+        let rows = match core.read(keys, At::Exactly(height), deadline).await {
+            Err(Error::NotHeld) => Box::pin(core.rewind_rows(keys, height, deadline)).await?,
+            read => read?,
+        };
         Ok(Rows { header: self.core.report(rows.header).await?, ..rows })
     }
 
@@ -74,7 +78,15 @@ impl Client {
             At::AtLeast(height) => {
                 self.admit(height, |at, deadline| self.core.page(folder, after, at, limit, deadline)).await?
             }
-            At::Exactly(_) => self.core.page(folder, after, at, limit, self.core.deadline()).await?,
+            At::Exactly(height) => {
+                let (core, deadline) = (&self.core, self.core.deadline());
+                match core.page(folder, after, at, limit, deadline).await {
+                    Err(Error::NotHeld) => {
+                        Box::pin(core.rewind_page(folder, after, height, limit, deadline)).await?
+                    }
+                    page => page?,
+                }
+            }
         };
         Ok(Listing { header: self.core.report(page.header).await?, ..page })
     }
@@ -194,7 +206,7 @@ impl Core {
         Ok(listing)
     }
 
-    async fn page(
+    pub async fn page(
         &self,
         folder: &Folder,
         after: Option<&Key>,

@@ -228,18 +228,43 @@ fn a_watch_that_reconnects_after_a_quiet_spell_still_hears_of_a_displacement() {
 
 #[test]
 fn a_recent_height_can_be_read_after_every_keeper_has_restarted() {
-    may_fail("it is one of the last 64", || {
-        let mut federation = Federation::start("");
-        let first = federation.peers[0].put(json!({SLOT: "L1"}))["height"].as_u64().unwrap();
-        while federation.peers[0].put(json!({SLOT: "L2"}))["height"].as_u64().unwrap() < first + 40 {}
-        let read = format!("GET /v1/keys/{SLOT}?height={first}");
-        assert_eq!(federation.peers[0].ask(&read, &[], "").1["value"], "L1");
-        federation.stop(Signal::TERM);
-        federation.resume();
-        let (status, answer) = federation.peers[0].ask(&read, &[], "");
+    let mut federation = Federation::start("");
+    let first = federation.peers[0].put(json!({SLOT: "L1"}))["height"].as_u64().unwrap();
+    while federation.peers[0].put(json!({SLOT: "L2"}))["height"].as_u64().unwrap() < first + 40 {}
+    let read = format!("GET /v1/keys/{SLOT}?height={first}");
+    assert_eq!(federation.peers[0].ask(&read, &[], "").1["value"], "L1");
+    federation.stop(Signal::TERM);
+    federation.resume();
+    let (status, answer) = federation.peers[0].ask(&read, &[], "");
+    assert!(status == 200 || federation.peers[0].height() > first + 64, "it is one of the last 64: {answer}");
+    assert!(status != 200 || answer["value"] == "L1", "{answer}");
+}
+
+#[test]
+fn a_folder_is_listed_as_it_was_at_a_recent_height_after_every_keeper_has_restarted() {
+    let mut federation = Federation::start("");
+    let peer = federation.peers[0].clone();
+    let first = peer.put(json!({"dock/x/b": "1", "dock/x/c": "1", "dock/x/d": "1", "dock/x/e": "1"}));
+    let first = first["height"].as_u64().unwrap();
+    peer.put(json!({"dock/x/a": "2", "dock/x/b": null, "dock/x/c": "2", "dock/x/e": null, "dock/x/f": "2"}));
+    let list = |limit: usize| {
+        let (mut rows, mut after) = (Vec::new(), String::new());
+        loop {
+            let (status, page) =
+                peer.ask(&format!("GET /v1/folders/dock/x/?height={first}&limit={limit}{after}"), &[], "");
+            rows.extend(page["rows"].as_array().filter(|_| status == 200)?.clone());
+            let Some(next) = page["next"].as_str() else { return Some(rows) };
+            after = format!("&after={next}");
+        }
+    };
+    let before = list(10).filter(|rows| rows.len() == 4).unwrap();
+    federation.stop(Signal::TERM);
+    federation.resume();
+    for limit in [10, 2, 1] {
+        let after = list(limit);
         assert!(
-            status == 200 || federation.peers[0].height() > first + 64,
-            "it is one of the last 64: {answer}"
+            after.as_ref() == Some(&before) || after.is_none() && peer.height() > first + 64,
+            "{after:?}"
         );
-    });
+    }
 }

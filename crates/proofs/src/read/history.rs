@@ -28,6 +28,10 @@ impl ProvenHistory {
         &self.heights
     }
 
+    pub fn last_up_to(&self, height: Height) -> Option<Height> {
+        self.heights.iter().copied().rfind(|written| *written <= height)
+    }
+
     /// False if the key was also written before the first of `heights`, which are then over `Past::HEIGHTS_MAX`.
     pub fn is_whole(&self) -> bool {
         self.whole

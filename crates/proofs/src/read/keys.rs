@@ -3,7 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::known::KnownRun;
-use super::{Chain, CheckedRun, HolderProof, KnownRuns, Stretch, View};
+use super::{Chain, CheckedRun, HolderProof, KnownRuns, ProvenHistory, Stretch, View};
+use crate::body::Body;
 use crate::codec::List;
 use crate::filter::{Filter, Probe};
 use crate::row::{Leaf, Path, Row};
@@ -51,6 +52,27 @@ impl ProvenRow {
     /// The height that was read.
     pub fn height(&self) -> Height {
         self.height
+    }
+
+    /// What the key held at an earlier `height`, if it has not been written since.
+    pub fn unchanged_since(&self, height: Height) -> Option<Self> {
+        let is_unchanged =
+            height <= self.height && self.row.as_ref().is_none_or(|row| row.position.height <= height);
+        is_unchanged.then(|| Self { height, ..self.clone() })
+    }
+
+    /// What `key` held at `height`, by its `history`. `body` is that of the last block up to there that wrote it, if any did.
+    pub fn by_history(
+        key: &Key,
+        height: Height,
+        history: &ProvenHistory,
+        body: Option<&Body>,
+    ) -> Option<Self> {
+        let row = match history.last_up_to(height) {
+            Some(written) => Some(body?.rows(written).filter(|row| row.key == *key).last()?),
+            None => history.is_whole().then_some(None)?,
+        };
+        (height <= history.height()).then(|| Self { key: key.clone(), row, height })
     }
 }
 

@@ -1,0 +1,86 @@
+//! Reading at a recent height that no keeper has any more, as after they have all restarted: a later read, less the
+//! writes since.
+
+use std::collections::BTreeSet;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use proofs::read::{ListProof, ProvenRow};
+use proofs::row::Path;
+use proofs::transaction::WINDOW_BLOCKS;
+use proofs::{Folder, Height, Key};
+use protocol::keeper::At;
+use tokio::time::Instant;
+
+use crate::Error;
+use crate::client::Core;
+use crate::read::{Listing, Rows};
+
+const KEYS_AT_ONCE: usize = 8;
+
+impl Core {
+    pub async fn rewind_rows(&self, keys: &[Key], height: Height, deadline: Instant) -> Result<Rows, Error> {
+        self.check_recent(height)?;
+        let later = self.read(keys, At::AtLeast(height), deadline).await?;
+        self.check_recent(height)?;
+        let rewind = |later: ProvenRow| async move {
+            match later.unchanged_since(height) {
+                Some(row) => Ok(row),
+                None => self.rewind(later.key().clone(), height, deadline).await,
+            }
+        };
+        let rows = stream::iter(later.rows).map(rewind).buffered(KEYS_AT_ONCE).try_collect().await?;
+        Ok(Rows { header: self.header(height, deadline).await?, rows })
+    }
+
+    pub async fn rewind_page(
+        &self,
+        folder: &Folder,
+        after: Option<&Key>,
+        height: Height,
+        limit: usize,
+        deadline: Instant,
+    ) -> Result<Listing, Error> {
+        self.check_recent(height)?;
+        let Listing { header, mut rows, mut next } =
+            self.page(folder, after, At::AtLeast(height), limit, deadline).await?;
+        self.check_recent(height)?;
+        // A page does not show the keys that have been deleted, so it takes the blocks to find those.
+        let (start, end) = (after.filter(|key| folder.holds(key)).map(Path::of), next.as_ref().map(Path::of));
+        let is_on_page = |key: &Key| {
+            folder.holds(key)
+                && start < Some(Path::of(key))
+                && end.as_ref().is_none_or(|end| Path::of(key) <= *end)
+        };
+        let (mut blocks, mut changed) =
+            (Box::pin(self.bodies(height, header.height, deadline)), BTreeSet::new());
+        while let Some((header, body)) = blocks.try_next().await? {
+            changed.extend(body.rows(header.height).map(|row| row.key).filter(is_on_page));
+        }
+        rows.retain(|row| row.position.height <= height);
+        let earlier = stream::iter(changed).map(|key| self.rewind(key, height, deadline));
+        let earlier: Vec<_> = earlier.buffered(KEYS_AT_ONCE).try_collect().await?;
+        rows.extend(earlier.iter().filter_map(ProvenRow::row).filter(|row| row.value.is_some()).cloned());
+        rows.sort_by_cached_key(|row| Path::of(&row.key));
+        let limit = limit.clamp(1, ListProof::ROWS_MAX);
+        if rows.len() > limit {
+            rows.truncate(limit);
+            next = rows.last().map(|row| row.key.clone());
+        }
+        Ok(Listing { header: self.header(height, deadline).await?, rows, next })
+    }
+
+    fn check_recent(&self, height: Height) -> Result<(), Error> {
+        let (tip, origin) = (self.height(), self.settings().origin);
+        if height >= tip.minus(WINDOW_BLOCKS).max(origin) { Ok(()) } else { Err(Error::NotHeld) }
+    }
+
+    /// An imported row is in no block, so one that has been written over cannot be had.
+    async fn rewind(&self, key: Key, height: Height, deadline: Instant) -> Result<ProvenRow, Error> {
+        let history = self.history(&key, At::AtLeast(height), deadline).await?;
+        let body = match history.last_up_to(height).filter(|written| *written > Height(0)) {
+            Some(written) => Some(self.body(written, deadline).await?.1),
+            None => None,
+        };
+        ProvenRow::by_history(&key, height, &history, body.as_ref()).ok_or(Error::NotHeld)
+    }
+}
