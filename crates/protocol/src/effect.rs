@@ -1,5 +1,7 @@
 //! What the state machines ask the world to do. They never do it themselves.
 
+use std::ops::Range;
+
 use proofs::{Contact, Epoch, Height, PeerKey};
 
 use crate::message::Message;
@@ -39,6 +41,8 @@ pub enum Disk {
     Sync(SyncId),
     /// The shelf may drop the blocks before this height, and the rosters before its epoch. The archive has them.
     Prune(Height, Epoch),
+    /// Likewise for these blocks and rosters, which come after an epoch that the archive lacks.
+    PruneAmong(Range<Height>, Range<Epoch>),
 }
 
 /// Work that is too slow to keep votes waiting for. It is pure, except that it may read the shelf and use the archive.

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
@@ -209,12 +210,15 @@ impl Writer {
     }
 
     /// Drops whole ranges. The last three of blocks stay, since that is where the tip is looked for.
-    pub fn prune(&mut self, height: Height, epoch: Epoch) -> io::Result<()> {
-        let blocks = (height.0 / RANGE).min((self.reader.tip().0 / RANGE).saturating_sub(2));
+    pub fn prune(&mut self, heights: Range<Height>, epochs: Range<Epoch>) -> io::Result<()> {
+        let kept = (self.reader.tip().0 / RANGE).saturating_sub(2);
+        let blocks = heights.start.0.div_ceil(RANGE)..(heights.end.0 / RANGE).min(kept);
+        let rosters =
+            u64::from(epochs.start.0).div_ceil(ROSTER_RANGE)..u64::from(epochs.end.0) / ROSTER_RANGE;
         let is_old = |name: &String| {
             let range = |series| name.trim_end_matches(".index").strip_prefix(series)?.parse::<u64>().ok();
-            range("blocks-").is_some_and(|range| range < blocks)
-                || range("rosters-").is_some_and(|range| range < u64::from(epoch.0) / ROSTER_RANGE)
+            range("blocks-").is_some_and(|range| blocks.contains(&range))
+                || range("rosters-").is_some_and(|range| rosters.contains(&range))
         };
         self.unsynced.retain(|name| !is_old(name));
         let files = &self.reader.files;

@@ -10,7 +10,7 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofs::{FederationId, Genesis, codec};
+use proofs::{Epoch, FederationId, Genesis, Height, codec};
 use protocol::Stored;
 use protocol::effect::{Disk, SyncId};
 use protocol::record::{Record, Shelf, Shelved};
@@ -148,7 +148,8 @@ impl Store {
                     store.journal.replace(records.into_iter().map(encode).chain([noted]))?;
                     store.note.follow(store.journal.birth()?)?;
                 }
-                Disk::Prune(height, epoch) => store.shelf.prune(height, epoch)?,
+                Disk::Prune(height, epoch) => store.shelf.prune(Height(0)..height, Epoch(0)..epoch)?,
+                Disk::PruneAmong(heights, epochs) => store.shelf.prune(heights, epochs)?,
                 Disk::Sync(id) => {
                     store.copy_to_journal();
                     store.asked = Some(id);

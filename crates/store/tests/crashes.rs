@@ -252,6 +252,18 @@ fn pruning_frees_old_blocks_and_keeps_the_tip() {
 }
 
 #[test]
+fn pruning_after_an_epoch_that_the_archive_lacks_keeps_that_epoch() {
+    let files = Simulated::default();
+    let open = || Store::open(Arc::new(files.clone()), FEDERATION).unwrap().0;
+    let mut store = open();
+    (1..=5200).for_each(|height| store.apply(shelve_header(height)).unwrap());
+    store.apply(Disk::PruneAmong(Height(1025)..Height(3100), Epoch(2)..Epoch(4))).unwrap();
+    let shelf = open().shelf();
+    let dropped = Height(1).through(shelf.tip()).filter(|height| shelf.header(*height).is_none());
+    assert!(dropped.eq(Height(2048).through(Height(3071))) && shelf.tip() == Height(5200));
+}
+
+#[test]
 fn mending_an_old_header_does_not_hide_a_later_leap() {
     let files = Arc::new(Simulated::default());
     let open = || Store::open(files.clone(), FEDERATION).unwrap().0;

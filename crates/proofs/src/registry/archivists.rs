@@ -17,6 +17,8 @@ use crate::{BrokerId, Epoch, Hash, Header, Height, Leaf, PeerId, Shard};
 /// What this many places say that they hold can be had, even if 66 of them lie.
 const PLACES_ENOUGH: usize = PIECES_NEEDED + SEATS - QUORUM;
 const LAPSES_MAX: u8 = 3;
+/// How many epochs that are not safe a vault looks at, beyond one that is overdue, and among those that it has passed over.
+const UNSAFE_EPOCHS_MAX: usize = 64;
 const VAULTS_A_BLOCK_MAX: u64 = 16;
 /// A snapshot is renewed after as many epochs as there are vaults, and no fewer than this.
 const RENEWAL_EPOCHS_MIN: u64 = 32;
@@ -169,7 +171,7 @@ impl Draft<'_> {
             .into_iter()
             .for_each(|id| _ = self.edit(id, |entry| entry.duties = List::default()));
         let rows = &mut self.registry.rows;
-        (rows.vaults, rows.head.archive, rows.head.rebuildable) = Default::default();
+        (rows.vaults, rows.head.archive, rows.head.rebuildable, rows.head.safe_epochs) = Default::default();
     }
 
     pub(super) fn open_archive(&mut self, genesis: &Header) {
@@ -204,7 +206,8 @@ impl Draft<'_> {
         vault.epochs = List::first_of(was.epochs.iter().copied().chain(closing));
         let places = Places { draft: self, lines, number };
         places.count(&mut vault);
-        self.promote(&mut vault);
+        self.promote_epochs(number, &mut vault);
+        self.promote_snapshot(&mut vault);
         self.renew(number, &mut vault, last);
         places.dismiss_relieved(&mut vault);
         self.note_stalls(&mut vault);
@@ -230,6 +233,12 @@ impl Draft<'_> {
         };
         let moved = &standing(was) ^ &standing(&vault);
         let called = moved.into_iter().map(|(id, ..)| id).chain(vault.peers().filter(|_| has_news)).collect();
+        for order in Vec::from_iter(was.saved.lacking(0..vault.safe).filter(|order| vault.saved.has(*order)))
+        {
+            if let Bundle::Epoch(Epoch(epoch)) = vault.epoch(number, order, self.settings.shards) {
+                self.registry.rows.head.safe_epochs.add(epoch..epoch + 1);
+            }
+        }
         self.file(number, vault, called);
         Some(())
     }
@@ -257,10 +266,30 @@ impl Draft<'_> {
         vault.can_rebuild = vault.is_snapshot_held();
     }
 
-    fn promote(&self, vault: &mut Vault) {
-        while vault.vouching(|post| post.epochs.has(vault.safe)).is_quorum() {
-            vault.safe += 1;
+    /// Whether the vault's next epoch has long been waiting for a quorum.
+    pub(super) fn is_overdue(&self, number: Shard, vault: &Vault) -> bool {
+        let Draft { settings, height, .. } = self;
+        matches!(vault.epoch(number, vault.safe, settings.shards),
+            Bundle::Epoch(next) if height.since(settings.closing(next)) > settings.archive_patience())
+    }
+
+    /// One that is overdue may be lost, so it is passed over for any later one. It is still sought, and its seats keep it.
+    fn promote_epochs(&self, number: Shard, vault: &mut Vault) {
+        let is_held = |vault: &Vault, order| vault.vouching(|post| post.epochs.has(order)).is_quorum();
+        let reach = |vault: &Vault| if self.is_overdue(number, vault) { UNSAFE_EPOCHS_MAX } else { 1 };
+        while let Some(order) = (vault.safe..vault.epochs()).take(reach(vault)).find(|at| is_held(vault, *at))
+        {
+            vault.saved.add(order..order + 1);
+            vault.safe = order + 1;
         }
+        for order in vault.saved.lacking(0..vault.safe).take(UNSAFE_EPOCHS_MAX) {
+            if is_held(vault, order) {
+                vault.saved.add(order..order + 1);
+            }
+        }
+    }
+
+    fn promote_snapshot(&self, vault: &mut Vault) {
         let Some(Renewal { keeper, since, digest, missed }) = vault.renewal else { return };
         // An archivist says that it holds a new snapshot only once it has rebuilt and checked all of it.
         let held = vault.vouching(|post| post.has_renewal);
@@ -379,6 +408,7 @@ impl Draft<'_> {
         }
         let rebuildable = registry.rows.vaults.iter().filter(|(_, vault)| vault.can_rebuild);
         self.registry.rows.head.rebuildable = rebuildable.map(|(number, _)| Shard(number as u16)).collect();
+        self.registry.rows.head.safe_epochs.add(1..health.archived.next().0);
         self.registry.rows.head.archive = health;
     }
 }

@@ -72,6 +72,7 @@ struct Head {
     hurried: u16,
     archive: Health,
     rebuildable: Rebuildable,
+    safe_epochs: Orders,
 }
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]

@@ -44,6 +44,10 @@ impl<const EDGES_MAX: usize> Orders<EDGES_MAX> {
         Self::wherever(edges, |order| order < end && (self.has(order) || others.has(order)))
     }
 
+    pub fn add(&mut self, stretch: Range<u32>) {
+        *self = self.with(&Orders::<2>::of(stretch), u32::MAX);
+    }
+
     /// The stretches of `among` that are held, or else those that are not, in order.
     pub fn stretches(&self, among: Range<u32>, are_held: bool) -> Vec<Range<u32>> {
         let inner = self.0.iter().copied().filter(|edge| among.contains(edge));

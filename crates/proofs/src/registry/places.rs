@@ -15,7 +15,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::vault::{POSTS_MAX, places};
 use super::{Draft, Post, Vault};
-use crate::bundle::Bundle;
 use crate::codec::List;
 use crate::committee::{SEATS, Seats};
 use crate::{BrokerId, Hash, Header, PeerId, Shard};
@@ -265,9 +264,7 @@ impl Places<'_> {
     /// Whether the vault is short of a quorum for something. Liars can keep their own places from counting, so a few
     /// more that are weak may be enough for that.
     fn is_held_up(&self, vault: &Vault) -> bool {
-        let Draft { settings, height, .. } = self.draft;
-        let is_overdue = |epoch| height.since(settings.closing(epoch)) > settings.archive_patience();
-        matches!(vault.epoch(self.number, vault.safe, settings.shards), Bundle::Epoch(next) if is_overdue(next))
+        self.draft.is_overdue(self.number, vault)
             || vault.lapses > 0
             || vault.snapshot.is_some() && !vault.is_snapshot_held()
     }

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{Account, Decree, Entry, Presence, Refusal, Registry, Vault};
+use super::{Account, Decree, Entry, Orders, Presence, Refusal, Registry, Vault};
 use crate::bundle::{Bundle, Contents};
 use crate::codec::List;
 use crate::genesis::Settings;
@@ -75,7 +75,14 @@ impl Registry {
             let elders = BTreeSet::from_iter(holders.chain(seated.iter().copied().filter(|_| !is_all_safe)));
             let elders = List::first_of(elders.into_iter().filter(|id| self.entry(*id).is_some()));
             let former = digests.len() as u32;
-            Vault { epochs: List::first_of(digests), former, safe: former, elders, ..Vault::default() }
+            Vault {
+                epochs: List::first_of(digests),
+                former,
+                safe: former,
+                saved: Orders::of(0..former),
+                elders,
+                ..Vault::default()
+            }
         };
         self.rows.vaults = shards.all().map(inherit).collect();
     }

@@ -31,8 +31,10 @@ pub struct Vault {
     pub(super) former: u32,
     /// Those who had a part in those, or in the shard's old snapshot. They are listed until the vault needs neither.
     pub elders: List<PeerId, { 2 * POSTS_MAX }>,
-    /// How many of its epochs a quorum of places has held.
+    /// A quorum of places has held the epoch before this, and the earlier ones that are `saved`.
     pub safe: u32,
+    /// Those are all of them, unless one was passed over because it seems to be lost.
+    pub(super) saved: Orders,
     /// The newest snapshot that a quorum has held, and found to be right.
     pub snapshot: Option<(Height, Hash)>,
     pub renewal: Option<Renewal>,
@@ -257,7 +259,7 @@ impl Vault {
     pub fn is_safe(&self, bundle: Bundle, shards: Shards) -> bool {
         match bundle {
             Bundle::Snapshot(_, since) => self.snapshot.is_some_and(|(at, _)| at == since),
-            epoch => self.order(epoch, shards).is_some_and(|order| order < self.safe),
+            epoch => self.order(epoch, shards).is_some_and(|order| self.saved.has(order)),
         }
     }
 
@@ -292,6 +294,11 @@ impl Registry {
 
     pub fn archive(&self) -> Health {
         self.rows.head.archive
+    }
+
+    /// The numbers of epochs that are safe: all up to [`Health::archived`], and any after one that is held up.
+    pub fn safe_epochs(&self) -> &Orders {
+        &self.rows.head.safe_epochs
     }
 
     pub fn rebuildable(&self) -> &Rebuildable {

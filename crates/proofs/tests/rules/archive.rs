@@ -303,15 +303,21 @@ fn no_damaged_contents_say_anything_else_of_an_epoch() {
     assert!(fixtures::damaged(&contents).filter_map(said).all(|said| said == truth));
 }
 
-/// No shelf drops a block of an epoch that does not count as archived.
+/// A shelf drops the epochs that are safe, and no others.
 #[test]
-#[should_panic(expected = "no later epoch counts as archived")]
 fn an_epoch_that_is_lost_does_not_end_pruning() {
-    let [whole, holed] = [0, 1].map(|lost| {
+    let [whole, mut holed] = [0, 1].map(|lost| {
         let mut archive = Archive { lost, ..Archive::new(&[(1, 1); 4]) };
         archive.work(400);
-        archive.registry.archive().archived
+        archive
     });
-    assert!(whole > Epoch(40));
-    assert!(holed > Epoch(1), "no later epoch counts as archived");
+    let unsafe_epochs = |archive: &Archive| Vec::from_iter(archive.registry.safe_epochs().lacking(1..41));
+    assert!(whole.registry.archive().archived > Epoch(40) && unsafe_epochs(&whole).is_empty());
+    assert_eq!(unsafe_epochs(&holed), [1], "no later epoch counts as archived");
+    assert_eq!(holed.registry.archive().archived, Epoch(0));
+
+    // Its seats have come back.
+    holed.lost = 0;
+    holed.work(2);
+    assert!(holed.registry.archive().archived > Epoch(40) && unsafe_epochs(&holed).is_empty());
 }

@@ -127,7 +127,7 @@ impl Holdings {
         match bundle {
             Bundle::Epoch(_) | Bundle::Former(_) => {
                 let order = view.vault.order(bundle, view.shards).unwrap_or(0);
-                held.epochs = held.epochs.with(&Orders::<2>::of(order..order + 1), u32::MAX);
+                held.epochs.add(order..order + 1);
             }
             Bundle::Snapshot(_, since) => {
                 held.snapshots.retain(|old| view.vault.snapshots().any(|(at, _)| at == *old));

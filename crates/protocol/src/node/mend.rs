@@ -11,6 +11,7 @@ use proofs::pool::{MemberId, Pool, Roster};
 use proofs::registry::Presence;
 use proofs::{CertifiedHeader, Epoch, Height, Leaf, PeerId, PeerKey, SealedHeader};
 
+use super::pruner::Pruner;
 use super::rebuild::Rebuilder;
 use super::{Context, Done, Enrolled, Finished};
 use crate::chain::Stored;
@@ -82,26 +83,26 @@ impl Mender {
         (self.misses > MISSES_MAX && epoch < cx.chain.tip().epoch).then_some(epoch)
     }
 
-    /// A peer can have held no seats before it was first present, and owes nothing of the blocks up to `pruned`.
+    /// A peer can have held no seats before it was first present, and owes nothing of the blocks that may be pruned.
     /// Nothing can have been lost from `fresh` on, which is a block that was made after we started.
     pub fn advance(
         &mut self,
         cx: &mut Context,
         rebuilder: &Rebuilder,
         Enrolled { id, entry: own, .. }: &Enrolled,
-        (pruned, fresh): (Height, Option<Height>),
+        (pruner, fresh): (&Pruner, Option<Height>),
     ) {
         self.next = self
             .next
             .filter(|_| own.presence != Presence::Never)
-            .map(|next| next.max(own.arrived).max(pruned.next()))
+            .map(|next| pruner.owed(next.max(own.arrived)).start)
             .filter(|next| self.is_scanning || fresh.is_none_or(|fresh| *next < fresh));
         let last = cx.chain.tip().height.minus(SETTLING_BLOCKS);
         let Some(first) = self.next.filter(|first| *first <= last) else { return };
         if !self.is_scanning && rebuilder.mending().count() < MENDING_MAX && cx.is_time(self.scan_at) {
             self.is_scanning = true;
             let (stored, me) = (cx.chain.stored.clone(), (*id, own.peer.key));
-            let last = last.min(first.plus(SCAN_BLOCKS));
+            let last = last.min(first.plus(SCAN_BLOCKS)).min(pruner.owed(first).end.previous());
             cx.out.work(Urgency::Later, move || Done(Finished::Scanned(scan(&stored, me, first, last))));
         }
     }

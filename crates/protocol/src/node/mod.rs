@@ -9,6 +9,7 @@ mod herald;
 mod joiner;
 mod mend;
 mod place;
+mod pruner;
 mod rebuild;
 mod unopened;
 mod warm;
@@ -27,6 +28,7 @@ use self::joiner::{JOIN_ASK, Joiner, SECOND_ASK};
 use self::mend::{MEND_ASK, Mender};
 pub use self::place::Enrolled;
 use self::place::{PLACE_ASK, Place};
+use self::pruner::Pruner;
 use self::rebuild::Rebuilder;
 pub(crate) use self::rebuild::Wanted;
 use self::unopened::{Fed, Unopened};
@@ -40,8 +42,6 @@ use crate::message::{Advance, Answer, AskId, Cannot, Message};
 use crate::record::{Record, Shelf, Shelved};
 use crate::seat::{self, Seat, SeatStatus};
 use crate::time::{Now, Tick, ms};
-
-const SHELVED_BLOCKS_MIN: u64 = 1024;
 
 pub struct Config {
     pub genesis: Arc<Genesis>,
@@ -155,8 +155,7 @@ struct Roles {
     place: Place,
     herald: Herald,
     archivist: Archivist,
-    /// The last height below which the shelf was pruned.
-    pruned: Height,
+    pruner: Pruner,
     /// The last epoch whose pool the keeper was told of.
     keeper_epoch: Epoch,
 }
@@ -198,7 +197,7 @@ impl Node {
                 place: Place::default(),
                 herald: Herald::default(),
                 archivist: Archivist::default(),
-                pruned: Height(0),
+                pruner: Pruner::new(genesis.federation().settings.origin),
                 keeper_epoch: Epoch(0),
             },
             handled_at: now.tick,
@@ -225,7 +224,7 @@ impl Node {
                 .roles
                 .archivist
                 .is_mending()
-                .then_some(self.roles.pruned)),
+                .then_some(self.roles.pruner.floor)),
             seat: self.roles.seat.status(self.handled_at.since(self.chain.moved_at) >= ms(1000)),
             enrolled: self.roles.place.enrolled.clone(),
             archive: archive::Status {
@@ -395,15 +394,15 @@ impl Roles {
             self.warmer.advance(cx, blocks, state);
         }
         let archived = cx.federation().settings.closing(self.place.archive.archived);
-        self.pruned = prune(cx, self.pruned, archived);
-        self.rebuilder.prune(self.pruned);
+        self.pruner.advance(cx.federation().settings, cx.chain.tip().height, &self.place.safe_epochs, cx.out);
+        self.rebuilder.prune(self.pruner.floor);
         for (height, wanted) in self.rebuilder.hand_over(cx, archived) {
             self.archivist.rebuild(height, wanted);
         }
         if let Some(own) = &self.place.enrolled {
             let fresh = self.seat.fresh_height();
-            self.mender.advance(cx, &self.rebuilder, own, (self.pruned, fresh));
-            self.archivist.mend(self.pruned, self.mender.stuck_in(cx));
+            self.mender.advance(cx, &self.rebuilder, own, (&self.pruner, fresh));
+            self.archivist.mend(self.pruner.floor, self.mender.stuck_in(cx));
             // A peer that was never present before has nothing to mend.
             let fresh =
                 fresh.unwrap_or(self.mender.progress().map_or(Height(0), |_| cx.chain.tip().height.next()));
@@ -420,16 +419,4 @@ impl Roles {
             cx.wake_by(poll_at);
         }
     }
-}
-
-/// Returns how far the shelf is pruned now. Newcomers and sleepy clients need the headers since the last few
-/// landmarks, archived or not.
-fn prune(cx: &mut Context, pruned: Height, archived: Height) -> Height {
-    let settings = cx.federation().settings;
-    let lately = cx.chain.tip().height.minus((3 * settings.landmark_blocks()).max(SHELVED_BLOCKS_MIN));
-    let epoch = settings.epoch_of(archived.min(lately)).previous();
-    if settings.closing(epoch) > pruned {
-        cx.out.disk(Disk::Prune(settings.closing(epoch), epoch));
-    }
-    settings.closing(epoch)
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofs::registry::{Broker, Entry, Excerpt, Health, Presence, Registry, Topic};
+use proofs::registry::{Broker, Entry, Excerpt, Health, Orders, Presence, Registry, Topic};
 use proofs::{Hash, Height, PeerId, PeerKey};
 
 use super::Context;
@@ -39,6 +39,7 @@ pub struct Place {
     pub enrolled: Option<Arc<Enrolled>>,
     /// As of the last registry that was read.
     pub archive: Health,
+    pub safe_epochs: Orders,
     /// The height of the last registry that was read, and of the last change to the place by then.
     as_of: Height,
     changed: Height,
@@ -155,7 +156,8 @@ impl Place {
         let (id, peer) = found?;
         let (entry, broker) = (registry.entry(id)?, registry.broker(peer.broker)?);
         let changed = registry.place_changed(entry);
-        (self.as_of, self.archive) = (height, registry.archive());
+        (self.as_of, self.archive, self.safe_epochs) =
+            (height, registry.archive(), registry.safe_epochs().clone());
         let is_fresh = self.fresh.is_some_and(|fresh| height >= fresh);
         let is_same = std::mem::replace(&mut self.is_fresh, is_fresh) == is_fresh
             && self.enrolled.as_ref().is_some_and(|old| old.broker == *broker)

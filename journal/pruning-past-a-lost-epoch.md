@@ -1,0 +1,18 @@
+# One lost epoch ended pruning for good
+
+**How it showed.** An epoch was lost before a quorum of places had it. No later epoch then counted as archived, so no shelf was ever pruned again.
+
+**The cause.** Both a vault and the whole archive counted their safe epochs from the first, with no gap, and shelves were pruned below one height.
+
+**The fix.** A vault passes over an epoch that is overdue, once a quorum holds a later one, and takes it up again if a quorum ever holds it. The registry lists the stretches of epochs that are safe.
+A shelf drops those, keeps the epoch between them, and mends only what it must keep.
+
+**The cost.** Eight bytes in each vault and in every excerpt, and eight more for each gap, up to 16. With more gaps the shortest stretches stay on the shelves. A vault with a gap counts as having no sound place.
+
+**Tests.** `proofs`: `an_epoch_that_is_lost_does_not_end_pruning`. `protocol`: `the_epochs_after_one_that_is_not_safe_are_dropped_and_not_mended`. `store`: `pruning_after_an_epoch_that_the_archive_lacks_keeps_that_epoch`.
+None runs all three parts together.
+
+**A test was changed.** The first of those asked that `archived` rise past the lost epoch. But `status` promises that every epoch up to that one is in the archive, and seats would have dropped an epoch that may only be
+waiting for them. It now asks that all forty epochs but the lost one are listed as safe, that `archived` does not pass it, and that it does once the epoch is found.
+
+**What it does not do.** A run of over 63 lost epochs in one vault still holds that vault up.
