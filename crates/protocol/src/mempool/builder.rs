@@ -158,9 +158,21 @@ impl Open {
         let wanted = light.iter().map(|parts| parts.iter().map(|part| weigh(part)).sum());
         let share = share(wanted, cap.min(BLOCK_WEIGHT_MAX.saturating_sub(first_heavy)));
 
-        let mut taken = 0;
+        // Batchers whose share is too small for their first transaction pool their shares, and take turns. Otherwise a
+        // low cap could leave every payload empty, and only a payload that is not empty can raise it.
+        let too_much = |parts: &[&mut Vec<SignedTransaction>]| {
+            parts
+                .iter()
+                .find_map(|part| part.first())
+                .map(|first| weight(first))
+                .filter(|first| *first > share)
+        };
+        let (mut taken, mut pooled) = (0, share * light.iter().filter_map(|parts| too_much(parts)).count());
+        light.rotate_left(turn.checked_rem(batchers).unwrap_or(0));
         for parts in light {
-            let mut room = Some(share);
+            let drawn = too_much(&parts).filter(|first| *first <= pooled);
+            pooled -= drawn.unwrap_or(0);
+            let mut room = drawn.or(Some(share));
             for part in parts {
                 part.retain(|each| {
                     room = room.and_then(|room| room.checked_sub(weight(each)));
@@ -389,6 +401,20 @@ mod tests {
                 Vec::from_iter(open.parts.keys().filter(|batcher| !open.parts[batcher][&0].is_empty()));
             assert!(taken.len() == 1 && winners.insert(*taken[0]));
         }
+    }
+
+    #[test]
+    fn batchers_take_turns_when_no_share_has_room_for_a_transaction() {
+        let transaction = Log::default().sign(0, "dock/a=1");
+        let taken = [0, 3].map(|turn| {
+            let mut open = Open::default();
+            for batcher in (0..5).map(MemberId) {
+                open.fill(Tick::default(), (batcher, 0), vec![transaction.clone(); 2]);
+            }
+            open.trim(5 * weight(&transaction) / 2, turn);
+            Vec::from_iter(open.parts.values().map(|parts| parts[&0].len()))
+        });
+        assert_eq!(taken, [[1, 1, 0, 0, 0], [0, 0, 0, 1, 1]]);
     }
 
     /// The schedule of the first round's leader.
