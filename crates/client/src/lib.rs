@@ -50,6 +50,7 @@ mod rebuild;
 mod registry;
 mod remote;
 mod request;
+mod rewind;
 mod shard;
 mod sift;
 mod standing;

@@ -10,7 +10,7 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofs::{FederationId, Genesis, codec};
+use proofs::{Epoch, FederationId, Genesis, Height, codec};
 use protocol::Stored;
 use protocol::effect::{Disk, SyncId};
 use protocol::record::{Record, Shelf, Shelved};
@@ -151,7 +151,8 @@ impl Store {
                         .replace(records.into_iter().map(encode).chain(noted.iter().map(codec::encode)))?;
                     store.note.follow(store.generation)?;
                 }
-                Disk::Prune(height, epoch) => store.shelf.prune(height, epoch)?,
+                Disk::Prune(height, epoch) => store.shelf.prune(Height(0)..height, Epoch(0)..epoch)?,
+                Disk::PruneAmong(heights, epochs) => store.shelf.prune(heights, epochs)?,
                 Disk::Sync(id) => {
                     store.copy_to_journal();
                     store.asked = Some(id);

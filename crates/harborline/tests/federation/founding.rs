@@ -5,6 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::process::{Command, Stdio};
 
 use base64::prelude::*;
+use proofs::genesis::Settings;
 use serde_json::json;
 use tempfile::TempDir;
 
@@ -240,7 +241,6 @@ fn a_founder_whose_folder_was_copied_before_the_founding_begins_the_log_on_its_o
 
 /// An epoch's contents go in one message. An epoch that is never archived keeps all later ones on the shelves too.
 #[test]
-#[should_panic(expected = "can never be archived")]
 fn an_epoch_that_is_too_long_to_archive_is_refused() {
     let dir = tempfile::tempdir().unwrap();
     let ran = |words: &str| run(&mut command_in(&dir, words));
@@ -252,4 +252,6 @@ fn an_epoch_that_is_too_long_to_archive_is_refused() {
         founded.code != Some(0) || bytes <= links::MESSAGE_BYTES_MAX,
         "an epoch whose contents take {bytes} bytes can never be archived"
     );
+    let longest = Settings { epoch_blocks: Settings::EPOCH_BLOCKS_MAX, ..Settings::default() };
+    assert!(proofs::bundle::Contents::epoch_bytes_max(longest) < links::MESSAGE_BYTES_MAX);
 }

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::places::{Lines, Places, WEAK_PLACES_MAX};
 use super::vault::{PANEL, places};
-use super::{Draft, Duty, Health, Post, Refusal, Renewal, Report, Vault, panel};
+use super::{Draft, Duty, Entry, Health, Post, Refusal, Renewal, Report, Vault, panel};
 use crate::bundle::Bundle;
 use crate::codec::List;
 use crate::committee::{QUORUM, SEATS, Seats};
@@ -17,6 +17,8 @@ use crate::{BrokerId, Epoch, Hash, Header, Height, Leaf, PeerId, Shard};
 /// What this many places say that they hold can be had, even if 66 of them lie.
 const PLACES_ENOUGH: usize = PIECES_NEEDED + SEATS - QUORUM;
 const LAPSES_MAX: u8 = 3;
+/// How many epochs that are not safe a vault looks at, beyond one that is overdue, and among those that it has passed over.
+const UNSAFE_EPOCHS_MAX: usize = 64;
 const VAULTS_A_BLOCK_MAX: u64 = 16;
 /// A snapshot is renewed after as many epochs as there are vaults, and no fewer than this.
 const RENEWAL_EPOCHS_MIN: u64 = 32;
@@ -102,14 +104,13 @@ impl Draft<'_> {
         Ok(())
     }
 
-    /// `id` is being revoked. Its pieces prove themselves, so there is no harm in asking it for them.
-    pub(super) fn keep_address(&mut self, id: PeerId) -> Option<()> {
-        let entry = self.registry.entry(id)?;
+    /// `id` had `entry`, and has been revoked. Its pieces prove themselves, so there is no harm in asking it for them.
+    pub(super) fn keep_address(&mut self, id: PeerId, entry: &Entry) -> Option<()> {
         let contact = entry.peer.contact()?;
         for Duty { vault: number, .. } in entry.duties.clone() {
             let mut vault = self.registry.vault(number)?.clone();
             vault.revoked = List::first_of(vault.revoked.into_iter().chain([(id, contact.clone())]));
-            self.file(number, vault, BTreeSet::new());
+            self.file_without(id, number, vault);
         }
         Some(())
     }
@@ -123,14 +124,24 @@ impl Draft<'_> {
             let mut vault = self.registry.vault(number)?.clone();
             vault.edit_posts(|post| {
                 if post.peer == id {
-                    (post.is_relieved, post.may_return, post.counted) = (true, false, Seats::default());
+                    (post.is_relieved, post.may_return) = (true, false);
                     post.former.get_or_insert_with(|| contact.clone());
                 }
             });
-            vault.can_rebuild &= vault.is_snapshot_held();
-            self.file(number, vault, [id].into());
+            self.file_without(id, number, vault);
         }
         Some(())
+    }
+
+    /// Stores a vault in which the posts of `id` no longer count. Its repair can wait for its turn, but the truth cannot.
+    fn file_without(&mut self, id: PeerId, number: Shard, mut vault: Vault) {
+        vault.edit_posts(|post| {
+            if post.peer == id {
+                post.counted = Seats::default();
+            }
+        });
+        self.assess(&mut vault);
+        self.file(number, vault, [id].into());
     }
 
     /// Files the epoch that `last` closed, if it did, and looks at a few vaults in turn.
@@ -143,12 +154,12 @@ impl Draft<'_> {
         }
         let each = count.div_ceil(settings.epoch_blocks).min(VAULTS_A_BLOCK_MAX);
         let turn = (0..each).map(|nth| Shard(((self.height.0 % count * each + nth) % count) as u16));
-        let (mut has_changed, lines) = (false, Lines::default());
+        let lines = Lines::default();
         for number in BTreeSet::from_iter(turn.chain(grown).chain(std::mem::take(&mut self.reported))) {
             let closing = (grown == Some(number)).then(|| last.id().root);
-            has_changed |= self.tend(number, closing, &last.header, &lines).is_some();
+            self.tend(number, closing, &last.header, &lines);
         }
-        if has_changed {
+        if self.has_filed {
             self.sum_up();
         }
     }
@@ -159,12 +170,14 @@ impl Draft<'_> {
         BTreeSet::from_iter(busy)
             .into_iter()
             .for_each(|id| _ = self.edit(id, |entry| entry.duties = List::default()));
-        (self.registry.rows.vaults, self.registry.rows.head.archive) = Default::default();
+        let rows = &mut self.registry.rows;
+        (rows.vaults, rows.head.archive, rows.head.rebuildable, rows.head.safe_epochs) = Default::default();
     }
 
     pub(super) fn open_archive(&mut self, genesis: &Header) {
         let (rows, shards) = (&mut self.registry.rows, self.settings.shards);
-        rows.vaults = shards.all().map(|_| Vault::default()).collect();
+        let inherited = |number: Shard| rows.vaults.get(number.0.into()).cloned().unwrap_or_default();
+        rows.vaults = shards.all().map(inherited).collect();
         rows.head.archive =
             Health { began_with_rows: genesis.table != Table::empty(shards).root(), ..Health::default() };
     }
@@ -187,14 +200,14 @@ impl Draft<'_> {
         Some(())
     }
 
-    /// Returns something if the vault has changed.
     fn tend(&mut self, number: Shard, closing: Option<Hash>, last: &Header, lines: &Lines) -> Option<()> {
         let was = self.registry.vault(number)?;
         let mut vault = was.clone();
         vault.epochs = List::first_of(was.epochs.iter().copied().chain(closing));
         let places = Places { draft: self, lines, number };
         places.count(&mut vault);
-        self.promote(&mut vault);
+        self.promote_epochs(number, &mut vault);
+        self.promote_snapshot(&mut vault);
         self.renew(number, &mut vault, last);
         places.dismiss_relieved(&mut vault);
         self.note_stalls(&mut vault);
@@ -203,6 +216,10 @@ impl Draft<'_> {
         }
         let has_post = |(id, _): &&(PeerId, _)| vault.posts.iter().any(|post| post.peer == *id);
         vault.revoked = List::first_of(vault.revoked.iter().filter(has_post).cloned());
+        let has_former = |post: &Post| post.epochs.lacking(0..vault.former).next().is_none();
+        if !vault.elders.is_empty() && vault.snapshot.is_some() && vault.vouching(has_former).is_quorum() {
+            vault.elders = List::default();
+        }
         self.assess(&mut vault);
         if vault == *was {
             return None;
@@ -216,6 +233,12 @@ impl Draft<'_> {
         };
         let moved = &standing(was) ^ &standing(&vault);
         let called = moved.into_iter().map(|(id, ..)| id).chain(vault.peers().filter(|_| has_news)).collect();
+        for order in Vec::from_iter(was.saved.lacking(0..vault.safe).filter(|order| vault.saved.has(*order)))
+        {
+            if let Bundle::Epoch(Epoch(epoch)) = vault.epoch(number, order, self.settings.shards) {
+                self.registry.rows.head.safe_epochs.add(epoch..epoch + 1);
+            }
+        }
         self.file(number, vault, called);
         Some(())
     }
@@ -243,10 +266,30 @@ impl Draft<'_> {
         vault.can_rebuild = vault.is_snapshot_held();
     }
 
-    fn promote(&self, vault: &mut Vault) {
-        while vault.vouching(|post| post.epochs.has(vault.safe)).is_quorum() {
-            vault.safe += 1;
+    /// Whether the vault's next epoch has long been waiting for a quorum.
+    pub(super) fn is_overdue(&self, number: Shard, vault: &Vault) -> bool {
+        let Draft { settings, height, .. } = self;
+        matches!(vault.epoch(number, vault.safe, settings.shards),
+            Bundle::Epoch(next) if height.since(settings.closing(next)) > settings.archive_patience())
+    }
+
+    /// One that is overdue may be lost, so it is passed over for any later one. It is still sought, and its seats keep it.
+    fn promote_epochs(&self, number: Shard, vault: &mut Vault) {
+        let is_held = |vault: &Vault, order| vault.vouching(|post| post.epochs.has(order)).is_quorum();
+        let reach = |vault: &Vault| if self.is_overdue(number, vault) { UNSAFE_EPOCHS_MAX } else { 1 };
+        while let Some(order) = (vault.safe..vault.epochs()).take(reach(vault)).find(|at| is_held(vault, *at))
+        {
+            vault.saved.add(order..order + 1);
+            vault.safe = order + 1;
         }
+        for order in vault.saved.lacking(0..vault.safe).take(UNSAFE_EPOCHS_MAX) {
+            if is_held(vault, order) {
+                vault.saved.add(order..order + 1);
+            }
+        }
+    }
+
+    fn promote_snapshot(&self, vault: &mut Vault) {
         let Some(Renewal { keeper, since, digest, missed }) = vault.renewal else { return };
         // An archivist says that it holds a new snapshot only once it has rebuilt and checked all of it.
         let held = vault.vouching(|post| post.has_renewal);
@@ -347,6 +390,7 @@ impl Draft<'_> {
         let renewals = &mut self.registry.rows.head.archive.renewals;
         *renewals = (*renewals + u16::from(vault.has_turn)).saturating_sub(had_turn.into());
         self.registry.rows.vaults.set(number.0.into(), Some(vault));
+        self.has_filed = true;
     }
 
     fn sum_up(&mut self) {
@@ -362,6 +406,9 @@ impl Draft<'_> {
             health.fragile += u16::from(vault.is_fragile);
             health.snapshots += u16::from(vault.snapshot.is_some());
         }
+        let rebuildable = registry.rows.vaults.iter().filter(|(_, vault)| vault.can_rebuild);
+        self.registry.rows.head.rebuildable = rebuildable.map(|(number, _)| Shard(number as u16)).collect();
+        self.registry.rows.head.safe_epochs.add(1..health.archived.next().0);
         self.registry.rows.head.archive = health;
     }
 }

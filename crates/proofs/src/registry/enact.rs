@@ -29,6 +29,8 @@ pub struct Draft<'a> {
     pub(super) arrivals: Vec<PeerId>,
     /// The vaults that have had reports in this block.
     pub(super) reported: BTreeSet<Shard>,
+    /// Whether a vault may have changed in this block.
+    pub(super) has_filed: bool,
     /// The shards whose keepers something has happened to in this block.
     pub(super) touched: Vec<Shard>,
 }
@@ -58,21 +60,29 @@ impl Registry {
             arrivals: Vec::new(),
             touched: Vec::new(),
             reported: BTreeSet::new(),
+            has_filed: false,
         }
     }
 
-    /// The registry after a block that committed `deeds`.
-    pub fn next(&self, settings: Settings, last: &Leaf, time: Time, deeds: &[Deed]) -> Self {
+    /// The registry after a block that committed `deeds`. `last` left the `stalled` shards with no room and no folds.
+    pub fn next(
+        &self,
+        settings: Settings,
+        last: &Leaf,
+        time: Time,
+        deeds: &[Deed],
+        stalled: &[Shard],
+    ) -> Self {
         let mut draft = self.draft(settings, last, time);
-        deeds.iter().for_each(|deed| _ = draft.enact(deed));
-        draft.expire();
-        draft.relieve_absent_witness();
         if last.header.epoch == Epoch(0) {
             draft.open_archive(&last.header);
         }
+        deeds.iter().for_each(|deed| _ = draft.enact(deed));
+        draft.expire();
+        draft.relieve_absent_witness();
         draft.reassign();
         draft.tend_archive(last);
-        draft.rotate(&last.header);
+        draft.rotate(&last.header, stalled);
         draft.registry
     }
 
@@ -206,6 +216,7 @@ impl Draft<'_> {
                 }
                 if old.key != *key {
                     self.leave_posts_behind(*id);
+                    self.strand_shards(*id);
                     let height = self.height;
                     self.edit(*id, |entry| {
                         entry.filling = List::first_of(entry.shards.iter().map(|shard| (*shard, height)))
@@ -266,17 +277,18 @@ impl Draft<'_> {
         unless(has_room && registry.rows.peers.len() < u32::MAX, Refusal::NoRoom)?;
         let peer = Peer { name, key, broker, address, may_write, voter };
         registry.add(Entry { changed: self.height, ..Entry::new(peer, Presence::Never) });
+        self.return_stranded_shards(PeerId(self.registry.rows.peers.len() - 1));
         self.tend_witness(broker, None)
     }
 
     pub(super) fn revoke(&mut self, id: PeerId) {
-        let shards = self.registry.shards_kept_by(id).to_vec();
+        let Some(entry) = self.registry.entry(id).cloned() else { return };
         self.vacate(id);
-        let retired = self.registry.peer(id).cloned();
-        self.keep_address(id);
+        self.strand_shards(id);
         self.registry.put(id, None);
-        _ = retired.map(|peer| self.tend_witness(peer.broker, peer.voter));
-        shards.into_iter().for_each(|shard| self.dismiss(id, shard));
+        self.keep_address(id, &entry);
+        _ = self.tend_witness(entry.peer.broker, entry.peer.voter);
+        entry.shards.into_iter().for_each(|shard| self.dismiss(id, shard));
     }
 
     pub(super) fn amend(&mut self, id: BrokerId, edit: impl FnOnce(&mut Broker)) -> Result<(), Refusal> {

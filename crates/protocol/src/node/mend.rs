@@ -7,12 +7,13 @@ use std::time::Duration;
 
 use proofs::committee::Seats;
 use proofs::genesis::Settings;
-use proofs::pool::{Member, MemberId, Pool, Roster};
-use proofs::registry::{Entry, Peer, Presence};
-use proofs::{CertifiedHeader, Epoch, Height, Leaf, PeerKey, SealedHeader};
+use proofs::pool::{MemberId, Pool, Roster};
+use proofs::registry::Presence;
+use proofs::{CertifiedHeader, Epoch, Height, Leaf, PeerId, PeerKey, SealedHeader};
 
+use super::pruner::Pruner;
 use super::rebuild::Rebuilder;
-use super::{Context, Done, Finished};
+use super::{Context, Done, Enrolled, Finished};
 use crate::chain::Stored;
 use crate::effect::{Disk, Urgency};
 use crate::message::{Advance, AskId, Message, Question};
@@ -82,27 +83,27 @@ impl Mender {
         (self.misses > MISSES_MAX && epoch < cx.chain.tip().epoch).then_some(epoch)
     }
 
-    /// A peer can have held no seats before it was first present, and owes nothing of the blocks up to `pruned`.
+    /// A peer can have held no seats before it was first present, and owes nothing of the blocks that may be pruned.
     /// Nothing can have been lost from `fresh` on, which is a block that was made after we started.
     pub fn advance(
         &mut self,
         cx: &mut Context,
         rebuilder: &Rebuilder,
-        own: &Entry,
-        (pruned, fresh): (Height, Option<Height>),
+        Enrolled { id, entry: own, .. }: &Enrolled,
+        (pruner, fresh): (&Pruner, Option<Height>),
     ) {
         self.next = self
             .next
             .filter(|_| own.presence != Presence::Never)
-            .map(|next| next.max(own.arrived).max(pruned.next()))
+            .map(|next| pruner.owed(next.max(own.arrived)).start)
             .filter(|next| self.is_scanning || fresh.is_none_or(|fresh| *next < fresh));
         let last = cx.chain.tip().height.minus(SETTLING_BLOCKS);
         let Some(first) = self.next.filter(|first| *first <= last) else { return };
         if !self.is_scanning && rebuilder.mending().count() < MENDING_MAX && cx.is_time(self.scan_at) {
             self.is_scanning = true;
-            let (stored, me) = (cx.chain.stored.clone(), own.peer.clone());
-            let last = last.min(first.plus(SCAN_BLOCKS));
-            cx.out.work(Urgency::Later, move || Done(Finished::Scanned(scan(&stored, &me, first, last))));
+            let (stored, me) = (cx.chain.stored.clone(), (*id, own.peer.key));
+            let last = last.min(first.plus(SCAN_BLOCKS)).min(pruner.owed(first).end.previous());
+            cx.out.work(Urgency::Later, move || Done(Finished::Scanned(scan(&stored, me, first, last))));
         }
     }
 
@@ -159,12 +160,9 @@ impl Mender {
     }
 
     /// Its votes cannot be checked without the pool before it, but the tip can be shown to extend it.
-    pub fn hear_opening(&mut self, cx: &mut Context, Advance { header, consistency }: Advance) -> Option<()> {
-        let (id, (known, proof)) = (header.leaf.id(), consistency?);
-        let is_sought = id.height == opening(&cx.federation().settings, self.next?)
-            && cx.chain.header(id.height).is_none();
-        proof.check(id.log(), cx.chain.header(known).filter(|_| is_sought)?.id().log()).ok()?;
-        let opening = CertifiedHeader::vouched(header.leaf, id).ok()?;
+    pub fn hear_opening(&mut self, cx: &mut Context, advance: Advance) -> Option<()> {
+        let is_sought = advance.header.leaf.header.height == opening(&cx.federation().settings, self.next?);
+        let opening = cx.chain.vouch_for(is_sought.then_some(advance)?)?;
         self.shelve(cx, Shelved::Header(Box::new(opening.sealed().clone())));
         Some(())
     }
@@ -183,14 +181,12 @@ fn opening(settings: &Settings, height: Height) -> Height {
     settings.closing(settings.epoch_of(height).previous())
 }
 
-/// A peer that has been given new keys is in older pools under its name.
-fn find(pool: &Pool, me: &Peer) -> Option<MemberId> {
-    let is_namesake = |member: &Member| (member.broker, &member.name) == (me.broker, &me.name);
-    pool.find(&me.key)
-        .or_else(|| pool.find(&pool.roster().members.iter().find(|each| is_namesake(each))?.contact.key))
+/// A peer that has been given new keys is in older pools under its number.
+fn find(pool: &Pool, (id, key): (PeerId, PeerKey)) -> Option<MemberId> {
+    pool.find(&key).or_else(|| Some(pool.members().find(|(_, member)| member.peer == Some(id))?.0))
 }
 
-fn scan(stored: &Stored, me: &Peer, first: Height, last: Height) -> Scanned {
+fn scan(stored: &Stored, me: (PeerId, PeerKey), first: Height, last: Height) -> Scanned {
     let mut pool = None;
     for next in first.through(last) {
         let stop = |lack| Scanned { next, lacks: Some(lack) };
