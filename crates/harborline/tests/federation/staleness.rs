@@ -7,7 +7,6 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use fixtures::may_fail;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 

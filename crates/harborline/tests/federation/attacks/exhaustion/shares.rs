@@ -4,7 +4,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use fixtures::may_fail;
 use proofs::bls::BlsSignature;
 use proofs::codec::{List, encoded_len};
 use proofs::registry::{Action, Card, Decree, Order, Resolution};
