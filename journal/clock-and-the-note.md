@@ -14,4 +14,11 @@ was renewed, as at a recovery, left its old file whole in a backup of hard links
 `a_clock_that_is_set_back_and_a_kill_as_the_journal_is_replaced_put_no_journal_in_doubt`, `a_backup_of_hard_links_is_noticed_after_an_older_one_was_restored` and
 `a_backup_of_hard_links_from_before_a_recovery_is_noticed`. The simulated disk gave all files one birth time, so no seed tried the old rule. Every seed runs this one.
 
-**What it costs.** One small entry in each journal, and no more syncs than before.
+**What was tried against it.** Two restores still passed for sound, and each test failed before its fix.
+
+- A backup that links to the note but copies `data` has a journal of the same generation. Now, while the note has a second name, each vote and each start raises
+  the generation: `a_backup_that_links_the_note_and_copies_the_data_is_noticed`.
+- A peer that has never had a seat has a note of the same name after a recovery, so the old file was renamed over and not emptied. Its backup could then give a salvage as
+  one that never voted. `a_backup_of_hard_links_from_before_a_recovery_is_noticed` now has that case.
+
+**What it costs.** One small entry in each journal, and one `stat` for each sync of votes. While a backup links to the note, each of those takes two more syncs.

@@ -35,6 +35,10 @@ pub trait Files: Send + Sync {
     fn sync_names(&self) -> io::Result<()>;
     /// The file must exist.
     fn birth(&self, name: &str) -> io::Result<Birth>;
+    /// Whether the file, which must exist, has another name too.
+    fn is_linked(&self, _name: &str) -> io::Result<bool> {
+        Ok(false)
+    }
     /// The directory for the note, which lies beside this one. It is made if it is missing.
     fn beside(&self) -> io::Result<Arc<dyn Files>>;
 }
@@ -110,6 +114,11 @@ impl Files for Directory {
             time.unwrap_or_default().as_nanos()
         };
         Ok(Birth { inode, time: born(metadata), directory_time: born(fs::metadata(&self.0)?) })
+    }
+
+    #[cfg(unix)]
+    fn is_linked(&self, name: &str) -> io::Result<bool> {
+        Ok(std::os::unix::fs::MetadataExt::nlink(&fs::metadata(self.0.join(name))?) > 1)
     }
 
     /// It goes by this directory's name, and not by where a link leads, which may be a disk that is restored whole.

@@ -5,8 +5,8 @@
 //! backup that is copied over the folder leaves the newer name in place.
 //!
 //! The file holds its own [`Birth`], by which a copy is told from the original. It also holds the journal's
-//! *generation*, which rises each time that the journal is replaced. A backup of hard links can bring back the note's
-//! old name, and a journal that has been replaced since, but it shares the note's contents.
+//! *generation*, which rises each time that the journal is replaced, and with each vote while the note has a second
+//! name. A backup of hard links can bring back the note's old name, and an old journal, but it shares the note's contents.
 //!
 //! Births are only compared for being the same, so nothing here rests on a clock that goes forward.
 
@@ -93,11 +93,13 @@ impl Found {
         files.write(NEXT, 0, &seal(&federation.0.0, codec::encode(&birth)))?;
         files.sync(NEXT)?;
         let stamp = stamp(birth)?;
+        // A backup of hard links has these very files, which would never learn of another generation.
+        let empty = |old: &Stamp| files.truncate(&old.name(), 0).and_then(|()| files.sync(&old.name()));
+        stamps.iter().filter(|old| **old == stamp).try_for_each(empty)?;
         files.rename(NEXT, &stamp.name())?;
-        for old in stamps.iter().filter(|old| **old != stamp).map(|old| old.name()) {
-            // A backup of hard links has this very file, which would never learn of another generation.
-            files.truncate(&old, 0)?;
-            files.remove(&old)?;
+        for old in stamps.iter().filter(|old| **old != stamp) {
+            empty(old)?;
+            files.remove(&old.name())?;
         }
         files.sync_names()?;
         Ok(Note { files, stamp })
@@ -107,6 +109,10 @@ impl Found {
 impl Note {
     pub fn stamp(&self) -> Stamp {
         self.stamp
+    }
+
+    pub fn is_linked(&self) -> io::Result<bool> {
+        self.files.is_linked(&self.stamp.name())
     }
 
     /// The latest that a journal is known to have had, or 0.

@@ -90,20 +90,31 @@ impl Store {
         let note = compare(found, &stamps, &mut generation, &mut journal, &mut records)?;
         note.follow(generation)?;
         let shelf = shelf::Writer::open(files, federation, &copies)?;
-        Ok((
-            Self {
-                journal,
-                stamp: note.stamp(),
-                generation,
-                note,
-                shelf,
-                copies: Vec::new(),
-                copies_bytes: 0,
-                asked: None,
-                has_failed: false,
-            },
-            records,
-        ))
+        let mut store = Self {
+            journal,
+            stamp: note.stamp(),
+            generation,
+            note,
+            shelf,
+            copies: Vec::new(),
+            copies_bytes: 0,
+            asked: None,
+            has_failed: false,
+        };
+        // The last vote may be sent again, and the peer may have died before it did this for that vote.
+        store.outdate_backups()?;
+        Ok((store, records))
+    }
+
+    /// A backup that links to the note keeps the note's old name, and may have a mere copy of the journal.
+    fn outdate_backups(&mut self) -> io::Result<()> {
+        if self.note.is_linked()? {
+            self.generation += 1;
+            self.journal.append(codec::encode(&Entry::Generation(self.generation)));
+            self.journal.sync()?;
+            self.note.follow(self.generation)?;
+        }
+        Ok(())
     }
 
     /// Has the shelf show what this peer had in earlier federations. Only the first call counts.
@@ -172,6 +183,7 @@ impl Store {
             } else {
                 sync_with(&mut store.journal, store.stamp)?;
                 store.note.advance(store.stamp)?;
+                store.outdate_backups()?;
             }
             Ok(store.asked.take())
         })

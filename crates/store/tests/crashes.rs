@@ -413,14 +413,36 @@ fn a_backup_of_hard_links_is_noticed_after_an_older_one_was_restored() {
 
 #[test]
 fn a_backup_of_hard_links_from_before_a_recovery_is_noticed() {
-    let folder = tempfile::tempdir().unwrap();
-    let files = data_in(&folder.path().join("peer"));
-    Store::found(files.clone(), FEDERATION).unwrap();
-    cast(files.clone(), 1);
-    run_later(folder.path(), "cp -al peer old && rm peer/data/*");
-    Store::found(files.clone(), FederationId(Hash([1; 32]))).unwrap();
-    run_later(folder.path(), "rm peer/*/* && cp -alT old peer");
-    assert_eq!(doubt(files), Some(Doubt::Copied));
+    // The note of a peer that has had no seat has the same name in both federations.
+    for votes in [1, 0] {
+        let folder = tempfile::tempdir().unwrap();
+        let files = data_in(&folder.path().join("peer"));
+        Store::found(files.clone(), FEDERATION).unwrap();
+        (1..=votes).for_each(|round| cast(files.clone(), round));
+        run_later(folder.path(), "cp -al peer old && rm peer/data/*");
+        Store::found(files.clone(), FederationId(Hash([1; 32]))).unwrap();
+        run_later(folder.path(), "rm peer/*/* && cp -alT old peer");
+        assert_eq!(doubt(files), Some(Doubt::Copied), "after {votes} votes");
+    }
+}
+
+/// As when `data` is on another disk than the backup, and so cannot be linked.
+#[test]
+fn a_backup_that_links_the_note_and_copies_the_data_is_noticed() {
+    for is_running in [false, true] {
+        let folder = tempfile::tempdir().unwrap();
+        let files = data_in(&folder.path().join("peer"));
+        Store::found(files.clone(), FEDERATION).unwrap();
+        cast(files.clone(), 1);
+        let open = || Store::open(files.clone(), FEDERATION).unwrap().0;
+        let running = is_running.then(open);
+        run_later(folder.path(), "mkdir old && cp -a peer/data old && cp -al peer/data.note old");
+        let mut store = running.unwrap_or_else(open);
+        store.apply(Disk::Append(Record::Vote(vote(2)))).unwrap();
+        store.apply(Disk::Sync(SyncId(1))).and_then(|()| store.commit()).unwrap();
+        run_later(folder.path(), "rm peer/*/* && cp -alT old peer");
+        assert_eq!(doubt(files), Some(Doubt::Lost), "is_running: {is_running}");
+    }
 }
 
 #[test]
@@ -442,6 +464,10 @@ struct SetBack(Arc<dyn Files>);
 impl Files for SetBack {
     fn birth(&self, name: &str) -> io::Result<Birth> {
         self.0.birth(name).map(|birth| Birth { time: !birth.time, ..birth })
+    }
+
+    fn is_linked(&self, name: &str) -> io::Result<bool> {
+        self.0.is_linked(name)
     }
 
     fn beside(&self) -> io::Result<Arc<dyn Files>> {
