@@ -10,6 +10,6 @@ the peers start, and the copies wait for the log to move, as before.
 
 **Test.** `it_does_not_go_on_from_an_old_backup_of_its_whole_folder`. The two tests of copied folders now see the refusal first, and then give the flag.
 
-**What it costs.** A test federation that is copied, or moved to another file system, needs the flag once. One that is renamed does not.
+**What it costs.** A test federation that is copied, or moved to another file system, needs the flag once. One that is renamed does not: `it_resumes_a_folder_that_was_renamed`.
 
 **Turned down.** Vouching for a copy while the original is at hand and has voted no further. A backup that was made with `mv` and is put back with `cp` is just that.

@@ -34,6 +34,18 @@ first block. If such peers have over 66 seats, some need `--trust-disk` once: `a
 
 An image of the whole machine brings the mark back, and a folder that was left behind keeps it. Both are [restores that no one can see](old-disks.md#what-no-rule-can-close).
 `dev --seed` makes the same keys each time that it founds a test federation, and takes them for new.
+Its first start and its start after a lost folder have the same flags and the same empty folder, and the first must vote. The expected failures are
+`a_folder_that_was_left_behind_before_the_founding_is_not_told_that_it_never_voted` and `a_machine_that_lost_its_folder_does_not_begin_the_log_of_its_seed_again`.
+
+## What was tried against it
+
+**`dev recover` no longer led to a federation that runs** if survivors with over 66 seats had been wiped or copied. It said that `dev` would resume, and `dev` waited for ever,
+even with `--trust-disk`. No one else has to draft the same genesis there, so it now has a random name, and no peer can have voted in it. The tests are
+`it_resumes_after_a_recovery_whose_survivors_were_wiped_or_copied` and `a_backup_that_is_recovered_again_becomes_another_federation`.
+
+**With one folder from before the last recovery,** `dev recover` retired every peer for good, and only then refused. It now looks first: `a_recovery_retires_no_peer_if_one_is_of_another_federation`.
+
+By reading, these held: a cut between the mark and the `retired-` folder, or after any step of `accept`; a mark from one recovery in the next; and an `accept` in a copy that is made of hard links, which empties the original's mark.
 
 ## Turned down
 

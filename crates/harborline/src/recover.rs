@@ -11,8 +11,9 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use clap::ValueEnum;
 use proofs::committee::ONE_HONEST;
+use proofs::genesis::Founding;
 use proofs::pieces::Share;
-use proofs::registry::Dropped;
+use proofs::registry::{Dropped, Name};
 use proofs::{Genesis, Leaf, PeerKey, SecretKey, codec};
 use protocol::recovery::{CannotRecover, LastBlocks, Loss, Missing, Remains, Salvage};
 
@@ -87,7 +88,7 @@ pub fn run(command: Command) -> Result<()> {
             home::check_absent(&out)?;
             let home = Home::at(dir);
             home::lock(home.dir())?;
-            say!("{}", crate::found::describe(&draft(&home, &salvages, &[], &drops, &out)?));
+            say!("{}", crate::found::describe(&draft(&home, &salvages, &[], None, &drops, &out)?));
         }
     }
     Ok(())
@@ -139,11 +140,12 @@ fn read_salvage(file: &Path, old: &Genesis) -> Result<Salvage> {
 }
 
 /// Writes the unsigned genesis to `out`, and the last blocks beside it. Only the word of this peer and of those that
-/// are `trusted` is taken.
+/// are `trusted` is taken. With a new `name`, it is not the genesis that anyone else drafts.
 pub fn draft(
     home: &Home,
     files: &[PathBuf],
     trusted: &[PeerKey],
+    name: Option<Name>,
     drops: &Drops,
     out: &Path,
 ) -> Result<Genesis> {
@@ -164,7 +166,11 @@ pub fn draft(
         }
     })?;
     remains.trusted.extend(trusted);
-    let genesis = remains.successor(&old, &drops.find(&remains)?)?;
+    let mut genesis = remains.successor(&old, &drops.find(&remains)?)?;
+    if let Some(name) = name {
+        // The name goes into the draw of the first pool, on which the losses depend.
+        genesis = Genesis::new(Founding { name, ..genesis.founding().clone() })?;
+    }
     let (accepted, refused): (Vec<_>, Vec<_>) =
         remains.losses(&genesis).iter().map(explain).partition(|(kind, _)| drops.losses.contains(kind));
     let (kinds, reasons): (BTreeSet<_>, Vec<_>) = refused.into_iter().unzip();
@@ -255,8 +261,16 @@ impl Drops {
     }
 }
 
+/// Whether a federation can have run already.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Age {
+    /// This process made its genesis, with something random in it.
+    JustMade,
+    Unknown,
+}
+
 /// Moves a stopped peer to the recovered federation. If that is cut short, it can be run again.
-pub fn accept(home: &Home, genesis: &Genesis, blocks: Option<&Path>) -> Result<()> {
+pub fn accept(home: &Home, genesis: &Genesis, blocks: Option<&Path>, age: Age) -> Result<()> {
     let (old, secrets) = (home::read_front(home.dir())?, home.secrets()?);
     home.check_secrets(&secrets, &old)?;
     let tip = match home.salvage()?.exists() {
@@ -280,7 +294,8 @@ pub fn accept(home: &Home, genesis: &Genesis, blocks: Option<&Path>) -> Result<(
         fs::rename(home.data(), retired.join("data"))?;
     }
     home.make_data(genesis.id(), |data| {
-        Ok(peer::inherit(data, genesis, blocks, crate::found::has_never_voted(home, genesis)?)?)
+        let has_never_voted = age == Age::JustMade || crate::found::has_never_voted(home, genesis)?;
+        Ok(peer::inherit(data, genesis, blocks, has_never_voted)?)
     })?;
     let [old_rows, rows] = [retired.join("data"), home.data()].map(|data| peer::rows_file(&data));
     if old_rows.exists() && !rows.exists() {

@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 
 use super::{homes, list, process};
 use crate::home;
-use crate::recover::{self, Drops};
+use crate::recover::{self, Age, Drops};
 use crate::roll::root::{Keys, ROOTS};
 
 /// Recover a stopped test federation without some of its peers. `harborline dev` then resumes it
@@ -31,6 +31,10 @@ pub async fn run(Args { dir, drops }: &Args) -> Result<()> {
         };
         if home.settings().map_or(true, is_dropped) { lost.push((number, home)) } else { left.push(home) }
     }
+    // To give a salvage is to retire for good.
+    let old = home::read_genesis(&dir)?;
+    let files = [old.to_file(), old.to_front()];
+    left.iter().try_for_each(|home| home.check_genesis(&files))?;
     process::stop_strays(
         left.iter().chain(lost.iter().map(|(_, home)| home)).map(|home| home.dir()).collect(),
     )
@@ -45,14 +49,16 @@ pub async fn run(Args { dir, drops }: &Args) -> Result<()> {
         left.iter().filter(|home| !listed.iter().any(|peer| peer.liar && home.dir().ends_with(&peer.name)));
     let trusted: Vec<_> = honest.map(|home| Ok(home.secrets()?.key())).collect::<Result<_>>()?;
     let drafter = left.first().context("no peer would be left")?;
-    let mut genesis = recover::draft(drafter, &salvages, &trusted, drops, &draft)?;
+    // No one else has to draft the same. With a name that is new, no peer has voted in it, whatever its folder has lost.
+    let name = format!("dev-{:016x}", rand::random::<u64>()).parse()?;
+    let mut genesis = recover::draft(drafter, &salvages, &trusted, Some(name), drops, &draft)?;
     for keys in Keys::read_lines(&dir.join(ROOTS))? {
         genesis.sign(&keys.root());
     }
     // A peer that has accepted cannot draft again, so from here the steps can be finished by hand.
     home::write_private(&draft, &genesis.to_file())?;
-    left.iter()
-        .try_for_each(|home| recover::accept(home, &genesis, Some(&draft.with_extension("blocks"))))?;
+    let blocks = draft.with_extension("blocks");
+    left.iter().try_for_each(|home| recover::accept(home, &genesis, Some(&blocks), Age::JustMade))?;
     // The number of a peer that was dropped can be given out again, but only in another federation.
     let dropped = dir.join(format!("dropped-by-{}", hex::encode(&genesis.id().0.0[..4])));
     for (number, home) in &lost {

@@ -86,7 +86,9 @@ pub fn run(command: Command) -> Result<()> {
             home::lock(home.dir())?;
             match genesis.predecessor() {
                 _ if home.secrets()?.federation == genesis.id().0.0 => put_back(&home, &genesis)?,
-                Some(_) => crate::recover::accept(&home, &genesis, blocks.as_deref())?,
+                Some(_) => {
+                    crate::recover::accept(&home, &genesis, blocks.as_deref(), crate::recover::Age::Unknown)?
+                }
                 None => accept(&home, &genesis, import)?,
             }
             say!(

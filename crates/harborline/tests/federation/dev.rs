@@ -183,3 +183,71 @@ fn a_recovery_drops_a_peer_whose_number_was_dropped_before() {
         federation.resume();
     }
 }
+
+#[test]
+fn it_resumes_a_folder_that_was_renamed() {
+    let mut federation = Federation::start("--shards 2");
+    let booked = federation.peers[0].book(SLOT, "load L1");
+    federation.stop(Signal::TERM);
+    let elsewhere = tempfile::tempdir().unwrap();
+    fs::rename(federation.dir.path(), elsewhere.path()).unwrap();
+    federation.dir = elsewhere;
+    federation.resume();
+    has(&federation.peers[1].read(SLOT, &booked), json!({"value": "load L1"}));
+}
+
+#[test]
+fn it_resumes_after_a_recovery_whose_survivors_were_wiped_or_copied() {
+    let mut federation = Federation::start("--shards 2");
+    let booked = federation.peers[0].book(SLOT, "load L1");
+    federation.peers.iter().for_each(|peer| _ = peer.read(SLOT, &booked));
+    copy_folders(&mut federation, &["p1"]);
+    fs::remove_dir_all(&federation.peers[2].data).unwrap();
+    federation.run("dev recover --drop-peer p3 --accept-loss unseen,notarized,blocks").says(0, "resumes it");
+    federation.resume();
+    has(&federation.peers[2].read(SLOT, &booked), json!({"value": "load L1"}));
+}
+
+#[test]
+fn a_backup_that_is_recovered_again_becomes_another_federation() {
+    let mut federation = Federation::start("--shards 2");
+    federation.stop(Signal::TERM);
+    let copies = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [first, second] = copies.each_ref().map(|copy| {
+        run(Command::new("cp").arg("-aT").args([&federation.path(""), copy.path()])).says(0, "");
+        let recover = "dev recover --accept-loss unseen,notarized,blocks --dir";
+        let recovered = run(federation.command(recover).arg(copy.path()));
+        recovered.says(0, "are now in federation");
+        recovered.out.lines().last().unwrap().to_owned()
+    });
+    assert_ne!(first, second, "its peers would vote twice");
+}
+
+#[test]
+fn a_recovery_retires_no_peer_if_one_is_of_another_federation() {
+    let mut federation = Federation::start("--shards 2");
+    federation.stop(Signal::TERM);
+    let shell = |script| run(Command::new("sh").args(["-c", script]).current_dir(federation.path("")));
+    shell("cp -a p3 backup").says(0, "");
+    federation.run("dev recover").says(0, "resumes it");
+    shell("mv p3 aside && mv backup p3").says(0, "");
+    federation.run("dev recover").says(1, "federation");
+    shell("rm -r p3 && mv aside p3").says(0, "");
+    federation.resume();
+}
+
+/// Its two starts have the same flags and the same empty folder.
+#[cfg(target_os = "linux")]
+#[test]
+#[should_panic(expected = "the log has begun again")]
+fn a_machine_that_lost_its_folder_does_not_begin_the_log_of_its_seed_again() {
+    let held = TcpListener::bind("127.0.0.1:0").unwrap();
+    let port = held.local_addr().unwrap().port();
+    let flags = format!("--peers 1 --shards 2 --hosts 127.0.0.2 --host-index 0 --base-port {port} --seed s");
+    let [first, second] = ["load L1", "load L2"].map(|load| {
+        let federation = Federation::start(&flags);
+        has(&federation.peers[0].book(SLOT, load), json!({"result": "booked"}));
+        fs::read(federation.path("genesis")).unwrap()
+    });
+    assert!(first != second, "the log has begun again");
+}

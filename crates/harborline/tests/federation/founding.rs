@@ -238,6 +238,22 @@ fn a_founder_whose_folder_was_copied_before_the_founding_begins_the_log_on_its_o
     ran("get @acme/loads/L0 --dir server").says(0, "\"old\"");
 }
 
+#[test]
+#[should_panic(expected = "the log has begun again")]
+fn a_folder_that_was_left_behind_before_the_founding_is_not_told_that_it_never_voted() {
+    let dir = founder_with_an_import();
+    let ran = |words: &str| run(&mut command_in(&dir, words));
+    run(Command::new("cp").args(["-a", "acme", "server"]).current_dir(&dir)).says(0, "");
+    let [first, second] = [("server", "--trust-disk"), ("acme", "")].map(|(folder, flag)| {
+        ran(&format!("accept west --import rows --dir {folder}")).says(0, "Accepted");
+        let _running = Running::start(&mut command_in(&dir, &format!("peer --dir {folder} {flag}")));
+        ran(&format!("status --wait 100 --dir {folder}"));
+        ran(&format!("book {SLOT} {folder} --dir {folder}"))
+    });
+    first.says(0, "");
+    assert_ne!(second.code, Some(0), "the log has begun again");
+}
+
 /// An epoch's contents go in one message. An epoch that is never archived keeps all later ones on the shelves too.
 #[test]
 #[should_panic(expected = "can never be archived")]

@@ -25,7 +25,7 @@ pub const DAY: &str = "dock/ORD-17/2027-01-04/";
 pub struct Federation {
     pub peers: Vec<Peer>,
     dev: Running,
-    dir: TempDir,
+    pub dir: TempDir,
 }
 
 /// A line of `peers.json`.
