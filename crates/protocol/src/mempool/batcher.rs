@@ -49,7 +49,7 @@ struct Pending {
     weight: usize,
     /// Whose share it takes. Strangers have one between them.
     broker: Option<BrokerId>,
-    /// How many payloads had been sealed when it came.
+    /// How many payloads had been sealed when it came, or when those came that it has gone ahead of.
     since: u64,
 }
 
@@ -256,7 +256,12 @@ impl Batcher {
         }
         self.clients.insert(transaction.id(), vec![client]);
         match is_reserved || is_heartbeat(transaction.transaction(), broker) {
-            true => self.queue.push_front(broker, pending, weight),
+            true => {
+                // The front of a queue stands for its age, which going ahead must not hide.
+                let since =
+                    self.queue.front(&broker).map_or(pending.since, |next| next.since.min(pending.since));
+                self.queue.push_front(broker, Pending { since, ..pending }, weight)
+            }
             false => self.queue.push(broker, pending, weight),
         }
         Ok(())
@@ -585,7 +590,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the proof hid the queue's age")]
     fn an_old_queue_refuses_its_broker_though_a_proof_of_freshness_has_gone_ahead_of_it() {
         let (log, mut batcher) = (Log::default(), Batcher::default());
         assert!(take(&mut batcher, &log, Some(0), log.sign(0, "dock/a=1")));
