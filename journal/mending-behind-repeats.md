@@ -5,4 +5,10 @@ After a minute the wiped peer was still at height 1, and its shelf had grown to 
 
 **The cause.** `Mender::hear_headers` takes any member's answer that begins at `next`, asked for or not. Each shelves its headers again, and puts the next scan off by 30 ms. Only a scan moves `next`.
 
-**Not fixed.** Headers should be taken only while the last scan lacks them, and once, as a roster is. `an_empty_disk_is_mended_though_a_liar_keeps_repeating_a_true_header` is expected to fail.
+**The fix.** Headers are taken only from a member that was asked for them, once for each question, and only while they are still lacked. A late answer still counts, so a slow link mends too.
+`an_empty_disk_is_mended_though_a_liar_keeps_repeating_a_true_header` shows it.
+
+**Its sibling.** A member that gave one header was asked again for having helped, so a liar could give 399 one by one, at its own pace. Now only one that gives 64, or all up to its epoch's end, is asked again:
+`an_empty_disk_is_mended_though_a_liar_gives_one_header_at_a_time`. That test first passed without the fix, since a peer that is under 128 blocks behind gets its headers by following the log.
+
+**The cost.** An honest member's short answer means that another is asked next.

@@ -27,6 +27,8 @@ use crate::resume::Doubt;
 use crate::seat::Proposal;
 use crate::{archive, keeper};
 
+pub const ANSWERED_HEADERS_MAX: usize = 64;
+
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Message {
     /// Anyone may ask any peer, unless [`Question::needs_enrolment`]. `known` is the asker's certified height.
@@ -138,7 +140,7 @@ impl Question {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Answer {
     Header,
-    Headers(List<SealedHeader, 64>),
+    Headers(List<SealedHeader, ANSWERED_HEADERS_MAX>),
     Roster(Box<Roster>),
     Consistency(ConsistencyProof),
     /// It is as of the header at this height.

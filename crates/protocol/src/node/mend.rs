@@ -3,6 +3,7 @@
 //! Until it has its pieces of the blocks that it held seats for, a peer counts as a faulty seat of theirs.
 //! No clock can say where those blocks end, so it goes on to the one that has its heartbeat.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use proofs::committee::Seats;
@@ -15,7 +16,7 @@ use super::rebuild::Rebuilder;
 use super::{Context, Done, Finished};
 use crate::chain::Stored;
 use crate::effect::{Disk, Urgency};
-use crate::message::{Advance, AskId, Message, Question};
+use crate::message::{ANSWERED_HEADERS_MAX, Advance, AskId, Message, Question};
 use crate::record::Shelved;
 use crate::time::{Tick, ms};
 
@@ -55,6 +56,8 @@ pub struct Mender {
     misses: u32,
     /// A roster that is not lacked is no help, however true.
     lacks_roster: bool,
+    /// The members that were asked for the headers that are still lacked, and have not answered.
+    asked_for_headers: BTreeSet<PeerKey>,
 }
 
 impl Default for Mender {
@@ -66,6 +69,7 @@ impl Default for Mender {
             source: None,
             misses: 0,
             lacks_roster: false,
+            asked_for_headers: BTreeSet::new(),
         }
     }
 }
@@ -107,6 +111,9 @@ impl Mender {
     }
 
     pub fn scanned(&mut self, cx: &mut Context, rebuilder: &mut Rebuilder, Scanned { next, lacks }: Scanned) {
+        let lacks_header = matches!(lacks, Some(Lack::Header));
+        self.asked_for_headers
+            .retain(|peer| lacks_header && self.next == Some(next) && cx.chain.is_member(peer));
         (self.is_scanning, self.next) = (false, Some(next));
         self.lacks_roster = matches!(lacks, Some(Lack::Roster));
         let misses = std::mem::take(&mut self.misses);
@@ -124,6 +131,7 @@ impl Mender {
         let helpful = self.source.and_then(|(source, has_helped)| has_helped.then_some(source));
         let source = helpful.or_else(|| Some(cx.some_member().key));
         self.source = source.map(|source| (source, false));
+        self.asked_for_headers.extend(source.filter(|_| lacks_header));
         cx.out.send_all(source, Message::Ask { id: MEND_ASK, known: cx.chain.tip().height, question });
     }
 
@@ -138,9 +146,16 @@ impl Mender {
         (self.scan_at, self.misses) = (cx.now.tick + SHELVING, 0);
     }
 
-    pub fn hear_headers(&mut self, cx: &mut Context, headers: Vec<SealedHeader>) -> Option<()> {
+    /// Checking an answer holds up the scan, so each question buys one answer, true or false.
+    pub fn hear_headers(
+        &mut self,
+        cx: &mut Context,
+        from: PeerKey,
+        headers: Vec<SealedHeader>,
+    ) -> Option<()> {
         let first = headers.first()?.leaf.header.height;
         self.next.filter(|next| *next == first && !self.is_scanning)?;
+        self.asked_for_headers.take(&from)?;
         let (stored, tip) = (cx.chain.stored.clone(), cx.chain.tip().height);
         self.is_scanning = true;
         cx.out.work(Urgency::Later, move || {
@@ -153,9 +168,13 @@ impl Mender {
 
     pub fn mended(&mut self, cx: &mut Context, headers: Vec<CertifiedHeader>) {
         self.is_scanning = false;
+        let ends_epoch = |last: &CertifiedHeader| last.height == cx.federation().settings.closing(last.epoch);
+        let is_full = headers.len() == ANSWERED_HEADERS_MAX || headers.last().is_some_and(ends_epoch);
         for header in headers {
             self.shelve(cx, Shelved::Header(Box::new(header.sealed().clone())));
         }
+        // A liar that was asked again for giving a few would set the pace.
+        self.source.take_if(|_| !is_full);
     }
 
     /// Its votes cannot be checked without the pool before it, but the tip can be shown to extend it.

@@ -368,7 +368,7 @@ impl Roles {
             _ if !cx.chain.is_member(&from) => {}
             (_, Answer::Roster(roster)) => _ = self.mender.hear_roster(cx, *roster),
             (_, Answer::Header) => _ = advance.map(|advance| self.mender.hear_opening(cx, *advance)),
-            (_, Answer::Headers(headers)) => _ = self.mender.hear_headers(cx, headers.into_vec()),
+            (_, Answer::Headers(headers)) => _ = self.mender.hear_headers(cx, from, headers.into_vec()),
             _ => {}
         }
     }

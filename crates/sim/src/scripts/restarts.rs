@@ -265,7 +265,6 @@ fn an_empty_disk_is_mended_though_a_liar_answers_with_a_roster_that_it_has_alrea
 
 /// The first member that it asks for old headers gives one, and then gives it again every few milliseconds.
 #[test]
-#[should_panic(expected = "one liar keeps it mending")]
 fn an_empty_disk_is_mended_though_a_liar_keeps_repeating_a_true_header() {
     let mut plan = calm(8);
     plan.settings.epoch_blocks = 20;
@@ -295,6 +294,41 @@ fn an_empty_disk_is_mended_though_a_liar_keeps_repeating_a_true_header() {
             tokio::time::sleep(Duration::from_millis(5)).await;
         }
         assert_eq!(sim.with(mending), None, "one liar keeps it mending");
+    });
+}
+
+/// The first member that it asks for old headers gives only one at each question, and takes its time.
+#[test]
+fn an_empty_disk_is_mended_though_a_liar_gives_one_header_at_a_time() {
+    let mut plan = calm(8);
+    plan.settings.epoch_blocks = 100;
+    play(plan, async |sim| {
+        reach(sim, 400).await;
+        let key = sim.with(|world| world.hosts[0].key);
+        let (liar, held) = (OnceCell::new(), Rc::new(Cell::new(None)));
+        let hold = held.clone();
+        let tap = move |from: Place, to: &[PeerKey], message: &Message| {
+            let Message::Answer { id: id @ AskId(1), answer: Answer::Headers(headers), .. } = message else {
+                return None;
+            };
+            (to == [key] && headers.len() > 1 && from == *liar.get_or_init(|| from)).then_some(())?;
+            let answer = Answer::Headers(List::first_of(headers.iter().take(1).cloned()));
+            hold.set(Some((from, Message::Answer { id: *id, advance: None, answer })));
+            Some(Vec::new())
+        };
+        sim.with(|world| world.outside.tap = Some(Box::new(tap)));
+        put_back(sim, [(0, Disks::default())], Restore::Data);
+        start(sim, 0);
+        let mending = |world: &mut World| world.hosts[0].status().expect("it is up").0.mending;
+        let (deadline, mut lies) = (sim.now_ms() + 120_000, 0);
+        while (lies == 0 || sim.with(mending).is_some()) && sim.now_ms() < deadline {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            let Some((liar, lie)) = held.take() else { continue };
+            sim.with(|World { hosts, outside, .. }| outside.send((liar, hosts[liar].key), &[key], &lie));
+            lies += 1;
+        }
+        assert!((1..20).contains(&lies), "it took {lies} headers from the liar, one by one");
+        assert_eq!(sim.with(mending), None);
     });
 }
 
