@@ -174,9 +174,8 @@ fn a_power_cut_during_a_write_leaves_all_that_came_before_it() {
     }
 }
 
-/// The test above takes the order of writes and syncs on trust, so this one watches it make them.
-#[test]
-fn a_root_is_named_only_between_two_syncs() {
+/// The writes and syncs that `test` makes, with no repeats, if they can be watched.
+fn calls_of(test: &str) -> Option<Vec<&'static str>> {
     let trace = tempfile::NamedTempFile::new().unwrap();
     let strace = || {
         let mut command = Command::new("strace");
@@ -184,18 +183,46 @@ fn a_root_is_named_only_between_two_syncs() {
         command
     };
     if !strace().arg("true").status().is_ok_and(|ended| ended.success()) {
-        return writeln!(std::io::stderr(), "skipped: the order of syncs, which needs strace").unwrap();
+        _ = writeln!(std::io::stderr(), "skipped: the order of syncs, which needs strace");
+        return None;
     }
-    let watched = strace().arg(std::env::current_exe().unwrap()).arg("a_power_cut_during_a_write").output();
+    let watched = strace().arg(std::env::current_exe().unwrap()).arg(test).output();
     assert!(watched.unwrap().status.success());
     let call = |line: &str| match line {
+        _ if line.contains("fsync(") => Some("name"),
         _ if line.contains("sync(") => Some("sync"),
         _ if line.contains(", 0)") || line.contains(", 4096)") => Some("root"),
         _ => line.contains("pwrite64(").then_some("rows"),
     };
     let mut calls: Vec<_> = std::fs::read_to_string(trace.path()).unwrap().lines().filter_map(call).collect();
     calls.dedup();
-    assert_eq!(calls, ["rows", "sync", "root", "sync"].repeat(13));
+    Some(calls)
+}
+
+const OPEN: [&str; 2] = ["name", "sync"];
+const WRITE: [&str; 4] = ["rows", "sync", "root", "sync"];
+
+/// The test above takes the order of writes and syncs on trust, so this one watches it make them.
+#[test]
+fn a_root_is_named_only_between_two_syncs() {
+    let Some(calls) = calls_of("a_power_cut_during_a_write") else { return };
+    let round = [&WRITE[..], &OPEN.repeat(3)].concat();
+    assert_eq!(calls, [&OPEN[..], &WRITE, &round.repeat(12)].concat());
+}
+
+#[test]
+fn a_file_that_is_opened_again_takes_more_rows() {
+    let (folder, random) = (tempfile::tempdir().unwrap(), &mut ChaCha12Rng::from_seed([4; 32]));
+    for height in 1..=2 {
+        RowFile::open(folder.path().join("rows")).unwrap().write(&[scattered(random, height, 20)]).unwrap();
+    }
+}
+
+/// A kill may have left the newest root only in memory, and the next write uses the space of the one before.
+#[test]
+fn the_root_that_is_found_is_made_durable_before_anything_is_written() {
+    let Some(calls) = calls_of("a_file_that_is_opened_again") else { return };
+    assert_eq!(calls, [&OPEN[..], &WRITE].concat().repeat(2));
 }
 
 #[test]

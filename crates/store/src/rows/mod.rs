@@ -28,6 +28,7 @@ use self::format::Line;
 use self::levels::Levels;
 use self::sheet::Sheet;
 use self::space::{Extent, Space};
+use crate::{Directory, Files};
 
 pub struct RowFile {
     file: File,
@@ -95,6 +96,9 @@ impl RowFile {
     pub fn open(path: impl AsRef<Path>) -> io::Result<Self> {
         let file = File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
         file.try_lock()?;
+        Directory(std::path::absolute(&path)?.with_file_name("")).sync_names()?;
+        // A kill may have left the newest root unsynced, and the next write uses the space of the one before.
+        file.sync_data()?;
         let mut space = Space::open(&file);
         let root =
             space.root().and_then(|root| decode::<BTreeMap<Shard, Listed>>(&root.read(&file).ok()?).ok());
