@@ -5,5 +5,19 @@ An appointment of the new log was never posted, a later one was, and `webhook li
 
 **The cause.** `delivered_through` is a height with no federation. The new log uses the lost heights again, and the webhook waits until it has passed them.
 
-**Not fixed.** A webhook should store its federation, and stop if it is past the height at which the next one began, or if the log is not that one's successor at all.
-`a_webhook_misses_nothing_silently_after_a_recovery_that_lost_its_last_blocks` is expected to fail.
+**The fix.** A webhook stores the log's root with its height, and goes on only in a log that has that root there. Otherwise it stops and says why. A federation's name would not have done, since a
+recovery may keep a notarized block at a height where another was certified.
+
+**Its siblings.**
+
+- A change in the new log took the `webhook-id` of a lost one, which a receiver ignores. In a log that follows another, the id now ends with a part of the federation's identity.
+- So do the ids of the three streams' events. An id that was lost is refused with 409. One that was kept, or a plain height, which could be of either log, gets a `notice`. The command line resumes from ids.
+- The console loads itself again when its federation changes.
+- `min_height` needs nothing: it asks only for a true state from that height on.
+- A watch of the libraries starts from a plain height, so it cannot know. Its program must be given the new genesis by hand, and the runbook says to read afresh then.
+
+**Tests.** In `freight::restoring`: `a_webhook_misses_nothing_silently_after_a_recovery_that_lost_its_last_blocks`, `a_stream_misses_nothing_silently_after_a_recovery_that_lost_its_last_blocks`,
+`a_change_after_a_recovery_does_not_take_the_webhook_id_of_one_that_was_lost` and `a_webhook_that_is_carried_into_a_restored_federation_says_that_it_has_lost_its_place`. In the browser,
+`test_an_open_page_starts_afresh_when_its_federation_is_replaced`.
+
+**The cost.** A header for each batch, which the client mostly has. `webhooks.toml` has a `root`, and one without it is trusted only in a first log. After a recovery or an import, an event's id is not a number.

@@ -188,6 +188,16 @@ def test_a_write_that_was_left_behind_is_sent_on_only_when_asked(federation, des
     page.context.unroute_all(behavior="wait")
 
 
+def test_an_open_page_starts_afresh_when_its_federation_is_replaced(federation, desk):
+    """Its streams would resume from the heights of another log."""
+    page = desk("b0")
+    expect(cell(page, "08:00", "1")).to_be_visible()
+    with page.expect_event("load", timeout=30_000):
+        page.context.route("**/v1/status", lambda route: route.fulfill(json=federation.ask("b0", "GET /v1/status") | {"federation": "another"}))
+    expect(cell(page, "08:00", "1")).to_be_visible()
+    page.context.unroute_all(behavior="wait")
+
+
 def test_an_unconfirmed_write_is_not_sent_under_another_token(federation, desk):
     page, tokens = desk("b0"), set()
     page.route("**/v1/appointments", lambda route: (tokens.add(route.request.headers["authorization"]), route.abort()))

@@ -20,7 +20,8 @@ export async function pulse(signal) {
     // A peer that is paused takes the request, and never answers it.
     const soon = AbortSignal.any([signal, AbortSignal.timeout(5000)]);
     const [status, me] = await Promise.all([get("/v1/status", soon), get("/v1/me", soon)]);
-    if (session.broker && session.mayWrite !== me.may_write) location.reload();
+    // The heights that the page has reached mean nothing in a federation that was recovered or restored.
+    if (session.broker && (session.mayWrite !== me.may_write || session.federation !== status.federation)) location.reload();
     Object.assign(session, { federation: status.federation, broker: me.broker, mayWrite: me.may_write, height: status.height });
     if (status.stuck) flowing.abort();
     else if (flowing.signal.aborted) flowing = new AbortController();

@@ -102,9 +102,9 @@ pub enum Command {
     Watch {
         /// A key, or a folder with its final slash
         path: String,
-        /// Start with the changes after this height [default: now]
+        /// Start with the changes after this height, or from where a watch said that it had ended [default: now]
         #[arg(long)]
-        from: Option<u64>,
+        from: Option<String>,
         #[command(flatten)]
         how: How,
     },

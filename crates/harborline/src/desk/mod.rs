@@ -80,7 +80,7 @@ pub fn run(command: Command) -> ExitCode {
             let any_of = to.iter().map(split).collect();
             how.write("/v1/moves", &shapes::Move { from: held(key, and, value), any_of })
         }
-        Command::Watch { path, from, how } => how.run(|gateway| watch(gateway, path, *from, how)),
+        Command::Watch { path, from, how } => how.run(|gateway| watch(gateway, path, from.clone(), how)),
         Command::Outcome { ticket, how } => how.run(|gateway| {
             let answer: Answer = gateway.get(&format!("/v1/outcomes/{ticket}"), &[])?;
             // A script must not take a peer that is down for proof that nothing was saved.
@@ -226,17 +226,17 @@ fn history(gateway: &Remote, key: &Key, how: &How) -> Result<ExitCode> {
     how.show(&all, words)
 }
 
-fn watch(gateway: &Remote, path: &str, from: Option<u64>, how: &How) -> Result<ExitCode> {
-    let query = [("from", from.map(|height| height.to_string()))];
+fn watch(gateway: &Remote, path: &str, from: Option<String>, how: &How) -> Result<ExitCode> {
+    let query = [("from", from)];
     let events = BufReader::new(gateway.follow(&format!("/v1/watch/{path}"), &query)?);
     let (mut event, mut resume) = (String::new(), String::new());
     for line in events.lines().map_while(Result::ok) {
         match (line.split_once(": "), event.as_str()) {
             (Some(("event", name)), _) => event = name.into(),
+            (Some(("id", id)), _) => resume = format!(" with --from {id}"),
             (Some(("data", data)), "changes") => {
                 let changes: Changes = serde_json::from_str(data)?;
                 changes.covers.iter().for_each(|covers| warn!("{covers}"));
-                resume = format!(" with --from {}", changes.height);
                 if !changes.rows.is_empty() {
                     how.show(
                         &changes,

@@ -7,6 +7,7 @@
 
 mod calendar;
 mod console;
+mod cursor;
 mod door;
 pub mod freight;
 mod guard;

@@ -12,34 +12,12 @@ use futures::{Stream, StreamExt, stream};
 use proofs::read::Watched;
 use proofs::row::Row;
 use proofs::{Folder, Height, Key};
-use serde::{Deserialize, Serialize};
-use utoipa::IntoParams;
+use serde::Serialize;
 
+use super::cursor::{Ids, Start};
 use super::guard::Refusal;
 use super::shapes::{self, Changes, Displaced, Problem};
 use super::{Gateway, Shared};
-
-#[derive(Deserialize, IntoParams)]
-pub struct Start {
-    /// Start with the changes after this height. Without it, start now.
-    from: Option<u64>,
-}
-
-impl Start {
-    /// The height that a stream goes on from, which the log has reached.
-    pub async fn height(&self, gateway: &Gateway, headers: &HeaderMap) -> Result<Height, Refusal> {
-        let last = headers.get("last-event-id").map(|id| id.to_str().ok().and_then(|id| id.parse().ok()));
-        let last =
-            last.map(|id| id.ok_or_else(|| Refusal::bad("Last-Event-ID is a height: copy it from an event")));
-        if self.from.is_some_and(|from| i64::try_from(from).is_err()) {
-            return Err(Refusal::bad("`from` is a height: copy it from an event"));
-        }
-        match last.transpose()?.or(self.from).map(Height) {
-            Some(from) => gateway.reached(from).await.map(|()| from),
-            None => Ok(gateway.client().await?.fresh_height().await?),
-        }
-    }
-}
 
 struct Follower {
     gateway: Arc<Gateway>,
@@ -50,7 +28,7 @@ struct Follower {
 
 /// Follow a key, or the keys directly in a folder.
 ///
-/// A `changes` event holds `Changes`, and its id is their height. Before it comes a `displaced` event, which holds
+/// A `changes` event holds `Changes`, and its id is where to resume. Before it comes a `displaced` event, which holds
 /// `Displaced`, for each of this broker's rows that another broker has written over. An `error` event holds a
 /// `Problem` and ends the stream. A `notice` holds one too, and does not.
 #[utoipa::path(
@@ -59,7 +37,7 @@ struct Follower {
     params(
         ("path" = String, Path, description = "A key, or a folder with its final slash", example = "dock/ORD-17/2027-01-04/"),
         Start,
-        ("Last-Event-ID" = Option<u64>, Header, description = "Takes the place of `from`")
+        ("Last-Event-ID" = Option<String>, Header, description = "Takes the place of `from`", pattern = "^[0-9]{1,18}(@[0-9a-f]{16})?$")
     ),
     responses((status = 200, description = "Events", content_type = "text/event-stream", body = String))
 )]
@@ -74,11 +52,12 @@ pub async fn watch(
     } else {
         Watched::Key(shapes::key(&path)?)
     };
-    let (client, from) = (gateway.client().await?, start.height(&gateway, &headers).await?);
+    let (client, (from, doubt)) = (gateway.client().await?, start.height(&gateway, &headers).await?);
 
     let covers = if let Watched::Folder(folder) = &watched { Some(shapes::covers(folder)) } else { None };
-    let mut first =
-        vec![event("changes", Changes { height: from.0, covers, rows: Vec::new() }).id(from.to_string())];
+    let mut first = vec![
+        event("changes", Changes { height: from.0, covers, rows: Vec::new() }).id(Ids::of(&gateway).at(from)),
+    ];
     let held = held_at(&gateway, client, &watched, from).await.unwrap_or_else(|_| {
         let error = format!(
             "every change will be shown, but no peer can still say who held what at height {from}: to hear that an \
@@ -98,7 +77,7 @@ pub async fn watch(
             Err(error) => (vec![event("error", Problem { error: error.to_string() })], None),
         })
     });
-    let events = stream::iter(first).chain(later.flat_map(stream::iter));
+    let events = stream::iter(doubt).chain(stream::iter(first)).chain(later.flat_map(stream::iter));
     Ok(Sse::new(events.map(Ok)).keep_alive(KeepAlive::default()))
 }
 
@@ -149,7 +128,8 @@ impl Follower {
         }
         let rows = changes.rows.iter().map(show).collect();
         events.push(
-            event("changes", Changes { height: changes.to.0, covers: None, rows }).id(changes.to.to_string()),
+            event("changes", Changes { height: changes.to.0, covers: None, rows })
+                .id(Ids::of(&self.gateway).at(changes.to)),
         );
         events
     }

@@ -1,7 +1,7 @@
 //! Webhooks: every change to the broker's appointments is posted to each receiver, in order and at least once.
 //!
-//! The log is the queue. Each webhook stores only the height up to which its receiver has taken everything, and stores
-//! that height only after the receiver has answered. Requests are signed as <https://www.standardwebhooks.com> says.
+//! The log is the queue. Each webhook stores only the block up to which its receiver has taken everything, and stores
+//! that block only after the receiver has answered. Requests are signed as <https://www.standardwebhooks.com> says.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -20,6 +20,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use utoipa::ToSchema;
 
+use super::cursor::tag;
 use super::guard::{Body, Refusal};
 use super::stored::Stored;
 use super::tokens::{Grant, check_name};
@@ -74,6 +75,8 @@ pub struct Subscription {
     #[serde(with = "hex")]
     secret: [u8; 32],
     delivered_through: u64,
+    /// The log's root at that height, which a log that was recovered or restored may not share. Older files have none.
+    root: Option<String>,
     /// The name of the token that added it.
     #[serde(default)]
     made_by: String,
@@ -97,6 +100,10 @@ impl Subscription {
         let Self { url, delivered_through, error, .. } = self.clone();
         Webhook { name: name.into(), url, delivered_through, error, secret: None }
     }
+}
+
+async fn root_at(gateway: &Gateway, height: Height) -> Result<String, Refusal> {
+    Ok(gateway.client().await?.header(height).await?.id().root.to_string())
 }
 
 /// Stops the webhooks that were added with a token, which has just been marked as revoked.
@@ -133,6 +140,13 @@ impl Sender {
 
     async fn follow(&mut self) -> Result<std::convert::Infallible, String> {
         let freight = self.gateway.known_freight().await.map_err(|Refusal(_, why)| why)?;
+        if !self.is_in_this_log().await.map_err(|Refusal(_, why)| why)? {
+            return Err(format!(
+                "it lacks block {}, which this webhook had got to, since a recovery or a restore has left that out: list \
+                 the appointments, and add the webhook again",
+                self.to.delivered_through
+            ));
+        }
         let mut feed = freight.changes(Height(self.to.delivered_through));
         loop {
             if let Ok(batch) = timeout(QUIET_MAX, feed.next()).await {
@@ -145,10 +159,12 @@ impl Sender {
                     self.pause = PAUSE_MIN;
                 }
             }
-            self.to.delivered_through = feed.height().0;
+            let root = root_at(&self.gateway, feed.height()).await.map_err(|Refusal(_, why)| why)?;
+            (self.to.delivered_through, self.to.root) = (feed.height().0, Some(root));
             let stored = self.gateway.webhooks.change(|all| {
                 if let Some(own) = self.own(all) {
                     (own.delivered_through, own.error) = (self.to.delivered_through, None);
+                    own.root.clone_from(&self.to.root);
                 }
                 Ok(())
             });
@@ -157,6 +173,16 @@ impl Sender {
                 tracing::warn!(webhook = self.name, "{why}");
             }
         }
+    }
+
+    async fn is_in_this_log(&self) -> Result<bool, Refusal> {
+        let (height, genesis) = (Height(self.to.delivered_through), &self.gateway.config.genesis);
+        Ok(match &self.to.root {
+            Some(root) => {
+                self.gateway.has_reached(height).await? && root_at(&self.gateway, height).await? == *root
+            }
+            None => tag(genesis, genesis.id()).is_empty(),
+        })
     }
 
     /// This webhook's entry, and not that of a newer one with the same name.
@@ -184,8 +210,12 @@ impl Sender {
         };
         let body = serde_json::json!({"type": kind, "data": {"height": height, "appointment": appointment}})
             .to_string();
-        // The id is the same at each attempt, and from each of the broker's gateways.
-        let (id, seconds) = (format!("{}-{}", appointment.id, appointment.sequence), crate::now().0 / 1000);
+        // The id is the same at each attempt, and from each of the broker's gateways. A change that a recovery
+        // lost may have had the same sequence.
+        let genesis = &self.gateway.config.genesis;
+        let tag = tag(genesis, genesis.id_at(Height(*height)));
+        let (id, seconds) =
+            (format!("{}-{}{tag}", appointment.id, appointment.sequence), crate::now().0 / 1000);
         let mut mac = Hmac::<sha2::Sha256>::new_from_slice(&self.to.secret).expect("HMAC takes any key");
         mac.update(format!("{id}.{seconds}.{body}").as_bytes());
         let request = (self.agent.post(&self.to.url).content_type("application/json"))
@@ -221,9 +251,10 @@ pub async fn add_webhook(
     if url.len() > URL_BYTES_MAX || !url.parse().is_ok_and(is_web) {
         return Err(Refusal::bad("a webhook's URL starts with http:// or https://, and names a host"));
     }
-    let (delivered_through, secret) = (gateway.client().await?.latest().await?.height.0, rand::random());
+    let (latest, secret) = (gateway.client().await?.latest().await?.id(), rand::random());
+    let (delivered_through, root) = (latest.height.0, Some(latest.root.to_string()));
     let (made_by, removed) = (by.token.name.clone(), CancellationToken::new());
-    let to = Subscription { url, secret, delivered_through, made_by, error: None, removed };
+    let to = Subscription { url, secret, delivered_through, root, made_by, error: None, removed };
     gateway.webhooks.change(|all| {
         if by.revoked.is_cancelled() {
             return Err(Refusal::revoked());

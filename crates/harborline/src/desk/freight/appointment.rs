@@ -94,9 +94,9 @@ pub enum Command {
     },
     /// Print every change to your firm's appointments
     Watch {
-        /// Start with the changes after this height [default: now]
+        /// Start with the changes after this height, or from where a watch said that it had ended [default: now]
         #[arg(long)]
-        from: Option<u64>,
+        from: Option<String>,
         #[command(flatten)]
         how: How,
     },
@@ -155,7 +155,7 @@ pub fn run(command: Command) -> ExitCode {
                 format!("Saved. Anyone can check it with `harborline verify {shown} --genesis GENESIS`.");
             how.show(&serde_json::json!({ "file": file }), words)
         }),
-        Command::Watch { from, how } => how.run(|gateway| watch(gateway, from, &how)),
+        Command::Watch { from, how } => how.run(|gateway| watch(gateway, from.clone(), &how)),
     }
 }
 
@@ -163,15 +163,17 @@ fn get(gateway: &Remote, id: &str) -> Result<Appointment> {
     gateway.get(&format!("/v1/appointments/{id}"), &[])
 }
 
-fn watch(gateway: &Remote, from: Option<u64>, how: &How) -> Result<ExitCode> {
-    let query = [("from", from.map(|height| height.to_string()))];
+fn watch(gateway: &Remote, from: Option<String>, how: &How) -> Result<ExitCode> {
+    let query = [("from", from)];
     let (events, mut resume) =
         (BufReader::new(gateway.follow("/v1/appointment-changes", &query)?), String::new());
     for line in events.lines().map_while(Result::ok) {
+        if let Some(id) = line.strip_prefix("id: ") {
+            resume = format!(" with --from {id}");
+        }
         let Some(data) = line.strip_prefix("data: ") else { continue };
         match serde_json::from_str::<AppointmentChanges>(data) {
-            Ok(AppointmentChanges { height, changes }) => {
-                resume = format!(" with --from {height}");
+            Ok(AppointmentChanges { changes, .. }) => {
                 for change in &changes {
                     how.show(change, format!("height {}  {}", change.height, in_words(&change.appointment)))?;
                 }

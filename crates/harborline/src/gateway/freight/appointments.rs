@@ -17,11 +17,12 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::{FreightAnswer, OnDay};
+use crate::gateway::cursor::{Ids, Start};
 use crate::gateway::guard::{Body, Refusal};
 use crate::gateway::once::Once;
 use crate::gateway::reads::Since;
 use crate::gateway::shapes::{Ending, Problem};
-use crate::gateway::watch::{Start, event};
+use crate::gateway::watch::event;
 use crate::gateway::{Reply, Shared};
 
 #[derive(Deserialize, IntoParams)]
@@ -127,12 +128,12 @@ pub async fn appointment_receipt(
 
 /// Follow every change to this broker's appointments.
 ///
-/// A `changes` event holds `AppointmentChanges`, and its id is their height. An `error` event holds a `Problem` and
-/// ends the stream.
+/// A `changes` event holds `AppointmentChanges`, and its id is where to resume. An `error` event holds a `Problem` and
+/// ends the stream. A `notice` holds one too, and does not.
 #[utoipa::path(
     get,
     path = "/v1/appointment-changes",
-    params(Start, ("Last-Event-ID" = Option<u64>, Header, description = "Takes the place of `from`")),
+    params(Start, ("Last-Event-ID" = Option<String>, Header, description = "Takes the place of `from`", pattern = "^[0-9]{1,18}(@[0-9a-f]{16})?$")),
     responses((status = 200, description = "Events", content_type = "text/event-stream", body = String))
 )]
 pub async fn appointment_changes(
@@ -140,15 +141,17 @@ pub async fn appointment_changes(
     Query(start): Query<Start>,
     headers: HeaderMap,
 ) -> Result<Sse<impl Stream<Item = Result<Event, Infallible>>>, Refusal> {
-    let (freight, from) = (gateway.known_freight().await?, start.height(&gateway, &headers).await?);
-    let show = |changes: AppointmentChanges| event("changes", &changes).id(changes.height.to_string());
-    let later = stream::unfold(Some(freight.changes(from)), move |feed| async move {
+    let (freight, (from, doubt)) = (gateway.known_freight().await?, start.height(&gateway, &headers).await?);
+    let later = stream::unfold(Some(freight.changes(from)), async |feed| {
         let mut feed = feed?;
-        Some(match feed.next().await {
-            Ok(changes) => (show(changes), Some(feed)),
-            Err(error) => (event("error", Problem { error: error.to_string() }), None),
-        })
+        let next = feed.next().await;
+        let feed = next.is_ok().then_some(feed);
+        Some((next, feed))
     });
-    let first = show(AppointmentChanges { height: from.0, changes: Vec::new() });
-    Ok(Sse::new(stream::iter([first]).chain(later).map(Ok)).keep_alive(KeepAlive::default()))
+    let (ids, first) = (Ids::of(&gateway), AppointmentChanges { height: from.0, changes: Vec::new() });
+    let events = stream::iter([Ok(first)]).chain(later).map(move |next| match next {
+        Ok(changes) => event("changes", &changes).id(ids.at(Height(changes.height))),
+        Err(error) => event("error", Problem { error: error.to_string() }),
+    });
+    Ok(Sse::new(stream::iter(doubt).chain(events).map(Ok)).keep_alive(KeepAlive::default()))
 }

@@ -8,16 +8,16 @@ use axum::http::HeaderMap;
 use axum::response::sse::{Event, KeepAlive, Sse};
 use freight::{Facilities, Facility, FacilityDay, FreeDoors, Plan, Stranding};
 use futures::{Stream, StreamExt, stream};
-use proofs::Height;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::{OnDay, Over};
+use crate::gateway::cursor::{Ids, Start};
 use crate::gateway::guard::{Body, Refusal};
 use crate::gateway::once::Once;
 use crate::gateway::reads::Since;
 use crate::gateway::shapes::Problem;
-use crate::gateway::watch::{Start, event};
+use crate::gateway::watch::event;
 use crate::gateway::{Reply, Shared};
 
 #[derive(Deserialize, IntoParams)]
@@ -112,12 +112,12 @@ pub async fn facility_day(
 
 /// Hear whenever a facility's plan or doors change.
 ///
-/// A `changes` event holds only `{"height"}`, which is also its id: read the day again. An `error` event holds a
-/// `Problem` and ends the stream.
+/// A `changes` event holds only `{"height"}`: read the day again. Its id is where to resume. An `error` event holds a
+/// `Problem` and ends the stream. A `notice` holds one too, and does not.
 #[utoipa::path(
     get,
     path = "/v1/facilities/{id}/changes",
-    params(Start, ("Last-Event-ID" = Option<u64>, Header, description = "Takes the place of `from`")),
+    params(Start, ("Last-Event-ID" = Option<String>, Header, description = "Takes the place of `from`", pattern = "^[0-9]{1,18}(@[0-9a-f]{16})?$")),
     responses((status = 200, description = "Events", content_type = "text/event-stream", body = String))
 )]
 pub async fn facility_changes(
@@ -126,18 +126,17 @@ pub async fn facility_changes(
     Query(start): Query<Start>,
     headers: HeaderMap,
 ) -> Result<Sse<impl Stream<Item = Result<Event, Infallible>>>, Refusal> {
-    let from = start.height(&gateway, &headers).await?;
-    let show =
-        |height: Height| event("changes", serde_json::json!({"height": height.0})).id(height.to_string());
-    let later = stream::unfold(
-        Some(gateway.known_freight().await?.watch_facility(&id, from)?),
-        move |watch| async move {
+    let ((from, doubt), ids) = (start.height(&gateway, &headers).await?, Ids::of(&gateway));
+    let later =
+        stream::unfold(Some(gateway.known_freight().await?.watch_facility(&id, from)?), async |watch| {
             let mut watch = watch?;
-            Some(match watch.next().await {
-                Ok(changes) => (show(changes.to), Some(watch)),
-                Err(error) => (event("error", Problem { error: error.to_string() }), None),
-            })
-        },
-    );
-    Ok(Sse::new(stream::iter([show(from)]).chain(later).map(Ok)).keep_alive(KeepAlive::default()))
+            let next = watch.next().await.map(|changes| changes.to);
+            let watch = next.is_ok().then_some(watch);
+            Some((next, watch))
+        });
+    let events = stream::iter([Ok(from)]).chain(later).map(move |next| match next {
+        Ok(height) => event("changes", serde_json::json!({"height": height.0})).id(ids.at(height)),
+        Err(error) => event("error", Problem { error: error.to_string() }),
+    });
+    Ok(Sse::new(stream::iter(doubt).chain(events).map(Ok)).keep_alive(KeepAlive::default()))
 }

@@ -1,18 +1,17 @@
 //! Appointments across a recovery, and across a restore from an export.
 
 use std::fs;
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
-use fixtures::may_fail;
 use rustix::process::Signal;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::{DAY, at, plan, wish};
-use crate::harness::{Federation, Ran, Running, eventually, harborline, has, run};
+use crate::harness::{Federation, Peer, Ran, Running, eventually, harborline, has, run};
 
 /// Reads a webhook's request, and answers that it is taken.
 fn take(mut stream: TcpStream) -> String {
@@ -51,39 +50,53 @@ fn a_webhook_hears_of_an_appointment_that_was_booked_just_before_a_recovery() {
     assert!(taken.contains("\"before\""), "it was never told: {}", federation.run("webhook list").out);
 }
 
-/// All that survives is a backup of each peer's data, so the new log has heights that the webhook has passed in the old.
+/// Has the log grow beyond `height`.
+fn pass(peer: &Peer, height: u64) {
+    while peer.put(json!({"dock/tick": "1"}))["height"].as_u64().unwrap() <= height {}
+}
+
+/// Recovers from a backup of each peer's data, which lacks 60 blocks and all that happens `meanwhile`.
+/// So the new log has heights that the old one had passed.
+fn recover_without<T>(federation: &mut Federation, meanwhile: impl FnOnce() -> T) -> T {
+    let peer = federation.peers[0].clone();
+    federation.stop(Signal::TERM);
+    let copy = |from: &Path, to: &Path| {
+        _ = fs::remove_dir_all(to);
+        assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+    };
+    federation.peers.iter().for_each(|each| copy(&each.data, &each.data.with_file_name("backup")));
+    federation.resume();
+    pass(&peer, peer.height() + 60);
+    let lost = meanwhile();
+    federation.stop(Signal::TERM);
+    federation.peers.iter().for_each(|each| copy(&each.data.with_file_name("backup"), &each.data));
+    federation.run("dev recover --accept-loss unseen,notarized").says(0, "resumes it");
+    federation.resume();
+    lost
+}
+
+/// Adds a webhook, and returns its receiver and the height that it starts from.
+fn add_webhook(peer: &Peer, name: &str) -> (TcpListener, u64) {
+    let receiver = TcpListener::bind("127.0.0.1:0").unwrap();
+    receiver.set_nonblocking(true).unwrap();
+    let url = format!("http://{}/", receiver.local_addr().unwrap());
+    let added = peer.post("/v1/webhooks", json!({"name": name, "url": url}));
+    (receiver, added["delivered_through"].as_u64().unwrap())
+}
+
 #[test]
 fn a_webhook_misses_nothing_silently_after_a_recovery_that_lost_its_last_blocks() {
-    may_fail("it was never told", || {
-        let mut federation = Federation::start("--peers 2 --shards 2");
-        let peer = federation.peers[0].clone();
-        peer.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
-        let pass = |height| {
-            while peer.put(json!({"dock/tick": "1"}))["height"].as_u64().unwrap() <= height {}
-        };
-        federation.stop(Signal::TERM);
-        let copy = |from: &Path, to: &Path| {
-            _ = fs::remove_dir_all(to);
-            assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
-        };
-        federation.peers.iter().for_each(|each| copy(&each.data, &each.data.with_file_name("backup")));
-        federation.resume();
-        pass(peer.height() + 60);
-        let receiver = TcpListener::bind("127.0.0.1:0").unwrap();
-        receiver.set_nonblocking(true).unwrap();
-        let url = format!("http://{}/", receiver.local_addr().unwrap());
-        let added = peer.post("/v1/webhooks", json!({"name": "tms", "url": url}));
-        let passed = added["delivered_through"].as_u64().unwrap();
-        federation.stop(Signal::TERM);
-        federation.peers.iter().for_each(|each| copy(&each.data.with_file_name("backup"), &each.data));
-        federation.run("dev recover --accept-loss unseen,notarized").says(0, "resumes it");
-        federation.resume();
+    let mut federation = Federation::start("--peers 2 --shards 2");
+    let peer = federation.peers[0].clone();
+    peer.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+    let (receiver, passed) = recover_without(&mut federation, || add_webhook(&peer, "tms"));
 
-        let first = peer.appoint(wish("F", "10:00", 30, "first"));
-        assert!(peer.height() < passed, "the new log has passed the webhook already");
-        pass(passed);
-        peer.appoint(wish("F", "11:00", 30, "second"));
-        // It may stop instead, if it says that a recovery is why.
+    let first = peer.appoint(wish("F", "10:00", 30, "first"));
+    assert!(peer.height() < passed, "the new log has passed the webhook already");
+    pass(&peer, passed);
+    peer.appoint(wish("F", "11:00", 30, "second"));
+    // It may stop instead, if it says that a recovery is why. A restart must not make it forget.
+    for _ in 0..2 {
         let listed = || peer.get("/v1/webhooks")["webhooks"][0].clone();
         let call = eventually("the webhook calls, or says why not", || match receiver.accept() {
             Ok((stream, _)) => Some(Some(take(stream))),
@@ -94,7 +107,77 @@ fn a_webhook_misses_nothing_silently_after_a_recovery_that_lost_its_last_blocks(
             "it was never told of {first}: {}",
             listed()
         );
-    });
+        federation.stop(Signal::TERM);
+        federation.resume();
+    }
+}
+
+/// Its receiver would ignore the second.
+#[test]
+fn a_change_after_a_recovery_does_not_take_the_webhook_id_of_one_that_was_lost() {
+    let mut federation = Federation::start("--peers 2 --shards 2");
+    let peer = federation.peers[0].clone();
+    peer.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+    let id = peer.appoint(wish("F", "10:00", 30, "load"));
+    federation.settle();
+    let cancel = |webhook| {
+        let (receiver, _) = add_webhook(&peer, webhook);
+        peer.expect(200, &format!("DELETE /v1/appointments/{id}"), Value::Null);
+        let call = take(eventually("the webhook calls", || receiver.accept().ok()).0);
+        call.lines().find(|line| line.starts_with("webhook-id")).unwrap().to_owned()
+    };
+    let lost = recover_without(&mut federation, || cancel("old"));
+    assert_ne!(cancel("new"), lost);
+}
+
+#[test]
+fn a_stream_misses_nothing_silently_after_a_recovery_that_lost_its_last_blocks() {
+    const STREAMS: [&str; 3] = ["watch/dock/", "appointment-changes", "facilities/F/changes"];
+    let mut federation = Federation::start("--peers 2 --shards 2");
+    let peer = federation.peers[0].clone();
+    peer.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+    // The status, and the lines up to the first id.
+    let open = |path: &str, headers: &[(&str, &str)]| {
+        let response = peer.send(&format!("GET /v1/{path}"), headers, "");
+        let (status, mut text) = (response.status().as_u16(), String::new());
+        for line in BufReader::new(response.into_body().into_reader()).lines() {
+            text += &format!("\n{}", line.unwrap());
+            if text.contains("\nid: ") {
+                break;
+            }
+        }
+        (status, text)
+    };
+    let ids = || STREAMS.map(|path| open(path, &[]).1.split_once("\nid: ").unwrap().1.to_owned());
+    let kept = ids();
+    federation.settle();
+    let (lost, height) = recover_without(&mut federation, || (ids(), peer.height()));
+    pass(&peer, height);
+    for (nth, new) in ids().into_iter().enumerate() {
+        let path = STREAMS[nth];
+        let (status, text) = open(path, &[("last-event-id", &lost[nth])]);
+        assert!(status == 409 && text.contains("recover"), "{path} resumed from a lost block: {text}");
+        assert_eq!(open(path, &[("last-event-id", &kept[nth])]).0, 200);
+        let (status, text) = open(&format!("{path}?from={height}"), &[]);
+        assert!(status == 200 && text.contains("event: notice"), "{path} took a height on trust: {text}");
+        for (status, text) in
+            [open(path, &[("last-event-id", &new)]), open(&format!("{path}?from={new}"), &[])]
+        {
+            assert!(status == 200 && !text.contains("event: notice"), "{path} doubted its own id: {text}");
+        }
+    }
+}
+
+#[test]
+fn a_webhook_that_is_carried_into_a_restored_federation_says_that_it_has_lost_its_place() {
+    let old = Federation::start("--peers 2 --shards 2");
+    let _receiver = add_webhook(&old.peers[0], "tms");
+    let (ran, [mut peer, _other]) = restore(&old, &[]);
+    peer.stop(Signal::TERM);
+    fs::copy(old.peers[0].data.with_file_name("webhooks.toml"), old.path("b0/webhooks.toml")).unwrap();
+    let _peer = Running::start(harborline("peer --dir b0").current_dir(old.path("")));
+    eventually("it says so", || ran("webhook list --dir b0").out.contains("restore").then_some(()));
+    ran("watch dock/ --from 1@0123456789abcdef --dir b0").says(1, "restore");
 }
 
 /// Founds a federation of b0 and b1 on an export of `old`. The firms that have `lost` their root keys, which
