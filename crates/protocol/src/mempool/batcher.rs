@@ -49,7 +49,7 @@ struct Pending {
     weight: usize,
     /// Whose share it takes. Strangers have one between them.
     broker: Option<BrokerId>,
-    /// How many payloads had been sealed when it came.
+    /// How many payloads had been sealed when it came, or when those came that it has gone ahead of.
     since: u64,
 }
 
@@ -259,7 +259,12 @@ impl Batcher {
             self.hogs.add(broker, author(pending.transaction.transaction()), weight);
         }
         match goes_first {
-            true => self.queue.push_front(broker, pending, weight),
+            true => {
+                // The front of a queue stands for its age, which going ahead must not hide.
+                let since =
+                    self.queue.front(&broker).map_or(pending.since, |next| next.since.min(pending.since));
+                self.queue.push_front(broker, Pending { since, ..pending }, weight)
+            }
             false => self.queue.push(broker, pending, weight),
         }
     }
@@ -641,7 +646,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the proof hid the queue's age")]
     fn an_old_queue_refuses_its_broker_though_a_proof_of_freshness_has_gone_ahead_of_it() {
         let (log, mut batcher) = (Log::default(), Batcher::default());
         assert!(take(&mut batcher, &log, Some(0), log.sign(0, "dock/a=1")));
