@@ -237,6 +237,8 @@ class Checker:
         sizes = self.model.sizes[run_of(call)]
         first, last = self.requests[call["request"]][0]["began"], min((each["ended"] for each in saved), default=0)
         possible = [size for size in sizes if len(size.positions) == call["body"]["pallets"] and first - EARLY <= size.time <= last + SLACK]
+        # A version that had been shown before the request began is another's.
+        possible = [size for size in possible if size.height > self.requests[call["request"]][0]["newest"]]
         self.expect(possible or not saved, "a confirmed write is not in the log", call["body"], call)
         for each in saved:
             self.is_sized_as_shown(each, each["answer"], written=possible)
