@@ -11,3 +11,6 @@
 
 **What it does not do.** A rival can still make a *move* of such an appointment too large, as it can refuse it by booking the new time. It can then be cancelled, and booked in parts.
 A true appointment holds the slot length until it ends, or until its door is renamed. The owner's day reads the cells at a door that is gone by the new length.
+
+**What was tried against it.** A cancellation was cut short, and its broker and a rival booked the cells that were free by then. The repeat freed the rest and no others:
+`a_cancellation_that_was_cut_short_goes_on_and_frees_no_cell_that_has_been_booked_since`. Until someone cancels again, under any key or none, the rest stay held.

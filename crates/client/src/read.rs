@@ -57,8 +57,9 @@ impl Client {
 
     /// Every key directly in `folder`.
     pub async fn list(&self, folder: &Folder, min_height: Height) -> Result<Listing, Error> {
-        let listing = self.admit(min_height, |at, deadline| self.core.list(folder, at, deadline)).await?;
-        Ok(Listing { header: self.core.report(listing.header).await?, ..listing })
+        let at = At::AtLeast(min_height);
+        let (rows, header) = Box::pin(self.sift_pages(folder, None, at, ListProof::ROWS_MAX, Some)).await?;
+        Ok(Listing { header, rows, next: None })
     }
 
     /// Up to `limit` keys that follow `after`. Ask for later pages at exactly the first one's height, which

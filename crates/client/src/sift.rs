@@ -7,7 +7,7 @@ use futures::future::{OptionFuture, join};
 use proofs::read::{ProvenChanges, Watched};
 use proofs::row::Row;
 use proofs::transaction::WINDOW_BLOCKS;
-use proofs::{Folder, Height, Key};
+use proofs::{CertifiedHeader, Folder, Height, Key};
 use protocol::keeper::{Answer, Question, WATCH_PATIENCE};
 
 use crate::ask::Pace;
@@ -25,9 +25,21 @@ impl Client {
         &self,
         folder: &Folder,
         between: Option<(&Key, &Key)>,
-        mut at: At,
+        at: At,
         keep: impl Fn(Row) -> Option<T>,
     ) -> Result<(Vec<T>, Height), Error> {
+        let (kept, header) = self.sift_pages(folder, between, at, PAGE_ROWS, keep).await?;
+        Ok((kept, header.height))
+    }
+
+    pub(crate) async fn sift_pages<T>(
+        &self,
+        folder: &Folder,
+        between: Option<(&Key, &Key)>,
+        mut at: At,
+        page_rows: usize,
+        keep: impl Fn(Row) -> Option<T>,
+    ) -> Result<(Vec<T>, CertifiedHeader), Error> {
         let is_wanted = |key: &Key| between.is_none_or(|(start, end)| start < key && key < end);
         let (mut after, mut kept) = (between.map(|(start, _)| start.clone()), BTreeMap::new());
         let mut take = |row: Row| {
@@ -38,15 +50,15 @@ impl Client {
             };
         };
         let mut pages = 0;
-        let height = loop {
+        let header = loop {
             let latest = OptionFuture::from((pages > 0).then(|| self.latest()));
-            let (page, _) = join(self.page(folder, after.as_ref(), at, PAGE_ROWS), latest).await;
+            let (page, _) = join(self.page(folder, after.as_ref(), at, page_rows), latest).await;
             let page = page?;
             let mut height = page.header.height;
             page.rows.into_iter().for_each(&mut take);
             (after, pages) = (page.next.filter(is_wanted), pages + 1);
             if after.is_none() {
-                break height;
+                break page.header;
             }
             if self.tip().height.since(height) > LAG_BLOCKS_MAX {
                 let changes = self.changes(folder, height).await?;
@@ -55,7 +67,7 @@ impl Client {
             }
             at = At::Exactly(height);
         };
-        Ok((kept.into_values().collect(), height))
+        Ok((kept.into_values().collect(), header))
     }
 
     /// Every change in `folder` after `from`, up to some height.

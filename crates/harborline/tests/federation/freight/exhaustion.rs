@@ -5,10 +5,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use client::{Client, Height};
+use fixtures::may_fail;
+use freight::{Replaces, Stranding};
 use serde_json::{Map, json};
 use tokio::runtime::Runtime;
 
-use super::{DAY, plan};
+use super::{DAY, at, plan, wish};
 use crate::harness::{Federation, Peer, eventually};
 
 /// Fills `folder` with rows that only `rogue` can ever delete.
@@ -67,4 +70,73 @@ fn a_rivals_rubbish_makes_a_listing_slow_and_not_impossible() {
             "the day cannot be listed"
         );
     })
+}
+
+/// A federation with a facility whose noon is full of rubbish, a client on a slow link, and the id of
+/// an appointment of b1's.
+async fn with_a_littered_noon() -> (Federation, Client, String) {
+    let federation = Federation::start("");
+    federation.peers[0].expect(200, "PUT /v1/facilities/F", plan(&["A", "B"]));
+    let id = federation.peers[1].appoint(wish("F", "08:00", 30, "L1"));
+    litter(&federation.peers[2], &format!("facility/f/{DAY}T18:00Z"), 16);
+    let (client, _) = federation.tapped_client(Duration::from_secs(1));
+    (federation, client, id)
+}
+
+/// Does `work` while the appointment `id` is moved from the morning to the afternoon and back, without a pause.
+async fn amid_moves<T>(acme: &Peer, id: &str, work: impl Future<Output = T>) -> T {
+    let (acme, path, is_done) =
+        (acme.clone(), format!("/v1/appointments/{id}/move"), Arc::new(AtomicBool::new(false)));
+    let moves = std::thread::spawn({
+        let is_done = is_done.clone();
+        move || {
+            for clock in ["16:00", "08:00"].into_iter().cycle().take_while(|_| !is_done.load(Relaxed)) {
+                acme.post(&path, json!({"start": at(clock)}));
+            }
+        }
+    });
+    let done = work.await;
+    is_done.store(true, Relaxed);
+    moves.join().unwrap();
+    done
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slow_listing_shows_an_appointment_that_keeps_moving_once_and_where_it_was_at_that_height() {
+    let (federation, client, id) = with_a_littered_noon().await;
+    let (acme, (_, freight)) = (&federation.peers[1], federation.program(&client, 0).await);
+    let folder = "facility/f/".parse().unwrap();
+    let both = async { tokio::join!(freight.day("F", DAY), client.list(&folder, Height(0))) };
+    let (day, listing) = amid_moves(acme, &id, both).await;
+    let (day, listing) = (day.unwrap(), listing.expect("the folder cannot be listed"));
+
+    let record = format!("@b1/.freight/appointments/{id}").parse().unwrap();
+    let prompt = Client::connect(federation.client_config()).unwrap();
+    federation.program(&prompt, 0).await;
+    let history = prompt.history(&record, Height(0)).await.unwrap();
+    let is_morning_at = |height| history.heights().iter().filter(|moved| **moved <= height).count() % 2 == 1;
+    let start = at(if is_morning_at(Height(day.height)) { "08:00" } else { "16:00" });
+    assert_eq!(Vec::from_iter(day.holdings.iter().map(|each| (&each.start, each.minutes))), [(&start, 30)]);
+    let hour = if is_morning_at(listing.header.height) { 14 } else { 22 };
+    let cells = listing.rows.iter().map(|row| row.key.name()).filter(|name| name.ends_with("Z a"));
+    assert_eq!(Vec::from_iter(cells), ["00", "15"].map(|minute| format!("{DAY}T{hour}:{minute}Z a")));
+}
+
+#[test]
+fn a_rivals_rubbish_does_not_keep_a_facilitys_owner_from_closing_a_door() {
+    may_fail("the edit is not saved", || {
+        Runtime::new().unwrap().block_on(async {
+            let (federation, client, _) = with_a_littered_noon().await;
+            let (_, freight) = federation.program(&client, 0).await;
+            let plan = serde_json::from_value(plan(&["A"])).unwrap();
+            let edit = freight.put_facility("F", &plan, Replaces::default(), Stranding::Refuse, None);
+            // The traffic is at another facility, so the edit conflicts with none of it.
+            federation.peers[0].expect(200, "PUT /v1/facilities/G", super::plan(&["A"]));
+            let id = federation.peers[1].appoint(wish("G", "08:00", 30, "L2"));
+            let saved =
+                amid_moves(&federation.peers[1], &id, tokio::time::timeout(Duration::from_secs(45), edit))
+                    .await;
+            assert!(matches!(saved, Ok(Ok(_))), "the edit is not saved: {saved:?}");
+        })
+    });
 }

@@ -1,10 +1,11 @@
 //! What a rival's own writes can do to another broker's appointments.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use serde_json::{Map, Value, json};
 
-use super::{DAY, always_open, at, plan, wish, with};
+use super::{DAY, always_open, at, columns, plan, wish, with};
 use crate::harness::{Federation, Ran, eventually, has};
 
 #[test]
@@ -115,8 +116,9 @@ fn forks(name: &str) -> impl Iterator<Item = String> {
     })
 }
 
-#[test]
-fn a_rival_cannot_keep_a_long_appointment_from_being_cancelled() {
+/// A federation in which b1 has F's only door for all of the day, and a rival has crowded its cells, and that
+/// appointment's id.
+fn with_a_crowded_appointment() -> (Federation, String) {
     const DOOR: &str = "reefer yard, north side, spot 12";
     let federation = Federation::start("");
     let [owner, acme, rogue, _] = &federation.peers[..] else { panic!() };
@@ -132,6 +134,39 @@ fn a_rival_cannot_keep_a_long_appointment_from_being_cancelled() {
     // Once those are folded into the shard's tree, every proof of the cells must pass all of them.
     (0..100).for_each(|_| _ = rogue.put(json!({"facility/f/tick": "tock"})));
     federation.settle();
+    (federation, id)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cancellation_that_was_cut_short_goes_on_and_frees_no_cell_that_has_been_booked_since() {
+    let (federation, id) = with_a_crowded_appointment();
+    let (client, _) = federation.tapped_client(Duration::from_millis(300));
+    let (_, freight) = federation.program(&client, 1).await;
+    let cancelling = tokio::spawn({
+        let id = id.clone();
+        async move { freight.cancel(&id, Some(0), Some("off")).await }
+    });
+    let acme = &federation.peers[1];
+    let free = || acme.get(&format!("/v1/facilities/F/free?day={DAY}"))["free"].as_array().unwrap().len();
+    eventually("some cells are free", || (free() > 0).then_some(()));
+    cancelling.abort();
+
+    let book = |peer: usize| {
+        let start = json!({"start": format!("{DAY}T0{peer}:00:00Z")});
+        [federation.peers[peer].appoint(with(wish("F", "00:00", 30, "L2"), start))]
+    };
+    let booked = [1, 2].map(book);
+    let again =
+        acme.ask(&format!("DELETE /v1/appointments/{id}?replaces=0"), &[("idempotency-key", "off")], "");
+    has(&again.1, json!({"result": "done", "repeat": true}));
+    let day = acme.get(&format!("/v1/facilities/F/day?day={DAY}"));
+    assert_eq!((columns(&day["holdings"], &["id"]), free()), (json!(booked), 46));
+}
+
+#[test]
+fn a_rival_cannot_keep_a_long_appointment_from_being_cancelled() {
+    let (federation, id) = with_a_crowded_appointment();
+    let acme = &federation.peers[1];
     let cancel = || acme.ask(&format!("DELETE /v1/appointments/{id}"), &[("idempotency-key", "off")], "").1;
     has(&cancel(), json!({"result": "done"}));
     has(&cancel(), json!({"result": "done", "repeat": true}));
