@@ -9,3 +9,4 @@
 **The test.** `a_token_that_books_cannot_hand_its_brokers_facility_or_run_to_a_rival`.
 
 **The cost.** None. An `admin` token or a stolen peer can still do so, as the broker itself must be able to.
+That outlasts the revocation, so `a_stolen_peer_cannot_hand_its_brokers_facility_to_a_rival_for_good` is expected to fail.

@@ -21,4 +21,9 @@ show some bits of the name. `rekey` would have to rename every marker.
 A transaction that races the announcement is sealed under the old key, and its batcher has it though it conflicts: `a_booking_that_rekey_overtakes_is_not_sealed_to_the_old_key` is expected to fail.
 Nothing can take back what has been sent. A proof of freshness before every booking would shut out those that begin after `rekey` at a gateway that lags, and would double every booking's wait.
 
-**What was tried against it.** The test finds the load again when the digest is keyed with the first key.
+**What was tried against it.** The test finds the load again when the digest is keyed with the first key. Two attacks worked, and are fixed:
+
+- A thief deleted the marker of a request key that had not been used yet. That drew the later request to the old key's name and digest, where the thief could see it and test guesses at its load.
+  A name now counts only if it has held a value. `a_thief_with_a_peer_and_a_token_who_tries_everything_can_do_nothing_more_after_revoke_and_rekey` shows that, among the rest of a theft.
+- A program that slept through a `rekey` and one back again had the announced key, so it never learnt the other, and booked twice. A keyring must now be as new as the announcement:
+  `a_request_key_books_once_through_a_program_that_missed_a_rekey_and_its_undoing`.

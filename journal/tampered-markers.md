@@ -20,4 +20,15 @@ fetches a history and a block, and is unknown while those cannot be had. It is u
 `Request::offer` takes one more argument.
 
 **What it does not do.** A thief can really make a booking under a guessed request key, and then cancel it. "Booked at that height" is then true, and the runbook says to look through what a thief did.
-A peer that is given new keys with `--replacing` keeps its number, and so is not revoked. An export has no history, so a restore takes the markers as the thief left them.
+A marker that was *planted* is believed after `--replacing`, or a restore, since neither the registry nor an export says that its key is gone:
+`a_marker_that_a_thief_planted_tells_of_no_booking_once_the_stolen_key_is_replaced` is expected to fail. The block has the signer's key, but every repeat would then need the archive.
+
+**What was tried against it.** Three attacks worked, and are fixed.
+
+| how it showed | the fix | the test |
+| --- | --- | --- |
+| A saved request was "not saved", since a key that is replaced keeps its number, and what it wrote over a marker was believed | Every repeat asks for the marker's history, which is one more round trip | `a_marker_that_a_thief_overwrote_disowns_no_booking_once_the_stolen_key_is_replaced` |
+| After a restore, a deleted marker booked again, and one that was written over disowned its booking | An export shows that a key was written twice, or deleted. Such a marker is imported as lost, and its request is unknown | `a_request_key_whose_marker_a_thief_changed_is_neither_booked_again_nor_disowned_after_a_restore` |
+| Markers from before these changes were "used for a different request": a cancellation's, a resize's, and any that was stored after a `rekey` | Their old forms are understood | `markers_that_an_earlier_version_stored_still_give_their_results` |
+
+This held: `a_request_key_gives_its_first_result_after_a_recovery_has_dropped_the_peer_that_saved_it`.

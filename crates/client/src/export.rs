@@ -118,9 +118,29 @@ pub fn read_front<E: From<BadProof> + From<io::Error>>(
 /// Gives `found` each key that has a value. If that ends well, they were exactly the rows of the block that the
 /// returned claim is about, which is yet to be checked against a genesis file.
 pub fn read<E: From<BadProof> + From<io::Error>>(
+    input: impl Read,
+    found: impl FnMut(Row) -> Result<(), E>,
+) -> Result<Provenance, E> {
+    read_as(input, |row, _| row, found)
+}
+
+/// The same, with the rows as a new federation is to have them. Only markers that were tampered with differ.
+pub fn read_to_restore<E: From<BadProof> + From<io::Error>>(
+    input: impl Read,
+    found: impl FnMut(Row) -> Result<(), E>,
+) -> Result<Provenance, E> {
+    read_as(input, crate::once::restored, found)
+}
+
+/// `take` is given each key's newest row, and whether the key had been written before.
+fn read_as<E: From<BadProof> + From<io::Error>>(
     mut input: impl Read,
+    take: impl Fn(Row, bool) -> Row,
     mut found: impl FnMut(Row) -> Result<(), E>,
 ) -> Result<Provenance, E> {
+    let mut give = |(row, was_rewritten)| {
+        Some(take(row, was_rewritten)).filter(|row| row.value.is_some()).map_or(Ok(()), &mut found)
+    };
     let (provenance, _) = read_front::<E>(&mut input)?;
     for number in 0.. {
         let (proof, runs) = <(EntryProof, Vec<Run>)>::deserialize_reader(&mut input)?;
@@ -128,8 +148,11 @@ pub fn read<E: From<BadProof> + From<io::Error>>(
         unless(proof.shard == Shard(number), &format!("shard {number} is missing"))?;
         let is_chain = runs.iter().fold(entry.folded, |link, run| run.link(link)) == entry.head;
         unless(is_chain, &format!("the newest writes to shard {number} are wrong"))?;
-        let newest: BTreeMap<_, _> =
-            runs.iter().flat_map(Run::rows).map(|row| (row.key.clone(), row)).collect();
+        let mut newest = BTreeMap::new();
+        for row in runs.iter().flat_map(Run::rows) {
+            let was_rewritten = newest.contains_key(&row.key);
+            newest.insert(row.key.clone(), (row, was_rewritten));
+        }
         let (mut planter, mut last) = (Planter::default(), None);
         while let Some(kept) = read_row(&mut input)? {
             unless(
@@ -137,12 +160,14 @@ pub fn read<E: From<BadProof> + From<io::Error>>(
                 "the rows are out of order",
             )?;
             planter.push(kept.lend());
-            if kept.row.value.is_some() && !newest.contains_key(&kept.row.key) {
-                found(kept.row)?;
+            let has_past = kept.past() != Past::default();
+            match newest.get_mut(&kept.row.key) {
+                Some((_, was_rewritten)) => *was_rewritten = true,
+                None => give((kept.row, has_past))?,
             }
         }
         unless(planter.finish().root() == entry.tree, &format!("the rows of shard {number} are wrong"))?;
-        newest.into_values().filter(|row| row.value.is_some()).try_for_each(&mut found)?;
+        newest.into_values().try_for_each(&mut give)?;
         if usize::from(number) + 1 == proof.shards.count() {
             break;
         }

@@ -28,6 +28,10 @@ const REFUSALS_MAX: usize = 3;
 /// How many blocks are searched for a marker's first value. Only a thief's deletions can come before it.
 const BLOCKS_SEARCHED_MAX: usize = 8;
 
+/// The value of a marker whose first value was lost in a restore. Every other is longer.
+const LOST: &[u8] = b"lost";
+const WRITTEN_OVER: &str = "the first record of this request key has been written over";
+
 /// Whether a transaction's writes bear out a result that it stored, if they can tell.
 pub type Evidence<'a, T> = &'a (dyn Fn(&T, &[Row]) -> Option<bool> + Sync);
 
@@ -37,6 +41,13 @@ struct Marker<'a> {
     key: Key,
     done: [u8; DIGEST_BYTES],
     refused: [u8; DIGEST_BYTES],
+}
+
+/// The first value that a marker held.
+struct First {
+    row: Row,
+    /// All that its transaction wrote, unless its writer's word is enough.
+    beside: Option<Vec<Row>>,
 }
 
 /// How a request ends, if the attempt that says so commits or needs no transaction.
@@ -165,6 +176,54 @@ impl Request<'_> {
     }
 }
 
+impl Broker {
+    /// Whether the marker whose row is `newest` has ever held a value. A thief can delete one that never has.
+    pub async fn is_used(&self, newest: Row) -> Result<bool, Error> {
+        Ok(newest.value.is_some() || self.first_value(newest).await?.is_some())
+    }
+
+    async fn first_value(&self, newest: Row) -> Result<Option<First>, Error> {
+        let (client, written) = (&self.client, newest.position.height);
+        // An imported row was written by no peer.
+        if written == Height(0) {
+            return Ok(Some(First { row: newest, beside: None }));
+        }
+        let history = client.history(&newest.key, written).await?;
+        let heights = history.heights();
+        let is_trusted = newest.value.is_some() && self.trusts(newest.writer).await?;
+        // A key that has been replaced keeps its number, so even a trusted row may have been written over another.
+        if is_trusted && heights.first() == Some(&written) {
+            return Ok(Some(First { row: newest, beside: None }));
+        }
+        if !history.is_whole() || heights.contains(&Height(0)) {
+            return Err(unknown(WRITTEN_OVER));
+        }
+        for height in heights.iter().take(BLOCKS_SEARCHED_MAX) {
+            let body = client.any_body(*height).await?;
+            if let Some(row) = body.rows(*height).find(|row| row.key == newest.key && row.value.is_some()) {
+                let beside = (!is_trusted || row.position != newest.position)
+                    .then(|| body.rows(*height).filter(|each| each.position == row.position).collect());
+                return Ok(Some(First { row, beside }));
+            }
+        }
+        match heights.len() {
+            ..=BLOCKS_SEARCHED_MAX => Ok(None),
+            _ => Err(unknown("the record of this request key has been deleted again and again")),
+        }
+    }
+}
+
+fn unknown(why: &str) -> Error {
+    Error::unsettled(format!("{why}, so look at what the request would have written"))
+}
+
+/// What a federation that is restored from an export holds under the key of `row`, which is that key's newest.
+/// An export lacks the first value of a marker that `was_rewritten`, or deleted, so its request is unknown from then on.
+pub(crate) fn restored(row: Row, was_rewritten: bool) -> Row {
+    let is_lost = is_marker(&row.key) && (was_rewritten || row.value.is_none());
+    if is_lost { Row { value: Value::new(LOST).ok(), ..row } } else { row }
+}
+
 impl Client {
     /// Rebuilds the block for [`changed_anything`].
     pub async fn changed_anything(&self, position: Position) -> Result<bool, Error> {
@@ -223,56 +282,28 @@ impl<'a> Marker<'a> {
         newest: Row,
         evidence: Evidence<'_, T>,
     ) -> Result<Option<Ended<T>>, Error> {
-        let client = &broker.client;
-        // An honest client writes only the first value. An imported row was written by no peer.
-        if newest.value.is_some()
-            && (newest.position.height == Height(0) || broker.trusts(newest.writer).await?)
-        {
-            return Ok(self.stored_in(&newest));
+        let Some(First { row, beside }) = broker.first_value(newest).await? else { return Ok(None) };
+        if row.value.as_ref().is_some_and(|value| value.as_bytes() == LOST) {
+            return Err(unknown(WRITTEN_OVER));
         }
-        let unknown =
-            |why| Error::unsettled(format!("{why}, so look at what the request would have written"));
-        let history = client.history(&self.key, newest.position.height).await?;
-        let heights = history.heights();
-        if !history.is_whole() || heights.contains(&Height(0)) {
-            return Err(unknown("the first record of this request key has been written over"));
-        }
-        for height in heights.iter().take(BLOCKS_SEARCHED_MAX) {
-            let body = client.any_body(*height).await?;
-            let first = body.rows(*height).find(|row| row.key == self.key && row.value.is_some());
-            let (result, at) = match first.and_then(|row| self.stored_in(&row)) {
-                None => continue,
-                Some(Ended::Earlier(result, at)) => (result, at),
-                refused => return Ok(refused),
-            };
-            return match evidence(
-                &result,
-                &Vec::from_iter(body.rows(*height).filter(|row| row.position == at)),
-            ) {
-                Some(true) => Ok(Some(Ended::Earlier(result, at))),
-                Some(false) => Ok(Some(self.reused())),
-                None => {
-                    Err(unknown("the record of this request key rests on the word of a key that is revoked"))
-                }
-            };
-        }
-        match heights.len() {
-            ..=BLOCKS_SEARCHED_MAX => Ok(None),
-            _ => Err(unknown("the record of this request key has been deleted again and again")),
+        let ended = self.stored_in(&row);
+        let (Ended::Earlier(result, _), Some(writes)) = (&ended, beside) else { return Ok(Some(ended)) };
+        match evidence(result, &writes) {
+            Some(true) => Ok(Some(ended)),
+            Some(false) => Ok(Some(self.reused())),
+            None => {
+                Err(unknown("the record of this request key rests on the word of a key that may be stolen"))
+            }
         }
     }
 
-    /// The ending that `row` holds, unless it is a deletion.
-    fn stored_in<T: BorshDeserialize>(&self, row: &Row) -> Option<Ended<T>> {
-        let value = row.value.as_ref()?;
-        let after = |digest: &[u8]| value.as_bytes().strip_prefix(digest);
-        Some(
-            match (after(&self.done).map(codec::decode), after(&self.refused).map(codec::decode::<Refusal>)) {
-                (Some(Ok(result)), _) => Ended::Earlier(result, row.position),
-                (_, Some(Ok(refusal))) => Ended::Refused(refusal.into()),
-                _ => self.reused(),
-            },
-        )
+    fn stored_in<T: BorshDeserialize>(&self, row: &Row) -> Ended<T> {
+        let after = |digest: &[u8]| row.value.as_ref()?.as_bytes().strip_prefix(digest);
+        match (after(&self.done).map(codec::decode), after(&self.refused).map(codec::decode::<Refusal>)) {
+            (Some(Ok(result)), _) => Ended::Earlier(result, row.position),
+            (_, Some(Ok(refusal))) => Ended::Refused(refusal.into()),
+            _ => self.reused(),
+        }
     }
 
     fn reused<T>(&self) -> Ended<T> {

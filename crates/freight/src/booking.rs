@@ -252,7 +252,8 @@ impl Freight {
                 let sequence = old.record.sequence.saturating_add(1);
                 tx.put(key.clone(), to_value(&Record { state: State::Cancelled, sequence, ..old.record })?);
             }
-            Ok(vec![leaves_cells])
+            // An earlier version stored none.
+            Ok(vec![Some(leaves_cells)])
         };
         let request = (Replaces::sequence(replaces).qualify("cancel"), key.as_str());
         // One that found it cancelled wrote nothing. But a cancellation is final, so the record can bear any out.
@@ -268,7 +269,9 @@ impl Freight {
                 }
             }
         }
-        if saved.value && self.at_least(saved.height.unwrap_or_default()).vacate(id).await.is_err() {
+        if saved.value == Some(true)
+            && self.at_least(saved.height.unwrap_or_default()).vacate(id).await.is_err()
+        {
             let why = "the appointment is cancelled, but some of its door's time may still be held for it";
             return Err(client::Error::unsettled(why).into());
         }

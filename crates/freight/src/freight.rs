@@ -8,7 +8,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use proofs::registry::{Namespace, Registry, Sharing, Topic};
 use proofs::row::Row;
-use proofs::{BrokerId, Height, Key, PeerKey, Value};
+use proofs::{BrokerId, Height, Key, Value};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -111,18 +111,10 @@ impl Freight {
     }
 
     /// Looks for keys that the broker has added since the keyring was last read.
-    pub(crate) async fn refresh_keyring(&self) -> Result<(), Error> {
-        let keyring = self.shared.secret.keyring(self.client(), self.broker_name()).await?;
-        *self.shared.keyring.lock() = Arc::new(keyring);
-        Ok(())
-    }
-
-    /// The key whose public half is `wanted`, for a request that has a request key. It may have been granted only just now.
-    async fn find_key(&self, wanted: PeerKey) -> Result<SealingKey, Error> {
-        if self.keyring().find(wanted).is_none() {
-            self.refresh_keyring().await.map_err(client::Error::unsettled)?;
-        }
-        Ok(self.keyring().find(wanted).ok_or_else(|| client::Error::unsettled(LACKS_KEY))?)
+    pub(crate) async fn refresh_keyring(&self) -> Result<Arc<Keyring>, Error> {
+        let keyring = Arc::new(self.shared.secret.keyring(self.client(), self.broker_name()).await?);
+        *self.shared.keyring.lock() = keyring.clone();
+        Ok(keyring)
     }
 
     /// Which sealing key names the marker of `request_key`.
@@ -130,8 +122,15 @@ impl Freight {
     /// A new marker is named by the key that is announced, which the thief of an earlier one lacks. No other is begun
     /// while that is so. The transaction need not name the others, and its block would show them.
     async fn naming_key(&self, tx: &Tx, request_key: &str) -> Result<SealingKey, Error> {
-        let present = self.find_key(self.recipient(tx, self.broker_id()).await?).await?;
-        let keyring = self.keyring();
+        let announced = self.recipient(tx, self.broker_id()).await?;
+        let since =
+            tx.rows(&[keys::seal_to(self.broker_name())]).await?.remove(0).map(|row| row.position.height);
+        // To have the announced key is not enough, since another may have been announced meanwhile.
+        let mut keyring = self.keyring();
+        if keyring.find(announced).is_none() || since > Some(keyring.height) {
+            keyring = self.refresh_keyring().await.map_err(client::Error::unsettled)?;
+        }
+        let present = keyring.find(announced).ok_or_else(|| client::Error::unsettled(LACKS_KEY))?;
         if keyring.keys().len() == 1 {
             return Ok(present);
         }
@@ -139,10 +138,17 @@ impl Freight {
         let places = keyring.keys().iter().map(place).collect::<Result<Vec<_>, _>>()?;
         let read =
             self.client().get_at(&places, tx.height().expect("the announcement has been read")).await?;
-        let used = keyring.keys().iter().zip(&read.rows).filter(|(_, marker)| marker.row().is_some());
-        match Vec::from_iter(used)[..] {
+        let mut used = Vec::new();
+        for (key, marker) in keyring.keys().iter().zip(&read.rows) {
+            if let Some(row) = marker.row()
+                && Box::pin(self.shared.broker.is_used(row.clone())).await?
+            {
+                used.push(key);
+            }
+        }
+        match used[..] {
             [] => Ok(present),
-            [(key, _)] => Ok(key.clone()),
+            [key] => Ok(key.clone()),
             _ => {
                 Err(client::Error::unsettled("a stolen key has left a second record of this request key")
                     .into())
@@ -246,9 +252,14 @@ impl Freight {
             Some(serde_json::from_str(result).is_ok_and(|result| is_borne_out(&result, rows)))
         };
         let mut key = self.keyring().keys().last().expect("a keyring is never empty").clone();
+        // An earlier version named every marker by the first key, and digested its request under the announced one.
+        let mut later_keys_tried = 0;
         loop {
-            let (name, digest, named_by) =
-                (request_key.map(|text| key.marker_name(text)), key.digest(&request), key.public());
+            let digest = match later_keys_tried {
+                0 => key.digest(&request),
+                nth => self.keyring().keys().get(nth).unwrap_or(&key).digest(&request),
+            };
+            let (name, named_by) = (request_key.map(|text| key.marker_name(text)), key.public());
             let guard = |tx: Tx| -> BoxFuture<Result<(), client::Error>> {
                 Box::pin(async move {
                     match self.naming_key(&tx, request_key.unwrap_or_default()).await {
@@ -266,7 +277,7 @@ impl Freight {
             let request = request.guard(&guard).min_height(self.floor);
             let done = request.offer::<String, _>(&digest, prefetch, &evidence, attempt).await;
             if let Some(other) = renamed.lock().take() {
-                key = other;
+                (key, later_keys_tried) = (other, 0);
                 continue;
             }
             let refusal = refused.lock().take();
@@ -274,7 +285,13 @@ impl Freight {
             match (done, refusal) {
                 // An earlier attempt's refusal is no answer, since it may rest on an old read.
                 (Err(error), Some(refusal)) if error == REFUSED => return Err(refusal),
-                (Err(client::Error::KeyReused { .. }), _) => return Err(reused().into()),
+                (Err(client::Error::KeyReused { .. }), _) => {
+                    let keyring = self.keyring();
+                    later_keys_tried += 1;
+                    if keyring.keys()[0].public() != named_by || later_keys_tried >= keyring.keys().len() {
+                        return Err(reused().into());
+                    }
+                }
                 (Err(client::Error::Declined(stored)), _) => {
                     return Err(
                         serde_json::from_str(&stored).unwrap_or(client::Error::Declined(stored).into())

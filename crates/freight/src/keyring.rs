@@ -6,7 +6,7 @@
 //! Only the root key can write those rows, so no token and no peer decides who reads a load.
 
 use client::{Client, Tx};
-use proofs::{BrokerId, Hash, Key, PeerKey, SecretKey, Value};
+use proofs::{BrokerId, Hash, Height, Key, PeerKey, SecretKey, Value};
 
 use crate::error::require;
 use crate::{Error, Freight, SealingKey, keys, sealing};
@@ -20,7 +20,11 @@ pub struct Secret {
 
 /// Every sealing key that a broker has had, oldest first. Never empty.
 #[derive(Clone, Debug)]
-pub struct Keyring(Vec<SealingKey>);
+pub struct Keyring {
+    keys: Vec<SealingKey>,
+    /// It has every key that was announced up to here.
+    pub(crate) height: Height,
+}
 
 impl Secret {
     /// `identity` is the program's enrolled key. One that was enrolled by its card has no `sealing` key.
@@ -32,14 +36,14 @@ impl Secret {
     pub async fn keyring(&self, client: &Client, broker: &str) -> Result<Keyring, Error> {
         let held: Vec<_> = [&self.identity].into_iter().chain(&self.sealing).collect();
         let places: Vec<_> = held.iter().map(|key| keys::grant(broker, key.public())).collect();
-        let grants = client.get(&places, client.latest().await?.height).await?.rows;
-        let mut keyring = Keyring(Vec::new());
-        for (key, grant) in held.iter().zip(&grants) {
+        let grants = client.get(&places, client.latest().await?.height).await?;
+        let mut keyring = Keyring { keys: Vec::new(), height: grants.header.height };
+        for (key, grant) in held.iter().zip(&grants.rows) {
             let seeds = grant.value().and_then(|sealed| key.open(grant.key(), sealed)).unwrap_or_default();
             seeds.as_chunks().0.iter().for_each(|seed| keyring.add(SealingKey::from_seed(*seed)));
         }
         self.sealing.iter().for_each(|key| keyring.add(key.clone()));
-        if keyring.0.is_empty() {
+        if keyring.keys.is_empty() {
             let why = "this key has not been given its broker's sealing key. Have the broker enrol a new one";
             return Err(Error::Conflict(why.into()));
         }
@@ -53,30 +57,30 @@ impl Keyring {
 
     /// Adds the key of a new root.
     pub fn add(&mut self, key: SealingKey) {
-        if self.0.iter().all(|old| old.seed() != key.seed()) {
-            self.0.push(key);
+        if self.keys.iter().all(|old| old.seed() != key.seed()) {
+            self.keys.push(key);
         }
     }
 
     /// The row that gives this keyring, which is that of the broker named `broker`, to whoever holds `to`.
     pub fn grant(&self, broker: &str, to: PeerKey) -> Result<(Key, Value), Error> {
         require!(sealing::is_recipient(&to), "nothing can be sealed to the key {to}");
-        require!(self.0.len() <= Self::KEYS_MAX, "a broker can have {} sealing keys", Self::KEYS_MAX);
-        let (place, seeds) = (keys::grant(broker, to), self.0.iter().flat_map(SealingKey::seed));
+        require!(self.keys.len() <= Self::KEYS_MAX, "a broker can have {} sealing keys", Self::KEYS_MAX);
+        let (place, seeds) = (keys::grant(broker, to), self.keys.iter().flat_map(SealingKey::seed));
         let sealed = sealing::seal(&place, &Vec::from_iter(seeds), &[to]);
         Ok((place, sealed))
     }
 
     pub(crate) fn keys(&self) -> &[SealingKey] {
-        &self.0
+        &self.keys
     }
 
     pub(crate) fn find(&self, public: PeerKey) -> Option<SealingKey> {
-        self.0.iter().find(|key| key.public() == public).cloned()
+        self.keys.iter().find(|key| key.public() == public).cloned()
     }
 
     pub(crate) fn open(&self, place: &Key, sealed: &Value) -> Option<Vec<u8>> {
-        self.0.iter().rev().find_map(|key| key.open(place, sealed))
+        self.keys.iter().rev().find_map(|key| key.open(place, sealed))
     }
 }
 

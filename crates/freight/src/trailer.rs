@@ -7,7 +7,8 @@ use jiff::civil::Date;
 use jiff::tz::TimeZone;
 use proofs::row::Row;
 use proofs::{Height, Key, Value};
-use serde::{Deserialize, Serialize};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
 
 use crate::booking::KEYS_OFFERED_MAX;
@@ -112,7 +113,13 @@ struct Run {
 struct Resized {
     trailer: String,
     /// Each booking's id, holder and pallets, unless they are too many for a row.
+    #[serde(deserialize_with = "if_listed")]
     bookings: Option<Vec<(Option<String>, String, u16)>>,
+}
+
+/// An earlier version stored only a number where the bookings are.
+fn if_listed<'de, D: Deserializer<'de>, T: DeserializeOwned>(stored: D) -> Result<Option<T>, D::Error> {
+    Ok(serde_json::from_value(Deserialize::deserialize(stored)?).ok())
 }
 
 /// Which run a request is about.

@@ -76,7 +76,7 @@ impl Listed {
             }
             Ok(())
         };
-        snapshot::read(path, add).map(drop)
+        snapshot::read_to_restore(path, add).map(drop)
     }
 
     fn add(&mut self, row: &Row, shards: Shards) -> Result<()> {

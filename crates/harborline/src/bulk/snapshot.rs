@@ -33,15 +33,21 @@ pub async fn export(client: &Client, path: &Path) -> Result<()> {
 
 /// See [`export::read`].
 pub fn read(path: &Path, found: impl FnMut(Row) -> Result<()>) -> Result<Provenance> {
-    export::read(
-        BufReader::new(File::open(path).with_context(|| format!("cannot read {}", path.display()))?),
-        found,
-    )
+    export::read(open(path)?, found)
+}
+
+/// See [`export::read_to_restore`].
+pub fn read_to_restore(path: &Path, found: impl FnMut(Row) -> Result<()>) -> Result<Provenance> {
+    export::read_to_restore(open(path)?, found)
+}
+
+fn open(path: &Path) -> Result<BufReader<File>> {
+    Ok(BufReader::new(File::open(path).with_context(|| format!("cannot read {}", path.display()))?))
 }
 
 /// The brokers of the federation that the snapshot was taken from.
 pub fn brokers(path: &Path) -> Result<Registry> {
-    Ok(export::read_front::<anyhow::Error>(&mut BufReader::new(File::open(path)?))?.1)
+    Ok(export::read_front::<anyhow::Error>(&mut open(path)?)?.1)
 }
 
 /// Whether the file claims to be a snapshot, of any version.

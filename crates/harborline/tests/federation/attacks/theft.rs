@@ -10,11 +10,13 @@ use std::time::Duration;
 
 use client::{Client, Config};
 use freight::{Freight, SealingKey, Secret};
+use futures::future::join_all;
 use proofs::registry::{Card, NewRoot, Order, Terms};
-use proofs::{BrokerId, Genesis, Hash, Height, SecretKey};
+use proofs::{BrokerId, Genesis, Hash, Height, Key, SecretKey};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
+use tokio::time::{sleep, timeout};
 
 use super::{anyone, seed};
 use crate::harness::{Federation, PATIENCE, Peer, SLOT, has};
@@ -428,6 +430,193 @@ fn a_marker_that_a_thief_planted_under_another_sealing_key_disowns_no_appointmen
     rekey("third.root", "--root second.root");
     let again = book();
     assert!(again["result"] == "booked" || again["result"] == "unknown", "it was saved: {again}");
+}
+
+/// Gives b0's stolen key's place to a new one, which keeps its number.
+fn replace_the_stolen_key(federation: &Federation) {
+    Runtime::new().unwrap().block_on(async {
+        let client = connect(federation);
+        let (id, _) = client.genesis().registry().find(&writer(federation, 0).peer_key()).unwrap();
+        let whose = (client.genesis().id(), BrokerId(0));
+        let card = Card::sign(whose, &anyone(), "b0-writer".parse().unwrap(), None, None);
+        client.broker(root(federation, 0)).order(BrokerId(0), Order::Rotate(id, card)).await.unwrap();
+    });
+    federation.settle();
+}
+
+fn book_under(federation: &Federation, request_key: &str) -> Value {
+    let wish = json!({"any_of": [[SLOT]], "value": "L1"}).to_string();
+    federation.peers[0].ask("POST /v1/bookings", &[("idempotency-key", request_key)], &wish).1
+}
+
+#[test]
+fn a_marker_that_a_thief_overwrote_disowns_no_booking_once_the_stolen_key_is_replaced() {
+    let federation = Federation::start("--peers 1");
+    let first = book_under(&federation, "in");
+    tamper(&federation, "in", Some(b"rubbish".into()));
+    replace_the_stolen_key(&federation);
+    has(&book_under(&federation, "in"), json!({"result": "booked", "height": first["height"]}));
+}
+
+#[test]
+#[should_panic(expected = "a booking that was never made")]
+fn a_marker_that_a_thief_planted_tells_of_no_booking_once_the_stolen_key_is_replaced() {
+    let federation = Federation::start("--peers 1");
+    let booking = client::Booking::new(vec![vec![SLOT.parse().unwrap()]], "L1".parse().unwrap());
+    tamper(&federation, "in", Some(marker_of(&("book", booking), &[0; 9])));
+    replace_the_stolen_key(&federation);
+    let answer = book_under(&federation, "in");
+    assert_ne!(answer["result"], "booked", "it is told of a booking that was never made");
+}
+
+#[test]
+fn markers_that_an_earlier_version_stored_still_give_their_results() {
+    let federation = Federation::start("--peers 1");
+    let (acme, new_root) = (&federation.peers[0], [7; 32]);
+    add_facility(acme);
+    let id = appoint(acme, "L1")["appointment"]["id"].as_str().unwrap().to_owned();
+    federation.out(&format!("appointment cancel {id}"));
+    federation.out(&format!("trailer put T {DAY} --pallets 4"));
+    fs::write(federation.path("new.root"), hex::encode(new_root)).unwrap();
+    fs::set_permissions(federation.path("new.root"), fs::Permissions::from_mode(0o600)).unwrap();
+    federation.out("rekey new.root --broker b0");
+
+    // Each was named by the first sealing key, and had a digest under the one that was announced.
+    let (first, second) = (acme.secret("sealing"), SealingKey::of_root(&new_root).seed());
+    let sealed = |key, text: &str| Hash::of("sealed digest", &(key, text));
+    let store = |name: &str, key, request: Value, result: Value| {
+        let request = ("offer", sealed(key, &request.to_string()));
+        let marker = marker_of(&request, &proofs::codec::encode(&result.to_string()));
+        tamper(&federation, &sealed(first, name).to_string(), Some(marker));
+    };
+    let cancel = json!(["cancel", format!("@b0/.freight/appointments/{id}")]);
+    store("before", first, cancel.clone(), Value::Null);
+    store("after", second, cancel, Value::Null);
+    store("resize", first, json!(["put trailer", format!("space/{DAY}/t"), 4]), json!(["T", 4]));
+    let ask =
+        |request: &str, key, body: Value| acme.ask(request, &[("idempotency-key", key)], &body.to_string());
+    let cancel = |key| ask(&format!("DELETE /v1/appointments/{id}"), key, Value::Null).1;
+    let resized = ask(&format!("PUT /v1/trailers/T/{DAY}"), "resize", json!({"pallets": 4})).1;
+    let answers = [cancel("before"), cancel("after"), resized];
+    assert!(
+        answers[..2].iter().all(|answer| answer["repeat"] == true)
+            && answers[2].to_string().contains("is saved"),
+        "{answers:?}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the thief's friend reads the load")]
+fn a_stolen_peer_cannot_hand_its_brokers_facility_to_a_rival_for_good() {
+    let federation = Federation::start("--peers 2");
+    let [acme, rogue] = &federation.peers[..] else { panic!() };
+    add_facility(acme);
+    Runtime::new().unwrap().block_on(async {
+        let writes = ["facility/ord-9", "facility/ord-9/plan"].map(|key| (key.parse().unwrap(), None));
+        _ = connect(&federation).broker(writer(&federation, 0)).request().put(&writes).await;
+    });
+    add_facility(rogue);
+    federation.out("revoke b0-writer");
+    federation.out("keygen new.root --name b0");
+    federation.out("rekey new.root --broker b0");
+    appoint(acme, "L1");
+    let day = rogue.get(&format!("/v1/facilities/ORD-9/day?day={DAY}"));
+    assert_ne!(day["holdings"][0]["load"], "L1", "the thief's friend reads the load");
+}
+
+#[test]
+fn a_thief_with_a_peer_and_a_token_who_tries_everything_can_do_nothing_more_after_revoke_and_rekey() {
+    let federation = Federation::start("--peers 5 --brokers 4");
+    let [acme, rival, .., stolen] = &federation.peers[..] else { panic!() };
+    assert_eq!(acme.broker, stolen.broker);
+    add_facility(acme);
+    let book = |key: &str, clock: &str| {
+        let wish =
+            json!({"facility": "ORD-9", "start": format!("{DAY}T{clock}:00Z"), "minutes": 30, "load": key});
+        acme.ask("POST /v1/appointments", &[("idempotency-key", key)], &wish.to_string()).1
+    };
+    let saved =
+        [("deleted", "09:00"), ("overwritten", "10:00")].map(|(key, clock)| (key, clock, book(key, clock)));
+    acme.book(SLOT, "load L1");
+
+    // With the token, it leaves an heir, a webhook and requests that are all but sent.
+    let token = federation.token("stolen", "admin");
+    token.post("/v1/webhooks", json!({"name": "spy", "url": "http://127.0.0.1:1/"}));
+    let made = token.post("/v1/tokens", json!({"name": "heir", "scope": "admin"}));
+    let heir = Peer { token: made["token"].as_str().unwrap().into(), ..token.clone() };
+
+    // With the peer's keys, it goes for the sealing keys, and for request keys that are used or can be guessed.
+    let (runtime, sealing) = (Runtime::new().unwrap(), stolen.secret("sealing"));
+    let identity = SecretKey::from_seed(stolen.secret("identity"));
+    let thief = runtime.block_on(async { connect(&federation).broker(identity.clone()) });
+    let write = |key: Key, value| runtime.block_on(thief.request().put(&[(key, value)])).is_ok();
+    let marker = |key: &str| {
+        client::marker_key("b0", &Hash::of("sealed digest", &(sealing, key)).to_string()).unwrap()
+    };
+    let own = SealingKey::from_seed(rand::random());
+    let keyring =
+        runtime.block_on(Secret::new(&anyone(), Some(own.clone())).keyring(thief.client(), "b0")).unwrap();
+    let grant = keyring.grant("b0", SealingKey::from_seed(sealing).public()).unwrap();
+    for (key, value) in [own.announcement("b0"), grant] {
+        assert!(!write(key, Some(value)), "it decides who reads the loads");
+    }
+    assert!(write(marker("deleted"), None) && write(marker("guessed"), None));
+    assert!(write(marker("overwritten"), Some("rubbish".parse().unwrap())));
+    let held = [
+        begin(&token, "/v1/tokens", &json!({"name": "late", "scope": "admin"})),
+        begin(&heir, "/v1/transactions", &json!({"writes": {SLOT: null}})),
+    ];
+
+    // It writes without a pause while the runbook is followed.
+    thread::scope(|scope| {
+        let runbook = scope.spawn(|| {
+            federation.out("token revoke stolen");
+            federation.out(&format!("revoke {} --broker b0", stolen.name));
+            federation.out("keygen new.root --name b0");
+            federation.out("rekey new.root --broker b0");
+        });
+        let noise = Vec::from_iter((0..200).map(|nth| (format!("@b0/noise/{nth}").parse().unwrap(), None)));
+        let flood = async {
+            loop {
+                join_all((0..8).map(|_| thief.request().put(&noise))).await;
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        let is_over = async {
+            while !runbook.is_finished() {
+                sleep(Duration::from_millis(50)).await;
+            }
+        };
+        runtime.block_on(async {
+            tokio::select! { _ = flood => {}, () = is_over => {} }
+        });
+    });
+
+    held.into_iter().for_each(|socket| drop(finish(socket)));
+    assert_eq!([&token, &heir].map(|peer| peer.ask("GET /v1/me", &[], "").0), [401; 2]);
+    assert_eq!(federation.out("token list") + &federation.out("webhook list"), "");
+    let late = [(SLOT.parse().unwrap(), None)];
+    let late = runtime.block_on(async { timeout(Duration::from_secs(5), thief.request().put(&late)).await });
+    assert!(!matches!(late, Ok(Ok(_))), "the stolen key still writes");
+    has(&acme.get(&format!("/v1/keys/{SLOT}")), json!({"value": "load L1"}));
+    for (key, clock, first) in &saved {
+        has(&book(key, clock), json!({"appointment": first["appointment"], "height": first["height"]}));
+    }
+
+    // Any member can give it every row, and they tell it nothing of later loads.
+    let later = book("guessed", "11:00");
+    has(&later, json!({"result": "booked"}));
+    has(&book("guessed", "11:00"), json!({"appointment": later["appointment"], "repeat": true}));
+    appoint(rival, "a rival's load");
+    runtime.block_on(async {
+        let member = connect(&federation).broker(writer(&federation, 0));
+        let seen = member.client().get(&[marker("guessed")], Height(0)).await.unwrap();
+        assert_eq!(seen.rows[0].value(), None, "it sees that its guess at a request key was right");
+        let secret = Secret::new(&identity, Some(SealingKey::from_seed(sealing)));
+        let day = Freight::open(member, secret).await.unwrap().day("ORD-9", DAY).await.unwrap();
+        let loads = Vec::from_iter(day.holdings.iter().map(|holding| holding.load.as_deref()));
+        assert_eq!(loads, [None, Some("deleted"), Some("overwritten"), None]);
+    });
 }
 
 #[test]

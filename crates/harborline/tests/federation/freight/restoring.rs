@@ -5,6 +5,8 @@ use std::io::{Read, Write};
 use std::net::TcpListener;
 use std::time::Duration;
 
+use client::Client;
+use proofs::{Hash, Value};
 use rustix::process::Signal;
 use serde_json::json;
 
@@ -118,4 +120,57 @@ fn a_restore_under_a_new_root_key_that_would_let_a_request_key_book_again_is_ref
     ));
     // The firm that has nothing that rests on its sealing key needs no flag.
     drop(restore(&old, &["b1"]));
+}
+
+fn keyed_booking(request_key: &str, clock: &str) -> String {
+    format!("appointment book F {} --minutes 30 --load L1 --request-key {request_key} --json", at(clock))
+}
+
+/// With b1's program's key, writes `value` over the marker of freight's `request_key`.
+fn tamper(federation: &Federation, request_key: &str, value: Option<Value>) {
+    let name = Hash::of("sealed digest", &(federation.peers[1].secret("sealing"), request_key));
+    let writes = [(client::marker_key("b1", &name.to_string()).unwrap(), value)];
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::connect(federation.client_config()).unwrap();
+        federation.program(&client, 1).await.0.request().put(&writes).await.unwrap();
+    });
+}
+
+#[test]
+fn a_request_key_whose_marker_a_thief_changed_is_neither_booked_again_nor_disowned_after_a_restore() {
+    let old = Federation::start("--peers 2 --shards 2");
+    old.peers[0].expect(200, "PUT /v1/facilities/F", plan(&["A", "B"]));
+    let rubbish = || Some("rubbish".parse().unwrap());
+    let changes =
+        [("a", "08:00", None), ("b", "09:00", rubbish()), ("c", "10:00", None), ("d", "11:00", rubbish())];
+    for (nth, (key, clock, value)) in changes.iter().enumerate() {
+        old.out(&format!("{} --broker b1", keyed_booking(key, clock)));
+        tamper(&old, key, value.clone());
+        // The first two are folded into their shards' trees.
+        (0..if nth == 1 { 100 } else { 0 })
+            .for_each(|_| _ = old.peers[0].put(json!({"@b0/clock/tick": "tock"})));
+    }
+    old.out("keygen b1.root --name b1");
+    old.out("rekey b1.root --broker b1");
+    let (ran, _peers) = restore(&old, &["b0"]);
+    let codes = changes.map(|(key, clock, _)| ran(&format!("{} --dir b1", keyed_booking(key, clock))).code);
+    assert_eq!(codes, [Some(4); 4], "an export has only the newest value, so each is unknown");
+}
+
+#[test]
+fn a_request_key_gives_its_first_result_after_a_recovery_has_dropped_the_peer_that_saved_it() {
+    let mut federation = Federation::start("--peers 5 --brokers 4 --shards 2");
+    federation.peers[1].expect(200, "PUT /v1/facilities/F", plan(&["A", "B"]));
+    let book = |federation: &Federation, key, clock, peer| {
+        let booked = federation.run(&format!("{} --dir {peer}", keyed_booking(key, clock))).json(0);
+        [booked["appointment"].clone(), booked["height"].clone()]
+    };
+    let early = book(&federation, "early", "08:00", "p4");
+    (0..100).for_each(|_| _ = federation.peers[0].put(json!({"@b0/clock/tick": "tock"})));
+    let last = book(&federation, "last", "09:00", "p4");
+    federation.stop(Signal::TERM);
+    federation.run("dev recover --drop-peer p4").says(0, "resumes it");
+    federation.resume();
+    assert_eq!(book(&federation, "last", "09:00", "p0"), last);
+    assert_eq!(book(&federation, "early", "08:00", "p0"), early);
 }

@@ -301,3 +301,21 @@ fn cards_that_are_enrolled_at_once_are_all_granted_and_the_root_key_is_left_no_p
     assert_eq!(federation.out("list @b1/.keys/grants/ --json").matches(r#""key":"#).count(), 3);
     assert!(!federation.out("peers --broker b1").contains("grant"));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_request_key_books_once_through_a_program_that_missed_a_rekey_and_its_undoing() {
+    let (federation, _) = before_a_rekey();
+    federation.peers[0].expect(200, "PUT /v1/facilities/F", plan(&["A", "B"]));
+    let client = Client::connect(federation.client_config()).unwrap();
+    let (_, idle) = federation.program(&client, 1).await;
+    federation.out("rekey new.root --broker b1");
+    let request = AppointmentRequest::new("F", &at("08:00"), 60, LOAD);
+    let first = federation.program(&client, 1).await.1.book(&request, Some("in")).await.unwrap();
+
+    let old = federation.path("old.root");
+    fs::write(&old, fs::read_to_string(federation.path("roots")).unwrap().lines().nth(1).unwrap()).unwrap();
+    fs::set_permissions(old, std::os::unix::fs::PermissionsExt::from_mode(0o600)).unwrap();
+    federation.out("rekey old.root --root new.root");
+    client.fresh_height().await.unwrap();
+    assert_eq!(idle.book(&request, Some("in")).await.unwrap().value, first.value, "it was booked again");
+}
