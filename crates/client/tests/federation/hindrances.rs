@@ -127,7 +127,6 @@ async fn a_watch_that_is_tried_again_reaches_the_one_honest_keeper() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "three keepers would give whole pages")]
 async fn a_keeper_that_gives_a_row_at_a_time_does_not_keep_a_folder_from_being_listed() {
     let federation = Federation::start().await;
     let (broker, _) = federation.broker(0);
