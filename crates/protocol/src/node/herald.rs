@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use proofs::codec::List;
 use proofs::registry::{Action, Presence};
-use proofs::transaction::{Offer, Transaction};
+use proofs::transaction::{Offer, SignedTransaction, Transaction};
 use proofs::{Hash, Height, PeerKey, Shard, landmark};
 
 use super::Context;
@@ -155,13 +155,19 @@ fn submit(cx: &mut Context, transaction: Transaction) {
 }
 
 /// Passes on an enrolled peer's word about itself. The peer then needs no link to a batcher.
+///
+/// A batcher holds a forgery against the link that brings it, so the signature is checked first.
 pub fn relay(
     cx: &mut Context,
     registry: &proofs::registry::Registry,
     from: PeerKey,
     transaction: Transaction,
 ) {
-    if transaction.signer() == from && transaction.action().is_some() && registry.find(&from).is_some() {
+    if transaction.signer() == from
+        && transaction.action().is_some()
+        && registry.find(&from).is_some()
+        && SignedTransaction::verify_all(cx.federation().id, vec![transaction.clone()]).is_some()
+    {
         submit(cx, transaction);
     }
 }

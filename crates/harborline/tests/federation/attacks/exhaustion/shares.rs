@@ -147,3 +147,23 @@ fn a_rival_that_has_seen_one_of_a_brokers_transactions_cannot_have_its_links_tak
     });
     assert_eq!(turned_back, [0, 0], "of 24 writes of 10 KB by that broker, and of 24 by another");
 }
+
+/// A batcher would hold the forgery against the member's link, and put the member's broker in doubt.
+#[test]
+fn a_member_passes_on_no_forged_action_for_a_peer() {
+    let siege = Siege::start("");
+    let (rogue, secret) =
+        (siege.rogue(), SecretKey::from_seed(siege.federation.peers[ROGUE].secret("identity")));
+    let sound = siege.act(&secret, Action::Cosign(Height(1), BlsSignature::NONE));
+    let forged = siege.forge(&secret, &Offer { nonce: rand::random(), ..sound.offer() }, &sound);
+    // The member picks a batcher for each, and the rogue is one of five.
+    for transaction in [&forged, &sound] {
+        (0..200).for_each(|_| rogue.send(0, &Message::Relay(transaction.clone())));
+    }
+    let ids = [&forged, &sound].map(|each| each.id(siege.genesis.id()));
+    let first = rogue.hear(|message| {
+        let Message::Submit { transactions, .. } = message else { return None };
+        Some(transactions[0].transaction.id(siege.genesis.id())).filter(|id| ids.contains(id))
+    });
+    assert!(first == ids[1], "the forgery was passed on");
+}
