@@ -6,9 +6,12 @@
 
 **The fix.** A connection takes a place in the share of the first token that it shows. All tokens have a quarter of the limit on files, and 16,384 places at most.
 Each may hold as many as are still free, and always one. The bodies of requests are shared in the same way, as they arrive, out of 512 MB.
-Once its token is revoked a connection is a stranger again, and strangers have a sixteenth of the files on each listener.
+Once its token is revoked a connection is a stranger again, and strangers have an eighth of the files on loopback and a sixteenth over TLS.
 
 **Tests.** `a_token_that_only_sees_metrics_cannot_take_the_peers_files_nor_keep_them_once_revoked`, `a_token_that_holds_back_long_bodies_is_refused_more_and_keeps_no_other_token_out`.
+
+**Tried against it.** With a sixteenth on loopback too, and a limit of 1,024, a program that opened 120 connections before it used any lost 57 of them with no answer
+(`a_program_can_open_all_of_its_tokens_connections_before_it_uses_any`).
 
 **The cost.** One token can have at most an eighth of the files: 512 connections where the limit is 4,096. A request on one more is answered with 503.
 

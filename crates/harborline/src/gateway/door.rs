@@ -51,12 +51,14 @@ struct Strangers {
 }
 
 impl Strangers {
-    /// The result ends once the newcomer has been displaced in its turn.
-    fn join(&self) -> oneshot::Receiver<()> {
+    /// The result ends once the newcomer has been displaced in its turn. On loopback there is room for as many as one
+    /// token may hold, since a program may open them all before it uses any.
+    fn join(&self, is_loopback: bool) -> oneshot::Receiver<()> {
         let (mut waiting, (stays, displaced)) = (self.waiting.lock(), oneshot::channel());
         waiting.retain(|stays| !stays.is_closed());
         // The oldest gives way, so callers that never finish cannot keep the port to themselves.
-        let excess = (waiting.len() + 1).saturating_sub(files::share(STRANGERS_MAX, 16));
+        let room = files::share(STRANGERS_MAX, if is_loopback { 8 } else { 16 });
+        let excess = (waiting.len() + 1).saturating_sub(room);
         waiting.drain(..excess);
         waiting.push_back(stays);
         displaced
@@ -91,7 +93,7 @@ impl Caller {
             };
             revoked.cancelled().await;
             self.place.send_replace(None);
-            displaced = self.strangers.join();
+            displaced = self.strangers.join(self.is_loopback);
         }
     }
 }
@@ -102,7 +104,8 @@ pub async fn serve(mut listener: TcpListener, certificate: Option<Certificate>, 
     loop {
         let Ok(socket) = files::spare(Listener::accept(&mut listener).await.0) else { continue };
         _ = socket.set_nodelay(true);
-        let (displaced, is_loopback) = (strangers.join(), certificate.is_none());
+        let is_loopback = certificate.is_none();
+        let displaced = strangers.join(is_loopback);
         let caller = Caller { is_loopback, place: watch::Sender::new(None), strangers: strangers.clone() };
         let (tls, router) = (certificate.as_ref().map(Certificate::acceptor), router.clone());
         tokio::spawn(async move {

@@ -110,3 +110,23 @@ fn a_token_that_holds_back_long_bodies_is_refused_more_and_keeps_no_other_token_
     assert_eq!(str::from_utf8(&status), Ok("HTTP/1.1 503"));
     book(ann, || {});
 }
+
+#[test]
+fn a_program_can_open_all_of_its_tokens_connections_before_it_uses_any() {
+    let federation = Federation::start("--peers 1");
+    let (ann, program) = (&federation.peers[0], federation.token("program", "read"));
+    allow_many_files();
+    let few = Rlimit { current: Some(1024), maximum: Some(1024) };
+    prlimit(Pid::from_raw(ann.pid as i32), Resource::Nofile, few).unwrap();
+    let request =
+        format!("GET /v1/me HTTP/1.1\r\nhost: localhost\r\nauthorization: Bearer {}\r\n\r\n", program.token);
+    let mut sockets = Vec::from_iter((0..120).map(|_| call(ann, "")));
+    // Once this is answered, the gateway has taken all of those.
+    ann.get("/v1/me");
+    let ask = |socket: &mut TcpStream| {
+        let mut status = [0; 12];
+        _ = socket.write_all(request.as_bytes()).and_then(|()| socket.read_exact(&mut status));
+        usize::from(&status == b"HTTP/1.1 200")
+    };
+    assert_eq!(sockets.iter_mut().map(ask).sum::<usize>(), 120);
+}
