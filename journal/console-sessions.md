@@ -14,3 +14,4 @@ By the time that anyone else can have the port, the session is worth nothing. Ov
 **A wrong guess.** The page could keep the token, and have the gateway prove itself first. But whoever has the port also serves the page at its next load, and can then read all that it keeps.
 
 **What is left.** Someone who signs in while another user has the port gives that user the token. So does a program that calls then.
+`test_signing_in_while_another_user_has_the_port_does_not_give_that_user_the_token` shows it. Only a certificate would let a browser tell.

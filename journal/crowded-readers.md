@@ -13,3 +13,4 @@ A member that is silent for 150 ms is not waited for before the next is asked.
 **The cost.** Up to 200 look-ups at once. Where members are over 150 ms away, each look-up asks two of them.
 
 **What is left.** Keys are free, so strangers who pay a handshake for each question still compete with new readers. The whole cure is for [a client to carry its proof](readers.md).
+With such strangers, three of five new readers were first refused 8 to 29 times (`strangers_who_keep_making_links_and_passes_do_not_keep_a_new_reader_from_a_keeper`).

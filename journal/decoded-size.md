@@ -22,4 +22,6 @@ Whole messages were not charged while their link was held back, and keys in the 
 **Wrong guesses.** Dropping unasked answers passes both of the first tests, and fixes little: a snapshot's rows carry the same columns and need no question.
 A bound on nodes for each byte does not do either, since an honest sparse column has half as many as the attack's.
 
-**What is left.** What waits to be *sent* to a key in the address book is bounded by key, and not by broker. Most of it is shared among many links, so it cannot simply be charged to each.
+**Tried against it.** A part of a registry of 3,000 brokers and 40,000 peers with the shortest rows takes 13 MB, and a snapshot has two (`two_parts_of_a_large_registry_of_short_rows_fit_in_a_messages_room`).
+By reading, folds and proofs stay as bytes, a block's runs and deeds take far less than the room, no question has two answers, and a late one is still owed.
+Registries near the limit of 65,535 brokers were not tried. What waits to be *sent* is [shared by broker](shares-of-links.md).

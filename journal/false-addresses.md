@@ -16,5 +16,4 @@
 
 **The cost.** The first call through a relay takes about four more round trips. A peer whose port another peer had for a while is called again within about as long.
 
-**What is left.** Links know keys and not brokers, so these bounds are not shared by broker. One that runs enough real relays can hold all of a member's endpoints,
-and one with slow names its look-ups. Each of its keys can also hold one socket, though never one of the store's files.
+**What is left.** The bounds were first not [shared by broker](shares-of-links.md). Each of a broker's keys can still hold one socket, though never one of the store's files.

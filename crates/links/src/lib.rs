@@ -15,6 +15,7 @@ mod greeting;
 mod limit;
 mod links;
 mod nat;
+mod owner;
 mod packets;
 mod queue;
 mod relay;

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
 use parking_lot::Mutex;
-use proofs::{Address, Contact, FederationId, PeerKey, SecretKey};
+use proofs::{Address, BrokerId, Contact, FederationId, PeerKey, SecretKey};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
@@ -152,6 +152,11 @@ impl Links {
         self.shared.table.lock().learn(contact);
     }
 
+    /// Says whose `key` is. A broker's keys then have one share of what calls and [replies](Self::reply) draw on.
+    pub fn attribute(&self, key: PeerKey, broker: BrokerId) {
+        self.shared.table.lock().attribute(key, broker);
+    }
+
     /// Lets a peer be dialled at an address that is only hearsay. It stays a stranger, and only the last few are kept.
     pub fn introduce(&self, contact: Contact) {
         self.shared.table.lock().introduce(contact);
@@ -167,6 +172,13 @@ impl Links {
         if self.shared.table.lock().push(to, lane, message) {
             self.shared.start_dialling(*to, false);
         }
+    }
+
+    /// Like [`Self::send`], for what any key can have made for itself alone. It is dropped while too many such
+    /// messages wait for the keys of its broker.
+    pub fn reply(&self, to: &PeerKey, lane: Lane, message: Bytes) {
+        let paid = self.shared.table.lock().pay_for(to, lane, message);
+        paid.into_iter().for_each(|message| self.send(to, lane, message));
     }
 
     /// Tries once to connect ahead of need, unless that is done or under way.
@@ -260,9 +272,9 @@ impl Shared {
         if self.table.lock().is_misaddressed(&key) {
             return Err(Fault::WrongKey);
         }
-        let relays = relays_of(address);
+        let (relays, owner) = (relays_of(address), self.table.lock().owner_of(&key));
         let mut stream = if relays.is_empty() {
-            let socket = tcp::connect(address, self.own_ip).await?;
+            let socket = tcp::connect(address, self.own_ip, &owner).await?;
             let (answered, stream) = self.tls.connect(socket).await?;
             if answered != key {
                 self.table.lock().note_wrong_answer(key, address);
@@ -271,7 +283,7 @@ impl Shared {
             stream
         } else {
             // Boxed, so that other calls do not carry its size.
-            self.nat.call(key, &relays).boxed().await?
+            self.nat.call(key, &relays, &owner).boxed().await?
         };
         self.greeting.say(&mut stream).await?;
         self.greeting.expect(&mut stream).await?;
@@ -295,8 +307,8 @@ impl Shared {
     async fn wait_at(self: Arc<Self>, relay: String) {
         let (mut handshakes, mut has_warned) = (VecDeque::new(), false);
         loop {
-            match self.nat.endpoint_at(&relay).await {
-                Ok(endpoint) => {
+            match self.nat.endpoint_at(&relay, &Arc::default()).await {
+                Ok((endpoint, _)) => {
                     tracing::info!(relay, "waiting for calls at a relay");
                     has_warned = false;
                     while let Some(caller) = endpoint.accept().await {

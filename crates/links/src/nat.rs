@@ -18,7 +18,7 @@ use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, select_ok};
+use futures::future::{BoxFuture, OptionFuture, select_ok};
 use iroh::dns::{BoxIter, DnsError, DnsResolver, Resolver, TxtRecordData};
 use iroh::endpoint::{
     Connection, Incoming, NetReportConfig, QuicTransportConfig, RecvStream, SendStream, presets,
@@ -33,6 +33,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::connection::Stream;
 use crate::links::HANDSHAKE_TIME_MAX;
+use crate::owner::{Owner, Place, Places};
 use crate::{Fault, files, relay, tcp, tls};
 
 const PREFIX: &str = "via/";
@@ -82,41 +83,55 @@ pub(crate) fn url_of(relay: &str, federation: &FederationId) -> Result<RelayUrl,
     url.ok_or(Fault::Misbehaved("its relay is not a host and a port"))
 }
 
-pub(crate) fn own_name_servers() -> DnsResolver {
-    DnsResolver::custom(System)
+pub(crate) fn own_name_servers(owner: &Arc<Owner>) -> DnsResolver {
+    DnsResolver::custom(System(owner.clone()))
 }
 
 /// Looks names up as every other link does. The library's own way falls back on public name servers, and can
 /// wait for an IPv6 address for longer than it waits for a relay.
-#[derive(Debug)]
-struct System;
+#[derive(Clone)]
+struct System(Arc<Owner>);
+
+impl std::fmt::Debug for System {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str("System")
+    }
+}
 
 type Found<T> = BoxFuture<'static, Result<BoxIter<T>, DnsError>>;
 
-fn look_up<T: 'static>(host: String, wanted: fn(IpAddr) -> Option<T>) -> Found<T> {
+fn look_up<T: 'static>(System(owner): System, host: String, wanted: fn(IpAddr) -> Option<T>) -> Found<T> {
     Box::pin(async move {
-        let found = tcp::look_up(format!("{host}:0")).await.unwrap_or_default();
+        let found = tcp::look_up(format!("{host}:0"), &owner).await.unwrap_or_default();
         Ok(Box::new(found.into_iter().filter_map(move |address| wanted(address.ip()))) as BoxIter<T>)
     })
 }
 
 impl Resolver for System {
     fn lookup_ipv4(&self, host: String) -> Found<Ipv4Addr> {
-        look_up(host, |address| if let IpAddr::V4(address) = address { Some(address) } else { None })
+        look_up(
+            self.clone(),
+            host,
+            |address| if let IpAddr::V4(address) = address { Some(address) } else { None },
+        )
     }
 
     fn lookup_ipv6(&self, host: String) -> Found<Ipv6Addr> {
-        look_up(host, |address| if let IpAddr::V6(address) = address { Some(address) } else { None })
+        look_up(
+            self.clone(),
+            host,
+            |address| if let IpAddr::V6(address) = address { Some(address) } else { None },
+        )
     }
 
     fn lookup_txt(&self, host: String) -> Found<TxtRecordData> {
-        look_up(host, |_| None)
+        look_up(self.clone(), host, |_| None)
     }
 
     fn clear_cache(&self) {}
 
     fn reset(&self) -> Box<dyn Resolver> {
-        Box::new(Self)
+        Box::new(self.clone())
     }
 }
 
@@ -130,8 +145,7 @@ pub(crate) struct Nat {
     relays: parking_lot::Mutex<HashMap<String, Arc<Mutex<Known>>>>,
     /// Relays that never answer wait for each other, and not in front of the rest.
     checks: [Semaphore; 2],
-    /// Each endpoint at another peer's relay holds a clone.
-    abroad: Arc<()>,
+    abroad: Places,
     closed: CancellationToken,
 }
 
@@ -139,8 +153,18 @@ pub(crate) struct Nat {
 struct Known {
     /// It is kept open by whatever waits at it, calls from it or is linked through it.
     endpoint: Weak<Endpoint>,
+    place: Weak<Place>,
     /// Whether its last check was given up on, or was slow to fail.
     is_silent: bool,
+}
+
+/// An endpoint, and its place if it is at another peer's relay.
+type Opened = (Arc<Endpoint>, Weak<Place>);
+
+impl Known {
+    fn opened(&self) -> Option<Opened> {
+        Some((self.endpoint.upgrade()?, self.place.clone()))
+    }
 }
 
 impl Nat {
@@ -152,13 +176,13 @@ impl Nat {
             homes: homes.into_iter().map(str::to_owned).collect(),
             relays: Default::default(),
             checks: [(); 2].map(|()| Semaphore::new(CHECKS_MAX)),
-            abroad: Arc::default(),
+            abroad: Places::default(),
             closed,
         }
     }
 
     /// It closes once its relay is lost. The library would wait up to 16 s between tries, and keep the links waiting too.
-    pub async fn endpoint_at(&self, relay: &str) -> Result<Arc<Endpoint>, Fault> {
+    pub async fn endpoint_at(&self, relay: &str, owner: &Arc<Owner>) -> Result<Opened, Fault> {
         let url = url_of(relay, &self.federation)?;
         let entry = {
             let mut relays = self.relays.lock();
@@ -167,22 +191,30 @@ impl Nat {
             }
             relays.entry(relay.into()).or_default().clone()
         };
+        if let Some(opened) = entry.try_lock().ok().and_then(|known| known.opened()) {
+            return Ok(opened);
+        }
+        // Its owner's turn comes first, so that no one can keep another's relay locked by waiting for their own.
+        let turn = owner.checks.acquire().await;
         let mut known = entry.lock().await;
-        if let Some(endpoint) = known.endpoint.upgrade() {
-            return Ok(endpoint);
+        if let Some(opened) = known.opened() {
+            return Ok(opened);
         }
         let place = if self.homes.iter().any(|home| home == relay) {
-            tcp::connect(relay, None).await.map(|_| None)?
+            tcp::connect(relay, None, owner).await.map(|_| None)?
         } else {
-            self.check(relay, &mut known).await.map(Some)?
+            self.check(relay, &mut known, owner).await.map(Some)?
         };
-        let endpoint = Arc::new(self.bind(relay, url).await?);
+        let endpoint = Arc::new(self.bind(relay, url, owner).await?);
         known.endpoint = Arc::downgrade(&endpoint);
-        drop(known);
-        let (open, closed) = (endpoint.clone(), self.closed.clone());
+        known.place = place.as_ref().map_or(Weak::new(), Arc::downgrade);
+        drop((known, turn));
+        let (open, closed, used) =
+            (endpoint.clone(), self.closed.clone(), place.as_ref().map(Arc::downgrade));
         tokio::spawn(async move {
             tokio::select! {
                 () = closed.cancelled() => {}
+                Some(()) = OptionFuture::from(place.as_ref().map(|place| place.displaced.cancelled())) => {}
                 () = until_lost(&open) => {}
                 () = until_unused(&open) => {}
             }
@@ -190,25 +222,25 @@ impl Nat {
             open.close().await;
             drop(place);
         });
-        Ok(endpoint)
+        Ok((endpoint, used.unwrap_or_default()))
     }
 
     /// A place for an endpoint at `relay`, if there is one and that really is a relay.
-    async fn check(&self, relay: &str, known: &mut Known) -> Result<Arc<()>, Fault> {
-        let place = || {
-            let has_room = Arc::strong_count(&self.abroad) <= files::share(ENDPOINTS_MAX, 32);
-            has_room.then(|| self.abroad.clone()).ok_or(Fault::Broken("too many relays are in use".into()))
-        };
-        place()?;
+    async fn check(&self, relay: &str, known: &mut Known, owner: &Arc<Owner>) -> Result<Arc<Place>, Fault> {
+        let (max, full) =
+            (files::share(ENDPOINTS_MAX, 32), Fault::Broken("too many relays are in use".into()));
+        if !self.abroad.has_one_for(owner, max) {
+            return Err(full);
+        }
         let _turn = self.checks[usize::from(known.is_silent)].acquire().await;
         known.is_silent = true;
         let began = Instant::now();
-        let checked = relay::check_relay(relay, &self.federation).await;
+        let checked = relay::check(relay, &self.federation, owner).await;
         known.is_silent = checked.is_err() && began.elapsed() > CALL_TIME_MAX / 5;
-        checked.and_then(|()| place())
+        checked.and_then(|()| self.abroad.take(owner, max).ok_or(full))
     }
 
-    async fn bind(&self, relay: &str, url: RelayUrl) -> Result<Endpoint, Fault> {
+    async fn bind(&self, relay: &str, url: RelayUrl, owner: &Arc<Owner>) -> Result<Endpoint, Fault> {
         let limits = QuicTransportConfig::builder()
             .max_concurrent_bidi_streams(1u8.into())
             .max_concurrent_uni_streams(0u8.into())
@@ -230,33 +262,33 @@ impl Nat {
             .alpns(if is_home { vec![PROTOCOL.into()] } else { Vec::new() })
             .relay_mode(RelayMode::Custom([only].into_iter().collect()))
             .ca_tls_config(tls::any_relay())
-            .dns_resolver(own_name_servers())
+            .dns_resolver(own_name_servers(owner))
             .net_report_config(probes)
             .transport_config(limits.build());
         endpoint.bind().await.map_err(|why| Fault::Broken(format!("{why:#}")))
     }
 
     /// Tries all of `relays` at once. The other end takes only the call that is spoken on.
-    pub async fn call(&self, key: PeerKey, relays: &[&str]) -> Result<Stream, Fault> {
+    pub async fn call(&self, key: PeerKey, relays: &[&str], owner: &Arc<Owner>) -> Result<Stream, Fault> {
         let id = EndpointId::from_bytes(&key.0).map_err(|_| Fault::WrongKey)?;
-        let calls = relays.iter().map(|relay| self.call_at(relay, id).boxed());
+        let calls = relays.iter().map(|relay| self.call_at(relay, id, owner).boxed());
         match timeout(CALL_TIME_MAX, select_ok(calls)).await {
             Ok(Ok((stream, _))) => Ok(stream),
             _ => Err(Fault::NotAtRelay(relays.join(" or "))),
         }
     }
 
-    async fn call_at(&self, relay: &str, id: EndpointId) -> Result<Stream, Fault> {
-        let (endpoint, path) = (self.endpoint_at(relay).await?, url_of(relay, &self.federation)?);
-        let call = endpoint.connect(EndpointAddr::from_parts(id, [TransportAddr::Relay(path)]), PROTOCOL);
+    async fn call_at(&self, relay: &str, id: EndpointId, owner: &Arc<Owner>) -> Result<Stream, Fault> {
+        let (opened, path) = (self.endpoint_at(relay, owner).await?, url_of(relay, &self.federation)?);
+        let call = opened.0.connect(EndpointAddr::from_parts(id, [TransportAddr::Relay(path)]), PROTOCOL);
         let connection = call.await.map_err(|why| Fault::Broken(format!("{why:#}")))?;
-        Ok(Quic::stream(connection.open_bi().await.map_err(io::Error::from)?, connection, endpoint))
+        Ok(Quic::stream(connection.open_bi().await.map_err(io::Error::from)?, connection, opened))
     }
 
     pub async fn answer(endpoint: Arc<Endpoint>, caller: Incoming) -> Result<(PeerKey, Stream), Fault> {
         let connection = caller.await.map_err(|why| Fault::Broken(format!("{why:#}")))?;
         let (key, halves) = (PeerKey(*connection.remote_id().as_bytes()), connection.accept_bi().await);
-        Ok((key, Quic::stream(halves.map_err(io::Error::from)?, connection, endpoint)))
+        Ok((key, Quic::stream(halves.map_err(io::Error::from)?, connection, (endpoint, Weak::new()))))
     }
 }
 
@@ -291,15 +323,16 @@ struct Quic {
     receive: RecvStream,
     delivered: Option<BoxFuture<'static, ()>>,
     _endpoint: Arc<Endpoint>,
+    place: Weak<Place>,
 }
 
 impl Quic {
     fn stream(
         (send, receive): (SendStream, RecvStream),
         connection: Connection,
-        endpoint: Arc<Endpoint>,
+        (endpoint, place): Opened,
     ) -> Stream {
-        Box::new(Self { connection, send, receive, delivered: None, _endpoint: endpoint })
+        Box::new(Self { connection, send, receive, delivered: None, _endpoint: endpoint, place })
     }
 }
 
@@ -311,6 +344,7 @@ impl AsyncRead for Quic {
 
 impl AsyncWrite for Quic {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.place.upgrade().inspect(|place| *place.used.lock() = Instant::now());
         AsyncWrite::poll_write(Pin::new(&mut self.send), cx, bytes)
     }
 

@@ -34,6 +34,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::links::{Shared, in_time};
+use crate::owner::Owner;
 use crate::packets::{Backlog, Frames};
 use crate::{Config, Fault, files, nat, tcp, tls};
 
@@ -44,11 +45,16 @@ const DRAIN_TIME_MAX: Duration = Duration::from_secs(5);
 
 /// Whether a peer of this federation could wait for calls at `relay`.
 pub async fn check_relay(relay: &str, federation: &FederationId) -> Result<(), Fault> {
+    check(relay, federation, &Arc::default()).await
+}
+
+pub(crate) async fn check(relay: &str, federation: &FederationId, owner: &Arc<Owner>) -> Result<(), Fault> {
     let (url, seed) = (nat::url_of(relay, federation)?, crate::entropy());
-    let client = ClientBuilder::new(url.clone(), iroh::SecretKey::from_bytes(&seed), nat::own_name_servers())
-        .auth_token(claim(&SecretKey::from_seed(seed), &url))
-        .tls_client_config(tls::any_relay().client_config(tls::provider())?);
-    tcp::connect(relay, None).await?;
+    let client =
+        ClientBuilder::new(url.clone(), iroh::SecretKey::from_bytes(&seed), nat::own_name_servers(owner))
+            .auth_token(claim(&SecretKey::from_seed(seed), &url))
+            .tls_client_config(tls::any_relay().client_config(tls::provider())?);
+    tcp::connect(relay, None, owner).await?;
     in_time(async { client.connect().await.map(drop).map_err(|_| Fault::NoRelay) }).await
 }
 

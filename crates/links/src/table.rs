@@ -11,11 +11,12 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use proofs::{Address, Contact, PeerKey};
+use proofs::{Address, BrokerId, Contact, PeerKey};
 use tokio::sync::{Notify, mpsc};
 use tokio_util::sync::CancellationToken;
 
 use crate::links::HANDSHAKE_TIME_MAX;
+use crate::owner::Owner;
 use crate::queue::{Budget, Queue};
 use crate::{Event, Fault, Lane, MESSAGE_BYTES_MAX, files};
 
@@ -105,6 +106,9 @@ pub struct Table {
     book: HashMap<PeerKey, Address>,
     /// The keys in the book at whose address another key has answered: when it last did, and how long that stands.
     misaddressed: HashMap<PeerKey, (Instant, Duration)>,
+    brokers: HashMap<PeerKey, BrokerId>,
+    /// By broker, or by key in the book where that is not known.
+    owners: HashMap<Result<BrokerId, PeerKey>, Arc<Owner>>,
     /// Strangers that can be dialled, newest first.
     introduced: VecDeque<Contact>,
     links: HashMap<PeerKey, Link>,
@@ -126,6 +130,8 @@ impl Table {
             own,
             book: HashMap::new(),
             misaddressed: HashMap::new(),
+            brokers: HashMap::new(),
+            owners: HashMap::new(),
             introduced: VecDeque::new(),
             links: HashMap::from([(own, Link { current: Some(local), ..Link::default() })]),
             strangers: 0,
@@ -149,6 +155,28 @@ impl Table {
         if self.book.insert(contact.key, contact.address.clone()).is_some_and(|old| old != contact.address) {
             self.misaddressed.remove(&contact.key);
         }
+    }
+
+    pub fn attribute(&mut self, key: PeerKey, broker: BrokerId) {
+        self.brokers.insert(key, broker);
+    }
+
+    pub fn owner_of(&mut self, key: &PeerKey) -> Arc<Owner> {
+        if !self.knows(key) {
+            return Arc::default();
+        }
+        self.owners.entry(self.brokers.get(key).copied().ok_or(*key)).or_default().clone()
+    }
+
+    /// Charges `message` to the owner of `to`, unless little waits for that key, or it is a stranger's and pays anyway.
+    pub fn pay_for(&mut self, to: &PeerKey, lane: Lane, message: Bytes) -> Option<Bytes> {
+        let backlog = self.links.get(to).and_then(|link| link.queues[lane as usize].backlog());
+        if backlog.map_or(0, |(_, bytes)| bytes) + message.len() <= Budget::FREE_BYTES || !self.knows(to) {
+            return Some(message);
+        }
+        let paid = self.owner_of(to).pay_for(message);
+        self.counters.dropped_messages += u64::from(paid.is_none());
+        paid
     }
 
     /// Whether another key answered at `key`'s address so lately that a call is not worth making.

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use socket2::{Domain, Type};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::sync::Semaphore;
 
+use crate::owner::Owner;
 use crate::{Fault, files};
 
 /// TCP doubles its pauses between tries, so after a long partition a new connection is far quicker than the old.
@@ -59,7 +59,7 @@ impl Listener {
 
 /// Within one machine, a caller that listens on `own` calls from there too, as it would if it had a machine to
 /// itself. That lets a firewall, or a fault test, tell callers apart.
-pub async fn connect(address: &str, own: Option<IpAddr>) -> Result<TcpStream, Fault> {
+pub async fn connect(address: &str, own: Option<IpAddr>, owner: &Owner) -> Result<TcpStream, Fault> {
     let call = async {
         match (own, address.parse()) {
             (Some(IpAddr::V4(own)), Ok(SocketAddr::V4(far))) if is_alias(own) && far.ip().is_loopback() => {
@@ -68,7 +68,7 @@ pub async fn connect(address: &str, own: Option<IpAddr>) -> Result<TcpStream, Fa
                 socket.connect(far.into()).await
             }
             (_, Ok(far)) => TcpStream::connect(far).await,
-            (_, Err(_)) => TcpStream::connect(&look_up(address.into()).await?[..]).await,
+            (_, Err(_)) => TcpStream::connect(&look_up(address.into(), owner).await?[..]).await,
         }
     };
     let connected = tokio::time::timeout(SILENCE_MAX, call).await;
@@ -79,11 +79,8 @@ pub async fn connect(address: &str, own: Option<IpAddr>) -> Result<TcpStream, Fa
     })
 }
 
-/// A look-up holds a thread until it ends, however soon its caller gives up, and a rival's names may take long.
-pub async fn look_up(address: String) -> io::Result<Vec<SocketAddr>> {
-    static TURNS: Semaphore = Semaphore::const_new(128);
-    let turn = TURNS.acquire().await;
-    tokio::task::spawn_blocking(move || (address.to_socket_addrs().map(Vec::from_iter), turn).0).await?
+pub async fn look_up(address: String, owner: &Owner) -> io::Result<Vec<SocketAddr>> {
+    owner.look_up(move || address.to_socket_addrs().map(Vec::from_iter)).await?
 }
 
 /// A loopback address that the system would not choose by itself.

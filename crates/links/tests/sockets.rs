@@ -10,7 +10,7 @@ use futures::{SinkExt, StreamExt};
 use harborline_links::*;
 use iroh_relay::client::{Client, ClientBuilder};
 use iroh_relay::protos::relay::{ClientToRelayMsg, RelayToClientMsg};
-use proofs::{Contact, FederationId, Hash, PeerKey, SecretKey};
+use proofs::{BrokerId, Contact, FederationId, Hash, PeerKey, SecretKey};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
@@ -322,6 +322,21 @@ async fn peers_whose_messages_wait_to_be_handled_share_a_budget() {
     }
     until(|| deaf.counters().connections <= 8).await;
     assert!(!deaf.is_up(&senders[0].key) && deaf.is_up(&senders[9].key));
+}
+
+#[tokio::test]
+async fn replies_that_wait_for_one_brokers_keys_share_a_budget() {
+    let (silent, member) = (Listener::bind("127.0.0.1:0").unwrap(), End::start(config(0)));
+    let reply = |seed: u8, broker| {
+        let key = SecretKey::from_seed([seed; 32]).peer_key();
+        member.links.learn(Contact { key, address: silent.address().to_string().parse().unwrap() });
+        member.links.attribute(key, BrokerId(broker));
+        let before = member.links.counters().dropped_messages;
+        member.links.reply(&key, Lane::Bulk, vec![0; 1 << 20].into());
+        member.links.counters().dropped_messages == before
+    };
+    assert!((64..=80).contains(&(1..200).filter(|seed| reply(*seed, 0)).count()));
+    assert!(reply(200, 1));
 }
 
 #[tokio::test]

@@ -221,7 +221,9 @@ impl Post {
             if let Message::Ask { id, .. } = message {
                 to.iter().for_each(|peer| self.asked.lock().note(*peer, id));
             }
-            let count = others.map(|peer| self.links.send(peer, lane, bytes.clone())).count();
+            let is_reply = matches!(message, Message::Answer { .. } | Message::Feed { .. });
+            let send = if is_reply { Links::reply } else { Links::send };
+            let count = others.map(|peer| send(&self.links, peer, lane, bytes.clone())).count();
             self.metrics.note_sent(Kind::of(&message), count, bytes.len());
         }
         if to.contains(&own) {

@@ -266,10 +266,19 @@ impl Roles {
         }
     }
 
+    /// Only a member has a registry, and only a member learns all the keys that a broker cares to enrol.
+    fn learn(&self, contact: proofs::Contact) {
+        let registry = self.status.lock().registry.clone();
+        if let Some((_, peer)) = registry.as_ref().and_then(|registry| registry.find(&contact.key)) {
+            self.post.links.attribute(contact.key, peer.broker);
+        }
+        self.post.links.learn(contact);
+    }
+
     fn carry_out(&self, effect: Effect) {
         match effect {
             Effect::Send(to, message) => self.post.send(&to, message),
-            Effect::Learn(contact) => self.post.links.learn(contact),
+            Effect::Learn(contact) => self.learn(contact),
             Effect::Introduce(contact) => self.post.links.introduce(contact),
             Effect::Dial(peer) => self.post.links.dial(&peer),
             Effect::HoldBack(caller) => self.post.node.hold_back(caller, HOLD_BACK),
@@ -333,7 +342,7 @@ impl Roles {
                 for effect in effects.drain(..) {
                     match effect {
                         keeper::Effect::Send(to, message) => self.post.send(&[to], message),
-                        keeper::Effect::Learn(contact) => self.post.links.learn(contact),
+                        keeper::Effect::Learn(contact) => self.learn(contact),
                         keeper::Effect::Work(job) => self.keeper_jobs.put(Rank::Bulk, (lane, job)),
                         keeper::Effect::Open => self.post.node.put(Rank::Own, node::Input::Open),
                         keeper::Effect::Rebuild(height) => {

@@ -359,3 +359,42 @@ impl SeatMessage {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proofs::registry::{Broker, Peer, Registry};
+    use proofs::{BrokerId, Hash, PeerKey};
+
+    use super::*;
+
+    /// A snapshot's first message has a part of each of two registries. Short rows take most for their length.
+    #[test]
+    fn two_parts_of_a_large_registry_of_short_rows_fit_in_a_messages_room() {
+        let key = |number: u32| PeerKey(Hash::of("key", &number).0);
+        let name = |number: u32| format!("{number:x}").parse().unwrap();
+        let broker = |at| Broker { name: name(at), root: key(at), sealing: key(at), stake: 1, witness: None };
+        let peer = |at| Peer {
+            name: name(0),
+            key: key(at),
+            broker: BrokerId(at % 3000),
+            address: None,
+            may_write: true,
+            voter: None,
+        };
+        let mut peers = Vec::from_iter((3000..43_000).map(peer));
+        let voter = proofs::registry::Voter::of(&proofs::bls::VotingSecret::from_seed([1; 32]));
+        (peers[0].address, peers[0].voter) = ("a:1".parse().ok(), Some(voter));
+        let registry = Registry::found(
+            (0..3000).map(broker).collect(),
+            peers,
+            Vec::new(),
+            Shards::new(1024).unwrap(),
+            1,
+        );
+        let part = Box::new(registry.unwrap().all_rows().first_part());
+        let (_, taken) =
+            Message::decode(&codec::encode(&Message::from(SeatMessage::Rows(Patch::Rows(part))))).unwrap();
+        println!("{taken}");
+        assert!(2 * taken < Message::ROOM_BYTES, "{taken}");
+    }
+}

@@ -261,4 +261,17 @@ mod tests {
         assert!([2, 4].iter().all(|link| admit(&mut ingress, *link, &sound)));
         assert_eq!(senders(&ingress), [2, 1, 2]);
     }
+
+    /// A link that has forged is let in again by the next transaction that it copies, and new links are free.
+    #[test]
+    #[should_panic(expected = "the broker's own write was turned back")]
+    fn links_that_borrow_a_brokers_account_do_not_crowd_out_its_own() {
+        let (log, mut ingress) = (Log::default(), Ingress::default());
+        let (junk, write) = (heavy(&log), log.sign(0, &format!("@b0/a={}", "x".repeat(10_000))));
+        (1..=20).for_each(|link| ingress.vouch(PeerKey([link; 32]), BrokerId(0)));
+        for link in 2..=20 {
+            while admit(&mut ingress, link, &junk) {}
+        }
+        assert!(admit(&mut ingress, 1, &write), "the broker's own write was turned back");
+    }
 }

@@ -15,7 +15,7 @@ use protocol::keeper;
 use protocol::message::{Answer, AskId, Message, Question};
 use rustix::process::Signal;
 
-use super::super::{Caller, Finish, Siege, allow_many_files};
+use super::super::{Caller, Finish, Siege, allow_many_files, anyone};
 use super::{FILES, bushy_excerpt, bushy_patch, files, limit_files, limit_files_to};
 use crate::harness::{Federation, SLOT, eventually};
 
@@ -106,11 +106,25 @@ fn stays_within_the_strangers_budget(message: Bytes) {
 
 #[test]
 fn strangers_do_not_keep_an_enrolled_reader_from_a_keeper_outside_the_pool() {
+    read_amid_strangers(false);
+}
+
+#[test]
+fn strangers_who_keep_making_links_and_passes_do_not_keep_a_new_reader_from_a_keeper() {
+    fixtures::may_fail("each reader was first refused so often", || read_amid_strangers(true));
+}
+
+fn read_amid_strangers(are_fresh: bool) {
     let siege = Siege::start("--shards 2");
     allow_many_files();
     let _kiosk = siege.federation.join("kiosk", "--kiosk");
     let kiosk = siege.contact("kiosk");
     let caller = || siege.stranger_at(&kiosk);
+    let with_pass = |signer: &proofs::SecretKey| {
+        let reader = caller();
+        reader.send(0, &Message::Pass(Pass::sign(siege.genesis.id(), signer, reader.links.key())));
+        reader
+    };
     let keys = List::first_of([SLOT.parse().unwrap()]);
     let read = keeper::Question::Read { keys, at: keeper::At::AtLeast(Height(0)), known: Default::default() };
     let ask = Message::Ask { id: AskId(0), known: Height(0), question: Question::Keeper(read) };
@@ -118,18 +132,20 @@ fn strangers_do_not_keep_an_enrolled_reader_from_a_keeper_outside_the_pool() {
     let refusals = thread::scope(|scope| {
         let _finish = Finish(&is_over);
         scope.spawn(|| {
+            let mut fresh = Vec::new();
             for some in strangers.chunks(10).cycle().take_while(|_| !is_over.load(Ordering::Relaxed)) {
-                some.iter().for_each(|stranger| stranger.send(0, &ask));
+                if are_fresh {
+                    fresh.extend(some.iter().map(|_| with_pass(&anyone())).inspect(|new| new.send(0, &ask)));
+                    fresh.drain(..fresh.len().saturating_sub(strangers.len()));
+                } else {
+                    some.iter().for_each(|stranger| stranger.send(0, &ask));
+                }
                 thread::sleep(Duration::from_millis(5));
             }
         });
         thread::sleep(Duration::from_secs(5));
         let refusals = |broker| {
-            let reader = caller();
-            reader.send(
-                0,
-                &Message::Pass(Pass::sign(siege.genesis.id(), &siege.writer(broker), reader.links.key())),
-            );
+            let reader = with_pass(&siege.writer(broker));
             let is_refused = |_: &usize| {
                 thread::sleep(Duration::from_millis(100));
                 reader.send(0, &ask);
