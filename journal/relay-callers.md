@@ -17,4 +17,7 @@ And the bounds on callers were fixed numbers, whose sum was well over a usual li
 
 **The cost.** One more copy of each relayed packet. A peer takes its full 4,096 strangers only if it may open 16,384 files, and as many at its relay only with 32,768.
 
-**What is left.** While slow readers hold a budget, others of that kind have only 16 KB waiting each, so their relayed links are slow. Each caller also has about 128 KB of buffers.
+**Tried against it.** Thirty-two slow readers held a whole budget, and left each other receiver 16 KB. Now each may hold only as much as is still free
+(`slow_readers_leave_another_receiver_as_much_room_as_each_of_them_has`).
+
+**What is left.** That share falls to 16 KB once there are thousands of slow readers, and relayed links are then slow. Each caller also has about 128 KB of buffers.

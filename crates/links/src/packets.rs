@@ -52,8 +52,10 @@ impl Backlog {
     fn hold(self: &Arc<Self>, frame: &[u8], receiver: PeerKey, is_known: bool) -> Option<Bytes> {
         let (mut by_receiver, bytes) = (self.by_receiver.lock(), frame.len() + OVERHEAD_BYTES);
         let held = by_receiver.get(&receiver).copied().unwrap_or_default();
-        let charge =
-            self.budgets[usize::from(is_known)].charge(held, bytes).filter(|_| held < RECEIVER_BYTES_MAX)?;
+        let budget = &self.budgets[usize::from(is_known)];
+        // Each may hold as much as is still free, so slow readers leave the next receiver as much as each of them has.
+        let has_room = held < budget.left().clamp(Budget::FREE_BYTES, RECEIVER_BYTES_MAX);
+        let charge = budget.charge(held, bytes).filter(|_| has_room)?;
         by_receiver.insert(receiver, held + bytes);
         drop(by_receiver);
         // The frame itself would keep all of the buffer that it was read into.
@@ -155,5 +157,30 @@ impl Sink<Bytes> for Frames {
 impl ExportKeyingMaterial for Frames {
     fn export_keying_material<T: AsMut<[u8]>>(&self, _: T, _: &[u8], _: Option<&[u8]>) -> Option<T> {
         None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    #[test]
+    fn slow_readers_leave_another_receiver_as_much_room_as_each_of_them_has() {
+        let (backlog, frame) = (Arc::<Backlog>::default(), vec![0; 32 << 10]);
+        let fill = |receiver| {
+            VecDeque::from_iter(std::iter::from_fn(|| backlog.hold(&frame, PeerKey([receiver; 32]), false)))
+        };
+        let mut slow = Vec::from_iter((1..=64).map(fill));
+        // The library hangs up on a receiver that reads nothing.
+        for _ in 0..64 {
+            for (receiver, waiting) in (1..).zip(&mut slow) {
+                waiting.pop_front();
+                waiting.append(&mut fill(receiver));
+            }
+        }
+        let room = fill(0).len() * frame.len();
+        assert!(room >= 256 << 10, "it has room for {room} bytes");
     }
 }

@@ -44,8 +44,12 @@ impl Budget {
         Self { left: Arc::new(Semaphore::new(2 * bytes)), bytes, overdrawn: Arc::default() }
     }
 
+    pub fn left(&self) -> usize {
+        self.left.available_permits()
+    }
+
     pub fn overdraft(&self) -> usize {
-        self.bytes.saturating_sub(self.left.available_permits())
+        self.bytes.saturating_sub(self.left())
     }
 
     /// Pays for `bytes` in a place that already has `held`.
