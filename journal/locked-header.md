@@ -17,3 +17,11 @@ at each start, but would take a program that shares the file back in silence.
 `a_client_goes_on_beside_a_damaged_header_file_and_does_not_hide_the_damage`.
 
 **The cost.** Up to seven more small files, in the same format. A start waits 0.2 s for each that stays locked, and a block if one is damaged. With all eight locked, a write fails after 5 s.
+
+**What broke it.**
+
+- A spare is written only while the file is locked, so it may be far behind. A recovery was checked against each file in turn, and emptied each that passed. So a spare from before the brokers changed refused a true recovery,
+  after the file had been emptied, and the client went back to that spare. Now no file is emptied: a slot names its federation, and an older federation's is written over as any lower header is. No file may hold a block that the
+  recovery drops, and the highest header alone says who must have signed. `a_spare_from_before_the_brokers_changed_refuses_no_recovery_and_takes_no_client_back`, `a_recovery_is_held_to_the_highest_header_in_any_file_and_a_refusal_loses_none`.
+- A damaged spare was made again by a client that began from genesis. What that was shown became the highest header, even on a fork that the sound file contradicted. It now begins from the highest sound file.
+  `a_damaged_spare_is_not_made_again_from_a_log_that_the_header_file_contradicts`. With no sound file and no pin, it still has only genesis to go by.

@@ -6,6 +6,7 @@
 //! Several processes may share the file, and any of them may be paused with its lock. So none waits for another: one that
 //! finds the file locked writes a spare beside it, and a client starts from the highest header in any of them.
 
+use std::fmt::Display;
 use std::fs::{File, TryLockError};
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
@@ -14,6 +15,7 @@ use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use parking_lot::Mutex;
+use proofs::succession::BadSuccession;
 use proofs::{CertifiedHeader, FederationId, Genesis, Hash, Height, SealedHeader, codec};
 use tokio::sync::Notify;
 use tokio::time::timeout;
@@ -30,8 +32,10 @@ const READ_TRIES: usize = 40;
 const WRITE_TRIES: usize = 1000;
 /// Neither slot is sound.
 const DAMAGED: ErrorKind = ErrorKind::InvalidData;
+const FOREIGN: &str = "it is of another federation, so name another file";
 
-type Slots = [Option<CertifiedHeader>; 2];
+/// Each names its federation, which may be one that has since been recovered. Heights go on rising across a recovery.
+type Slots = [Option<(FederationId, CertifiedHeader)>; 2];
 
 pub struct Stored {
     path: PathBuf,
@@ -43,12 +47,7 @@ pub struct Stored {
 
 impl Stored {
     pub fn open(path: PathBuf, genesis: &Arc<Genesis>) -> Result<(Self, Option<CertifiedHeader>), Error> {
-        let mut newest = None::<CertifiedHeader>;
-        for each in in_use(&path) {
-            let slots = Shared::open(&each, READ_TRIES).and_then(|mut file| file.slots(genesis));
-            let slots = slots.map_err(|error| failed(&each, error))?;
-            newest = slots.into_iter().flatten().chain(newest).max_by_key(|header| header.height);
-        }
+        let newest = highest(in_use(&path), genesis)?;
         let tried = Mutex::new((newest.as_ref().map_or(Height(0), |header| header.height), Ok(())));
         let stored = Self { path, genesis: genesis.clone(), tried, changed: Notify::new() };
         // It can be reported at once, and a write may have been cut short between the slots.
@@ -71,6 +70,37 @@ impl Stored {
         }
         Err(failed(&self.path, "it and all its spares are damaged, or locked by other programs"))
     }
+}
+
+/// The header to start from, by the files at `paths`.
+///
+/// Being given a recovered federation's genesis is how a client accepts it, and it must lose nothing by that. Only the
+/// highest header says whose stake must have signed, since a spare may be from before the brokers changed.
+fn highest(
+    paths: impl Iterator<Item = PathBuf>,
+    genesis: &Genesis,
+) -> Result<Option<CertifiedHeader>, Error> {
+    let mut all = Vec::new();
+    for path in paths {
+        let slots = Shared::open(&path, READ_TRIES).and_then(|mut file| file.slots(genesis));
+        let slots = slots.map_err(|error| failed(&path, error))?;
+        all.extend(slots.into_iter().flatten().map(|slot| (path.clone(), slot)));
+    }
+    match all.into_iter().max_by_key(|(_, (_, header))| header.height) {
+        Some((path, (old, last))) if old != genesis.id() => {
+            match genesis.check_succeeds(old, last.leaf()) {
+                Err(BadSuccession::OtherFederation(_)) => return Err(failed(&path, FOREIGN)),
+                checked => checked.map_err(|why| failed(&path, refused(why)))?,
+            }
+            genesis.check_signed().map_err(|why| failed(&path, refused(why)))?;
+            Ok(Some(CertifiedHeader::genesis(genesis)))
+        }
+        found => Ok(found.map(|(_, (_, header))| header)),
+    }
+}
+
+fn refused(why: impl Display) -> io::Error {
+    io::Error::other(format!("the new genesis is refused, since {why}"))
 }
 
 fn with_spares(path: &Path) -> impl Iterator<Item = PathBuf> {
@@ -114,26 +144,7 @@ impl Shared {
         Ok(Self { file, is_locked: false })
     }
 
-    /// Being given a recovered federation's genesis is how a client accepts it. It must still lose nothing by that.
     fn slots(&mut self, genesis: &Genesis) -> io::Result<Slots> {
-        if let Some(old) = genesis.predecessor()
-            && let slots = self.slots_of(old.id).unwrap_or_default()
-            && let Some(last) = slots.iter().flatten().max_by_key(|header| header.height)
-        {
-            let refused = |why: &dyn ToString| {
-                io::Error::other(format!("the new genesis is refused, since {}", why.to_string()))
-            };
-            genesis.check_succeeds(old.id, last.leaf()).map_err(|why| refused(&why))?;
-            genesis.check_signed().map_err(|why| refused(&why))?;
-            if self.is_locked {
-                self.file.set_len(0)?;
-            }
-            return Ok(Slots::default());
-        }
-        self.slots_of(genesis.id())
-    }
-
-    fn slots_of(&mut self, federation: FederationId) -> io::Result<Slots> {
         let mut bytes = Vec::new();
         self.file.rewind()?;
         (&self.file).take(2 * SLOT_BYTES).read_to_end(&mut bytes)?;
@@ -142,18 +153,25 @@ impl Shared {
                 <((FederationId, SealedHeader), Hash)>::deserialize(&mut bytes.get(start..)?).ok()?;
             (Hash::of("stored header", &content) == digest).then_some(content)
         });
-        if slots.iter().flatten().any(|(found, _)| *found != federation) {
-            return Err(io::Error::other("it is of another federation, so name another file"));
+        for (federation, sealed) in slots.iter().flatten().filter(|(found, _)| *found != genesis.id()) {
+            if !genesis.lineage().any(|(old, _)| old == *federation) {
+                return Err(io::Error::other(FOREIGN));
+            }
+            let height = sealed.leaf.header.height;
+            let checked = genesis.check_succeeds(*federation, &sealed.leaf);
+            if genesis.id_at(height) != *federation || matches!(checked, Err(BadSuccession::Drops(_))) {
+                return Err(refused(BadSuccession::Drops(height)));
+            }
         }
         if !bytes.is_empty() && slots.iter().all(Option::is_none) {
             return Err(io::Error::new(DAMAGED, "it is damaged, so remove it to start again from genesis"));
         }
-        Ok(slots.map(|slot| slot.map(|(_, sealed)| CertifiedHeader::trust(sealed))))
+        Ok(slots.map(|slot| slot.map(|(federation, sealed)| (federation, CertifiedHeader::trust(sealed)))))
     }
 
     /// Brings both slots up to `header`. The lower goes first, so that the other is sound if that write is torn.
     fn fill(&mut self, slots: Slots, federation: FederationId, header: &CertifiedHeader) -> io::Result<()> {
-        let heights = slots.map(|slot| slot.map(|header| header.height));
+        let heights = slots.map(|slot| slot.map(|(_, header)| header.height));
         let (lower, content) = (usize::from(heights[1] < heights[0]), (federation, header.sealed()));
         for slot in [lower, 1 - lower] {
             if heights[slot] < Some(header.height) {
@@ -191,7 +209,10 @@ impl Client {
         };
         let damaged = Vec::from_iter(in_use(&path).filter(|each| open_if_damaged(each).is_some()));
         if !damaged.is_empty() {
-            let scout = Self::connect(Config { header_file: None, ..config.clone() })?;
+            // What it writes will be the highest, so it must extend what the sound files hold.
+            let sound = highest(in_use(&path).filter(|each| !damaged.contains(each)), genesis)?;
+            let pin = config.pin.clone().into_iter().chain(sound).max_by_key(|header| header.height);
+            let scout = Self::connect(Config { header_file: None, pin, ..config.clone() })?;
             scout.fresh_height().await?;
             for each in &damaged {
                 let Some(mut file) = open_if_damaged(each) else { continue };

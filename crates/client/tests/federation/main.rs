@@ -9,6 +9,7 @@ mod reads;
 mod referrals;
 mod request_keys;
 mod requests;
+mod spares;
 mod staleness;
 mod tickets;
 mod watches;

@@ -1,7 +1,10 @@
 //! The file in which a gateway keeps its newest header, and which its broker's programs share.
 
 use std::fs::{self, File};
+use std::time::Duration;
 
+use client::{Client, Config};
+use proofs::{CertifiedHeader, Genesis, SecretKey};
 use serde_json::json;
 
 use crate::harness::{Federation, SLOT, has};
@@ -32,4 +35,29 @@ fn a_paused_program_that_shares_the_header_file_does_not_hang_the_gateway() {
     assert_eq!(booked.code, Some(0), "it was saved, and the gateway did not answer: {booked:?}");
     booked.says(0, "Booked");
     has(&ann.get(&format!("/v1/keys/{SLOT}")), json!({"value": "L1"}));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_spare_is_not_made_again_from_a_log_that_the_header_file_contradicts() {
+    let federation = Federation::start("");
+    let genesis = Genesis::from_file(&fs::read(federation.path("genesis")).unwrap()).unwrap();
+    let reader = Some(SecretKey::from_seed(federation.peers[0].secret("identity")));
+    let fileless = Config { reader, ..Config::new(genesis.into()) };
+    let config = |name| Config { header_file: Some(federation.path(name)), ..fileless.clone() };
+    let client = Client::connect(config("same")).unwrap();
+    client.fresh_height().await.unwrap();
+
+    // The file holds a block that the peers in reach do not have.
+    let mut leaf = client.tip().leaf().clone();
+    leaf.header.load += 1;
+    let pin = CertifiedHeader::vouched(leaf.clone(), leaf.id()).ok();
+    Client::connect(Config { pin, ..config("other") }).unwrap().header(leaf.header.height).await.unwrap();
+    for spare in ["same.1", "other.1"] {
+        fs::write(federation.path(spare), [0; 700]).unwrap();
+    }
+
+    Client::connect_mending(config("same")).await.unwrap();
+    let misled =
+        Client::connect_mending(Config { patience: Duration::from_secs(15), ..config("other") }).await;
+    assert_eq!(misled.ok().map(|client| client.tip().height), None, "it has gone over to the other log");
 }
