@@ -21,4 +21,7 @@ and each silent keeper had 5 s to itself and was not blamed.
 `an_open_watch_sends_no_stream_of_transactions_however_wrong_the_dates_are`, `a_watch_at_a_gateway_that_is_cut_off_says_so_within_a_minute` and `test_a_watch_that_is_polled_through_a_quiet_spell_hears_the_next_change`.
 
 **The cost.** A stall that outlasts the patience ends every watch with an error, 45 s after a cut at a gateway with the usual settings. `Watch` is no longer `Clone`, and goes on asking until it is dropped.
-While dates crawl, after clocks that were fast have been put right, a client with a watch sends an empty transaction every 20 s or so.
+
+**What broke it.** While dates crawl, after clocks that were fast have been put right, each watch sent an empty transaction every half a minute. Now a proof that shows dates to be ahead and losing time doubles the lag that raises
+the next doubt, so an hour of that takes about eight. Until dates are right again, a watch is that much slower to find that it is fed old blocks. The lag is taken from before the proof was asked for, so no one can have it doubled
+by holding a receipt back. `an_open_watch_sends_no_stream_of_transactions_while_dates_crawl`.

@@ -45,6 +45,9 @@ struct Place {
     refused_at: Option<Instant>,
     /// How far our clock is ahead of a new header's date.
     usual_lag_ms: i64,
+    /// How many proofs running have shown that dates are ahead of our clock and losing time, as they do once clocks
+    /// that were fast have been put right. Each doubles the lag that raises a doubt.
+    false_alarms: u32,
     /// Whether it has all that peers will show, and that looks old.
     is_doubted: bool,
 }
@@ -141,7 +144,12 @@ impl Core {
         let lag_ms = |header: &CertifiedHeader| self.transport.time().0.wrapping_sub(header.time.0) as i64;
         // A date only raises the doubt. Once a proof has laid that, a wrong clock does not raise it again.
         if place.is_doubted {
+            let asked_at = self.transport.time();
             self.fresh_height(deadline).await?;
+            // No one can raise this by holding the receipt back.
+            let least_lag_ms = asked_at.0.wrapping_sub(self.tip().time.0) as i64;
+            let crawls = (place.usual_lag_ms.saturating_add(LAG_MAX_MS / 2)..0).contains(&least_lag_ms);
+            place.false_alarms = if crawls { place.false_alarms + 1 } else { 0 };
             place.usual_lag_ms = lag_ms(&self.tip());
         }
         let is_refused = place.refused_at.is_some_and(|at| at.elapsed() < REFUSAL_LASTS);
@@ -158,9 +166,11 @@ impl Core {
         };
         let ((writes, height, newest), refused_at) = persist(deadline, step).await?;
         let lag_ms = lag_ms(&newest);
-        let is_doubted = height >= newest.height && lag_ms.saturating_sub(place.usual_lag_ms) > LAG_MAX_MS;
+        let lag_max_ms = LAG_MAX_MS << if lag_ms < LAG_MAX_MS { place.false_alarms.min(20) } else { 0 };
+        let is_doubted = height >= newest.height && lag_ms.saturating_sub(place.usual_lag_ms) > lag_max_ms;
         self.report(self.tip()).await?;
-        Ok((writes, Place { height, refused_at, usual_lag_ms: place.usual_lag_ms.min(lag_ms), is_doubted }))
+        let usual_lag_ms = place.usual_lag_ms.min(lag_ms);
+        Ok((writes, Place { height, refused_at, usual_lag_ms, is_doubted, ..place }))
     }
 
     async fn writes_after(&self, watched: &Watched, from: Height, deadline: Instant) -> Result<Step, Error> {

@@ -144,3 +144,20 @@ async fn a_watch_that_is_fed_ever_older_blocks_says_so() {
     assert_eq!(watch_slow_peers(1.0, 120).await, None);
     assert!(watch_slow_peers(0.8, 240).await.is_some());
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_open_watch_sends_no_stream_of_transactions_while_dates_crawl() {
+    let federation = Federation::start().await;
+    *federation.fast_by.lock() = Duration::from_secs(3600);
+    sleep(Duration::from_secs(5)).await;
+    *federation.fast_by.lock() = Duration::ZERO;
+    let ((client, wire), sent) = (federation.client(), Arc::new(AtomicUsize::new(0)));
+    let (mut watch, count) = (client.watch(folder(), Height(1)), sent.clone());
+    assert!(timeout(Duration::from_secs(400), watch.next()).await.is_err());
+    wire.tamper(move |_, message| {
+        count.fetch_add(matches!(message, Message::Submit { .. }).into(), Relaxed);
+        vec![message]
+    });
+    assert!(timeout(Duration::from_secs(400), watch.next()).await.is_err());
+    assert!(sent.load(Relaxed) <= 4, "{sent:?} in 400 s");
+}
