@@ -12,3 +12,6 @@ A quiet stream also gets an empty `changes` event every 32 blocks or so, which k
 **Tests.** `a_watch_that_reconnects_after_a_quiet_spell_still_hears_of_a_displacement`, and `a_watch_that_resumes_after_a_long_break_hears_of_displacements_during_it_and_after_it`, which names an old id.
 
 **The cost.** After a long break, a history for each key that rivals wrote meanwhile, and a rebuilt block for each of those that had been written before.
+
+**What broke it.** An imported row's history begins at height 0, and the stream stood still for the gateway's patience while it sought that block. It now gives its `notice` at once:
+`a_watch_that_resumes_over_an_imported_row_says_at_once_that_it_cannot_tell_who_held_it`. No block holds an imported row, so a long break that it is written over in brings a `notice` and no `displaced`.

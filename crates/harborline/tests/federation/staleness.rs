@@ -246,6 +246,25 @@ fn a_watch_that_resumes_after_a_long_break_hears_of_displacements_during_it_and_
 }
 
 #[test]
+fn a_watch_that_resumes_over_an_imported_row_says_at_once_that_it_cannot_tell_who_held_it() {
+    let mut rows = tempfile::NamedTempFile::new().unwrap();
+    writeln!(rows, "{}", json!({"key": SLOT, "value": "L1", "broker": "b0"})).unwrap();
+    let federation = Federation::start(&format!("--import {}", rows.path().display()));
+    let [ann, bob, ..] = &federation.peers[..] else { panic!() };
+    let left = bob.put(json!({SLOT: "M1"}))["height"].as_u64().unwrap() - 1;
+    while ann.put(json!({"@b0/clock/tick": "tock"}))["height"].as_u64().unwrap() <= left + 70 {}
+
+    let (resumed, mut kinds) = (watch(ann, &[("last-event-id", &left.to_string())]), Vec::new());
+    // The gateway's patience is 30 s.
+    let deadline = Instant::now() + Duration::from_secs(25);
+    while kinds.len() < 3 {
+        let line = resumed.recv_timeout(deadline.saturating_duration_since(Instant::now()));
+        kinds.extend(line.expect("it waits for a block 0").strip_prefix("event: ").map(str::to_owned));
+    }
+    assert_eq!(kinds, ["changes", "notice", "changes"]);
+}
+
+#[test]
 fn a_recent_height_can_be_read_after_every_keeper_has_restarted() {
     may_fail("it is one of the last 64", || {
         let mut federation = Federation::start("");
