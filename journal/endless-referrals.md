@@ -12,3 +12,5 @@ that it knows only by hearsay, besides those that it is asking. It has its links
 **Tests.** `a_liar_cannot_make_an_idle_client_learn_addresses_without_end`, and `a_client_that_goes_on_asking_a_liar_forgets_the_addresses_that_it_is_given`.
 
 **The cost.** `Transport` has a method `forget`, which one that wraps the real network should pass on. A liar that is asked still chooses which hosts are dialled for that question.
+
+**What held.** Real links hang up on a peer that is forgotten and can dial it again, even if a liar names the client's own key: `a_peer_that_is_forgotten_is_hung_up_on_and_can_be_learned_again`.

@@ -13,3 +13,6 @@ A liar gains from that only pages of 64 such rows. Merely to blame a keeper for 
 `reads_of_a_shard_that_is_silent_do_not_shut_out_the_others`, and `a_folder_is_listed_while_its_large_rows_are_being_written_over_with_small_ones`.
 
 **The cost.** A timer for each read. With a silent keeper, a height that is too old is refused after 5 s and not 1. Over 1,000 reads a second of a silent shard still fill the limiter, which bounds those that run at 65,536.
+
+**What held.** Those that are then refused are the silent shard's own: `two_thousand_reads_a_second_of_a_silent_shard_do_not_shut_out_the_others`.
+By reading, every way in which an honest keeper ends a page, a chunk or a proof of changes counts as full, with tombstones too.

@@ -113,6 +113,23 @@ async fn a_client_is_answered_over_its_own_connection_and_in_order() {
 }
 
 #[tokio::test]
+async fn a_peer_that_is_forgotten_is_hung_up_on_and_can_be_learned_again() {
+    let mut peer = End::start(listening(1));
+    let mut client = End::start(config(2));
+    for _ in 0..3 {
+        client = client.knowing(&peer);
+        client.send(&peer, "hello");
+        assert_eq!(peer.hear(client.key).await, "hello");
+        // A liar can name the client's own key too.
+        [peer.key, client.key].iter().for_each(|key| client.links.forget(key));
+        assert_eq!(client.down().await.0, peer.key);
+        until(|| client.links.counters().connections + peer.links.counters().connections == 0).await;
+        client.send(&peer, "lost");
+        assert_eq!(client.down().await, (peer.key, Fault::NoAddress));
+    }
+}
+
+#[tokio::test]
 async fn a_message_to_oneself_needs_no_socket() {
     let mut end = End::start(config(1));
     end.send(&end, "note");

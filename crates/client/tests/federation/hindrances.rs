@@ -5,10 +5,11 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use futures::future::{join_all, select};
-use harborline_client::{Config, Watched};
+use harborline_client::{Client, Config, Watched};
 use proofs::Height;
 use protocol::message::{Answer, AskId, Cannot, Question};
 use protocol::{Message, keeper};
+use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::harness::{Federation, Wire, key, put, value};
@@ -177,9 +178,8 @@ async fn a_keeper_that_lacks_a_shard_does_not_keep_slow_ones_from_being_heard() 
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn reads_of_a_shard_that_is_silent_do_not_shut_out_the_others() {
-    let federation = Federation::start().await;
+/// A client to which `A`'s shard is silent, and a key of another shard.
+fn silence_a_shard(federation: &Federation) -> (Client, proofs::Key) {
     let (shards, (client, wire)) = (federation.genesis.federation().settings.shards, federation.client());
     let shard = move |key: &proofs::Key| shards.of(&key.folder_hash());
     let well = (0..).map(|nth| key(&format!("dock/{nth}/a"))).find(|each| shard(each) != shard(&key(A)));
@@ -191,6 +191,12 @@ async fn reads_of_a_shard_that_is_silent_do_not_shut_out_the_others() {
         }
         _ => vec![message],
     });
+    (client, well.unwrap())
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_of_a_shard_that_is_silent_do_not_shut_out_the_others() {
+    let (client, well) = silence_a_shard(&Federation::start().await);
     // Thirty a second.
     let stuck = join_all((0..1500).map(async |nth| {
         sleep(Duration::from_millis(33 * nth)).await;
@@ -198,9 +204,24 @@ async fn reads_of_a_shard_that_is_silent_do_not_shut_out_the_others() {
     }));
     let read = async {
         sleep(Duration::from_secs(40)).await;
-        assert_eq!(client.get(&[well.unwrap()], Height(0)).await.err(), None, "this shard answers");
+        assert_eq!(client.get(&[well], Height(0)).await.err(), None, "this shard answers");
     };
     select(pin!(read), pin!(stuck)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_thousand_reads_a_second_of_a_silent_shard_do_not_shut_out_the_others() {
+    let (client, well) = silence_a_shard(&Federation::start().await);
+    let (mut stuck, mut sound) = (JoinSet::new(), JoinSet::new());
+    for nth in 0..30_000 {
+        let (reads, key) = if nth % 200 == 0 { (&mut sound, well.clone()) } else { (&mut stuck, key(A)) };
+        let client = client.clone();
+        reads.spawn(async move { client.get(&[key], Height(1)).await.err() });
+        if nth % 20 == 0 {
+            sleep(Duration::from_millis(10)).await;
+        }
+    }
+    assert_eq!(Vec::from_iter(sound.join_all().await.into_iter().flatten()), []);
 }
 
 #[tokio::test(start_paused = true)]
