@@ -78,7 +78,7 @@ fn test(skip_nothing: bool) -> Result<()> {
         let start = Instant::now();
         for command in &mut commands {
             command.current_dir(&root);
-            command.envs(skip_nothing.then_some(("HARBORLINE_TEST_SLOW_EXAMPLES", "1")));
+            command.envs(skip_nothing.then_some(("HARBORLINE_TEST_SKIP_NOTHING", "1")));
             command.env_remove(NETWORKS).envs(has_networks.then_some((NETWORKS, "1")));
         }
         run_all(commands).with_context(|| format!("failed: {name}"))?;

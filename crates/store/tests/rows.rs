@@ -1,6 +1,5 @@
 //! The row file against the disk that simulations use, and under damage.
 
-use std::io::Write;
 use std::os::unix::fs::FileExt;
 use std::process::Command;
 use std::sync::Arc;
@@ -183,7 +182,7 @@ fn calls_of(test: &str) -> Option<Vec<&'static str>> {
         command
     };
     if !strace().arg("true").status().is_ok_and(|ended| ended.success()) {
-        _ = writeln!(std::io::stderr(), "skipped: the order of syncs, which needs strace");
+        fixtures::skip("the order of syncs, for lack of strace");
         return None;
     }
     let watched = strace().arg(std::env::current_exe().unwrap()).arg(test).output();

@@ -159,7 +159,7 @@ fn imported_rows_outlive_every_keeper_of_their_shard() {
 fn an_export_syncs_its_folder_once_the_file_has_its_name() {
     let strace = || Command::new("strace");
     if !strace().arg("true").output().is_ok_and(|ended| ended.status.success()) {
-        return eprintln!("skipped: the order of syncs, which needs strace");
+        return fixtures::skip("the order of syncs, for lack of strace");
     }
     let federation = Federation::start("--peers 1 --shards 2 --keys 32");
     let folder = fs::canonicalize(federation.path("")).unwrap();

@@ -23,10 +23,6 @@ const GROUPS: [&[&str]; 2] = [&["README.md"], &["docs/first-day.md", "docs/runbo
 /// Only the flags of such an example are checked, unless `cargo xtask test --skip-nothing` asks for more.
 const SLOW: &str = "# takes minutes";
 
-fn is_thorough() -> bool {
-    std::env::var_os("HARBORLINE_TEST_SLOW_EXAMPLES").is_some()
-}
-
 fn root() -> &'static Path {
     Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(2).unwrap()
 }
@@ -38,7 +34,7 @@ fn examples(document: &str) -> String {
         Some((command, code)) => format!("code=0; {command} || code=$?; [ $code = {code} ]\n"),
         None => match line.split_once("# stays in the foreground") {
             Some((command, _)) => format!("grep -m1 ^ready <({command})\n"),
-            None if !is_thorough() => line.replace(SLOW, "--help") + "\n",
+            None if !fixtures::skips_nothing() => line.replace(SLOW, "--help") + "\n",
             None => format!("{line}\n"),
         },
     };
@@ -135,8 +131,8 @@ done
 #[test]
 fn the_first_day_works_with_two_brokers_and_the_laptop_behind_nat() {
     if std::env::var_os("HARBORLINE_TEST_NETWORKS").is_none() {
-        return eprintln!(
-            "skipped: `cargo xtask test` sets HARBORLINE_TEST_NETWORKS where it can make networks"
+        return fixtures::skip(
+            "the peers behind NAT, which `cargo xtask test` runs where it can make networks",
         );
     }
     let page = fs::read_to_string(root().join(GROUPS[1][0])).unwrap();
@@ -172,7 +168,7 @@ fn the_other_documents_work() {
         .map(|page| format!("docs/{}", page.unwrap().file_name().display()));
     for page in pages.filter(|page| page.ends_with(".md") && !GROUPS.concat().contains(&page.as_str())) {
         if examples(&page).contains("curl ") && Command::new("curl").arg("--version").output().is_err() {
-            eprintln!("skipped: {page}, for lack of curl");
+            fixtures::skip(&format!("{page}, for lack of curl"));
             continue;
         }
         follow(&[&page]).0.says(0, "");
