@@ -27,7 +27,7 @@ a shard table is always whole.
 | the stake that `resolution` shows, root keys, an export's brokers | `Topic::Brokers`, whose check wants every number below the column's length |
 | a shard's keepers, a vault's archivists, a peer's own place | the row that lists them must be shown, and so must each that it lists |
 | a key that is not found | that is never believed: others are asked |
-| a broker's peers, for `peers`, `revoke` and `rekey` | **Not sound.** The count is in no row, so a member can leave one out. That is a bug of its own |
+| a broker's peers, for `peers`, `revoke` and `rekey` | The count was in no row, so a member could leave one out. [It is in the broker's account now](hidden-peers.md) |
 
 ## Tried against it
 

@@ -22,5 +22,5 @@ Those that flood a peer or take gigabytes are in modules named `exhaustion`. `ca
 
 ## What has no test
 
-Refusals at an epoch's end, and over 5 s after an overload, did not show in eight simulated loads on 16 peers. A registry that is full takes a million peers. A peer that cannot inspect a snapshot was found by reading: one that restores from a snapshot fetches the header from the archive, but one that inspects it still looks only on its own shelf. A `tomorrow` that falls on a change of the clocks depends on the date. False statements in the documents, and tests that were eased, are not behaviour of the program.
+Refusals at an epoch's end, and over 5 s after an overload, did not show in eight simulated loads on 16 peers. Tests that were eased are not behaviour of the program.
 Where one bug shows in several ways, not each has a test: tombstones that end a listing and a leader that fills every payload have none of their own.

@@ -14,8 +14,7 @@ In a pool that lacks its key, a peer is the member of its broker that has its na
 
 **The cost.** A wiped peer may read from the archive as many blocks as a shelf holds. Nothing is on a booking's path.
 
-**Left as it is.** A roster does not have its members' numbers, so a peer that was given a new name along with its keys does not find its old seats. No one can ask it for those pieces, since they are asked of the old key.
-`an_empty_disk_is_mended_with_the_pieces_that_its_peer_held_under_its_old_keys_and_name` is expected to fail.
+**What was left.** A peer that was given a new name along with its keys did not find its old seats. [It now goes by its number](renamed-and-wiped.md).
 
 **What was tried against it.** One liar kept a peer mending. Asked for old headers, it answered with the true roster of their epoch, which was shelved again and counted as help. So the liar was asked
 again, and the archive never was. A roster is now taken only while it is lacked: `an_empty_disk_is_mended_though_a_liar_answers_with_a_roster_that_it_has_already`.

@@ -12,7 +12,7 @@ machines as Tokio tasks would save threads, but a sync or a large fold would the
 We did not build that. One worker takes only the jobs that a round waits for, and the keepers have their own workers,
 so that a small peer's single general worker is never busy hashing a shard when a batch needs checking.
 
-Two workers of each kind take jobs first, and the rest are spares. Tokio has three threads at most. [That is for memory's sake](bulk-data.md#with-eight-threads-too).
+Tokio has three threads at most, [for memory's sake](bulk-data.md#with-eight-threads-too). For the same reason all but two workers of each kind were once spares, which slept.
 
 Between them is one kind of queue, `Inbox`. Plain channels were the first thought, and fail in three ways:
 

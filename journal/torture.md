@@ -272,7 +272,7 @@ five liars of 30 are due 73, so those flags ask for more than is promised, and w
 
 ## Earlier runs
 
-These were recorded by those who ran them. A seed has the flags that [promises.md](../docs/promises.md#the-last-runs) gives it, but for those before the archive.
+These were recorded by those who ran them. A seed has the flags that [earlier-checks.md](earlier-checks.md#the-runs) gives it, but for those before the archive.
 
 ### On 8b39475
 

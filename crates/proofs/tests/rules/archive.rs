@@ -176,6 +176,17 @@ fn a_revoked_peer_is_replaced_at_once_among_20_archivists_but_an_absent_one_is_w
 }
 
 #[test]
+#[should_panic(expected = "its places have no heir")]
+fn a_revoked_peers_places_get_heirs_among_40_archivists() {
+    let mut archive = Archive::new(&[(1, 1); 40]);
+    archive.work(2);
+    assert!(archive.places_of(|id| id.0 == 1) > 0);
+    archive.revoke(PeerId(1));
+    archive.work(200);
+    assert_eq!(archive.places_of(|id| id.0 == 1), 0, "its places have no heir");
+}
+
+#[test]
 fn heirs_are_not_replaced_for_lacking_what_is_lost_though_liars_say_that_they_have_it() {
     let mut archive = Archive::new(&[(1, 1); 200]);
     archive.work(20);

@@ -54,6 +54,15 @@ fn a_rotated_peer_keeps_its_place_and_its_old_key_is_denied() {
     assert!(log.tip.registry.keepers(Shard(0)).any(|keeper| keeper.key == secret("ann").peer_key()));
 }
 
+/// A pool is drawn ahead, so that a verifier needs only the last closing header to check its votes.
+#[test]
+#[should_panic(expected = "the old key still has seats")]
+fn a_replaced_key_has_no_seat_from_the_next_block() {
+    let mut log = Log::default();
+    assert_eq!(log.submit(log.order(1, Order::Rotate(PeerId(1), card(&log.genesis, 1, "ann")))), COMMITTED);
+    assert!(log.opening().0.find(&secret("b1.0").peer_key()).is_none(), "the old key still has seats");
+}
+
 #[test]
 fn no_key_is_enrolled_without_proof_that_it_is_held() {
     let log = Log::default();

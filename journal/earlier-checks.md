@@ -1,0 +1,135 @@
+# The checks of earlier commits
+
+[promises.md](../docs/promises.md#the-last-checks) has the checks of the present code. These came before, newest first, and say what was so at the time.
+A violation that is called a known issue here may have been fixed since.
+
+## The runs
+
+[The outside check](../outside/README.md) was run on **fc8855c**, once for each seed, with a debug build. Two parts at a time shared six cores of a busy machine, so it says nothing of speed.
+It found no new bug. `keys-40` and `power-cuts-16` were not run.
+
+| part | seeds | what it covered | what it found |
+| --- | --- | --- | --- |
+| `keys-4`, `keys-16` | 73101, 73105 | 66,410 calls and 38 faults | 5 violations of [known issues](../README.md#known-issues): 3 fallbacks taken though the first choice was free again, and 2 displacements not told |
+| `recovery`, `old-disks` | 73103, 73104 | 8,152 calls, one recovery, and two returns of over a third of the seats with old disks | nothing |
+| `freight-4`, `freight-16` | 73102, 73106 | 12,689 calls and 33 faults | nothing |
+| `power-cuts-4` | 7307 | 42,712 operations and 12 cuts. All 157 undecided writes were settled | nothing |
+| `torture-gateways`, `torture-churn`, `torture-destroy` | 7308, 7309, 7310 | 235,716 operations. All 1,605 undecided writes were settled | nothing. In the first, bookings waited for up to 48 s while the next row's overload ran on the same cores |
+| `cases` | | 26 cases, of which 23 kept their promise | A silent watch and a displacement not told, which are known. `refused_after_overload.py` failed, with most bookings still refused 5 s after the overload. That miss is known too, and the case needs six cores to itself |
+
+Before that, it was run on **428efbe**, once for each seed, with a debug build. All these parts ran side by side on 12 cores of a busy machine, so it says nothing of speed.
+It found no new bug, and no old state served as the present. `keys-40`, the cuts of power, `torture-churn` and `torture-destroy` were not run.
+
+| part | seeds | what it covered | what it found |
+| --- | --- | --- | --- |
+| `keys-4`, `keys-16` | 9301, 9306 | 75,800 calls and 56 faults | 32 violations of [known issues](../README.md#known-issues): 26 recent heights not served, 4 fallbacks taken though the first choice was free again, and 2 displacements not told |
+| `recovery`, `old-disks` | 9304, 9305 | 6,329 calls, one recovery, and two returns of over a third of the seats with old disks | nothing |
+| `freight-16`, `freight-4` | 9302, 9303 | 14,010 calls and 29 faults | Both failed, 7 times in all, on [a checker that demanded the wrong version](outside-check.md). Their records pass the corrected one |
+| `torture-gateways` | 9307 | 59,834 operations. All 420 undecided writes were settled | nothing |
+| `cases` | | 23 cases, of which 20 kept their promise | A silent watch and a displacement not told, which are known. `refused_after_overload.py` failed: 4 bookings were refused in the sixth second after an overload, where the aim is none after 5 s. That miss is known too, and depends on speed |
+
+Before that, it was run on **6d2b339**, with a release build, once for each seed. Up to eight parts ran side by side on 12 cores of a busy machine, so it says nothing of speed.
+It found one new bug, since fixed: in two runs of freight, a repeated resize was answered with a later one's version. One run of `old-disks` failed on [a false alarm](outside-check.md), and its record passes the corrected checker.
+
+| part | seeds | what it covered | violations of [known issues](../README.md#known-issues) |
+| --- | --- | --- | --- |
+| `old-disks` | 9201, 9213, 9215 | 14,201 calls. Six times, over a third of the seats came back with old disks, and the log waited for `--trust-disk` | 8 |
+| `recovery` | 9202, 9214, 9216 | 13,200 calls before three recoveries | 9 |
+| `keys-4`, `keys-16`, `keys-40` | 9203, 9204, 9217 | 266,479 calls and 91 faults | 317 |
+| `keys/run`, with 10 peers, 3 keepers a shard, `--own-disks`, and mostly faults of disks | 9220 | 23,059 calls and 42 faults | 13 |
+| `freight-4`; `freight-16` | 9205, 9218; 9206, 9219 | 38,911 calls | 38 |
+| `power-cuts-4`, `power-cuts-16` | 9207, 9208 | 95,778 operations. All 511 undecided writes were settled | |
+| `torture-churn`, `torture-destroy`, `torture-gateways` | 9209, 9210, 9211 | 252,192 operations. All 1,496 undecided writes were settled | |
+| `cases` | | 23 cases, of which 15 kept their promise | 8 |
+
+Those violations are old state served as the present, a denied receipt, a fallback taken though the first choice was free again, a displacement not told, and a recent height not served.
+The cases also show a silent watch, and catching up that trusts a date. `serving_while_behind.py` is excused, but kept its promise three times out of three.
+
+Before that, three checks were run on 19dfbc4, once each, and found no violation. The last was on its parent, whose simulation is the same.
+
+| check | what it covered |
+| --- | --- |
+| `harborline torture --peers 16 --liars 7 --gateways 3 --epoch-blocks 30 --burst 2000 --seed 11` | 71,762 operations and 44,262 commits. All 530 undecided writes were settled |
+| A recorder and checker written from the documents alone, which came before those in `outside/` | 16 peers and then 100, under load, amid kills, pauses, cuts, and old and empty disks. 8,012 HTTP calls and 293,000 other operations. It caught all 20 faults that were planted in its record |
+| The simulation's seeds 1 to 10,000 | All passed. Seeds 3700 and 9023 need 11 and 16 GB, so on machines of 8 GB they were killed, and were run on a larger one |
+
+None of these has a real loss of power.
+
+The last commit that had all of these runs of `torture` is **29e9fa5**, which is from before blocks were erasure-coded. All 16 kinds of fault struck in each run on one machine, and every run ended with an audit.
+Each was run once. [The journal](torture.md#earlier-runs) has the runs on earlier commits, of which three failed and one did not finish.
+
+| run | `harborline torture` |
+| --- | --- |
+| 4 peers | `--peers 4 --liars 25 --seed 9 --churn --epoch-blocks 30 --checker checkers/checkers` |
+| 16 peers | `--peers 16 --liars 7 --seed 8 --churn --epoch-blocks 30 --checker checkers/checkers` |
+| imported rows | `--peers 16 --liars 7 --seed 11 --rate 2000 --keys 100000 --epoch-blocks 30 --longest 10 --checker checkers/checkers` |
+| stakes | `--peers 16 --liars 7 --seed 12 --stakes --churn --epoch-blocks 30 --checker checkers/checkers` |
+| destroy | `--peers 20 --liars 10 --seed 13 --destroy 3 --keys 100000 --epoch-blocks 20 --longest 10 --checker checkers/checkers` |
+| 300 peers | `--peers 300 --liars 5 --seed 10 --longest 8 --rate 100 --burst 2000` |
+| 12 machines | `--outside DIR --peers 12 --seed 5 --rate 500 --burst 10000 --seconds 340` |
+
+| on 29e9fa5 | 4 peers | 16 peers | imported rows | stakes | destroy | 300 peers | 12 machines |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| **result** | passed | passed | passed | passed | passed | passed | passed |
+| liars | 1 | 1 | 1 | 1 | 2 | 15 | 1 |
+| faults, counting each kill of a crash loop | 42 | 33 | 41 | 42 | 28 | 28 | 16 |
+| peers replaced | 3 | 15 | | 15 | 16 | | |
+| operations | 130,132 | 131,098 | 516,418 | 140,784 | 205,146 | 29,061 | 358,037 |
+| of those, failed and wrote nothing | 67,183 | 15 | 68,712 | 53 | 52,016 | 163 | 820 |
+| commits | 27,182 | 89,206 | 264,685 | 95,013 | 89,508 | 18,752 | 226,547 |
+| undecided, and all settled | 1,360 | 157 | 2,742 | 316 | 261 | 183 | 1,411 |
+| reads held against the replay | 169,846 | 444,945 | 1,500,852 | 470,550 | 500,124 | 97,304 | 1,246,755 |
+| changes that watches gave | 506 | 612 | 2,156 | 708 | 1,205 | 483 | 2,229 |
+| request keys, and crashes of their caller | 596, 137 | 846, 117 | 711, 137 | 512, 89 | 2,175, 372 | 318, 139 | 2,235, 360 |
+| displacements that a holder heard of | 52 | 87 | 56 | 94 | 223 | 28 | 227 |
+| keys that were revoked while they wrote | 38 | 61 | | 67 | | | |
+| changes of stake | | | | 53 | | | |
+| old receipts verified | 40 | 45 | 52 | 47 | 52 | 38 | 52 |
+| blocks audited | 589 | 671 | 1,423 | 767 | 2,104 | 490 | 1,870 |
+| operations that Porcupine ordered | 1,223 | 1,304 | 3,239 | 1,392 | 2,024 | not run | not run |
+| blocks that `tlog` accepted | 598 | 692 | 1,490 | 782 | 2,155 | not run | not run |
+
+Up to four of the first five ran at once, on one busy machine. At 4 peers, a minute's pause and the liar leave 100 seats, and no booking went through for 52 s.
+With `--destroy`, all but 90 of the failures were the burst's, which was due 5 s after a kill of every peer. The run at 300 fell behind its plan, so its last fault came after the load.
+
+**On 12 machines**, each peer ran under `dev --hosts`, and the load had a thirteenth. Three times, once during a partition, all twelve lost power at once.
+Single machines lost power five times. One came back with an old disk and one with an empty disk. There were five partitions: two were one-way, and two had no side
+at two-thirds. Nothing that began in those two was saved before they healed. One peer was paused for a minute, and one's clock was put an hour fast for 10 s.
+One's disk was filled for 15 s, and its `status` blamed the disk and nothing else.
+
+**The README's two commands** passed in a fresh clone of 8b39475, which differs from it by one condition in the code, with no crates cached: the demo in 6 minutes, and the tests in 15. Those were 466 in Rust, with all 20 of **the attacks**,
+22 in Python, and the checkers' own. They skipped the Merkle log's outside cases, and the examples that take minutes.
+
+`scripts/destroy 30 --keys 200000 --liars 10` passed on 8b39475 too, with 13,712 commits. But none of its peers lied, since liars are whole brokers and it has six.
+
+## What faults cost in time
+
+From `harborline torture --timings --longest 5 --rounds 2` on 29e9fa5, with 200 bookings a second. The two runs were side by side, with priority
+on a machine that was running other tests. Each cell is the worse of two cases, in seconds. The last column has the cases of the run on 12 machines, which had a liar,
+but for two one-way cuts and a restart inside a partition.
+
+| | aim | 4 peers | 16 peers | 12 machines |
+| --- | --- | --- | --- | --- |
+| slowest booking while one peer, and so at times the leader, is dead | a delay under 1 | 0.28 | 0.30 | 0.39, 0.41, 0.76, 0.81, 0.85 |
+| the same while one is paused | | 0.72 | **1.47** | 0.69, in its first 9 s |
+| from a partition's healing to a new booking's receipt | 5 | 0.23 | 0.38 | 0.80, 0.95, 1.59 |
+| from starting every peer to a new booking's receipt | 15 | 2.61 | 2.58 | 3.26, 3.35 |
+
+The first two rows are whole waits, of which up to 0.25 s was usual, and 0.31 on 12 machines. At 300 peers, amid the other faults, the last two took 0.67 and 12.1 s.
+[The journal](patience.md) has the earlier runs, and why they were slower.
+
+## Runs that failed or missed, and gaps in those checks
+
+- `scripts/destroy 30 --keys 200000 --liars 17` [stopped the log](archive.md#what-was-run) in its one run on 515ebef. Its dead and its liars had 75 seats, which is more than the log can spare.
+  Only the liars were faulty, and promises.md did not then say that the dead count against going on.
+- On b90087a, amid other faults and on an overloaded machine, 300 peers took 17.6 s to book again after a restart of all, and kills of several peers cost up to 3.2 s. On e26a440 one such kill cost 2.6 s.
+- Nine of the simulation's 10,000 seeds failed on 9d19e40, two on 2f56efd, two on 7f5474c, and one on 8b39475. Each cause is fixed, and [the journal](simulation.md) has them.
+  All 10,000 passed on 29e9fa5. Seeds 10,001 to 10,400, but for two of 300 peers, last passed on 0713448. The ten fuzzers last ran for their ten minutes on b90087a, and found nothing.
+- `peers_that_leave_or_vanish_drop_out_of_the_draw_and_one_that_moves_is_found` failed in two runs of all the tests, on 5168044 and 14b6599.
+  Its two dead peers could draw 67 seats by luck, which stopped the log in 49 of 3,000 simulations, and in none since c402b3b. Those two runs kept nothing
+  that [proves this was their cause](torture.md). Where peers are due under a seat each, such luck remains, at [these odds](../docs/threats.md).
+- No run on 29e9fa5 had both imported rows and churn. Two others did, with `--peers 16 --liars 7 --seed 8 --keys 200000 --churn --epoch-blocks 30`, on 4af7789 and 1817a18.
+  Both passed, but they were run as those commits were written, and not as a separate check.
+- One run of `scripts/churn` stood still for 85 s. One of seven more had stalls of about 30 s, when another federation on the same machine had one too. [Their cause is not proved](landmarks.md).
+- No run of `torture` fails for being slow, short of its own deadlines. On e07e968, at a load average of 250, the run with `--stakes` booked nothing during its long pause, and 41% of its
+  operations failed. Its four paused peers and its liar may have had over 66 seats, but we did not count them.
