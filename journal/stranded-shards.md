@@ -12,4 +12,7 @@ peer's next change of place, or its next start.
 
 **Tests.** `sim`: `a_revoked_peer_that_is_enrolled_again_keeps_the_only_copy_of_its_old_shards`, which now also waits for the heirs' copies. `protocol`: `a_keeper_frees_no_shard_that_the_archive_cannot_rebuild`.
 
+**A break.** A key that was revoked again before it had said that it held those shards never got them back, since shards that a peer was still filling were not noted. They are now, which also covers
+a revocation just after new keys. `proofs`: `a_key_gets_the_only_copy_of_its_shards_back_however_often_it_is_revoked`.
+
 **Not taken.** Letting a peer claim the shards that it finds on its disk. Any liar could then put itself on every list.

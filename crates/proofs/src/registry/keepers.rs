@@ -107,12 +107,12 @@ impl Draft<'_> {
     }
 
     /// The key of `id` is being revoked or replaced, and its disk may have the only copy of rows that no block wrote.
+    /// That goes for a shard that it is filling too, since it may have had that from before.
     pub(super) fn strand_shards(&mut self, id: PeerId) -> Option<()> {
-        let Entry { peer, shards, filling, .. } =
+        let Entry { peer, shards, .. } =
             self.registry.entry(id).filter(|_| self.registry.archive().began_with_rows)?;
-        let (account, unfilled) =
-            (self.account(peer.broker).ok()?, BTreeSet::from_iter(filling.iter().map(|(shard, _)| shard)));
-        let held = shards.iter().filter(|shard| !unfilled.contains(shard)).map(|shard| (*shard, peer.key));
+        let (account, held) =
+            (self.account(peer.broker).ok()?, shards.iter().map(|shard| (*shard, peer.key)));
         let stranded = account.stranded.iter().copied().chain(held);
         let stranded = List::first_of(stranded.filter(|(shard, _)| !self.registry.rebuildable().has(*shard)));
         self.put_account(peer.broker, Account { stranded, ..account });

@@ -360,3 +360,25 @@ fn the_places_of_a_peer_that_is_revoked_or_has_new_keys_stop_counting_as_sound_a
     });
     assert_eq!(weakest, [Some(150); 2], "its places still count as sound");
 }
+
+/// It has yet to say that it has them when it is revoked for the second time.
+#[test]
+fn a_key_gets_the_only_copy_of_its_shards_back_however_often_it_is_revoked() {
+    let mut world = World::new(&[(1, 1); 4], Settings { keepers_per_shard: 1, ..usual() }, true);
+    let (broker, card) = world.enrolment(BrokerId(3), false);
+    world.block(world.orders([(broker, card.clone())]));
+    world.run(110);
+    let mut id = PeerId(4);
+    let mut had = world.registry.shards_kept_by(id).to_vec();
+    had.retain(|shard| world.copies.contains(&(*shard, id)));
+    assert!(!had.is_empty() && world.registry.archive().snapshots == 0);
+    for _ in 0..3 {
+        world.block(world.orders([(broker, Order::Revoke(id))]));
+        world.block(world.orders([(broker, card.clone())]));
+        id.0 += 1;
+        assert!(
+            had.iter().all(|shard| world.registry.shards_kept_by(id).contains(shard)),
+            "{id:?} lacks some"
+        );
+    }
+}
