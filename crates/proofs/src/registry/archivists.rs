@@ -263,7 +263,18 @@ impl Draft<'_> {
         let alone = peers.values().map(|held| held.count() - (*held & twice).count()).max().unwrap_or(0);
         vault.sound = once.count() as u8;
         vault.is_fragile = vault.is_filled() && once.count() - alone < PIECES_NEEDED;
-        vault.can_rebuild = vault.is_snapshot_held();
+        vault.can_rebuild = vault.is_snapshot_held()
+            && vault.snapshot.is_none_or(|(since, _)| since > self.last_gap().unwrap_or_default());
+    }
+
+    /// When the last epoch that may be lost became overdue. A shard's tree lags the log, so only a snapshot that was
+    /// asked for after that is taken to have the epoch's writes.
+    fn last_gap(&self) -> Option<Height> {
+        let (settings, safe) = (self.settings, self.registry.safe_epochs());
+        let newest = safe.stretches(1..u32::MAX, true).pop()?.start;
+        let overdue = settings.epoch_of(self.height.minus(settings.archive_patience())).0;
+        let lost = Epoch(safe.lacking(1..newest.min(overdue)).next_back()?);
+        Some(settings.closing(lost).plus(settings.archive_patience()))
     }
 
     /// Whether the vault's next epoch has long been waiting for a quorum.

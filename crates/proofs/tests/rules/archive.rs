@@ -321,3 +321,23 @@ fn an_epoch_that_is_lost_does_not_end_pruning() {
     holed.work(2);
     assert!(holed.registry.archive().archived > Epoch(40) && unsafe_epochs(&holed).is_empty());
 }
+
+/// The keepers then have the only copy of that epoch's writes, and whoever would replace them may be lying.
+#[test]
+fn no_keeper_is_let_go_for_a_snapshot_from_before_an_epoch_that_is_lost() {
+    let mut archive = Archive::new(&[(1, 1); 4]);
+    let renew = |archive: &mut Archive| {
+        while archive.vault().renewal.is_none() {
+            archive.work(1);
+        }
+        let renewal = archive.vault().renewal.unwrap();
+        archive.block([(renewal.keeper, Report::Snapshot(renewal.since, Hash::ZERO))]);
+        archive.block(archive.serving().iter().map(|post| holds(post, 0, Some(renewal.since))));
+        archive.registry.rebuildable().has(VAULT)
+    };
+    assert!(renew(&mut archive));
+    archive.lost = archive.vault().epochs() + 1;
+    archive.work(300);
+    assert!(!archive.registry.rebuildable().has(VAULT), "its snapshot leads only to the lost epoch");
+    assert_eq!([renew(&mut archive), renew(&mut archive)], [false, true]);
+}
