@@ -1,9 +1,12 @@
 //! What the archive still gives after a recovery.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use client::{Client, Config};
+use fixtures::may_fail;
 use proofs::read::Watched;
 use proofs::{Folder, Genesis, Height, Key, SecretKey, Shards};
 use rustix::process::Signal;
@@ -178,9 +181,21 @@ fn recovered_long_after_a_booking() -> Federation {
     federation
 }
 
-fn lose_retired_folder(peer: &Peer) {
+fn retired_folders(peer: &Peer) -> impl Iterator<Item = PathBuf> + use<> {
     let all = fs::read_dir(peer.data.with_file_name("")).unwrap().map(|entry| entry.unwrap().path());
-    all.filter(|path| path.join("genesis").exists()).for_each(|old| fs::remove_dir_all(old).unwrap());
+    all.filter(|path| path.join("genesis").exists())
+}
+
+fn lose_retired_folder(peer: &Peer) {
+    retired_folders(peer).for_each(|old| fs::remove_dir_all(old).unwrap());
+}
+
+fn restart_without_retired_folder(peer: &Peer) -> impl Sized + use<> {
+    peer.kill();
+    lose_retired_folder(peer);
+    let running = peer.restart();
+    peer.wait_until_serving();
+    running
 }
 
 #[test]
@@ -196,15 +211,30 @@ fn a_history_whose_old_blocks_are_gone_is_refused() {
 fn a_history_from_before_a_recovery_outlives_the_loss_of_each_disk_in_turn() {
     let mut federation = recovered_long_after_a_booking();
     federation.resume();
-    let replace = |peer: &Peer| {
-        peer.kill();
-        lose_retired_folder(peer);
-        let running = peer.restart();
-        peer.wait_until_serving();
-        running
-    };
-    let _running = Vec::from_iter(federation.peers.iter().map(replace));
+    let _running = Vec::from_iter(federation.peers.iter().map(restart_without_retired_folder));
     federation.run(&format!("history {SLOT}")).says(0, "load L1");
+}
+
+/// An epoch is taken over whole or not at all.
+#[test]
+fn an_old_block_that_is_lost_does_not_keep_the_rest_of_its_epoch_from_being_repaired() {
+    may_fail("no peer holds what was asked for", || {
+        let mut federation = Federation::start("--peers 4 --shards 2 --epoch-blocks 1000");
+        let peer = federation.peers[0].clone();
+        hurry_until(&peer, "it has begun", |status| status["height"].as_u64() > Some(10));
+        let booked = peer.book(SLOT, "load L1")["height"].as_u64().unwrap();
+        hurry_until(&peer, "the booking is old", |status| status["height"].as_u64() > Some(booked + 140));
+        federation.stop(Signal::TERM);
+        federation.run("dev recover").says(0, "resumes it");
+        for old in federation.peers.iter().flat_map(retired_folders) {
+            let shelf = fs::File::options().write(true).open(old.join("data/blocks-0.index")).unwrap();
+            shelf.write_all_at(&[0; 128], 0).unwrap();
+        }
+        federation.resume();
+        assert_eq!(peer.get(&format!("/v1/history/{SLOT}"))["writes"].as_array().unwrap().len(), 1);
+        let _running = Vec::from_iter(federation.peers.iter().map(restart_without_retired_folder));
+        federation.run(&format!("history {SLOT}")).says(0, "load L1");
+    });
 }
 
 /// No peer has a whole block. Each has its new pieces from the others' old disks, and then from their new ones.
