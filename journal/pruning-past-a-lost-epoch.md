@@ -10,7 +10,8 @@ A shelf drops those, keeps the epoch between them, and mends only what it must k
 **The cost.** Eight bytes in each vault and in every excerpt, and eight more for each gap, up to 16. With more gaps the shortest stretches stay on the shelves. A vault with a gap counts as having no sound place.
 
 **Tests.** `proofs`: `an_epoch_that_is_lost_does_not_end_pruning`. `protocol`: `the_epochs_after_one_that_is_not_safe_are_dropped_and_not_mended`. `store`: `pruning_after_an_epoch_that_the_archive_lacks_keeps_that_epoch`.
-None runs all three parts together.
+`sim`: `an_epoch_that_the_archive_lacks_stays_with_its_seats_while_later_ones_are_pruned` runs all three together, with restarts, an empty disk and the epoch's return.
+At the end of a story, the oracle rebuilds from the archive every epoch that any shelf was told that it may drop.
 
 **A test was changed.** The first of those asked that `archived` rise past the lost epoch. But `status` promises that every epoch up to that one is in the archive, and seats would have dropped an epoch that may only be
 waiting for them. It now asks that all forty epochs but the lost one are listed as safe, that `archived` does not pass it, and that it does once the epoch is found.

@@ -2,6 +2,7 @@
 //! whatever a crash or a power loss did to its files, it is held to its word.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use proofs::certificate::{BlockId, Statement};
 use proofs::pieces::{Gathered, Share};
@@ -25,8 +26,16 @@ struct Stored {
     was_tampered_with: bool,
     /// It was told that it may drop the blocks below this, which the archive must then have.
     pruned: Height,
+    /// And those of these stretches, each by its first height.
+    pruned_among: BTreeMap<Height, Height>,
     /// Its journal is known to lack no vote.
     has_journal: bool,
+}
+
+impl Stored {
+    fn may_drop_among(&self, height: Height) -> bool {
+        self.pruned_among.range(..=height).any(|(_, end)| height < *end)
+    }
 }
 
 enum Written {
@@ -49,9 +58,12 @@ impl Disks {
 
     /// Whether the store has not even been handed the pieces of a block that it was not told to drop.
     pub fn lacks_share(&self, place: Place, block: BlockId) -> bool {
-        let Stored { unsynced, pruned, .. } = &self.0[&place];
+        let stored @ Stored { unsynced, pruned, .. } = &self.0[&place];
         let is_it = |written: &Written| matches!(written, Written::Share(other, _) if *other == block);
-        block.height > *pruned && !self.has_share(place, block) && !unsynced.iter().any(is_it)
+        block.height > *pruned
+            && !stored.may_drop_among(block.height)
+            && !self.has_share(place, block)
+            && !unsynced.iter().any(is_it)
     }
 
     pub fn has_journal(&self, place: Place) -> bool {
@@ -68,6 +80,11 @@ impl Disks {
 
     pub fn pruned(&self) -> Height {
         self.0.values().map(|stored| stored.pruned).max().unwrap_or_default()
+    }
+
+    /// The later blocks that some peer was told that it may drop.
+    pub fn pruned_among(&self) -> impl Iterator<Item = Range<Height>> {
+        self.0.values().flat_map(|stored| &stored.pruned_among).map(|(start, end)| *start..*end)
     }
 
     pub fn doubt(&mut self, place: Place) {
@@ -111,7 +128,8 @@ impl Oracle {
 
     /// Notes a group of writes. Returns how many of all those unsynced come before its last request to sync.
     pub fn writing(&mut self, place: Place, writes: &[Disk]) -> usize {
-        let (Stored { unsynced, pruned, .. }, mut promised) = (self.disks.0.entry(place).or_default(), 0);
+        let (Stored { unsynced, pruned, pruned_among, .. }, mut promised) =
+            (self.disks.0.entry(place).or_default(), 0);
         for write in writes {
             match write {
                 Disk::Shelve(Shelved::Share(leaf, share)) => {
@@ -120,6 +138,10 @@ impl Oracle {
                 Disk::Append(Record::Vote(statement)) => unsynced.push(Written::Vote(*statement)),
                 Disk::Append(Record::Complete) => unsynced.push(Written::Complete),
                 Disk::Prune(height, _) => *pruned = (*pruned).max(*height),
+                Disk::PruneAmong(Range { start, end }, _) => {
+                    let known = pruned_among.entry(*start).or_default();
+                    *known = (*known).max(*end);
+                }
                 Disk::Sync(_) => promised = unsynced.len(),
                 _ => {}
             }
@@ -148,6 +170,7 @@ impl Oracle {
             let lost = stored
                 .shares
                 .keys()
+                .filter(|block| !stored.may_drop_among(block.height))
                 .find(|block| block.height >= stored.pruned && !shares.contains_key(block));
             assert_eq!(lost, None, "peer {place} lost pieces that it had synced");
             // A vote may be dropped once the disk also holds a header that shows its round to be over.
@@ -161,9 +184,18 @@ impl Oracle {
             _ => has_journal,
         });
         let Stored { pruned, was_tampered_with, .. } = *stored;
+        let pruned_among = std::mem::take(&mut stored.pruned_among);
         if std::mem::replace(
             stored,
-            Stored { shares, votes, has_journal, pruned, was_tampered_with, ..Stored::default() },
+            Stored {
+                shares,
+                votes,
+                has_journal,
+                pruned,
+                pruned_among,
+                was_tampered_with,
+                ..Stored::default()
+            },
         )
         .is_in_doubt
         {

@@ -2,6 +2,8 @@
 
 mod false_folds;
 mod outages;
+mod pruning;
+mod reads;
 mod restarts;
 mod uncertified;
 
