@@ -9,15 +9,20 @@ An offer that loses to a live booking still falls through in one transaction. A 
 
 **What was tried against it.**
 
-- *Starving the offer.* With that alone, a rival that deletes the free first choice in every block spoils every attempt. So after a conflict a request writes its choices with the basis `Vacant`, which
-  commits also if an earlier block last deleted the key. A deletion cannot have that leniency, so a rival must read a held key afresh for each one.
-- *A false doom.* A conflict used to be for good, and a client that has proved one sends another transaction. Neither new kind is: the first choice may be booked again, and a vacant key may be released.
-  So a batcher calls an offer doomed, and a client believes it, only for keys that must be unchanged.
+- *A false doom.* A conflict used to be for good, and a client that has proved one sends another transaction. The new kind is not, since the first choice may be booked again.
+  So a batcher calls an offer doomed, and a client believes it, only once every choice has changed.
+- *Two names with one mark.* The bit only ever turns a commit into a conflict, so a collision still costs no more than that.
+- *Starving the offer.* A rival that deletes the free first choice in every block spoils every attempt, and the booking fails at its deadline. That is still so.
 
-**What is left.** A deletion earlier in the same block still conflicts, or it would be in no run. In an open namespace a rival can send many for each block, and so win most lots, but there it could as well delete the booking.
-A literal request names its keys as read, as a trace demands, so such a rival can make it fail. It gets no fallback.
+**A cure for starving that we undid.** After a conflict, a request asked only that its keys be free, and committed also if an earlier block had last deleted them. That was worse than the starving:
 
-**The cost.** Marks have 95 bits, not 96. Headers differ once a block deletes or marks anything, and a write has a fourth basis. A second attempt that has lost again learns so from its block, and not from its batcher.
+- A booking committed though a key that it had read was written since, which the second promise forbids. By reading, `check` would have called its recorded attempt a missed conflict.
+- By reading, marks then decided who may write. Whoever found a name with a held slot's mark, and deleted that name, could write over the live booking. That takes about 2^48 hashes if the rival can also choose the slot's name.
+- It did not end the starving. A rival that books the first choice and keeps rewriting it does the same, and always could, since an offer depends on the booked choices that it passes over.
 
-**Tests.** In `protocol`, `an_offer_takes_no_fallback_while_its_first_choice_is_free` and the four after it. In `client`, `a_rival_that_keeps_deleting_the_first_choice_neither_starves_an_offer_nor_moves_it_to_its_fallback`.
-The simulation's model has both rules, and `outside/keys/cases/fallback_though_first_is_free.py` is the first case.
+**What is left.** Both ways of starving are known issues. The booking fails, and nothing false is said. A cure needs seats that know what a key holds.
+
+**The cost.** Marks have 95 bits, not 96. Headers differ once a block deletes or marks anything.
+
+**Tests.** In `protocol`, `an_offer_takes_no_fallback_while_its_first_choice_is_free` and the three after it. In `client`, `an_offer_whose_first_choice_is_deleted_since_its_read_takes_neither_that_nor_its_fallback`, which failed with the cure that we undid.
+The simulation's model has the rule, and `outside/keys/cases/fallback_though_first_is_free.py` is the first case.

@@ -11,6 +11,9 @@ So a seat checks a late fold and remembers the result, and a carrier asks again 
 
 **The cost.** Links have two more lanes, and there is one more message. A link holds two more queues, and no more of unfinished messages than before.
 
+**What was tried against it.** The same attack was spread over all 64 shards, sized so that each fold would be a little under 256 KB and share the honest folds' lane. It lost none of 500 writes.
+By reading, the short message amplifies nothing: only a member is heard, and it gets one signature, as it did for a known witness.
+
 **What is left.** Four peers were tried. In a large pool a carrier sends 80 copies or more, so on a slow link such a fold takes many minutes, and the rogue's shard fills meanwhile. Lanes do nothing about a queue in the network.
 The simulation's links still have two lanes.
 

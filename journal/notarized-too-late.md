@@ -39,6 +39,9 @@ That left seats waiting about 12 s at most, so with every vote taking 20 s nothi
 Now a seat that has voted also waits twice as long as the *quickest* of its last nine quorums took. Liars can raise that only while the log cannot move without them, and the first round of an honest leader undoes it.
 The cost is that after such an outage each liar that leads before an honest leader can hold its round for that long. So it stops at two minutes, and votes that all take longer still save nothing.
 
+Both are known issues, with tests. A liar whose votes were a minute late during an outage put off the log's resuming from 8 s to 114 s. The waiting seats hear one peer vote to skip, and nothing from another.
+They would hear the same if the first were the liar and the second were slow, so no rule can be quick in the one case and patient in the other.
+
 ## Tests
 
 `sim`: `seats_learn_to_wait_when_every_round_is_notarized_only_after_they_have_given_up` and `blocks_are_saved_though_every_vote_takes_twenty_seconds`.

@@ -28,12 +28,15 @@ The second works once it rests on what a leader can know and prove. **A payload 
 A seat does not even decide a block that breaks the rule. It only withholds votes, so agreement is as safe as it was.
 
 The cost is that after 32 rounds without a certificate, the first blocks to be certified are empty, and bookings wait two or three rounds more. A proposal has room for a ninth certificate.
-A seat still keeps each round's votes, certificates and empty block until one is certified.
+A seat still keeps each round's votes, certificates and empty block until one is certified, which is a known issue: 3 MiB in two hours.
 
 ## What was tried against it
 
 A booking was put early in a chain of 140 blocks that were only notarized, so that no seat had its rows when it was certified. It could be read, and a rival was refused:
 `a_booking_early_in_a_long_chain_that_is_only_notarized_can_be_read_once_that_is_saved`.
+
+By reading, the rule cannot stop the log. A leader's last certified round only rises, an empty block needs no certificate, and a heartbeat never counted before a block was certified.
+A leader may leave out a certificate that is under five rounds old, so a seat that missed the only one in 32 rounds can vote to skip three rounds that it need not.
 
 ## Tests
 

@@ -11,4 +11,5 @@ To refuse the delta until three members have been asked would also pass the test
 
 **The cost.** One question more for each such block. Only the member that was last asked is heard, and once, so a liar cannot have outcomes hashed without end. An answer that takes over 300 ms may be missed.
 
-**Test.** `a_liar_that_is_asked_for_a_delta_cannot_withhold_its_outcomes_or_wipe_earlier_ones`. That clients are turned back has no test of its own.
+**Test.** `a_liar_that_is_asked_for_a_delta_cannot_withhold_its_outcomes_or_wipe_earlier_ones`. `a_client_whose_outcome_was_withheld_is_sent_elsewhere_and_has_its_receipt_when_it_comes_back` shows the turning back.
+That word is no ending: a client ends only on a receipt, a proof or its deadline.

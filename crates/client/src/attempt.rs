@@ -65,7 +65,7 @@ impl Attempt {
             self.writes.extend(writes.clone().map(|write| (write.key.clone(), write.value.clone())));
             if counts && chosen.is_some() {
                 let written = writes
-                    .filter(|write| matches!(write.basis, Basis::Read | Basis::Vacant))
+                    .filter(|write| write.basis == Basis::Read)
                     .map(|write| Read::Key(write.key.clone()));
                 self.checked.extend(part.reads.iter().cloned().chain(written));
             }

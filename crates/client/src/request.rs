@@ -140,16 +140,12 @@ impl<'a> Request<'a> {
         let core = &self.broker.client.core;
         let mut permit = core.writes.enter(self.broker.key).await?;
         let deadline = *self.deadline.get_or_insert(core.deadline() + self.think);
-        let (mut losses, mut was_late, mut has_conflicted) = (0, false, false);
+        let (mut losses, mut was_late) = (0, false);
         loop {
             let tx = Tx::new(core.clone(), self.min_height, deadline);
             // A short proof may have only a few blocks left, which is no use without a retry or after a long think.
             if was_late || !self.retries || !self.think.is_zero() {
                 tx.prove_whole();
-            }
-            // Or a rival that keeps deleting a free key could spoil every attempt.
-            if has_conflicted && !self.is_literal {
-                tx.take_freed();
             }
             // Reading takes far more memory than the wait that follows, so that is given back at once.
             let prepared = Box::pin(Self::prepare(self.broker, &tx, &mut body)).await;
@@ -183,7 +179,6 @@ impl<'a> Request<'a> {
             }
             losses += 1;
             was_late |= matches!(error, Error::TooOld { .. });
-            has_conflicted |= matches!(error, Error::Conflict { .. });
         }
     }
 

@@ -53,8 +53,6 @@ struct Draft {
     choices: Vec<Vec<Write>>,
     /// Whether those of `writes` whose keys were not read are wanted whatever the keys hold.
     overwrites: bool,
-    /// Whether a choice's free keys need only be free when it commits, and not unwritten too.
-    takes_freed: bool,
     /// Whether to send it even if it writes nothing.
     needs_certifying: bool,
 }
@@ -150,10 +148,8 @@ impl Tx {
         if let Some(row) = occupied.and_then(|key| self.row(key)) {
             return Err(row.into());
         }
-        let Draft { choices, takes_freed, .. } = &mut *self.0.draft.lock();
-        let basis = |key| if *takes_freed && !vacated.contains(key) { Basis::Vacant } else { Basis::Read };
-        let write = |key| Write { key: Key::clone(key), value: Some(value.clone()), basis: basis(key) };
-        choices.push(keys.iter().map(write).collect());
+        let write = |key: &Key| Write { key: key.clone(), value: Some(value.clone()), basis: Basis::Read };
+        self.0.draft.lock().choices.push(keys.iter().map(write).collect());
         Ok(())
     }
 
@@ -179,11 +175,6 @@ impl Tx {
     /// Lets writes to open keys that were not read commit even if those keys have changed.
     pub(crate) fn overwrite(&self) {
         self.0.draft.lock().overwrites = true;
-    }
-
-    /// Lets a choice commit though its keys have been written since they were read, if they are free again.
-    pub(crate) fn take_freed(&self) {
-        self.0.draft.lock().takes_freed = true;
     }
 
     /// Has held keys proved as of the read height, which takes more bytes and lasts longer in the window.

@@ -169,16 +169,19 @@ mod tests {
                 stream.extend(write);
             }
             let (mut incoming, mut heard) = (Incoming::default(), Vec::new());
-            stream.chunks(cut).for_each(|bytes| incoming.feed(bytes, 400_000, &mut heard).unwrap());
+            // All lanes together may hold twice the limit, which matters only if three are in use.
+            let longest = |lane| lens.iter().filter(|each| each.0 == lane).map(|each| each.1).max();
+            let limit = (0..LANES).filter_map(longest).sum::<usize>().div_ceil(2).max(200_000);
+            stream.chunks(cut).for_each(|bytes| incoming.feed(bytes, limit, &mut heard).unwrap());
             heard.sort_by_key(|message| usize::from(message[0]) % LANES);
             prop_assert!(heard == sent);
         }
 
         #[test]
-        fn junk_takes_no_more_memory_than_its_own_size(junk in vec(prop_oneof![0..4u8, any::<u8>()], 0..99)) {
+        fn junk_takes_no_more_memory_than_its_own_size(junk in vec(prop_oneof![0..8u8, any::<u8>()], 0..99)) {
             let mut incoming = Incoming::default();
             let _ = incoming.feed(&junk, usize::MAX, &mut Vec::new());
-            prop_assert!(incoming.unfinished.iter().map(Vec::capacity).sum::<usize>() <= 8 * LANES + 2 * junk.len());
+            prop_assert!(incoming.unfinished.iter().map(Vec::capacity).sum::<usize>() <= 16 + 2 * junk.len());
         }
     }
 }

@@ -6,12 +6,14 @@ use fixtures::{Log, found, secret, settings, voting};
 use harborline_protocol::effect::Effect;
 use harborline_protocol::keeper::Feed;
 use harborline_protocol::ledger::Step;
-use harborline_protocol::message::{Answer, AskId, Message, Question, SeatMessage};
+use harborline_protocol::message::{Answer, AskId, Message, Question, SeatMessage, Submission, TurnedBack};
 use harborline_protocol::node::{Config, Input};
 use harborline_protocol::time::{Now, Tick, ms};
 use harborline_protocol::{Effects, Node};
 use proofs::body::Runs;
+use proofs::codec::List;
 use proofs::genesis::Settings;
+use proofs::transaction::SignedTransaction;
 use proofs::{Height, PeerKey};
 use store::{Simulated, Store};
 
@@ -23,21 +25,24 @@ struct Batcher {
     /// Whom it last asked for deltas.
     asked: Option<PeerKey>,
     answer: Option<Answer>,
+    /// The transaction in the second block, and what its client was last told.
+    last: SignedTransaction,
+    told: Option<Message>,
 }
 
 impl Batcher {
     fn start() -> Self {
         let mut log = Log::new(found(&[(1, 1); 4], Settings { epoch_blocks: 100, ..settings() }));
-        for steps in ["dock/1=a", "dock/2=b"] {
-            log.submit(log.sign(0, steps));
-        }
+        let [first, last] = ["dock/1=a", "dock/2=b"].map(|steps| log.sign(0, steps));
+        log.submit(first);
+        log.submit(last.clone());
         let (store, journal) = Store::open(Arc::new(Simulated::default()), log.genesis.id()).unwrap();
         let (genesis, secret, voting) = (log.genesis.clone(), secret("b1.0"), Some(voting("b1.0")));
         let options = Default::default();
         let config = Config { genesis, secret, voting, entropy: [0; 32], trust_disk: false, options };
         let now = Now { tick: Tick::default(), wall: log.tip.header().time };
         let node = Node::start(now, config, journal, store.shelf(), &mut Effects::default());
-        Self { log, node, at_ms: 0, asked: None, answer: None }
+        Self { log, node, at_ms: 0, asked: None, answer: None, last, told: None }
     }
 
     fn take(&mut self, input: Input) {
@@ -51,6 +56,9 @@ impl Batcher {
                     self.asked = to.first().copied()
                 }
                 Effect::Send(_, Message::Answer { answer, .. }) => self.answer = Some(answer),
+                Effect::Send(_, told @ (Message::TurnedBack(_) | Message::Receipts { .. })) => {
+                    self.told = Some(told)
+                }
                 _ => {}
             }
         }
@@ -77,6 +85,12 @@ impl Batcher {
 
     fn offer(&mut self, from: PeerKey, delta: Step) {
         self.take(Input::Heard(from, SeatMessage::Step(Arc::new(delta)).into()));
+    }
+
+    fn submit_last(&mut self) {
+        let submission = Submission { transaction: self.last.transaction().clone(), insist: false };
+        let submit = Message::Submit { known: Height(0), transactions: List::first_of([submission]) };
+        self.take(Input::Heard(secret("a client").peer_key(), submit));
     }
 
     fn has_outcomes_of(&mut self, height: u64) -> bool {
@@ -109,4 +123,23 @@ fn a_liar_that_is_asked_for_a_delta_cannot_withhold_its_outcomes_or_wipe_earlier
         [true, true],
         "which blocks it has outcomes of"
     );
+}
+
+#[test]
+fn a_client_whose_outcome_was_withheld_is_sent_elsewhere_and_has_its_receipt_when_it_comes_back() {
+    let mut batcher = Batcher::start();
+    let asked = batcher.certify(1);
+    batcher.offer(asked, batcher.delta(1));
+    batcher.submit_last();
+    let liar = batcher.certify(2);
+    assert!(batcher.told.is_none());
+    batcher.offer(liar, batcher.delta(2).without_outcomes());
+    // That word ends nothing: the client hands the same transaction to another batcher.
+    let Some(Message::TurnedBack(words)) = batcher.told.take() else { panic!("it was left to wait") };
+    assert!(matches!(words[..], [(id, TurnedBack::NotGathering)] if id == batcher.last.id()));
+
+    let asked = batcher.wait().expect("it lacks the outcomes");
+    batcher.offer(asked, batcher.delta(2));
+    batcher.submit_last();
+    assert!(matches!(batcher.told, Some(Message::Receipts { .. })));
 }

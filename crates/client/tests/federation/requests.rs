@@ -1,5 +1,6 @@
 //! What brokers ask for, in a federation where nobody lies.
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -288,20 +289,45 @@ async fn a_literal_request_goes_by_values_alone() {
     assert_eq!(moved.value, Booked::Choice(0));
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_rival_that_keeps_deleting_the_first_choice_neither_starves_an_offer_nor_moves_it_to_its_fallback()
-{
+/// Offers `A` or else `B`, while a rival writes `written` to `A` in every block.
+async fn book_beside_a_rival_that_keeps_writing(written: Option<&str>) -> Result<Booked, Error> {
     let federation = Federation::start().await;
     // Each of its reads is a few blocks old when it is used.
     let slow = federation.slow_client(|_, _| Duration::from_millis(500));
     let (broker, (rival, _)) = (broker_of(&slow, 0), federation.broker(1));
-    let delete = async |nth: u32| {
+    let (writes, mut attempts) = (RefCell::new(Vec::new()), Vec::new());
+    let write = async |nth: u32| {
         tokio::time::sleep(Duration::from_millis(200) * nth).await;
-        _ = rival.request().put(&[(key(A), None)]).await;
+        let done = rival.request().put(&[(key(A), written.map(value))]).await;
+        writes.borrow_mut().extend(done.ok().and_then(|done| done.position));
     };
     let offer = booking(&[A, B], "L1");
-    tokio::select! {
-        _ = join_all((0..1000).map(delete)) => panic!("the offer outlasted its patience"),
-        booked = broker.request().book(&offer) => assert_eq!(booked.unwrap().value, Booked::Choice(0)),
-    }
+    let done = tokio::select! {
+        _ = join_all((0..1000).map(write)) => panic!("the offer outlasted its patience"),
+        booked = broker.request().record(&mut attempts).book(&offer) => booked?,
+    };
+    let (read_height, saved_at) = (attempts.last().unwrap().read_height.unwrap(), done.position.unwrap());
+    let missed = writes.take().into_iter().find(|write| read_height < write.height && *write < saved_at);
+    assert_eq!(missed, None, "it read at {read_height}, and committed at {saved_at:?} over a later write");
+    Ok(done.value)
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_offer_whose_first_choice_is_deleted_since_its_read_takes_neither_that_nor_its_fallback() {
+    let booked = book_beside_a_rival_that_keeps_writing(None).await;
+    assert!(matches!(booked, Ok(Booked::Choice(0)) | Err(_)), "{booked:?}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it was starved")]
+async fn a_rival_that_keeps_deleting_the_first_choice_does_not_starve_an_offer() {
+    let booked = book_beside_a_rival_that_keeps_writing(None).await;
+    assert_eq!(booked.expect("it was starved"), Booked::Choice(0));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it was starved")]
+async fn a_rival_that_keeps_rewriting_the_first_choice_does_not_starve_an_offer() {
+    let booked = book_beside_a_rival_that_keeps_writing(Some("L2")).await;
+    assert_eq!(booked.expect("it was starved"), Booked::Choice(1));
 }

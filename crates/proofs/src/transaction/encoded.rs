@@ -87,8 +87,8 @@ fn take_write<'a>(bytes: &mut &'a [u8]) -> Option<LentWrite<'a>> {
         true => Some(take_count(bytes).and_then(|len| bytes.split_off(..usize::from(len)))?),
         false => None,
     };
-    let basis = *[Basis::Unread, Basis::Read, Basis::Overwrite, Basis::Vacant]
-        .get(usize::from(*bytes.split_off_first()?))?;
+    let basis =
+        *[Basis::Unread, Basis::Read, Basis::Overwrite].get(usize::from(*bytes.split_off_first()?))?;
     Some(LentWrite { key, value, basis })
 }
 

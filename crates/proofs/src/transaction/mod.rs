@@ -58,15 +58,12 @@ pub enum Basis {
     Read,
     /// The write is wanted whatever the key holds. A key in a held namespace counts as read all the same.
     Overwrite,
-    /// The key was read and was free. It may have been written since, if an earlier block has left it free again.
-    Vacant,
 }
 
 impl Basis {
     /// Whether the write conflicts with any other since its read height. A broker's own key has no `sharing`.
     pub fn counts_as_read(self, sharing: Option<Sharing>) -> bool {
         match sharing {
-            _ if self == Self::Vacant => false,
             None => self == Self::Read,
             Some(Sharing::Open) => self != Self::Overwrite,
             Some(Sharing::Held { .. }) => true,

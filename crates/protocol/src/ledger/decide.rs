@@ -96,8 +96,6 @@ struct Obstacle<'a> {
     name: &'a [u8],
     place: u16,
     changed_at: Height,
-    /// Whether no later block can remove it.
-    is_lasting: bool,
 }
 
 /// A transaction that gets an outcome, with what can be found out before its turn is known.
@@ -414,7 +412,7 @@ impl Judge<'_> {
     }
 
     /// Who held each key that the offer proves, at its read height. If one has changed hands since, the
-    /// offer conflicts anyway, unless the key is free again.
+    /// offer conflicts anyway, because a held key that is written counts as read.
     fn holders(&self) -> HashMap<&[u8], Option<BrokerId>> {
         let table = match self.transaction.read_height() {
             height if height == self.parent.id.height => Some(self.parent.header().table),
@@ -453,19 +451,19 @@ impl Judge<'_> {
         lost.unwrap_or(Verdict::Committed { choice: 0 })
     }
 
-    /// Whether a transaction that conflicts now will do so in every later block.
+    /// Whether a transaction that conflicts now will do so in every later block. It need not if it has stopped at a choice
+    /// that may be free, since that may be booked again.
     fn conflicts_for_good(&self) -> bool {
-        let mut parts = self.parts().map(|(first, part)| self.obstacles(first, part).any(|it| it.is_lasting));
+        let mut parts = self.parts().map(|(first, part)| self.obstacles(first, part).next().is_some());
         parts.next() == Some(true) || parts.reduce(|all, each| all && each) == Some(true)
     }
 
     fn obstacles<'a>(&'a self, first: u16, part: LentPart<'a>) -> impl Iterator<Item = Obstacle<'a>> {
         let reads = (first..).zip(part.reads()).filter_map(|(place, name)| {
-            Some(Obstacle { name, place, changed_at: self.changed_at(place, name)?, is_lasting: true })
+            Some(Obstacle { name, place, changed_at: self.changed_at(place, name)? })
         });
         let writes = (first + part.read_count()..).zip(part.writes()).filter_map(|(place, write)| {
-            let (changed_at, is_lasting) = (self.spoiled_at(place, write)?, write.basis != Basis::Vacant);
-            Some(Obstacle { name: write.key, place, changed_at, is_lasting })
+            Some(Obstacle { name: write.key, place, changed_at: self.spoiled_at(place, write)? })
         });
         reads.chain(writes)
     }
@@ -480,13 +478,6 @@ impl Judge<'_> {
 
     /// The height of another write to the key that stops `write` from committing.
     fn spoiled_at(&self, place: u16, write: LentWrite) -> Option<Height> {
-        if write.basis == Basis::Vacant {
-            // A deletion in this block would be in no run if it were written over. And a key that has been deleted is
-            // not deleted again unread, or one rival could spoil it in every block.
-            let is_free_again =
-                |at| write.value.is_some() && self.parent.window.was_deleted_at(Mark::of(write.key), at);
-            return self.changed_at(place, write.key).filter(|at| !is_free_again(*at));
-        }
         let sharing = self.parent.registry.sharing(write.key);
         if write.basis.counts_as_read(sharing) {
             return self.changed_at(place, write.key);

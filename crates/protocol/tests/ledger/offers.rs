@@ -109,20 +109,6 @@ fn an_offer_takes_no_fallback_after_a_release_in_its_own_block() {
 }
 
 #[test]
-fn an_offer_that_asks_only_for_free_keys_takes_one_that_is_free_again_and_no_other() {
-    let mut log = Log::default();
-    let offer = |broker| log.draft(broker, "").choosing(["dock/1?=a", "dock/2?=a"]).sign();
-    let ([first, second, third], deletion) = ([0, 2, 3].map(offer), log.sign(1, "dock/1?="));
-    log.submit(log.sign(1, "dock/1:=b dock/2:=b"));
-    // It may yet commit, so no batcher may tell its client to send another.
-    assert!(!log.tip.dooms(&first));
-    log.submit(log.sign(1, "dock/1:="));
-    assert_eq!(log.submit(deletion), conflict(0, 2));
-    assert_eq!(winners(&log.add(&[first, second])).len(), 1);
-    assert_eq!(log.submit(third), conflict(0, 4));
-}
-
-#[test]
 fn an_offer_is_not_doomed_while_its_fallback_may_yet_commit() {
     let mut log = Log::default();
     let offer = log.draft(0, "").choosing(["dock/1:=a", "dock/2:=a"]).sign();

@@ -165,12 +165,7 @@ impl Model {
         let is_unchanged =
             |key: &Key| self.newest(key).is_none_or(|row| row.position.height <= offer.read_height);
         let deletion = |key: &Key| self.newest(key).filter(|row| row.value.is_none());
-        let may_stand = |Write { key, basis, value }: &Write| match (key.namespace(), basis) {
-            (_, Basis::Vacant)
-                if value.is_some() && deletion(key).is_some_and(|row| row.position.height < height) =>
-            {
-                true
-            }
+        let may_stand = |Write { key, basis, .. }: &Write| match (key.namespace(), basis) {
             ("dock", Basis::Overwrite) => {
                 self.newest(key).is_none_or(|row| row.position.height < height)
                     || self.overwritten.get(key) == Some(&height)

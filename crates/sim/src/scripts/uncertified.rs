@@ -5,7 +5,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use mimalloc::MiMalloc;
-use proofs::certificate::Motion;
+use proofs::certificate::{Motion, Statement};
 use proofs::codec::List;
 use proofs::transaction::{Admissible, Basis, Offer, Part, Write};
 use proofs::{Height, PeerKey, Round, Shards};
@@ -13,17 +13,29 @@ use protocol::dissemination::Sealed;
 use protocol::ledger::Payload;
 use protocol::message::{Message, SeatMessage};
 
-use super::{calm, kill, play, propose, reach, seconds, with_liar, within};
+use super::{calm, kill, play, propose, reach, seconds, start, with_liar, within};
 use crate::network::Place;
 use crate::plan::text;
 use crate::story;
 use crate::world::{Event, Sim, World};
 
+/// Votes that a tap has taken off the network, with their senders and receivers.
+type HeldVotes = Rc<RefCell<Vec<(Place, Vec<PeerKey>, Message)>>>;
+
+fn deliver(held: &HeldVotes, after_ms: u64, World { hosts, outside, .. }: &mut World) {
+    for (from, to, message) in held.take() {
+        for host in hosts.iter().filter(|host| to.contains(&host.key)) {
+            let (from, message) = ((from, hosts[from].key), Rc::new(message.clone()));
+            outside.after(after_ms, host.place, Event::Arrives { from, key: host.key, message });
+        }
+    }
+}
+
 /// No one lies, and every vote takes `vote_ms`, as behind the syncs of a starved machine.
-fn expect_blocks_to_be_saved(vote_ms: u64) {
+fn expect_blocks_to_be_saved(vote_ms: u64, minutes: u64) {
     play(calm(4), async |sim| {
         reach(sim, 5).await;
-        let held = Rc::<RefCell<Vec<(Place, Vec<PeerKey>, Message)>>>::default();
+        let held = HeldVotes::default();
         let notarized = Rc::new(Cell::new(Height(0)));
         let (holding, highest) = (held.clone(), notarized.clone());
         let tap = move |from: Place, to: &[PeerKey], message: &Message| {
@@ -37,35 +49,94 @@ fn expect_blocks_to_be_saved(vote_ms: u64) {
             })
         };
         sim.with(|world| world.outside.tap = Some(Box::new(tap)));
-        let deliver = |World { hosts, outside, .. }: &mut World| {
-            for (from, to, message) in held.take() {
-                for host in hosts.iter().filter(|host| to.contains(&host.key)) {
-                    let (from, message) = ((from, hosts[from].key), Rc::new(message.clone()));
-                    outside.after(vote_ms, host.place, Event::Arrives { from, key: host.key, message });
-                }
-            }
-        };
         let has_moved = |world: &mut World| {
-            deliver(world);
+            deliver(&held, vote_ms, world);
             world.outside.oracle.saved > Height(10)
         };
-        let has_moved = within(sim, 600, has_moved).await;
+        let has_moved = within(sim, 60 * minutes, has_moved).await;
         let (saved, notarized) = (sim.oracle().saved, notarized.get());
         assert!(
             has_moved,
-            "after ten minutes, block {notarized} is notarized and only block {saved} is saved"
+            "after {minutes} minutes, block {notarized} is notarized and only block {saved} is saved"
         );
     });
 }
 
 #[test]
 fn seats_learn_to_wait_when_every_round_is_notarized_only_after_they_have_given_up() {
-    expect_blocks_to_be_saved(7000);
+    expect_blocks_to_be_saved(7000, 10);
 }
 
 #[test]
 fn blocks_are_saved_though_every_vote_takes_twenty_seconds() {
-    expect_blocks_to_be_saved(20_000);
+    expect_blocks_to_be_saved(20_000, 10);
+}
+
+#[test]
+fn blocks_are_saved_though_every_vote_takes_a_hundred_seconds() {
+    expect_blocks_to_be_saved(100_000, 60);
+}
+
+#[test]
+#[should_panic(expected = "is notarized and only block")]
+fn blocks_are_saved_though_every_vote_takes_over_two_minutes() {
+    expect_blocks_to_be_saved(130_000, 60);
+}
+
+/// While an honest peer is down, a liar has each block notarized `late_ms` late, and certifies none. It falls silent in
+/// mid-round just as that peer comes back.
+fn expect_the_log_to_resume_after_late_votes(late_ms: u64) {
+    play(with_liar(4, 3), async |sim| {
+        reach(sim, 5).await;
+        kill(sim, 0);
+        let (held, voted) = (HeldVotes::default(), Rc::new(Cell::new(Round(0))));
+        let (holding, voting, led) = (held.clone(), voted.clone(), Rc::new(Cell::new((Round(0), Height(0)))));
+        let leading = led.clone();
+        let tap = move |from: Place, to: &[PeerKey], message: &Message| {
+            let Statement { round, motion, .. } = match (from, message) {
+                (3, Message::Seat(SeatMessage::Vote { vote, .. })) => vote.statement,
+                (3, Message::Seat(SeatMessage::Proposal(proposal))) => {
+                    leading.set((proposal.round, proposal.parent.1.height));
+                    return None;
+                }
+                _ => return None,
+            };
+            if matches!(motion, Motion::Notarize(_)) {
+                voting.set(round);
+                holding.borrow_mut().push((from, to.to_vec(), message.clone()));
+            }
+            (motion != Motion::Skip || round == voting.get()).then(Vec::new)
+        };
+        sim.with(|world| world.outside.tap = Some(Box::new(tap)));
+        let has_just_led = |world: &mut World| {
+            if voted.get() > Round(30) && voted.get() == led.get().0 {
+                return true;
+            }
+            deliver(&held, late_ms, world);
+            false
+        };
+        assert!(within(sim, 7200, has_just_led).await);
+        seconds(1).await;
+        kill(sim, 3);
+        // Its proposal is no longer on its way.
+        seconds(5).await;
+        start(sim, 0);
+        let (began, (_, parent)) = (sim.now_ms(), led.get());
+        reach(sim, parent.0 + 1).await;
+        let took = (sim.now_ms() - began) / 1000;
+        assert!(took < 60, "the log resumed only after {took} s");
+    });
+}
+
+#[test]
+fn the_log_soon_resumes_after_an_outage_in_which_a_liars_votes_were_a_little_late() {
+    expect_the_log_to_resume_after_late_votes(1000);
+}
+
+#[test]
+#[should_panic(expected = "the log resumed only after")]
+fn the_log_soon_resumes_after_an_outage_in_which_a_liars_votes_were_a_minute_late() {
+    expect_the_log_to_resume_after_late_votes(60_000);
 }
 
 thread_local! {
@@ -177,4 +248,13 @@ fn expect_memory_to_level_off(outages: [u64; 2], is_sent: fn(Motion) -> bool) {
 #[test]
 fn a_liar_cannot_fill_the_seats_memory_with_the_deltas_of_notarized_rounds() {
     expect_memory_to_level_off([60, 180], |motion| !matches!(motion, Motion::Certify(_)));
+}
+
+/// A seat keeps each round's votes, certificates and empty block until one is certified.
+#[test]
+#[should_panic(expected = "an honest peer's memory grew by")]
+fn a_liar_cannot_fill_the_seats_memory_with_the_empty_blocks_of_a_long_outage() {
+    let skip_all = |sim: &Sim| fill_blocks(sim, 3, |motion| motion == Motion::Skip, 0, |_| Vec::new());
+    let [early, late] = [600, 7200].map(|outage| held_after(outage, skip_all));
+    assert!(late < early + 2, "an honest peer's memory grew by {} MiB", late - early);
 }
