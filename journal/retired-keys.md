@@ -14,6 +14,17 @@ a snapshot. Then it stops, puts new keys in place of its two, drops the sealing 
 
 **Wrong guess.** We had thought that a peer only ever *seems* revoked. That holds for a question about one key, but a broker's account counts its peers.
 
+## What an attempt to break it found
+
+- **It could stop the log for good.** While there is no voter to draw, the old pool serves again, revoked members and all, so that the root can still enrol one. Those members counted two epochs
+  from their revocation, and erased the only keys that could vote or give a salvage. A peer now counts from the last pool in which it sees itself:
+  `a_revoked_peer_keeps_its_keys_while_its_pool_has_no_successor`.
+- By reading, its proof that it is out could be of any height since it was first enrolled. So liars who alone reached a peer that had been enrolled again could show it the time between. The last look now follows a proof of freshness.
+- By reading, `torture --churn` would have called such an ending a crash, had the archive lagged by 128 blocks. It now allows it, only to a peer that it is revoking.
+
+These held, by reading. A broker's account counts its peers, so none can be left out. A key that has only applied has no note. A note names its federation, so a recovery voids it. The new file is renamed into place first, so a crash
+leaves the old keys or the new. No row or piece is erased, and sealing keys follow from the root. The folder can `apply` again, which the first test now shows.
+
 ## What no rule can close
 
 This is the long-range attack. Take two worlds with one past, up to a header that a verifier has. In the first, that header's pool stays, and certifies log A. In the second it is retired in log B, and

@@ -64,12 +64,17 @@ pub async fn until_spent(home: &Home, peer: &Peer, key: PeerKey, config: client:
 struct Retirement {
     client: Client,
     enrolment: Enrolment,
-    /// No later epoch can have a seat for it. This is known once it is proved to be out of the registry.
+    /// The last epoch that may have a seat for it, once it is proved to be out of the registry.
     last_seated: Option<Epoch>,
 }
 
 impl Retirement {
+    /// An old header may be from before the peer was enrolled again, so the last look is at a fresh one.
     async fn is_over(&mut self) -> Result<bool> {
+        Ok(self.seems_over().await? && self.client.fresh_height().await.is_ok() && self.seems_over().await?)
+    }
+
+    async fn seems_over(&mut self) -> Result<bool> {
         let (client, Enrolment { of: (_, key), broker, height }) = (&self.client, self.enrolment);
         let (tip, settings) = (client.latest().await?, client.genesis().federation().settings);
         // This is no older than the tip, and shows every peer of the broker's.
@@ -78,7 +83,12 @@ impl Retirement {
             self.last_seated = None;
             return Ok(false);
         }
-        let (last, archive) = (*self.last_seated.get_or_insert(client.tip().epoch.plus(2)), own.archive());
+        let last = self.last_seated.get_or_insert(client.tip().epoch.plus(2));
+        // While there is no voter to draw, the old pool serves again, with its revoked members.
+        if client.committee(&tip).await?.pool().find(&key).is_some() {
+            *last = tip.epoch.next().max(*last);
+        }
+        let (last, archive) = (*last, own.archive());
         if archive.archived < last || tip.height < settings.closing(last).plus(GRACE_BLOCKS) {
             return Ok(false);
         }

@@ -14,7 +14,7 @@ use futures::future::LocalBoxFuture;
 use futures::stream::FuturesUnordered;
 use tokio::time::sleep;
 
-use super::peers::{Peer, has_caught_up};
+use super::peers::{Peer, REVOKING, has_caught_up};
 use super::wires::Wires;
 use super::{archive, now_us};
 use crate::dev::{Claims, Grower, Listed, list};
@@ -77,6 +77,7 @@ impl Churn {
         };
         let (grower, old, settings) =
             (self.grower.clone(), peers[place].listed.name.clone(), new.home().settings()?);
+        let mark = peers[place].home().dir().join(REVOKING);
         install(&self.dir, &new, place, &peers[place], wires).await?;
         peers[place].succeed(new.clone())?;
         self.claims.push(claims);
@@ -88,6 +89,7 @@ impl Churn {
                     _ => sleep(PAUSE).await,
                 }
             };
+            std::fs::write(mark, "")?;
             let last = grower.revoke(&root, id).await;
             while !archive(&grower.client).await.is_ok_and(|health| health.archived >= last) {
                 sleep(PAUSE).await;

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, ensure};
 use proofs::genesis::Settings;
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -16,6 +16,9 @@ use crate::desk::Remote;
 use crate::dev::{self, Federation, Listed};
 use crate::gateway::shapes::Status;
 use crate::home::{Home, write_private};
+
+/// A file in the folder of a peer that churn has begun to revoke.
+pub const REVOKING: &str = "revoking";
 
 /// It is killed when this is dropped.
 pub struct Peer {
@@ -78,13 +81,19 @@ impl Peer {
         self.leaver.iter_mut().try_for_each(|leaver| leaver.start())
     }
 
-    /// No fault may make a peer end by itself.
+    /// No fault may make a peer end by itself. A retired one does, once it has erased its keys.
     pub fn check_alive(&mut self) -> Result<()> {
         if let Some(how) = self.child.as_mut().map(Child::try_wait).transpose()?.flatten() {
             self.child = None;
             let log = fs::read(self.home().log()).unwrap_or_default();
             let log = String::from_utf8_lossy(&log);
-            bail!("{} ended by itself ({how}): {}", self.listed.name, log.lines().last().unwrap_or_default());
+            let has_retired = how.success() && log.contains("retired, and erased its keys");
+            ensure!(
+                has_retired && self.home().dir().join(REVOKING).exists(),
+                "{} ended by itself ({how}): {}",
+                self.listed.name,
+                log.lines().last().unwrap_or_default()
+            );
         }
         self.leaver.iter_mut().try_for_each(|leaver| leaver.check_alive())
     }

@@ -263,6 +263,29 @@ fn a_retired_peer_erases_its_keys_and_one_that_is_yet_to_be_enrolled_does_not() 
     }
     assert!(asked.height() > revoked + 128 && !seeds.iter().any(is_held));
     assert_eq!(fs::read(federation.path("bob/secrets.toml")).unwrap(), waiting);
+
+    // If that was a mistake, it can apply again with its new keys.
+    let card = federation.out(&format!("apply b0 --genesis genesis --contact {contact} --dir p4"));
+    federation.out(&format!("enrol {card} --broker b0"));
+    federation.serving("peer --progress --dir p4");
+}
+
+/// With no voter to draw, the old pool serves again. Without its keys the log would stop, and no voter could be enrolled.
+#[test]
+fn a_revoked_peer_keeps_its_keys_while_its_pool_has_no_successor() {
+    let federation = Federation::start("--peers 1 --epoch-blocks 4 --shards 1");
+    let (last, invite) = (&federation.peers[0], |words| federation.out(words));
+    let _kiosk = federation.serving(&format!("join {} --dir kiosk --name kiosk", invite("invite --kiosk")));
+    let key = last.secret("voting");
+    federation.out("revoke p0 --force");
+    let revoked = last.height();
+    while last.height() < revoked + 200 {
+        federation.out("peers");
+    }
+    // The peer looks every two seconds.
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    assert_eq!(last.secret("voting"), key, "the only peer with seats has erased its keys");
+    federation.serving(&format!("join {} --dir heir --name heir", invite("invite")));
 }
 
 #[test]
