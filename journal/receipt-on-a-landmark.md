@@ -15,3 +15,5 @@ the largest rosters. Its receipts then need the network or the flag, and `a_rece
 
 **Weighed and dropped.** Votes of the pool that a landmark names add nothing, since a forged one names the forgers. A later certificate could be weighed by the seats that its signers had in an older pool, but among thousands of
 peers two pools have few members in common, and a roster has no proofs of possession for the rest. To have each pool sign later roots for as long as its members live would give short files, and is a new part of the protocol.
+
+**Found later, by reading.** The 4 MiB were reckoned from the first roster alone, so a federation that had grown could make receipts of over 100 MB. The rosters are now counted as they come. No test has a pool that large.

@@ -82,10 +82,11 @@ impl Client {
         let deadline = self.core.deadline().min(Instant::now() + EPOCHS_TIME_MAX);
         // A recovery's genesis vouches for every block before it.
         if block.height < first.height {
-            return self.provenance_from((first, None), block, self.core.deadline()).await;
+            return self.provenance_from((first, None), block, usize::MAX, self.core.deadline()).await;
         }
         if block.epoch.0 as usize <= epochs_max
-            && let Ok(whole) = self.provenance_from((first.clone(), None), block, deadline).await
+            && let Ok(whole) =
+                self.provenance_from((first.clone(), None), block, ROSTERS_BYTES_MAX, deadline).await
         {
             return Ok(whole);
         }
@@ -98,20 +99,24 @@ impl Client {
         };
         let found =
             core.ask_members(Pace::Prompt, deadline.min(Instant::now() + LANDMARK_TIME_MAX), ask).await;
-        self.provenance_from(found.unwrap_or((first.clone(), None)), block, deadline).await
+        self.provenance_from(found.unwrap_or((first.clone(), None)), block, usize::MAX, deadline).await
     }
 
     async fn provenance_from(
         &self,
         (mut last, landmark): (CertifiedHeader, Option<Box<(Route, Leaf)>>),
         block: &CertifiedHeader,
+        mut roster_bytes_left: usize,
         deadline: Instant,
     ) -> Result<Provenance, Error> {
         let (core, mut epochs) = (&self.core, Vec::new());
         while last.height < block.height {
             let epoch: Epoch = last.epoch.next();
             last = core.header(block.height.min(core.settings().closing(epoch)), deadline).await?;
-            epochs.push((core.pool(epoch, deadline).await?.roster().clone(), last.sealed().clone()));
+            let roster = core.pool(epoch, deadline).await?.roster().clone();
+            // The pool may have grown a thousandfold since genesis.
+            roster_bytes_left = roster_bytes_left.checked_sub(encoded_len(&roster)).ok_or(Error::NotHeld)?;
+            epochs.push((roster, last.sealed().clone()));
         }
 
         let (_, tie) = self.prove(block, &last).await?;
