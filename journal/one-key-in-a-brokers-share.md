@@ -15,6 +15,6 @@ a resolution that it had signed and that had not passed.
 `a_key_that_floods_keeps_out_nothing_that_its_brokers_other_keys_sign`, `a_resolution_that_is_sent_again_and_again_keeps_out_neither_its_brokers_nor_another_resolution`.
 
 **What it costs.** A batcher makes a few more lookups for each booking. A broker with one busy key may queue a third more. Its other keys' bookings still wait behind what the thief has queued, and two stolen keys
-can have them refused, until the revocation, which no number of keys can keep out.
+can have them refused, until the revocation, which no number of keys can keep out: `two_keys_that_flood_keep_out_nothing_that_their_brokers_other_keys_sign` is expected to fail.
 
 **Weighed and dropped.** A queue for each key would give a broker a turn for each key that it enrols, or need a second level of turns on every booking's path.

@@ -44,6 +44,18 @@ impl Client {
         self.core.report(self.core.latest(self.core.deadline()).await?).await
     }
 
+    /// Like [`Self::latest`], but each epoch that it passes renews its patience. A client that may not leap can have
+    /// more epochs to walk than fit in one call, and a program that gave up would begin again from the first.
+    pub async fn catch_up(&self) -> Result<CertifiedHeader, Error> {
+        loop {
+            let began = self.core.tip().epoch;
+            let latest = self.latest().await;
+            if latest.is_ok() || self.core.tip().epoch == began {
+                return latest;
+            }
+        }
+    }
+
     pub async fn header(&self, height: Height) -> Result<CertifiedHeader, Error> {
         self.core.report(self.core.header(height, self.core.deadline()).await?).await
     }

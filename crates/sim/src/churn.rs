@@ -12,6 +12,8 @@ use crate::world::{Sim, World};
 
 /// Keepers may withhold a snapshot, and each that does gets four times as long as the last.
 const SNAPSHOTS_BLOCKS: u64 = 6000;
+/// Faults may keep a few new clients running from the log.
+const LEFT_BEHIND_MAX: u32 = 40;
 
 impl World {
     /// A few peers to ask the way. Some may be down, and some may lie.
@@ -34,19 +36,26 @@ pub async fn replace_founders(sim: &Sim) {
             sim.wait_until("the log to go on", |world| world.outside.oracle.saved > height).await;
         }
         let broker = sim.plan.peers[new].broker;
-        while let Err(error) = enrol(sim, new).await {
-            tracing::debug!("{} ms: peer {new} is not enrolled yet: {error}", sim.now_ms());
-        }
+        with_new_clients(sim, async |client| {
+            let tell = |error: &Error| {
+                tracing::debug!("{} ms: peer {new} is not enrolled yet: {error}", sim.now_ms())
+            };
+            enrol(sim, client, new).await.inspect_err(tell).is_ok()
+        })
+        .await;
         let is_serving =
             |world: &mut World| world.hosts[new].status().is_some_and(|(_, is_serving)| is_serving);
         sim.wait_until("a newcomer to serve", is_serving).await;
 
-        let root = || sim.connect(WRITERS, Duration::from_secs(10)).broker(sim.plan.root(broker));
-        // It is gone if an earlier try was saved.
-        while !matches!(
-            root().order(BrokerId(broker as u32), Order::Revoke(PeerId(old as u32))).await,
-            Ok(_) | Err(Error::Refused(Refusal::NoSuch))
-        ) {}
+        with_new_clients(sim, async |client| {
+            let (root, revoke) = (client.broker(sim.plan.root(broker)), Order::Revoke(PeerId(old as u32)));
+            // It is gone if an earlier try was saved.
+            matches!(
+                root.order(BrokerId(broker as u32), revoke).await,
+                Ok(_) | Err(Error::Refused(Refusal::NoSuch))
+            )
+        })
+        .await;
         // Its seats would add to the liars', so it stays until it has none, and until others hold its shards.
         let (settings, revoked) = (sim.plan.settings, sim.oracle().saved);
         let unseated = settings.closing(settings.epoch_of(revoked).plus(2)).plus(2);
@@ -62,6 +71,19 @@ pub async fn replace_founders(sim: &Sim) {
             hosts[old].kill(outside, true);
         });
         sim.count("founders replaced");
+    }
+}
+
+/// Gives `succeeds` one new client after another until it does.
+async fn with_new_clients(sim: &Sim, succeeds: impl AsyncFn(&Client) -> bool) {
+    let mut left_behind = 0;
+    loop {
+        let (client, began) = (sim.connect(WRITERS, Duration::from_secs(10)), sim.oracle().saved);
+        if succeeds(&client).await {
+            return;
+        }
+        left_behind += u32::from(client.tip().height < began && began < sim.oracle().saved);
+        assert!(left_behind < LEFT_BEHIND_MAX, "no new client catches up, though the log goes on");
     }
 }
 
@@ -99,9 +121,8 @@ pub async fn spend_codes_again(sim: &Sim) {
 }
 
 /// Half of the newcomers have an invitation's pin, and the rest have only genesis and their contacts.
-async fn enrol(sim: &Sim, peer: usize) -> Result<(), Error> {
-    let client = sim.connect(WRITERS, Duration::from_secs(10));
-    let (federation, (code, invitation, card)) = (client.genesis().federation(), invite(sim, &client, peer));
+async fn enrol(sim: &Sim, client: &Client, peer: usize) -> Result<(), Error> {
+    let (federation, (code, invitation, card)) = (client.genesis().federation(), invite(sim, client, peer));
     client.broker(code).join(invitation, card).await?;
     let closing = federation.settings.closing(client.tip().epoch.previous());
     let pin = client.header(closing).await.ok().filter(|pin| pin.height.0 > 0 && sim.chance(0.5));

@@ -586,13 +586,22 @@ fn a_revoked_peer_that_alone_has_enough_of_a_snapshot_hands_it_on() {
     assert!(report.count("epochs") < 32, "{report:?}");
 }
 
+fn with_lost_epochs() -> Plan {
+    let mut plan = Plan { ordeal: Some(Ordeal::LostEpochs), ..equals(1, 10, &[Lie::Garbled]) }.with_churn();
+    (plan.settings.shards, plan.settings.epoch_blocks) = (proofs::Shards::new(1).unwrap(), 4);
+    plan
+}
+
 /// The same seed. A post held its vault's epochs only from the first on.
 #[test]
 fn a_vault_that_has_lost_some_epochs_keeps_the_others_and_takes_new_ones() {
-    let mut plan = Plan { ordeal: Some(Ordeal::LostEpochs), ..equals(1, 10, &[Lie::Garbled]) }.with_churn();
-    (plan.settings.shards, plan.settings.epoch_blocks) = (proofs::Shards::new(1).unwrap(), 4);
-    // No one can walk through a lost epoch, and the founders who could second a leap have gone.
-    pass(Plan { has_own_peers: true, ..plan });
+    pass(Plan { has_own_peers: true, ..with_lost_epochs() });
+}
+
+/// No one can walk through a lost epoch, and the founders who could second a leap have gone.
+#[test]
+fn a_client_with_no_peer_of_its_own_gets_past_epochs_that_the_archive_has_lost() {
+    may_fail("no new client catches up", || _ = pass(with_lost_epochs()));
 }
 
 #[test]
@@ -628,16 +637,25 @@ fn a_keeper_that_never_offers_its_snapshot_is_passed_over() {
     pass(plan.with_rows(30));
 }
 
-/// Heirs took one epoch at a time, from the oldest, and began again whenever they restarted. No new one was safe meanwhile.
-#[test]
-fn an_archive_of_500_epochs_is_handed_on_amid_faults_while_new_ones_become_safe() {
+fn hand_on_500_epochs(has_own_peers: bool) {
     let faults = vec![Fault::Crash, Fault::Pause, Fault::Storm, Fault::Partition];
     let mut plan =
         Plan { faults, churn_from: 1000, latency_ms: 60, rest_ms: 1000, ..equals(1, 4, &[Lie::Garbled]) };
     (plan.settings.shards, plan.settings.epoch_blocks) = (proofs::Shards::new(1).unwrap(), 2);
-    // Each order is given by a new client, which could not walk so many epochs within its patience.
-    let report = pass(Plan { has_own_peers: true, ..plan.with_churn() });
+    let report = pass(Plan { has_own_peers, ..plan.with_churn() });
     assert!(report.count("most epochs that were not safe") < 30, "{report:?}");
+}
+
+/// Heirs took one epoch at a time, from the oldest, and began again whenever they restarted. No new one was safe meanwhile.
+#[test]
+fn an_archive_of_500_epochs_is_handed_on_amid_faults_while_new_ones_become_safe() {
+    hand_on_500_epochs(true);
+}
+
+/// Each order is given by a new client, which has ten seconds.
+#[test]
+fn a_client_with_no_peer_of_its_own_gets_past_500_epochs_within_its_patience() {
+    may_fail("no new client catches up", || hand_on_500_epochs(false));
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::Duration;
 
 use harborline_client::Config;
 use proofs::codec::List;
@@ -76,6 +77,30 @@ async fn a_newcomer_with_only_genesis_skips_epochs_though_half_of_the_first_pool
     });
     newcomer.latest().await.unwrap();
     assert!(rosters.load(Relaxed) <= 3, "it fetched {rosters:?} rosters");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_may_not_leap_catches_up_though_the_walk_outlasts_its_patience() {
+    let federation = Federation::with_epochs_of(2).await;
+    federation.reach(Height(2 * 60)).await;
+    let newcomer = || {
+        let patience = Duration::from_millis(500);
+        let (client, wire) =
+            federation.client_with(Config { patience, ..Config::new(federation.genesis.clone()) });
+        wire.tamper(|_, mut message| {
+            if let Message::Answer { answer: Answer::Landmark { route, .. }, .. } = &mut message {
+                *route = None;
+            }
+            vec![message]
+        });
+        client
+    };
+    assert!(newcomer().latest().await.is_err());
+    assert!(newcomer().catch_up().await.unwrap().height >= Height(2 * 60));
+
+    let (cut_off, wire) = federation.client();
+    wire.tamper(|_, _| Vec::new());
+    assert!(cut_off.catch_up().await.is_err());
 }
 
 #[tokio::test(start_paused = true)]

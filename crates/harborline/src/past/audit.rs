@@ -47,7 +47,7 @@ struct Checked {
 pub async fn run(args: &Args) -> Result<()> {
     let (client, _) = roll::connect(&args.dir)?;
     let (first, tip) =
-        (client.genesis().federation().settings.closing(Epoch(0)).next(), client.latest().await?);
+        (client.genesis().federation().settings.closing(Epoch(0)).next(), client.catch_up().await?);
     let (from, to) = (args.from.map_or(first, Height), args.to.map_or(tip.height, Height));
     ensure!(
         first <= from && from <= to && to <= tip.height,

@@ -50,7 +50,7 @@ pub async fn run(command: Command) -> Result<()> {
             })
         }
         Command::Export { file, dir } => {
-            let (client, _) = roll::connect(&dir)?;
+            let (client, _) = roll::caught_up(&dir).await?;
             snapshot::export(&client, &file).await?;
             verify(&file, client.genesis(), Some(&dir)).await
         }
@@ -90,6 +90,7 @@ async fn header_in_the_log(dir: &Path, genesis: &Genesis, height: Height) -> Res
     let (client, _) = roll::connect(dir)?;
     let is_its_own = client.genesis().id_at(height) == genesis.id_at(height);
     ensure!(is_its_own, "{} is of another federation", dir.display());
+    client.catch_up().await?;
     Ok(client.header(height).await?)
 }
 

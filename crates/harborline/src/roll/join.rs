@@ -183,6 +183,7 @@ pub async fn apply(mut args: Apply) -> Result<()> {
         own_peer: args.trust_contact.then(|| contacts[0].clone()),
         ..client::Config::new(genesis.clone())
     })?;
+    client.catch_up().await?;
     let settings = args.new.settings(super::broker_named(&client, &args.broker).await?, &contacts)?;
     if !home.exists() {
         create(&home, &genesis, &settings, None)?;

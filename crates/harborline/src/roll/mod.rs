@@ -225,6 +225,13 @@ pub fn connect(dir: &Path) -> Result<(Client, Vec<Contact>)> {
     Ok((Client::connect(config)?, contacts))
 }
 
+/// The same, once it has caught up with the log. With no peer of its own to ask, that can take long.
+pub async fn caught_up(dir: &Path) -> Result<(Client, Vec<Contact>)> {
+    let (client, contacts) = connect(dir)?;
+    client.catch_up().await?;
+    Ok((client, contacts))
+}
+
 async fn broker_named(client: &Client, name: &str) -> Result<BrokerId> {
     let registry = client.registry(Topic::Brokers).await?;
     let found = registry.brokers().find(|(_, broker)| *broker.name == *name);

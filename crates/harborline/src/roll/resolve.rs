@@ -81,7 +81,7 @@ pub async fn run(command: Command) -> Result<()> {
     match command {
         Command::Propose { file, admit, stake, remove, declare, declare_held, steward, at } => {
             home::check_absent(&file)?;
-            let ((client, _), mut decrees) = (super::connect(&at.dir)?, Vec::new());
+            let ((client, _), mut decrees) = (super::caught_up(&at.dir).await?, Vec::new());
             for (card, stake) in admit {
                 let mut applicant: Applicant = code::read(&card)?;
                 applicant.broker.stake = stake;
@@ -106,7 +106,7 @@ pub async fn run(command: Command) -> Result<()> {
             save(&client, &file, (Resolution { sequence, decrees: List::new(decrees)? }, List::default()))
                 .await
         }
-        Command::Show { file, at } => show(&super::connect(&at.dir)?.0, &load(&file)?).await,
+        Command::Show { file, at } => show(&super::caught_up(&at.dir).await?.0, &load(&file)?).await,
         Command::Sign { file, signer } => {
             let ((resolution, approvals), root) = (load(&file)?, signer.open().await?);
             let mut approvals: Vec<_> =
@@ -116,7 +116,7 @@ pub async fn run(command: Command) -> Result<()> {
             save(&root.client, &file, (resolution, List::new(approvals)?)).await
         }
         Command::Submit { file, at } => {
-            let ((resolution, approvals), (client, _)) = (load(&file)?, super::connect(&at.dir)?);
+            let ((resolution, approvals), (client, _)) = (load(&file)?, super::caught_up(&at.dir).await?);
             let anyone = client.broker(SecretKey::from_seed(rand::random()));
             let receipt = anyone.act(Action::Resolve(resolution, approvals)).await?;
             say!("it is in effect after height {}", receipt.position().height);

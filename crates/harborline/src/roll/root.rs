@@ -111,7 +111,7 @@ impl Signer {
     }
 
     pub async fn open(&self) -> Result<Root> {
-        let (client, contacts) = super::connect(&self.dir)?;
+        let (client, contacts) = super::caught_up(&self.dir).await?;
         let keys = self.keys(&client.known_registry(Topic::Brokers).await?)?;
         let root = keys.root().peer_key();
         let has_root = |registry: &Registry| registry.brokers().any(|(_, broker)| broker.root == root);

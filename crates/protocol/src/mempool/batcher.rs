@@ -628,6 +628,19 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the third key's booking is refused")]
+    fn two_keys_that_flood_keep_out_nothing_that_their_brokers_other_keys_sign() {
+        let (log, mut batcher) =
+            (Log::new(fixtures::found(&[(1, 3); 4], fixtures::settings())), Batcher::default());
+        let cosign = Action::Cosign(Height(1), proofs::bls::BlsSignature::NONE);
+        (0..3).for_each(|_| batcher.count_payload(64 << 10));
+        while ["b0.1", "b0.2"].iter().all(|key| offer(&mut batcher, &log, log.act(key, cosign.clone()))) {}
+        // No number of keys keeps out the order that ends this.
+        assert!(offer(&mut batcher, &log, log.order(0, Order::Revoke(proofs::PeerId(1)))));
+        assert!(offer(&mut batcher, &log, log.sign(0, "dock/a=1")), "the third key's booking is refused");
+    }
+
+    #[test]
     fn a_resolution_that_is_sent_again_and_again_keeps_out_neither_its_brokers_nor_another_resolution() {
         let log = Log::default();
         let stake = |broker| [Decree::Stake(BrokerId(broker), 2)];
