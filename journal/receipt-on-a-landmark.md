@@ -17,3 +17,7 @@ the largest rosters. Its receipts then need the network or the flag, and `a_rece
 peers two pools have few members in common, and a roster has no proofs of possession for the rest. To have each pool sign later roots for as long as its members live would give short files, and is a new part of the protocol.
 
 **Found later, by reading.** The 4 MiB were reckoned from the first roster alone, so a federation that had grown could make receipts of over 100 MB. The rosters are now counted as they come. No test has a pool that large.
+
+**And by a test that failed now and then.** A client has the block that its invitation pinned without votes. A provenance from genesis passes through that block, so an invited peer gave receipts and exports that
+did not verify: "fewer than 134 seats signed". `every_founder_is_replaced_under_load_and_every_booking_reads_back` showed it. Whatever shows a header to others now fetches its votes first, as an audit needs too:
+`a_client_that_began_at_a_pin_shows_that_blocks_votes_in_its_receipts_and_to_an_audit`.

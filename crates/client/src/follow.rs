@@ -57,7 +57,8 @@ impl Client {
     }
 
     pub async fn header(&self, height: Height) -> Result<CertifiedHeader, Error> {
-        self.core.report(self.core.header(height, self.core.deadline()).await?).await
+        let (core, deadline) = (&self.core, self.core.deadline());
+        core.report(core.with_votes(core.header(height, deadline).await?, deadline).await?).await
     }
 
     /// The block that `epoch` starts from.
@@ -166,6 +167,29 @@ impl Core {
             }
             found => found,
         }
+    }
+
+    /// The same block, for showing to others. A client has its pin on an invitation's word, without votes.
+    pub async fn with_votes(
+        &self,
+        header: CertifiedHeader,
+        deadline: Instant,
+    ) -> Result<CertifiedHeader, Error> {
+        let (height, id) = (header.height, header.id());
+        if header.is_sealed() || height <= self.settings().origin {
+            return Ok(header);
+        }
+        let pool = &Box::pin(self.pool(header.epoch, deadline)).await?;
+        let ask = |from: Arc<Remote>| async move {
+            // A peer leaves out the header that it knows this client to have.
+            let reply = self.ask_as_of(height.previous(), &from, Question::Header(height)).await?;
+            let sealed = reply.advance.ok_or(Trouble::OFF_THE_POINT)?.header.verify(pool)?;
+            BadProof::unless(sealed.id() == id, "that is another block's header")?;
+            Ok(sealed)
+        };
+        let from_pool = |deadline| self.ask_members(Pace::Prompt, deadline, ask);
+        let from_archive = |deadline| self.archived_header(height, deadline);
+        Box::pin(self.pool_or_archive(height, deadline, from_pool, from_archive)).await
     }
 
     pub async fn pool(&self, epoch: Epoch, deadline: Instant) -> Result<Arc<Pool>, Error> {

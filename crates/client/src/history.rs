@@ -42,6 +42,7 @@ impl Client {
     pub async fn block(&self, height: Height) -> Result<(CertifiedHeader, Body), Error> {
         let (core, deadline) = (&self.core, self.core.deadline());
         let header = persist(deadline, || core.header(height, deadline)).await?;
+        let header = persist(deadline, || core.with_votes(header.clone(), deadline)).await?;
         persist(deadline, || core.body_of(&header, deadline)).await.map(|body| (header.clone(), body))
     }
 
@@ -113,6 +114,7 @@ impl Client {
         while last.height < block.height {
             let epoch: Epoch = last.epoch.next();
             last = core.header(block.height.min(core.settings().closing(epoch)), deadline).await?;
+            last = core.with_votes(last, deadline).await?;
             let roster = core.pool(epoch, deadline).await?.roster().clone();
             // The pool may have grown a thousandfold since genesis.
             roster_bytes_left = roster_bytes_left.checked_sub(encoded_len(&roster)).ok_or(Error::NotHeld)?;

@@ -104,6 +104,21 @@ async fn a_client_that_may_not_leap_catches_up_though_the_walk_outlasts_its_pati
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_client_that_began_at_a_pin_shows_that_blocks_votes_in_its_receipts_and_to_an_audit() {
+    let federation = Federation::with_epochs_of(12).await;
+    federation.reach(Height(40)).await;
+    let pinned = federation.client().0.header(Height(24)).await.unwrap();
+    let pin = Some(proofs::CertifiedHeader::vouched(pinned.leaf().clone(), pinned.id()).unwrap());
+    let invited =
+        || federation.client_with(Config { pin: pin.clone(), ..Config::new(federation.genesis.clone()) }).0;
+    let client = invited();
+    let provenance = client.provenance(&client.latest().await.unwrap()).await.unwrap();
+    provenance.verify(&federation.genesis, Witnesses::Doubted).unwrap();
+    assert!(invited().header(Height(24)).await.unwrap().is_sealed());
+    assert!(invited().block(Height(24)).await.unwrap().0.is_sealed());
+}
+
+#[tokio::test(start_paused = true)]
 #[should_panic(expected = "it rests on a landmark")]
 async fn a_receipt_verifies_with_no_network_however_late_its_block() {
     let federation = Federation::with_epochs_of(2).await;
