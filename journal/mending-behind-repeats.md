@@ -12,3 +12,8 @@ After a minute the wiped peer was still at height 1, and its shelf had grown to 
 `an_empty_disk_is_mended_though_a_liar_gives_one_header_at_a_time`. That test first passed without the fix, since a peer that is under 128 blocks behind gets its headers by following the log.
 
 **The cost.** An honest member's short answer means that another is asked next.
+
+**What was tried against it.** A liar that followed each header with the last of its epoch looked as if it had given them all, and set the pace again. Headers now count only while their heights follow on:
+`an_empty_disk_is_mended_though_a_liar_follows_each_header_with_the_last_of_its_epoch`. Late and lost answers held: `an_empty_disk_is_mended_though_old_headers_come_late_or_never`.
+
+The first test began 100 blocks behind, and after other changes its peer got every header by following the log, so the liar was never asked. It begins 200 behind now, and fails without the fix as before.

@@ -161,8 +161,11 @@ impl Mender {
         self.is_scanning = true;
         cx.out.work(Urgency::Later, move || {
             let pool = stored.pool(stored.federation.settings.epoch_of(first));
-            let good = headers.into_iter().map_while(|sealed| sealed.verify(pool.as_ref()?).ok());
-            Done(Finished::Mended(good.filter(|header| header.height <= tip).collect()))
+            // Repeats and gaps would make a short answer look full.
+            let good = headers.into_iter().zip(first.through(tip)).map_while(|(sealed, height)| {
+                sealed.verify(pool.as_ref()?).ok().filter(|header| header.height == height)
+            });
+            Done(Finished::Mended(good.collect()))
         });
         Some(())
     }

@@ -9,7 +9,7 @@ use client::{Booked, Booking};
 use proofs::certificate::{Motion, Statement};
 use proofs::codec::List;
 use proofs::registry::Order;
-use proofs::{BrokerId, Epoch, PeerId, PeerKey, Round};
+use proofs::{BrokerId, Epoch, Height, PeerId, PeerKey, Round};
 use protocol::effect::Disk;
 use protocol::message::{Answer, AskId, Message};
 use protocol::record::Record;
@@ -269,7 +269,8 @@ fn an_empty_disk_is_mended_though_a_liar_keeps_repeating_a_true_header() {
     let mut plan = calm(8);
     plan.settings.epoch_blocks = 20;
     play(plan, async |sim| {
-        reach(sim, 100).await;
+        // A peer that is under 128 blocks behind may get every header by following the log.
+        reach(sim, 200).await;
         let key = sim.with(|world| world.hosts[0].key);
         let lie = Rc::new(OnceCell::new());
         let chosen = lie.clone();
@@ -297,11 +298,20 @@ fn an_empty_disk_is_mended_though_a_liar_keeps_repeating_a_true_header() {
     });
 }
 
-/// The first member that it asks for old headers gives only one at each question, and takes its time.
 #[test]
 fn an_empty_disk_is_mended_though_a_liar_gives_one_header_at_a_time() {
+    mend_beside_a_stingy_liar(100, |nth, _| nth == 0);
+}
+
+#[test]
+fn an_empty_disk_is_mended_though_a_liar_follows_each_header_with_the_last_of_its_epoch() {
+    mend_beside_a_stingy_liar(50, |nth, height| nth == 0 || height.0 % 50 == 0);
+}
+
+/// The first member that it asks for old headers gives only those that it `picks` at each question, and takes its time.
+fn mend_beside_a_stingy_liar(epoch_blocks: u64, picks: fn(usize, Height) -> bool) {
     let mut plan = calm(8);
-    plan.settings.epoch_blocks = 100;
+    plan.settings.epoch_blocks = epoch_blocks;
     play(plan, async |sim| {
         reach(sim, 400).await;
         let key = sim.with(|world| world.hosts[0].key);
@@ -312,7 +322,9 @@ fn an_empty_disk_is_mended_though_a_liar_gives_one_header_at_a_time() {
                 return None;
             };
             (to == [key] && headers.len() > 1 && from == *liar.get_or_init(|| from)).then_some(())?;
-            let answer = Answer::Headers(List::first_of(headers.iter().take(1).cloned()));
+            let picked =
+                headers.iter().enumerate().filter(|(nth, each)| picks(*nth, each.leaf.header.height));
+            let answer = Answer::Headers(List::first_of(picked.map(|(_, each)| each.clone())));
             hold.set(Some((from, Message::Answer { id: *id, advance: None, answer })));
             Some(Vec::new())
         };
@@ -324,11 +336,53 @@ fn an_empty_disk_is_mended_though_a_liar_gives_one_header_at_a_time() {
         while (lies == 0 || sim.with(mending).is_some()) && sim.now_ms() < deadline {
             tokio::time::sleep(Duration::from_millis(200)).await;
             let Some((liar, lie)) = held.take() else { continue };
-            sim.with(|World { hosts, outside, .. }| outside.send((liar, hosts[liar].key), &[key], &lie));
+            send_past_the_tap(sim, liar, key, &lie);
             lies += 1;
         }
         assert!((1..20).contains(&lies), "it took {lies} headers from the liar, one by one");
         assert_eq!(sim.with(mending), None);
+    });
+}
+
+/// Two answers in three are lost, and the rest come long after the next member has been asked. No epoch is archived yet.
+#[test]
+fn an_empty_disk_is_mended_though_old_headers_come_late_or_never() {
+    play(calm(8), async |sim| {
+        reach(sim, 400).await;
+        let key = sim.with(|world| world.hosts[0].key);
+        let (answers, held) = (Cell::new(0), Rc::new(Cell::new(None)));
+        let hold = held.clone();
+        let tap = move |from: Place, to: &[PeerKey], message: &Message| {
+            let Message::Answer { id: AskId(1), answer: Answer::Headers(_), .. } = message else {
+                return None;
+            };
+            (to == [key]).then_some(())?;
+            if answers.replace(answers.get() + 1) % 3 == 0 {
+                hold.set(Some((from, message.clone())));
+            }
+            Some(Vec::new())
+        };
+        sim.with(|world| world.outside.tap = Some(Box::new(tap)));
+        put_back(sim, [(0, Disks::default())], Restore::Data);
+        start(sim, 0);
+        let mending = |world: &mut World| world.hosts[0].status().expect("it is up").0.mending;
+        let (deadline, mut has_asked) = (sim.now_ms() + 120_000, false);
+        while (!has_asked || sim.with(mending).is_some()) && sim.now_ms() < deadline {
+            let late = held.take();
+            tokio::time::sleep(Duration::from_millis(1700)).await;
+            let Some((from, late)) = late else { continue };
+            send_past_the_tap(sim, from, key, &late);
+            has_asked = true;
+        }
+        assert!(has_asked && sim.with(mending).is_none(), "it has got to {:?}", sim.with(mending));
+    });
+}
+
+fn send_past_the_tap(sim: &Sim, from: Place, to: PeerKey, message: &Message) {
+    sim.with(|World { hosts, outside, .. }| {
+        let tap = outside.tap.take();
+        outside.send((from, hosts[from].key), &[to], message);
+        outside.tap = tap;
     });
 }
 
