@@ -183,6 +183,15 @@ def give_a_resize_an_earlier_ones_version(events):
 
 
 @catches("a run's size or version is wrong")
+def give_a_resize_a_version_that_was_shown_before_it_began(events):
+    first, second = resize_again(events)
+    version, began = first["answer"]["version"], second["began"] + 1.5
+    events.append(call(events, "trailer") | {"kind": "pry", "began": began - 0.2, "ended": began - 0.1, "answer": {"height": version}})
+    second["answer"]["version"], second["began"] = version, began
+    first.update(status=None, answer="TimeoutError")
+
+
+@catches("a run's size or version is wrong")
 def leave_out_a_runs_version(events):
     del call(events, "trailer")["answer"]["version"]
 
