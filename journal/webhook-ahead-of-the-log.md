@@ -21,3 +21,6 @@ recovery may keep a notarized block at a height where another was certified.
 `test_an_open_page_starts_afresh_when_its_federation_is_replaced`.
 
 **The cost.** A header for each batch, which the client mostly has. `webhooks.toml` has a `root`, and one without it is trusted only in a first log. After a recovery or an import, an event's id is not a number.
+
+**What was tried against it.** These held: `a_webhook_from_before_two_recoveries_that_lost_nothing_hears_it_all_under_the_same_ids` and
+`a_webhook_that_stored_no_root_goes_on_in_a_first_log_and_stops_in_a_later_one`. [The libraries' watches](watches-from-lost-heights.md) are a known issue.

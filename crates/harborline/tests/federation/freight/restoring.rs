@@ -7,11 +7,15 @@ use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
+use client::{Client, Config};
+use fixtures::may_fail;
+use proofs::read::Watched;
+use proofs::{Genesis, Height, SecretKey};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use super::{DAY, at, plan, wish};
-use crate::harness::{Federation, Peer, Ran, Running, eventually, harborline, has, run};
+use crate::harness::{Federation, Peer, Ran, Running, SLOT, eventually, harborline, has, run};
 
 /// Reads a webhook's request, and answers that it is taken.
 fn take(mut stream: TcpStream) -> String {
@@ -112,6 +116,84 @@ fn a_webhook_misses_nothing_silently_after_a_recovery_that_lost_its_last_blocks(
     }
 }
 
+/// Takes a webhook's requests until one has `load`, and returns that one's id.
+fn hear_of(receiver: &TcpListener, load: &str) -> String {
+    let call = || Some(take(receiver.accept().ok()?.0)).filter(|call| call.contains(&format!("\"{load}\"")));
+    eventually(load, call).lines().find(|line| line.starts_with("webhook-id")).unwrap().to_owned()
+}
+
+#[test]
+fn a_webhook_from_before_two_recoveries_that_lost_nothing_hears_it_all_under_the_same_ids() {
+    let mut federation = Federation::start("--peers 2 --shards 2");
+    let peer = federation.peers[0].clone();
+    let (receiver, _) = add_webhook(&peer, "tms");
+    let file = peer.data.with_file_name("webhooks.toml");
+    let backup = fs::read(&file).unwrap();
+    peer.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+    let (loads, mut ids) = (["10:00", "11:00", "12:00"], Vec::new());
+    for load in loads {
+        if !ids.is_empty() {
+            federation.stop(Signal::TERM);
+            federation.run("dev recover").says(0, "resumes it");
+            federation.resume();
+        }
+        peer.appoint(wish("F", load, 30, load));
+        ids.push(hear_of(&receiver, load));
+    }
+    federation.stop(Signal::TERM);
+    fs::write(&file, backup).unwrap();
+    federation.resume();
+    assert_eq!(ids, loads.map(|load| hear_of(&receiver, load)));
+}
+
+#[test]
+fn a_webhook_that_stored_no_root_goes_on_in_a_first_log_and_stops_in_a_later_one() {
+    let mut federation = Federation::start("--peers 2 --shards 2");
+    let peer = federation.peers[0].clone();
+    let (receiver, _) = add_webhook(&peer, "tms");
+    federation.stop(Signal::TERM);
+    let file = peer.data.with_file_name("webhooks.toml");
+    let stored = fs::read_to_string(&file).unwrap();
+    let rootless = Vec::from_iter(stored.lines().filter(|line| !line.starts_with("root"))).join("\n");
+    fs::write(&file, &rootless).unwrap();
+    federation.resume();
+    peer.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+    peer.appoint(wish("F", "10:00", 30, "load"));
+    hear_of(&receiver, "load");
+
+    federation.stop(Signal::TERM);
+    fs::write(&file, &rootless).unwrap();
+    federation.run("dev recover").says(0, "resumes it");
+    federation.resume();
+    eventually("it says so", || {
+        federation.out("webhook list").contains("add the webhook again").then_some(())
+    });
+}
+
+#[test]
+fn a_watch_of_the_library_misses_nothing_silently_after_a_recovery_that_lost_its_last_blocks() {
+    may_fail("it skipped a change", || {
+        let mut federation = Federation::start("--peers 2 --shards 2");
+        let peer = federation.peers[0].clone();
+        let stored = Height(recover_without(&mut federation, || peer.height()));
+        let first = peer.put(json!({SLOT: "first"}));
+        assert!(first["height"].as_u64().unwrap() <= stored.0, "the new log has passed the watch already");
+        pass(&peer, stored.0);
+        peer.put(json!({SLOT: "second"}));
+        let genesis = Genesis::from_file(&fs::read(federation.path("genesis")).unwrap()).unwrap();
+        let config = Config {
+            reader: Some(SecretKey::from_seed(peer.secret("identity"))),
+            ..Config::new(genesis.into())
+        };
+        let watch = async {
+            Client::connect(config)?.watch(Watched::Key(SLOT.parse().unwrap()), stored).next().await
+        };
+        if let Ok(heard) = tokio::runtime::Runtime::new().unwrap().block_on(watch) {
+            assert_eq!(first["height"], heard.rows[0].position.height.0, "it skipped a change");
+        }
+    });
+}
+
 /// Its receiver would ignore the second.
 #[test]
 fn a_change_after_a_recovery_does_not_take_the_webhook_id_of_one_that_was_lost() {
@@ -123,8 +205,7 @@ fn a_change_after_a_recovery_does_not_take_the_webhook_id_of_one_that_was_lost()
     let cancel = |webhook| {
         let (receiver, _) = add_webhook(&peer, webhook);
         peer.expect(200, &format!("DELETE /v1/appointments/{id}"), Value::Null);
-        let call = take(eventually("the webhook calls", || receiver.accept().ok()).0);
-        call.lines().find(|line| line.starts_with("webhook-id")).unwrap().to_owned()
+        hear_of(&receiver, "load")
     };
     let lost = recover_without(&mut federation, || cancel("old"));
     assert_ne!(cancel("new"), lost);
