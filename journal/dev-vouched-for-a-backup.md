@@ -1,15 +1,13 @@
-# `dev` went on from an old backup of its folder
+# `dev` goes on from an old backup of its folder
 
-**How it showed.** Stop `dev`, copy its folder, resume, book a slot, and put the copy back. `dev` printed a warning and said `ready`, and the slot was free.
+**How it showed.** Stop `dev`, copy its folder, resume, book a slot, and put the copy back. `dev` prints a warning and says `ready`, and the slot is free.
 
-**The cause.** If every peer's folder was a copy, `dev` took the federation to have been moved, and gave its peers `--trust-disk`. A move and an old backup look alike.
+**The cause.** If every peer's folder is a copy, `dev` takes the federation to have been moved, and gives its peers `--trust-disk`. A move and an old backup are the same bytes.
 
-**The fix.** `dev` vouches for nothing by itself. If none of its peers has a sound journal and some are copies, it starts nothing, and says why.
-`dev --trust-disk` gives that flag to the copies, for one start, and never to a peer whose data is lost. If any folder is the original, or with `--hosts`,
-the peers start, and the copies wait for the log to move, as before.
+**A fix that we undid.** In 60dbfc4, `dev` refused such a folder unless it was given `--trust-disk`. That ended the bug, but `dev` promises the scripts that drive it to resume on an existing folder,
+and a script that copies a prepared federation got an error. One of our own tests did. The bug touches only `dev`'s test federations, and only once every disk that had the booking has been overwritten.
+A real peer, started by `harborline peer`, never vouches for a copy.
 
-**Test.** `it_does_not_go_on_from_an_old_backup_of_its_whole_folder`. The two tests of copied folders now see the refusal first, and then give the flag.
+**Turned down.** Vouching for a copy only while the original is at hand and has voted no further. A backup that was made with `mv` and is put back with `cp` is just that.
 
-**What it costs.** A test federation that is copied, or moved to another file system, needs the flag once. One that is renamed does not: `it_resumes_a_folder_that_was_renamed`.
-
-**Turned down.** Vouching for a copy while the original is at hand and has voted no further. A backup that was made with `mv` and is put back with `cp` is just that.
+**Tests.** `it_does_not_go_on_from_an_old_backup_of_its_whole_folder` is expected to fail. `it_resumes_a_folder_that_was_renamed` passes.

@@ -45,7 +45,9 @@ field in the answer that said that its sender had forgotten. No answer can close
 
 `old_folders_are_safe_beside_a_liar` (the model check) and `restoring_the_folder_of_every_peer_that_has_a_booking_does_not_fork_the_log` (`sim`) both forked under that rule, and pass now.
 
-**`dev`** vouches for copies [only when it is told to](dev-vouched-for-a-backup.md).
+**`dev`** is the operator of its test federation, whose folder may be copied whole. If every peer's folder is a copy, it says so, and gives `--trust-disk` to those whose journals are not also lost.
+That is for one start, and never goes into `peers.json`. If any folder is the original, the copies may be backups, and it vouches for none. Nor does it with `--hosts`, where it sees only
+its own machine's folders. It cannot tell a copy from an old backup of the whole, nor from a copy that was made while the peers ran. What was booked since the copy began may be missing from those.
 
 ## What no rule can close
 
@@ -80,7 +82,7 @@ The expected failures are `restored_images_beside_a_dead_peer_do_not_fork_the_lo
   It also fails any run in which a peer doubts a journal that no one has touched.
 - `store`: `each_way_of_restoring_real_files_is_noticed`, `data_that_lacks_a_vote_stays_in_doubt_through_crashes_and_later_votes`.
 - `harborline`: `peers_whose_data_was_restored_book_no_slot_twice_and_every_status_says_what_to_do`, on real processes. So are
-  `when_told_to_it_vouches_for_one_start_for_copies_but_not_for_lost_data` and `it_vouches_for_no_copy_while_any_folder_is_the_original`, of `dev`.
+  `it_vouches_for_one_start_for_a_federation_that_was_copied_whole_but_not_for_lost_data` and `it_vouches_for_no_copy_while_any_folder_is_the_original`, of `dev`.
 - [The model check](model-check.md) runs `may_resume` and `Remembered` themselves, and finds a fork without the note or its birth.
 
 ## What was tried against it
@@ -98,6 +100,9 @@ Three attacks worked on the first version. Each test failed before its fix.
 That fix fell in its turn. Linking or moving the backup's files into the emptied `data.note` keeps the directory, and passed for sound. A linked journal is only ever old if it has been
 replaced since, and a linked note shares its contents. So the note now also holds [the journal's generation](clock-and-the-note.md), and an earlier journal is lost. That costs one more sync each time that the
 journal is replaced, and none in a vote. The same test has six such restores.
+
+`dev` vouches for nothing if a folder is wiped, lacks its settings or cannot be opened. But it looks only at the peers that it runs, and so vouches for a backup of its folder though a peer that
+joined from elsewhere has later blocks. That is [a known issue](dev-vouched-for-a-backup.md).
 
 Nothing made a doubted journal send an old vote: not a restored folder, and not a restart after the doubt has ended, when the votes are still in the file but their rounds are over.
 

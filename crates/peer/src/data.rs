@@ -59,9 +59,13 @@ pub fn check(data: &Path, federation: FederationId) -> Result<(), CannotStart> {
     Data::lock(data)?.store(federation).map(drop)
 }
 
-/// Why a stopped peer's journal may lack a vote.
-pub fn doubt(data: &Path, federation: FederationId) -> Result<Option<Doubt>, CannotStart> {
-    Ok(Doubt::of(&Data::lock(data)?.store(federation)?.1))
+/// If a stopped peer's folder is a copy that has yet to regain its standing, what doubt its journal is in.
+pub fn doubt_if_copied(data: &Path, federation: FederationId) -> Result<Option<Doubt>, CannotStart> {
+    let data = Data::lock(data)?;
+    let has_copied_note =
+        Store::has_copied_note(&*data.files(), federation).map_err(|error| unusable(&data.path, error))?;
+    let doubt = Doubt::of(&data.store(federation)?.1);
+    Ok(doubt.filter(|doubt| has_copied_note || *doubt == Doubt::Copied))
 }
 
 /// Where a peer keeps its rows. A founder's may be put there before it first starts.

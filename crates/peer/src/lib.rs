@@ -19,5 +19,5 @@ mod post;
 mod readers;
 mod roles;
 
-pub use data::{CannotStart, Retired, check, doubt, found, inherit, rows_file, salvage};
+pub use data::{CannotStart, Retired, check, doubt_if_copied, found, inherit, rows_file, salvage};
 pub use peer::{Config, Peer, Status};

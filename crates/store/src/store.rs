@@ -71,6 +71,12 @@ impl Store {
         Ok(writes.try_for_each(|write| store.apply(write))?)
     }
 
+    /// Whether there is a note, and it is not the file that was written. [`Self::open`] writes a new one then.
+    pub fn has_copied_note(files: &dyn Files, federation: FederationId) -> io::Result<bool> {
+        let found = Found::read(files.beside()?, federation)?;
+        Ok(!found.stamps.is_empty() && found.original()?.is_none())
+    }
+
     /// Returns the journal's records too: none if it was missing or damaged. If the note gives reason to doubt them,
     /// the last one says so.
     pub fn open(files: Arc<dyn Files>, federation: FederationId) -> Result<(Self, Vec<Record>), CannotOpen> {

@@ -80,9 +80,6 @@ pub struct Args {
     /// Replace peers with empty, newly invited ones, oldest first, at this many percent an hour
     #[arg(long, value_name = "PERCENT", value_parser = value_parser!(u32).range(1..))]
     pub churn: Option<u32>,
-    /// Go on from peers' folders that are copies. If they are old, what was booked since is lost, and can be booked again
-    #[arg(long)]
-    pub trust_disk: bool,
     /// Every machine, in the same order on each. Peer i runs on machine i mod their number
     #[arg(long, value_delimiter = ',', requires_all = ["host_index", "base_port", "seed"], help_heading = MACHINES)]
     pub hosts: Vec<String>,
@@ -186,26 +183,8 @@ impl Federation {
         }
         claims.renew(&ports);
 
-        // A peer whose data cannot be opened says why when it starts.
-        let doubt = |peer: &Listed| peer::doubt(&peer.data, genesis.id()).ok().flatten();
-        let is_copy = |peer: &&Listed| doubt(peer) == Some(Doubt::Copied);
-        let mut vouched = BTreeSet::new();
-        if args.trust_disk {
-            vouched.extend(peers.iter().filter(is_copy).map(|peer| peer.name.clone()));
-            say!(
-                "only copies are vouched for, so {} of {} get --trust-disk, for this start",
-                vouched.len(),
-                peers.len()
-            );
-        } else if machines == 1 && peers.iter().all(|peer| doubt(peer).is_some()) {
-            // No peer here would vote. With --hosts, the log may move without them.
-            ensure!(
-                !peers.iter().any(|peer| is_copy(&peer)),
-                "nothing was started: {} is a copy, and may be an old backup. Whatever was booked after the copy was \
-                 made is not in it, and could be booked again. `harborline dev --trust-disk` goes on from it",
-                dir.display()
-            );
-        }
+        // The folders on other machines cannot be seen from here, and may hold bookings that these lack.
+        let vouched = if machines == 1 { vouch_for_copies(&peers, &genesis) } else { BTreeSet::new() };
         let processes = Processes::default();
         let mut federation = Self { genesis, peers, dir, processes, _claims: claims };
         let started = federation.peers.iter_mut().try_for_each(|peer| {
@@ -252,6 +231,26 @@ impl Federation {
             process::stop_strays(added.iter().map(|(_, home)| home.dir()).collect())
         );
     }
+}
+
+/// Names the peers to start with `--trust-disk`. If every folder is a copy, the federation was copied whole, and goes on
+/// from there. If any is not, the copies may be backups that lack a booking.
+fn vouch_for_copies(peers: &[Listed], genesis: &Genesis) -> BTreeSet<String> {
+    // A peer whose data cannot be opened says why when it starts.
+    let doubt =
+        |peer: &Listed| Some((peer.name.clone(), peer::doubt_if_copied(&peer.data, genesis.id()).ok()??));
+    let doubts: Vec<_> = peers.iter().map(doubt).collect::<Option<_>>().unwrap_or_default();
+    let copies: BTreeSet<_> =
+        doubts.into_iter().filter_map(|(name, doubt)| (doubt == Doubt::Copied).then_some(name)).collect();
+    if !copies.is_empty() {
+        say!(
+            "every peer's folder is a copy, so {} of {} get --trust-disk, for this start only. \
+             Whatever was booked after the copy was made is not in it",
+            copies.len(),
+            peers.len()
+        );
+    }
+    copies
 }
 
 fn lying_brokers(genesis: &Genesis, percent: f64) -> Result<BTreeSet<BrokerId>> {

@@ -51,7 +51,14 @@ async fn a_damaged_spare_is_not_made_again_from_a_log_that_the_header_file_contr
     let mut leaf = client.tip().leaf().clone();
     leaf.header.load += 1;
     let pin = CertifiedHeader::vouched(leaf.clone(), leaf.id()).ok();
-    Client::connect(Config { pin, ..config("other") }).unwrap().header(leaf.header.height).await.unwrap();
+    let pinned = Client::connect(Config { pin, ..config("other") }).unwrap();
+    let is_stored = async {
+        while Client::connect(config("other")).unwrap().tip().id() != leaf.id() {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), is_stored).await.expect("the pin is never stored");
+    drop(pinned);
     for spare in ["same.1", "other.1"] {
         fs::write(federation.path(spare), [0; 700]).unwrap();
     }

@@ -253,7 +253,9 @@ fn a_watch_that_resumes_over_an_imported_row_says_at_once_that_it_cannot_tell_wh
     let left = bob.put(json!({SLOT: "M1"}))["height"].as_u64().unwrap() - 1;
     while ann.put(json!({"@b0/clock/tick": "tock"}))["height"].as_u64().unwrap() <= left + 70 {}
 
-    let (resumed, mut kinds) = (watch(ann, &[("last-event-id", &left.to_string())]), Vec::new());
+    // After an import, an event's id names its federation.
+    let id = format!("{left}@{}", &ann.get("/v1/status")["federation"].as_str().unwrap()[..16]);
+    let (resumed, mut kinds) = (watch(ann, &[("last-event-id", &id)]), Vec::new());
     // The gateway's patience is 30 s.
     let deadline = Instant::now() + Duration::from_secs(25);
     while kinds.len() < 3 {
