@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde_json::{Map, Value, json};
 
 use super::{DAY, always_open, at, columns, plan, wish, with};
-use crate::harness::{Federation, Ran, eventually, has};
+use crate::harness::{Federation, Peer, Ran, eventually, has};
 
 #[test]
 fn a_rival_gets_no_receipt_that_verifies_for_a_door_that_another_broker_holds() {
@@ -167,9 +167,21 @@ async fn a_cancellation_that_was_cut_short_goes_on_and_frees_no_cell_that_has_be
 fn a_rival_cannot_keep_a_long_appointment_from_being_cancelled() {
     let (federation, id) = with_a_crowded_appointment();
     let acme = &federation.peers[1];
+    has(&acme.expect(200, &format!("DELETE /v1/appointments/{id}"), Value::Null), json!({"result": "done"}));
+    assert_vacated(acme, &id);
+}
+
+#[test]
+fn a_rival_cannot_keep_a_long_appointment_from_being_cancelled_under_a_request_key() {
+    let (federation, id) = with_a_crowded_appointment();
+    let acme = &federation.peers[1];
     let cancel = || acme.ask(&format!("DELETE /v1/appointments/{id}"), &[("idempotency-key", "off")], "").1;
     has(&cancel(), json!({"result": "done"}));
     has(&cancel(), json!({"result": "done", "repeat": true}));
+    assert_vacated(acme, &id);
+}
+
+fn assert_vacated(acme: &Peer, id: &str) {
     has(&acme.get(&format!("/v1/appointments/{id}")), json!({"state": "cancelled"}));
     let free = acme.get(&format!("/v1/facilities/F/free?day={DAY}"));
     assert_eq!(free["free"].as_array().unwrap().len(), 48);
