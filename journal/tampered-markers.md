@@ -20,8 +20,7 @@ fetches a history and a block, and is unknown while those cannot be had. It is u
 `Request::offer` takes one more argument.
 
 **What it does not do.** A thief can really make a booking under a guessed request key, and then cancel it. "Booked at that height" is then true, and the runbook says to look through what a thief did.
-A marker that was *planted* is believed after `--replacing`, or a restore, since neither the registry nor an export says that its key is gone:
-`a_marker_that_a_thief_planted_tells_of_no_booking_once_the_stolen_key_is_replaced` is expected to fail. The block has the signer's key, but every repeat would then need the archive.
+A marker that was *planted* was still believed after `--replacing`, or a restore, which [has its own story](planted-markers.md).
 
 **What was tried against it.** Three attacks worked, and are fixed.
 

@@ -8,7 +8,7 @@ use proofs::row::Row;
 use proofs::transaction::{CHOICES_MAX, Read};
 use proofs::{Height, Key, Position, Value};
 
-use crate::{Broker, Done, Error, Request, Tx, leaves};
+use crate::{Broker, Done, Error, Evidence, Request, Tx, leaves};
 
 #[derive(Clone, Debug, BorshSerialize)]
 pub struct Booking {
@@ -105,7 +105,12 @@ impl Booking {
         Ok(offered.into_iter().map(Found::Free).collect())
     }
 
-    /// The [`crate::Evidence`] for what this booking came to.
+    /// The keys that show what this booking came to.
+    fn places(&self, found: &Found) -> Vec<Key> {
+        let Found::Free(choice) = found else { return Vec::new() };
+        self.any_of.get(*choice).into_iter().flatten().cloned().chain(keys_of(&self.also)).collect()
+    }
+
     fn is_borne_out(&self, found: &Found, rows: &[Row]) -> Option<bool> {
         let choice = match found {
             Found::Free(choice) => self.any_of.get(*choice),
@@ -138,6 +143,10 @@ fn write_all(tx: &Tx, writes: &[(Key, Option<Value>)]) {
     writes.iter().for_each(|(key, value)| tx.write(key.clone(), value.clone()));
 }
 
+fn keys_of(writes: &[(Key, Option<Value>)]) -> Vec<Key> {
+    writes.iter().map(|(key, _)| key.clone()).collect()
+}
+
 /// Whether `rows` are what [`write_all`] makes of `writes`.
 fn has_all(rows: &[Row], writes: &[(Key, Option<Value>)]) -> bool {
     let last = BTreeMap::from_iter(writes.iter().map(|(key, value)| (key, value.as_ref())));
@@ -165,9 +174,12 @@ impl Request<'_> {
         let most = if self.makes_offers { CHOICES_MAX } else { 1 };
         let holder = (!self.is_literal).then_some(self.broker);
         let offer = |tx| async move { booking.offer(&tx, most, holder).await };
-        let Done { value, receipt, position, is_repeat } = self
-            .once(&("book", booking), &keys, &|found, rows| booking.is_borne_out(found, rows), offer)
-            .await?;
+        let evidence = Evidence {
+            places: &|found| booking.places(found),
+            is_borne_out: &|found, rows| booking.is_borne_out(found, rows),
+        };
+        let Done { value, receipt, position, is_repeat } =
+            self.once(&("book", booking), &keys, &evidence, offer).await?;
         let (value, position, is_repeat) = match value {
             Found::Free(choice) => (Booked::Choice(choice), position, is_repeat),
             Found::Taken => (Booked::Taken, position, is_repeat),
@@ -197,9 +209,11 @@ impl Request<'_> {
             }
             Ok(vec![!held.is_empty()])
         };
-        let evidence = |was_held: &bool, rows: &[Row]| {
-            Some(!was_held || won.keys.iter().any(|key| leaves(rows, key, None)))
+        let is_borne_out = |was_held: &bool, rows: &[Row]| {
+            let is_left = |value| won.keys.iter().any(|key| leaves(rows, key, value));
+            Some(!was_held || is_left(None) && !is_left(Some(&won.value)))
         };
+        let evidence = Evidence { places: &|_| won.keys.clone(), is_borne_out: &is_borne_out };
         self.once(&("release", won), &won.keys, &evidence, release).await
     }
 
@@ -226,7 +240,7 @@ impl Request<'_> {
             }
             Ok(vec![Some(sums)])
         };
-        let evidence = |sums: &Option<Vec<i64>>, rows: &[Row]| {
+        let is_borne_out = |sums: &Option<Vec<i64>>, rows: &[Row]| {
             let is_left =
                 |(key, sum): (_, &i64)| leaves(rows, key, Value::new(sum.to_string()).ok().as_ref());
             Some(
@@ -234,6 +248,7 @@ impl Request<'_> {
                     .is_none_or(|sums| sums.len() == keys.len() && keys.iter().zip(sums).all(is_left)),
             )
         };
+        let evidence = Evidence { places: &|_| Vec::new(), is_borne_out: &is_borne_out };
         self.once(&("add", deltas), keys, &evidence, add).await
     }
 
@@ -245,7 +260,9 @@ impl Request<'_> {
             tx.overwrite();
             Ok(vec![()])
         };
-        self.once(&("put", writes), &[], &|(), rows| Some(has_all(rows, writes)), put).await
+        let evidence =
+            Evidence { places: &|()| keys_of(writes), is_borne_out: &|(), rows| Some(has_all(rows, writes)) };
+        self.once(&("put", writes), &[], &evidence, put).await
     }
 
     /// Sends a transaction whose reads the caller has made, at `read_height`. It is not tried again if it aborts.
@@ -270,7 +287,9 @@ impl Request<'_> {
             write_all(&tx, writes);
             Ok(vec![()])
         };
-        self.once(&("submit", reads, writes), &[], &|(), rows| Some(has_all(rows, writes)), submit).await
+        let evidence =
+            Evidence { places: &|()| keys_of(writes), is_borne_out: &|(), rows| Some(has_all(rows, writes)) };
+        self.once(&("submit", reads, writes), &[], &evidence, submit).await
     }
 
     /// Brings the client up to a height that the caller has read at.

@@ -73,12 +73,12 @@ impl Request<'_> {
     /// or a single result if it makes none, and the caller gets the result of the choice that committed.
     ///
     /// A request key that was used for another `request` is refused. `prefetch` is read in the first round trip.
-    /// A result that was stored by a key that has since been revoked is held to `evidence`.
+    /// A result that was stored by a key that has since been revoked or replaced, or that was imported, is held to `evidence`.
     pub async fn offer<T, F>(
         self,
         request: &(impl BorshSerialize + Sync),
         prefetch: &[Key],
-        evidence: Evidence<'_, T>,
+        evidence: &Evidence<'_, T>,
         body: impl FnMut(Tx) -> F,
     ) -> Result<Done<T>, Error>
     where

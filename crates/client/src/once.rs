@@ -6,17 +6,21 @@
 //! Every other is [`Error::Unsettled`].
 //!
 //! Whoever steals a key can write markers until it is revoked. So a request's ending is the *first* value that its
-//! marker held, and a result that a revoked key stored counts only if its transaction wrote what the result says.
+//! marker held, and a result that was stored by a key that is no longer enrolled counts only if its transaction wrote
+//! what the result says. An export tells of no keys and no transactions, so an imported result is held to imported rows.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use futures::future::try_join;
 use parking_lot::Mutex;
 use proofs::body::Body;
 use proofs::outcome::{Receipt, Verdict};
+use proofs::read::{ProvenHistory, ProvenRow};
+use proofs::registry::Topic;
 use proofs::row::Row;
 use proofs::transaction::BadTransaction;
-use proofs::{Hash, Height, Key, Position, Value, codec};
+use proofs::{Hash, Height, Key, PeerKey, Position, Value, Writer, codec};
 
-use crate::{Broker, Client, Done, Error, Request, Tx};
+use crate::{At, Broker, Client, Done, Error, Request, Tx};
 
 /// How much of a digest a marker keeps. Only its own broker could aim for a collision.
 const DIGEST_BYTES: usize = 16;
@@ -31,9 +35,15 @@ const BLOCKS_SEARCHED_MAX: usize = 8;
 /// The value of a marker whose first value was lost in a restore. Every other is longer.
 const LOST: &[u8] = b"lost";
 const WRITTEN_OVER: &str = "the first record of this request key has been written over";
+const UNPROVED: &str = "the record of this request key rests on the word of a key that may be stolen";
 
-/// Whether a transaction's writes bear out a result that it stored, if they can tell.
-pub type Evidence<'a, T> = &'a (dyn Fn(&T, &[Row]) -> Option<bool> + Sync);
+/// How to tell whether a stored result is true.
+pub struct Evidence<'a, T> {
+    /// The keys whose rows may show it. There are none if other requests could have left those rows just so.
+    pub places: &'a (dyn Fn(&T) -> Vec<Key> + Sync),
+    /// Whether a transaction's writes bear it out, if they can tell.
+    pub is_borne_out: &'a (dyn Fn(&T, &[Row]) -> Option<bool> + Sync),
+}
 
 /// Its value begins with one of two digests of the request, which says whether a result or a refusal follows.
 struct Marker<'a> {
@@ -41,13 +51,6 @@ struct Marker<'a> {
     key: Key,
     done: [u8; DIGEST_BYTES],
     refused: [u8; DIGEST_BYTES],
-}
-
-/// The first value that a marker held.
-struct First {
-    row: Row,
-    /// All that its transaction wrote, unless its writer's word is enough.
-    beside: Option<Vec<Row>>,
 }
 
 /// How a request ends, if the attempt that says so commits or needs no transaction.
@@ -78,7 +81,7 @@ impl Request<'_> {
         mut self,
         request: &(impl BorshSerialize + Sync),
         keys: &[Key],
-        evidence: Evidence<'_, T>,
+        evidence: &Evidence<'_, T>,
         mut body: impl FnMut(Tx) -> F,
     ) -> Result<Done<T>, Error>
     where
@@ -117,7 +120,7 @@ impl Request<'_> {
         name: &str,
         request: &(impl BorshSerialize + Sync),
         keys: &[Key],
-        evidence: Evidence<'_, T>,
+        evidence: &Evidence<'_, T>,
         body: impl FnMut(Tx) -> F,
     ) -> Result<Done<Ended<T>>, Error>
     where
@@ -165,51 +168,71 @@ impl Request<'_> {
 
     /// Like [`crate::Broker::transact`], with this request's options. Under a request key the result is stored,
     /// as is an [`Error::Declined`], and the caller must use that key for no other `body`. Nothing shows whether such a
-    /// result is true, so one that was stored by a key that has since been revoked is [`Error::Unsettled`].
+    /// result is true, so it is [`Error::Unsettled`] once the key that stored it is revoked or replaced, or after a restore.
     pub async fn transact<T, F>(self, mut body: impl FnMut(Tx) -> F) -> Result<Done<T>, Error>
     where
         T: BorshSerialize + BorshDeserialize,
         F: Future<Output = Result<T, Error>>,
     {
         let single = |tx| futures::TryFutureExt::map_ok(body(tx), |result| vec![result]);
-        self.once(&"transact", &[], &|_, _| None, single).await
+        self.once(&"transact", &[], &Evidence { places: &|_| Vec::new(), is_borne_out: &|_, _| None }, single)
+            .await
     }
 }
 
 impl Broker {
     /// Whether the marker whose row is `newest` has ever held a value. A thief can delete one that never has.
     pub async fn is_used(&self, newest: Row) -> Result<bool, Error> {
-        Ok(newest.value.is_some() || self.first_value(newest).await?.is_some())
+        if newest.value.is_some() {
+            return Ok(true);
+        }
+        let history = self.client.history(&newest.key, newest.position.height).await?;
+        Ok(self.first_value(&newest.key, &history).await?.is_some())
     }
 
-    async fn first_value(&self, newest: Row) -> Result<Option<First>, Error> {
-        let (client, written) = (&self.client, newest.position.height);
-        // An imported row was written by no peer.
-        if written == Height(0) {
-            return Ok(Some(First { row: newest, beside: None }));
-        }
-        let history = client.history(&newest.key, written).await?;
+    /// The row that first gave `marker` a value, and its block.
+    async fn first_value(&self, marker: &Key, history: &ProvenHistory) -> Result<Option<(Row, Body)>, Error> {
         let heights = history.heights();
-        let is_trusted = newest.value.is_some() && self.trusts(newest.writer).await?;
-        // A key that has been replaced keeps its number, so even a trusted row may have been written over another.
-        if is_trusted && heights.first() == Some(&written) {
-            return Ok(Some(First { row: newest, beside: None }));
-        }
         if !history.is_whole() || heights.contains(&Height(0)) {
             return Err(unknown(WRITTEN_OVER));
         }
         for height in heights.iter().take(BLOCKS_SEARCHED_MAX) {
-            let body = client.any_body(*height).await?;
-            if let Some(row) = body.rows(*height).find(|row| row.key == newest.key && row.value.is_some()) {
-                let beside = (!is_trusted || row.position != newest.position)
-                    .then(|| body.rows(*height).filter(|each| each.position == row.position).collect());
-                return Ok(Some(First { row, beside }));
+            let body = self.client.any_body(*height).await?;
+            let first = body.rows(*height).find(|row| row.key == *marker && row.value.is_some());
+            if let Some(row) = first {
+                return Ok(Some((row, body)));
             }
         }
         match heights.len() {
             ..=BLOCKS_SEARCHED_MAX => Ok(None),
             _ => Err(unknown("the record of this request key has been deleted again and again")),
         }
+    }
+
+    /// The key that has `writer`'s number now, and a height after which it has had no other. A key that is replaced
+    /// leaves its number to the new one.
+    async fn enrolled(&self, writer: Writer) -> Result<Option<(PeerKey, Height)>, Error> {
+        let registry = self.client.known_registry(Topic::Writer(writer)).await?;
+        Ok(registry.entry(writer.peer).map(|entry| (entry.peer.key, entry.changed)))
+    }
+
+    /// What the transaction of `marker` wrote to `places`, where that still stands. An import counts as one transaction
+    /// of each broker's, which deleted all that it left out.
+    async fn standing(&self, marker: &Row, places: &[Key]) -> Result<Vec<Row>, Error> {
+        if places.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (core, is_imported) = (&self.client.core, marker.position.height == Height(0));
+        let read = core.read(places, At::AtLeast(core.height()), core.deadline()).await?;
+        let is_beside = |row: &Row| match is_imported {
+            true => row.position.height == Height(0) && row.writer.broker == marker.writer.broker,
+            false => row.position == marker.position,
+        };
+        let beside = |proven: &ProvenRow| match proven.row() {
+            Some(row) => is_beside(row).then(|| row.clone()),
+            None => is_imported.then(|| Row { key: proven.key().clone(), value: None, ..marker.clone() }),
+        };
+        Ok(read.rows.iter().filter_map(beside).collect())
     }
 }
 
@@ -280,20 +303,55 @@ impl<'a> Marker<'a> {
         &self,
         broker: &Broker,
         newest: Row,
-        evidence: Evidence<'_, T>,
+        evidence: &Evidence<'_, T>,
     ) -> Result<Option<Ended<T>>, Error> {
-        let Some(First { row, beside }) = broker.first_value(newest).await? else { return Ok(None) };
-        if row.value.as_ref().is_some_and(|value| value.as_bytes() == LOST) {
-            return Err(unknown(WRITTEN_OVER));
-        }
-        let ended = self.stored_in(&row);
-        let (Ended::Earlier(result, _), Some(writes)) = (&ended, beside) else { return Ok(Some(ended)) };
-        match evidence(result, &writes) {
-            Some(true) => Ok(Some(ended)),
-            Some(false) => Ok(Some(self.reused())),
-            None => {
-                Err(unknown("the record of this request key rests on the word of a key that may be stolen"))
+        let written = newest.position.height;
+        let places = match self.stored_in(&newest) {
+            Ended::Earlier(result, _) => (evidence.places)(&result),
+            _ => Vec::new(),
+        };
+        // A refusal needs no evidence, since nothing can be saved after it.
+        let is_borne_out = |marker: &Row, writes: &[Row]| match self.stored_in(marker) {
+            Ended::Earlier(result, _) => (evidence.is_borne_out)(&result, writes),
+            _ => Some(true),
+        };
+        if written == Height(0) {
+            if newest.value.as_ref().is_some_and(|value| value.as_bytes() == LOST) {
+                return Err(unknown(WRITTEN_OVER));
             }
+            return match is_borne_out(&newest, &broker.standing(&newest, &places).await?) {
+                Some(true) => Ok(Some(self.stored_in(&newest))),
+                _ => Err(unknown(
+                    "the record of this request key was imported, and no imported row bears it out",
+                )),
+            };
+        }
+
+        // Only the marker's block says for sure who signed it. That may be in the archive, so it is fetched last.
+        let (history, enrolled) =
+            try_join(broker.client.history(&self.key, written), broker.enrolled(newest.writer)).await?;
+        if let Some((_, changed)) = enrolled
+            && newest.value.is_some()
+            && history.heights().first() == Some(&written)
+        {
+            let standing = broker.standing(&newest, if changed < written { &[] } else { &places }).await?;
+            if changed < written || !standing.is_empty() && is_borne_out(&newest, &standing) == Some(true) {
+                return Ok(Some(self.stored_in(&newest)));
+            }
+        }
+        let Some((row, body)) = broker.first_value(&self.key, &history).await? else { return Ok(None) };
+        let signer = body.transactions[row.position.index as usize].transaction.signer();
+        let enrolled =
+            if row.writer == newest.writer { enrolled } else { broker.enrolled(row.writer).await? };
+        if signer == broker.key || enrolled.is_some_and(|(key, _)| key == signer) {
+            return Ok(Some(self.stored_in(&row)));
+        }
+        let writes =
+            Vec::from_iter(body.rows(row.position.height).filter(|each| each.position == row.position));
+        match is_borne_out(&row, &writes) {
+            Some(true) => Ok(Some(self.stored_in(&row))),
+            Some(false) => Ok(Some(self.reused())),
+            None => Err(unknown(UNPROVED)),
         }
     }
 

@@ -144,12 +144,6 @@ impl Broker {
         Ok(self.writer().await?.broker)
     }
 
-    /// Whether `writer` is this key, or has not been revoked.
-    pub(crate) async fn trusts(&self, writer: Writer) -> Result<bool, Error> {
-        Ok(writer == self.writer().await?
-            || self.client.known_registry(Topic::Writer(writer)).await?.peer(writer.peer).is_some())
-    }
-
     async fn writer(&self) -> Result<Writer, Error> {
         let find = |registry: &Registry| {
             registry.find(&self.key).map(|(peer, it)| Writer { broker: it.broker, peer })

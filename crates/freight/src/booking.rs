@@ -104,6 +104,10 @@ fn parse_door(door: Option<&str>) -> Result<Option<Name>, Error> {
     door.map(|door| Name::new("door", door)).transpose()
 }
 
+fn cells_of(result: &Result<Record, Taken>) -> Vec<Key> {
+    result.clone().ok().and_then(Placed::new).map_or(Vec::new(), |placed| placed.cells())
+}
+
 /// Whether a transaction's `writes` made the appointment that `result` tells of, at `start`.
 fn is_placed(result: &Result<Record, Taken>, start: Minute, writes: &[Row]) -> bool {
     let Ok(record) = result else { return true };
@@ -171,7 +175,7 @@ impl Freight {
             Self::settle(offered, request_key)
         };
         let is_booked = |result: &_, writes: &[Row]| is_placed(result, start, writes);
-        let saved = self.write(&("book", request), request_key, &prefetch, is_booked, body).await?;
+        let saved = self.write(&("book", request), request_key, &prefetch, cells_of, is_booked, body).await?;
         let record = saved.value.clone().map_err(Error::Taken)?;
         Ok(saved.with(record.show(Some(load.clone()))))
     }
@@ -208,7 +212,8 @@ impl Freight {
         };
         let (request, is_moved) =
             (("move", key.as_str(), to), |result: &_, writes: &[Row]| is_placed(result, start, writes));
-        let saved = self.write(&request, request_key, std::slice::from_ref(&key), is_moved, body).await?;
+        let saved =
+            self.write(&request, request_key, std::slice::from_ref(&key), cells_of, is_moved, body).await?;
         let record = saved.value.clone().map_err(Error::Taken)?;
         let Appointment { load, details, .. } = match before {
             Some(before) => before,
@@ -257,7 +262,9 @@ impl Freight {
         };
         let request = (Replaces::sequence(replaces).qualify("cancel"), key.as_str());
         // One that found it cancelled wrote nothing. But a cancellation is final, so the record can bear any out.
-        let saved = self.write(&request, request_key, std::slice::from_ref(key), |_, _| true, body).await?;
+        let saved = self
+            .write(&request, request_key, std::slice::from_ref(key), |_| Vec::new(), |_, _| true, body)
+            .await?;
         if saved.is_repeat {
             match self.at_least(saved.height.unwrap_or_default()).placed(id).await {
                 Ok((placed, _)) if placed.record.state == State::Cancelled => {}
@@ -287,7 +294,7 @@ impl Freight {
                 rows.filter(|row| self.holds(row, placed.id)).for_each(|row| tx.delete(row.key));
                 Ok(vec![()])
             };
-            self.write(&(), None, &[], |(), _| true, body).await?;
+            self.write(&(), None, &[], |()| Vec::new(), |(), _| true, body).await?;
         }
         Ok(())
     }

@@ -147,7 +147,7 @@ impl Freight {
             let stored = writes.iter().rfind(|row| row.key == places[0]).and_then(from_row::<StoredPlan>);
             stored.is_some_and(|stored| stored.plan == checked.plan)
         };
-        let saved = self.write(&request, request_key, places, is_saved, body).await?;
+        let saved = self.write(&request, request_key, places, |_| places.to_vec(), is_saved, body).await?;
         let height = saved.height.unwrap_or_default();
         let mut facility = Facility {
             id: saved.value.clone(),

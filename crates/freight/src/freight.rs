@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use client::{Broker, Client, Tx};
+use client::{Broker, Client, Evidence, Tx};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use proofs::registry::{Namespace, Registry, Sharing, Topic};
@@ -220,13 +220,14 @@ impl Freight {
     /// offers. If `body` fails, nothing is written.
     ///
     /// Under a request key the result or the refusal is stored in the clear, so it must hold no load. `request` and the request key
-    /// may: rivals see only digests of them that are keyed with this broker's secret. A result that a revoked key stored
-    /// counts only if it `is_borne_out` by the writes of its transaction.
+    /// may: rivals see only digests of them that are keyed with this broker's secret. `places` and `is_borne_out` are the
+    /// [`Evidence`] for a stored result.
     pub(crate) async fn write<T, F>(
         &self,
         request: &impl Serialize,
         request_key: Option<&str>,
         prefetch: &[Key],
+        places: impl Fn(&T) -> Vec<Key> + Sync,
         is_borne_out: impl Fn(&T, &[Row]) -> bool + Sync,
         body: impl Fn(Tx) -> F,
     ) -> Result<Saved<T>, Error>
@@ -248,8 +249,12 @@ impl Freight {
                 }
             }
         };
-        let evidence = |result: &String, rows: &[Row]| {
-            Some(serde_json::from_str(result).is_ok_and(|result| is_borne_out(&result, rows)))
+        let parse = |result: &String| serde_json::from_str(result).ok();
+        let evidence = Evidence {
+            places: &|result| parse(result).map_or(Vec::new(), |result| places(&result)),
+            is_borne_out: &|result, rows| {
+                Some(parse(result).is_some_and(|result| is_borne_out(&result, rows)))
+            },
         };
         let mut key = self.keyring().keys().last().expect("a keyring is never empty").clone();
         // An earlier version named every marker by the first key, and digested its request under the announced one.

@@ -135,6 +135,11 @@ impl Which {
         Ok(Self { key: keys::trailer_run(&trailer, day), trailer, day })
     }
 
+    /// Every position that a run of any size may have.
+    fn all_pallets(&self) -> Vec<Key> {
+        (1..=PALLETS_MAX).map(|position| keys::pallet(&self.key, position)).collect()
+    }
+
     fn pallets_in<'a>(&self, rows: &'a [Row]) -> impl Iterator<Item = &'a Row> {
         rows.iter().filter(|row| row.key.split().0.strip_suffix('/') == Some(self.key.as_str()))
     }
@@ -211,8 +216,8 @@ impl Freight {
                 writes.iter().rfind(|row| row.key == which.key).and_then(|row| Run::parse(which.day, row));
             run.is_some_and(|run| run.positions.len() == usize::from(pallets))
         };
-        let saved =
-            self.write(&request, request_key, std::slice::from_ref(&which.key), is_saved, body).await?;
+        let places = std::slice::from_ref(&which.key);
+        let saved = self.write(&request, request_key, places, |_| places.to_vec(), is_saved, body).await?;
         let (Resized { trailer, bookings }, height) = (saved.value.clone(), saved.height.unwrap_or_default());
         let run = async {
             let Some(bookings) = bookings else {
@@ -284,7 +289,8 @@ impl Freight {
                 which.pallets_in(writes).filter(|row| Id::parse(id).is_some_and(|id| self.holds(row, id)));
             taken.count() == usize::from(request.pallets)
         };
-        let saved = self.write(&named, request_key, &prefetch, is_booked, body).await?;
+        let saved =
+            self.write(&named, request_key, &prefetch, |_| which.all_pallets(), is_booked, body).await?;
         let (id, (load, details)) =
             (saved.value.clone().map_err(Error::Taken)?, Load::split(Some(load.clone())));
         let holder = self.broker_name().into();
@@ -324,8 +330,19 @@ impl Freight {
             Ok(vec![()])
         };
         let request = ("release space", which.key.as_str(), id.to_string());
-        let is_released = |(): &_, writes: &[Row]| which.pallets_in(writes).any(|row| row.value.is_none());
-        self.write(&request, request_key, std::slice::from_ref(&which.key), is_released, body).await
+        let is_released = |(): &_, writes: &[Row]| {
+            which.pallets_in(writes).any(|row| row.value.is_none())
+                && !which.pallets_in(writes).any(|row| self.holds(row, id))
+        };
+        self.write(
+            &request,
+            request_key,
+            std::slice::from_ref(&which.key),
+            |()| which.all_pallets(),
+            is_released,
+            body,
+        )
+        .await
     }
 
     /// A run and its bookings, with the loads that this broker may open.

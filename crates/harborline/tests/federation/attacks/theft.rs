@@ -459,7 +459,6 @@ fn a_marker_that_a_thief_overwrote_disowns_no_booking_once_the_stolen_key_is_rep
 }
 
 #[test]
-#[should_panic(expected = "a booking that was never made")]
 fn a_marker_that_a_thief_planted_tells_of_no_booking_once_the_stolen_key_is_replaced() {
     let federation = Federation::start("--peers 1");
     let booking = client::Booking::new(vec![vec![SLOT.parse().unwrap()]], "L1".parse().unwrap());
@@ -467,6 +466,34 @@ fn a_marker_that_a_thief_planted_tells_of_no_booking_once_the_stolen_key_is_repl
     replace_the_stolen_key(&federation);
     let answer = book_under(&federation, "in");
     assert_ne!(answer["result"], "booked", "it is told of a booking that was never made");
+}
+
+#[test]
+fn the_key_that_replaces_a_stolen_one_believes_its_own_markers_and_not_the_thiefs() {
+    let federation = Federation::start("--peers 1");
+    let booking = |slot: &str| client::Booking::new(vec![vec![slot.parse().unwrap()]], "L1".parse().unwrap());
+    tamper(&federation, "planted", Some(marker_of(&("book", booking(SLOT)), &[0; 9])));
+    Runtime::new().unwrap().block_on(async {
+        let (client, heir) = (connect(&federation), SecretKey::from_seed([9; 32]));
+        let (id, _) = client.genesis().registry().find(&writer(&federation, 0).peer_key()).unwrap();
+        // A client reads as its first key, so this one outlasts the old key.
+        let other = client.broker(SecretKey::from_seed(federation.peers[0].secret("identity")));
+        let (old, root) = (client.broker(writer(&federation, 0)), client.broker(root(&federation, 0)));
+        let honest = old.request().key("honest").book(&booking("dock/D/1")).await.unwrap().position;
+        old.request().put(&[("dock/D/1".parse().unwrap(), None)]).await.unwrap();
+        let whose = (client.genesis().id(), BrokerId(0));
+        let card = |name: &str| Card::sign(whose, &heir, name.parse().unwrap(), None, None);
+        root.order(BrokerId(0), Order::Rotate(id, card("heir"))).await.unwrap();
+        let new = client.broker(heir.clone());
+        new.request().key("own").transact(async |_| Ok(1u8)).await.unwrap();
+        // Its entry changes, and its key does not.
+        root.order(BrokerId(0), Order::Rotate(id, card("renamed"))).await.unwrap();
+
+        let planted = new.request().key("planted").book(&booking(SLOT)).await;
+        assert!(matches!(planted, Err(client::Error::KeyReused { .. })), "{planted:?}");
+        assert_eq!(new.request().key("honest").book(&booking("dock/D/1")).await.unwrap().position, honest);
+        assert_eq!(other.request().key("own").transact(async |_| Ok(2u8)).await.unwrap().value, 1);
+    });
 }
 
 #[test]

@@ -294,6 +294,25 @@ fn a_request_key_whose_marker_a_thief_changed_is_neither_booked_again_nor_disown
 }
 
 #[test]
+fn a_marker_that_a_thief_planted_tells_of_no_booking_after_a_restore() {
+    let old = Federation::start("--peers 2 --shards 2");
+    let book = |slot: &str| format!("book dock/D/{slot} L1 --request-key {slot} --json");
+    old.out(&format!("{} --broker b1", book("made")));
+    let booking = client::Booking::new(vec![vec!["dock/D/planted".parse().unwrap()]], "L1".parse().unwrap());
+    let result = [&Hash::of("request", &("book", booking)).0[..16], &[0; 9]].concat();
+    let writes = [(client::marker_key("b1", "planted").unwrap(), Value::new(result).ok())];
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::connect(old.client_config()).unwrap();
+        old.program(&client, 1).await.0.request().put(&writes).await.unwrap();
+    });
+    old.out("keygen b1.root --name b1");
+    old.out("rekey b1.root --broker b1");
+    let (ran, _peers) = restore(&old, &[]);
+    let codes = ["made", "planted"].map(|slot| ran(&format!("{} --dir b1", book(slot))).code);
+    assert_eq!(codes, [Some(0), Some(4)], "only the first is borne out by the imported rows");
+}
+
+#[test]
 fn a_request_key_gives_its_first_result_after_a_recovery_has_dropped_the_peer_that_saved_it() {
     let mut federation = Federation::start("--peers 5 --brokers 4 --shards 2");
     federation.peers[1].expect(200, "PUT /v1/facilities/F", plan(&["A", "B"]));
