@@ -254,7 +254,7 @@ impl Client {
     }
 
     /// The block at `height`, which may be from before a recovery.
-    async fn any_body(&self, height: Height) -> Result<Body, Error> {
+    pub async fn any_body(&self, height: Height) -> Result<Body, Error> {
         Ok(match self.genesis().predecessor() {
             Some(old) if old.last_blocks.iter().any(|(block, _)| block.height == height) => {
                 self.core.inherited(height, self.core.deadline()).await?.ok_or(Error::NotHeld)?.2

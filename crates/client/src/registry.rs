@@ -65,6 +65,11 @@ impl Client {
         }
     }
 
+    /// How `key`'s namespace is shared, if this client has had proof of it.
+    pub fn sharing(&self, key: &Key) -> Option<Sharing> {
+        self.core.sharing(key)
+    }
+
     /// The name of a broker that this client has had proof of.
     pub fn known_name(&self, broker: BrokerId) -> Option<Name> {
         Some(self.known_broker(broker)?.0)

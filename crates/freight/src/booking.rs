@@ -166,7 +166,8 @@ impl Freight {
                 self.published(facility, tx.rows(std::slice::from_ref(plan)).await?.remove(0)).await?;
             let candidates = Candidates::new(&published.schedule, wish, self.now())?;
             let owner = self.writer_of(&published.row).await?;
-            tx.prefetch(&[&candidates.cells()[..], &self.announcements(&owner)].concat()).await?;
+            let wanted = [&candidates.cells()[..], &self.announcements(&owner)].concat();
+            self.prefetch_at(&tx, &published, &wanted).await?;
             let offered = self.offer_doors(&tx, &candidates, id, None).await;
             if offered.is_ok() {
                 self.put_load(&tx, id, load, self.recipients(&tx, published.row.writer.broker).await?)
@@ -208,6 +209,7 @@ impl Freight {
             let wish = Wish { start, minutes: to.minutes.unwrap_or(old.record.minutes), door: door.clone() };
             let mut candidates = Candidates::new(&published.schedule, &wish, self.now())?;
             candidates.doors.sort_by_key(|door| **door != old.door);
+            self.prefetch_at(&tx, &published, &candidates.cells()).await?;
             Self::settle(self.offer_doors(&tx, &candidates, old.id, Some(&old)).await, request_key)
         };
         let (request, is_moved) =

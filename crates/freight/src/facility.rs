@@ -1,12 +1,13 @@
-//! Making, editing and finding facilities. The broker that holds a facility's plan owns the facility.
+//! Making, editing and finding facilities. The broker that first wrote a facility's plan owns the facility.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use client::{At, Tx};
+use futures::future::join;
 use jiff::tz::TimeZone;
-use proofs::Height;
 use proofs::row::Row;
+use proofs::{Height, Key};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -129,6 +130,10 @@ impl Freight {
                     owner: self.writer_of(row).await?,
                 });
             }
+            if rows[0].is_none() {
+                let height = tx.height().expect("the plan has been read");
+                self.check_unowned(format!("facility {id}"), &places[0], height).await?;
+            }
             replaces.check(rows[0].as_ref().map(version_of), &format!("facility {id}"))?;
             let old = rows[0].clone().and_then(|row| Published::parse(id, row)).map(|old| old.schedule);
             let new = Schedule::new(old.as_ref().map_or(id, |old| &old.id).clone(), plan.clone())?;
@@ -139,7 +144,11 @@ impl Freight {
             }
             let (id, Plan { name, time_zone, .. }) = (new.id.to_string(), new.plan.clone());
             tx.put(places[0].clone(), to_value(&StoredPlan { id: id.clone(), plan: new.plan, recuts })?);
-            tx.put(places[1].clone(), to_value(&StoredEntry { id: id.clone(), name, time_zone })?);
+            // A line that has been written only once shows who made the facility.
+            let line = to_value(&StoredEntry { id: id.clone(), name, time_zone })?;
+            if rows[1].as_ref().and_then(|row| row.value.as_ref()) != Some(&line) {
+                tx.put(places[1].clone(), line);
+            }
             Ok(vec![id])
         };
         let request = (replaces.qualify("put facility"), id.folded(), plan, stranding);
@@ -299,6 +308,20 @@ impl Freight {
             facilities.push(FacilityEntry { id: id.to_string(), owner, name, time_zone });
         }
         Ok(Facilities { height: height.0, facilities })
+    }
+
+    /// Reads `keys`, and meanwhile makes sure that `published` is by its facility's owner.
+    pub(crate) async fn prefetch_at(
+        &self,
+        tx: &Tx,
+        published: &Published,
+        keys: &[Key],
+    ) -> Result<(), Error> {
+        let id = &published.schedule.id;
+        let (what, line) = (format!("facility {id}"), keys::facility_entry(id));
+        let (read, owned) =
+            join(tx.prefetch(keys), Box::pin(self.check_owner(&what, &published.row, Some(&line)))).await;
+        owned.and(Ok(read?))
     }
 
     /// A facility's plan, and the height that it was read at.

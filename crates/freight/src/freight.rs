@@ -36,6 +36,8 @@ struct Shared {
     keyring: Mutex<Arc<Keyring>>,
     /// Each facility's plan as last read. It only says which keys to prefetch, so a stale one costs a round trip.
     plans: Mutex<HashMap<Key, Published>>,
+    /// The plans' and runs' keys whose owners have been found.
+    owners: Mutex<HashMap<Key, BrokerId>>,
 }
 
 /// What a write came to.
@@ -56,6 +58,7 @@ impl<T> Saved<T> {
 
 impl Freight {
     const PLANS_MAX: usize = 1024;
+    const OWNERS_MAX: usize = 32_768;
 
     /// Checks that the federation has declared [`NAMESPACES`] as held, and finds the broker's keyring.
     pub async fn open(broker: Broker, secret: Secret) -> Result<Self, Error> {
@@ -84,7 +87,8 @@ impl Freight {
         }
         let name = client.broker_name(id).await?.to_string();
         let keyring = Mutex::new(Arc::new(secret.keyring(client, &name).await?));
-        let shared = Arc::new(Shared { broker, id, name, secret, keyring, plans: Mutex::default() });
+        let (plans, owners) = Default::default();
+        let shared = Arc::new(Shared { broker, id, name, secret, keyring, plans, owners });
         Ok(Self { shared, floor: Height(0) })
     }
 
@@ -188,6 +192,18 @@ impl Freight {
 
     pub(crate) fn recall(&self, plan: &Key) -> Option<Published> {
         self.shared.plans.lock().get(plan).cloned()
+    }
+
+    pub(crate) fn remember_owner(&self, key: &Key, owner: BrokerId) {
+        let mut owners = self.shared.owners.lock();
+        if owners.len() >= Self::OWNERS_MAX {
+            owners.clear();
+        }
+        owners.insert(key.clone(), owner);
+    }
+
+    pub(crate) fn is_known_owner(&self, key: &Key, broker: BrokerId) -> bool {
+        self.shared.owners.lock().get(key) == Some(&broker)
     }
 
     /// The row of each of `keys` that holds a value.

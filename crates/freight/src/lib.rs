@@ -33,6 +33,7 @@ mod keys;
 mod load;
 mod name;
 mod number;
+mod owner;
 mod plan;
 mod receipt;
 mod sealing;

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use client::{At, Choice, Tx};
+use futures::future::join;
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
 use proofs::row::Row;
@@ -182,6 +183,10 @@ impl Freight {
                 return Err(Error::NotOwner { what: which.title(), owner: self.writer_of(row).await? });
             }
             self.check_to_come(which)?;
+            if row.is_none() {
+                self.check_unowned(which.title(), &which.key, tx.height().expect("the run has been read"))
+                    .await?;
+            }
             replaces.check(row.as_ref().map(version_of), &which.title())?;
             let old = row.and_then(|row| Run::parse(which.day, &row));
             let mut positions = BTreeSet::new();
@@ -258,7 +263,10 @@ impl Freight {
             let (pallets, mut takes, mut sets) = (run.pallets(), Vec::new(), 0);
             let wanted = usize::from(request.pallets);
             let owner = self.writer_of(&run.row).await?;
-            tx.prefetch(&[&pallets[..], &self.announcements(&owner)].concat()).await?;
+            let (title, places) = (which.title(), [&pallets[..], &self.announcements(&owner)].concat());
+            let (read, owned) =
+                join(tx.prefetch(&places), Box::pin(self.check_owner(&title, &run.row, None))).await;
+            owned.and(Ok(read?))?;
             for pallet in &pallets {
                 takes.push(pallet.clone());
                 if takes.len() == wanted && sets < SETS_OFFERED_MAX && sets * wanted < KEYS_OFFERED_MAX {

@@ -40,12 +40,15 @@ fn connect(federation: &Federation) -> Client {
     Client::connect(Config { patience: PATIENCE, ..Config::new(Arc::new(genesis)) }).unwrap()
 }
 
-fn add_facility(owner: &Peer) {
-    let plan = json!({
+fn cross_dock() -> Value {
+    json!({
         "name": "Cross-dock", "time_zone": "UTC", "slot_minutes": 30, "doors": ["1"],
         "hours": {"mon": ["06:00", "18:00"]},
-    });
-    assert_eq!(owner.ask("PUT /v1/facilities/ORD-9", &[], &plan.to_string()).0, 200);
+    })
+}
+
+fn add_facility(owner: &Peer) {
+    assert_eq!(owner.ask("PUT /v1/facilities/ORD-9", &[], &cross_dock().to_string()).0, 200);
 }
 
 fn appoint(peer: &Peer, load: &str) -> Value {
@@ -532,23 +535,64 @@ fn markers_that_an_earlier_version_stored_still_give_their_results() {
     );
 }
 
-#[test]
-#[should_panic(expected = "the thief's friend reads the load")]
-fn a_stolen_peer_cannot_hand_its_brokers_facility_to_a_rival_for_good() {
+/// The keys of b0's facility and run, with their values. A thief has deleted them, and been shut out.
+fn with_a_deleted_facility_and_run() -> (Federation, Value) {
     let federation = Federation::start("--peers 2");
-    let [acme, rogue] = &federation.peers[..] else { panic!() };
+    let acme = &federation.peers[0];
     add_facility(acme);
+    acme.expect(200, &format!("PUT /v1/trailers/T/{DAY}"), json!({"pallets": 4}));
+    let keys = ["facility/ord-9".into(), "facility/ord-9/plan".into(), format!("space/{DAY}/t")];
+    let rows = keys.iter().map(|key| (key.clone(), acme.get(&format!("/v1/keys/{key}"))["value"].clone()));
+    let rows = Value::Object(rows.collect());
     Runtime::new().unwrap().block_on(async {
-        let writes = ["facility/ord-9", "facility/ord-9/plan"].map(|key| (key.parse().unwrap(), None));
-        _ = connect(&federation).broker(writer(&federation, 0)).request().put(&writes).await;
+        let writes = keys.map(|key| (key.parse().unwrap(), None));
+        connect(&federation).broker(writer(&federation, 0)).request().put(&writes).await.unwrap();
     });
-    add_facility(rogue);
     federation.out("revoke b0-writer");
     federation.out("keygen new.root --name b0");
     federation.out("rekey new.root --broker b0");
+    federation.settle();
+    (federation, rows)
+}
+
+#[test]
+fn a_stolen_peer_cannot_hand_its_brokers_facility_to_a_rival_for_good() {
+    let (federation, _) = with_a_deleted_facility_and_run();
+    let [acme, rogue] = &federation.peers[..] else { panic!() };
+    let run = format!("/v1/trailers/T/{DAY}");
+    rogue.refuses(403, "PUT /v1/facilities/ORD-9", cross_dock(), "belongs to b0");
+    rogue.refuses(403, &format!("PUT {run}"), json!({"pallets": 4}), "belongs to b0");
+    add_facility(acme);
+    acme.expect(200, &format!("PUT {run}"), json!({"pallets": 4}));
     appoint(acme, "L1");
+    has(
+        &rogue.post(&format!("{run}/space"), json!({"pallets": 1, "load": "L2"})),
+        json!({"result": "booked"}),
+    );
     let day = rogue.get(&format!("/v1/facilities/ORD-9/day?day={DAY}"));
-    assert_ne!(day["holdings"][0]["load"], "L1", "the thief's friend reads the load");
+    has(&day["holdings"][0], json!({"holder": "b0", "load": null}));
+}
+
+#[test]
+fn no_load_is_sealed_to_a_rival_that_has_taken_a_deleted_name_by_a_plain_write() {
+    let (federation, rows) = with_a_deleted_facility_and_run();
+    let [acme, rogue] = &federation.peers[..] else { panic!() };
+    rogue.put(rows);
+    federation.settle();
+    let wish = json!({"facility": "ORD-9", "start": format!("{DAY}T08:00:00Z"), "minutes": 30, "load": "L1"});
+    let space = (format!("POST /v1/trailers/T/{DAY}/space"), json!({"pallets": 1, "load": "L1"}));
+    for (request, body) in [("POST /v1/appointments".into(), wish), space] {
+        acme.refuses(409, &request, body, "b1 has taken its name");
+    }
+}
+
+#[test]
+#[should_panic(expected = "its name is lost")]
+fn a_broker_gets_back_a_facility_whose_name_a_rival_has_taken_by_a_plain_write() {
+    let (federation, rows) = with_a_deleted_facility_and_run();
+    federation.peers[1].put(rows);
+    let (status, _) = federation.peers[0].ask("PUT /v1/facilities/ORD-9", &[], &cross_dock().to_string());
+    assert_eq!(status, 200, "its name is lost");
 }
 
 #[test]

@@ -258,6 +258,15 @@ fn a_restore_under_a_new_root_key_that_would_let_a_request_key_book_again_is_ref
     drop(restore(&old, &["b1"]));
 }
 
+#[test]
+fn a_facility_that_is_renamed_after_a_restore_is_still_its_owners() {
+    let old = Federation::start("--peers 2 --shards 2");
+    old.peers[0].expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+    let (ran, _peers) = restore(&old, &["b0"]);
+    ran("facility put F --name Another --time-zone America/Chicago --doors A --hours mon=06:00-18:00 --dir b0").says(0, "");
+    ran(&format!("{} --dir b1", keyed_booking("in", "08:00"))).says(0, "");
+}
+
 fn keyed_booking(request_key: &str, clock: &str) -> String {
     format!("appointment book F {} --minutes 30 --load L1 --request-key {request_key} --json", at(clock))
 }
