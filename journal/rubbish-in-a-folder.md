@@ -16,4 +16,8 @@ So the answer is still of one height. A day is read again if its plan has change
 **What was tried against it.** An appointment was moved across the rubbish without a pause. Its day held, and `Client::list` failed until it was sifted too:
 `a_slow_listing_shows_an_appointment_that_keeps_moving_once_and_where_it_was_at_that_height`.
 
-**What is left.** A transaction, and a caller that pages through plain keys, still need one height. So `a_rivals_rubbish_does_not_keep_a_facilitys_owner_from_closing_a_door` may fail. The full cure is a count of live rows in each branch of the trie, and a price on space.
+**An edit that looks for appointments** listed them inside its transaction, which was too old by then, again and again. Now it keeps the cells of a slow listing, begins again with new patience, and
+reads only the folder's changes since: `an_edit_is_saved_though_its_listing_takes_more_blocks_than_a_transaction_may`. It still depends on the whole folder, so no booking slips past it.
+
+**What is left.** Where 64 blocks take only a few seconds, the 4 s that a keeper holds a question about an unchanged folder are too long, so `a_rivals_rubbish_does_not_keep_a_facilitys_owner_from_closing_a_door` may still fail.
+It needs a way to ask for changes that is answered at once. A `list` in a transaction, and a caller that pages through plain keys, still need one height. The full cure is a count of live rows in each branch of the trie, and a price on space.

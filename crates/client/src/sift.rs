@@ -71,7 +71,7 @@ impl Client {
     }
 
     /// Every change in `folder` after `from`, up to some height.
-    async fn changes(&self, folder: &Folder, from: Height) -> Result<ProvenChanges, Error> {
+    pub async fn changes(&self, folder: &Folder, from: Height) -> Result<ProvenChanges, Error> {
         let (core, watched) = (&self.core, Watched::Folder(folder.clone()));
         let question = |_| Question::Changes { watched: watched.clone(), from };
         let check = |answer, table| match answer {

@@ -13,7 +13,7 @@ use utoipa::ToSchema;
 
 use crate::appointment::Placed;
 use crate::freight::{from_row, to_value};
-use crate::holding::Stretch;
+use crate::holding::{SlowScan, Stretch};
 use crate::name::Name;
 use crate::plan::{Schedule, is_title};
 use crate::time::{Minute, Span};
@@ -122,6 +122,7 @@ impl Freight {
         let id = &Name::new("facility", id)?;
         let checked = Schedule::new(id.clone(), plan.clone())?;
         let places = &[keys::plan(id), keys::facility_entry(id)];
+        let slow = &SlowScan::default();
         let body = |tx: Tx| async move {
             let rows = tx.rows(places).await?;
             if let Some(row) = rows.iter().flatten().find(|row| !self.wrote(row)) {
@@ -138,9 +139,9 @@ impl Freight {
             let old = rows[0].clone().and_then(|row| Published::parse(id, row)).map(|old| old.schedule);
             let new = Schedule::new(old.as_ref().map_or(id, |old| &old.id).clone(), plan.clone())?;
             let recuts = old.as_ref().map_or(Ok(Vec::new()), |old| self.recuts(old, &new))?;
-            self.check_cells(&tx, old.as_deref(), &new, !recuts.is_empty()).await?;
+            self.check_cells(&tx, old.as_deref(), &new, !recuts.is_empty(), slow).await?;
             if let Some(old) = &old {
-                self.check_edit(&tx, old, &new, stranding).await?;
+                self.check_edit(&tx, old, &new, stranding, slow).await?;
             }
             let (id, Plan { name, time_zone, .. }) = (new.id.to_string(), new.plan.clone());
             tx.put(places[0].clone(), to_value(&StoredPlan { id: id.clone(), plan: new.plan, recuts })?);
@@ -156,15 +157,24 @@ impl Freight {
             let stored = writes.iter().rfind(|row| row.key == places[0]).and_then(from_row::<StoredPlan>);
             stored.is_some_and(|stored| stored.plan == checked.plan)
         };
-        let saved = self.write(&request, request_key, places, |_| places.to_vec(), is_saved, body).await?;
+        let save = || self.write(&request, request_key, places, |_| places.to_vec(), is_saved, body);
+        let saved = match save().await {
+            // The listing has used up the request's patience, and nothing was sent after it.
+            Err(_) if slow.take_outlasted() => save().await?,
+            saved => saved?,
+        };
         let height = saved.height.unwrap_or_default();
         let mut facility = Facility {
             id: saved.value.clone(),
             ..Facility::new(&checked, self.broker_name().into(), height.0)
         };
         if stranding == Stranding::Allow {
-            let stranded = self.stranded(&checked, &checked, At::AtLeast(height), |_| true).await;
-            facility.stranded = stranded.map_err(|_| Error::unlisted("the appointments that it strands"))?;
+            let stranded = async {
+                let (stretches, _) = self.scan(&checked, self.future(&checked), At::AtLeast(height)).await?;
+                self.stranded(&checked, stretches).await
+            };
+            facility.stranded =
+                stranded.await.map_err(|_| Error::unlisted("the appointments that it strands"))?;
         }
         Ok(saved.with(facility))
     }
@@ -177,14 +187,15 @@ impl Freight {
         old: &Schedule,
         new: &Schedule,
         stranding: Stranding,
+        slow: &SlowScan,
     ) -> Result<(), Error> {
         if stranding == Stranding::Allow || !new.may_narrow(old) {
             return Ok(());
         }
         tx.depend_on(&keys::facility(&old.id));
-        let at = At::Exactly(tx.height().expect("the plan has been read"));
-        let was_allowed = |stretch: &Stretch| old.strands(&stretch.door, stretch.span).is_none();
-        let stranded = self.stranded(old, new, at, was_allowed).await?;
+        let (mut stretches, _) = self.scan_ahead(tx, old, self.future(old).start, slow).await?;
+        stretches.retain(|stretch| old.strands(&stretch.door, stretch.span).is_none());
+        let stranded = self.stranded(new, stretches).await?;
         if stranded.is_empty() { Ok(()) } else { Err(Error::Strands(stranded)) }
     }
 
@@ -198,6 +209,7 @@ impl Freight {
         old: Option<&Schedule>,
         new: &Schedule,
         has_recuts: bool,
+        slow: &SlowScan,
     ) -> Result<(), Error> {
         let is_recut = old.is_none_or(|old| old.cell_minutes() != new.cell_minutes());
         let had = |door: &Name| old.is_some_and(|old| old.doors.contains(door));
@@ -210,11 +222,10 @@ impl Freight {
             true => !has_recuts || had(door) || new.doors.contains(door),
             false => !had(door) && new.doors.contains(door),
         };
-        let at = At::Exactly(tx.height().expect("the plan has been read"));
         let finest = Schedule::new(new.id.clone(), Plan { slot_minutes: 5, ..new.plan.clone() })?;
-        let ahead =
-            Span { start: self.now().floor(old.map_or(15, Schedule::cell_minutes)), end: Minute::NEVER };
-        let ((stretches, height), mut records) = (self.scan(&finest, ahead, at).await?, BTreeSet::new());
+        let start = self.now().floor(old.map_or(15, Schedule::cell_minutes));
+        let ((stretches, height), mut records) =
+            (self.scan_ahead(tx, &finest, start, slow).await?, BTreeSet::new());
         for stretch in stretches.iter().filter(|stretch| counts(&stretch.door)) {
             if let Some(id) = stretch.id {
                 records.insert(keys::appointment(&self.holding(&finest, stretch).await?.holder, id));
@@ -264,18 +275,11 @@ impl Freight {
         Span { start: self.now().floor(schedule.cell_minutes()), end: Minute::NEVER }
     }
 
-    /// The appointments to come that `new` does not allow, of those that `counts`. Doors are spelled as in `old`.
-    async fn stranded(
-        &self,
-        old: &Schedule,
-        new: &Schedule,
-        at: At,
-        counts: impl Fn(&Stretch) -> bool,
-    ) -> Result<Vec<Holding>, Error> {
+    /// The appointments among `stretches` that `new` does not allow.
+    async fn stranded(&self, new: &Schedule, stretches: Vec<Stretch>) -> Result<Vec<Holding>, Error> {
         let mut stranded = Vec::new();
-        for stretch in self.scan(old, self.future(old), at).await?.0 {
-            if stretch.id.is_some() && new.strands(&stretch.door, stretch.span).is_some() && counts(&stretch)
-            {
+        for stretch in stretches {
+            if stretch.id.is_some() && new.strands(&stretch.door, stretch.span).is_some() {
                 stranded.push(self.holding(new, &stretch).await?);
             }
         }

@@ -3,16 +3,21 @@
 //! A cell's value is believed only as an id. So a modified client can appear to hold no more than it does hold, and
 //! a key that no honest client would make is ignored.
 
-use client::At;
+use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use client::{At, Tx};
+use parking_lot::Mutex;
 use proofs::row::Row;
-use proofs::{BrokerId, Height};
+use proofs::{BrokerId, Height, Key};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::facility::Published;
 use crate::name::{Id, Name};
 use crate::plan::Schedule;
-use crate::time::Span;
+use crate::time::{Minute, Span};
 use crate::{Details, Error, Freight, keys};
 
 /// A stretch of one door's time that one broker holds.
@@ -70,6 +75,27 @@ pub fn stretches<'a>(schedule: &Schedule, rows: impl IntoIterator<Item = &'a Row
     stretches
 }
 
+/// Only cells are kept, and only an id of each value, however much rubbish the folder holds.
+fn slim(facility: &Name, row: Row) -> Option<Row> {
+    keys::parse_cell(facility, &row.key)?;
+    Some(Row { value: row.value.as_ref().and_then(Id::held_in).map(Id::to_value), ..row })
+}
+
+/// A facility's cells to come, where those took so long to list that the transaction which asked must begin again.
+/// Its later attempts read only what has changed since.
+#[derive(Default)]
+pub struct SlowScan {
+    found: Mutex<Option<(BTreeMap<Key, Row>, Height)>>,
+    has_outlasted: AtomicBool,
+}
+
+impl SlowScan {
+    /// Whether the last attempt was given up for it.
+    pub fn take_outlasted(&self) -> bool {
+        self.has_outlasted.swap(false, Relaxed)
+    }
+}
+
 impl Freight {
     /// All that is held within `span`, proved complete at the height returned.
     pub(crate) async fn scan(
@@ -78,15 +104,49 @@ impl Freight {
         span: Span,
         at: At,
     ) -> Result<(Vec<Stretch>, Height), Error> {
-        let [start, end] = [span.start, span.end].map(|edge| keys::before_cells(&schedule.id, edge));
-        // Only cells are kept, and only an id of each value, however much rubbish the folder holds.
-        let slim = |row: Row| {
-            keys::parse_cell(&schedule.id, &row.key)?;
-            Some(Row { value: row.value.as_ref().and_then(Id::held_in).map(Id::to_value), ..row })
-        };
-        let (rows, height) =
-            self.client().sift(&keys::facility(&schedule.id), Some((&start, &end)), at, slim).await?;
+        let (rows, height) = self.cells_in(&schedule.id, span, at).await?;
         Ok((stretches(schedule, &rows), height))
+    }
+
+    async fn cells_in(&self, facility: &Name, span: Span, at: At) -> Result<(Vec<Row>, Height), Error> {
+        let [start, end] = [span.start, span.end].map(|edge| keys::before_cells(facility, edge));
+        let keep = |row| slim(facility, row);
+        Ok(self.client().sift(&keys::facility(facility), Some((&start, &end)), at, keep).await?)
+    }
+
+    /// All that is held from `start` on, at the height of `tx` or a later one, which is returned. `start` is in this
+    /// quarter of an hour.
+    pub(crate) async fn scan_ahead(
+        &self,
+        tx: &Tx,
+        schedule: &Schedule,
+        start: Minute,
+        slow: &SlowScan,
+    ) -> Result<(Vec<Stretch>, Height), Error> {
+        let (id, read) = (&schedule.id, tx.height().expect("the plan has been read"));
+        let ahead = keys::before_cells(id, start)..keys::before_cells(id, Minute::NEVER);
+        let Some((mut cells, mut height)) = slow.found.lock().take() else {
+            let span = Span { start: start.floor(15), end: Minute::NEVER };
+            let (rows, height) = self.cells_in(id, span, At::Exactly(read)).await?;
+            if height == read {
+                return Ok((stretches(schedule, rows.iter().filter(|row| ahead.contains(&row.key))), height));
+            }
+            *slow.found.lock() = Some((rows.into_iter().map(|row| (row.key.clone(), row)).collect(), height));
+            slow.has_outlasted.store(true, Relaxed);
+            return Err(client::Error::unsettled("the facility's cells took long to list").into());
+        };
+        while height < read {
+            let changes = self.client().changes(&keys::facility(id), height).await?;
+            for row in changes.rows() {
+                cells.remove(&row.key);
+                let cell = row.value.as_ref().and_then(|_| slim(id, row.clone()));
+                cells.extend(cell.map(|cell| (cell.key.clone(), cell)));
+            }
+            height = changes.to();
+        }
+        let found = stretches(schedule, cells.values().filter(|row| ahead.contains(&row.key)));
+        *slow.found.lock() = Some((cells, height));
+        Ok((found, height))
     }
 
     /// A facility's plan, and all that is held within the `span` that follows from it, both of the height returned.

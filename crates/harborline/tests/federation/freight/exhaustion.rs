@@ -140,3 +140,24 @@ fn a_rivals_rubbish_does_not_keep_a_facilitys_owner_from_closing_a_door() {
         })
     });
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_edit_is_saved_though_its_listing_takes_more_blocks_than_a_transaction_may() {
+    let (federation, client, _) = with_a_littered_noon().await;
+    let (_, freight) = federation.program(&client, 0).await;
+    let (busy, is_done) = (federation.peers[3].clone(), Arc::new(AtomicBool::new(false)));
+    let traffic = std::thread::spawn({
+        let is_done = is_done.clone();
+        move || {
+            while !is_done.load(Relaxed) {
+                busy.put(json!({"@b3/clock/tick": "tock"}));
+                std::thread::sleep(Duration::from_millis(250));
+            }
+        }
+    });
+    let (plan, began) = (serde_json::from_value(plan(&["A"])).unwrap(), federation.peers[0].height());
+    let saved = freight.put_facility("F", &plan, Replaces::default(), Stranding::Refuse, None).await;
+    is_done.store(true, Relaxed);
+    traffic.join().unwrap();
+    println!("it took {} blocks", saved.expect("the edit is not saved").height.unwrap().0 - began);
+}
