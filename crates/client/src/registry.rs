@@ -65,6 +65,11 @@ impl Client {
         }
     }
 
+    /// How `key`'s namespace is shared, if this client has had proof of it.
+    pub fn sharing(&self, key: &Key) -> Option<Sharing> {
+        self.core.sharing(key)
+    }
+
     /// The name of a broker that this client has had proof of.
     pub fn known_name(&self, broker: BrokerId) -> Option<Name> {
         Some(self.known_broker(broker)?.0)
@@ -142,12 +147,6 @@ impl Broker {
     /// The broker that this key signs for.
     pub async fn id(&self) -> Result<BrokerId, Error> {
         Ok(self.writer().await?.broker)
-    }
-
-    /// Whether `writer` is this key, or has not been revoked.
-    pub(crate) async fn trusts(&self, writer: Writer) -> Result<bool, Error> {
-        Ok(writer == self.writer().await?
-            || self.client.known_registry(Topic::Writer(writer)).await?.peer(writer.peer).is_some())
     }
 
     async fn writer(&self) -> Result<Writer, Error> {

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use client::{Broker, Client, Tx};
+use client::{Broker, Client, Evidence, Tx};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use proofs::registry::{Namespace, Registry, Sharing, Topic};
@@ -36,6 +36,8 @@ struct Shared {
     keyring: Mutex<Arc<Keyring>>,
     /// Each facility's plan as last read. It only says which keys to prefetch, so a stale one costs a round trip.
     plans: Mutex<HashMap<Key, Published>>,
+    /// The plans' and runs' keys whose owners have been found.
+    owners: Mutex<HashMap<Key, BrokerId>>,
 }
 
 /// What a write came to.
@@ -56,6 +58,7 @@ impl<T> Saved<T> {
 
 impl Freight {
     const PLANS_MAX: usize = 1024;
+    const OWNERS_MAX: usize = 32_768;
 
     /// Checks that the federation has declared [`NAMESPACES`] as held, and finds the broker's keyring.
     pub async fn open(broker: Broker, secret: Secret) -> Result<Self, Error> {
@@ -84,7 +87,8 @@ impl Freight {
         }
         let name = client.broker_name(id).await?.to_string();
         let keyring = Mutex::new(Arc::new(secret.keyring(client, &name).await?));
-        let shared = Arc::new(Shared { broker, id, name, secret, keyring, plans: Mutex::default() });
+        let (plans, owners) = Default::default();
+        let shared = Arc::new(Shared { broker, id, name, secret, keyring, plans, owners });
         Ok(Self { shared, floor: Height(0) })
     }
 
@@ -190,6 +194,18 @@ impl Freight {
         self.shared.plans.lock().get(plan).cloned()
     }
 
+    pub(crate) fn remember_owner(&self, key: &Key, owner: BrokerId) {
+        let mut owners = self.shared.owners.lock();
+        if owners.len() >= Self::OWNERS_MAX {
+            owners.clear();
+        }
+        owners.insert(key.clone(), owner);
+    }
+
+    pub(crate) fn is_known_owner(&self, key: &Key, broker: BrokerId) -> bool {
+        self.shared.owners.lock().get(key) == Some(&broker)
+    }
+
     /// The row of each of `keys` that holds a value.
     pub(crate) async fn rows(&self, keys: &[Key], since: Height) -> Result<Vec<Option<Row>>, Error> {
         if keys.is_empty() {
@@ -220,13 +236,14 @@ impl Freight {
     /// offers. If `body` fails, nothing is written.
     ///
     /// Under a request key the result or the refusal is stored in the clear, so it must hold no load. `request` and the request key
-    /// may: rivals see only digests of them that are keyed with this broker's secret. A result that a revoked key stored
-    /// counts only if it `is_borne_out` by the writes of its transaction.
+    /// may: rivals see only digests of them that are keyed with this broker's secret. `places` and `is_borne_out` are the
+    /// [`Evidence`] for a stored result.
     pub(crate) async fn write<T, F>(
         &self,
         request: &impl Serialize,
         request_key: Option<&str>,
         prefetch: &[Key],
+        places: impl Fn(&T) -> Vec<Key> + Sync,
         is_borne_out: impl Fn(&T, &[Row]) -> bool + Sync,
         body: impl Fn(Tx) -> F,
     ) -> Result<Saved<T>, Error>
@@ -248,8 +265,12 @@ impl Freight {
                 }
             }
         };
-        let evidence = |result: &String, rows: &[Row]| {
-            Some(serde_json::from_str(result).is_ok_and(|result| is_borne_out(&result, rows)))
+        let parse = |result: &String| serde_json::from_str(result).ok();
+        let evidence = Evidence {
+            places: &|result| parse(result).map_or(Vec::new(), |result| places(&result)),
+            is_borne_out: &|result, rows| {
+                Some(parse(result).is_some_and(|result| is_borne_out(&result, rows)))
+            },
         };
         let mut key = self.keyring().keys().last().expect("a keyring is never empty").clone();
         // An earlier version named every marker by the first key, and digested its request under the announced one.

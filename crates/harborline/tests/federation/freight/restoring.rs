@@ -337,6 +337,15 @@ fn a_restore_under_a_new_root_key_that_would_let_a_request_key_book_again_is_ref
     drop(restore(&old, &["b1"]));
 }
 
+#[test]
+fn a_facility_that_is_renamed_after_a_restore_is_still_its_owners() {
+    let old = Federation::start("--peers 2 --shards 2");
+    old.peers[0].expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+    let (ran, _peers) = restore(&old, &["b0"]);
+    ran("facility put F --name Another --time-zone America/Chicago --doors A --hours mon=06:00-18:00 --dir b0").says(0, "");
+    ran(&format!("{} --dir b1", keyed_booking("in", "08:00"))).says(0, "");
+}
+
 fn keyed_booking(request_key: &str, clock: &str) -> String {
     format!("appointment book F {} --minutes 30 --load L1 --request-key {request_key} --json", at(clock))
 }
@@ -370,6 +379,25 @@ fn a_request_key_whose_marker_a_thief_changed_is_neither_booked_again_nor_disown
     let (ran, _peers) = restore(&old, &["b0"]);
     let codes = changes.map(|(key, clock, _)| ran(&format!("{} --dir b1", keyed_booking(key, clock))).code);
     assert_eq!(codes, [Some(4); 4], "an export has only the newest value, so each is unknown");
+}
+
+#[test]
+fn a_marker_that_a_thief_planted_tells_of_no_booking_after_a_restore() {
+    let old = Federation::start("--peers 2 --shards 2");
+    let book = |slot: &str| format!("book dock/D/{slot} L1 --request-key {slot} --json");
+    old.out(&format!("{} --broker b1", book("made")));
+    let booking = client::Booking::new(vec![vec!["dock/D/planted".parse().unwrap()]], "L1".parse().unwrap());
+    let result = [&Hash::of("request", &("book", booking)).0[..16], &[0; 9]].concat();
+    let writes = [(client::marker_key("b1", "planted").unwrap(), Value::new(result).ok())];
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::connect(old.client_config()).unwrap();
+        old.program(&client, 1).await.0.request().put(&writes).await.unwrap();
+    });
+    old.out("keygen b1.root --name b1");
+    old.out("rekey b1.root --broker b1");
+    let (ran, _peers) = restore(&old, &[]);
+    let codes = ["made", "planted"].map(|slot| ran(&format!("{} --dir b1", book(slot))).code);
+    assert_eq!(codes, [Some(0), Some(4)], "only the first is borne out by the imported rows");
 }
 
 #[test]
