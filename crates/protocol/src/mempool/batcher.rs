@@ -296,8 +296,13 @@ impl Batcher {
         if self.room_reserved_for(transaction, broker).is_some() {
             return Ok(());
         }
-        // What one key has heaped up, and how long that has waited, is not held against its broker's other keys.
+        // A flood fills the queue and slows it, which is not held against a broker that has queued far less. So the
+        // queue grows to twice the flood at most, and this lets in no more of the flood.
         let queued = self.queue.weight_of(&broker);
+        if broker.is_some() && self.queue.flood().is_some_and(|flood| 2 * (queued + weight) < flood) {
+            return Ok(());
+        }
+        // What one key has heaped up, and how long that has waited, is not held against its broker's other keys.
         let hogged = broker.and_then(|broker| self.hogs.other_than(author(transaction), broker, queued));
         let oldest = self.queue.front(&broker).filter(|_| hogged.is_none());
         let misses = oldest.map_or(0, |oldest| self.payloads - oldest.since);
@@ -367,11 +372,18 @@ impl Batcher {
         sent.parts.iter().flatten().for_each(|each| *weights.entry(each.broker).or_default() += each.weight);
         // Every broker waits for long rounds, so they are not kept long for any one broker's sake.
         let heaviest = weights.values().max().filter(|_| cap.is_strained()).unwrap_or(&0);
-        let earned = RESTART_WEIGHT.max((weights.values().sum::<usize>() - heaviest) * 3 / 2);
+        let earning = weights.values().sum::<usize>() - heaviest;
         self.give_back(cx, refused.iter().map(|each| each.transaction.id()), busy(MISSES_MAX));
         self.requeue(left.into_iter());
-        let share = if cap.is_strained() || self.queue.weight() > 0 { earned } else { usize::MAX };
+        let is_held_back = cap.is_strained() || self.queue.weight() > 0;
+        let share = if is_held_back { self.room_earned(earning) } else { usize::MAX };
         self.count_payload(share.min(taken.share as usize));
+    }
+
+    /// How much to send next, now that a leader has `taken` so much. What waits beside a flood is not held back with it.
+    fn room_earned(&self, taken: usize) -> usize {
+        let beside_flood = self.queue.flood().map_or(0, |flood| self.queue.weight() - flood);
+        RESTART_WEIGHT.max(taken * 3 / 2).max(beside_flood)
     }
 
     /// Checks what has been submitted, and sends what is queued. Returns the parts that are for our own payloads.
@@ -565,6 +577,37 @@ mod tests {
         let (log, mut batcher) = (Log::default(), Batcher::default());
         while take(&mut batcher, &log, Some(0), heavy(&log)) {}
         assert!(take(&mut batcher, &log, Some(1), log.sign(1, "dock/a=1")));
+    }
+
+    /// A batcher whose payloads have been cut short, and whose queue broker 0 has filled.
+    fn flooded(log: &Log) -> Batcher {
+        let mut batcher = Batcher::default();
+        while take(&mut batcher, log, Some(0), heavy(log)) {}
+        (0..3).for_each(|_| batcher.count_payload(RESTART_WEIGHT));
+        batcher
+    }
+
+    #[test]
+    fn a_queue_that_a_flood_has_slowed_neither_refuses_nor_holds_back_another_broker() {
+        let log = Log::default();
+        let mut batcher = flooded(&log);
+        let flood = batcher.queue.weight();
+        assert!(take(&mut batcher, &log, Some(1), log.sign(1, "dock/a=1")));
+        batcher.payloads += MISSES_MAX;
+        assert!((0..500).all(|_| take(&mut batcher, &log, Some(1), log.sign(1, "dock/a=1"))));
+        assert!(!take(&mut batcher, &log, Some(0), log.sign(0, "dock/a=1")));
+        assert_eq!(batcher.room_earned(0), batcher.queue.weight() - flood);
+    }
+
+    #[test]
+    fn brokers_in_league_with_a_flood_at_most_double_the_queue() {
+        let log = Log::default();
+        let mut batcher = flooded(&log);
+        let flood = batcher.queue.weight();
+        for broker in (0..4).cycle().take(60) {
+            take(&mut batcher, &log, Some(broker), heavy(&log));
+        }
+        assert!(batcher.queue.weight() <= 2 * flood + weight(&heavy(&log)));
     }
 
     #[test]

@@ -11,6 +11,8 @@ pub struct FairQueue<K, T> {
     weight: usize,
     /// The sender that was served last.
     turn: Option<K>,
+    /// The sender that had the most queued, as of the last item that was added.
+    heaviest: Option<K>,
 }
 
 struct Queue<T> {
@@ -22,7 +24,7 @@ struct Queue<T> {
 
 impl<K, T> Default for FairQueue<K, T> {
     fn default() -> Self {
-        Self { queues: BTreeMap::new(), weight: 0, turn: None }
+        Self { queues: BTreeMap::new(), weight: 0, turn: None, heaviest: None }
     }
 }
 
@@ -39,12 +41,20 @@ impl<K: Ord + Copy, T> FairQueue<K, T> {
         self.queues.len()
     }
 
+    /// The weight of a sender that has more queued than all the others together.
+    pub fn flood(&self) -> Option<usize> {
+        self.heaviest.map(|sender| self.weight_of(&sender)).filter(|weight| 2 * weight > self.weight)
+    }
+
     /// The item that `sender` would be served next.
     pub fn front(&self, sender: &K) -> Option<&T> {
         self.queues.get(sender)?.items.front().map(|(item, _)| item)
     }
 
     fn charge(&mut self, sender: K, weight: usize) -> &mut VecDeque<(T, usize)> {
+        if self.heaviest.is_none_or(|heaviest| self.weight_of(&heaviest) < self.weight_of(&sender) + weight) {
+            self.heaviest = Some(sender);
+        }
         let empty = || Queue { items: VecDeque::new(), weight: 0, credit: 0 };
         let queue = self.queues.entry(sender).or_insert_with(empty);
         queue.weight += weight;
