@@ -30,7 +30,7 @@ Six tests keep their load, limits and seed, as expected failures of the p99. Eac
 The last passed on its seed before this fix, and fails on it since. We did not try other seeds, so we do not know whether that is luck.
 
 **Just after a start.** The two tests named `as_an_epoch_begins_bookings_…` have the same cause now. Their first cause was a timeout that had learned from a round which waited for its seats to start, and such a round is no longer timed.
-They take 4.7 and 6.2 s, where literal bookings take 4.2 and 4.1 s, and those have tests of their own.
+They take 4.7 and 6.2 s, where literal bookings take 4.2 and 4.1 s, and those have tests of their own. [Other seeds do worse](a-run-of-lying-leaders.md).
 
 **Why the window's [marks of deletions](fallback-though-free.md) do not make the proof needless.** They show that a better choice is booked, but not by whom. It may hold this very booking, made through another client, and only a fresh read shows that.
 To send the best choice alone at first would be as safe, and its receipt would be the proof. But the loser of a race would then need a second transaction, which offers are there to spare it.

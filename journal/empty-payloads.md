@@ -11,4 +11,4 @@ An empty block is not timed, so the cap never rose again. Real transactions of 2
 
 **Tests.** `protocol`: `batchers_take_turns_when_no_share_has_room_for_a_transaction`. It showed in `once_leaders_are_settled_literal_bookings_commit_within_five_seconds_though_66_seats_withhold_all`.
 
-**What is left.** In that story every booking now commits once the leaders have settled, but they settle only in the second spell of ten seconds, whose p99 is 9 s where the test allows 5.
+**What is left.** In that story every booking now commits once the leaders have settled, but they settle only in the second spell of ten seconds, whose p99 was 9 s where the test allows 5. [The cap had been halved too readily](a-run-of-lying-leaders.md).

@@ -30,6 +30,8 @@ const VOTING_MAX: Duration = ms(120_000);
 const SILENT_TIMEOUT: Duration = ms(60);
 /// With a third of the leaders silent, this many skips in a row says nothing about the network.
 const SKIPS_BY_CHANCE: u32 = 3;
+/// This many more in a row may be for payloads that are too heavy.
+const SKIPS_TO_HALVE: u32 = 3;
 /// So many timeouts make the shortest patience the longest.
 const TIMEOUTS_MAX: u32 = SKIPS_BY_CHANCE + 10;
 /// Soon enough after a partition heals, and seldom enough not to keep a starved network starved.
@@ -254,11 +256,11 @@ impl Pacemaker {
         self.timeout = (self.timeout * 3 / 2).min(self.period * 3).clamp(TIMEOUT_MIN, TIMEOUT_MAX / 2);
     }
 
-    /// A round was skipped for no reason that we know of. Returns how many have been in a row.
-    pub fn skipped(&mut self) -> u32 {
+    /// A round was skipped for no reason that we know of. Returns whether payloads may be too heavy.
+    pub fn skipped(&mut self) -> bool {
         self.skips = self.skips.saturating_add(1);
         self.timeouts = (self.timeouts + 1).min(TIMEOUTS_MAX);
-        self.skips
+        self.skips > SKIPS_BY_CHANCE && (self.skips - SKIPS_BY_CHANCE).is_multiple_of(SKIPS_TO_HALVE)
     }
 
     /// A round was notarized, and `took` that long from when its proposal was due. If we `had_given_up`, we may not
@@ -325,6 +327,15 @@ mod tests {
         assert!(pacemaker.timeout() > TIMEOUT_MIN);
         pacemaker.notarized(None, false);
         assert_eq!(pacemaker.timeout(), TIMEOUT_MIN);
+    }
+
+    #[test]
+    fn skips_that_chance_explains_are_not_blamed_on_the_weight_of_payloads() {
+        let mut pacemaker = Pacemaker::default();
+        for _ in 0..2 {
+            assert_eq!(Vec::from_iter((1..=12).filter(|_| pacemaker.skipped())), [6, 9, 12]);
+            pacemaker.notarized(None, false);
+        }
     }
 
     #[test]

@@ -31,8 +31,6 @@ const ROUNDS_NEAR: u32 = 4;
 /// A question for certificates goes back this far before the first that is lacking, since one of those rounds may have
 /// been certified. A round has two certificates at most, so they take up a quarter of an answer.
 const ROUNDS_ASKED_AGAIN: u32 = 32;
-/// This many skips in a row may be for payloads that are too heavy.
-const SKIPS_TO_HALVE: u32 = 3;
 
 pub struct Duty {
     pub pool: Arc<Pool>,
@@ -356,7 +354,7 @@ impl Duty {
         let is_explained = proposed.map_or(held.pacemaker.silent.contains(&leader), |proposed| {
             proposed.progress(self.schedule.timing).is_none()
         });
-        let are_many = !is_explained && held.pacemaker.skipped().is_multiple_of(SKIPS_TO_HALVE);
+        let are_many = !is_explained && held.pacemaker.skipped();
         // Our own link may be too slow for what others can send.
         if are_many || self.turn.own_proposal.is_some() {
             held.cap.halve();
