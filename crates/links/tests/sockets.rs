@@ -10,7 +10,7 @@ use futures::{SinkExt, StreamExt};
 use harborline_links::*;
 use iroh_relay::client::{Client, ClientBuilder};
 use iroh_relay::protos::relay::{ClientToRelayMsg, RelayToClientMsg};
-use proofs::{Contact, FederationId, Hash, PeerKey, SecretKey};
+use proofs::{BrokerId, Contact, FederationId, Hash, PeerKey, SecretKey};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
@@ -112,6 +112,23 @@ async fn a_client_is_answered_over_its_own_connection_and_in_order() {
     let (sent, received) = (client.links.counters(), peer.links.counters());
     assert_eq!((sent.sent_messages, sent.handshakes), (30_000, 1));
     assert_eq!(sent.sent_bytes, received.received_bytes);
+}
+
+#[tokio::test]
+async fn a_peer_that_is_forgotten_is_hung_up_on_and_can_be_learned_again() {
+    let mut peer = End::start(listening(1));
+    let mut client = End::start(config(2));
+    for _ in 0..3 {
+        client = client.knowing(&peer);
+        client.send(&peer, "hello");
+        assert_eq!(peer.hear(client.key).await, "hello");
+        // A liar can name the client's own key too.
+        [peer.key, client.key].iter().for_each(|key| client.links.forget(key));
+        assert_eq!(client.down().await.0, peer.key);
+        until(|| client.links.counters().connections + peer.links.counters().connections == 0).await;
+        client.send(&peer, "lost");
+        assert_eq!(client.down().await, (peer.key, Fault::NoAddress));
+    }
 }
 
 #[tokio::test]
@@ -322,6 +339,21 @@ async fn peers_whose_messages_wait_to_be_handled_share_a_budget() {
     }
     until(|| deaf.counters().connections <= 8).await;
     assert!(!deaf.is_up(&senders[0].key) && deaf.is_up(&senders[9].key));
+}
+
+#[tokio::test]
+async fn replies_that_wait_for_one_brokers_keys_share_a_budget() {
+    let (silent, member) = (Listener::bind("127.0.0.1:0").unwrap(), End::start(config(0)));
+    let reply = |seed: u8, broker| {
+        let key = SecretKey::from_seed([seed; 32]).peer_key();
+        member.links.learn(Contact { key, address: silent.address().to_string().parse().unwrap() });
+        member.links.attribute(key, BrokerId(broker));
+        let before = member.links.counters().dropped_messages;
+        member.links.reply(&key, Lane::Bulk, vec![0; 1 << 20].into());
+        member.links.counters().dropped_messages == before
+    };
+    assert!((64..=80).contains(&(1..200).filter(|seed| reply(*seed, 0)).count()));
+    assert!(reply(200, 1));
 }
 
 #[tokio::test]
