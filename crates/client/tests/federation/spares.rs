@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use harborline_client::{Client, Config, Error};
 use proofs::genesis::{Founding, Settings};
@@ -28,7 +29,10 @@ async fn leaves(federation: &Federation) -> Vec<Leaf> {
 async fn store(genesis: &Arc<Genesis>, path: &Path, leaf: &Leaf) {
     let pin = Some(CertifiedHeader::vouched(leaf.clone(), leaf.id()).unwrap());
     let config = Config { pin, header_file: Some(path.into()), ..Config::new(genesis.clone()) };
-    Client::connect(config).unwrap().header(leaf.header.height).await.unwrap();
+    let _pinned = Client::connect(config).unwrap();
+    // Time is paused, and stands still while the pin is being written.
+    tokio::time::sleep(Duration::from_millis(1)).await;
+    assert_eq!(start(genesis, path), Ok(leaf.header.height));
 }
 
 fn recover(old: &Genesis, last: &Leaf) -> Arc<Genesis> {
