@@ -10,4 +10,7 @@ a liar that calls an empty slot empty, or has no run to leave out, tells the tru
 and all 21 answered with three. The random stories, which also have the lie of a stale fork, are `a_read_needs_one_honest_keeper_and_with_none_is_never_wrong`. Its half with one honest keeper is as it was.
 The other has ten seeds in place of one, and each must refuse some reads and get none wrong.
 
+**Checked by a second reader.** The old count also showed that refusals are prompt, and the script did not: with a patience of 3 s, a read that merely ran out of time counted as refused.
+Its client now has 30 s, and each read must end within 3 s, with its row or with a liar's name.
+
 **A wrong turn.** Going through the seeds until one met the limit. That asks less than the first form did.

@@ -53,10 +53,8 @@ impl Client {
     /// What `keys` held at exactly `height`, which keepers can answer for during 64 blocks.
     pub async fn get_at(&self, keys: &[Key], height: Height) -> Result<Rows, Error> {
         let (core, deadline) = (&self.core, self.core.deadline());
-        let rows = match core.read(keys, At::Exactly(height), deadline).await {
-            Err(Error::NotHeld) => Box::pin(core.rewind_rows(keys, height, deadline)).await?,
-            read => read?,
-        };
+        let read = core.read(keys, At::Exactly(height), deadline);
+        let rows = core.or_rewound(read, || core.rewind_rows(keys, height, deadline)).await?;
         Ok(Rows { header: self.core.report(rows.header).await?, ..rows })
     }
 
@@ -85,12 +83,8 @@ impl Client {
             }
             At::Exactly(height) => {
                 let (core, deadline) = (&self.core, self.core.deadline());
-                match core.page(folder, after, at, limit, deadline).await {
-                    Err(Error::NotHeld) => {
-                        Box::pin(core.rewind_page(folder, after, height, limit, deadline)).await?
-                    }
-                    page => page?,
-                }
+                let page = core.page(folder, after, at, limit, deadline);
+                core.or_rewound(page, || core.rewind_page(folder, after, height, limit, deadline)).await?
             }
         };
         Ok(Listing { header: self.core.report(page.header).await?, ..page })

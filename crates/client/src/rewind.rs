@@ -3,13 +3,14 @@
 
 use std::collections::BTreeSet;
 
+use futures::future::{Either, select};
 use futures::{StreamExt, TryStreamExt, stream};
 use proofs::read::{ListProof, ProvenRow};
 use proofs::row::Path;
 use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{Folder, Height, Key};
 use protocol::keeper::At;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::Error;
 use crate::client::Core;
@@ -18,6 +19,25 @@ use crate::read::{Listing, Rows};
 const KEYS_AT_ONCE: usize = 8;
 
 impl Core {
+    /// What `read` gives, or else what `rewind` does. A silent keeper may hold `read` up to the deadline, so both go on
+    /// once a quarter of the time has passed.
+    pub async fn or_rewound<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        read: impl Future<Output = Result<T, Error>>,
+        rewind: impl FnOnce() -> F,
+    ) -> Result<T, Error> {
+        let mut read = Box::pin(read);
+        match timeout(self.config.patience / 4, &mut read).await {
+            Ok(Err(Error::NotHeld)) => Box::pin(rewind()).await,
+            Ok(read) => read,
+            Err(_) => match select(read, Box::pin(rewind())).await {
+                Either::Left((Err(Error::NotHeld), rewind)) => rewind.await,
+                Either::Right((Err(_), read)) => read.await,
+                Either::Left((done, _)) | Either::Right((done, _)) => done,
+            },
+        }
+    }
+
     pub async fn rewind_rows(&self, keys: &[Key], height: Height, deadline: Instant) -> Result<Rows, Error> {
         self.check_recent(height)?;
         let later = self.read(keys, At::AtLeast(height), deadline).await?;

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use client::{At, Listing};
 use futures::future::join_all;
 use protocol::liar::{Habits, Lie};
+use protocol::message::Answer;
 
 use super::*;
 use crate::plan::text;
@@ -23,11 +24,14 @@ fn read_among(seed: u64, liars: usize) -> [u64; 2] {
             matches!(message, Message::Seat(SeatMessage::Fold(_))).then(Vec::new)
         };
         sim.with(|world| world.outside.tap = Some(Box::new(tap)));
-        let (office, slot) = (Office::open(sim, 0, Rc::default(), PATIENCE / 10), text::<Key>("dock/1/1"));
+        let (office, slot) = (Office::open(sim, 0, Rc::default(), PATIENCE), text::<Key>("dock/1/1"));
         seconds(5).await;
         office.broker.request().put(&[(slot.clone(), Some(office.fresh_value()))]).await.unwrap();
         for _ in 0..READS {
-            _ = office.get(std::slice::from_ref(&slot)).await;
+            let began = sim.now_ms();
+            let read = office.get(std::slice::from_ref(&slot)).await;
+            assert!(matches!(read, Ok(()) | Err(Error::Lied { .. })), "{read:?}");
+            assert!(sim.now_ms() - began < 3000, "the liars held a read up");
         }
         counts =
             ["read: done", "read: Failed"].map(|what| sim.with(|world| world.outside.report.count(what)));
@@ -75,6 +79,40 @@ fn every_recent_height_reads_as_it_was_after_all_keepers_have_restarted() {
             };
             reach(sim, last.0 + 2).await;
             join_all(last.minus(30).through(last).map(read)).await;
+        });
+    }
+}
+
+/// Writes `key`, and restarts every keeper once all have stored that. Returns a recent height from before the write.
+async fn write_and_restart(sim: &Sim, key: &Key) -> Height {
+    let office = Office::open(sim, 0, Rc::default(), PATIENCE);
+    reach(sim, 5).await;
+    let before = sim.oracle().saved;
+    office.broker.request().put(&[(key.clone(), Some(office.fresh_value()))]).await.unwrap();
+    seconds(15).await;
+    let last = sim.oracle().saved;
+    (0..4).for_each(|place| kill(sim, place));
+    (0..4).for_each(|place| start(sim, place));
+    reach(sim, last.0 + 2).await;
+    assert!(sim.oracle().saved < before.plus(45));
+    before
+}
+
+#[test]
+fn a_silent_keeper_does_not_use_up_the_patience_of_a_read_at_a_height_that_the_others_forgot() {
+    for patience in [2, 5] {
+        play(calm(4), async |sim| {
+            let (folder, key) = (text("dock/1/"), text::<Key>("dock/1/1"));
+            let before = write_and_restart(sim, &key).await;
+            let tap = |from: Place, _: &[_], message: &Message| {
+                let is_keepers =
+                    matches!(message, Message::Answer { answer: Answer::Keeper(_) | Answer::Cannot(_), .. });
+                (from == 3 && is_keepers).then(Vec::new)
+            };
+            sim.with(|world| world.outside.tap = Some(Box::new(tap)));
+            let client = sim.connect(1, Duration::from_secs(patience));
+            assert_eq!(client.get_at(&[key], before).await.unwrap().rows[0].row(), None);
+            assert_eq!(client.page(&folder, None, At::Exactly(before), 10).await.unwrap().rows, []);
         });
     }
 }
