@@ -13,6 +13,7 @@ For a page, the blocks since show which keys were deleted. So HTTP, watches and 
 
 `sim`: `every_recent_height_reads_as_it_was_after_all_keepers_have_restarted` holds rows and small pages against the model, after random writes and deletes. That found nothing wrong.
 
-**What is left.** An imported row is in no block, so it is refused if its first write came since. A transaction's own reads need a keeper's proof, so it runs again at a later height.
+**What is left.** An imported row is in no block, so it is refused if its first write came since: `an_imported_row_that_was_written_over_reads_as_it_was_after_all_keepers_have_restarted`.
+A transaction's own reads need a keeper's proof, so it runs again at a later height.
 
 **Not taken.** Storing those trees and proofs. A keeper writes every five seconds, so after a kill it would still lack the newest heights, and no seat keeps an old shard table to prove them by.
