@@ -20,7 +20,6 @@
 **What it does not do.** The old snapshots are not taken over, since each shard makes a new one. The folds in an old block with no transactions are only on the old disks.
 No test has so many peers that an elder is outside every pool.
 
-**What is left.** An epoch of which a block is lost, and not among the last 128, is never taken over, so its other blocks last only as long as the old disks. To file it as a blank too, the genesis would have to list
-every such block, by the survivors' unproved word, and a lost header would still leave the epoch without contents. `an_old_block_that_is_lost_does_not_keep_the_rest_of_its_epoch_from_being_repaired` shows it.
+An epoch of which a block is lost, and not among the last 128, is [gleaned](gleaning.md) instead.
 
 **Not taken.** Having each new peer copy the old pieces by itself. That needs a second set of rules for who holds what, and when it may stop.

@@ -24,8 +24,15 @@ pub struct Volumes {
     ends: Mutex<BTreeMap<Volume, u64>>,
 }
 
-fn line(page: Page) -> u64 {
-    LINE_BYTES * if let Page::Stripe(first) = page { u64::from(first) + 1 } else { 0 }
+/// A former epoch has two lines for each item, and any other bundle one.
+fn line(volume: Volume, page: Page) -> u64 {
+    let each = if let Bundle::Former(_) = volume.bundle { 2 } else { 1 };
+    let number = match page {
+        Page::Contents => 0,
+        Page::Stripe(first) => each * u64::from(first) + 1,
+        Page::Block(item) => each * u64::from(item) + 2,
+    };
+    LINE_BYTES * number
 }
 
 impl Volumes {
@@ -87,7 +94,7 @@ impl Disk for Volumes {
     fn read(&self, volume: Volume, page: Page) -> Option<Vec<u8>> {
         let [file, index] = self.names(volume);
         let (offset, len): (u64, u32) =
-            decode(&self.files.read(&index, line(page), LINE_BYTES).ok()?).ok()?;
+            decode(&self.files.read(&index, line(volume, page), LINE_BYTES).ok()?).ok()?;
         let mut sealed = self.files.read(&file, offset, len.min(PAGE_BYTES_MAX).into()).ok()?;
         // A length that has grown would pass while its page is the last, and never again.
         (sealed.len() == len as usize).then_some(())?;
@@ -107,7 +114,7 @@ impl Disk for Volumes {
         self.files
             .write(&file, offset, &sealed)
             .inspect_err(|_| _ = self.ends.lock().insert(volume, offset))?;
-        self.files.write(&index, line(page), &encode(&(offset, sealed.len() as u32)))
+        self.files.write(&index, line(volume, page), &encode(&(offset, sealed.len() as u32)))
     }
 
     fn sync(&self, volume: Volume) -> io::Result<()> {

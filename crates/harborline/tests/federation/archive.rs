@@ -199,14 +199,9 @@ fn revoking_a_brokers_only_copy_of_imported_rows_takes_a_flag() {
     federation.run("revoke p4 --broker b4 --force").says(0, "is revoked");
 }
 
-#[test]
-fn rows_outlive_a_change_of_every_peers_keys_while_the_old_peers_keep_running() {
-    let federation = Federation::start("--peers 4 --shards 2 --epoch-blocks 30 --keys 32");
-    let (old, row) = (&federation.peers, "dock/past/000000001/0700");
-    eventually("each shard has a snapshot", || {
-        old[0].put(json!({"@b0/busy/key": "work"}));
-        (old[0].get("/v1/status")["archive"]["snapshots"] == 2).then_some(())
-    });
+/// The new peers' folders are `new-p0` and so on.
+pub fn replace_every_peer(federation: &Federation) -> Vec<Running> {
+    let old = &federation.peers;
     let contacts = fs::read_to_string(federation.path("contacts")).unwrap();
     let contact = contacts.lines().next().unwrap();
     let apply = |Peer { name, broker, .. }: &Peer| {
@@ -223,7 +218,18 @@ fn rows_outlive_a_change_of_every_peers_keys_while_the_old_peers_keep_running() 
     });
     let start =
         |peer: &Peer| Running::start(&mut federation.command(&format!("peer --dir new-{}", peer.name)));
-    let _running = Vec::from_iter(old.iter().map(start));
+    old.iter().map(start).collect()
+}
+
+#[test]
+fn rows_outlive_a_change_of_every_peers_keys_while_the_old_peers_keep_running() {
+    let federation = Federation::start("--peers 4 --shards 2 --epoch-blocks 30 --keys 32");
+    let (old, row) = (&federation.peers, "dock/past/000000001/0700");
+    eventually("each shard has a snapshot", || {
+        old[0].put(json!({"@b0/busy/key": "work"}));
+        (old[0].get("/v1/status")["archive"]["snapshots"] == 2).then_some(())
+    });
+    let _running = replace_every_peer(&federation);
     let deadline = Instant::now() + Duration::from_secs(90);
     while federation.run(&format!("get {row} --dir new-p0")).code != Some(0) {
         assert!(Instant::now() < deadline, "the row is gone: {:?}", federation.run("status --dir new-p0"));

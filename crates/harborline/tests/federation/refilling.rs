@@ -12,6 +12,7 @@ use proofs::{Folder, Genesis, Height, Key, SecretKey, Shards};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
+use crate::archive::replace_every_peer;
 use crate::harness::{Federation, Peer, SLOT, eventually, has};
 
 fn shard_of(key: &str) -> u16 {
@@ -198,6 +199,19 @@ fn restart_without_retired_folder(peer: &Peer) -> impl Sized + use<> {
     running
 }
 
+fn volumes(peer: &Peer) -> impl Iterator<Item = PathBuf> + use<> {
+    let files = fs::read_dir(&peer.data).unwrap().map(|entry| entry.unwrap());
+    files.filter(|file| file.file_name().to_string_lossy().starts_with("archive-")).map(|file| file.path())
+}
+
+fn restart_without_volumes(peer: &Peer) -> impl Sized + use<> {
+    peer.kill();
+    volumes(peer).for_each(|volume| fs::remove_file(volume).unwrap());
+    let running = peer.restart();
+    peer.wait_until_serving();
+    running
+}
+
 #[test]
 fn a_history_whose_old_blocks_are_gone_is_refused() {
     let mut federation = recovered_long_after_a_booking();
@@ -215,26 +229,92 @@ fn a_history_from_before_a_recovery_outlives_the_loss_of_each_disk_in_turn() {
     federation.run(&format!("history {SLOT}")).says(0, "load L1");
 }
 
-/// An epoch is taken over whole or not at all.
+/// Makes the old disks of `peers` forget the first `count` headers and shares that they shelved.
+fn lose_first_blocks(peers: &[Peer], count: usize) {
+    for old in peers.iter().flat_map(retired_folders) {
+        let shelf = fs::File::options().write(true).open(old.join("data/blocks-0.index")).unwrap();
+        shelf.write_all_at(&vec![0; 16 * count], 0).unwrap();
+    }
+}
+
+/// A running federation whose survivors have an old booking, but not the first blocks of its epoch.
+fn recovered_with_a_gap(epoch_blocks: u64) -> Federation {
+    let mut federation = Federation::start(&format!("--peers 4 --shards 2 --epoch-blocks {epoch_blocks}"));
+    let peer = federation.peers[0].clone();
+    hurry_until(&peer, "it has begun", |status| status["height"].as_u64() > Some(10));
+    let booked = peer.book(SLOT, "load L1")["height"].as_u64().unwrap();
+    hurry_until(&peer, "the booking is old", |status| status["height"].as_u64() > Some(booked + 140));
+    federation.stop(Signal::TERM);
+    federation.run("dev recover").says(0, "resumes it");
+    lose_first_blocks(&federation.peers, 8);
+    for old in federation.peers.iter().flat_map(retired_folders) {
+        let files = fs::read_dir(old.join("data")).unwrap().map(|entry| entry.unwrap().path());
+        let first_epoch = files.filter(|path| path.to_string_lossy().contains("-epoch-1-"));
+        first_epoch.for_each(|volume| fs::remove_file(volume).unwrap());
+    }
+    federation.resume();
+    assert_eq!(peer.get(&format!("/v1/history/{SLOT}"))["writes"].as_array().unwrap().len(), 1);
+    federation
+}
+
+#[test]
+fn what_is_left_of_an_old_epoch_outlives_a_change_of_every_peers_keys() {
+    may_fail("no peer holds what was asked for", || {
+        let federation = recovered_with_a_gap(40);
+        hurry_until(&federation.peers[0], "each shard has a snapshot", |it| it["archive"]["snapshots"] == 2);
+        let _old = Vec::from_iter(federation.peers.iter().map(restart_without_retired_folder));
+        let _new = replace_every_peer(&federation);
+        let get = format!("get {SLOT} --dir new-p0");
+        eventually("a new peer reads the row", || (federation.run(&get).code == Some(0)).then_some(()));
+        federation.run(&format!("history {SLOT} --dir new-p0")).says(0, "load L1");
+    });
+}
+
 #[test]
 fn an_old_block_that_is_lost_does_not_keep_the_rest_of_its_epoch_from_being_repaired() {
-    may_fail("no peer holds what was asked for", || {
-        let mut federation = Federation::start("--peers 4 --shards 2 --epoch-blocks 1000");
-        let peer = federation.peers[0].clone();
-        hurry_until(&peer, "it has begun", |status| status["height"].as_u64() > Some(10));
-        let booked = peer.book(SLOT, "load L1")["height"].as_u64().unwrap();
-        hurry_until(&peer, "the booking is old", |status| status["height"].as_u64() > Some(booked + 140));
-        federation.stop(Signal::TERM);
-        federation.run("dev recover").says(0, "resumes it");
-        for old in federation.peers.iter().flat_map(retired_folders) {
-            let shelf = fs::File::options().write(true).open(old.join("data/blocks-0.index")).unwrap();
-            shelf.write_all_at(&[0; 128], 0).unwrap();
-        }
-        federation.resume();
-        assert_eq!(peer.get(&format!("/v1/history/{SLOT}"))["writes"].as_array().unwrap().len(), 1);
-        let _running = Vec::from_iter(federation.peers.iter().map(restart_without_retired_folder));
-        federation.run(&format!("history {SLOT}")).says(0, "load L1");
-    });
+    let federation = recovered_with_a_gap(1000);
+    let _running = Vec::from_iter(federation.peers.iter().map(restart_without_retired_folder));
+    federation.run(&format!("history {SLOT}")).says(0, "load L1");
+}
+
+/// One peer has every header, but its pieces of the first blocks are too few. No peer has a whole block.
+#[test]
+fn what_is_left_of_an_old_epoch_outlives_the_loss_of_each_new_disk_in_turn() {
+    let mut federation = Federation::start("--peers 6 --shards 2 --epoch-blocks 1000");
+    let peer = federation.peers[0].clone();
+    let lost = peer.put(json!({"dock/lost/key": "lost"}))["height"].as_u64().unwrap();
+    hurry_until(&peer, "it has begun", |status| status["height"].as_u64() > Some(2 * lost + 20));
+    let booked = peer.book(SLOT, "load L1")["height"].as_u64().unwrap();
+    hurry_until(&peer, "the booking is old", |status| status["height"].as_u64() > Some(booked + 140));
+    federation.stop(Signal::TERM);
+    federation.run("dev recover").says(0, "resumes it");
+    lose_first_blocks(&federation.peers[1..], 2 * lost as usize + 8);
+    federation.resume();
+    let wait_for_pieces = |peer: &Peer| {
+        let has_pieces = |index: Vec<u8>| {
+            // The second line of each item's two.
+            let line = |item: u64| index.chunks(12).nth(2 * item as usize + 2);
+            (booked..booked + 140).all(|item| line(item).is_some_and(|line| line != [0; 12]))
+        };
+        eventually("it has its pieces of the rest", || {
+            let indexes = volumes(peer).filter(|path| path.extension().is_some_and(|it| it == "index"));
+            let mut former = indexes.filter(|path| path.to_string_lossy().contains("-former-0-"));
+            former.any(|path| fs::read(path).is_ok_and(has_pieces)).then_some(())
+        });
+    };
+    federation.peers.iter().for_each(wait_for_pieces);
+    federation.stop(Signal::TERM);
+    federation.peers.iter().for_each(lose_retired_folder);
+    federation.resume();
+    let replace = |peer: &Peer| {
+        let running = restart_without_volumes(peer);
+        wait_for_pieces(peer);
+        running
+    };
+    let _running = Vec::from_iter(federation.peers.iter().map(replace));
+    federation.run(&format!("history {SLOT}")).says(0, "load L1");
+    federation.run(&format!("receipt {SLOT} receipt")).says(0, "Saved");
+    assert_eq!(peer.get("/v1/status")["archive"]["weakest_places"], 0, "a lost block is hidden");
 }
 
 /// No peer has a whole block. Each has its new pieces from the others' old disks, and then from their new ones.
@@ -254,12 +334,7 @@ fn the_new_archive_takes_over_the_blocks_of_two_recoveries_and_repairs_them() {
     federation.peers.iter().for_each(lose_retired_folder);
     federation.resume();
     let replace = |peer: &Peer| {
-        peer.kill();
-        let files = fs::read_dir(&peer.data).unwrap().map(|entry| entry.unwrap());
-        let volumes = files.filter(|file| file.file_name().to_string_lossy().starts_with("archive-"));
-        volumes.for_each(|file| fs::remove_file(file.path()).unwrap());
-        let running = peer.restart();
-        peer.wait_until_serving();
+        let running = restart_without_volumes(peer);
         hurry_until(peer, "it is mended", |status| status["mending"] == false);
         running
     };

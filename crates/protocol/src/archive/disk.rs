@@ -5,7 +5,8 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::bundle::{Bundle, Contents, STRIPE_ITEMS_MAX};
 use proofs::codec::{List, decode};
-use proofs::{CertifiedHeader, Height, Shard};
+use proofs::pieces::Share;
+use proofs::{CertifiedHeader, Height, Leaf, Shard};
 
 use super::{Pieces, Question, former};
 use crate::Stored;
@@ -25,6 +26,8 @@ pub enum Page {
     Contents,
     /// The stripe that starts with this item.
     Stripe(u32),
+    /// One item of a former epoch that could not be had whole, with its header.
+    Block(u32),
 }
 
 /// Any thread may use it. What was damaged is never returned, and writing it again repairs it.
@@ -49,6 +52,19 @@ impl Volume {
 
 pub(super) fn volumes(stored: &Stored, bundle: Bundle) -> impl Iterator<Item = Volume> + use<> {
     stored.shelf.archive().volumes(bundle.vault(stored.federation.settings.shards), Some(bundle)).into_iter()
+}
+
+/// Fails unless the disk holds less than `bytes_max`.
+pub(super) fn check_room(disk: &dyn Disk, bytes_max: u64) -> io::Result<()> {
+    match disk.bytes() < bytes_max {
+        true => Ok(()),
+        false => Err(io::Error::other("it would pass archive_megabytes in settings.toml")),
+    }
+}
+
+/// The share is empty if the block is, or if only its header could be had.
+pub(super) fn gleaned(disk: &dyn Disk, volume: Volume, item: u32) -> Option<(Leaf, Share)> {
+    decode(&disk.read(volume, Page::Block(item))?).ok()
 }
 
 pub(super) fn kept_contents(stored: &Stored, bundle: Bundle) -> Option<Contents> {

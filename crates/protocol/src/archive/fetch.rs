@@ -65,6 +65,8 @@ struct Following {
     awaited: usize,
     /// How many have been asked since the last step.
     asked: usize,
+    /// All of them have had their chance to answer.
+    is_in_vain: bool,
 }
 
 struct Cataloguing {
@@ -236,7 +238,7 @@ impl Fetcher {
         height: Height,
         part: Part,
     ) -> Option<(CertifiedHeader, Gathered)> {
-        let (trail, now) = (Trail::new(&cx.me.genesis, &self.leaves, height, part)?, cx.now.tick);
+        let (trail, now) = (self.trail(cx, height, part)?, cx.now.tick);
         // Those of the vault that has the block are asked only if the pools' members do not help.
         let members = cx.me.genesis.pool().members().len();
         let stuck = self.trails.get(&(height, part)).filter(|fetch| fetch.state.asked >= members);
@@ -245,7 +247,13 @@ impl Fetcher {
             let (vault, least) = (bundle.vault(cx.federation().settings.shards), lately(cx));
             Some((bundle, self.view(cx, None, vault, (least, least))?))
         });
-        let new = || Following { trail, turn: cx.random() as u16 as usize, awaited: 0, asked: 0 };
+        let new = || Following {
+            trail,
+            turn: cx.random() as u16 as usize,
+            awaited: 0,
+            asked: 0,
+            is_in_vain: false,
+        };
         let fetch = wanted((&mut self.trails, &mut self.serial), (height, part), now, new);
         let own = &mut fetch.state;
         if let Some(end) = own.trail.end().cloned() {
@@ -256,6 +264,7 @@ impl Fetcher {
         }
         // Once everyone has been asked in vain, it goes on only slowly.
         let has_more = own.asked < members + view.as_ref().map_or(0, |(_, view)| view.vault.posts.len());
+        own.is_in_vain = view.is_some() && !has_more && (own.awaited == 0 || cx.is_time(fetch.ask_at));
         if own.awaited == 0 && has_more || cx.is_time(fetch.ask_at) {
             fetch.ask_at = cx.wake_by(now + ASK_AGAIN);
             let mut all = survivors(&cx.me.genesis, cx.chain.latest_pool());
@@ -269,6 +278,24 @@ impl Fetcher {
             ask(cx, peers, fetch.id, own.trail.question());
         }
         None
+    }
+
+    /// The way to a block from before a recovery, from the nearest header that is known.
+    pub fn trail(&self, cx: &Context, height: Height, part: Part) -> Option<Trail> {
+        Trail::new(&cx.me.genesis, &self.leaves, height, part)
+    }
+
+    /// Stops seeking a block if no one has helped or if its time `is_over`, and then gives the way so far.
+    pub fn give_up_trail(&mut self, height: Height, part: Part, is_over: bool) -> Option<Trail> {
+        (is_over || self.trails.get(&(height, part))?.state.is_in_vain).then_some(())?;
+        Some(self.trails.remove(&(height, part))?.state.trail)
+    }
+
+    /// Whether the bundle's contents, or one of its stripes, have been sought and not found.
+    pub fn is_in_vain(&self, bundle: Bundle) -> bool {
+        let contents = self.catalogs.get(&bundle).map(|fetch| &fetch.state);
+        contents.is_some_and(|own| own.catalog.is_none() && own.misses >= QUICK_MISSES_MAX)
+            || self.stripes.range((bundle, 0)..=(bundle, u32::MAX)).any(|(_, fetch)| fetch.state.is_in_vain())
     }
 
     pub fn forget_stripe(&mut self, bundle: Bundle, items: &Range<u32>) {

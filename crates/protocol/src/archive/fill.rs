@@ -4,7 +4,7 @@
 //! once and sends all the others their pieces. When nothing has come for a while, other couriers take a turn, and
 //! in the end each peer fends for itself, as it does at once for a small, safe bundle. One stripe is in memory at a time.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -18,7 +18,8 @@ use proofs::pieces::{Coded, Gathered, PIECES_NEEDED};
 use proofs::registry::Post;
 use proofs::{Hash, Key, PeerId, PeerKey};
 
-use super::disk::{Disk, Page, Volume};
+use super::disk::{Disk, Page, Volume, check_room};
+use super::glean::Lack;
 use super::read::table_at;
 use super::snapshot::inspect;
 use super::view::View;
@@ -41,7 +42,7 @@ const QUIET_MS_A_BLOCK: u64 = 20;
 const SMALL_BYTES: u64 = 256 << 10;
 const SURVEY_BYTES: usize = 8 << 20;
 /// Stripes as large as this are synced one by one, or a vote's sync would wait behind them all at the end.
-const UNSYNCED_BYTES_MAX: usize = 512 << 10;
+pub const UNSYNCED_BYTES_MAX: usize = 512 << 10;
 
 pub struct Filling {
     view: Arc<View>,
@@ -78,6 +79,8 @@ pub enum Step {
     Stored { written: Vec<(u32, Volume)>, to_send: Vec<(PeerKey, Message)> },
     Inspected(Option<Key>),
     Synced,
+    Ungleaned(VecDeque<Lack>),
+    Gleaned,
 }
 
 pub type Work = Box<dyn FnOnce(&dyn Disk) -> io::Result<Step> + Send>;
@@ -344,9 +347,7 @@ fn survey(
     bytes_max: u64,
 ) -> io::Result<Step> {
     for volume in volumes.iter().filter(|volume| next == 0 && disk.read(**volume, Page::Contents).is_none()) {
-        if disk.bytes() >= bytes_max {
-            return Err(io::Error::other("it would pass archive_megabytes in settings.toml"));
-        }
+        check_room(disk, bytes_max)?;
         disk.write(*volume, Page::Contents, encode(catalog.contents()))?;
     }
     let (mut lacking, mut bytes) = (Vec::new(), 0);

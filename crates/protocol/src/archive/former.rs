@@ -18,7 +18,7 @@ use proofs::pool::Pool;
 use proofs::succession::LAST_BLOCKS_MAX;
 use proofs::{BadProof, CertifiedHeader, Contact, Genesis, Height, Leaf};
 
-use super::disk::{Page, Volume, kept_contents, volumes};
+use super::disk::{Page, Volume, gleaned, kept_contents, volumes};
 use super::{Pieces, Question};
 use crate::Stored;
 
@@ -112,11 +112,20 @@ impl Trail {
         let header = CertifiedHeader::vouched(answer.leaf, self.next)?;
         self.pass(header.leaf());
         if known.0.len() == LEAVES_MAX {
-            known.0.pop_first();
+            // Readers go up the log or down it, so the end that they have left behind is dropped.
+            let distance = |end: Option<&Height>| end.map(|end| end.0.abs_diff(header.height.0));
+            match distance(known.0.keys().next()) < distance(known.0.keys().next_back()) {
+                true => known.0.pop_last(),
+                false => known.0.pop_first(),
+            };
         }
         known.0.insert(header.height, header.leaf().clone());
         let Some((_, pieces)) = &mut self.found else { return Ok(()) };
         answer.shares.into_iter().try_for_each(|share| pieces.add(share))
+    }
+
+    pub(super) fn header(&self) -> Option<&CertifiedHeader> {
+        self.found.as_ref().map(|(header, _)| header)
     }
 
     /// The block's header, once that is here with as many pieces as are wanted.
@@ -194,9 +203,10 @@ impl<'a> Found<'a> {
             leaves.extend(archived.filter(|(height, _)| heights.contains(height)));
             for height in first.through(last) {
                 let handed = || Some(disk.shelf.share(disk.former.handed(height)?)?.0);
+                let alone = || Some(gleanings(disk, height).next()?.0);
                 if let Entry::Vacant(entry) = leaves.entry(height)
                     && let Some(leaf) =
-                        disk.header(height).map(|header| header.leaf().clone()).or_else(handed)
+                        disk.header(height).map(|header| header.leaf().clone()).or_else(handed).or_else(alone)
                 {
                     entry.insert(leaf);
                 }
@@ -227,7 +237,8 @@ impl<'a> Found<'a> {
                     Some(all.filter(move |(at, _)| usize::from(*at) == place).map(|(_, share)| share.clone()))
                 });
                 let shelved = disk.shelf.share(leaf.id()).map(|(_, share)| share);
-                for share in archived.into_iter().flatten().chain(shelved) {
+                let alone = gleanings(disk, leaf.header.height).map(|(_, share)| share);
+                for share in archived.into_iter().flatten().chain(shelved).chain(alone) {
                     if held.count() < PIECES_NEEDED && *held & share.seats() != share.seats() {
                         *held |= share.seats();
                         pieces.push((nth, share));
@@ -236,6 +247,15 @@ impl<'a> Found<'a> {
             }
         }
     }
+}
+
+/// What each of this disk's posts has kept of a block whose former epoch could not be had whole.
+fn gleanings(disk: &Stored, height: Height) -> impl Iterator<Item = (Leaf, Share)> {
+    let epoch = disk.former.with(height).and_then(|number| Some((number, disk.former.heights(number)?)));
+    epoch.into_iter().flat_map(move |(number, heights)| {
+        let item = height.since(*heights.start()) as u32;
+        volumes(disk, Bundle::Former(number)).filter_map(move |it| gleaned(disk.shelf.archive(), it, item))
+    })
 }
 
 fn catalog(disk: &Stored, bundle: Bundle) -> Option<Catalog> {
@@ -266,6 +286,7 @@ impl Inventory {
             let archive = disk.shelf.archive();
             for volume in archive.vaults().into_iter().flat_map(|vault| archive.volumes(vault, None)) {
                 inventory.add_volume(disk, volume);
+                inventory.add_gleanings(disk, volume);
             }
             let (settings, tip) = (disk.federation.settings, disk.tip().height);
             let oldest = tip.minus(SHELVED_MIN.max(4 * settings.epoch_blocks)).max(settings.origin);
@@ -276,10 +297,7 @@ impl Inventory {
             let shelved = oldest.next().through(tip).filter_map(|height| disk.header(height)).map(|header| {
                 disk.shelf.share(header.id()).unwrap_or_else(|| (header.leaf().clone(), Share::default()))
             });
-            for (Leaf { header, .. }, share) in handed.chain(shelved) {
-                let seats = if header.transactions == 0 { (0..SEATS).collect() } else { share.seats() };
-                inventory.add_blocks(header.height, 1, seats);
-            }
+            handed.chain(shelved).for_each(|block| inventory.add_block(block));
         }
         inventory
     }
@@ -300,6 +318,20 @@ impl Inventory {
             }
         }
         Some(())
+    }
+
+    fn add_gleanings(&mut self, disk: &Stored, volume: Volume) -> Option<()> {
+        let Bundle::Former(number) = volume.bundle else { return None };
+        let (first, last) = disk.former.heights(number)?.into_inner();
+        let kept =
+            (0..=last.since(first) as u32).filter_map(|item| gleaned(disk.shelf.archive(), volume, item));
+        kept.for_each(|block| self.add_block(block));
+        Some(())
+    }
+
+    fn add_block(&mut self, (Leaf { header, .. }, share): (Leaf, Share)) {
+        let seats = if header.transactions == 0 { (0..SEATS).collect() } else { share.seats() };
+        self.add_blocks(header.height, 1, seats);
     }
 
     fn add_blocks(&mut self, first: Height, count: u32, seats: Seats) {

@@ -22,6 +22,8 @@ pub struct Gathering {
     awaited: BTreeSet<PeerKey>,
     /// How many more may be asked before patience runs out, so that refusals cannot keep it asking.
     unasked: usize,
+    /// How many have been asked since any of them last helped.
+    in_vain: usize,
 }
 
 impl Gathering {
@@ -44,6 +46,7 @@ impl Gathering {
             patience: ms(700 + bytes / 2000),
             items: codings.iter().map(begin).collect(),
             unasked: sources.len(),
+            in_vain: 0,
             sources: sources.into(),
             awaited: BTreeSet::new(),
         }
@@ -51,6 +54,11 @@ impl Gathering {
 
     pub fn missing(&self) -> usize {
         self.items.iter().map(Gathered::missing).sum()
+    }
+
+    /// Whether it has gone round them all for nothing.
+    pub(super) fn is_in_vain(&self) -> bool {
+        self.in_vain >= self.sources.len() + self.awaited.len() && self.missing() > 0
     }
 
     pub fn lose_patience(&mut self) {
@@ -71,6 +79,7 @@ impl Gathering {
             self.sources.rotate_left(1);
         }
         self.unasked -= asked.len();
+        self.in_vain += asked.len();
         self.awaited.extend(asked.iter().map(|peer| peer.key));
         asked
     }
@@ -90,6 +99,7 @@ impl Gathering {
         if self.missing() < before {
             let source = self.sources.remove(place);
             self.sources.extend(source);
+            self.in_vain = 0;
         }
     }
 }

@@ -11,6 +11,7 @@ mod fetch;
 mod fill;
 mod former;
 mod gather;
+mod glean;
 mod parcels;
 mod read;
 mod snapshot;

@@ -13,7 +13,9 @@ use proofs::registry::{Orders, Post};
 use proofs::{Height, PeerId};
 
 use super::chore::Outcome;
-use super::fill::{Filling, Step};
+use super::disk::Volume;
+use super::fill::{Filling, Step, Work};
+use super::glean::Gleaning;
 use super::view::View;
 use super::{Done, STUCK, Tools};
 use crate::effect::Urgency;
@@ -54,6 +56,8 @@ pub struct Holdings {
     wasted: BTreeMap<Bundle, Duration>,
     /// The queues in which a bundle could not be stored, and until when each is left alone.
     resting: BTreeMap<Queue, Tick>,
+    /// The former epochs that could not be had whole.
+    gleanings: BTreeMap<Bundle, Gleaning>,
 }
 
 struct Task {
@@ -122,7 +126,28 @@ impl Holdings {
         })
     }
 
+    /// The next job towards keeping what is left of `bundle`, if that is a former epoch which cannot be had whole.
+    fn glean(
+        &mut self,
+        cx: &mut Context,
+        tools: &mut Tools,
+        (view, me): (&View, PeerId),
+        bundle: Bundle,
+    ) -> Option<Work> {
+        let Bundle::Former(number) = bundle else { return None };
+        let heights = cx.chain.stored.former.heights(number).filter(|_| tools.fetcher.is_in_vain(bundle))?;
+        let own = view.posts_of(me).filter(|post| !self.has(view, post, bundle));
+        let own = Vec::from_iter(
+            own.map(|post| (Volume { vault: view.number, bundle, post: post.since }, post.places)),
+        );
+        if self.gleanings.get(&bundle).is_none_or(|gleaning| gleaning.own != own) {
+            self.gleanings.insert(bundle, Gleaning::new(own, heights));
+        }
+        self.gleanings.get_mut(&bundle)?.advance(cx, tools)
+    }
+
     fn add(&mut self, view: &View, post: &Post, bundle: Bundle) {
+        self.gleanings.remove(&bundle);
         let held = self.posts.entry(post.since).or_default();
         match bundle {
             Bundle::Epoch(_) | Bundle::Former(_) => {
@@ -228,11 +253,14 @@ impl Tasks {
                 let catalog = tools.fetcher.catalog(cx, view, bundle);
                 *filling = catalog.map(|catalog| Filling::new(view.clone(), catalog, own));
             }
-            let Some(filling) = filling else { continue };
             // Only one large bundle in a queue has a stripe in memory. To wait for it is no waste.
-            if !filling.is_small() && std::mem::replace(&mut has_large[*queue as usize], true) {
+            let is_large = filling.as_ref().is_some_and(|filling| !filling.is_small());
+            if is_large && std::mem::replace(&mut has_large[*queue as usize], true) {
                 held.wasted.remove(&bundle);
-            } else if !*is_working && let Some(work) = filling.advance(cx, tools) {
+            } else if !*is_working
+                && let Some(work) = (filling.as_mut().and_then(|filling| filling.advance(cx, tools)))
+                    .or_else(|| held.glean(cx, tools, (view, me), bundle))
+            {
                 let (number, shelf) = (view.number, cx.chain.stored.shelf.clone());
                 *is_working = true;
                 cx.out.work(Urgency::Archive, move || {
@@ -256,6 +284,7 @@ impl Tasks {
             tracing::warn!(
                 "{bundle} cannot be archived here ({error}). No booking is lost: others hold it too"
             );
+            held.gleanings.remove(&bundle);
             held.resting.insert(self.0.remove(place).queue, cx.now.tick + STUCK);
         });
         let (step, task) = (step.ok()?, &mut self.0[place]);
@@ -264,13 +293,21 @@ impl Tasks {
         let is_progress = match &step {
             Step::Stored { written, .. } => !written.is_empty(),
             Step::Surveyed { lacking, .. } => lacking.is_empty(),
-            Step::Inspected(_) | Step::Synced => true,
+            Step::Inspected(_) | Step::Synced | Step::Gleaned => true,
+            Step::Ungleaned(_) => false,
         };
         if is_progress {
             task.noted = cx.now.tick;
             held.wasted.remove(&bundle);
         }
-        let filled = task.filling.take_if(|filling| filling.done(cx, tools, step));
+        let filled = match step {
+            Step::Ungleaned(lacking) => {
+                held.gleanings.get_mut(&bundle)?.surveyed(lacking);
+                None
+            }
+            Step::Gleaned => None,
+            step => task.filling.take_if(|filling| filling.done(cx, tools, step)),
+        };
         if let Some(filling) = &filled {
             filling.own.iter().for_each(|post| held.add(view, post, bundle));
             self.0.remove(place);
