@@ -64,6 +64,18 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A member on a slow link never finished a snapshot](snapshot-on-a-slow-link.md)
 - [A large pool took minutes to resume](slow-resume-of-a-large-pool.md)
 - [A busy leader took nothing from the batchers that had the most](whole-parts.md)
+- [A run of lying leaders as an epoch begins](a-run-of-lying-leaders.md)
+- [After skipped rounds, every payload could stay empty](empty-payloads.md)
+- [An offer took its fallback, though its first choice was free](fallback-though-free.md)
+- [One broker's large folds stopped the log](large-folds.md)
+- [A liar withheld a block's outcomes, and so wiped the earlier ones](withheld-outcomes.md)
+- [Dead brokers keep their seats](dead-brokers.md)
+- [`audit --from` took any of 100 leaders' lots](audit-of-lots.md)
+- [A proof of freshness hides the age of its broker's queue](proof-hides-an-old-queue.md)
+- [One broker's flood had the others' bookings refused](refused-beside-a-flood.md)
+- [A restored peer was told that it never voted](never-voted.md)
+- [The note trusted the clock to go forward](clock-and-the-note.md)
+- [`dev` goes on from an old backup of its folder](dev-vouched-for-a-backup.md)
 
 **Catching up**
 
@@ -74,6 +86,13 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [No one could catch up after half of the stake changed its keys](unbridged-keys.md)
 - [Once shelves were pruned, a wiped peer could not mend for hours](mending-after-pruning.md)
 - [A wiped peer said that it was mended, and lacked its pieces](mending-without-seats.md)
+- [A verifier leapt because its pool was silent](leap-on-silence.md)
+- [A retired peer's disk kept its keys](retired-keys.md)
+- [`verify` passed a receipt that three machines had forged](receipt-on-a-landmark.md)
+- [A dead witness was never replaced](absent-witness.md)
+- [A liar keeps a peer mending by repeating a true header](mending-behind-repeats.md)
+- [A peer with new keys and a new name did not mend its disk](renamed-and-wiped.md)
+- [A peer that skipped ahead never got the headers that it then needed](skipped-headers.md)
 
 **Keepers and the archive**
 
@@ -89,6 +108,14 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [Liars and a few dead peers stopped the archive for good](few-dead-places-beside-liars.md)
 - [A full voter handed its pieces to a kiosk](full-voter-and-its-kiosk.md)
 - [A revoked peer that was enrolled again freed its pieces](enrolled-again.md)
+- [An epoch could be too long to archive](epochs-too-long.md)
+- [Keepers were let go though the archive lacked an epoch since their snapshot](keepers-after-a-lost-epoch.md)
+- [One lost epoch ended pruning for good](pruning-past-a-lost-epoch.md)
+- [After every keeper had restarted, no recent height could be read](recent-heights.md)
+- [A peer that had gone still counted as sound](sound-too-long.md)
+- [A shard whose keepers folded nothing was stuck for hours](stalled-shards.md)
+- [A revoked peer that was enrolled again freed the only copy of its shards](stranded-shards.md)
+- [The rows' file was written on a root that might not be durable](unsynced-root-of-rows.md)
 
 **Recovery and restore**
 
@@ -102,6 +129,11 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A recovered federation with short epochs never archived its first](old-vaults.md)
 - [A restore under a new root key](restored-under-a-new-root.md)
 - [An import dropped one of two holders of a key, and an export did not sync its folder](import-and-export.md)
+- [The archive from before a recovery was never repaired](former-epochs.md)
+- [A liar's salvage kept a draft silent](unproved-draft.md)
+- [A `join` that was cut short could not be run again, nor a peer's number be dropped twice](join-cut-short.md)
+- [A webhook is silent after a recovery that lost blocks](webhook-ahead-of-the-log.md)
+- [A library's watch resumes from a height that a recovery lost](watches-from-lost-heights.md)
 
 **Requests and their answers**
 
@@ -115,6 +147,13 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [Bookings that were stuck behind proofs of freshness](bookings-behind-proofs.md)
 - [A flipped bit in the header file](flipped-header.md)
 - [One member could hide a broker's peers](hidden-peers.md)
+- [A thief changed what a request key does](tampered-markers.md)
+- [A planted marker was believed after its key was replaced, or after a restore](planted-markers.md)
+- [A header file that was locked or torn](locked-header.md)
+- [Watches that went silent](silent-watches.md)
+- [A watch that no longer told of displacements](untold-displacements.md)
+- [Reads that failed with an honest keeper in reach](hindered-reads.md)
+- [A liar that named peers without end](endless-referrals.md)
 
 **Freight and the console**
 
@@ -126,6 +165,12 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [Freight's input at its edges](freight-at-its-edges.md)
 - [Appointments that were stranded, and not named](stranded-unnamed.md)
 - [Appointments after a change of time zone or slot length](changed-clocks-and-slots.md)
+- [A token that books could give its broker's facility away](facility-given-away.md)
+- [A rival's receipt for another broker's door](forged-receipt.md)
+- [A repeated resize showed a later size](repeated-resize.md)
+- [A saved command whose time had come to mean another](times-that-move-between-tries.md)
+- [A rival kept an appointment from being cancelled, or a slot length from changing](rivals-in-the-way.md)
+- [A rival's rubbish filled memory, and ended a day's listings](rubbish-in-a-folder.md)
 
 **Keys and tokens**
 
@@ -137,6 +182,21 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A thief tested guesses at loads after `rekey`](guesses-after-rekey.md)
 - [A thief outlasted its token in what it had made](made-with-a-stolen-token.md)
 - [A founder signed for another's sealing key](swapped-sealing-key.md)
+- [An open console sent its token to whoever took the port](console-sessions.md)
+- [A rival's key commanded a terminal](keys-that-command-a-terminal.md)
+- [A revoked key went on reading for an epoch](revoked-readers.md)
+
+**Floods and bounds**
+
+- [Messages took gigabytes once they were decoded](decoded-size.md)
+- [Callers at a relay took its peer's files and memory](relay-callers.md)
+- [The least token could stop its peer, and revoking it freed nothing](token-connections.md)
+- [One broker's addresses used up every member's files, or filled its log](false-addresses.md)
+- [One broker could hold all of a member's relays and look-ups, and gigabytes of its answers](shares-of-links.md)
+- [A rival had a broker's links treated as strangers'](borrowed-account.md)
+- [Strangers crowded enrolled readers out of a keeper](crowded-readers.md)
+- [One key, or one resolution, could use up a broker's share](one-key-in-a-brokers-share.md)
+- [245 brokers could fill the registry](full-registry.md)
 
 **Tests and costs**
 
@@ -144,6 +204,9 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [Tests that failed now and then](flaky-tests.md)
 - [What the fixes cost on a booking's path](cost-of-the-fixes.md)
 - [Two false alarms of the outside check](outside-check.md)
+- [A test of lying keepers rested on one story's luck](refused-reads-by-luck.md)
+- [The documents said what was no longer so](documents.md)
+- [The checks of earlier commits](earlier-checks.md)
 
 ## The baseline
 
