@@ -116,6 +116,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A shard whose keepers folded nothing was stuck for hours](stalled-shards.md)
 - [A revoked peer that was enrolled again freed the only copy of its shards](stranded-shards.md)
 - [The rows' file was written on a root that might not be durable](unsynced-root-of-rows.md)
+- [A silent keeper used up the time for reading a forgotten height](patience-before-a-rewind.md)
 
 **Recovery and restore**
 
@@ -134,6 +135,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A `join` that was cut short could not be run again, nor a peer's number be dropped twice](join-cut-short.md)
 - [A webhook is silent after a recovery that lost blocks](webhook-ahead-of-the-log.md)
 - [A library's watch resumes from a height that a recovery lost](watches-from-lost-heights.md)
+- [One lost block kept a whole old epoch out of the new archive](gleaning.md)
 
 **Requests and their answers**
 
