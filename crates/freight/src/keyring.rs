@@ -102,7 +102,7 @@ impl SealingKey {
 }
 
 /// A public key in hex, if anything can be sealed to it.
-fn parse_recipient(hex: &str) -> Option<PeerKey> {
+pub fn parse_recipient(hex: &str) -> Option<PeerKey> {
     Some(PeerKey(hex.parse::<Hash>().ok()?.0)).filter(sealing::is_recipient)
 }
 

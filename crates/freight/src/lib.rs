@@ -24,6 +24,8 @@ mod appointment;
 mod board;
 mod booking;
 mod changes;
+#[doc(hidden)]
+pub mod decoders;
 mod error;
 mod facility;
 mod freight;

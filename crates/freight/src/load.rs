@@ -70,7 +70,7 @@ impl Load {
     }
 
     /// A modified client can seal anything, so what is opened is held to the same limits.
-    fn parse(text: &[u8]) -> Option<Self> {
+    pub fn parse(text: &[u8]) -> Option<Self> {
         let Self { load, details } = serde_json::from_slice(text).ok()?;
         Self::within_limits(&load, Some(&details)).ok()
     }

@@ -102,7 +102,7 @@ struct StoredRun {
 }
 
 /// A stored run that has passed every check that its owner's client should have made.
-struct Run {
+pub struct Run {
     trailer: Name,
     positions: BTreeSet<u16>,
     row: Row,
@@ -145,7 +145,7 @@ impl Which {
 }
 
 impl Run {
-    fn parse(day: Date, row: &Row) -> Option<Self> {
+    pub fn parse(day: Date, row: &Row) -> Option<Self> {
         let StoredRun { trailer, positions } = from_row(row)?;
         let trailer = Name::new("trailer", &trailer).ok()?;
         let is_sound = keys::trailer_run(&trailer, day) == row.key
@@ -153,7 +153,7 @@ impl Run {
         is_sound.then(|| Self { trailer, positions, row: row.clone() })
     }
 
-    fn pallets(&self) -> Vec<Key> {
+    pub fn pallets(&self) -> Vec<Key> {
         self.positions.iter().map(|position| keys::pallet(&self.row.key, *position)).collect()
     }
 }

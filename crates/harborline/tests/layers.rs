@@ -4,9 +4,10 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 /// From the top down. A crate may use only those in a later row.
-const LAYERS: [&[&str]; 6] = [
+const LAYERS: [&[&str]; 7] = [
+    &["hostile"],
     &["harborline"],
-    &["load", "sim", "hostile", "freight"],
+    &["load", "sim", "freight"],
     &["peer", "client"],
     &["store", "links", "fixtures"],
     &["protocol"],

@@ -1,12 +1,15 @@
 //! Raw bytes, from a socket or from a file.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use links::Incoming;
 use proofs::certificate::{Motion, Statement};
 use proofs::codec::{decode, encode};
+use proofs::erasure::Code;
 use proofs::genesis::Founding;
+use proofs::pass::Pass;
 use proofs::{Epoch, Genesis, Height, Round};
 use protocol::effect::{Disk, SyncId};
 use protocol::keeper::Lane;
@@ -34,9 +37,63 @@ pub fn frame_seeds() -> Vec<Vec<u8>> {
     vec![b"\x02\x01\x04\0bulk\x02\x04\0vote\0\0\0\x03\x03\0end".to_vec()]
 }
 
+/// A greeting, a relay's packet, or the address of a peer behind relays.
+pub fn packets(bytes: &[u8]) {
+    let federation = HISTORY.log.genesis.id();
+    assert!(!links::decoders::greeting(bytes, &federation) || bytes[2..].starts_with(&encode(&federation)));
+    links::decoders::packet(bytes);
+    links::decoders::address(&String::from_utf8_lossy(bytes), &federation);
+}
+
+pub fn packet_seeds() -> Vec<Vec<u8>> {
+    let address = links::via(&["a.example:7400", "[::1]:1"]).unwrap();
+    let packet = [&[4][..], &HISTORY.peers[1].0, b"\0packet"].concat();
+    assert!(links::decoders::packet(&packet));
+    vec![encode(&(7_u16, HISTORY.log.genesis.id())), packet, address.as_bytes().to_vec()]
+}
+
+/// Any shreds that are enough rebuild a payload. A leader may sign false ones, which rebuild something else or nothing.
+pub fn shreds(mut bytes: &[u8]) {
+    let Ok((needed, spare, lost, spoiled)) = <(u8, u8, [u8; 25], u8)>::deserialize(&mut bytes) else {
+        return;
+    };
+    let needed = 1 + usize::from(needed) % 141;
+    let code = Code { needed, count: needed + usize::from(spare) % 60 };
+    let mut held = BTreeMap::from_iter(code.encode(bytes.to_vec()).into_iter().enumerate());
+    held.retain(|index, _| lost[index / 8] >> (index % 8) & 1 == 0);
+    if held.len() >= needed {
+        assert_eq!(code.decode(bytes.len(), &held).as_deref(), Some(bytes));
+        held.entry(spoiled.into()).and_modify(|shred| *shred = vec![0xa5; shred.len()].into());
+        code.decode(bytes.len(), &held);
+    }
+}
+
+pub fn shred_seeds() -> Vec<Vec<u8>> {
+    let payload = HISTORY.log.payload(&HISTORY.log.traffic());
+    let seed =
+        |(needed, spare): (u8, u8)| [encode(&(needed, spare, [2_u8; 25], 0_u8)), payload.clone()].concat();
+    [(0, 0), (0, 3), (4, 5), (140, 59)].map(seed).into()
+}
+
+/// Only one pass was ever signed.
+pub fn passes(bytes: &[u8]) {
+    let Ok((pass, link)) = decode::<(Pass, _)>(bytes) else { return };
+    let reader = pass.verify(HISTORY.log.genesis.id(), link);
+    // Anyone can sign for a key of small order, and gains nothing by it: only an enrolled key may read.
+    if reader.is_some_and(|reader| HISTORY.peers.contains(&reader)) {
+        assert_eq!((reader, link), (Some(HISTORY.peers[1]), HISTORY.peers[4]));
+    }
+}
+
+pub fn pass_seeds() -> Vec<Vec<u8>> {
+    let link = HISTORY.peers[4];
+    vec![encode(&(Pass::sign(HISTORY.log.genesis.id(), &fixtures::secret("b1.0"), link), link))]
+}
+
 /// Whatever decodes can be sorted into its lane, and passed on.
 pub fn messages(bytes: &[u8]) {
-    let Ok(message) = decode::<Message>(bytes) else { return };
+    let Ok(message) = Message::decode(bytes).map(|(message, _)| message) else { return };
+    _ = Message::answered_by(bytes);
     _ = (message.is_bulk(), Lane::of(&message, HISTORY.log.tip.table.shards(), 3));
     let passed_on = encode(&message);
     assert!(passed_on.len() <= bytes.len());
@@ -59,7 +116,7 @@ enum File {
 }
 
 /// A store with the whole history on its shelf.
-fn shelved(journal: Vec<Record>) -> Simulated {
+pub fn shelved(journal: Vec<Record>) -> Simulated {
     let (disk, log) = (Simulated::default(), &HISTORY.log);
     let mut store = Store::open(Arc::new(disk.clone()), log.genesis.id()).unwrap().0;
     let roster = Shelved::Roster(Box::new(log.pool(TIP).roster().clone()));
@@ -70,7 +127,7 @@ fn shelved(journal: Vec<Record>) -> Simulated {
     disk
 }
 
-fn journal() -> Vec<Record> {
+pub fn journal() -> Vec<Record> {
     let log = &HISTORY.log;
     let certificate = HISTORY.tip().sealed().votes;
     vec![

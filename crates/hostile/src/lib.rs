@@ -5,10 +5,12 @@
 
 mod bytes;
 mod claims;
+mod documents;
 mod history;
 mod keeper;
 mod node;
 mod script;
+mod words;
 
 pub struct Target {
     pub name: &'static str,
@@ -17,7 +19,7 @@ pub struct Target {
     pub seeds: fn() -> Vec<Vec<u8>>,
 }
 
-pub const TARGETS: [Target; 10] = [
+pub const TARGETS: [Target; 22] = [
     Target { name: "frames", run: bytes::frames, seeds: bytes::frame_seeds },
     Target { name: "messages", run: bytes::messages, seeds: bytes::message_seeds },
     Target { name: "files", run: bytes::files, seeds: bytes::file_seeds },
@@ -28,4 +30,16 @@ pub const TARGETS: [Target; 10] = [
     Target { name: "states", run: claims::check, seeds: claims::state_seeds },
     Target { name: "node", run: node::run, seeds: node::seeds },
     Target { name: "keeper", run: keeper::run, seeds: keeper::seeds },
+    Target { name: "packets", run: bytes::packets, seeds: bytes::packet_seeds },
+    Target { name: "shreds", run: bytes::shreds, seeds: bytes::shred_seeds },
+    Target { name: "passes", run: bytes::passes, seeds: bytes::pass_seeds },
+    Target { name: "exports", run: documents::exports, seeds: documents::export_seeds },
+    Target { name: "salvages", run: documents::salvages, seeds: documents::salvage_seeds },
+    Target { name: "tickets", run: words::tickets, seeds: words::ticket_seeds },
+    Target { name: "invitations", run: words::invitations, seeds: words::invitation_seeds },
+    Target { name: "cursors", run: words::cursors, seeds: words::cursor_seeds },
+    Target { name: "bodies", run: words::bodies, seeds: words::body_seeds },
+    Target { name: "sheets", run: words::sheets, seeds: words::sheet_seeds },
+    Target { name: "freight_rows", run: words::freight_rows, seeds: words::freight_row_seeds },
+    Target { name: "freight_requests", run: words::freight_requests, seeds: words::freight_request_seeds },
 ];

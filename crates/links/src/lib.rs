@@ -8,6 +8,8 @@
 //! beside others makes a key of its own for its links.
 
 mod connection;
+#[doc(hidden)]
+pub mod decoders;
 mod fault;
 pub mod files;
 mod frame;

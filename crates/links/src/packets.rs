@@ -49,7 +49,7 @@ impl Default for Backlog {
 
 impl Backlog {
     /// A copy of `frame` that is paid for while any part of it is held, unless there is no room.
-    fn hold(self: &Arc<Self>, frame: &[u8], receiver: PeerKey, is_known: bool) -> Option<Bytes> {
+    pub fn hold(self: &Arc<Self>, frame: &[u8], receiver: PeerKey, is_known: bool) -> Option<Bytes> {
         let (mut by_receiver, bytes) = (self.by_receiver.lock(), frame.len() + OVERHEAD_BYTES);
         let held = by_receiver.get(&receiver).copied().unwrap_or_default();
         let budget = &self.budgets[usize::from(is_known)];
@@ -84,7 +84,7 @@ impl Drop for Packet {
 }
 
 /// Whom `frame` is for, unless it is for the relay itself. A type that is spelled at length is `Err`.
-fn receiver_of(frame: &[u8]) -> Result<Option<PeerKey>, ()> {
+pub fn receiver_of(frame: &[u8]) -> Result<Option<PeerKey>, ()> {
     const PACKETS: [u8; 2] =
         [FrameType::ClientToRelayDatagram as u8, FrameType::ClientToRelayDatagramBatch as u8];
     match frame.split_first().ok_or(())? {

@@ -31,7 +31,7 @@ pub struct Listed(Vec<Option<Mutex<Scratch>>>);
 /// A file, and how many rows it has.
 type Scratch = (BufWriter<File>, u32);
 
-fn parse(line: &str, owners: &Owners) -> Result<Option<Row>> {
+pub fn parse(line: &str, owners: &Owners) -> Result<Option<Row>> {
     let line: Line = serde_json::from_str(line)?;
     let name = line.broker.as_ref().map(|name| name.as_str().context("give the broker by its name"));
     let key = Key::new(&line.key)?;

@@ -2,9 +2,9 @@
 //!
 //! Genesis holds only each shard's root. A machine builds the shards that its own peers keep, each of them once.
 
-mod listed;
+pub mod listed;
 mod made;
-mod owners;
+pub mod owners;
 mod roots;
 pub mod snapshot;
 

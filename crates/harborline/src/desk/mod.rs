@@ -5,7 +5,7 @@
 mod command;
 pub mod freight;
 mod remote;
-mod sheet;
+pub mod sheet;
 mod status;
 
 use std::io::{BufRead, BufReader, Write, stdout};

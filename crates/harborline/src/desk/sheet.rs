@@ -53,15 +53,11 @@ struct Clerk<'a> {
 pub fn run(gateway: &Remote, file: &Path, is_dry_run: bool, how: &How) -> Result<ExitCode> {
     let unread = || format!("nothing changed: cannot read {}", file.display());
     let text = std::fs::read(file).with_context(unread)?;
-    check_quotes(&text).with_context(unread)?;
-    let mut reader = csv::ReaderBuilder::new().flexible(true).from_reader(&text[..]);
-    let headers = reader.headers().with_context(unread)?.clone();
+    let (headers, rows) = records(&text).with_context(unread)?;
     let column = |name: &str| headers.iter().position(|header| header.trim().eq_ignore_ascii_case(name));
     let columns = column("key").zip(column("value"));
     let (key_at, value_at) =
         columns.context("nothing changed: the first row must name the columns `key` and `value`")?;
-    let rows: Vec<_> = reader.records().collect::<Result<_, _>>().with_context(unread)?;
-    [&headers].into_iter().chain(&rows).try_for_each(check_one_row).with_context(unread)?;
     let line_of = |row: &csv::StringRecord| row.position().map_or(0, |at| at.record() + 1);
     let first_lines: HashMap<_, _> = rows.iter().rev().map(|row| (row.get(key_at), line_of(row))).collect();
 
@@ -117,6 +113,16 @@ pub fn run(gateway: &Remote, file: &Path, is_dry_run: bool, how: &How) -> Result
         Verdict::Unknown => 4,
         Verdict::Denied => 5,
     }))
+}
+
+/// The first row, and the rest.
+pub fn records(text: &[u8]) -> Result<(csv::StringRecord, Vec<csv::StringRecord>)> {
+    check_quotes(text)?;
+    let mut reader = csv::ReaderBuilder::new().flexible(true).from_reader(text);
+    let headers = reader.headers()?.clone();
+    let rows: Vec<_> = reader.records().collect::<Result<_, _>>()?;
+    [&headers].into_iter().chain(&rows).try_for_each(check_one_row)?;
+    Ok((headers, rows))
 }
 
 /// The reader takes all that follows a stray quote for one value, up to the next quote or the end, rows and all.

@@ -47,7 +47,7 @@ impl Ids {
 }
 
 /// The height of an id, and its tag.
-fn parse<'a>(name: &str, id: &'a str) -> Result<(Height, &'a str), Refusal> {
+pub fn parse<'a>(name: &str, id: &'a str) -> Result<(Height, &'a str), Refusal> {
     let (digits, tag) = id.split_at(id.find('@').unwrap_or(id.len()));
     let is_height = digits.len() <= HEIGHT_DIGITS_MAX && digits.bytes().all(|digit| digit.is_ascii_digit());
     let is_hex = |digit| matches!(digit, b'0'..=b'9' | b'a'..=b'f');

@@ -7,7 +7,7 @@
 
 mod calendar;
 mod console;
-mod cursor;
+pub mod cursor;
 mod door;
 pub mod freight;
 mod guard;

@@ -1,0 +1,66 @@
+//! Freight's decoders, as the fuzzer calls them. Each takes anything, and says whether it accepted it.
+
+use jiff::civil::date;
+use proofs::Key;
+use proofs::row::Row;
+use serde_json::from_slice;
+
+use crate::appointment::Placed;
+use crate::facility::Published;
+use crate::load::Load;
+use crate::name::{Id, Name};
+use crate::plan::Schedule;
+use crate::time::{Minute, Span, parse_day};
+use crate::trailer::Run;
+use crate::{AppointmentRequest, Capacity, MoveRequest, Replaces, SealingKey, SpaceRequest};
+use crate::{appointments_in, keyring, keys, sealing};
+
+fn facility() -> Name {
+    Name::new("facility", "ord").expect("it is a name")
+}
+
+/// Does with a plan what a booking does.
+fn try_to_book(schedule: &Schedule, start: &str, minutes: u32) -> bool {
+    let (Ok(start), door) = (Minute::parse(start), &schedule.doors[0]) else { return false };
+    _ = (schedule.cell_minutes_at(start), schedule.may_narrow(schedule));
+    _ = Span::of_day(start.wall_clock(&schedule.zone).date(), &schedule.zone).minutes();
+    schedule.span(start, minutes, Minute::of_block(proofs::Time(0))).is_ok_and(|span| {
+        let is_cell = |cell: &Key| keys::parse_cell(&schedule.id, cell).is_some();
+        assert!(schedule.cells(door, span).iter().all(is_cell));
+        schedule.strands(door, span).is_none()
+    })
+}
+
+/// A row that any broker may have written, as every kind of row. An appointment is tried at `start`.
+pub fn row(row: &Row, start: &str) -> bool {
+    let Some(value) = &row.value else { return false };
+    let (key, text) = (SealingKey::from_seed([1; 32]), String::from_utf8_lossy(value.as_bytes()));
+    _ = (keys::confers_ownership(&row.key), appointments_in(std::slice::from_ref(row)));
+    let seal = |recipient| sealing::seal(&row.key, b"load", &[recipient]);
+    let plan = Published::parse(&facility(), row.clone());
+    plan.is_some_and(|plan| try_to_book(&plan.schedule, start, plan.schedule.plan.slot_minutes))
+        | Placed::parse(row).map(|placed| placed.cells()).is_some()
+        | Run::parse(date(2027, 1, 4), row).map(|run| run.pallets()).is_some()
+        | keys::parse_cell(&facility(), &row.key).is_some()
+        | Id::held_in(value).is_some()
+        | keyring::parse_recipient(&text).map(seal).is_some()
+        | key.open(&row.key, value).is_some()
+        | Load::parse(value.as_bytes()).is_some()
+}
+
+/// The body of any request, or a day or a version from its URL. An appointment is tried at a facility with `plan`.
+pub fn request(bytes: &[u8], plan: &[u8]) -> bool {
+    let schedule = from_slice(plan).ok().and_then(|plan| Schedule::new(facility(), plan).ok());
+    let book = |start: &str, minutes| schedule.as_ref().is_some_and(|it| try_to_book(it, start, minutes));
+    let (place, own) = (keys::plan(&facility()), || SealingKey::from_seed([1; 32]).public());
+    let seal =
+        |load: &str, details| Load::new(load, details).map(|load| load.seal(&place, [own(); 2])).is_ok();
+    let (appointment, space) = (from_slice::<AppointmentRequest>(bytes), from_slice::<SpaceRequest>(bytes));
+    let text = String::from_utf8_lossy(bytes);
+    appointment.as_ref().is_ok_and(|it| book(&it.start, it.minutes) & seal(&it.load, it.details.as_ref()))
+        | space.as_ref().is_ok_and(|it| seal(&it.load, it.details.as_ref()))
+        | from_slice(bytes).is_ok_and(|to: MoveRequest| book(&to.start, to.minutes.unwrap_or(60)))
+        | from_slice::<Capacity>(bytes).is_ok()
+        | parse_day(&text).map(|day| schedule.as_ref().map(|it| Span::of_day(day, &it.zone))).is_ok()
+        | text.parse::<Replaces>().is_ok()
+}
