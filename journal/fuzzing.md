@@ -16,9 +16,43 @@ hashes and signatures that no fuzzer can forge. And a verifier that accepts a li
   journals get real checksums. A build that skipped those checks would have been faster, but would not be what ships.
 - **Scripts for live roles.** A node hears the true history mixed with lies, waits and restarts, and must never
   contradict its own vote or certify another log. A keeper's every answer must verify.
-- **The targets are a library**, so `cargo test` runs each on its seeds and 300 changes to them, in 3 s.
+- **The targets are a library**, so `cargo test` runs each on its seeds and 300 changes to them, in seconds.
 
 ## The last run
+
+At commit cbcbd6c, but for `proofs`, which was built a moment before that merge and so was as at 8498407. All 22 targets ran side by side for 600 s, with the checks and limits
+below, and nothing failed. **They shared five cores with each other and with simulations, so each had about an eighth of a core.** The run is thin, and for `node` it is
+little more than the seeds. The binary that `cargo fuzz build` made was started directly, since `cargo xtask fuzz` runs one target to a core.
+
+| target | starts from | runs |
+| --- | --- | --- |
+| frames | a link's fragments, cut anywhere | 510,423 |
+| messages | nearly every kind of message | 213,588 |
+| files | genesis, journal records and a damaged shelf, on which a node then starts | 63,476 |
+| headers | sealed headers, rosters, evidence, receipts, searches, consistency proofs | 258,751 |
+| transactions | batches and offers, which are then decided | 34,156 |
+| reads | proofs of keys, listings, changes and histories | 248,460 |
+| copies | folds, chunks, shares and bodies | 302,667 |
+| states | steps and snapshots, which are then applied | 122,431 |
+| keeper | scripts | 5,720 |
+| node | scripts | 239 |
+| packets | a greeting, a relay's packet and an address behind relays | 410,300 |
+| shreds | a payload's erasure code, with shreds lost and false | 48,635 |
+| passes | a reader's pass | 241,891 |
+| exports | an export and a receipt, which are held to the true rows | 142,165 |
+| salvages | a rival's salvage, from which a successor is then drafted | 31,189 |
+| tickets | tickets and contacts | 559,758 |
+| invitations | invitations and cards, with and without a right checksum | 229,314 |
+| cursors | an event's id | 638,331 |
+| bodies | the gateway's bodies, and lines of an import | 242,131 |
+| sheets | CSV | 218,028 |
+| freight_rows | plans, records, cells, runs, sealing keys and loads, which are then used | 125,189 |
+| freight_requests | freight's bodies, each tried against a plan | 165,023 |
+
+The last twelve are new. Signed payloads are in `transactions`, and signed shreds in `messages` and `node`. To reach private decoders, `links`, `freight` and the program each have
+a module `decoders`, and so the program is now a library under a `main` of three lines. The fuzzer is built at optimization level 1, since that brings in nearly every dependency.
+
+## The first ten, with a core each
 
 At commit 03d2697, one core each for 600 s, with AddressSanitizer and overflow checks. An input is at most 16 KiB,
 one allocation 32 MB and the process 2 GB. Nothing failed.
@@ -59,5 +93,5 @@ because its history is tiny and its inputs are short: it finds crashes, not cost
 
 ## Not fuzzed
 
-TLS and the greeting, the file of rows, the HTTP gateway, settings files, and a live client, though
-every verifier that a client calls is.
+What libraries decode: TLS, HTTP, WebSockets, QUIC, the relay's own frames, and the parameters of a URL. A relay's check of a caller's claim. The file of rows and
+settings files, which no one sends. A live gateway, and a live client, though every verifier that a client calls is.
