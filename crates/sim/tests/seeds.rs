@@ -173,6 +173,18 @@ fn a_shard_whose_keepers_all_fold_but_lie_to_readers_gets_new_ones() {
     assert!(report.count("reads that bad keepers failed") > 0, "{report:?}");
 }
 
+#[test]
+fn three_bad_keepers_among_twelve_peers_all_lose_their_places() {
+    for lies in [&[Lie::Silence][..], &[Lie::FalseAbsence, Lie::WrongCopy]] {
+        let mut plan = Plan { stakes: vec![1000; 12], rest_ms: 300, ..with_bad_keepers(1, lies) };
+        plan.peers.extend((8..12).map(|broker| Character { broker, ..Character::default() }));
+        plan.settings.epoch_blocks = 40;
+        (plan.settings.keepers_per_shard, plan.settings.keeper_term_blocks) = (3, 200);
+        let report = pass(plan);
+        assert!(report.count("reads that bad keepers failed") > 0, "{report:?}");
+    }
+}
+
 /// The shard is two chunks long, and the first that the old keepers give is newer than the snapshot.
 #[test]
 fn keepers_that_begin_a_copy_and_never_end_it_cannot_keep_their_heir_from_the_archive() {
@@ -192,6 +204,14 @@ fn rotating(seed: u64) -> Plan {
 fn keepers_rotate_amid_faults_and_liars() {
     let (sum, failures) = run_plans((1..=6).map(rotating).collect(), 2, |_, _, _| ());
     assert!(failures.is_empty() && sum.count("action: filled") > 20, "{failures:#?} {sum:?}");
+}
+
+#[test]
+fn keepers_rotate_in_the_seeds_up_to_99_too() {
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    let plans = (7..=99).map(rotating).filter(|plan| plan.peers.len() <= 20);
+    let (_, failures) = run_plans(plans.collect(), cores, |_, _, _| ());
+    assert!(failures.is_empty(), "{failures:#?}");
 }
 
 #[test]
@@ -503,11 +523,10 @@ fn a_fifth_of_the_peers_are_destroyed_three_times_and_lose_their_seats_with_no_r
     });
 }
 
-/// Churn takes every fault of a disk out of a plan. With them, this peer owes pieces of blocks whose other seats have gone.
+/// This peer owes pieces of blocks whose other seats have gone.
 #[test]
 fn an_empty_disk_is_mended_though_the_other_seats_of_its_old_blocks_have_gone() {
-    let plan = Plan::new(234);
-    pass(Plan { faults: plan.faults.clone(), ..plan.with_churn() });
+    pass(Plan::new(234).with_churn());
 }
 
 #[test]
@@ -647,8 +666,7 @@ fn an_archive_of_500_epochs_is_handed_on_amid_faults_while_new_ones_become_safe(
 #[test]
 fn the_first_seeds_with_churn_or_imported_rows_keep_every_promise() {
     let cores = thread::available_parallelism().map_or(1, usize::from);
-    let is_quick = |plan: &Plan| plan.peers.len() <= 10 && !plan.work.contains(&Work::Overload);
-    let plans = (10_001..).map(Plan::new).filter(is_quick).take(2 * cores.min(10));
+    let plans = (10_001..).map(Plan::new).filter(|plan| plan.peers.len() <= 16).take(3 * cores.min(10));
     let (_, failures) = run_plans(plans.collect(), cores, |_, _, _| {});
     assert!(failures.is_empty(), "{failures:#?}");
 }
