@@ -209,6 +209,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A test of lying keepers rested on one story's luck](refused-reads-by-luck.md)
 - [The documents said what was no longer so](documents.md)
 - [The checks of earlier commits](earlier-checks.md)
+- [Fault tests that had been eased](eased-tests.md)
 
 ## The baseline
 
