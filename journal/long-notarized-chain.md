@@ -25,7 +25,7 @@ Going through the bounds found two more ways to stand still:
 - A member that had no certificate for the missing block asked the voters for the last *certified* one, who may all be behind too, and of whom
   there are none before the first block. Now it asks the voters for the block that it is working towards, who hold all that leads there.
 
-The cost is time: deltas that were dropped while tracing are fetched twice, 64 for each question, and questions are then up to 2.1 s apart.
+The cost is time: deltas that were dropped while tracing are fetched twice, 64 for each question, and questions are then 1.2 s apart [while they are answered](ever-slower-questions.md).
 
 ## Every bound in catching up, and why asking again makes progress
 

@@ -85,6 +85,8 @@ pub struct Blocks {
     tries: u32,
     /// How often steps have been asked for since one was last applied.
     asks_in_vain: u32,
+    /// How many blocks have been traced or applied since `tries` last started afresh.
+    gained: usize,
 }
 
 /// What members have offered for each block, with the order in which it came.
@@ -148,6 +150,7 @@ impl Blocks {
             asked: VecDeque::new(),
             tries: 0,
             asks_in_vain: 0,
+            gained: 0,
         }
     }
 
@@ -285,6 +288,7 @@ impl Blocks {
         match block {
             Some(block) => {
                 self.asks_in_vain = 0;
+                self.gained += 1;
                 self.add(cx, block)
             }
             None => self.failed.extend(from),
@@ -316,6 +320,7 @@ impl Blocks {
                 None => {
                     let parent = self.best_step(id).ok_or(id)?.1.leaf.parent();
                     self.parents.insert(id, parent);
+                    self.gained += 1;
                     parent
                 }
             };
@@ -353,7 +358,8 @@ impl Blocks {
         };
         // An answer starts at its newest step and may be cut short, so in the end only the next step is asked for.
         let span = ANSWER_STEPS_MAX >> self.asks_in_vain.min(ANSWER_STEPS_MAX.ilog2());
-        way.iter().take(span).skip_while(|id| !is_missing(id)).take_while(is_missing).last().copied()
+        // One question covers every hole in the span, or steps that are held here and there would each cost another.
+        way.iter().take(span).rfind(is_missing).copied()
     }
 
     /// The highest block below `missing` that we have a step for. What others have offered is not trusted twice.
@@ -386,6 +392,11 @@ impl Blocks {
             }
             return;
         };
+        // A long way takes many questions, and those that were answered are no reason to wait longer for the next.
+        // Only true blocks count, and only a whole answer's worth, which shows that the link is not what is slow.
+        if self.tries == 0 || self.gained >= ANSWER_STEPS_MAX && self.transfer.request().is_none() {
+            (self.gained, self.tries) = (0, self.tries.min(1));
+        }
         // A part of a snapshot can be megabytes, so whoever may be sending one is given longer.
         let is_far =
             self.transfer.request().is_some() || to.height.since(self.tip.id.height) > STEPS_KEPT as u64;

@@ -196,8 +196,7 @@ fn the_log_resumes_when_a_peer_comes_back_to_300_skipped_rounds() {
 
 /// As with 140 blocks, but they are several times what a member holds, and the liar stays to offer false deltas for
 /// all of them, as fast as the others give the true ones.
-#[test]
-fn the_log_resumes_after_600_notarized_blocks_though_a_liar_offers_false_deltas_for_all() {
+fn come_back_to_600_blocks_and_false_deltas(limit: u64) {
     play(with_liar(4, 3), async |sim| {
         reach(sim, 5).await;
         kill(sim, 0);
@@ -231,8 +230,19 @@ fn the_log_resumes_after_600_notarized_blocks_though_a_liar_offers_false_deltas_
                 }
             }
         };
-        select(Box::pin(expect_the_log_to_move_within(sim, 600)), Box::pin(falsify)).await;
+        select(Box::pin(expect_the_log_to_move_within(sim, limit)), Box::pin(falsify)).await;
     });
+}
+
+#[test]
+fn the_log_resumes_after_600_notarized_blocks_though_a_liar_offers_false_deltas_for_all() {
+    come_back_to_600_blocks_and_false_deltas(600);
+}
+
+/// It takes longer if each hole among the deltas that are held costs a question, or if answered ones add to the wait.
+#[test]
+fn a_peer_fetches_600_notarized_blocks_within_two_minutes() {
+    come_back_to_600_blocks_and_false_deltas(120);
 }
 
 /// The same two outages, one after the other, where each broker has four peers that take turns in its seats. So most
