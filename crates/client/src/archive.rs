@@ -183,7 +183,7 @@ impl Core {
     }
 }
 
-fn sealed(catalog: &Catalog, height: Height) -> Result<CertifiedHeader, BadProof> {
+pub fn sealed(catalog: &Catalog, height: Height) -> Result<CertifiedHeader, BadProof> {
     let found = catalog.headers().find(|sealed| sealed.leaf.header.height == height).zip(catalog.pool());
     found.ok_or(BadProof("the block is not in that epoch")).and_then(|(sealed, pool)| sealed.verify(pool))
 }

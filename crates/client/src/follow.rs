@@ -3,12 +3,14 @@
 //! Whatever a claim needs is asked of the peer that made it. So a liar can hold up only its own answers.
 
 use std::cmp::Ordering;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::StreamExt;
+use futures::future::FusedFuture;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use proofs::certificate::BlockId;
 use proofs::committee::Committee;
 use proofs::genesis::Settings;
@@ -36,7 +38,7 @@ const AWAY: Duration = Duration::from_secs(20);
 const CANVASS_TIME_MAX: Duration = Duration::from_millis(500);
 const CANVASS_GAP: Duration = Duration::from_secs(1);
 /// Other answers from the same peer wait behind a question about the log.
-const STEP_TIME_MAX: Duration = Duration::from_secs(3);
+pub const STEP_TIME_MAX: Duration = Duration::from_secs(3);
 
 impl Client {
     /// The newest header that peers can show, however old it is.
@@ -92,6 +94,11 @@ impl Core {
         self.trust.read().tip().height
     }
 
+    /// The epoch of the block after the tip.
+    pub fn open_epoch(&self) -> Epoch {
+        self.settings().epoch_of(self.height().next())
+    }
+
     pub fn settings(&self) -> Settings {
         self.config.genesis.federation().settings
     }
@@ -113,11 +120,15 @@ impl Core {
     where
         F: Future<Output = Result<T, Trouble>>,
     {
-        self.ask_the_way(0, deadline.min(Instant::now() + STEP_TIME_MAX)).await;
+        let mut first = pin!(self.ask_the_way(0, deadline).fuse());
+        _ = timeout(STEP_TIME_MAX, &mut first).await;
         loop {
             let members = self.batchers();
             // Every member that it knows of may have gone, and its contacts may only have been slow.
             let replaced = async {
+                if !first.is_terminated() {
+                    first.as_mut().await;
+                }
                 for turn in (1..).take_while(|_| Arc::ptr_eq(&members, &self.batchers())) {
                     sleep(CANVASS_GAP).await;
                     self.ask_the_way(turn, deadline).await;
@@ -297,7 +308,7 @@ impl Core {
         }
     }
 
-    async fn adopt(
+    pub async fn adopt(
         &self,
         from: &Remote,
         advance: Advance,
@@ -370,10 +381,10 @@ impl Core {
                 look_from = self.height().plus(settings.landmark_blocks());
                 is_pruned &= self.height() == tip.height;
             } else if std::mem::take(&mut is_pruned) {
-                Box::pin(self.walk_the_archive(from)).await?;
+                Box::pin(self.walk_the_archive(from, epoch)).await?;
             } else {
                 match self.walk_towards(from, epoch).await {
-                    Err(NOT_HELD) if settings.epoch_of(tip.height.next()) < epoch => is_pruned = true,
+                    Err(NOT_HELD) if self.open_epoch() < epoch => is_pruned = true,
                     stepped => stepped?,
                 }
             }
@@ -389,6 +400,9 @@ impl Core {
         let wanted = match held {
             _ if epoch <= open || tip_names(epoch) => epoch,
             None => open,
+            Some(pool) if open.next() < epoch => {
+                return Box::pin(self.walk_the_shelves(from, &pool, epoch.previous())).await;
+            }
             Some(pool) => {
                 let closing = self.fetch_header(from, settings.closing(open)).await?;
                 return self.adopt(from, *closing, &pool).await.map(drop);
@@ -399,11 +413,13 @@ impl Core {
         } else {
             self.ancestor(from, settings.closing(wanted.previous())).await?
         };
-        let Answer::Roster(roster) = self.step(from, Question::Roster(wanted)).await?.answer else {
-            return Err(Trouble::OFF_THE_POINT);
-        };
-        let pool = Pool::verify(self.config.genesis.federation(), *roster, &naming)?;
-        BadProof::unless(pool.epoch() == wanted, "the roster is of another epoch")?;
+        self.keep_roster(self.step(from, Question::Roster(wanted)).await?.answer, wanted, &naming)
+    }
+
+    pub fn keep_roster(&self, answer: Answer, epoch: Epoch, naming: &CertifiedHeader) -> Result<(), Trouble> {
+        let Answer::Roster(roster) = answer else { return Err(Trouble::OFF_THE_POINT) };
+        let pool = Pool::verify(self.config.genesis.federation(), *roster, naming)?;
+        BadProof::unless(pool.epoch() == epoch, "the roster is of another epoch")?;
         self.trust.write().keep_pool(pool);
         Ok(())
     }
@@ -443,7 +459,7 @@ impl Core {
     }
 }
 
-fn check_height(advance: Box<Advance>, height: Height) -> Result<Box<Advance>, Trouble> {
+pub fn check_height(advance: Box<Advance>, height: Height) -> Result<Box<Advance>, Trouble> {
     let leaf = &advance.header.leaf;
     BadProof::unless(
         leaf.header.height == height && leaf.is_well_formed(),

@@ -3,32 +3,28 @@
 //! A landmark is checked against the brokers that the client's own header names, and must be
 //! [seconded](protocol::seconding). The log beyond it must still be proved to extend that header. A peer that joined
 //! since cannot do that, so the client then makes the proof itself, from a few headers in the archive. Where there is
-//! no such landmark, the client walks through the archive an epoch at a time.
+//! no such landmark, the client [walks](crate::walk).
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use proofs::bundle::{Bundle, Catalog};
+use proofs::bundle::Catalog;
 use proofs::log::ConsistencyProof;
 use proofs::pool::Pool;
 use proofs::{BadProof, CertifiedHeader, Contact, Epoch, Height, Leaf};
-use protocol::archive::View;
 use protocol::message::{Answer, Cannot, Question};
 use protocol::seconding::{self, Seconding};
 use tokio::time::{Instant, timeout};
 
 use crate::Trouble;
-use crate::ask::{Pace, next_by};
+use crate::ask::next_by;
 use crate::client::Core;
 use crate::remote::Remote;
 use crate::trust::joins;
 
 /// How long members that a peer has named get, to show a landmark.
 const REFERRAL_TIME_MAX: Duration = Duration::from_secs(1);
-/// How long archivists that a member has named get, to send an epoch's headers.
-const ARCHIVE_TIME_MAX: Duration = Duration::from_secs(10);
 pub const NOT_HELD: Trouble = Trouble::Cannot(Cannot::NotHeld);
 
 impl Core {
@@ -107,25 +103,6 @@ impl Core {
         seconding.is_carried()
     }
 
-    /// Moves the tip to the end of its epoch, by the archive's copy of that.
-    pub async fn walk_the_archive(&self, from: &Remote) -> Result<(), Trouble> {
-        let tip = self.tip();
-        let epoch = self.settings().epoch_of(tip.height.next());
-        let walk = |catalog: Catalog| catalog.walk_from(&tip);
-        let mut walked = self.archived(from, epoch, walk).await;
-        // Only members know who the archivists are.
-        if walked.is_err() {
-            for member in self.landmark_of(from, &tip).await?.1 {
-                if walked.is_err() && member.key != from.key {
-                    walked = self.archived(&self.meet_stranger(member), epoch, walk).await;
-                }
-            }
-        }
-        let walked = walked.map_err(|_| NOT_HELD)?;
-        self.trust.write().keep_pool(walked.pool);
-        self.keep(&walked.closing, Some((tip.height, walked.tie))).map(drop)
-    }
-
     /// Like [`Self::fetch_tie`], but from the headers that end the subtrees which the proof names. Nothing that
     /// `member` says need be believed, since the proof is checked.
     async fn make_tie(
@@ -144,7 +121,10 @@ impl Core {
             if !epoch.iter().any(|leaf| is_it(&leaf)) {
                 let leaves = |catalog: Catalog| Ok(catalog.headers().map(|sealed| sealed.leaf).collect());
                 epoch = match self.fetch_header(member, height).await {
-                    Err(NOT_HELD) => self.archived(member, self.settings().epoch_of(height), leaves).await?,
+                    Err(NOT_HELD) => {
+                        let epoch = self.settings().epoch_of(height);
+                        self.archived(&self.vault_by(member, epoch).await?, epoch, leaves).await?
+                    }
                     fetched => vec![fetched?.header.leaf],
                 };
             }
@@ -152,25 +132,7 @@ impl Core {
         }
     }
 
-    /// What `read` makes of an epoch's contents, as far as `member` can be trusted to name its root and its archivists.
-    async fn archived<T>(
-        &self,
-        member: &Remote,
-        epoch: Epoch,
-        read: impl Fn(Catalog) -> Result<T, BadProof> + Copy,
-    ) -> Result<T, Trouble> {
-        let shards = self.settings().shards;
-        let answer = self.step(member, Question::Registry(View::topic(epoch, shards))).await?.answer;
-        let (digest, archivists) =
-            View::claimed(epoch, shards, answer, self.nonce()[0].into()).ok_or(NOT_HELD)?;
-        let ask = |from: Arc<Remote>| async move {
-            Ok(read(self.catalog_of(&from, Bundle::Epoch(epoch), digest).await?)?)
-        };
-        let (archivists, deadline) = (self.strangers(&archivists), Instant::now() + ARCHIVE_TIME_MAX);
-        self.ask_any(&archivists, Pace::Slow, deadline, ask).await.map_err(|_| NOT_HELD)
-    }
-
-    async fn landmark_of(
+    pub async fn landmark_of(
         &self,
         from: &Remote,
         tip: &CertifiedHeader,

@@ -59,6 +59,7 @@ mod submit;
 mod transport;
 mod trust;
 mod tx;
+mod walk;
 mod watch;
 
 pub use attempt::{Attempt, Outcome};

@@ -257,9 +257,12 @@ impl Core {
 
     /// The members of the newest known pool to hand transactions to, and to ask about the log.
     pub fn batchers(&self) -> Arc<Order> {
-        let open = self.settings().epoch_of(self.height().next());
-        let pool = self.trust.read().pool_by(open).unwrap_or(self.config.genesis.pool()).clone();
-        self.batchers_of(&pool)
+        self.batchers_of(&self.newest_pool())
+    }
+
+    pub fn newest_pool(&self) -> Arc<Pool> {
+        let open = self.open_epoch();
+        self.trust.read().pool_by(open).unwrap_or(self.config.genesis.pool()).clone()
     }
 
     /// The next pool's, once the epoch is so near its end that a new transaction may be too late for it.

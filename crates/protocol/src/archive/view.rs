@@ -59,11 +59,21 @@ impl View {
         answer: Answer,
         start: usize,
     ) -> Option<(Hash, Vec<Contact>)> {
-        let (Answer::Registry(height, excerpt), bundle) = (answer, Bundle::Epoch(epoch)) else { return None };
-        let view = Self::of(&excerpt.into_registry(), height, bundle.vault(shards), shards)?;
+        Self::unproved(epoch, shards, answer)?.whereabouts(epoch, start)
+    }
+
+    /// The whole of the vault that has `epoch`, on the same terms.
+    pub fn unproved(epoch: Epoch, shards: Shards, answer: Answer) -> Option<Self> {
+        let Answer::Registry(height, excerpt) = answer else { return None };
+        Self::of(&excerpt.into_registry(), height, Bundle::Epoch(epoch).vault(shards), shards)
+    }
+
+    /// The digest of `epoch` and its archivists.
+    pub fn whereabouts(&self, epoch: Epoch, start: usize) -> Option<(Hash, Vec<Contact>)> {
+        let bundle = Bundle::Epoch(epoch);
         Some((
-            view.digest(bundle)?,
-            view.archivists(bundle, start).into_iter().map(|(peer, _)| peer).collect(),
+            self.digest(bundle)?,
+            self.archivists(bundle, start).into_iter().map(|(peer, _)| peer).collect(),
         ))
     }
 
