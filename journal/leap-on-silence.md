@@ -18,8 +18,8 @@ is expected to fail. An invited newcomer starts from its pin, and a gateway or a
 for long, `apply --trust-contact` pins what a peer of the operator's own says.
 
 Two of the simulation's tests showed that cost, and never ended: `a_vault_that_has_lost_some_epochs_...` and `an_archive_of_500_epochs_...`. Their clients began from genesis after the founders had gone, and leapt on
-their contacts' word. They now have a peer of their own, as a command has. That hid a real loss, so their first forms are kept, with a bound on the tries, and are expected to fail:
-`a_client_with_no_peer_of_its_own_gets_past_500_epochs_within_its_patience` and `a_client_with_no_peer_of_its_own_gets_past_epochs_that_the_archive_has_lost`.
+their contacts' word. They now have a peer of their own, as a command has. That hid a real loss, so their first forms are kept, with a bound on the tries.
+`a_client_with_no_peer_of_its_own_gets_past_500_epochs_within_its_patience` passes [now](slow-walk.md), and `a_client_with_no_peer_of_its_own_gets_past_epochs_that_the_archive_has_lost` is expected to fail.
 
 A command whose own peer was down, or had no address, walked from its pin, gave up after a minute, and began there again the next time. So in an old federation it could never `revoke` a stolen laptop, nor `apply`.
 Commands now begin with `Client::catch_up`, which goes on for as long as it passes epochs: `a_client_that_may_not_leap_catches_up_though_the_walk_outlasts_its_patience`. That costs one more question, and such a command is slow each time.

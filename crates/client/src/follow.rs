@@ -391,7 +391,7 @@ impl Core {
         }
     }
 
-    /// Fetches the next roster or closing header on the way to `epoch`.
+    /// Fetches the next roster or closing header on the way to `epoch`. A peer that has that header is asked for the rest.
     async fn walk_towards(&self, from: &Remote, epoch: Epoch) -> Result<(), Trouble> {
         let (settings, tip) = (self.settings(), self.tip());
         let open = settings.epoch_of(tip.height.next());
@@ -400,12 +400,10 @@ impl Core {
         let wanted = match held {
             _ if epoch <= open || tip_names(epoch) => epoch,
             None => open,
-            Some(pool) if open.next() < epoch => {
-                return Box::pin(self.walk_the_shelves(from, &pool, epoch.previous())).await;
-            }
             Some(pool) => {
                 let closing = self.fetch_header(from, settings.closing(open)).await?;
-                return self.adopt(from, *closing, &pool).await.map(drop);
+                self.adopt(from, *closing, &pool).await?;
+                return Box::pin(self.walk_the_shelves(from, epoch)).await;
             }
         };
         let naming = if tip_names(wanted) {
@@ -413,15 +411,20 @@ impl Core {
         } else {
             self.ancestor(from, settings.closing(wanted.previous())).await?
         };
-        self.keep_roster(self.step(from, Question::Roster(wanted)).await?.answer, wanted, &naming)
+        self.keep_roster(self.step(from, Question::Roster(wanted)).await?.answer, wanted, &naming).map(drop)
     }
 
-    pub fn keep_roster(&self, answer: Answer, epoch: Epoch, naming: &CertifiedHeader) -> Result<(), Trouble> {
+    pub fn keep_roster(
+        &self,
+        answer: Answer,
+        epoch: Epoch,
+        naming: &CertifiedHeader,
+    ) -> Result<Arc<Pool>, Trouble> {
         let Answer::Roster(roster) = answer else { return Err(Trouble::OFF_THE_POINT) };
         let pool = Pool::verify(self.config.genesis.federation(), *roster, naming)?;
         BadProof::unless(pool.epoch() == epoch, "the roster is of another epoch")?;
-        self.trust.write().keep_pool(pool);
-        Ok(())
+        self.trust.write().keep_pool(pool.clone());
+        Ok(pool)
     }
 
     /// A block below the tip. It is saved because the tip extends it, but its votes are unchecked: that would

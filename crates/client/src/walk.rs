@@ -8,7 +8,6 @@ use std::time::Duration;
 use futures::{StreamExt, join, stream};
 use parking_lot::Mutex;
 use proofs::bundle::{Bundle, Catalog};
-use proofs::pool::Pool;
 use proofs::{BadProof, Epoch, Shard};
 use protocol::archive::View;
 use protocol::message::Question;
@@ -33,16 +32,16 @@ const SHELVED_AHEAD_MAX: usize = 10;
 const ARCHIVED_AHEAD_MAX: usize = 32;
 
 impl Core {
-    /// Moves the tip from the epoch of `pool` towards the start of `until`, by the headers and rosters that `from` has.
-    pub async fn walk_the_shelves(&self, from: &Remote, pool: &Pool, until: Epoch) -> Result<(), Trouble> {
+    /// Moves the tip from a closing header towards the start of `until`, by the headers and rosters that `from` has.
+    pub async fn walk_the_shelves(&self, from: &Remote, until: Epoch) -> Result<(), Trouble> {
         let settings = self.settings();
         let fetch = |epoch: Epoch| async move {
             let (opening, closing) = (settings.closing(epoch.previous()), settings.closing(epoch));
             let known = self.height().clamp(opening, closing.previous());
             let header = self.ask_as_of(known, from, Question::Header(closing));
-            (epoch, join!(header, self.ask(from, Question::Roster(epoch.next()))))
+            (epoch, join!(header, self.ask(from, Question::Roster(epoch))))
         };
-        let ahead = (ROWS_AHEAD_MAX / pool.members().len().max(1)).clamp(1, SHELVED_AHEAD_MAX);
+        let ahead = (ROWS_AHEAD_MAX / self.newest_pool().members().len().max(1)).clamp(1, SHELVED_AHEAD_MAX);
         let mut fetched = stream::iter(self.unpassed(until)).map(fetch).buffered(ahead);
         while let Some((epoch, (header, roster))) =
             timeout(STEP_TIME_MAX, fetched.next()).await.map_err(|_| Trouble::Silent)?
@@ -50,11 +49,11 @@ impl Core {
             if epoch < self.open_epoch() {
                 continue;
             }
-            let Some(pool) = self.trust.read().pool(epoch).cloned() else { break };
-            let header =
-                check_height(header?.advance.ok_or(Trouble::OFF_THE_POINT)?, settings.closing(epoch))?;
-            let closing = self.adopt(from, *header, &pool).await?;
-            self.keep_roster(roster?.answer, epoch.next(), &closing)?;
+            let (opening, closing) = (settings.closing(epoch.previous()), settings.closing(epoch));
+            let Some(naming) = self.trust.read().header(opening).cloned() else { break };
+            let pool = self.keep_roster(roster?.answer, epoch, &naming)?;
+            let header = check_height(header?.advance.ok_or(Trouble::OFF_THE_POINT)?, closing)?;
+            self.adopt(from, *header, &pool).await?;
         }
         Ok(())
     }

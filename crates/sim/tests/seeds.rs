@@ -659,7 +659,7 @@ fn an_archive_of_500_epochs_is_handed_on_amid_faults_while_new_ones_become_safe(
 /// Each order is given by a new client, which has ten seconds.
 #[test]
 fn a_client_with_no_peer_of_its_own_gets_past_500_epochs_within_its_patience() {
-    may_fail("no new client catches up", || hand_on_500_epochs(false));
+    hand_on_500_epochs(false);
 }
 
 #[test]

@@ -84,7 +84,7 @@ async fn a_client_that_may_not_leap_catches_up_though_the_walk_outlasts_its_pati
     let federation = Federation::with_epochs_of(2).await;
     federation.reach(Height(2 * 60)).await;
     let newcomer = || {
-        let patience = Duration::from_millis(500);
+        let patience = Duration::from_millis(60);
         let (client, wire) =
             federation.client_with(Config { patience, ..Config::new(federation.genesis.clone()) });
         wire.tamper(|_, mut message| {

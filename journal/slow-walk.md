@@ -1,0 +1,17 @@
+# A new client walked too slowly to reach the tip
+
+**How it showed.** Once [silence no longer seconded a leap](leap-on-silence.md), seeds 10050, 10056 and 10066 failed with "no new client catches up, though the log goes on".
+
+**Cause.** The walk was not stuck, only slow. Each epoch took two round trips from the shelves, or three from the archive, one after another, and the archive's way fetched the vault's whole list of digests each time.
+A seconding that had to fail came between, at every landmark. After 3 s the client also dropped its walk to ask the pool that it knew, which had gone, and began again a second later.
+Every try that failed left the next client more epochs to pass.
+
+**Fix** (`client/walk.rs`). Up to 10 epochs are on their way from the shelves, or 32 from the archive, and are checked in order as before. A vault's list is fetched once for each stretch, and a landmark is tried only between stretches.
+The walk goes on while the pool is asked. No message has changed, nor has the rule for a leap.
+
+**Tests.** `sim`: `a_client_with_no_peer_of_its_own_gets_past_500_epochs_within_its_patience`, which was expected to fail.
+`a_client_that_may_not_leap_catches_up_though_the_walk_outlasts_its_patience` now has 60 ms of patience, since its walk no longer outlasts 500.
+
+**What it costs.** A client that walks asks one peer up to 20 questions at once. Only 512 members and headers may be on their way, so large epochs still come one at a time, and a long enough walk still outlasts any one call. A peer's own walk is as it was.
+
+**Wrong first try.** Asking ahead before a peer had shown that it held the next header fetched ten rosters for nothing, when the client could have leapt.
