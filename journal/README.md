@@ -76,6 +76,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A restored peer was told that it never voted](never-voted.md)
 - [The note trusted the clock to go forward](clock-and-the-note.md)
 - [`dev` goes on from an old backup of its folder](dev-vouched-for-a-backup.md)
+- [A member that lacked 600 deltas asked for them ever more slowly](ever-slower-questions.md)
 
 **Catching up**
 
