@@ -3,7 +3,7 @@
 **Fresh reads cost most.** A read that names no height went from about 1 ms to 300, and a booking with a fallback and no request key from about 125 ms to 500.
 The fixes before that one left a booking's wait, the rate and the CPU within noise. They add half or more to the time spent writing the journal, and the second sync explains that.
 
-[A later change](bookings-behind-proofs.md) to bookings with a fallback, and to the batcher's room for proofs, came after these runs.
+[The later fixes](#the-later-fixes) took a repeat under a request key from 2 ms to 6, and may have cost several percent of the highest rate. A booking with a fallback still takes 500 ms, after [a change](bookings-behind-proofs.md) to it.
 
 ## How it was measured
 
@@ -14,10 +14,10 @@ cargo build --release --bin harborline && scripts/booking-path
 ```
 
 Three federations run side by side on one disk. 4 peers with their load have 12 cores, and so do 16: each is offered 100 bookings a second for 10 s, and then a high rate for 10 s.
-On the other 8 cores, one gateway of 4 peers gets 100 calls of each kind, 37 ms apart. The first comparison had only its first two kinds, and the second had no gateway.
+On the other 8 cores, one gateway of 4 peers gets 100 calls of each kind, 37 ms apart. The first comparison had only two kinds, the second had no gateway, and only the last had repeats.
 
 Each cell is a median, with the range of the runs. Waits are in ms, and rates are a second. "CPU" is a peer's µs for each commit, and "journal" is its µs for each commit spent writing the journal and shelf, syncs included.
-Every history passed `check`, and no operation failed or ended as unknown.
+Every history passed `check`, and no operation ended as unknown. None failed, except where the last comparison says so.
 
 ## The fixes before fresh reads
 
@@ -94,8 +94,58 @@ These reads overlap, so most wait for the end of another's proof and then for th
 A keyed booking and the workload's bookings wait no longer. The committed rate is 1% lower at the high rates, which is outside the old range, and 2% lower at 100 a second, where nothing is short.
 The likely cause is that the run's last reads end later, and so lengthen the time that the count is divided by. That was not isolated. CPU with 16 peers is just above the old range, and the two ranges overlap widely.
 
+## The later fixes
+
+Between these commits are the [marks of deletions](fallback-though-free.md), a batcher's [room for each key](one-key-in-a-brokers-share.md) and [its queue's age](proof-hides-an-old-queue.md), the builder's pooled shares,
+bounded decoding, the gateway's shares by token, budgets for replies and feeds, timers round a client's read, and a `stat` for each sync of votes. They were measured only together.
+Each median is followed by every run, in order. After each run of the script, `scripts/measure` overloaded two fresh federations for 10 s, at 55,000 and 32,000. Every history passed `check`, and nothing ended as unknown.
+
+| | fc8855c | 17a9f70 |
+| --- | --- | --- |
+| 4 peers at 100: p50 | 128 (128 / 130 / 128 / 127 / 130) | 129 (130 / 130 / 125 / 129 / 129) |
+| p99 | 230 (229 / 231 / 229 / 230 / 230) | 228 (230 / 228 / 226 / 228 / 228) |
+| reads' p99 | 403 (401 / 403 / 403 / 406 / 403) | 401 (403 / 403 / 401 / 401 / 401) |
+| journal | 187 (176 / 223 / 174 / 187 / 228) | 171 (216 / 171 / 164 / 175 / 167) |
+| 16 peers at 100: p50 | 135 (135 / 135 / 135 / 138 / 138) | 134 (136 / 135 / 133 / 134 / 134) |
+| p99 | 237 (237 / 236 / 236 / 237 / 239) | 233 (237 / 233 / 233 / 233 / 234) |
+| reads' p99 | 406 (403 / 406 / 406 / 408 / 408) | 408 (406 / 408 / 408 / 408 / 403) |
+| 4 peers at 38,000: committed | 35,596 (35,596 / 34,755 / 35,201 / 35,598 / 35,812) | 35,521 (33,796 / 35,513 / 35,546 / 35,521 / 36,226) |
+| p99 | 631 (819 / 1,270 / 549 / 631 / 578) | 741 (1,409 / 926 / 717 / 741 / 635) |
+| CPU | 40.1 (42.2 / 41.5 / 40.1 / 39.9 / 39.6) | 40.1 (42.7 / 40.1 / 39.8 / 40.7 / 39.4) |
+| 16 peers at 20,000: committed | 18,739 (18,299 / 18,046 / 18,739 / 19,015 / 18,759) | 18,684 (18,021 / 18,684 / 18,719 / 18,270 / 18,700) |
+| p99 | 680 (2,015 / 983 / 680 / 541 / 553) | 811 (1,737 / 971 / 643 / 811 / 647) |
+| CPU | 26.5 (28.3 / 27.2 / 26.5 / 26.4 / 25.8) | 26.8 (27.9 / 26.8 / 26.1 / 27.1 / 26.6) |
+| 4 peers at 55,000: committed | 38,672 (37,747 / 38,067 / 42,581 / 38,672 / 39,172) | 38,548 (36,191 / 37,872 / 38,548 / 39,899 / 42,834) |
+| **failed** | 6,764 (26,212 / 41,145 / 0 / 3,329 / 6,764) | 27,566 (78,487 / 21,039 / 41,093 / 27,509 / 27,566) |
+| 16 peers at 32,000: committed | 23,540 (21,899 / 23,540 / 25,843 / 23,775 / 23,537) | 23,058 (22,150 / 23,847 / 22,400 / 23,891 / 23,058) |
+| failed | 8,431 (8,431 / 14,968 / 0 / 0 / 24,398) | 12,625 (26,641 / 2,848 / 26,483 / 12,625 / 10,112) |
+| gateway: a keyed appointment, p50 | 127 (123 / 130 / 126 / 129 / 127) | 125 (126 / 122 / 119 / 125 / 128) |
+| **the same again**, p50 | 1.9 (2.0 / 1.9 / 1.9 / 1.9 / 2.0) | 5.8 (5.9 / 5.8 / 5.7 / 5.9 / 5.8) |
+| a read that names no height, p50 | 302 (301 / 304 / 302 / 300 / 306) | 303 (305 / 303 / 305 / 302 / 303) |
+| a read that names a height, p50 | 1.6 (1.6 / 1.9 / 1.6 / 1.5 / 1.5) | 1.7 (2.1 / 1.7 / 1.5 / 1.8 / 1.5) |
+| a booking with a fallback and no request key, p50 | 503 (503 / 505 / 500 / 503 / 500) | 504 (502 / 504 / 507 / 507 / 503) |
+| the cores' wait for their host, s | 1.2 (1.1 / 10.0 / 1.5 / 1.2 / 0.9) | 1.7 (18.1 / 1.3 / 1.7 / 2.4 / 0.6) |
+
+Then only the highest rates were run, on another VM of the same kind. Bookings failed only in the last pair with 4 peers: 5,193 and 11,247.
+
+| | fc8855c | 17a9f70 |
+| --- | --- | --- |
+| 4 peers at 47,500: **committed** | 42,242 (42,228 / 42,242 / 42,326 / 42,162 / 43,872 / 43,770 / 35,677) | 39,401 (39,401 / 36,774 / 44,670 / 40,623 / 43,548 / 35,047 / 33,813) |
+| p99 | 1,589 (1,384 / 1,647 / 1,589 / 1,638 / 1,049 / 1,294 / ∞) | 2,589 (2,310 / 3,539 / 971 / 2,589 / 1,081 / 4,719 / ∞) |
+| CPU | 33.9 (33.6 / 34.5 / 33.9 / 34.4 / 32.9 / 33.0 / 38.7) | 36.1 (36.1 / 37.8 / 31.4 / 34.4 / 32.6 / 39.5 / 39.9) |
+| 16 peers at 26,500: committed | 23,061 (23,645 / 21,705 / 23,073 / 21,901 / 23,991 / 23,061 / 21,221) | 22,053 (21,845 / 22,487 / 24,221 / 22,053 / 23,721 / 21,832 / 20,382) |
+| p99 | 1,835 (1,368 / 3,260 / 1,630 / 2,966 / 1,049 / 1,835 / 3,703) | 2,523 (3,195 / 2,474 / 848 / 2,523 / 1,532 / 3,424 / 4,325) |
+| CPU | 22.8 (22.3 / 24.2 / 22.4 / 23.5 / 21.8 / 22.8 / 24.3) | 23.8 (24.3 / 23.8 / 21.3 / 23.3 / 22.1 / 24.1 / 24.9) |
+| the cores' wait for their host, s | 0.1 (0.1 / 0.4 / 0.1 / 0.1 / 0.1 / 0.2 / 8.7) | 0.2 (0.5 / 0.2 / 0.0 / 0.1 / 0.1 / 2.7 / 5.1) |
+
+- **A repeat under a request key takes three times as long:** 4 ms more, on loopback. By reading, that is because [every repeat asks for its marker's history](tampered-markers.md).
+- **Waits at 100 a second, reads, and a booking with a fallback are within noise,** and so are the rate and the CPU at 38,000 and 20,000. The p99 there is about 0.1 s higher, inside the old range.
+- **A loss of several percent at the highest rate is neither shown nor ruled out.** With 4 peers the median is 7% lower, for 6% more CPU, and the new commit was behind in six pairs of seven. With 16 it is 4% lower.
+  But each median is inside the old range, the best run of all was the new commit's, and the overloads committed within 2% of what they did.
+- **An overload may fail more bookings.** With 4 peers the median is four times the old one, though inside the old range. A batcher that now sees its queue's age would say "busy" sooner, but that was not isolated.
+
 ## Not measured
 
-- The highest rate. The high rates are about four-fifths of it, and both sides kept up, so CPU is the only guide to it.
+- The highest rate, before the later fixes. The high rates are about four-fifths of it, and both sides kept up, so CPU is the only guide to it.
 - A disk whose sync is slow, as a laptop's can be. A booking waits for two more syncs, whatever they take.
 - More than 16 peers, many machines, liars, held namespaces under load, and runs of over 20 s.
