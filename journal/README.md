@@ -94,6 +94,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A liar keeps a peer mending by repeating a true header](mending-behind-repeats.md)
 - [A peer with new keys and a new name did not mend its disk](renamed-and-wiped.md)
 - [A peer that skipped ahead never got the headers that it then needed](skipped-headers.md)
+- [A new client walked too slowly to reach the tip](slow-walk.md)
 
 **Keepers and the archive**
 
