@@ -23,7 +23,7 @@ left out every client that has none, and trusted the seven members that an invit
 help, since the tests forge a landmark that is under 10 s away.
 
 **Tests.** `sim`: the five `three_peers_of_sixteen_cannot_...`, which all failed before. `protocol`:
-`the_key_that_signs_landmarks_is_one_peers_and_is_withdrawn_with_that_peer`, `a_landmark_is_seconded_by_a_third_of_the_seats_...`. `harborline`:
+`the_key_that_signs_landmarks_is_one_peers_and_is_withdrawn_with_that_peer`, `a_landmark_is_seconded_only_by_a_quorum_of_the_seats_whatever_the_rest_do` (of the [later rule](leap-on-silence.md)). `harborline`:
 `one_machine_signs_a_brokers_landmarks_and_neither_an_invitation_nor_a_retired_disk_can`. The sleeper in `newcomers_and_sleepers_skip_the_epochs_before_a_landmark`
 used to leap over headers that it could have had. Its headers are now dropped first, with the same bound, and a second sleeper that can walk must not leap.
 
@@ -42,8 +42,8 @@ used to leap over headers that it could have had. Its headers are now dropped fi
   takes over half of all that are named. `sim`: `one_contact_of_three_cannot_lead_an_empty_disk_to_a_forged_log_while_the_honest_are_slow`. The
   rule's own test had a sleeper leap on one contact of three, and now needs two.
 - *A command or a restarted gateway has a header and no roster,* so it asked none of its pool, however alive, and went by its contacts. It now walks
-  an epoch first. `protocol`: `contacts_have_no_say_with_a_verifier_that_could_not_ask_its_own_pool`.
-- *"Busy" counted as gone,* and a stranger can make any member busy. `protocol`: `a_pool_that_is_busy_has_not_gone`.
+  an epoch first. `protocol`: `no_one_has_a_say_with_a_verifier_that_could_not_ask_its_own_pool`.
+- *"Busy" counted as gone,* and a stranger can make any member busy. `protocol`: the busy verifier in `a_landmark_is_seconded_only_by_a_quorum_of_the_seats_whatever_the_rest_do`.
 - *A client kept the first address that it was told for a key,* so a guide could name its own peer, or the pool, or the archivists, at false addresses.
   Hearsay now gives way to the next word. `client`: `a_guide_cannot_change_the_address_at_which_a_landmark_is_to_be_seconded`.
 
