@@ -13,8 +13,16 @@ It asks for the lost blocks again after each rest of ten seconds.
 **Tests.** `an_old_block_that_is_lost_does_not_keep_the_rest_of_its_epoch_from_being_repaired` loses headers. `what_is_left_of_an_old_epoch_outlives_the_loss_of_each_new_disk_in_turn` loses only pieces, among peers of
 which none has a whole block.
 
-**What is left.** The registry does not know who has gleaned what. So those pieces are not audited, and a holder is let go without waiting for its heir to have them. That loses them only if over 150 places change hands
-before the heirs have gleaned. `what_is_left_of_an_old_epoch_outlives_a_change_of_every_peers_keys` runs that race, and its short epoch has so far been gleaned in time.
+**What is left.** The registry does not know who has gleaned what. So those pieces are not audited, and a holder is let go without waiting for its heir to have them. That loses them if over 150 places change hands
+before the heirs have gleaned. `what_is_left_of_an_old_epoch_outlives_a_change_of_every_peers_keys` runs that race, and has not shown it: its epoch is short, and its old peers, which are asked first, go on serving.
+
+By reading, an archivist may also never finish, since a search that is given up keeps nothing. A block gets 10 s, eight peers are asked at once, and a silent one costs a second. So with 200 members of which a tenth are silent,
+the turn ends before the vault's archivists are asked. A block whose pieces take over a second to arrive can be given up each time. And a stripe that lacks only a few pieces is sought from a few peers at a time,
+so its chore may be dropped as stuck before it has gone round them all, and then gleaning does not begin. The cure is to carry a search over from one turn to the next.
 A lost header also cuts off the earlier blocks that only it leads to, with or without the old disks.
+
+**Tried against it.** A search counted answers, whoever sent them. So one liar's refusals, sent many times over, had each block given up before the honest were heard. It is now given up early only when each peer has answered
+for itself: `a_liar_that_refuses_again_and_again_does_not_answer_for_the_others`. By reading, these fail: a header must have the id that genesis leads to; pieces are checked, rebuilt and coded again; a page's seal names its kind, and
+the two kinds have lines of their own; a salvage claims no piece of a header that is kept alone; a whole epoch that seems to be in vain is still filled first. Gleaned pages may be unsynced, but nothing is reported of them, and a restart surveys again.
 
 **Turned down.** Listing the lost blocks in the genesis. A draft sees only some of the disks, so it would file blanks for blocks that others have. Keeping every holder until the epoch is whole would never let one go.

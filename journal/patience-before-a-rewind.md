@@ -11,3 +11,5 @@
 **The test** is `a_silent_keeper_does_not_use_up_the_patience_of_a_read_at_a_height_that_the_others_forgot`.
 
 **A wrong guess.** Half of the patience. The page in that test takes 1.1 s to rewind.
+
+**Tried against it,** by reading. Both ways prove their rows at the same height, so either may win. A rewind that fails, as for an imported row or a height that is too old, leaves the first read to go on.

@@ -61,12 +61,36 @@ struct Following {
     trail: Trail,
     /// Counts up through the survivors.
     turn: usize,
-    /// How many of those who were last asked have yet to answer.
-    awaited: usize,
+    awaited: Awaited,
     /// How many have been asked since the last step.
     asked: usize,
     /// All of them have had their chance to answer.
     is_in_vain: bool,
+}
+
+/// The answers that a trail waits for.
+#[derive(Default)]
+struct Awaited {
+    /// How many more it takes before others are asked. Anyone's count, so a liar can hurry that.
+    count: usize,
+    /// How many each peer owes, for the questions since patience last ran out.
+    owed: BTreeMap<PeerKey, usize>,
+}
+
+impl Awaited {
+    fn ask(&mut self, peers: impl ExactSizeIterator<Item = PeerKey>) {
+        self.count = peers.len();
+        peers.for_each(|peer| *self.owed.entry(peer).or_default() += 1);
+    }
+
+    fn hear(&mut self, from: PeerKey) {
+        self.count = self.count.saturating_sub(1);
+        self.owed.entry(from).and_modify(|owed| *owed = owed.saturating_sub(1));
+    }
+
+    fn have_all_answered(&self) -> bool {
+        self.count == 0 && self.owed.values().all(|owed| *owed == 0)
+    }
 }
 
 struct Cataloguing {
@@ -250,7 +274,7 @@ impl Fetcher {
         let new = || Following {
             trail,
             turn: cx.random() as u16 as usize,
-            awaited: 0,
+            awaited: Awaited::default(),
             asked: 0,
             is_in_vain: false,
         };
@@ -264,8 +288,12 @@ impl Fetcher {
         }
         // Once everyone has been asked in vain, it goes on only slowly.
         let has_more = own.asked < members + view.as_ref().map_or(0, |(_, view)| view.vault.posts.len());
-        own.is_in_vain = view.is_some() && !has_more && (own.awaited == 0 || cx.is_time(fetch.ask_at));
-        if own.awaited == 0 && has_more || cx.is_time(fetch.ask_at) {
+        let is_overdue = now >= fetch.ask_at;
+        own.is_in_vain = view.is_some() && !has_more && (own.awaited.have_all_answered() || is_overdue);
+        if is_overdue {
+            own.awaited = Awaited::default();
+        }
+        if own.awaited.count == 0 && has_more || cx.is_time(fetch.ask_at) {
             fetch.ask_at = cx.wake_by(now + ASK_AGAIN);
             let mut all = survivors(&cx.me.genesis, cx.chain.latest_pool());
             let mut met = BTreeSet::from_iter(all.iter().map(|peer| peer.key));
@@ -273,8 +301,8 @@ impl Fetcher {
             all.extend(archivists.map(|(peer, _)| peer).filter(|peer| met.insert(peer.key)));
             let next = all.iter().cycle().skip(own.turn % all.len().max(1));
             let peers = Vec::from_iter(next.take(ASKED_AT_ONCE.min(all.len())).cloned());
-            (own.turn, own.asked, own.awaited) =
-                (own.turn + peers.len(), own.asked + peers.len(), peers.len());
+            (own.turn, own.asked) = (own.turn + peers.len(), own.asked + peers.len());
+            own.awaited.ask(peers.iter().map(|peer| peer.key));
             ask(cx, peers, fetch.id, own.trail.question());
         }
         None
@@ -317,9 +345,9 @@ impl Fetcher {
             if let Answer::Former(block) = answer {
                 _ = state.trail.hear(&mut self.leaves, *block);
             }
-            state.awaited = state.awaited.saturating_sub(1);
+            state.awaited.hear(from);
             if state.trail.sought() != sought {
-                (state.awaited, state.asked) = (0, 0);
+                (state.awaited.count, state.asked) = (0, 0);
             }
         } else if let Some(Fetch { state, .. }) = self.views.values_mut().find(|fetch| fetch.id == id) {
             if let (Some((_, topic)), Answer::Registry(height, excerpt)) =
@@ -373,4 +401,24 @@ fn origin(cx: &mut Context, bundle: Bundle) -> Contact {
     let pool = if let Bundle::Epoch(epoch) = bundle { cx.chain.pool(epoch).cloned() } else { None };
     let member = pool.and_then(|pool| Some(cx.pick(&pool.roster().members)?.contact.clone()));
     member.unwrap_or_else(|| cx.some_member())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_liar_that_refuses_again_and_again_does_not_answer_for_the_others() {
+        let ([liar, first, second], mut awaited) =
+            ([0, 1, 2].map(|nth| PeerKey([nth; 32])), Awaited::default());
+        for honest in [first, second, first] {
+            awaited.ask([liar, honest].into_iter());
+            (0..2).for_each(|_| awaited.hear(liar));
+        }
+        for honest in [second, first, first] {
+            assert!(!awaited.have_all_answered());
+            awaited.hear(honest);
+        }
+        assert!(awaited.have_all_answered());
+    }
 }
