@@ -104,6 +104,45 @@ async fn a_client_that_may_not_leap_catches_up_though_the_walk_outlasts_its_pati
 }
 
 #[tokio::test(start_paused = true)]
+async fn walks_that_overlap_stop_at_a_false_roster_or_header_and_go_on_once_peers_tell_the_truth() {
+    let federation = Federation::with_epochs_of(2).await;
+    federation.reach(Height(2 * 40)).await;
+    let (spoilt, opening, closing) = (proofs::Epoch(17), Height(2 * 16), Height(2 * 17));
+    let honest = federation.client().0;
+    let header = honest.header(closing).await.unwrap();
+    let pool = honest.committee(&header).await.unwrap().pool().digest();
+    for is_of_rosters in [true, false] {
+        let patience = Duration::from_secs(5);
+        let (client, wire) =
+            federation.client_with(Config { patience, ..Config::new(federation.genesis.clone()) });
+        let lie = |is_lying: bool| {
+            wire.tamper(move |_, mut message| {
+                match &mut message {
+                    Message::Answer { answer: Answer::Landmark { route, .. }, .. } => *route = None,
+                    Message::Answer { answer: Answer::Roster(roster), .. } if roster.epoch == spoilt => {
+                        roster.seed.0[0] ^= u8::from(is_lying && is_of_rosters)
+                    }
+                    Message::Answer { advance: Some(advance), .. } if is_lying && !is_of_rosters => {
+                        let header = &mut advance.header.leaf.header;
+                        header.load ^= if header.height == closing { 1 } else { 0 };
+                    }
+                    _ => {}
+                }
+                vec![message]
+            })
+        };
+        lie(true);
+        let (one, other) = tokio::join!(client.latest(), client.latest());
+        assert!(one.is_err() && other.is_err());
+        assert_eq!(client.tip().height, opening);
+        lie(false);
+        assert!(client.latest().await.unwrap().height >= Height(2 * 40));
+        assert_eq!(client.header(closing).await.unwrap().id(), header.id());
+        assert_eq!(client.committee(&header).await.unwrap().pool().digest(), pool);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_client_that_began_at_a_pin_shows_that_blocks_votes_in_its_receipts_and_to_an_audit() {
     let federation = Federation::with_epochs_of(12).await;
     federation.reach(Height(40)).await;
