@@ -28,3 +28,17 @@ For a renamed facility or a resized run it fetches one old block, and fails whil
 
 **What is left.** The seats hold no history, so they let a rival take the free key and keep it, and an export does not say who had it first.
 `a_broker_gets_back_a_facility_whose_name_a_rival_has_taken_by_a_plain_write` is expected to fail.
+
+## What was tried against it
+
+**A plan that is saved again and again.** A history keeps 10,000 heights, so a program that saves its plan each minute loses the first in a week. If the facility had ever been renamed, nothing could be booked there again.
+Now the first writer of its line in the list counts, as that is written only by a rename. So a name whose line a rival once wrote is that rival's: `no_facility_is_made_under_a_name_whose_line_a_rival_once_wrote`.
+No test makes the 10,000 blocks. Making a facility asks for a second history.
+
+**A first block that is gone.** This is open. A renamed facility, or a run that was saved twice, is then refused for good, and so is a run that was saved 10,000 times:
+`a_facility_that_was_renamed_can_be_booked_though_the_old_blocks_are_gone` is expected to fail. To book without the block would be a guess. The cure is a row that is written once beside each plan and run, and never again.
+
+**What held.** Forty renames and resizes, and then a recovery: `a_renamed_facility_and_a_resized_run_can_be_booked_after_a_recovery`.
+
+**Stewards.** `found` and `dev` give freight's namespaces none, so no test runs that rule. By reading, it does not free a name that was saved over 32 times, or one that the steward made itself,
+and the first maker can take a name back from a later one whose keys are deleted.

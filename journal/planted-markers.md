@@ -22,3 +22,5 @@ One of a refusal, or of a result whose rows have changed since, fetches a block,
 have changed since, such as a booking that was cancelled. `Evidence` also names the keys that may show a result.
 
 **What it does not do.** After a restore, "booked" says that the broker holds that slot with that value, or has that appointment at that time. It cannot say which request made it so.
+
+**What was tried against it.** A recovery keeps the height at which each entry changed, so the first rule still holds after one: `a_marker_that_a_thief_planted_tells_of_no_booking_after_its_key_is_replaced_and_a_recovery`.

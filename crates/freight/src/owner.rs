@@ -14,14 +14,14 @@ const BLOCKS_SEARCHED_MAX: usize = 32;
 
 impl Freight {
     /// Fails unless the broker that wrote `row` owns `what` that stands for. An owner writes `twin` with the first such
-    /// row, and seldom again, which spares a look at old blocks.
+    /// row, and seldom again, so its history stays short however often `row` is written.
     pub(crate) async fn check_owner(&self, what: &str, row: &Row, twin: Option<&Key>) -> Result<(), Error> {
         let (holder, height) = (row.writer.broker, row.position.height);
         if self.is_known_owner(&row.key, holder) {
             return Ok(());
         }
         if !self.is_only_write(row).await?
-            && !self.alone_has_written(holder, twin, height).await?
+            && !self.has_made(what, holder, twin, height).await?
             && let Some(owner) = self.other_owner(what, &row.key, holder, height).await?
         {
             let holder = self.writer_of(row).await?;
@@ -47,14 +47,17 @@ impl Freight {
             || self.client().history(&row.key, height).await?.heights().first() == Some(&height))
     }
 
-    async fn alone_has_written(
+    /// Whether `broker` holds `key`, and was the first to.
+    async fn has_made(
         &self,
+        what: &str,
         broker: BrokerId,
         key: Option<&Key>,
         since: Height,
     ) -> Result<bool, Error> {
         match self.rows(&Vec::from_iter(key.cloned()), since).await?.pop().flatten() {
-            Some(row) if row.writer.broker == broker => self.is_only_write(&row).await,
+            Some(row) if row.writer.broker == broker => Ok(self.is_only_write(&row).await?
+                || self.other_owner(what, &row.key, broker, row.position.height).await?.is_none()),
             _ => Ok(false),
         }
     }

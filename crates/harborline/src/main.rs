@@ -34,7 +34,7 @@ mod torture;
 use std::process::ExitCode;
 use std::time::SystemTime;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::{CommandFactory, Parser};
 use proofs::registry::Registry;
 use proofs::{BrokerId, Time};
@@ -115,6 +115,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Demo(args) => Runtime::new()?.block_on(demo::run(&args))?,
         Command::Console(args) => console::run(&args)?,
         Command::Dev(args) => Runtime::new()?.block_on(dev::run(&args))?,
+        Command::Peer(args) if args.joined => serve::run(&args).context(roll::join::NOT_RUNNING)?,
         Command::Peer(args) => serve::run(&args)?,
         Command::Roots(args) => bulk::print_roots(&args)?,
         Command::Freight(command) => return Ok(desk::freight::run(command)),
@@ -148,13 +149,23 @@ fn run(command: Command) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
+/// The context of an error that came after its command had saved something. It says what, and what is left to do.
+#[derive(Debug)]
+struct Unfinished(&'static str);
+
+impl std::fmt::Display for Unfinished {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(self.0)
+    }
+}
+
 fn fail(error: &anyhow::Error) -> ExitCode {
     warn!("error: {error:#}");
     let is_undecided = |cause: &client::Error| cause.ending() == client::Ending::Unknown;
-    ExitCode::from(if error.chain().filter_map(|cause| cause.downcast_ref()).any(is_undecided) {
-        4
-    } else {
-        1
+    ExitCode::from(match error {
+        _ if error.chain().filter_map(|cause| cause.downcast_ref()).any(is_undecided) => 4,
+        _ if error.is::<Unfinished>() => 6,
+        _ => 1,
     })
 }
 

@@ -51,6 +51,9 @@ pub struct Args {
     /// Print how far it has got, until it serves its shards
     #[arg(long)]
     progress: bool,
+    /// `join` has just enrolled it, and has become this process
+    #[arg(long, hide = true)]
+    pub joined: bool,
 }
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]

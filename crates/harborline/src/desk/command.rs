@@ -14,7 +14,7 @@ Exit codes:
   3  taken, no longer yours to release or move, or proved by `outcome` not to be saved
   4  undecided: it may still be saved, so look up its ticket, or run it again under its request key, before booking elsewhere
   5  denied; nothing was saved
-  6  `book-csv` booked some rows, and others were invalid, failed or were denied";
+  6  done in part, as its message says: `book-csv` booked only some rows, or a later step of a command failed";
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {

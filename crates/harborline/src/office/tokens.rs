@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 
+use crate::Unfinished;
 use crate::desk::{Remote, Whose};
 use crate::gateway::https::Https;
 use crate::gateway::tokens::{Issued, NewToken, Scope, Token, TokenList};
@@ -54,7 +55,8 @@ pub fn run(command: Command) -> Result<()> {
             let before = others(&gateway, &name)?;
             let Token { name, .. } = gateway.manage("DELETE", &format!("/v1/tokens/{name}"), &())?;
             say!("{name} is revoked");
-            for made in before.difference(&others(&gateway, &name)?) {
+            let after = others(&gateway, &name).context(Unfinished("cannot list what has gone with it"))?;
+            for made in before.difference(&after) {
                 say!("{made} was made with it, and has gone too");
             }
         }

@@ -9,29 +9,39 @@ use proofs::{Height, Key, PeerId, PeerKey, Value};
 use tokio::sync::OnceCell;
 
 use super::root::{Keys, Root};
+use crate::Unfinished;
 
 /// How often a command starts over, because another that was run beside it has finished first.
 const RESTARTS_MAX: usize = 8;
+
+const LEFT_ENROLLED: Unfinished =
+    Unfinished("the root key may still be enrolled, as the peer `grant`, until this is run again");
 
 impl Root {
     /// Gives `order`, which enrols `key`, and then leaves the broker's keyring in its namespace, sealed to that key.
     /// Returns the height that saved the order. A key that is enrolled already needs none.
     pub async fn enrol(&self, key: PeerKey, order: Option<Order>) -> Result<Option<Height>> {
-        let ordered = OnceCell::new();
-        self.as_writer(async |writer| {
+        let (ordered, root) = (OnceCell::new(), self.client.broker(self.keys.root()));
+        let work = async |writer: &Broker| {
             // The order may replace the keepers that have the keyring, so that is read first.
             let (name, keyring) = self.keyring(writer).await?;
             let grant = keyring.grant(&name, key)?;
             // The log keeps a grant for good, so only a key that is enrolled gets one.
             if let Some(order) = &order {
-                ordered.get_or_try_init(|| self.order(order.clone())).await?;
+                // It is given only once, or a refusal could hide that an undecided one was saved.
+                ordered.get_or_init(|| root.order(self.broker, order.clone())).await.clone()?;
             }
-            write(writer, &[grant])
-                .await
-                .context("it is enrolled, but may lack the sealing keys. Run this again, without --replacing")
-        })
-        .await?;
-        Ok(ordered.into_inner())
+            write(writer, &[grant]).await
+        };
+        let done = self.as_writer(work).await;
+        match ordered.into_inner() {
+            None => done.map(|()| None),
+            Some(Ok(receipt)) => done.map(|()| Some(receipt.position().height)).context(Unfinished(
+                "it is enrolled, but may lack the sealing keys. Run this again, without --replacing",
+            )),
+            Some(Err(doubt @ Error::Undecided { .. })) => Err(doubt.into()),
+            Some(Err(refusal)) => done.and(Err(refusal.into())),
+        }
     }
 
     /// Replaces the broker's root key, and with it the key that loads are sealed to. Peers that are enrolled now
@@ -52,7 +62,9 @@ impl Root {
         };
         let (name, keyring) = self.as_writer(hand_over).await?;
         let root = Some(NewRoot::sign((self.client.genesis().id(), self.broker), &keys.root()));
-        let height = self.order(Order::Rekey { root, witness: None }).await?;
+        let height = self.order(Order::Rekey { root, witness: None }).await.context(Unfinished(
+            "the new key can open old loads, but has not been seen to replace the root key",
+        ))?;
 
         let announce = async {
             let registry = self.client.registry(Topic::Broker(self.broker)).await?;
@@ -62,10 +74,10 @@ impl Root {
             let rows: Vec<_> = grants.chain([keys.sealing().announcement(&name)]).collect();
             Self { keys, ..self.clone() }.as_writer(async |writer| write(writer, &rows).await).await
         };
-        announce.await.map(|()| height).context(
+        announce.await.map(|()| height).context(Unfinished(
             "the root key is replaced, but loads may still be sealed to the old key. Run this again, with the new \
              file as --root too",
-        )
+        ))
     }
 
     async fn keyring(&self, reader: &Broker) -> Result<(String, Keyring)> {
@@ -85,7 +97,7 @@ impl Root {
         loop {
             // Another command may be doing the same, or may have been interrupted.
             self.order_unless(Refusal::Taken, Order::Enrol { card: card.clone(), may_write: true }).await?;
-            let before = self.enrolled_as().await?;
+            let before = self.enrolled_as().await.context(LEFT_ENROLLED)?;
             // Whoever has a kiosk's invitation can copy the card out of the log, and enrol it with no right to write.
             if let Some((id, false)) = before
                 && restarts < RESTARTS_MAX
@@ -95,15 +107,20 @@ impl Root {
                 continue;
             }
             let done = work(&writer).await;
-            let after = self.enrolled_as().await?;
-            if done.is_err() && (before.is_none() || before != after) && restarts < RESTARTS_MAX {
-                restarts += 1;
-                continue;
-            }
-            if let Some((id, _)) = after {
-                self.order_unless(Refusal::NoSuch, Order::Revoke(id)).await?;
-            }
-            return done;
+            let left = match self.enrolled_as().await {
+                Ok(after)
+                    if done.is_err() && (before.is_none() || before != after) && restarts < RESTARTS_MAX =>
+                {
+                    restarts += 1;
+                    continue;
+                }
+                Ok(Some((id, _))) => self.order_unless(Refusal::NoSuch, Order::Revoke(id)).await,
+                after => after.map(drop),
+            };
+            return match left {
+                Ok(()) => done,
+                Err(trouble) => Err(done.err().unwrap_or(trouble).context(LEFT_ENROLLED)),
+            };
         }
     }
 

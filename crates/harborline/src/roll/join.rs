@@ -19,12 +19,15 @@ use protocol::message::{Advance, Answer, AskId, Message, Question};
 use tokio::sync::mpsc;
 
 use super::code::{self, Code};
+use crate::Unfinished;
 use crate::home::{self, Home, Secrets, Settings};
 
 /// How long a contact gets to send what a code lacks.
 const FETCH_TIME_MAX: Duration = Duration::from_secs(5);
 /// A seat at the peak keeps two cores busy, and each more that a peer may use costs it three threads' memory.
 const THREADS_MAX: NonZero<usize> = NonZero::new(8).unwrap();
+
+pub const NOT_RUNNING: Unfinished = Unfinished("it is enrolled, but its peer is not running");
 
 /// Join a federation with an invitation, and run the new peer
 #[derive(Debug, clap::Args)]
@@ -168,8 +171,8 @@ pub async fn run(mut args: Args) -> Result<()> {
     say!("enrolled. From now on, start this peer with `harborline peer --dir {}`", home.dir().display());
     // Other users can see a command's arguments, and the code holds a sealing key even once it is spent.
     let mut peer = Command::new(std::env::current_exe()?);
-    peer.args(["peer", "--progress", "--dir"]).arg(home.dir()).env_remove("HARBORLINE_CODE");
-    Err(peer.exec()).context("it is enrolled, but cannot start the peer")
+    peer.args(["peer", "--progress", "--joined", "--dir"]).arg(home.dir()).env_remove("HARBORLINE_CODE");
+    Err(peer.exec()).context(NOT_RUNNING)
 }
 
 pub async fn apply(mut args: Apply) -> Result<()> {

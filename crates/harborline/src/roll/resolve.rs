@@ -12,7 +12,7 @@ use proofs::{BrokerId, SecretKey};
 
 use super::root::Signer;
 use super::{broker_named, code};
-use crate::home;
+use crate::{Unfinished, home};
 
 type Paper = (Resolution, List<Approval, BROKERS_MAX>);
 
@@ -132,7 +132,7 @@ fn load(file: &Path) -> Result<Paper> {
 async fn save(client: &Client, file: &Path, paper: Paper) -> Result<()> {
     std::fs::write(file, code::write(&paper) + "\n")
         .with_context(|| format!("cannot write {}", file.display()))?;
-    show(client, &paper).await
+    show(client, &paper).await.context(Unfinished("the file is written, but cannot be shown"))
 }
 
 async fn show(client: &Client, (resolution, approvals): &Paper) -> Result<()> {

@@ -208,6 +208,26 @@ fn a_history_whose_old_blocks_are_gone_is_refused() {
 }
 
 #[test]
+#[should_panic(expected = "no peer holds")]
+fn a_facility_that_was_renamed_can_be_booked_though_the_old_blocks_are_gone() {
+    let mut federation = Federation::start("--peers 2 --shards 2");
+    let peer = federation.peers[0].clone();
+    for words in ["F --name First", "F --name Second", "G --name Edited", "G --name Edited"] {
+        federation.out(&format!("facility put {words} --time-zone UTC --doors A --hours mon=06:00-18:00"));
+    }
+    let made = peer.height();
+    hurry_until(&peer, "they are old", |status| status["height"].as_u64() > Some(made + 140));
+    federation.stop(Signal::TERM);
+    federation.run("dev recover").says(0, "resumes it");
+    federation.peers.iter().for_each(lose_retired_folder);
+    federation.resume();
+    let book =
+        |id| federation.run(&format!("appointment book {id} 2100-01-04T08:00:00Z --minutes 30 --load L1"));
+    assert!(book("G").code == Some(0), "one that has kept its name needs no block");
+    book("F").says(0, "");
+}
+
+#[test]
 fn a_history_from_before_a_recovery_outlives_the_loss_of_each_disk_in_turn() {
     let mut federation = recovered_long_after_a_booking();
     federation.resume();

@@ -277,6 +277,47 @@ fn a_stolen_invitation_cannot_stop_its_broker_from_changing_its_keys() {
     federation.run("rekey new.root --broker b1").says(0, "the keys are replaced");
 }
 
+/// Enrols `key` as a peer of b0's, so that it can write no grant for b1.
+fn enrol_with_b0(federation: &Federation, key: &SecretKey) {
+    Runtime::new().unwrap().block_on(async {
+        let client = connect(federation);
+        let card =
+            Card::sign((client.genesis().id(), BrokerId(0)), key, "stray".parse().unwrap(), None, None);
+        let order = Order::Enrol { card, may_write: true };
+        client.broker(root(federation, 0)).order(BrokerId(0), order).await.unwrap();
+    });
+    federation.settle();
+}
+
+#[test]
+fn an_enrol_whose_grant_fails_does_not_say_that_it_saved_nothing() {
+    let federation = Federation::start("--peers 2");
+    enrol_with_b0(&federation, &root(&federation, 1));
+    let contacts = fs::read_to_string(federation.path("contacts")).unwrap();
+    let contact = contacts.lines().next().unwrap();
+    let card =
+        federation.out(&format!("apply b1 --genesis genesis --contact {contact} --dir ann --name ann"));
+    federation.run(&format!("enrol {card} --broker b1")).says(6, "it is enrolled, but");
+    assert!(federation.out("peers --broker b1").contains("ann"));
+}
+
+#[test]
+fn a_rekey_whose_grants_fail_does_not_say_that_it_saved_nothing() {
+    let federation = Federation::start("--peers 2");
+    federation.out("keygen new.root --name b1");
+    enrol_with_b0(&federation, &SecretKey::from_seed(Hash::of("root", &line(&federation, "new.root", 0)).0));
+    federation.run("rekey new.root --broker b1").says(6, "the root key is replaced, but");
+    federation.out("peers --root new.root");
+}
+
+#[test]
+fn a_join_whose_peer_cannot_start_does_not_say_that_it_saved_nothing() {
+    let federation = Federation::start("--peers 2");
+    let (taken, code) = (TcpListener::bind("127.0.0.1:0").unwrap(), federation.out("invite"));
+    let join = format!("join {code} --dir ann --name ann --listen {}", taken.local_addr().unwrap());
+    federation.run(&join).says(6, "it is enrolled, but");
+}
+
 #[test]
 fn an_owner_whose_sealing_key_is_rubbish_has_bookings_refused_in_its_name() {
     let federation = Federation::start("--peers 2");
@@ -472,6 +513,24 @@ fn a_marker_that_a_thief_planted_tells_of_no_booking_once_the_stolen_key_is_repl
 }
 
 #[test]
+fn a_marker_that_a_thief_planted_tells_of_no_booking_after_its_key_is_replaced_and_a_recovery() {
+    let mut federation = Federation::start("--peers 1");
+    let booking = client::Booking::new(vec![vec![SLOT.parse().unwrap()]], "L1".parse().unwrap());
+    tamper(&federation, "planted", Some(marker_of(&("book", booking), &[0; 9])));
+    Runtime::new().unwrap().block_on(async {
+        let client = connect(&federation);
+        let (id, _) = client.genesis().registry().find(&writer(&federation, 0).peer_key()).unwrap();
+        let card =
+            Card::sign((client.genesis().id(), BrokerId(0)), &anyone(), "heir".parse().unwrap(), None, None);
+        client.broker(root(&federation, 0)).order(BrokerId(0), Order::Rotate(id, card)).await.unwrap();
+    });
+    federation.stop(Signal::TERM);
+    federation.run("dev recover").says(0, "resumes it");
+    federation.resume();
+    federation.run(&format!("book {SLOT} L1 --request-key planted")).says(1, "a different request");
+}
+
+#[test]
 fn the_key_that_replaces_a_stolen_one_believes_its_own_markers_and_not_the_thiefs() {
     let federation = Federation::start("--peers 1");
     let booking = |slot: &str| client::Booking::new(vec![vec![slot.parse().unwrap()]], "L1".parse().unwrap());
@@ -584,6 +643,17 @@ fn no_load_is_sealed_to_a_rival_that_has_taken_a_deleted_name_by_a_plain_write()
     for (request, body) in [("POST /v1/appointments".into(), wish), space] {
         acme.refuses(409, &request, body, "b1 has taken its name");
     }
+}
+
+/// Or the rival could show that it wrote the line first, once a thief had deleted the facility.
+#[test]
+fn no_facility_is_made_under_a_name_whose_line_a_rival_once_wrote() {
+    let federation = Federation::start("--peers 2");
+    let [acme, rogue] = &federation.peers[..] else { panic!() };
+    rogue.put(json!({"facility/ord-9": "mine"}));
+    rogue.put(json!({"facility/ord-9": null}));
+    federation.settle();
+    acme.refuses(403, "PUT /v1/facilities/ORD-9", cross_dock(), "belongs to b1");
 }
 
 #[test]

@@ -346,6 +346,28 @@ fn a_facility_that_is_renamed_after_a_restore_is_still_its_owners() {
     ran(&format!("{} --dir b1", keyed_booking("in", "08:00"))).says(0, "");
 }
 
+#[test]
+fn a_renamed_facility_and_a_resized_run_can_be_booked_after_a_recovery() {
+    let mut federation = Federation::start("--peers 4 --shards 2");
+    let (owner, run) = (federation.peers[0].clone(), format!("/v1/trailers/T/{DAY}"));
+    for nth in 1..=40 {
+        let mut renamed = plan(&["A"]);
+        renamed["name"] = format!("Name {nth}").into();
+        owner.expect(200, "PUT /v1/facilities/F", renamed);
+        owner.expect(200, &format!("PUT {run}"), json!({"pallets": 1 + nth % 9}));
+    }
+    pass(&owner, owner.height() + 130);
+    federation.stop(Signal::TERM);
+    federation.run("dev recover --drop-peer p3").says(0, "resumes it");
+    federation.resume();
+    let booker = &federation.peers[1];
+    booker.appoint(wish("F", "08:00", 30, "L1"));
+    has(
+        &booker.post(&format!("{run}/space"), json!({"pallets": 1, "load": "L2"})),
+        json!({"result": "booked"}),
+    );
+}
+
 fn keyed_booking(request_key: &str, clock: &str) -> String {
     format!("appointment book F {} --minutes 30 --load L1 --request-key {request_key} --json", at(clock))
 }
