@@ -14,7 +14,7 @@ recovery may keep a notarized block at a height where another was certified.
 - So do the ids of the three streams' events. An id that was lost is refused with 409. One that was kept, or a plain height, which could be of either log, gets a `notice`. The command line resumes from ids.
 - The console loads itself again when its federation changes.
 - `min_height` needs nothing: it asks only for a true state from that height on.
-- A watch of the libraries starts from a plain height, so it cannot know. Its program must be given the new genesis by hand, and the runbook says to read afresh then.
+- [A watch of the libraries](watches-from-lost-heights.md) starts from a place that names its log.
 
 **Tests.** In `freight::restoring`: `a_webhook_misses_nothing_silently_after_a_recovery_that_lost_its_last_blocks`, `a_stream_misses_nothing_silently_after_a_recovery_that_lost_its_last_blocks`,
 `a_change_after_a_recovery_does_not_take_the_webhook_id_of_one_that_was_lost` and `a_webhook_that_is_carried_into_a_restored_federation_says_that_it_has_lost_its_place`. In the browser,
@@ -23,4 +23,4 @@ recovery may keep a notarized block at a height where another was certified.
 **The cost.** A header for each batch, which the client mostly has. `webhooks.toml` has a `root`, and one without it is trusted only in a first log. After a recovery or an import, an event's id is not a number.
 
 **What was tried against it.** These held: `a_webhook_from_before_two_recoveries_that_lost_nothing_hears_it_all_under_the_same_ids` and
-`a_webhook_that_stored_no_root_goes_on_in_a_first_log_and_stops_in_a_later_one`. [The libraries' watches](watches-from-lost-heights.md) are a known issue.
+`a_webhook_that_stored_no_root_goes_on_in_a_first_log_and_stops_in_a_later_one`.

@@ -42,16 +42,17 @@ def test_each_refusal_has_its_exception(brokers):
     assert owner.facility("f").owner == owner.facilities()[0].owner == "b0"
 
 
-def test_a_feed_goes_on_from_its_height_and_a_receipt_verifies(federation, brokers, tmp_path):
+def test_a_feed_goes_on_from_its_place_and_a_receipt_verifies(federation, brokers, tmp_path):
     acme = brokers[2].freight
     acme.put_facility("G", **PLAN)
-    feed = acme.changes(after=brokers[2].height())
+    feed = acme.changes(after=brokers[2].place())
     with pytest.raises(TimeoutError):
         feed.next(timeout=0.3)
     booked = acme.book("G", at(6), 30, "L3", details={"seals": [1, 2]})
     assert [change.appointment for change in feed.next()] == [booked]
     acme.cancel(booked.id)
-    assert [change.appointment for change in next(acme.changes(after=feed.height))] == [acme.appointment(booked.id)]
+    for after in [feed.place, feed.height]:
+        assert [change.appointment for change in next(acme.changes(after=after))] == [acme.appointment(booked.id)]
 
     (tmp_path / "receipt").write_bytes(acme.receipt(booked.id, height=acme.history(booked.id)[0].height))
     verified = federation.run("verify", tmp_path / "receipt", "--genesis", federation.folder / "genesis")

@@ -127,6 +127,34 @@ def test_a_watch_that_is_polled_through_a_quiet_spell_hears_the_next_change(tmp_
             assert any(poll() for _ in range(60)), f"a minute after {booked}, it is still at {watch.height}"
 
 
+def test_a_watch_and_a_feed_go_on_after_a_recovery_only_from_a_place_that_it_kept(tmp_path):
+    @contextmanager
+    def started():
+        with running("dev", "--dir", tmp_path, "--peers", "2", "--shards", "2") as dev:
+            assert any(line.startswith("ready") for line in dev.stdout)
+            yield harborline.connect(tmp_path / "p0")
+
+    with started() as ann:
+        watch = ann.watch("dock/day/")
+        ann.book("dock/day/0800", "L1")
+        height = watch.next(timeout=60).height
+        assert watch.height == height
+        # A watch can hear of a block that its peers have yet to store.
+        for nth in range(3):
+            ann.book(f"dock/tick/{nth}", "tock")
+    Federation(tmp_path).run("dev", "recover")
+    with started() as ann:
+        listing = ann.list("dock/day/")
+        ann.book("dock/day/0900", "L2")
+        for after in [watch.place, listing.place]:
+            assert [row.text for row in ann.watch("dock/day/", after=after).next(timeout=60)] == ["L2"]
+        for after in [height, f"{height}@0123456789abcdef"]:
+            for follower in [ann.watch("dock/day/", after=after), ann.freight.changes(after=after)]:
+                with pytest.raises(harborline.Invalid, match="Read afresh"):
+                    follower.next(timeout=60)
+                assert follower.place == str(after)
+
+
 def test_one_of_many_threads_wins_a_slot_and_the_rest_learn_who(brokers, day):
     def book(number):
         try:

@@ -28,6 +28,8 @@ class Rows:
 
     height: int
     rows: tuple[Row, ...]
+    place: str
+    """That height, and which log it is of. A watch after this misses nothing and repeats nothing."""
 
     def __iter__(self) -> Iterator[Row]:
         return iter(self.rows)

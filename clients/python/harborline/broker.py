@@ -69,10 +69,15 @@ class Transaction:
 class Watch:
     """The changes to a key or a folder, in order. An exception leaves it where it was."""
 
-    def __init__(self, core: _core.Watch, height: int) -> None:
+    def __init__(self, core: _core.Watch, place: str) -> None:
         self._core = core
-        self.height = height
-        """A new watch after this height misses nothing and repeats nothing."""
+        self.place = place
+        """What to store: a new watch after this place misses nothing and repeats nothing."""
+
+    @property
+    def height(self) -> int:
+        """The height of `place`."""
+        return int(self.place.partition("@")[0])
 
     def next(self, timeout: float | None = None) -> Rows:
         """Waits for at least one change, and raises `TimeoutError` after `timeout` seconds without one.
@@ -82,7 +87,7 @@ class Watch:
         changes = self._core.next(None if timeout is None else timedelta(seconds=timeout))
         if changes is None:
             raise TimeoutError(f"no change was heard of in {timeout} s")
-        self.height = changes[0]
+        self.place = changes[1]
         return _rows(changes)
 
     def __iter__(self) -> Self:
@@ -120,6 +125,10 @@ class Broker:
         """The newest certified block that peers can show."""
         return self._core.height()
 
+    def place(self) -> str:
+        """That block's place: its height, and which log it is of. A watch or a feed can start there."""
+        return self._core.place()
+
     def get(self, key: str, *, min_height: int = 0) -> Row | None:
         """The key's newest value. That it has none is proved too.
 
@@ -132,10 +141,14 @@ class Broker:
         """Every key directly in `folder`, in order."""
         return _rows(self._core.list(folder, min_height))
 
-    def watch(self, path: str, *, after: int | None = None) -> Watch:
-        """Follows a key, or the keys directly in a folder with its final slash, from just after a height or from now."""
-        after = self.height() if after is None else after
-        return Watch(self._core.watch(path, after), after)
+    def watch(self, path: str, *, after: str | int | None = None) -> Watch:
+        """Follows a key, or the keys directly in a folder with its final slash, from just after a place or from now.
+
+        The watch raises `Invalid` if a recovery or a restore has left that place out: then list afresh. In a federation
+        that began with either, it does so for a bare height too, which may be of the log before.
+        """
+        place = self.place() if after is None else str(after)
+        return Watch(self._core.watch(path, place), place)
 
     def book(
         self,
@@ -212,5 +225,5 @@ def _bytes(value: Value) -> bytes:
 
 
 def _rows(proved: "_core._Rows") -> Rows:
-    height, rows = proved
-    return Rows(height, tuple(Row(*row) for row in rows))
+    height, place, rows = proved
+    return Rows(height, tuple(Row(*row) for row in rows), place)

@@ -58,7 +58,7 @@ class Denied(NotSaved):
 
 
 class Invalid(NotSaved, ValueError):
-    """The request is malformed, or over a limit."""
+    """The request is malformed or over a limit, or names a place that may be of another log."""
 
 
 class Unavailable(NotSaved):

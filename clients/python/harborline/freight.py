@@ -114,8 +114,13 @@ class ChangeFeed:
         self._core = core
 
     @property
+    def place(self) -> str:
+        """What to store: a new feed after this place misses nothing and repeats nothing."""
+        return self._core.place()
+
+    @property
     def height(self) -> int:
-        """A new feed after this height misses nothing and repeats nothing."""
+        """The height of `place`."""
         return self._core.height()
 
     def next(self, timeout: float | None = None) -> list[Revision]:
@@ -230,9 +235,12 @@ class Freight:
         """A file for `harborline verify`, which proves the newest revision or the one at `height`."""
         return self._core.receipt(id, height)
 
-    def changes(self, *, after: int) -> ChangeFeed:
-        """Follows this broker's appointments from just after a height, such as `Broker.height()`."""
-        return ChangeFeed(self._core.changes(after))
+    def changes(self, *, after: str | int) -> ChangeFeed:
+        """Follows this broker's appointments from just after a place, such as `Broker.place()`.
+
+        It refuses the places and heights that `Broker.watch` does.
+        """
+        return ChangeFeed(self._core.changes(str(after)))
 
     def put_trailer(
         self, trailer: str, day: Day, pallets: int, *, replaces: Replaces = "any", request_key: str | None = None

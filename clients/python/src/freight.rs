@@ -12,6 +12,7 @@ use serde::de::DeserializeOwned;
 use tokio::sync::OnceCell;
 
 use crate::errors::{invalid, raise_freight};
+use crate::parse_place;
 use crate::waiter::Waiter;
 
 #[pyclass(frozen)]
@@ -141,8 +142,8 @@ impl Freight {
         Ok(receipt.map_err(raise_freight)?.to_file())
     }
 
-    fn changes(&self, py: Python, after: u64) -> PyResult<ChangeFeed> {
-        Ok(ChangeFeed { waiter: self.waiter, feed: self.open(py, None)?.changes(Height(after)) })
+    fn changes(&self, py: Python, after: &str) -> PyResult<ChangeFeed> {
+        Ok(ChangeFeed { waiter: self.waiter, feed: self.open(py, None)?.changes(parse_place(after)?) })
     }
 
     fn put_trailer(
@@ -209,6 +210,10 @@ impl Freight {
 impl ChangeFeed {
     fn height(&self) -> u64 {
         self.feed.height().0
+    }
+
+    fn place(&self) -> String {
+        self.feed.place().to_string()
     }
 
     /// Returns nothing if `timeout` passes first.

@@ -10,7 +10,7 @@ mod waiter;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use client::{Booked, Booking, Broker, Client, Config, Done, Error, Fate, Request, Ticket, Won};
+use client::{Booked, Booking, Broker, Client, Config, Done, Error, Fate, Place, Request, Ticket, Won};
 use proofs::outcome::Verdict;
 use proofs::read::Watched;
 use proofs::{CertifiedHeader, Folder, Genesis, Height, Key, Position, SecretKey, Value, codec};
@@ -22,8 +22,8 @@ use crate::waiter::Waiter;
 
 /// A key, its value, the broker that wrote it, and the height at which it did.
 type Row = (String, Option<Vec<u8>>, String, u64);
-/// A height, and rows that were proved at it.
-type Rows = (u64, Vec<Row>);
+/// A height, its place, and rows that were proved there.
+type Rows = (u64, String, Vec<Row>);
 /// A height, the place in that block, and whether an earlier call had saved it.
 type Saved = (u64, u32, bool);
 
@@ -91,6 +91,11 @@ impl Connection {
         Ok(self.waiter.call(py, self.broker.client().latest())?.height.0)
     }
 
+    fn place(&self, py: Python) -> PyResult<String> {
+        let client = self.broker.client();
+        Ok(client.place(&self.waiter.call(py, client.latest())?).to_string())
+    }
+
     fn name(&self, py: Python) -> PyResult<String> {
         let name = async { self.broker.client().broker_name(self.broker.id().await?).await };
         Ok(self.waiter.call(py, name)?.to_string())
@@ -104,7 +109,7 @@ impl Connection {
                 if exactly { client.get_at(&keys, height).await? } else { client.get(&keys, height).await? };
             let held =
                 read.rows.iter().filter(|row| row.value().is_some()).filter_map(|row| row.row().cloned());
-            name_writers(client, read.header.height, held.collect()).await
+            name_writers(client, client.place(&read.header), held.collect()).await
         })
     }
 
@@ -112,17 +117,17 @@ impl Connection {
         let (client, folder) = (self.broker.client(), Folder::new(folder).map_err(invalid)?);
         self.waiter.call(py, async {
             let listing = client.list(&folder, Height(min_height)).await?;
-            name_writers(client, listing.header.height, listing.rows).await
+            name_writers(client, client.place(&listing.header), listing.rows).await
         })
     }
 
-    fn watch(&self, path: &str, after: u64) -> PyResult<Watch> {
+    fn watch(&self, path: &str, after: &str) -> PyResult<Watch> {
         let watched = match path.ends_with('/') {
             true => Watched::Folder(Folder::new(path).map_err(invalid)?),
             false => Watched::Key(parse_key(path)?),
         };
         let client = self.broker.client().clone();
-        let watch = client.watch(watched, Height(after));
+        let watch = client.watch(watched, parse_place(after)?);
         Ok(Watch { waiter: self.waiter, watch, client, pending: None, naming: Default::default() })
     }
 
@@ -223,13 +228,13 @@ impl Watch {
     }
 }
 
-async fn name_writers(client: &Client, height: Height, rows: Vec<proofs::row::Row>) -> Result<Rows, Error> {
+async fn name_writers(client: &Client, place: Place, rows: Vec<proofs::row::Row>) -> Result<Rows, Error> {
     let mut named = Vec::new();
     for row in rows {
         let writer = client.broker_name(row.writer.broker).await?.to_string();
         named.push((row.key.to_string(), row.value.as_ref().map(bytes), writer, row.position.height.0));
     }
-    Ok((height.0, named))
+    Ok((place.height().0, place.to_string(), named))
 }
 
 fn saved<T>(done: &Done<T>) -> Option<Saved> {
@@ -238,6 +243,10 @@ fn saved<T>(done: &Done<T>) -> Option<Saved> {
 
 fn won(keys: &[String], value: &[u8]) -> PyResult<Won> {
     Ok(Won { keys: parse_keys(keys)?, value: parse_value(value)? })
+}
+
+fn parse_place(text: &str) -> PyResult<Place> {
+    text.parse().map_err(invalid)
 }
 
 fn parse_key(text: &str) -> PyResult<Key> {

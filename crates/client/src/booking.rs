@@ -6,9 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::OptionFuture;
 use proofs::row::Row;
 use proofs::transaction::{CHOICES_MAX, Read};
-use proofs::{Height, Key, Position, Value};
+use proofs::{Key, Position, Value};
 
-use crate::{Broker, Done, Error, Evidence, Request, Tx, leaves};
+use crate::{Broker, Done, Error, Evidence, Place, Request, Tx, leaves};
 
 #[derive(Clone, Debug, BorshSerialize)]
 pub struct Booking {
@@ -265,23 +265,24 @@ impl Request<'_> {
         self.once(&("put", writes), &[], &evidence, put).await
     }
 
-    /// Sends a transaction whose reads the caller has made, at `read_height`. It is not tried again if it aborts.
+    /// Sends a transaction whose reads the caller has made, at `read_at`. It is not tried again if it aborts.
     /// Under a request key that abort is stored, so a try at a newer height needs a new key.
     pub async fn submit(
         mut self,
-        read_height: Height,
+        read_at: impl Into<Place>,
         reads: &[Read],
         writes: &[(Key, Option<Value>)],
     ) -> Result<Done<()>, Error> {
-        let too_new = &match self.reach(read_height).await {
+        let read_at = read_at.into();
+        let reached = &match self.reach(read_at).await {
             // That is a refusal, which only the log can give to a request that has a key.
-            too_new @ Err(Error::TooNew { .. }) if self.key.is_some() => too_new,
+            refusal @ Err(Error::TooNew { .. } | Error::LostPlace { .. }) if self.key.is_some() => refusal,
             reached => Ok(reached.map_err(|trouble| trouble.under_key(self.key))?),
         };
         self.retries = false;
         let submit = |tx: Tx| async move {
-            too_new.clone()?;
-            tx.name_height(read_height);
+            reached.clone()?;
+            tx.name_height(read_at.height());
             tx.certify();
             reads.iter().for_each(|read| tx.check(read.clone()));
             write_all(&tx, writes);
@@ -292,9 +293,10 @@ impl Request<'_> {
         self.once(&("submit", reads, writes), &[], &evidence, submit).await
     }
 
-    /// Brings the client up to a height that the caller has read at.
-    async fn reach(&self, read_height: Height) -> Result<(), Error> {
+    /// Brings the client up to the place that the caller has read at.
+    async fn reach(&self, read_at: Place) -> Result<(), Error> {
         let client = &self.broker.client;
+        let read_height = client.core.height_of(read_at).await?;
         // The tip tells whether the window has closed already, which saves searching it.
         client.core.recent(client.core.deadline()).await?;
         // One that names a height to come would get no outcome until the log reached it.

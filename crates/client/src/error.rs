@@ -34,6 +34,11 @@ pub enum Error {
     TooOld { read_height: Height },
     #[error("Not saved: the log has not reached height {read_height}. Name the height that a read returned.")]
     TooNew { read_height: Height },
+    #[error(
+        "Nothing changed: height {height} may be of another log, since this one began with a recovery or a restore, or is \
+         another federation's. Read afresh, and go on from the place of that read, rather than from its height."
+    )]
+    LostPlace { height: Height },
     #[error("Nothing changed: the federation is overloaded. Try again in {:.1} s.", retry_after.as_secs_f32())]
     Overloaded { retry_after: Duration },
 
@@ -131,6 +136,7 @@ impl Error {
             | Self::BadRequest(_)
             | Self::Declined(_)
             | Self::TooNew { .. }
+            | Self::LostPlace { .. }
             | Self::NotACounter { .. }
             | Self::KeyReused { .. } => Ending::Invalid,
             _ => Ending::Failed,

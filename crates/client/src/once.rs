@@ -395,7 +395,9 @@ impl Refusal {
             Error::NotACounter { key } => Self::NotACounter(key),
             Error::BadTransaction(why) => Self::BadTransaction(why),
             Error::Declined(words) => Self::Declined(words),
-            Error::BadKey(_) | Error::BadRequest(_) => Self::Declined(error.to_string()),
+            Error::BadKey(_) | Error::BadRequest(_) | Error::LostPlace { .. } => {
+                Self::Declined(error.to_string())
+            }
             trouble => return Err(trouble),
         })
     }

@@ -11,7 +11,7 @@ use proofs::{CertifiedHeader, Folder, Height, Key};
 use protocol::keeper::{Answer, Question, WATCH_PATIENCE};
 
 use crate::ask::Pace;
-use crate::{At, Client, Error, Trouble};
+use crate::{At, Client, Error, Place, Trouble};
 
 /// A page that reaches far past the keys that are wanted would be wasted.
 const PAGE_ROWS: usize = 500;
@@ -61,7 +61,7 @@ impl Client {
                 break page.header;
             }
             if self.tip().height.since(height) > LAG_BLOCKS_MAX {
-                let changes = self.changes(folder, height).await?;
+                let changes = self.changes(folder, self.vouched_place(height)).await?;
                 changes.rows().iter().cloned().for_each(&mut take);
                 height = changes.to();
             }
@@ -71,8 +71,9 @@ impl Client {
     }
 
     /// Every change in `folder` after `from`, up to some height.
-    pub async fn changes(&self, folder: &Folder, from: Height) -> Result<ProvenChanges, Error> {
+    pub async fn changes(&self, folder: &Folder, from: impl Into<Place>) -> Result<ProvenChanges, Error> {
         let (core, watched) = (&self.core, Watched::Folder(folder.clone()));
+        let from = core.height_of(from.into()).await?;
         let question = |_| Question::Changes { watched: watched.clone(), from };
         let check = |answer, table| match answer {
             Answer::Changes(proof) => Ok(proof.check(table, &watched, from)?),

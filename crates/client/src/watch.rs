@@ -18,7 +18,7 @@ use tokio::time::Instant;
 
 use crate::ask::Pace;
 use crate::client::{Core, persist};
-use crate::{At, Broker, Client, Errand, Error, Trouble};
+use crate::{At, Broker, Client, Errand, Error, Place, Trouble};
 
 /// How many old blocks are rebuilt in one step.
 const REBUILT_MAX: u64 = 32;
@@ -34,13 +34,14 @@ pub struct Watch {
     client: Client,
     watched: Watched,
     /// The errand moves this past blocks that change nothing, and the caller past those that it is given.
-    place: Arc<Mutex<Place>>,
-    errand: Errand<Result<(Vec<Displaced>, Place), Error>>,
+    progress: Arc<Mutex<Progress>>,
+    errand: Errand<Result<(Vec<Displaced>, Progress), Error>>,
 }
 
 #[derive(Clone, Copy, Default)]
-struct Place {
-    height: Height,
+struct Progress {
+    /// As the caller gave it, until a step has shown that it is of this log.
+    place: Place,
     /// When the keepers last did not reach back to it.
     refused_at: Option<Instant>,
     /// How far our clock is ahead of a new header's date.
@@ -56,8 +57,8 @@ struct Place {
 pub struct Changes {
     /// In the order that they were written. A key's change in a block is its last write there.
     pub rows: Vec<Row>,
-    /// Nothing else changed up to this height. A new watch from here misses nothing and repeats nothing.
-    pub to: Height,
+    /// Nothing else changed up to this place. A new watch from here misses nothing and repeats nothing.
+    pub to: Place,
 }
 
 /// A write over a booking, with its signer and the proof.
@@ -81,47 +82,62 @@ pub enum Witness {
 type Step = (Vec<Displaced>, Height, CertifiedHeader);
 
 impl Client {
-    /// Follows the changes after height `from`.
-    pub fn watch(&self, watched: Watched, from: Height) -> Watch {
-        let place = Arc::new(Mutex::new(Place { height: from, ..Place::default() }));
-        Watch { client: self.clone(), watched, place, errand: Errand::default() }
+    /// Follows the changes after `from`. Unless that is surely of this log, the watch gives only [`Error::LostPlace`].
+    ///
+    /// ```no_run
+    /// # use harborline_client::{Client, Error, Folder, Height, Watched};
+    /// # async fn follow(client: Client, folder: Folder) -> Result<(), Error> {
+    /// let listing = client.list(&folder, Height(0)).await?;
+    /// let mut watch = client.watch(Watched::Folder(folder), client.place(&listing.header));
+    /// let changes = watch.next().await?;
+    /// println!("{} changes: the next run goes on from {}", changes.rows.len(), changes.to);
+    /// # Ok(())
+    /// # }
+    /// ```
+    pub fn watch(&self, watched: Watched, from: impl Into<Place>) -> Watch {
+        let progress = Arc::new(Mutex::new(Progress { place: from.into(), ..Progress::default() }));
+        Watch { client: self.clone(), watched, progress, errand: Errand::default() }
     }
 }
 
 impl Watch {
-    /// Every change up to here has been returned.
+    /// What to store: every change up to here has been returned.
+    pub fn place(&self) -> Place {
+        self.progress.lock().place
+    }
+
     pub fn height(&self) -> Height {
-        self.place.lock().height
+        self.place().height()
     }
 
     /// Waits for at least one change. Even an idle log grows, so this fails if the watch gets no further for the
     /// client's patience: the log is then stalled or out of reach. It may be called again after an error.
     pub async fn next(&mut self) -> Result<Changes, Error> {
         let rows = self.next_writes().await?.into_iter().map(|write| write.row).collect();
-        Ok(Changes { rows, to: self.height() })
+        Ok(Changes { rows, to: self.place() })
     }
 
     async fn next_writes(&mut self) -> Result<Vec<Displaced>, Error> {
-        let (core, watched, shared) = (self.client.core.clone(), self.watched.clone(), self.place.clone());
+        let (core, watched, shared) = (self.client.core.clone(), self.watched.clone(), self.progress.clone());
         let look = async move {
             loop {
-                let place = *shared.lock();
-                match core.watch_step(&watched, place).await? {
-                    (writes, place) if writes.is_empty() => *shared.lock() = place,
+                let progress = *shared.lock();
+                match core.watch_step(&watched, progress).await? {
+                    (writes, progress) if writes.is_empty() => *shared.lock() = progress,
                     found => return Ok(found),
                 }
             }
         };
-        let (writes, place) = self.errand.finish(look).await?;
-        *self.place.lock() = place;
+        let (writes, progress) = self.errand.finish(look).await?;
+        *self.progress.lock() = progress;
         Ok(writes)
     }
 }
 
 impl Broker {
-    /// Waits for the end of the booking that this broker made at `key` at height `booked_at`. Returns nothing
+    /// Waits for the end of the booking that this broker made at `key` at `booked_at`. Returns nothing
     /// if the broker released it itself.
-    pub async fn displaced(&self, key: Key, booked_at: Height) -> Result<Option<Displaced>, Error> {
+    pub async fn displaced(&self, key: Key, booked_at: impl Into<Place>) -> Result<Option<Displaced>, Error> {
         let own = self.id().await?;
         let mut watch = self.client.watch(Watched::Key(key), booked_at);
         loop {
@@ -138,24 +154,24 @@ impl Core {
     async fn watch_step(
         &self,
         watched: &Watched,
-        mut place: Place,
-    ) -> Result<(Vec<Displaced>, Place), Error> {
-        let (from, deadline) = (place.height, self.deadline() + WATCH_PATIENCE);
+        mut progress: Progress,
+    ) -> Result<(Vec<Displaced>, Progress), Error> {
+        let (from, deadline) = (self.height_of(progress.place).await?, self.deadline() + WATCH_PATIENCE);
         let lag_ms = |header: &CertifiedHeader| self.transport.time().0.wrapping_sub(header.time.0) as i64;
         // A date only raises the doubt. Once a proof has laid that, a wrong clock does not raise it again.
-        if place.is_doubted {
+        if progress.is_doubted {
             let asked_at = self.transport.time();
             self.fresh_height(deadline).await?;
             // No one can raise this by holding the receipt back.
             let least_lag_ms = asked_at.0.wrapping_sub(self.tip().time.0) as i64;
-            let crawls = (place.usual_lag_ms.saturating_add(LAG_MAX_MS / 2)..0).contains(&least_lag_ms);
-            place.false_alarms = if crawls { place.false_alarms + 1 } else { 0 };
-            place.usual_lag_ms = lag_ms(&self.tip());
+            let crawls = (progress.usual_lag_ms.saturating_add(LAG_MAX_MS / 2)..0).contains(&least_lag_ms);
+            progress.false_alarms = if crawls { progress.false_alarms + 1 } else { 0 };
+            progress.usual_lag_ms = lag_ms(&self.tip());
         }
-        let is_refused = place.refused_at.is_some_and(|at| at.elapsed() < REFUSAL_LASTS);
+        let is_refused = progress.refused_at.is_some_and(|at| at.elapsed() < REFUSAL_LASTS);
         let skips_keepers = &AtomicBool::new(is_refused && self.height().since(from) > REBUILT_MAX);
         let step = || async move {
-            let mut refused_at = place.refused_at;
+            let mut refused_at = progress.refused_at;
             if !skips_keepers.swap(false, Relaxed) {
                 match self.writes_after(watched, from, deadline).await {
                     Err(Error::NotHeld) => refused_at = Some(Instant::now()),
@@ -166,11 +182,12 @@ impl Core {
         };
         let ((writes, height, newest), refused_at) = persist(deadline, step).await?;
         let lag_ms = lag_ms(&newest);
-        let lag_max_ms = LAG_MAX_MS << if lag_ms < LAG_MAX_MS { place.false_alarms.min(20) } else { 0 };
-        let is_doubted = height >= newest.height && lag_ms.saturating_sub(place.usual_lag_ms) > lag_max_ms;
+        let lag_max_ms = LAG_MAX_MS << if lag_ms < LAG_MAX_MS { progress.false_alarms.min(20) } else { 0 };
+        let is_doubted = height >= newest.height && lag_ms.saturating_sub(progress.usual_lag_ms) > lag_max_ms;
         self.report(self.tip()).await?;
-        let usual_lag_ms = place.usual_lag_ms.min(lag_ms);
-        Ok((writes, Place { height, refused_at, usual_lag_ms, is_doubted, ..place }))
+        let usual_lag_ms = progress.usual_lag_ms.min(lag_ms);
+        let place = self.place(height, &newest);
+        Ok((writes, Progress { place, refused_at, usual_lag_ms, is_doubted, ..progress }))
     }
 
     async fn writes_after(&self, watched: &Watched, from: Height, deadline: Instant) -> Result<Step, Error> {

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use client::{Height, Watched};
+use client::{Place, Watched};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -82,8 +82,12 @@ impl Freight {
         Ok(FacilityDay { height: height.0, facility, day: day.to_owned(), slots, closed, holdings })
     }
 
-    /// Follows every change to the plan or the doors of `facility` after height `from`.
-    pub fn watch_facility(&self, facility: &str, from: Height) -> Result<client::Watch, Error> {
+    /// Follows every change to the plan or the doors of `facility` after `from`.
+    pub fn watch_facility(
+        &self,
+        facility: &str,
+        from: impl Into<Place>,
+    ) -> Result<client::Watch, Error> {
         Ok(self.client().watch(Watched::Folder(keys::facility(&Name::new("facility", facility)?)), from))
     }
 

@@ -1,5 +1,6 @@
 //! Following every change to a broker's appointments, whichever of its peers made the change.
 
+use client::Place;
 use proofs::Height;
 use proofs::read::Watched;
 use serde::{Deserialize, Serialize};
@@ -12,8 +13,8 @@ use crate::{Appointment, Error, Freight, State, keys};
 pub struct ChangeFeed {
     freight: Freight,
     watch: client::Watch,
-    /// Changes that the watch has passed and whose loads are not opened yet, with the height that they follow.
-    pending: Option<(Height, client::Changes)>,
+    /// Changes that the watch has passed and whose loads are not opened yet, with a place that they follow.
+    pending: Option<(Place, client::Changes)>,
     opening: client::Errand<Result<Vec<Appointment>, Error>>,
 }
 
@@ -56,18 +57,23 @@ impl Appointment {
 }
 
 impl Freight {
-    /// Follows the changes after height `from`, however old that is.
-    pub fn changes(&self, from: Height) -> ChangeFeed {
+    /// Follows the changes after `from`, however old that is. Unless it is surely of this log, the feed gives only
+    /// [`client::Error::LostPlace`].
+    pub fn changes(&self, from: impl Into<Place>) -> ChangeFeed {
         let watch = self.client().watch(Watched::Folder(keys::appointments(self.broker_name())), from);
         ChangeFeed { freight: self.clone(), watch, pending: None, opening: Default::default() }
     }
 }
 
 impl ChangeFeed {
-    /// The cursor to store: every change up to this height has been returned. It also rises while nothing changes,
+    /// The cursor to store: every change up to this place has been returned. It also rises while nothing changes,
     /// so a program that gives [`Self::next`] a timeout and stores the cursor has less to catch up on after a restart.
+    pub fn place(&self) -> Place {
+        self.pending.as_ref().map_or(self.watch.place(), |(from, _)| *from)
+    }
+
     pub fn height(&self) -> Height {
-        self.pending.as_ref().map_or(self.watch.height(), |(from, _)| *from)
+        self.place().height()
     }
 
     /// Waits for at least one change.
@@ -76,15 +82,14 @@ impl ChangeFeed {
             let (_, written) = match &self.pending {
                 Some(pending) => pending,
                 None => {
-                    let written = self.watch.next().await?;
-                    let first = written.rows.first().map_or(written.to, |row| row.position.height.previous());
-                    self.pending.insert((first, written))
+                    let from = self.watch.place();
+                    self.pending.insert((from, self.watch.next().await?))
                 }
             };
             // Every change reads the record that it writes, so no block holds two changes to one appointment.
             let parse = |row: &proofs::row::Row| Some((row.position.height.0, Placed::parse(row)?));
             let (heights, placed): (Vec<_>, Vec<_>) = written.rows.iter().filter_map(parse).unzip();
-            let (freight, to) = (self.freight.clone(), written.to);
+            let (freight, to) = (self.freight.clone(), written.to.height());
             let appointments =
                 self.opening.finish(async move { freight.open_all(&placed, to).await }).await?;
             self.pending = None;

@@ -136,7 +136,8 @@ impl Freight {
             return Err(client::Error::unsettled("the facility's cells took long to list").into());
         };
         while height < read {
-            let changes = self.client().changes(&keys::facility(id), height).await?;
+            let changes =
+                self.client().changes(&keys::facility(id), self.client().vouched_place(height)).await?;
             for row in changes.rows() {
                 cells.remove(&row.key);
                 let cell = row.value.as_ref().and_then(|_| slim(id, row.clone()));

@@ -173,7 +173,8 @@ impl Office {
         to: Height,
         patience: Duration,
     ) -> Result<Height, Error> {
-        let (mut watch, mut seen) = (self.client.watch(watched.clone(), from), Vec::new());
+        let (mut watch, mut seen) =
+            (self.client.watch(watched.clone(), self.client.vouched_place(from)), Vec::new());
         let deadline = tokio::time::Instant::now() + patience;
         while watch.height() < to && tokio::time::Instant::now() < deadline {
             if let Ok(result) = tokio::time::timeout_at(deadline, watch.next()).await {
@@ -199,7 +200,7 @@ impl Office {
         };
         let ends_it = |row: &Row| row.position.height > booked_at && !is_booking(&row);
         let when = if writes().iter().any(ends_it) { "afterwards" } else { "live" };
-        let displaced = self.broker.displaced(key.clone(), booked_at);
+        let displaced = self.broker.displaced(key.clone(), self.client.vouched_place(booked_at));
         let Ok(result) = tokio::time::timeout(Duration::from_secs(6), displaced).await else { return Ok(()) };
         self.note("guard", &result);
         let (told, writes) = (result?.map(|write| write.row), writes());

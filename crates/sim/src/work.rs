@@ -188,7 +188,7 @@ impl Office {
             let reads = Vec::from_iter(changed.filter(|_| is_spoiled).map(Read::Key));
             let writes = [(own, Some(self.fresh_value()))];
             self.request("late", None, async |request: Request| {
-                request.submit(read_height, &reads, &writes).await
+                request.submit(self.client.vouched_place(read_height), &reads, &writes).await
             })
             .await
         };
@@ -199,7 +199,9 @@ impl Office {
         let reads: Vec<_> = (1..NAMES_MAX).map(|key| Read::Key(text(format!("dock/{key:x}")))).collect();
         let submit = async |number| {
             let writes = [(text(format!("@b{}/heavy/{number}", self.number)), Some(self.fresh_value()))];
-            let submit = async |request: Request| request.submit(self.height(), &reads, &writes).await;
+            let submit = async |request: Request| {
+                request.submit(self.client.vouched_place(self.height()), &reads, &writes).await
+            };
             self.request("heavy", None, submit).await
         };
         join_all((0..32).map(submit)).await;

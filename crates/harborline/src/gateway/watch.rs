@@ -84,7 +84,7 @@ pub async fn watch(
     let holdings = timeout(HOLDINGS_TIME_MAX, holdings).await.ok().flatten();
     let (unsure_to, mut held) = holdings.unwrap_or((Height(u64::MAX), BTreeMap::new()));
     held.retain(|_, row| row.position.height <= from);
-    let (watch, seen) = (client.watch(watched, from), BTreeSet::new());
+    let (watch, seen) = (client.watch(watched, client.vouched_place(from)), BTreeSet::new());
     let follower = Follower { watch, held, unsure_to, seen, told: from, gateway: gateway.clone() };
     let later = stream::unfold(Some(follower), async |follower| {
         let mut follower = follower?;
@@ -157,12 +157,12 @@ impl Follower {
             match timeout(QUIET_CHECK, self.watch.next()).await {
                 Ok(changes) => break changes?,
                 Err(_) if self.watch.height().since(self.told) < QUIET_BLOCKS_MAX => {}
-                Err(_) => break client::Changes { rows: Vec::new(), to: self.watch.height() },
+                Err(_) => break client::Changes { rows: Vec::new(), to: self.watch.place() },
             }
         };
         let mut events = self.recall(&changes.rows).await?;
         _ = self.gateway.meet_writers(&changes.rows).await;
-        self.told = changes.to;
+        self.told = changes.to.height();
         events.extend(self.events(changes));
         Ok(events)
     }
@@ -209,10 +209,9 @@ impl Follower {
             }
             self.held.extend(self.gateway.holds(row).then(|| (row.key.clone(), row.clone())));
         }
-        let rows = changes.rows.iter().map(show).collect();
+        let (rows, to) = (changes.rows.iter().map(show).collect(), changes.to.height());
         events.push(
-            event("changes", Changes { height: changes.to.0, covers: None, rows })
-                .id(Ids::of(&self.gateway).at(changes.to)),
+            event("changes", Changes { height: to.0, covers: None, rows }).id(Ids::of(&self.gateway).at(to)),
         );
         events
     }

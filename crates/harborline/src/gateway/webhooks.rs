@@ -147,7 +147,8 @@ impl Sender {
                 self.to.delivered_through
             ));
         }
-        let mut feed = freight.changes(Height(self.to.delivered_through));
+        let client = self.gateway.client().await.map_err(|Refusal(_, why)| why)?;
+        let mut feed = freight.changes(client.vouched_place(Height(self.to.delivered_through)));
         loop {
             if let Ok(batch) = timeout(QUIET_MAX, feed.next()).await {
                 for change in batch.map_err(|why| why.to_string())?.changes {

@@ -38,7 +38,10 @@ pub async fn transact(
     check_writable(&by, writes.iter().map(|(key, _)| key))?;
     let mut call = Call::new(&gateway, &headers).await?;
     let done = match body.read_height {
-        Some(height) => call.request().submit(Height(height), &reads, &writes).await,
+        Some(height) => {
+            let read_at = call.broker.client().vouched_place(Height(height));
+            call.request().submit(read_at, &reads, &writes).await
+        }
         None if reads.is_empty() => call.request().put(&writes).await,
         None => return Err(Refusal::bad("say at what height the reads were made, in read_height")),
     };

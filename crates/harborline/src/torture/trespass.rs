@@ -43,7 +43,8 @@ impl Neighbours {
             // The second carries a true proof that the slot was free, from just before it was booked.
             let theft = [row(&held, "rival")?];
             _ = self.rival.request().put(&theft).await;
-            _ = self.rival.request().submit(booked.height.previous(), &[], &theft).await;
+            let before = self.rival.client().vouched_place(booked.height.previous());
+            _ = self.rival.request().submit(before, &[], &theft).await;
             let taking = self.rival.request().put(&[row(&open, "rival")?]).await;
             self.unheard = taking.ok().and_then(|done| Some((open, booked.height, done.position?)));
             self.hear().await;
@@ -54,7 +55,8 @@ impl Neighbours {
     /// An error is no answer.
     async fn hear(&mut self) {
         while let Some((key, booked_at, taken)) = &self.unheard {
-            let (news, rival) = (self.holder.displaced(key.clone(), *booked_at).await, self.rival.id().await);
+            let booked_at = self.holder.client().vouched_place(*booked_at);
+            let (news, rival) = (self.holder.displaced(key.clone(), booked_at).await, self.rival.id().await);
             let (Ok(news), Ok(rival)) = (news, rival) else {
                 sleep(REST).await;
                 continue;

@@ -59,7 +59,8 @@ impl Followed {
 
     /// Each step is a new watch that resumes where the last one stopped.
     async fn step(&mut self, client: &Client, wait: Duration) -> Result<()> {
-        let mut watch = client.watch(Watched::Folder(Folder::new(&self.folder)?), Height(self.through));
+        let from = client.vouched_place(Height(self.through));
+        let mut watch = client.watch(Watched::Folder(Folder::new(&self.folder)?), from);
         let next = timeout(wait, watch.next()).await;
         self.through = watch.height().0;
         match next {

@@ -142,7 +142,8 @@ pub async fn appointment_changes(
     headers: HeaderMap,
 ) -> Result<Sse<impl Stream<Item = Result<Event, Infallible>>>, Refusal> {
     let (freight, (from, doubt)) = (gateway.known_freight().await?, start.height(&gateway, &headers).await?);
-    let later = stream::unfold(Some(freight.changes(from)), async |feed| {
+    let feed = freight.changes(gateway.client().await?.vouched_place(from));
+    let later = stream::unfold(Some(feed), async |feed| {
         let mut feed = feed?;
         let next = feed.next().await;
         let feed = next.is_ok().then_some(feed);

@@ -127,10 +127,11 @@ pub async fn facility_changes(
     headers: HeaderMap,
 ) -> Result<Sse<impl Stream<Item = Result<Event, Infallible>>>, Refusal> {
     let ((from, doubt), ids) = (start.height(&gateway, &headers).await?, Ids::of(&gateway));
+    let place = gateway.client().await?.vouched_place(from);
     let later =
-        stream::unfold(Some(gateway.known_freight().await?.watch_facility(&id, from)?), async |watch| {
+        stream::unfold(Some(gateway.known_freight().await?.watch_facility(&id, place)?), async |watch| {
             let mut watch = watch?;
-            let next = watch.next().await.map(|changes| changes.to);
+            let next = watch.next().await.map(|changes| changes.to.height());
             let watch = next.is_ok().then_some(watch);
             Some((next, watch))
         });

@@ -7,10 +7,10 @@ use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
-use client::{Client, Config};
+use client::{Broker, Client, Config, Error, Place};
 use fixtures::may_fail;
 use proofs::read::Watched;
-use proofs::{Genesis, Hash, Height, SecretKey, Value};
+use proofs::{Genesis, Hash, Height, Key, SecretKey, Value, transaction};
 use rustix::process::Signal;
 use serde_json::json;
 
@@ -170,27 +170,147 @@ fn a_webhook_that_stored_no_root_goes_on_in_a_first_log_and_stops_in_a_later_one
     });
 }
 
+/// Runs a program that is given the `genesis` file at `path`, and the key in the peer's folder `dir`.
+fn with_library<T>(path: &Path, dir: &Path, program: impl AsyncFnOnce(Broker) -> T) -> T {
+    let genesis = Genesis::from_file(&fs::read(path).unwrap()).unwrap();
+    let secrets: toml::Table = fs::read_to_string(dir.join("secrets.toml")).unwrap().parse().unwrap();
+    let key = SecretKey::from_seed(hex::FromHex::from_hex(secrets["identity"].as_str().unwrap()).unwrap());
+    let run = async { program(Client::connect(Config::new(genesis.into())).unwrap().broker(key)).await };
+    tokio::runtime::Runtime::new().unwrap().block_on(run)
+}
+
+/// The place of a read, as a program stores it.
+async fn stored_place(broker: Broker) -> Place {
+    let read = broker.client().get(&[SLOT.parse().unwrap()], Height(0)).await.unwrap();
+    broker.client().place(&read.header).to_string().parse().unwrap()
+}
+
+/// The first value that a watch of the slot tells of. It is the same when asked again after a refusal.
+async fn first_heard(broker: &Broker, from: Place) -> Result<String, Error> {
+    let mut watch = broker.client().watch(Watched::Key(SLOT.parse().unwrap()), from);
+    if let Ok(heard) = watch.next().await {
+        return Ok(heard.rows[0].value.clone().unwrap().to_string());
+    }
+    assert_eq!(watch.place(), from, "a place that was refused must not be given out as one of this log");
+    Err(watch.next().await.unwrap_err())
+}
+
+fn lost<T>(place: Place) -> Result<T, Error> {
+    Err(Error::LostPlace { height: place.height() })
+}
+
 #[test]
 fn a_watch_of_the_library_misses_nothing_silently_after_a_recovery_that_lost_its_last_blocks() {
-    may_fail("it skipped a change", || {
+    let mut federation = Federation::start("--peers 2 --shards 2");
+    let (peer, genesis, dir) =
+        (federation.peers[0].clone(), federation.path("genesis"), federation.path("p0"));
+    let place = || with_library(&genesis, &dir, stored_place);
+    peer.put(json!({SLOT: "kept"}));
+    let (kept, kept_by_watch) = (
+        place(),
+        with_library(&genesis, &dir, async |broker| {
+            broker.client().watch(Watched::Key(SLOT.parse().unwrap()), Height(0)).next().await.unwrap().to
+        }),
+    );
+    federation.settle();
+    let stored = recover_without(&mut federation, place);
+    let first = peer.put(json!({SLOT: "first"}));
+    assert!(
+        first["height"].as_u64().unwrap() <= stored.height().0,
+        "the new log has passed the watch already"
+    );
+    pass(&peer, stored.height().0);
+    let new = place();
+    peer.put(json!({SLOT: "second"}));
+    // A recovery may keep a notarized block where a program saw another certified.
+    let rival = format!("{}@{}", kept.to_string().rsplit_once('@').unwrap().0, Hash::ZERO).parse().unwrap();
+    with_library(&genesis, &dir, async |broker| {
+        for from in [stored.height().into(), stored, rival, kept.height().into()] {
+            assert_eq!(first_heard(&broker, from).await, lost(from), "it may skip a change after {from}");
+            let (slot, folder) = (SLOT.parse::<Key>().unwrap(), "dock/".parse().unwrap());
+            assert_eq!(broker.client().changes(&folder, from).await.map(drop), lost(from));
+            assert_eq!(broker.displaced(slot, from).await.map(drop), lost(from));
+        }
+        for (from, value) in
+            [(Height(0).into(), "kept"), (kept, "first"), (kept_by_watch, "first"), (new, "second")]
+        {
+            assert_eq!(first_heard(&broker, from).await, Ok(value.into()), "from {from}");
+        }
+    });
+}
+
+#[test]
+fn a_watch_of_the_library_misses_nothing_silently_after_a_restore() {
+    let old = Federation::start("--peers 2 --shards 2");
+    let stored = with_library(&old.path("genesis"), &old.path("p0"), stored_place);
+    old.peers[0].put(json!({SLOT: "imported"}));
+    let (_ran, _peers) = restore(&old, &[]);
+    with_library(&old.path("b0/genesis"), &old.path("b0"), async |broker| {
+        let (new, write) =
+            (stored_place(broker.clone()).await, [(SLOT.parse().unwrap(), "new".parse().ok())]);
+        while broker.request().put(&write).await.unwrap().position.unwrap().height <= stored.height() {}
+        for from in [stored.height().into(), stored, Height(0).into()] {
+            assert_eq!(first_heard(&broker, from).await, lost(from), "it may skip a change after {from}");
+        }
+        assert_eq!(first_heard(&broker, new).await, Ok("new".into()));
+    });
+}
+
+/// Has b1 book the slot in a recovered log, below the place at which a program of b0's read that it was free.
+fn book_below_a_lost_read(federation: &mut Federation) -> Place {
+    let (genesis, dir) = (federation.path("genesis"), federation.path("p0"));
+    let read_at = recover_without(federation, || with_library(&genesis, &dir, stored_place));
+    let booked = federation.peers[1].put(json!({SLOT: "first"}));
+    assert!(
+        booked["height"].as_u64().unwrap() <= read_at.height().0,
+        "the new log has passed the read already"
+    );
+    pass(&federation.peers[0], read_at.height().0);
+    read_at
+}
+
+#[test]
+fn a_transaction_of_the_library_that_read_in_a_lost_block_does_not_write_over_a_booking() {
+    let mut federation = Federation::start("--peers 2 --shards 2");
+    let read_at = book_below_a_lost_read(&mut federation);
+    with_library(&federation.path("genesis"), &federation.path("p0"), async |broker| {
+        let slot: Key = SLOT.parse().unwrap();
+        let (reads, writes) = ([transaction::Read::Key(slot.clone())], [(slot, "second".parse().ok())]);
+        for (nth, from) in [read_at.height().into(), read_at].into_iter().enumerate() {
+            assert_eq!(broker.request().submit(from, &reads, &writes).await.map(drop), lost(from));
+            let keyed = broker.request().key(&nth.to_string()).submit(from, &reads, &writes).await;
+            assert_eq!(keyed.map(drop), lost(from).map_err(|why| Error::Declined(why.to_string())));
+        }
+    });
+    has(&federation.peers[0].get(&format!("/v1/keys/{SLOT}")), json!({"value": "first"}));
+}
+
+#[test]
+fn a_transaction_over_http_that_read_in_a_lost_block_does_not_write_over_a_booking() {
+    may_fail("the slot is booked twice", || {
+        let mut federation = Federation::start("--peers 2 --shards 2");
+        let read_height = book_below_a_lost_read(&mut federation).height().0;
+        let (peer, writes) = (&federation.peers[0], json!({SLOT: "second"}));
+        let body = json!({"read_height": read_height, "reads": [SLOT], "writes": writes});
+        peer.send("POST /v1/transactions", &[], &body.to_string());
+        assert_eq!(peer.get(&format!("/v1/keys/{SLOT}"))["value"], "first", "the slot is booked twice");
+    });
+}
+
+#[test]
+fn an_edit_of_a_revision_that_was_lost_does_not_replace_another() {
+    may_fail("it replaced a revision that it never read", || {
         let mut federation = Federation::start("--peers 2 --shards 2");
         let peer = federation.peers[0].clone();
-        let stored = Height(recover_without(&mut federation, || peer.height()));
-        let first = peer.put(json!({SLOT: "first"}));
-        assert!(first["height"].as_u64().unwrap() <= stored.0, "the new log has passed the watch already");
-        pass(&peer, stored.0);
-        peer.put(json!({SLOT: "second"}));
-        let genesis = Genesis::from_file(&fs::read(federation.path("genesis")).unwrap()).unwrap();
-        let config = Config {
-            reader: Some(SecretKey::from_seed(peer.secret("identity"))),
-            ..Config::new(genesis.into())
-        };
-        let watch = async {
-            Client::connect(config)?.watch(Watched::Key(SLOT.parse().unwrap()), stored).next().await
-        };
-        if let Ok(heard) = tokio::runtime::Runtime::new().unwrap().block_on(watch) {
-            assert_eq!(first["height"], heard.rows[0].position.height.0, "it skipped a change");
-        }
+        peer.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+        let path = format!("/v1/appointments/{}", peer.appoint(wish("F", "10:00", 30, "load")));
+        federation.settle();
+        let move_to = |clock| peer.post(&format!("{path}/move"), json!({"start": at(clock)}));
+        let read = recover_without(&mut federation, || move_to("11:00"))["appointment"]["sequence"].clone();
+        move_to("12:00");
+        let edit = json!({"start": at("13:00"), "replaces": read.as_u64().unwrap()}).to_string();
+        let status = peer.send(&format!("POST {path}/move"), &[], &edit).status();
+        assert_ne!(status, 200, "it replaced a revision that it never read");
     });
 }
 
