@@ -83,11 +83,7 @@ impl Freight {
     }
 
     /// Follows every change to the plan or the doors of `facility` after `from`.
-    pub fn watch_facility(
-        &self,
-        facility: &str,
-        from: impl Into<Place>,
-    ) -> Result<client::Watch, Error> {
+    pub fn watch_facility(&self, facility: &str, from: impl Into<Place>) -> Result<client::Watch, Error> {
         Ok(self.client().watch(Watched::Folder(keys::facility(&Name::new("facility", facility)?)), from))
     }
 

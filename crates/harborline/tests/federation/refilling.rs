@@ -162,7 +162,8 @@ fn an_old_booking_keeps_its_shard_its_history_and_its_receipt_through_two_recove
     let heights = tokio::runtime::Runtime::new().unwrap().block_on(async {
         let client = Client::connect(Config { reader, ..Config::new(genesis.into()) }).unwrap();
         let folder = Folder::new(&SLOT[..=SLOT.rfind('/').unwrap()]).unwrap();
-        let (mut watch, mut heights) = (client.watch(Watched::Folder(folder), Height(0)), Vec::new());
+        let (mut watch, mut heights) =
+            (client.watch(Watched::Folder(folder), client.vouched_place(Height(0))), Vec::new());
         while watch.height().0 < third["height"].as_u64().unwrap() {
             heights.extend(watch.next().await.unwrap().rows.iter().map(|row| row.position.height.0));
         }
