@@ -21,7 +21,8 @@ transaction that had read a slot as free at the lost height 68 wrote over the bo
 **Tests.** In `freight::restoring`: `a_watch_of_the_library_misses_nothing_silently_after_a_recovery_that_lost_its_last_blocks`, `a_watch_of_the_library_misses_nothing_silently_after_a_restore` and
 `a_transaction_of_the_library_that_read_in_a_lost_block_does_not_write_over_a_booking`. In Python, `test_a_watch_and_a_feed_go_on_after_a_recovery_only_from_a_place_that_it_kept`.
 
-**The cost.** After any recovery or import, and in a `dev` federation with `--keys`, a program that passes bare heights is refused until it passes places, even if nothing was lost. `Changes::to` is a place.
+**The cost.** After any recovery or import, and in a `dev` federation with `--keys`, a program that passes bare heights is refused until it passes places, even if nothing was lost. After an import that includes 0.
+`Changes::to` is a place.
 A place from before a recovery takes one old header to check, and fails if no peer has that. A place is refused if its block was lost, though its own height may have been kept.
 
 **Wrong guesses.** To refuse only the heights that lost blocks could have had: no one knows how many were lost unseen. To trust the heights that this client has reached: it may reach the stored one before the watch starts.
@@ -29,7 +30,8 @@ A place from before a recovery takes one old header to check, and fails if no pe
 ## What is left
 
 - `POST /v1/transactions` has `submit`'s fault. Its `read_height` is a bare number, which programs rely on. To refuse that would refuse every such transaction after any recovery, for good, and a field that names
-  the federation would help only those who send it. `a_transaction_over_http_that_read_in_a_lost_block_does_not_write_over_a_booking` is expected to fail.
+  the federation would help only those who send it. A gateway could remember which keys it has read out at which heights, but would then refuse
+  what was read through another. None of these was built. `a_transaction_over_http_that_read_in_a_lost_block_does_not_write_over_a_booking` is expected to fail.
 - What an edit `replaces` is a bare number too: an appointment's `sequence`, or the height at which a plan or a run was written. The new log can give a lost revision's number to another.
   `an_edit_of_a_revision_that_was_lost_does_not_replace_another` is expected to fail. No cure has been tried.
 - A bare height from an unrelated federation is taken by one that was founded empty. A place is not.
