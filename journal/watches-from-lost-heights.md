@@ -12,7 +12,7 @@ places out, and a program stores their text. One rule, `Core::height_of`, takes 
 - A bare height, if the genesis has no predecessor and no import. A restored genesis does not name the log that it came from, but it has the roots of its import, even an empty one.
 - A bare 0, if no rows were imported.
 
-`Client::vouched_place` takes its caller's word for a height. The gateway uses it once it has [judged an event's id](webhook-ahead-of-the-log.md), so HTTP is as it was.
+`Client::vouched_place` takes its caller's word for a height. The gateway uses it once it has [judged an event's id](webhook-ahead-of-the-log.md).
 
 **Its siblings.** `Freight::changes`, `Freight::watch_facility`, `Client::changes` and `Broker::displaced` take a place too. So does `Request::submit`, where it was worse: a
 transaction that had read a slot as free at the lost height 68 wrote over the booking at height 9, since the log looks only for changes after the read.
@@ -27,11 +27,30 @@ A place from before a recovery takes one old header to check, and fails if no pe
 
 **Wrong guesses.** To refuse only the heights that lost blocks could have had: no one knows how many were lost unseen. To trust the heights that this client has reached: it may reach the stored one before the watch starts.
 
+## A read height over HTTP
+
+**How it showed.** `POST /v1/transactions` had `submit`'s fault, and booked a slot twice. Its `read_height` is a bare number, which programs rely on, so it cannot just be refused.
+
+**The fix.** A read of a key or a folder gives its `federation`, and a transaction may send that back. Any gateway takes its own federation's, and refuses another with 409.
+In a log that follows another, a gateway takes a bare height only if it has itself given out each of the `reads` at that height or later, and one of them, or a key that is written,
+at just that height. A listing's first page counts for its keys. `gateway/served.rs` remembers the last 64 heights, and 262,144 reads at most. A height that the seats will find too old is left to them.
+A log follows another if it was recovered, or has an import and is not for tests.
+
+**Tests.** `a_transaction_over_http_that_read_in_a_lost_block_does_not_write_over_a_booking`, `a_transaction_over_http_that_read_before_a_restore_does_not_write_over_a_booking` and
+`a_test_federation_with_rows_from_the_start_takes_a_read_height_from_any_gateway`. The command line and the console send no read height.
+
+**The cost.** In such a log, for good, a program that names no `federation` gets 409 if it read through another gateway, or before this one restarted, or took its height from a status, a stream or a write.
+A gateway there holds up to about 20 MB more. A request key's marker can store one more kind of refusal.
+
+**Wrong guesses.** To take a height if nothing that was read has been written since the recovery: the lost blocks may have released the slot, which the new log still has booked.
+To take any height at which a value that the gateway gave out was unchanged: any look at the new booking would then vouch for the lost read.
+
 ## What is left
 
-- `POST /v1/transactions` has `submit`'s fault. Its `read_height` is a bare number, which programs rely on. To refuse that would refuse every such transaction after any recovery, for good, and a field that names
-  the federation would help only those who send it. A gateway could remember which keys it has read out at which heights, but would then refuse
-  what was read through another. None of these was built. `a_transaction_over_http_that_read_in_a_lost_block_does_not_write_over_a_booking` is expected to fail.
+- A bare `read_height` of a lost block is taken if the same gateway has given out the same reads again, one of them at just that height. The request is then, byte for byte, what that second
+  reader may send, so it cannot be refused while a plain read and write works. `a_lost_read_height_is_refused_though_its_key_has_been_read_at_that_height_again` is expected to fail.
+- So it is in a federation made by `dev --import`. Its genesis looks like that of `dev --keys`, where a bare height must work through any gateway.
+  `a_test_federation_refuses_a_read_height_of_the_log_that_it_imported` is expected to fail. A request that names its `federation` is safe from both.
 - What an edit `replaces` is a bare number too: an appointment's `sequence`, or the height at which a plan or a run was written. The new log can give a lost revision's number to another.
   `an_edit_of_a_revision_that_was_lost_does_not_replace_another` is expected to fail. No cure has been tried.
 - A bare height from an unrelated federation is taken by one that was founded empty. A place is not.

@@ -72,6 +72,7 @@ enum Refusal {
     NotACounter(Key),
     BadTransaction(BadTransaction),
     Declined(String),
+    LostPlace(Height),
 }
 
 impl Request<'_> {
@@ -395,9 +396,8 @@ impl Refusal {
             Error::NotACounter { key } => Self::NotACounter(key),
             Error::BadTransaction(why) => Self::BadTransaction(why),
             Error::Declined(words) => Self::Declined(words),
-            Error::BadKey(_) | Error::BadRequest(_) | Error::LostPlace { .. } => {
-                Self::Declined(error.to_string())
-            }
+            Error::LostPlace { height } => Self::LostPlace(height),
+            Error::BadKey(_) | Error::BadRequest(_) => Self::Declined(error.to_string()),
             trouble => return Err(trouble),
         })
     }
@@ -421,6 +421,7 @@ impl From<Refusal> for Error {
             Refusal::NotACounter(key) => Self::NotACounter { key },
             Refusal::BadTransaction(why) => Self::BadTransaction(why),
             Refusal::Declined(words) => Self::Declined(words),
+            Refusal::LostPlace(height) => Self::LostPlace { height },
         }
     }
 }

@@ -29,6 +29,11 @@ pub struct Place {
 pub struct BadPlace;
 
 impl Place {
+    /// A height that `federation` gave out. No other takes it, even one that was recovered from it.
+    pub fn in_federation(federation: FederationId, height: Height) -> Self {
+        Self { height, federation: Some(start_of(federation)), seen: None }
+    }
+
     pub fn height(&self) -> Height {
         self.height
     }

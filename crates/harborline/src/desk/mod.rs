@@ -58,7 +58,7 @@ pub fn run(command: Command) -> ExitCode {
     let held = |key, and, value: &Value| shapes::Held { keys: slot(key, and), value: value.into() };
     let put = |key: &Key, value: Option<&Value>| {
         let writes = [(key.to_string(), shapes::Write(value.map(Into::into)))].into();
-        shapes::Transaction { read_height: None, reads: Vec::new(), writes }
+        shapes::Transaction { read_height: None, federation: None, reads: Vec::new(), writes }
     };
     match &command {
         Command::Get { key, how } => how.run(|gateway| {

@@ -183,7 +183,7 @@ impl Clerk<'_> {
             if registry.right(*broker, key.as_str().as_bytes()) == Right::None {
                 return Ok((Verdict::Denied, format!("{} may not write it", self.broker)));
             }
-            let Reading { row, height } = self.gateway.get(&format!("/v1/keys/{key}"), &[])?;
+            let Reading { row, height, .. } = self.gateway.get(&format!("/v1/keys/{key}"), &[])?;
             return Ok(if row.value.is_some() {
                 held(&row)
             } else {

@@ -7,7 +7,7 @@ use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use client::{At, Client};
 use proofs::committee::{QUORUM, SEATS};
-use proofs::transaction::WINDOW_BLOCKS;
+use proofs::transaction::{Read, WINDOW_BLOCKS};
 use proofs::{Folder, Height};
 use protocol::resume::Doubt;
 use protocol::seat::SeatStatus;
@@ -266,7 +266,9 @@ pub async fn key(
     };
     let read = gateway.read(fresh, get).await?;
     gateway.meet_writers(read.rows[0].row()).await?;
-    Ok(Json(Reading { row: gateway.row(&key, read.rows[0].row()), height: read.header.height.0 }))
+    let (row, height) = (gateway.row(&key, read.rows[0].row()), read.header.height);
+    gateway.note_served(&Read::Key(key), height);
+    Ok(Json(Reading { row, height: height.0, federation: gateway.config.genesis.id().to_string() }))
 }
 
 /// The keys that lie directly in a folder.
@@ -292,8 +294,13 @@ pub async fn folder(
     let list = async |client: &Client, at| client.page(&folder, after.as_ref(), at, limit).await;
     let listing = gateway.read(Fresh { min_height: page.min_height, height: page.height }, list).await?;
     gateway.meet_writers(&listing.rows).await?;
+    // A later page says nothing of where the first was read.
+    if after.is_none() {
+        gateway.note_served(&Read::Folder(folder.clone()), listing.header.height);
+    }
     Ok(Json(Listing {
         height: listing.header.height.0,
+        federation: gateway.config.genesis.id().to_string(),
         covers: shapes::covers(&folder),
         rows: listing.rows.iter().map(|row| gateway.row(&row.key, Some(row))).collect(),
         next: listing.next.map(|key| key.to_string()),

@@ -123,11 +123,15 @@ pub struct Reading {
     pub row: Row,
     /// The certified height that was read.
     pub height: u64,
+    /// Whose log that height is of.
+    pub federation: String,
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct Listing {
     pub height: u64,
+    /// Whose log that height is of.
+    pub federation: String,
     /// Which keys a listing is of, in words.
     pub covers: String,
     /// The keys directly in the folder, in order of name, with none left out.
@@ -159,6 +163,11 @@ pub struct Transaction {
     /// The height that `reads` were read at. Without it, `writes` are made whatever the keys hold now.
     #[serde(default, deserialize_with = "whole")]
     pub read_height: Option<u64>,
+    /// The `federation` that came with `read_height`. If it is not this one, the answer is 409. So it is without one,
+    /// in a federation that began with a recovery or a restore, unless the reads were made through this gateway since
+    /// it started, and `read_height` is the lowest of their heights.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub federation: Option<String>,
     /// Keys, and folders (which end in a slash), that must not have changed since.
     #[serde(default)]
     pub reads: Vec<String>,

@@ -39,7 +39,8 @@ pub async fn transact(
     let mut call = Call::new(&gateway, &headers).await?;
     let done = match body.read_height {
         Some(height) => {
-            let read_at = call.broker.client().vouched_place(Height(height));
+            let named = (Height(height), body.federation.as_deref());
+            let read_at = gateway.read_place(call.broker.client(), named, &reads, &writes);
             call.request().submit(read_at, &reads, &writes).await
         }
         None if reads.is_empty() => call.request().put(&writes).await,
@@ -214,6 +215,15 @@ async fn inherited_fate(gateway: &Gateway, ticket: Ticket) -> Fate {
     }
 }
 
+fn lost(height: Height, is_keyed: bool) -> Refusal {
+    let advice = if is_keyed { ", under a new request key" } else { "" };
+    let why = format!(
+        "nothing changed: height {height} may be of another log, such as one that this was recovered or restored from. \
+         Read afresh, and send that read's `federation` with its height{advice}"
+    );
+    Refusal(StatusCode::CONFLICT, why)
+}
+
 fn won(by: &Grant, held: Held) -> Result<Won, Refusal> {
     let keys = shapes::keys(&held.keys)?;
     check_writable(by, &keys)?;
@@ -286,6 +296,7 @@ impl Call {
         };
         let (result, outcome) = match (error.ending(), &error) {
             (_, Error::Unsettled { .. }) => return Ok(Json(Answer::unknown(error.to_string()))),
+            (_, Error::LostPlace { height }) => return Err(lost(*height, self.once.key.is_some())),
             (client::Ending::Invalid, _) => return Err(error.into()),
             (client::Ending::Unknown, _) => (Ending::Unknown, Outcome::Unknown),
             (client::Ending::Denied, _) => (Ending::Denied, Outcome::Denied),

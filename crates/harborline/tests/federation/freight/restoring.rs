@@ -279,22 +279,125 @@ fn a_transaction_of_the_library_that_read_in_a_lost_block_does_not_write_over_a_
         for (nth, from) in [read_at.height().into(), read_at].into_iter().enumerate() {
             assert_eq!(broker.request().submit(from, &reads, &writes).await.map(drop), lost(from));
             let keyed = broker.request().key(&nth.to_string()).submit(from, &reads, &writes).await;
-            assert_eq!(keyed.map(drop), lost(from).map_err(|why| Error::Declined(why.to_string())));
+            assert_eq!(keyed.map(drop), lost(from));
         }
     });
     has(&federation.peers[0].get(&format!("/v1/keys/{SLOT}")), json!({"value": "first"}));
 }
 
+/// Books `slot` through `peer`, on the word of `read`. The request names the read's log if `read` does.
+fn book_as_read(
+    peer: &Peer,
+    headers: &[(&str, &str)],
+    slot: &str,
+    read: &serde_json::Value,
+) -> (u16, serde_json::Value) {
+    let mut body = json!({"read_height": read["height"], "reads": [slot], "writes": {slot: "second"}});
+    read.get("federation").iter().for_each(|id| body["federation"] = (*id).clone());
+    peer.ask("POST /v1/transactions", headers, &body.to_string())
+}
+
+fn bare(read: &serde_json::Value) -> serde_json::Value {
+    json!({"height": read["height"]})
+}
+
+/// `lost` read that the slot was free, in an earlier log. This one has passed that height, and has the slot booked below it.
+fn takes_only_reads_of_its_own_log(peers: &[Peer], lost: &serde_json::Value) {
+    let value = || peers[0].get(&format!("/v1/keys/{SLOT}"))["value"].clone();
+    // Other reads, of the slot or at that height, vouch for nothing.
+    assert_eq!(value(), "first");
+    peers[0].get(&format!("/v1/keys/dock/tick?height={}", lost["height"]));
+    for (read, key) in [(bare(lost), "bare"), (lost.clone(), "named")] {
+        for headers in [&[][..], &[("idempotency-key", key)], &[("idempotency-key", key)]] {
+            let (status, answer) = book_as_read(&peers[0], headers, SLOT, &read);
+            assert_eq!(value(), "first", "the slot is booked twice");
+            assert!(status == 409 && answer["error"].as_str().unwrap().contains("Read afresh"), "{answer}");
+        }
+    }
+    let saved = |(_, answer)| has(&answer, json!({"outcome": "committed"}));
+    let read = |path: &str| peers[0].get(&format!("/v1/{path}"));
+    saved(book_as_read(&peers[0], &[], "dock/a", &bare(&read("keys/dock/a"))));
+    saved(book_as_read(&peers[0], &[], "dock/day/b", &bare(&read("folders/dock/day/"))));
+    saved(book_as_read(&peers[1], &[], "dock/c", &read("keys/dock/c")));
+    // A repeat gets its first answer, though nothing vouches for its height.
+    let key = [("idempotency-key", "repeated")];
+    saved(book_as_read(&peers[0], &key, "dock/d", &read("keys/dock/d")));
+    has(&book_as_read(&peers[0], &key, "dock/d", lost).1, json!({"result": "done", "repeat": true}));
+}
+
+/// Has b1 book the slot below the height of `read`, and has the log pass that height.
+fn book_below(peers: &[Peer], read: &serde_json::Value) {
+    let (booked, height) = (peers[1].put(json!({SLOT: "first"})), read["height"].as_u64().unwrap());
+    assert!(booked["height"].as_u64().unwrap() <= height, "the new log has passed the read already");
+    pass(&peers[0], height);
+}
+
 #[test]
 fn a_transaction_over_http_that_read_in_a_lost_block_does_not_write_over_a_booking() {
+    let mut federation = Federation::start("--peers 2 --shards 2");
+    let peer = federation.peers[0].clone();
+    let lost = recover_without(&mut federation, || peer.get(&format!("/v1/keys/{SLOT}")));
+    book_below(&federation.peers, &lost);
+    takes_only_reads_of_its_own_log(&federation.peers, &lost);
+}
+
+/// Reads that the slot is free, at a height that a new log will take a while to reach.
+fn read_late(old: &Federation) -> serde_json::Value {
+    pass(&old.peers[0], 60);
+    old.peers[0].get(&format!("/v1/keys/{SLOT}"))
+}
+
+#[test]
+fn a_transaction_over_http_that_read_before_a_restore_does_not_write_over_a_booking() {
+    let old = Federation::start("--peers 2 --shards 2");
+    let lost = read_late(&old);
+    let (ran, _peers) = restore(&old, &[]);
+    let peers = ["b0", "b1"].map(|firm| {
+        let link = ran(&format!("token create tms --scope book --link --dir {firm}")).out;
+        let (http, token) = (link.split_once("/#").unwrap().0, link.trim().rsplit_once('=').unwrap().1);
+        Peer { http: http.into(), token: token.into(), ..old.peers[0].clone() }
+    });
+    book_below(&peers, &lost);
+    takes_only_reads_of_its_own_log(&peers, &lost);
+}
+
+#[test]
+fn a_lost_read_height_is_refused_though_its_key_has_been_read_at_that_height_again() {
     may_fail("the slot is booked twice", || {
         let mut federation = Federation::start("--peers 2 --shards 2");
-        let read_height = book_below_a_lost_read(&mut federation).height().0;
-        let (peer, writes) = (&federation.peers[0], json!({SLOT: "second"}));
-        let body = json!({"read_height": read_height, "reads": [SLOT], "writes": writes});
-        peer.send("POST /v1/transactions", &[], &body.to_string());
-        assert_eq!(peer.get(&format!("/v1/keys/{SLOT}"))["value"], "first", "the slot is booked twice");
+        let (peer, path) = (federation.peers[0].clone(), format!("/v1/keys/{SLOT}"));
+        let lost = recover_without(&mut federation, || peer.get(&path));
+        book_below(&federation.peers, &lost);
+        peer.get(&format!("{path}?height={}", lost["height"]));
+        book_as_read(&peer, &[], SLOT, &bare(&lost));
+        assert_eq!(peer.get(&path)["value"], "first", "the slot is booked twice");
     });
+}
+
+#[test]
+fn a_test_federation_refuses_a_read_height_of_the_log_that_it_imported() {
+    may_fail("the slot is booked twice", || {
+        let old = Federation::start("--peers 2 --shards 2");
+        let lost = read_late(&old);
+        old.out("export snapshot");
+        let new =
+            Federation::start(&format!("--peers 2 --shards 2 --import {}", old.path("snapshot").display()));
+        book_below(&new.peers, &lost);
+        assert_eq!(book_as_read(&new.peers[0], &[], SLOT, &lost).0, 409);
+        book_as_read(&new.peers[0], &[], SLOT, &bare(&lost));
+        assert_eq!(
+            new.peers[0].get(&format!("/v1/keys/{SLOT}"))["value"],
+            "first",
+            "the slot is booked twice"
+        );
+    });
+}
+
+#[test]
+fn a_test_federation_with_rows_from_the_start_takes_a_read_height_from_any_gateway() {
+    let federation = Federation::start("--peers 2 --shards 2 --keys 10");
+    let read = federation.peers[0].get(&format!("/v1/keys/{SLOT}"));
+    has(&book_as_read(&federation.peers[1], &[], SLOT, &bare(&read)).1, json!({"outcome": "committed"}));
 }
 
 #[test]
