@@ -45,12 +45,23 @@ A gateway there holds up to about 20 MB more. A request key's marker can store o
 **Wrong guesses.** To take a height if nothing that was read has been written since the recovery: the lost blocks may have released the slot, which the new log still has booked.
 To take any height at which a value that the gateway gave out was unchanged: any look at the new booking would then vouch for the lost read.
 
+## What an edit replaces
+
+**How it showed.** A move that had read the lost sequence 1 replaced a colleague's move, which the new log had given sequence 1 too. The version of a plan or a run is a height, and had the same fault.
+
+**The fix.** A log that follows another gives out other numbers, so no request has to change. A version that it writes has a mark of its federation's id above the height's 32 bits. An appointment's first change there adds
+1,000 to 10 million to its sequence, by the same mark. A revision that was kept keeps its number through a recovery. The console compares two sizes of a run by height, where it compared versions.
+
+**Tests.** `an_edit_of_a_revision_that_was_lost_does_not_replace_another` and `an_edit_of_a_revision_that_an_export_lacks_does_not_replace_another`.
+
+**The cost.** After any recovery or import, even one that lost nothing, a version is no longer a height, and a sequence may have a gap. That includes `dev --keys`.
+
 ## What is left
 
 - A bare `read_height` of a lost block is taken if the same gateway has given out the same reads again, one of them at just that height. The request is then, byte for byte, what that second
   reader may send, so it cannot be refused while a plain read and write works. `a_lost_read_height_is_refused_though_its_key_has_been_read_at_that_height_again` is expected to fail.
 - So it is in a federation made by `dev --import`. Its genesis looks like that of `dev --keys`, where a bare height must work through any gateway.
   `a_test_federation_refuses_a_read_height_of_the_log_that_it_imported` is expected to fail. A request that names its `federation` is safe from both.
-- What an edit `replaces` is a bare number too: an appointment's `sequence`, or the height at which a plan or a run was written. The new log can give a lost revision's number to another.
-  `an_edit_of_a_revision_that_was_lost_does_not_replace_another` is expected to fail. No cure has been tried.
+- Two logs that both follow another may give an edit the same numbers, by chance: one pair in a million has the same mark, and one in 10,000 the same leap. And a notarized block that a recovery
+  keeps has the numbers of any other that was certified at its height. Neither has been made to happen.
 - A bare height from an unrelated federation is taken by one that was founded empty. A place is not.

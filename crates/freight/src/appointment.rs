@@ -37,7 +37,8 @@ pub struct Appointment {
     #[schema(value_type = Option<Object>)]
     pub details: Option<Details>,
     pub state: State,
-    /// 0 when it is booked, and one more with each move and with its cancellation.
+    /// 0 when it is booked, and one more with each move and with its cancellation. Its first change after a recovery or
+    /// a restore leaps further, past the numbers of any changes that were lost.
     pub sequence: u32,
     /// In a listing or a look-up, why the appointment must be moved: its facility's plan no longer allows it, or its
     /// door has been lost.
@@ -102,6 +103,8 @@ pub struct Placed {
     pub span: Span,
     /// The day that it is filed under, by the clocks that the facility had when the record was written.
     pub day: Date,
+    /// The height of its row, or 0 if it was not read from one.
+    pub written: Height,
 }
 
 /// The usable plans of some facilities, by their folded ids.
@@ -118,7 +121,8 @@ impl Record {
 impl Placed {
     /// Any program of the broker's own can write anything in its namespace, so even these rows are checked.
     pub fn parse(row: &Row) -> Option<Self> {
-        Self::new(from_row(row)?).filter(|placed| placed.record.id == row.key.name())
+        let placed = Self::new(from_row(row)?).filter(|placed| placed.record.id == row.key.name())?;
+        Some(Self { written: row.position.height, ..placed })
     }
 
     pub fn new(record: Record) -> Option<Self> {
@@ -129,6 +133,7 @@ impl Placed {
             door: Name::new("door", &record.door).ok()?,
             span: Span::new(Minute::parse(&record.start).ok()?, record.minutes),
             day: parse_day(record.start.get(..10)?).ok()?,
+            written: Height(0),
             record,
         })
     }

@@ -10,7 +10,6 @@ use crate::load::Load;
 use crate::name::{Id, Name};
 use crate::plan::Schedule;
 use crate::time::{DAY_MINUTES, Span, parse_day};
-use crate::version::version_of;
 use crate::{Error, Facility, Freight, Holding, keys};
 
 /// A facility's doors against time, on one day by its own clocks.
@@ -77,8 +76,11 @@ impl Freight {
             closed.extend(doors.map(|door| DoorSlot { door: door.to_string(), start: start.clone() }));
             slots.push(start);
         }
-        let facility =
-            Facility::new(schedule, self.writer_of(&published.row).await?, version_of(&published.row));
+        let facility = Facility::new(
+            schedule,
+            self.writer_of(&published.row).await?,
+            self.version_at(published.row.position.height),
+        );
         Ok(FacilityDay { height: height.0, facility, day: day.to_owned(), slots, closed, holdings })
     }
 

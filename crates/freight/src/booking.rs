@@ -256,7 +256,7 @@ impl Freight {
             if old.record.state == State::Booked {
                 old.check_sequence(replaces)?;
                 tx.delete(keys::day_entry(self.broker_name(), old.day, old.id));
-                let sequence = old.record.sequence.saturating_add(1);
+                let sequence = self.sequence_after(old.record.sequence, old.written);
                 tx.put(key.clone(), to_value(&Record { state: State::Cancelled, sequence, ..old.record })?);
             }
             // An earlier version stored none.
@@ -337,7 +337,7 @@ impl Freight {
                 minutes: span.minutes(),
                 cell_minutes: schedule.cell_minutes(),
                 state: State::Booked,
-                sequence: old.map_or(0, |old| old.record.sequence.saturating_add(1)),
+                sequence: old.map_or(0, |old| self.sequence_after(old.record.sequence, old.written)),
             };
             let (takes, value) = (schedule.cells(door, *span), Some(to_value(&record)?));
             let left = own.iter().chain(&old_entry).filter(|key| !takes.contains(key) && **key != day_entry);

@@ -17,7 +17,6 @@ use crate::holding::{SlowScan, Stretch};
 use crate::name::Name;
 use crate::plan::{Schedule, is_title};
 use crate::time::{Minute, Span};
-use crate::version::version_of;
 use crate::{Closure, Error, Freight, Holding, Hours, Plan, Replaces, Saved, State, keys};
 
 /// A plan keeps every change of a cell's length, and must fit in a value.
@@ -137,7 +136,8 @@ impl Freight {
                 let (plan, line) = Box::pin(join(unowned(&places[0]), unowned(&places[1]))).await;
                 plan.and(line)?;
             }
-            replaces.check(rows[0].as_ref().map(version_of), &format!("facility {id}"))?;
+            let version = rows[0].as_ref().map(|row| self.version_at(row.position.height));
+            replaces.check(version, &format!("facility {id}"))?;
             let old = rows[0].clone().and_then(|row| Published::parse(id, row)).map(|old| old.schedule);
             let new = Schedule::new(old.as_ref().map_or(id, |old| &old.id).clone(), plan.clone())?;
             let recuts = old.as_ref().map_or(Ok(Vec::new()), |old| self.recuts(old, &new))?;
@@ -168,7 +168,7 @@ impl Freight {
         let height = saved.height.unwrap_or_default();
         let mut facility = Facility {
             id: saved.value.clone(),
-            ..Facility::new(&checked, self.broker_name().into(), height.0)
+            ..Facility::new(&checked, self.broker_name().into(), self.version_at(height))
         };
         if stranding == Stranding::Allow {
             let stranded = async {
@@ -294,7 +294,7 @@ impl Freight {
         Ok(Facility::new(
             &published.schedule,
             self.writer_of(&published.row).await?,
-            version_of(&published.row),
+            self.version_at(published.row.position.height),
         ))
     }
 

@@ -18,7 +18,6 @@ use crate::freight::{from_row, json, to_value};
 use crate::load::Load;
 use crate::name::{Id, Name};
 use crate::time::parse_day;
-use crate::version::version_of;
 use crate::{Details, Error, Freight, Replaces, Saved, Taken, keys};
 
 const PALLETS_MAX: u16 = 1000;
@@ -187,7 +186,7 @@ impl Freight {
                 self.check_unowned(which.title(), &which.key, tx.height().expect("the run has been read"))
                     .await?;
             }
-            replaces.check(row.as_ref().map(version_of), &which.title())?;
+            replaces.check(row.as_ref().map(|row| self.version_at(row.position.height)), &which.title())?;
             let old = row.and_then(|row| Run::parse(which.day, &row));
             let mut positions = BTreeSet::new();
             if let Some(old) = &old {
@@ -227,7 +226,7 @@ impl Freight {
         let run = async {
             let Some(bookings) = bookings else {
                 let present = self.at_least(height).trailer(&trailer, day).await.ok();
-                return present.filter(|run| run.version == height.0);
+                return present.filter(|run| run.version == self.version_at(height));
             };
             let space = |(id, holder, pallets)| Space { id, holder, pallets, load: None, details: None };
             let bookings =
@@ -240,7 +239,7 @@ impl Freight {
                 pallets,
                 free: unsold(pallets, &bookings),
                 bookings,
-                version: height.0,
+                version: self.version_at(height),
             })
         };
         Ok(saved.with(run.await.ok_or_else(|| Error::unlisted("the run's bookings"))?))
@@ -374,7 +373,7 @@ impl Freight {
             pallets,
             free: unsold(pallets, &bookings),
             bookings,
-            version: version_of(&run.row),
+            version: self.version_at(run.row.position.height),
         })
     }
 

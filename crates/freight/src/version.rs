@@ -2,15 +2,25 @@
 //!
 //! The version of a plan or a run is the height at which it was last written, and an appointment's is its `sequence`.
 //! An edit's transaction depends on the row that it read the version from, so no change can slip in between.
+//!
+//! A recovery or a restore may lose a revision that was read, and uses its height again. So a log that follows another
+//! gives out other numbers: its versions carry a mark of its federation's id, and its sequences begin with a leap.
 
 use std::fmt;
 use std::str::FromStr;
 
-use proofs::row::Row;
+use proofs::{Genesis, Height};
 use serde::Deserialize;
 
-use crate::Error;
 use crate::error::quoted;
+use crate::{Error, Freight};
+
+/// A marked version stays below 2^53, so JavaScript can hold it.
+const MARKS: u64 = 1 << 20;
+const HEIGHT_BITS: u32 = 32;
+/// A sequence leaps by 1 to `LEAPS` of these. A calendar takes sequences up to 2^31, which is over 200 of the longest.
+const LEAP: u32 = 1000;
+const LEAPS: u64 = 10_000;
 
 /// What an edit expects to find. As text it is `any`, `none` or a number.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
@@ -25,8 +35,31 @@ pub enum Replaces {
     Version(u64),
 }
 
-pub(crate) fn version_of(row: &Row) -> u64 {
-    row.position.height.0
+/// Stands for the federation that wrote at `height`, unless no log came before its own. Later recoveries do not change it.
+fn mark(genesis: &Genesis, height: Height) -> Option<u64> {
+    let (id, settings) = (genesis.id_at(height), genesis.federation().settings);
+    let began_empty = || settings.shards.all().all(|shard| genesis.beginning(shard).was_empty);
+    let is_first = id == genesis.id_at(Height(0)) && began_empty();
+    let [a, b, c, d, ..] = id.0.0;
+    (!is_first).then(|| 1 + u64::from(u32::from_be_bytes([a, b, c, d])) % MARKS)
+}
+
+impl Freight {
+    /// The version of a plan or a run that was `written` at that height.
+    pub(crate) fn version_at(&self, written: Height) -> u64 {
+        written.0 + (mark(self.client().genesis(), written).unwrap_or(0) << HEIGHT_BITS)
+    }
+
+    /// The sequence that follows one that was `written` at that height.
+    pub(crate) fn sequence_after(&self, sequence: u32, written: Height) -> u32 {
+        let genesis = self.client().genesis();
+        let origin = genesis.federation().settings.origin;
+        let step = match mark(genesis, origin) {
+            Some(mark) if written <= origin => LEAP * (1 + mark % LEAPS) as u32,
+            _ => 1,
+        };
+        sequence.saturating_add(step)
+    }
 }
 
 impl Replaces {

@@ -71,7 +71,7 @@ function openRun(trailer, day, how) {
       const answer = await request("PUT", `${path}?replaces=${version}`, { pallets: Number(size.value) }, { doing: `Resizing ${trailer}`, done: `Resized ${trailer}` });
       if (!answer) return;
       if (owners.contains(document.activeElement)) owners.closest("#panel").focus();
-      drawSize(answer.version > newest.version ? answer : newest);
+      drawSize(answer.height > newest.height ? answer : newest);
     }
     fill(owners, form(resize, h("div.pair", field("Pallets in all", pallets("size", all, 0)), h("div.row", writeButton("Resize")))));
   }

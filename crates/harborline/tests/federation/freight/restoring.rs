@@ -325,11 +325,11 @@ fn takes_only_reads_of_its_own_log(peers: &[Peer], lost: &serde_json::Value) {
     has(&book_as_read(&peers[0], &key, "dock/d", lost).1, json!({"result": "done", "repeat": true}));
 }
 
-/// Has b1 book the slot below the height of `read`, and has the log pass that height.
-fn book_below(peers: &[Peer], read: &serde_json::Value) {
-    let (booked, height) = (peers[1].put(json!({SLOT: "first"})), read["height"].as_u64().unwrap());
+/// Has `peer` book the slot below the height of `read`, and has the log pass that height.
+fn book_below(peer: &Peer, read: &serde_json::Value) {
+    let (booked, height) = (peer.put(json!({SLOT: "first"})), read["height"].as_u64().unwrap());
     assert!(booked["height"].as_u64().unwrap() <= height, "the new log has passed the read already");
-    pass(&peers[0], height);
+    pass(peer, height);
 }
 
 #[test]
@@ -337,8 +337,15 @@ fn a_transaction_over_http_that_read_in_a_lost_block_does_not_write_over_a_booki
     let mut federation = Federation::start("--peers 2 --shards 2");
     let peer = federation.peers[0].clone();
     let lost = recover_without(&mut federation, || peer.get(&format!("/v1/keys/{SLOT}")));
-    book_below(&federation.peers, &lost);
+    book_below(&federation.peers[1], &lost);
     takes_only_reads_of_its_own_log(&federation.peers, &lost);
+}
+
+/// The gateway of `firm` in the federation that `old` was restored to.
+fn restored_peer(old: &Federation, ran: &impl Fn(&str) -> Ran, firm: &str) -> Peer {
+    let link = ran(&format!("token create tms --scope admin --link --dir {firm}")).out;
+    let (http, token) = (link.split_once("/#").unwrap().0, link.trim().rsplit_once('=').unwrap().1);
+    Peer { http: http.into(), token: token.into(), ..old.peers[0].clone() }
 }
 
 /// Reads that the slot is free, at a height that a new log will take a while to reach.
@@ -352,12 +359,9 @@ fn a_transaction_over_http_that_read_before_a_restore_does_not_write_over_a_book
     let old = Federation::start("--peers 2 --shards 2");
     let lost = read_late(&old);
     let (ran, _peers) = restore(&old, &[]);
-    let peers = ["b0", "b1"].map(|firm| {
-        let link = ran(&format!("token create tms --scope book --link --dir {firm}")).out;
-        let (http, token) = (link.split_once("/#").unwrap().0, link.trim().rsplit_once('=').unwrap().1);
-        Peer { http: http.into(), token: token.into(), ..old.peers[0].clone() }
-    });
-    book_below(&peers, &lost);
+    let peers = ["b0", "b1"].map(|firm| restored_peer(&old, &ran, firm));
+    // The slot is held there, so only a colleague could write over it.
+    book_below(&peers[0], &lost);
     takes_only_reads_of_its_own_log(&peers, &lost);
 }
 
@@ -367,7 +371,7 @@ fn a_lost_read_height_is_refused_though_its_key_has_been_read_at_that_height_aga
         let mut federation = Federation::start("--peers 2 --shards 2");
         let (peer, path) = (federation.peers[0].clone(), format!("/v1/keys/{SLOT}"));
         let lost = recover_without(&mut federation, || peer.get(&path));
-        book_below(&federation.peers, &lost);
+        book_below(&federation.peers[1], &lost);
         peer.get(&format!("{path}?height={}", lost["height"]));
         book_as_read(&peer, &[], SLOT, &bare(&lost));
         assert_eq!(peer.get(&path)["value"], "first", "the slot is booked twice");
@@ -382,7 +386,7 @@ fn a_test_federation_refuses_a_read_height_of_the_log_that_it_imported() {
         old.out("export snapshot");
         let new =
             Federation::start(&format!("--peers 2 --shards 2 --import {}", old.path("snapshot").display()));
-        book_below(&new.peers, &lost);
+        book_below(&new.peers[1], &lost);
         assert_eq!(book_as_read(&new.peers[0], &[], SLOT, &lost).0, 409);
         book_as_read(&new.peers[0], &[], SLOT, &bare(&lost));
         assert_eq!(
@@ -400,21 +404,61 @@ fn a_test_federation_with_rows_from_the_start_takes_a_read_height_from_any_gatew
     has(&book_as_read(&federation.peers[1], &[], SLOT, &bare(&read)).1, json!({"outcome": "committed"}));
 }
 
+/// Moves an appointment to `clock`, if its sequence is still that of `read`.
+fn move_as_read(peer: &Peer, read: &serde_json::Value, clock: &str) -> (u16, serde_json::Value) {
+    let request = format!("POST /v1/appointments/{}/move", read["id"].as_str().unwrap());
+    let edit = json!({"start": at(clock), "replaces": read["sequence"].as_u64().unwrap()});
+    let (status, answer) = peer.ask(&request, &[], &edit.to_string());
+    (status, answer["appointment"].clone())
+}
+
+/// Makes facility F and a run, and books an appointment. Returns that.
+fn make_things_to_edit(peer: &Peer) -> serde_json::Value {
+    peer.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
+    peer.expect(200, &format!("PUT /v1/trailers/T/{DAY}"), json!({"pallets": 2}));
+    peer.get(&format!("/v1/appointments/{}", peer.appoint(wish("F", "10:00", 30, "load"))))
+}
+
+/// This log has the appointment as it was `kept`. The first log had moved it since, which made the `lost` revision.
+fn edits_only_revisions_of_its_own_log(peer: &Peer, kept: &serde_json::Value, lost: &serde_json::Value) {
+    let (status, moved) = move_as_read(peer, kept, "12:00");
+    assert_eq!(status, 200);
+    assert_eq!(move_as_read(peer, lost, "13:00").0, 409, "it replaced a revision that it never read");
+    let (_, next) = move_as_read(peer, &moved, "14:00");
+    has(&next, json!({"sequence": moved["sequence"].as_u64().unwrap() + 1}));
+
+    let run = (format!("/v1/trailers/T/{DAY}"), format!("space/{DAY}/t"), json!({"pallets": 3}));
+    for (path, key, edit) in [("/v1/facilities/F".into(), "facility/f/plan".into(), plan(&["A", "B"])), run] {
+        let over = |version: &serde_json::Value| format!("PUT {path}?replaces={version}");
+        let saved = peer.expect(200, &over(&peer.get(&path)["version"]), edit.clone());
+        // The first log gave this version to whatever it wrote at that height.
+        let height = peer.get(&format!("/v1/keys/{key}"))["written_at"].clone();
+        peer.expect(409, &over(&height), edit.clone());
+        assert_eq!(peer.get(&path)["version"], saved["version"]);
+        peer.expect(200, &over(&saved["version"]), edit);
+    }
+}
+
 #[test]
 fn an_edit_of_a_revision_that_was_lost_does_not_replace_another() {
-    may_fail("it replaced a revision that it never read", || {
-        let mut federation = Federation::start("--peers 2 --shards 2");
-        let peer = federation.peers[0].clone();
-        peer.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
-        let path = format!("/v1/appointments/{}", peer.appoint(wish("F", "10:00", 30, "load")));
-        federation.settle();
-        let move_to = |clock| peer.post(&format!("{path}/move"), json!({"start": at(clock)}));
-        let read = recover_without(&mut federation, || move_to("11:00"))["appointment"]["sequence"].clone();
-        move_to("12:00");
-        let edit = json!({"start": at("13:00"), "replaces": read.as_u64().unwrap()}).to_string();
-        let status = peer.send(&format!("POST {path}/move"), &[], &edit).status();
-        assert_ne!(status, 200, "it replaced a revision that it never read");
-    });
+    let mut federation = Federation::start("--peers 2 --shards 2");
+    let peer = federation.peers[0].clone();
+    let (kept, facility) = (make_things_to_edit(&peer), peer.get("/v1/facilities/F"));
+    federation.settle();
+    let (_, lost) = recover_without(&mut federation, || move_as_read(&peer, &kept, "11:00"));
+    has(&peer.get("/v1/facilities/F"), json!({"version": facility["version"]}));
+    edits_only_revisions_of_its_own_log(&peer, &kept, &lost);
+}
+
+#[test]
+fn an_edit_of_a_revision_that_an_export_lacks_does_not_replace_another() {
+    let old = Federation::start("--peers 2 --shards 2");
+    old.out("keygen b0.root --name b0");
+    old.out("rekey b0.root --broker b0");
+    let kept = make_things_to_edit(&old.peers[0]);
+    let (ran, _peers) = restore(&old, &[]);
+    let (_, lost) = move_as_read(&old.peers[0], &kept, "11:00");
+    edits_only_revisions_of_its_own_log(&restored_peer(&old, &ran, "b0"), &kept, &lost);
 }
 
 /// Its receiver would ignore the second.
