@@ -1,14 +1,15 @@
 //! What the archive still gives after a recovery.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use client::{Client, Config};
-use fixtures::may_fail;
 use proofs::read::Watched;
-use proofs::{Folder, Genesis, Height, Key, SecretKey, Shards};
+use proofs::registry::{Post, Topic, Vault};
+use proofs::{Folder, Genesis, Height, Key, SecretKey, Shard, Shards};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -279,15 +280,67 @@ fn recovered_with_a_gap(epoch_blocks: u64) -> Federation {
 
 #[test]
 fn what_is_left_of_an_old_epoch_outlives_a_change_of_every_peers_keys() {
-    may_fail("no peer holds what was asked for", || {
-        let federation = recovered_with_a_gap(40);
-        hurry_until(&federation.peers[0], "each shard has a snapshot", |it| it["archive"]["snapshots"] == 2);
-        let _old = Vec::from_iter(federation.peers.iter().map(restart_without_retired_folder));
-        let _new = replace_every_peer(&federation);
-        let get = format!("get {SLOT} --dir new-p0");
-        eventually("a new peer reads the row", || (federation.run(&get).code == Some(0)).then_some(()));
-        federation.run(&format!("history {SLOT} --dir new-p0")).says(0, "load L1");
+    let federation = recovered_with_a_gap(40);
+    hurry_until(&federation.peers[0], "each shard has a snapshot", |it| it["archive"]["snapshots"] == 2);
+    let _old = Vec::from_iter(federation.peers.iter().map(restart_without_retired_folder));
+    let _new = replace_every_peer(&federation);
+    let get = format!("get {SLOT} --dir new-p0");
+    eventually("a new peer reads the row", || (federation.run(&get).code == Some(0)).then_some(()));
+    federation.run(&format!("history {SLOT} --dir new-p0")).says(0, "load L1");
+}
+
+/// Waits until the vault that has the first former epoch `is` so, as the peer in `dir` can see.
+fn wait_for_vault(federation: &Federation, dir: &str, what: &str, is: impl Fn(&Vault) -> bool) -> Vault {
+    let genesis = Genesis::from_file(&fs::read(federation.path("genesis")).unwrap()).unwrap();
+    let peer = Peer { data: federation.path(dir).join("data"), ..federation.peers[0].clone() };
+    let config =
+        Config { reader: Some(SecretKey::from_seed(peer.secret("identity"))), ..Config::new(genesis.into()) };
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = runtime.block_on(async { Client::connect(config).unwrap() });
+    eventually(what, || {
+        federation.run(&format!("put @b0/busy/key work --dir {dir}"));
+        let look = async {
+            client.latest().await?;
+            client.known_registry(Topic::Vault(Shard(0))).await
+        };
+        runtime.block_on(look).ok()?.vault(Shard(0)).filter(|vault| is(vault)).cloned()
+    })
+}
+
+/// The heirs get all else, and seek the damaged epoch in vain, since for a while its holders cannot read it.
+#[test]
+fn the_holders_of_what_is_left_of_an_old_epoch_are_kept_until_their_heirs_have_it() {
+    let federation = recovered_with_a_gap(40);
+    hurry_until(&federation.peers[0], "each shard has a snapshot", |it| it["archive"]["snapshots"] == 2);
+    let has_gleaned = |vault: &Vault, post: &Post| vault.former.lacked_by(post).is_some();
+    wait_for_vault(&federation, "p0", "all have gleaned", |it| {
+        it.posts.iter().all(|post| has_gleaned(it, post))
     });
+    let _old = Vec::from_iter(federation.peers.iter().map(restart_without_retired_folder));
+    let files =
+        federation.peers.iter().flat_map(volumes).filter(|it| it.to_string_lossy().contains("-former-0-"));
+    let files = Vec::from_iter(files.map(|path| (fs::read(&path).unwrap(), path)));
+    let hide = || files.iter().for_each(|(_, path)| fs::write(path, []).unwrap());
+    hide();
+
+    let _new = replace_every_peer(&federation);
+    let vault = wait_for_vault(&federation, "new-p0", "the heirs have all else", |vault| {
+        let (old, heirs): (Vec<_>, Vec<_>) = vault.posts.iter().partition(|post| post.is_relieved);
+        let has_all = |heir: &&Post| old.iter().all(|old| heir.epochs.has_all(&old.epochs));
+        heirs.iter().map(|heir| heir.counted.count()).sum::<usize>() == 200
+            && heirs.iter().all(|heir| heir.has_snapshot && has_gleaned(vault, heir) && has_all(heir))
+    });
+    let kept = vault.posts.iter().filter(|post| post.former.is_some()).flat_map(|post| post.places.iter());
+    assert_eq!(BTreeSet::from_iter(kept).len(), 200, "the only holders have been let go");
+
+    files.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    wait_for_vault(&federation, "new-p0", "they are let go", |it| {
+        it.posts.iter().all(|post| !post.is_relieved)
+    });
+    hide();
+    let get = format!("get {SLOT} --dir new-p0");
+    eventually("a new peer reads the row", || (federation.run(&get).code == Some(0)).then_some(()));
+    federation.run(&format!("history {SLOT} --dir new-p0")).says(0, "load L1");
 }
 
 #[test]

@@ -42,6 +42,11 @@ impl Vault {
         self.vouching(|post| post.has_snapshot).is_quorum()
     }
 
+    /// Whether a quorum holds all of its former epochs, if it has any.
+    pub(super) fn has_taken_over(&self) -> bool {
+        self.former.count == 0 || self.vouching(|post| self.former.are_held_by(post)).is_quorum()
+    }
+
     /// The places whose word counts, and is that they hold something.
     fn vouching(&self, holds: impl Fn(&Post) -> bool) -> Seats {
         places(self.posts.iter().filter(|post| holds(post)).map(|post| post.counted))
@@ -71,6 +76,9 @@ impl Draft<'_> {
                     });
                 }
             }),
+            Report::Gleaned { post: since, lacking } => own
+                .filter(|post| post.since == since && post.is_filling())
+                .for_each(|post| vault.former.hear(post, lacking)),
             Report::Snapshot(since, digest) => {
                 let asked = Renewal::new(id, since);
                 vault.renewal.as_mut().filter(|next| **next == asked).ok_or(Refusal::Needless)?.digest =
@@ -216,8 +224,8 @@ impl Draft<'_> {
         }
         let has_post = |(id, _): &&(PeerId, _)| vault.posts.iter().any(|post| post.peer == *id);
         vault.revoked = List::first_of(vault.revoked.iter().filter(has_post).cloned());
-        let has_former = |post: &Post| post.epochs.lacking(0..vault.former).next().is_none();
-        if !vault.elders.is_empty() && vault.snapshot.is_some() && vault.vouching(has_former).is_quorum() {
+        vault.former.forget_all_but(&vault.posts);
+        if !vault.elders.is_empty() && vault.snapshot.is_some() && vault.has_taken_over() {
             vault.elders = List::default();
         }
         self.assess(&mut vault);

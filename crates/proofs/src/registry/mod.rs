@@ -39,7 +39,7 @@ pub use self::presence::{Attendance, Presence, Stake};
 pub use self::recover::Dropped;
 use self::rows::Keepers;
 pub use self::rows::{Account, BROKERS_MAX, Broker, Entry, Name, Namespace, Peer, Right, Sharing, Voter};
-pub use self::vault::{Duty, Health, Post, Rebuildable, Renewal, Report, Vault, panel};
+pub use self::vault::{Duty, Former, Health, Post, Rebuildable, Renewal, Report, Vault, panel};
 use crate::codec::List;
 use crate::landmark::Landmarks;
 use crate::{BrokerId, Contact, Epoch, Hash, Height, PeerId, PeerKey, Shard, Shards, Writer};

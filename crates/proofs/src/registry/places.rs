@@ -14,7 +14,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::vault::{POSTS_MAX, places};
-use super::{Draft, Post, Vault};
+use super::{Draft, Former, Post, Vault};
 use crate::codec::List;
 use crate::committee::{SEATS, Seats};
 use crate::{BrokerId, Hash, Header, PeerId, Shard};
@@ -133,14 +133,22 @@ impl Places<'_> {
     /// Lets go of each relieved post whose heirs hold all that it does, if a quorum does so without it. A holder
     /// that is present goes only for heirs of the place's owner, or of its own broker, and a voter not for its
     /// own broker's kiosks.
+    ///
+    /// A post may have more of the former epochs than it has said. So until those have been taken over, its heirs must
+    /// have sought every block of them, and lack no more than it does.
     pub fn dismiss_relieved(&self, vault: &mut Vault) {
+        let has_taken_over = vault.has_taken_over();
         let is_needed = |old: &&Post| {
             let is_present = self.draft.is_present(old.peer);
-            if !old.is_relieved || old.holdings() == 0 && !(old.may_return && is_present) {
+            if !old.is_relieved || has_taken_over && old.holdings() == 0 && !(old.may_return && is_present) {
                 return !old.is_relieved;
             }
-            let has_all =
-                |post: &&Post| post.epochs.has_all(&old.epochs) && (post.has_snapshot || !old.has_snapshot);
+            let lacking = vault.former.lacked_by(old).unwrap_or(u32::MAX);
+            let has_all = |post: &&Post| {
+                post.epochs.has_all(&old.epochs)
+                    && (post.has_snapshot || !old.has_snapshot)
+                    && (has_taken_over || vault.former.lacked_by(post).is_some_and(|own| own <= lacking))
+            };
             let heirs = vault.posts.iter().filter(|post| !post.is_relieved).filter(has_all);
             let mut inherited = Seats::default();
             for heir in heirs.clone().filter(|heir| (heir.places & old.places).count() > 0) {
@@ -185,7 +193,7 @@ impl Places<'_> {
         }
         let post = |((peer, broker), places)| Post::new(peer, broker, self.draft.height, places);
         posts.extend(heirs.into_iter().map(post));
-        vault.posts = within_bounds(posts, &vault.owners);
+        vault.posts = within_bounds(posts, &vault.owners, &vault.former);
         self.count(vault);
     }
 
@@ -284,12 +292,23 @@ impl Places<'_> {
     }
 }
 
-/// Of a broker's relieved posts for one place, only those that hold most are kept, so that a broker which keeps
-/// changing its peers uses up no room but its own. Should the list be full all the same, each owner's best comes first.
-fn within_bounds(posts: Vec<Post>, owners: &[BrokerId]) -> List<Post, POSTS_MAX> {
+/// Of a broker's relieved posts for one place, only those that hold most are kept, and the one that has gleaned most, so
+/// that a broker which keeps changing its peers uses up no room but its own. Should the list be full all the same, each
+/// owner's best comes first.
+fn within_bounds(posts: Vec<Post>, owners: &[BrokerId], former: &Former) -> List<Post, POSTS_MAX> {
     let mut relieved = Vec::from_iter(posts.iter().filter(|post| post.is_relieved));
     let room = POSTS_MAX - (posts.len() - relieved.len());
     relieved.sort_by_key(|post| Reverse(post.holdings()));
+    let mut gleaners =
+        Vec::from_iter(relieved.iter().filter_map(|post| Some((former.reported_by(post)?, *post))));
+    gleaners.sort_by_key(|(lacking, _)| *lacking);
+    let mut covered = BTreeMap::<BrokerId, Seats>::new();
+    gleaners.retain(|(_, post)| {
+        let covered = covered.entry(post.broker).or_default();
+        let is_best = *covered & post.places != post.places;
+        *covered |= post.places;
+        is_best
+    });
     let (mut depths, mut ranked) = (BTreeMap::<_, usize>::new(), Vec::new());
     for post in relieved {
         let deepen = |place| {
@@ -298,6 +317,7 @@ fn within_bounds(posts: Vec<Post>, owners: &[BrokerId]) -> List<Post, POSTS_MAX>
             *depth
         };
         let depth = post.places.iter().map(deepen).min().filter(|depth| *depth <= RELIEVED_MAX);
+        let depth = depth.or_else(|| gleaners.iter().any(|(_, best)| *best == post).then_some(RELIEVED_MAX));
         let is_lent = post.places.iter().all(|place| owners.get(place) != Some(&post.broker));
         ranked.extend(depth.map(|depth| ((depth, is_lent), (post.peer, post.since))));
     }

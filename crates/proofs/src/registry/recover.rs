@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{Account, Decree, Entry, Orders, Presence, Refusal, Registry, Vault};
+use super::{Account, Decree, Entry, Former, Orders, Presence, Refusal, Registry, Vault};
 use crate::bundle::{Bundle, Contents};
 use crate::codec::List;
 use crate::genesis::Settings;
@@ -55,7 +55,7 @@ impl Registry {
         seated: &BTreeSet<PeerId>,
     ) {
         let (epochs, nothing) = (FormerEpochs::new(Some(predecessor), epoch_blocks), Vault::default());
-        let earlier: u32 = old.rows.vaults.iter().map(|(_, vault)| vault.former).sum();
+        let earlier: u32 = old.rows.vaults.iter().map(|(_, vault)| vault.former.count).sum();
         let inherit = |own: Shard| {
             let (mut digests, mut sources, mut is_all_safe) = (Vec::new(), BTreeSet::from([own]), true);
             let numbers = (u32::from(own.0)..).step_by(shards.count());
@@ -77,7 +77,7 @@ impl Registry {
             let former = digests.len() as u32;
             Vault {
                 epochs: List::first_of(digests),
-                former,
+                former: Former { count: former, ..Former::default() },
                 safe: former,
                 saved: Orders::of(0..former),
                 elders,

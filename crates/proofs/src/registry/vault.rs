@@ -3,6 +3,9 @@
 //! Bundles are filed in a fixed number of vaults, and it is vaults that have archivists, so the record grows by one
 //! hash an epoch. A vault has 200 places, and the holder of place `p` keeps piece `p` of everything in it.
 
+use std::collections::BTreeMap;
+use std::io::{self, Read, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::places::WEAK_PLACES_MAX;
@@ -26,9 +29,9 @@ pub struct Vault {
     pub revoked: List<(PeerId, Contact), POSTS_MAX>,
     /// The digests of its epochs, oldest first.
     pub(super) epochs: List<Hash, { (1 << 24) - 1 }>,
-    /// How many of them are from before a recovery. Those come first, and count as safe, so that one which was lost
+    /// Those of them that are from before a recovery. They come first, and count as safe, so that one which was lost
     /// holds up no other.
-    pub(super) former: u32,
+    pub former: Former,
     /// Those who had a part in those, or in the shard's old snapshot. They are listed until the vault needs neither.
     pub elders: List<PeerId, { 2 * POSTS_MAX }>,
     /// A quorum of places has held the epoch before this, and the earlier ones that are `saved`.
@@ -52,6 +55,57 @@ pub struct Vault {
     pub(super) is_fragile: bool,
     /// Whether a quorum still holds the snapshot, so that the shard's keepers may be let go.
     pub can_rebuild: bool,
+}
+
+/// A vault's epochs from before a recovery. If there are none, it is encoded as their count alone.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Former {
+    pub count: u32,
+    /// The least that each post has said that it lacks of them, in the order of the posts' peers and heights.
+    pub(super) gleaned: List<((PeerId, Height), u32), POSTS_MAX>,
+}
+
+impl BorshSerialize for Former {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.count.serialize(writer)?;
+        if self.count == 0 { Ok(()) } else { self.gleaned.serialize(writer) }
+    }
+}
+
+impl BorshDeserialize for Former {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let count = u32::deserialize_reader(reader)?;
+        let gleaned = if count == 0 { List::default() } else { List::deserialize_reader(reader)? };
+        Ok(Self { count, gleaned })
+    }
+}
+
+impl Former {
+    /// How much `post` lacks of them, once it has sought every block.
+    pub fn lacked_by(&self, post: &Post) -> Option<u32> {
+        if self.are_held_by(post) { Some(0) } else { self.reported_by(post) }
+    }
+
+    pub(super) fn are_held_by(&self, post: &Post) -> bool {
+        post.epochs.lacking(0..self.count).next().is_none()
+    }
+
+    pub(super) fn reported_by(&self, post: &Post) -> Option<u32> {
+        let index = self.gleaned.binary_search_by_key(&(post.peer, post.since), |(post, _)| *post).ok()?;
+        Some(self.gleaned[index].1)
+    }
+
+    pub(super) fn hear(&mut self, post: &Post, lacking: u32) {
+        if self.lacked_by(post).is_none_or(|before| lacking < before) {
+            let all = self.gleaned.iter().copied().chain([((post.peer, post.since), lacking)]);
+            self.gleaned = List::first_of(BTreeMap::from_iter(all));
+        }
+    }
+
+    pub(super) fn forget_all_but(&mut self, posts: &[Post]) {
+        let is_kept = |(of, _): &(_, u32)| posts.iter().any(|post| (post.peer, post.since) == *of);
+        self.gleaned = List::first_of(self.gleaned.iter().copied().filter(is_kept));
+    }
 }
 
 /// The places that one peer was given at once.
@@ -109,6 +163,9 @@ pub enum Report {
     Faults(Height, Seats),
     /// From an archivist that has long been given nothing of the snapshot that was asked for at that height.
     Missed(Height),
+    /// Every block of the former epochs has been sought for the post that it got at that height, and what could be had
+    /// is on its disk. A block's header and its pieces each count as one that is `lacking`.
+    Gleaned { post: Height, lacking: u32 },
 }
 
 /// How the whole archive stands. Every excerpt shows it.
@@ -222,7 +279,7 @@ impl Vault {
     /// Its epoch that has `order` others before it. `own` is this vault's number.
     pub fn epoch(&self, own: Shard, order: u32, shards: Shards) -> Bundle {
         let number = |order| order * shards.count() as u32 + u32::from(own.0);
-        match order.checked_sub(self.former) {
+        match order.checked_sub(self.former.count) {
             Some(order) => Bundle::Epoch(Epoch(number(order) + 1)),
             None => Bundle::Former(number(order)),
         }
@@ -231,9 +288,11 @@ impl Vault {
     /// How many other epochs come before `bundle`, if that is one. It must belong in this vault.
     pub fn order(&self, bundle: Bundle, shards: Shards) -> Option<u32> {
         match bundle {
-            Bundle::Epoch(epoch) => self.former.checked_add(epoch.0.checked_sub(1)? / shards.count() as u32),
+            Bundle::Epoch(epoch) => {
+                self.former.count.checked_add(epoch.0.checked_sub(1)? / shards.count() as u32)
+            }
             Bundle::Former(number) => {
-                Some(number / shards.count() as u32).filter(|order| *order < self.former)
+                Some(number / shards.count() as u32).filter(|order| *order < self.former.count)
             }
             Bundle::Snapshot(..) => None,
         }

@@ -3,19 +3,24 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use fixtures::{Log, found};
+use fixtures::{Log, found, secret};
 use harborline_proofs::bundle::{Bundle, Contents};
 use harborline_proofs::codec::List;
 use harborline_proofs::committee::Seats;
 use harborline_proofs::genesis::Settings;
-use harborline_proofs::registry::{Action, Deed, Order, Orders, Post, Registry, Report, Vault, panel};
-use harborline_proofs::{CertifiedHeader, Epoch, Hash, Height, Leaf, PeerId, Shard, Shards};
+use harborline_proofs::registry::{
+    Action, Card, Deed, Order, Orders, Peer, Post, Registry, Report, Vault, panel,
+};
+use harborline_proofs::succession::Predecessor;
+use harborline_proofs::table::Table;
+use harborline_proofs::{CertifiedHeader, Epoch, FederationId, Hash, Height, Leaf, PeerId, Shard, Shards};
 
 const VAULT: Shard = Shard(0);
 
 /// A registry with one vault, moved on block by block.
 struct Archive {
     registry: Registry,
+    id: FederationId,
     settings: Settings,
     last: Leaf,
     dead: BTreeSet<PeerId>,
@@ -28,13 +33,26 @@ struct Archive {
 impl Archive {
     /// The first epoch has closed, and no one has reported.
     fn new(brokers: &[(u32, u32)]) -> Self {
+        Self::begin(brokers, false)
+    }
+
+    /// Likewise, and the vault begins with a former epoch that no one can get whole if it `is_damaged`.
+    fn begin(brokers: &[(u32, u32)], is_damaged: bool) -> Self {
         let settings =
             Settings { shards: Shards::new(1).unwrap(), presence_epochs: 2, ..fixtures::settings() };
         let genesis = found(brokers, settings);
-        let (registry, last) =
+        let (mut registry, last) =
             ((**genesis.registry()).clone(), CertifiedHeader::genesis(&genesis).leaf().clone());
+        let (id, lost) = (genesis.id(), is_damaged.into());
+        if is_damaged {
+            let (last_blocks, beginnings, earlier) = Default::default();
+            let (table, signers) = (Table::empty(settings.shards), genesis.registry().clone());
+            let old =
+                Predecessor { id, last: last.clone(), last_blocks, table, beginnings, earlier, signers };
+            registry.inherit_archive(genesis.registry(), settings, &old, &BTreeSet::new());
+        }
         let mut archive =
-            Self { registry, settings, last, dead: BTreeSet::new(), is_diligent: false, lost: 0 };
+            Self { registry, id, settings, last, dead: BTreeSet::new(), is_diligent: false, lost };
         archive.idle(9);
         archive
     }
@@ -78,6 +96,27 @@ impl Archive {
         self.dead.insert(id);
         self.enact(&[Deed { signer, read_height: self.last.header.height, action }]);
         assert!(self.registry.peer(id).is_none());
+    }
+
+    /// Gives `id` new keys, by its broker's order of that `sequence`.
+    fn rotate(&mut self, id: PeerId, sequence: u64) {
+        let Peer { name, broker, address, voter, .. } = self.registry.peer(id).unwrap().clone();
+        let card =
+            Card::sign((self.id, broker), &secret(&format!("{id:?} {sequence}")), name, address, voter);
+        let action = Arc::new(Action::Order { broker, sequence, order: Order::Rotate(id, card) });
+        let signer = self.registry.broker(broker).unwrap().root;
+        self.enact(&[Deed { signer, read_height: self.last.header.height, action }]);
+    }
+
+    /// Each post that serves says that it lacks this much of the former epochs.
+    fn glean(&mut self, lacking: u32) {
+        self.block(
+            self.serving().iter().map(|post| (post.peer, Report::Gleaned { post: post.since, lacking })),
+        );
+    }
+
+    fn relieved(&self) -> Vec<Height> {
+        self.vault().posts.iter().filter(|post| post.is_relieved).map(|post| post.since).collect()
     }
 
     fn enact(&mut self, deeds: &[Deed]) {
@@ -200,6 +239,57 @@ fn heirs_are_not_replaced_for_lacking_what_is_lost_though_liars_say_that_they_ha
     assert_eq!(archive.vault().safe, safe + 40);
     // The dead may yet come back with it.
     assert_eq!(archive.vault().posts.iter().filter(|post| post.is_relieved).count(), 140);
+}
+
+#[test]
+fn no_holder_of_a_damaged_epoch_is_let_go_until_its_heirs_lack_no_more_of_it() {
+    let mut archive = Archive::begin(&[(1, 1); 4], true);
+    archive.work(2);
+    archive.glean(5);
+    (0..4).for_each(|id| archive.rotate(PeerId(id), 0));
+    archive.work(40);
+    assert_eq!(archive.relieved().len(), 4, "their heirs have not gleaned");
+    archive.glean(6);
+    archive.work(4);
+    assert_eq!(archive.relieved().len(), 4, "their heirs have missed a block");
+    // One's word is not enough, even for its own places.
+    let heir = archive.serving()[0].clone();
+    archive.block([(heir.peer, Report::Gleaned { post: heir.since, lacking: 0 })]);
+    assert_eq!(archive.relieved().len(), 4);
+    archive.glean(5);
+    assert_eq!((archive.relieved().len(), archive.registry.archive().weakest), (0, Some(0)));
+}
+
+#[test]
+fn a_holder_that_has_said_nothing_of_a_damaged_epoch_is_kept_until_its_heirs_have_sought_all_of_it() {
+    let mut archive = Archive::begin(&[(1, 1); 4], true);
+    archive.rotate(PeerId(0), 0);
+    archive.work(40);
+    assert_eq!(archive.relieved().len(), 1);
+    archive.glean(1000);
+    assert_eq!(archive.relieved(), []);
+}
+
+#[test]
+fn the_post_that_has_gleaned_most_is_not_crowded_out_by_its_brokers_later_ones() {
+    let mut archive = Archive::begin(&[(1, 1); 4], true);
+    archive.work(2);
+    archive.glean(5);
+    let first = archive.serving()[0].since;
+    for sequence in 0..8 {
+        archive.rotate(PeerId(0), sequence);
+        archive.work(24);
+    }
+    let relieved = archive.relieved();
+    assert!(relieved.contains(&first) && relieved.len() <= 4, "{relieved:?}");
+}
+
+#[test]
+fn a_vault_with_no_former_epoch_takes_no_word_of_gleaning() {
+    let mut archive = Archive::new(&[(1, 1); 4]);
+    let before = archive.vault();
+    archive.glean(5);
+    assert_eq!(archive.vault(), before);
 }
 
 #[test]

@@ -224,6 +224,11 @@ impl Chore {
                 || snapshots.iter().any(|since| !view.holds(post, Bundle::Snapshot(self.number, *since)));
             is_news.then_some(Report::Held { post: post.since, epochs, snapshots })
         };
+        let gleaning = |post: &Post| {
+            let lacking = held.posts.get(&post.since)?.lacking(view.vault.former.count)?;
+            let is_news = view.vault.former.lacked_by(post).is_none_or(|said| lacking < said);
+            is_news.then_some(Report::Gleaned { post: post.since, lacking })
+        };
         let is_awaited = |since| {
             view.vault.renewal.is_some_and(|renewal| renewal.since == since && renewal.digest.is_none())
         };
@@ -239,6 +244,7 @@ impl Chore {
         let faults = self.faults.filter(|(since, _)| Self::open_audit(view, me) == Some(*since));
         view.posts_of(me)
             .filter_map(holding)
+            .chain(view.posts_of(me).filter_map(gleaning))
             .chain(made)
             .chain(missed.map(|renewal| Report::Missed(renewal.since)))
             .chain(faults.map(|(since, places)| Report::Faults(since, places)))

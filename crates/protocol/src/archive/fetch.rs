@@ -2,7 +2,7 @@
 //!
 //! Each is asked for again and again until it is there. What no one asks for any more is forgotten.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,8 +12,9 @@ use proofs::pieces::Gathered;
 use proofs::registry::{Excerpt, Topic};
 use proofs::{CertifiedHeader, Contact, Hash, Height, PeerKey, Shard};
 
+use super::canvass::{Canvass, PACE};
 use super::disk::contents;
-use super::former::{ASKED_AT_ONCE, Leaves, Part, Trail, survivors};
+use super::former::{Leaves, Part, Trail, survivors};
 use super::gather::Gathering;
 use super::read::lately;
 use super::view::View;
@@ -29,6 +30,9 @@ const ASK_AGAIN: Duration = ms(1000);
 /// After a refusal or a lie the next peer is asked at once, but only so many times.
 const QUICK_MISSES_MAX: usize = 8;
 const UNWANTED: Duration = ms(4000);
+/// A search for a former block may take longer than its turn. So this many of the oldest wait this long for their next.
+const PAUSED_MAX: usize = 16;
+const PAUSE_MAX: Duration = ms(3_600_000);
 
 #[derive(Default)]
 pub struct Fetcher {
@@ -59,37 +63,18 @@ struct Viewing {
 
 struct Following {
     trail: Trail,
-    /// Counts up through the survivors.
-    turn: usize,
-    awaited: Awaited,
-    /// How many have been asked since the last step.
-    asked: usize,
+    /// Of those who may know its next step.
+    canvass: Canvass,
+    /// Every survivor has been asked, so the vault that has the block is looked up.
+    is_stuck: bool,
+    has_archivists: bool,
     /// All of them have had their chance to answer.
     is_in_vain: bool,
 }
 
-/// The answers that a trail waits for.
-#[derive(Default)]
-struct Awaited {
-    /// How many more it takes before others are asked. Anyone's count, so a liar can hurry that.
-    count: usize,
-    /// How many each peer owes, for the questions since patience last ran out.
-    owed: BTreeMap<PeerKey, usize>,
-}
-
-impl Awaited {
-    fn ask(&mut self, peers: impl ExactSizeIterator<Item = PeerKey>) {
-        self.count = peers.len();
-        peers.for_each(|peer| *self.owed.entry(peer).or_default() += 1);
-    }
-
-    fn hear(&mut self, from: PeerKey) {
-        self.count = self.count.saturating_sub(1);
-        self.owed.entry(from).and_modify(|owed| *owed = owed.saturating_sub(1));
-    }
-
-    fn have_all_answered(&self) -> bool {
-        self.count == 0 && self.owed.values().all(|owed| *owed == 0)
+impl Following {
+    fn new(trail: Trail) -> Self {
+        Self { trail, canvass: Canvass::default(), is_stuck: false, has_archivists: false, is_in_vain: false }
     }
 }
 
@@ -262,48 +247,58 @@ impl Fetcher {
         height: Height,
         part: Part,
     ) -> Option<(CertifiedHeader, Gathered)> {
+        self.former_within(cx, height, part, PACE)
+    }
+
+    /// Likewise, where each peer has at least `patience` in which to answer, before the search is in vain.
+    pub fn former_within(
+        &mut self,
+        cx: &mut Context,
+        height: Height,
+        part: Part,
+        patience: Duration,
+    ) -> Option<(CertifiedHeader, Gathered)> {
         let (trail, now) = (self.trail(cx, height, part)?, cx.now.tick);
-        // Those of the vault that has the block are asked only if the pools' members do not help.
-        let members = cx.me.genesis.pool().members().len();
-        let stuck = self.trails.get(&(height, part)).filter(|fetch| fetch.state.asked >= members);
-        let bundle = stuck.and_then(|fetch| cx.chain.stored.former.with(fetch.state.trail.sought().height));
-        let view = bundle.map(Bundle::Former).and_then(|bundle| {
-            let (vault, least) = (bundle.vault(cx.federation().settings.shards), lately(cx));
-            Some((bundle, self.view(cx, None, vault, (least, least))?))
-        });
-        let new = || Following {
-            trail,
-            turn: cx.random() as u16 as usize,
-            awaited: Awaited::default(),
-            asked: 0,
-            is_in_vain: false,
-        };
-        let fetch = wanted((&mut self.trails, &mut self.serial), (height, part), now, new);
-        let own = &mut fetch.state;
+        let fetch =
+            wanted((&mut self.trails, &mut self.serial), (height, part), now, || Following::new(trail));
+        let (id, own) = (fetch.id, &mut fetch.state);
         if let Some(end) = own.trail.end().cloned() {
             if part != Part::Header {
                 self.trails.remove(&(height, part));
             }
             return Some(end);
         }
-        // Once everyone has been asked in vain, it goes on only slowly.
-        let has_more = own.asked < members + view.as_ref().map_or(0, |(_, view)| view.vault.posts.len());
-        let is_overdue = now >= fetch.ask_at;
-        own.is_in_vain = view.is_some() && !has_more && (own.awaited.have_all_answered() || is_overdue);
-        if is_overdue {
-            own.awaited = Awaited::default();
-        }
-        if own.awaited.count == 0 && has_more || cx.is_time(fetch.ask_at) {
-            fetch.ask_at = cx.wake_by(now + ASK_AGAIN);
+        // Those of the vault that has the block are asked only if the pools' members do not help.
+        own.is_stuck |= own.canvass.has_begun() && own.canvass.has_asked_all();
+        let sought = Some(own.trail.sought().height).filter(|_| own.is_stuck && !own.has_archivists);
+        let bundle = sought.and_then(|sought| cx.chain.stored.former.with(sought)).map(Bundle::Former);
+        let archivists = bundle.and_then(|bundle| {
+            let (vault, least) = (bundle.vault(cx.federation().settings.shards), lately(cx));
+            Some(self.view(cx, None, vault, (least, least))?.archivists(bundle, cx.random() as usize))
+        });
+        let own = &mut self.trails.get_mut(&(height, part))?.state;
+        if !own.canvass.has_begun() {
             let mut all = survivors(&cx.me.genesis, cx.chain.latest_pool());
-            let mut met = BTreeSet::from_iter(all.iter().map(|peer| peer.key));
-            let archivists = view.iter().flat_map(|(bundle, view)| view.archivists(*bundle, 0));
-            all.extend(archivists.map(|(peer, _)| peer).filter(|peer| met.insert(peer.key)));
-            let next = all.iter().cycle().skip(own.turn % all.len().max(1));
-            let peers = Vec::from_iter(next.take(ASKED_AT_ONCE.min(all.len())).cloned());
-            (own.turn, own.asked) = (own.turn + peers.len(), own.asked + peers.len());
-            own.awaited.ask(peers.iter().map(|peer| peer.key));
-            ask(cx, peers, fetch.id, own.trail.question());
+            let first = cx.random() as usize % all.len().max(1);
+            all.rotate_left(first);
+            own.canvass.add(all);
+        }
+        own.has_archivists |= archivists.is_some();
+        own.canvass.add(archivists.into_iter().flatten().map(|(peer, _)| peer));
+        let peers = own.canvass.next(now);
+        if !peers.is_empty() {
+            ask(cx, peers, id, own.trail.question());
+            cx.wake_by(own.canvass.next_at());
+        }
+        match own.canvass.ends_at(patience) {
+            None => _ = cx.wake_by(own.canvass.next_at()),
+            // Without the vault's record it is not in vain, and the members are asked again meanwhile.
+            Some(end) if cx.is_time(if own.has_archivists { end } else { end + PACE }) => {
+                own.is_in_vain |= std::mem::take(&mut own.has_archivists);
+                own.canvass = Canvass::slow(now);
+                cx.wake_by(own.canvass.next_at());
+            }
+            Some(_) => {}
         }
         None
     }
@@ -313,7 +308,7 @@ impl Fetcher {
         Trail::new(&cx.me.genesis, &self.leaves, height, part)
     }
 
-    /// Stops seeking a block if no one has helped or if its time `is_over`, and then gives the way so far.
+    /// Stops seeking a block if no one has helped or if the search `is_over`, and then gives the way so far.
     pub fn give_up_trail(&mut self, height: Height, part: Part, is_over: bool) -> Option<Trail> {
         (is_over || self.trails.get(&(height, part))?.state.is_in_vain).then_some(())?;
         Some(self.trails.remove(&(height, part))?.state.trail)
@@ -333,21 +328,32 @@ impl Fetcher {
     pub fn forget_unwanted(&mut self, now: Tick) {
         self.views.retain(|_, fetch| now.since(fetch.wanted_at) < UNWANTED);
         self.catalogs.retain(|_, fetch| now.since(fetch.wanted_at) < UNWANTED);
-        self.trails.retain(|_, fetch| now.since(fetch.wanted_at) < UNWANTED);
+        let may_pause = |((_, part), fetch): &(&(Height, Part), &Fetch<Following>)| {
+            let Following { trail, is_in_vain, .. } = &fetch.state;
+            !is_in_vain
+                && (*part != Part::Header || trail.end().is_none())
+                && now.since(fetch.wanted_at) < PAUSE_MAX
+        };
+        let mut paused = Vec::from_iter(self.trails.iter().filter(may_pause).map(|(_, fetch)| fetch.id.0));
+        paused.sort_unstable();
+        paused.truncate(PAUSED_MAX);
+        self.trails.retain(|_, fetch| now.since(fetch.wanted_at) < UNWANTED || paused.contains(&fetch.id.0));
         self.stripes.retain(|_, fetch| now.since(fetch.wanted_at) < UNWANTED);
     }
 
     pub fn hear(&mut self, cx: &mut Context, from: PeerKey, id: AskId, answer: Answer) {
         if let Some(fetch) = self.stripes.values_mut().find(|fetch| fetch.id == id) {
             fetch.state.hear(from, if let Answer::Pieces(pieces) = answer { Some(pieces) } else { None });
-        } else if let Some(Fetch { state, .. }) = self.trails.values_mut().find(|fetch| fetch.id == id) {
+        } else if let Some(Fetch { state, id, .. }) = self.trails.values_mut().find(|fetch| fetch.id == id) {
             let sought = state.trail.sought();
             if let Answer::Former(block) = answer {
                 _ = state.trail.hear(&mut self.leaves, *block);
             }
-            state.awaited.hear(from);
+            state.canvass.hear(from);
+            // The next step is a new question, or late answers to the last would be taken for answers to it.
             if state.trail.sought() != sought {
-                (state.awaited.count, state.asked) = (0, 0);
+                self.serial += 1;
+                (*id, *state) = (AskId(FIRST_ASK + self.serial), Following::new(state.trail.clone()));
             }
         } else if let Some(Fetch { state, .. }) = self.views.values_mut().find(|fetch| fetch.id == id) {
             if let (Some((_, topic)), Answer::Registry(height, excerpt)) =
@@ -401,24 +407,4 @@ fn origin(cx: &mut Context, bundle: Bundle) -> Contact {
     let pool = if let Bundle::Epoch(epoch) = bundle { cx.chain.pool(epoch).cloned() } else { None };
     let member = pool.and_then(|pool| Some(cx.pick(&pool.roster().members)?.contact.clone()));
     member.unwrap_or_else(|| cx.some_member())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_liar_that_refuses_again_and_again_does_not_answer_for_the_others() {
-        let ([liar, first, second], mut awaited) =
-            ([0, 1, 2].map(|nth| PeerKey([nth; 32])), Awaited::default());
-        for honest in [first, second, first] {
-            awaited.ask([liar, honest].into_iter());
-            (0..2).for_each(|_| awaited.hear(liar));
-        }
-        for honest in [second, first, first] {
-            assert!(!awaited.have_all_answered());
-            awaited.hear(honest);
-        }
-        assert!(awaited.have_all_answered());
-    }
 }

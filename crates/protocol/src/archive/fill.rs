@@ -75,12 +75,21 @@ enum Stage {
 
 /// What a job did.
 pub enum Step {
-    Surveyed { next: usize, lacking: Vec<(u32, Volume)>, bytes: usize },
-    Stored { written: Vec<(u32, Volume)>, to_send: Vec<(PeerKey, Message)> },
+    Surveyed {
+        next: usize,
+        lacking: Vec<(u32, Volume)>,
+        bytes: usize,
+    },
+    Stored {
+        written: Vec<(u32, Volume)>,
+        to_send: Vec<(PeerKey, Message)>,
+    },
     Inspected(Option<Key>),
     Synced,
     Ungleaned(VecDeque<Lack>),
     Gleaned,
+    /// A pass of gleaning has ended with this much lacking, and the rest is synced.
+    Passed(u32),
 }
 
 pub type Work = Box<dyn FnOnce(&dyn Disk) -> io::Result<Step> + Send>;

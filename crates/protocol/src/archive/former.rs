@@ -40,6 +40,7 @@ pub struct FormerBlock {
 pub struct Leaves(BTreeMap<Height, Leaf>);
 
 /// The way to one block from before a recovery. Each header on it gives the root of one that is at most half as far off.
+#[derive(Clone)]
 pub struct Trail {
     wanted: Height,
     next: BlockId,

@@ -1,7 +1,7 @@
 //! Keeping what is left of a former epoch that cannot be had whole.
 //!
 //! Genesis proves each old block by itself. So an archivist fetches those that can still be had one by one, and keeps
-//! the header and its own places' pieces of each. It tells the log nothing, since it does not hold the epoch.
+//! the header and its own places' pieces of each. It does not hold the epoch, so it tells the log only how much it lacks.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
@@ -14,6 +14,7 @@ use proofs::pieces::{Coded, Gathered, Share};
 use proofs::{CertifiedHeader, Height};
 
 use super::Tools;
+use super::canvass::PACE;
 use super::disk::{Disk, Page, Volume, check_room, gleaned};
 use super::fill::{Step, UNSYNCED_BYTES_MAX, Work};
 use super::former::Part;
@@ -21,8 +22,10 @@ use crate::node::Context;
 use crate::time::{Tick, ms};
 
 const BLOCKS_AT_ONCE: usize = 8;
-/// The longest that one block is sought, and the rest before those that were missed are sought again.
-const TURN: Duration = ms(10_000);
+/// Before those that were missed are sought again.
+const REST: Duration = ms(10_000);
+/// Links may be slow, so each pass waits twice as long as the last for those who are silent, up to this.
+const PATIENCE_MAX: Duration = ms(64_000);
 
 pub struct Gleaning {
     /// This peer's posts' volumes, with their places.
@@ -34,19 +37,21 @@ pub struct Gleaning {
     /// The headers that no one gave in this pass. The blocks that only they lead to are not asked for.
     dead_ends: BTreeSet<Height>,
     rest_until: Tick,
+    patience: Duration,
+    /// How much was lacking when a pass last ended.
+    lacked: Option<u32>,
 }
 
 #[derive(Clone, Copy)]
 pub struct Lack {
     height: Height,
     has_header: bool,
-    turn_ends: Option<Tick>,
 }
 
 impl Gleaning {
     pub fn new(own: Vec<(Volume, Seats)>, heights: RangeInclusive<Height>) -> Self {
         let (lacking, missed, dead_ends, rest_until) = Default::default();
-        Self { own, heights, lacking, missed, dead_ends, rest_until }
+        Self { own, heights, lacking, missed, dead_ends, rest_until, patience: PACE, lacked: None }
     }
 
     pub fn surveyed(&mut self, lacking: VecDeque<Lack>) {
@@ -68,13 +73,12 @@ impl Gleaning {
             let (height, part) = (lack.height, Part::Transactions);
             let sought = tools.fetcher.trail(cx, height, part).map(|trail| trail.sought().height);
             if sought.is_some_and(|sought| !self.dead_ends.contains(&sought)) {
-                if let Some((header, pieces)) = tools.fetcher.former(cx, height, part) {
+                if let Some((header, pieces)) = tools.fetcher.former_within(cx, height, part, self.patience) {
                     found.push((header, Some(pieces)));
                     lacking.remove(index);
                     continue;
                 }
-                let is_over = cx.is_time(*lack.turn_ends.get_or_insert(now + TURN));
-                let Some(trail) = tools.fetcher.give_up_trail(height, part, is_over) else {
+                let Some(trail) = tools.fetcher.give_up_trail(height, part, false) else {
                     index += 1;
                     continue;
                 };
@@ -86,13 +90,19 @@ impl Gleaning {
                     Some(_) => {}
                     None => _ = self.dead_ends.insert(trail.sought().height),
                 }
+            } else {
+                tools.fetcher.give_up_trail(height, part, true);
             }
-            self.missed.extend(lacking.remove(index).map(|lack| Lack { turn_ends: None, ..lack }));
+            self.missed.extend(lacking.remove(index));
         }
         let is_ending = lacking.len() <= BLOCKS_AT_ONCE || !self.missed.is_empty();
-        if lacking.is_empty() {
+        if lacking.is_empty() && found.is_empty() {
+            let count = self.missed.iter().map(|lack| 2 - u32::from(lack.has_header)).sum();
             lacking.extend(self.missed.drain(..));
-            (self.dead_ends, self.rest_until) = (BTreeSet::new(), cx.wake_by(now + TURN));
+            (self.dead_ends, self.rest_until) = (BTreeSet::new(), cx.wake_by(now + REST));
+            self.patience = PATIENCE_MAX.min(2 * self.patience);
+            (self.lacked.replace(count) != Some(count)).then_some(())?;
+            return Some(Box::new(move |disk| sync(disk, &own).map(|()| Step::Passed(count))));
         }
         found.first()?;
         let bytes = found.iter().map(|(header, _)| header.body.len as usize).sum();
@@ -102,11 +112,16 @@ impl Gleaning {
             check_room(disk, budget.saturating_sub(bytes as u64))?;
             found.into_iter().try_for_each(|(header, pieces)| keep(disk, &own, first, &header, pieces))?;
             if is_ending || bytes > UNSYNCED_BYTES_MAX {
-                own.iter().try_for_each(|(volume, _)| disk.sync(*volume))?;
+                sync(disk, &own)?;
             }
             Ok(Step::Gleaned)
         }))
     }
+}
+
+fn sync(disk: &dyn Disk, own: &[(Volume, Seats)]) -> io::Result<()> {
+    let is_begun = |volume: &Volume| disk.volumes(volume.vault, Some(volume.bundle)).contains(volume);
+    own.iter().map(|(volume, _)| *volume).filter(is_begun).try_for_each(|volume| disk.sync(volume))
 }
 
 fn survey(disk: &dyn Disk, own: &[(Volume, Seats)], first: Height, last: Height) -> VecDeque<Lack> {
@@ -116,7 +131,7 @@ fn survey(disk: &dyn Disk, own: &[(Volume, Seats)], first: Height, last: Height)
         let is_whole = kept.as_ref().is_some_and(|kept| {
             kept.iter().all(|(leaf, share)| leaf.header.transactions == 0 || share.seats().count() > 0)
         });
-        (!is_whole).then_some(Lack { height, has_header: kept.is_some(), turn_ends: None })
+        (!is_whole).then_some(Lack { height, has_header: kept.is_some() })
     };
     (first.0..=last.0).rev().map(Height).filter_map(lack).collect()
 }

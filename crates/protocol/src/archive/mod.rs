@@ -5,6 +5,7 @@
 //! fixed pace, in jobs that share no thread with a round's.
 
 mod audit;
+mod canvass;
 mod chore;
 mod disk;
 mod fetch;

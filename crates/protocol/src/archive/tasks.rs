@@ -3,7 +3,7 @@
 //! Each queue has a bundle of its own under way, so a long backlog, a large snapshot or a lost epoch holds up only
 //! its own kind. Small bundles cost waits rather than bytes, so several of those are filled at once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -45,6 +45,17 @@ enum Queue {
 pub struct Held {
     pub epochs: Orders<{ 1 << 16 }>,
     pub snapshots: Vec<Height>,
+    /// How much it lacked of each former epoch, by its order, when a pass of gleaning last ended.
+    gleaned: BTreeMap<u32, u32>,
+}
+
+impl Held {
+    /// How much it lacks of the first `count` epochs, if it has gleaned some of those and holds the others.
+    pub fn lacking(&self, count: u32) -> Option<u32> {
+        self.gleaned.first_key_value()?;
+        let mut each = self.epochs.lacking(0..count).map(|order| self.gleaned.get(&order));
+        each.try_fold(0, |sum: u32, lacking| Some(sum.saturating_add(*lacking?)))
+    }
 }
 
 /// What is known of one vault from one chore to the next.
@@ -56,7 +67,8 @@ pub struct Holdings {
     wasted: BTreeMap<Bundle, Duration>,
     /// The queues in which a bundle could not be stored, and until when each is left alone.
     resting: BTreeMap<Queue, Tick>,
-    /// The former epochs that could not be had whole.
+    /// The former epochs of which no stripe has come since they were sought in vain, or for a whole turn.
+    damaged: BTreeSet<Bundle>,
     gleanings: BTreeMap<Bundle, Gleaning>,
 }
 
@@ -135,7 +147,8 @@ impl Holdings {
         bundle: Bundle,
     ) -> Option<Work> {
         let Bundle::Former(number) = bundle else { return None };
-        let heights = cx.chain.stored.former.heights(number).filter(|_| tools.fetcher.is_in_vain(bundle))?;
+        self.damaged.extend(tools.fetcher.is_in_vain(bundle).then_some(bundle));
+        let heights = cx.chain.stored.former.heights(number).filter(|_| self.damaged.contains(&bundle))?;
         let own = view.posts_of(me).filter(|post| !self.has(view, post, bundle));
         let own = Vec::from_iter(
             own.map(|post| (Volume { vault: view.number, bundle, post: post.since }, post.places)),
@@ -148,6 +161,7 @@ impl Holdings {
 
     fn add(&mut self, view: &View, post: &Post, bundle: Bundle) {
         self.gleanings.remove(&bundle);
+        self.damaged.remove(&bundle);
         let held = self.posts.entry(post.since).or_default();
         match bundle {
             Bundle::Epoch(_) | Bundle::Former(_) => {
@@ -209,6 +223,8 @@ impl Tasks {
                 task.queue == queue && !task.is_working && held.turns_wasted(task.bundle) > 0
             };
             let mut stuck = Vec::from_iter(self.0.extract_if(.., is_stuck));
+            held.damaged
+                .extend(stuck.iter().map(|task| task.bundle).filter(|it| matches!(it, Bundle::Former(_))));
             let (room, most) = (count.max(1) + tools.room - (count - stuck.len()), count + tools.room + 1);
             let wants = |post| {
                 let own = held.posts.get(&(post as &Post).since).unwrap_or(&nothing);
@@ -294,11 +310,14 @@ impl Tasks {
             Step::Stored { written, .. } => !written.is_empty(),
             Step::Surveyed { lacking, .. } => lacking.is_empty(),
             Step::Inspected(_) | Step::Synced | Step::Gleaned => true,
-            Step::Ungleaned(_) => false,
+            Step::Ungleaned(_) | Step::Passed(_) => false,
         };
         if is_progress {
             task.noted = cx.now.tick;
             held.wasted.remove(&bundle);
+        }
+        if is_progress && matches!(step, Step::Stored { .. }) {
+            held.damaged.remove(&bundle);
         }
         let filled = match step {
             Step::Ungleaned(lacking) => {
@@ -306,6 +325,13 @@ impl Tasks {
                 None
             }
             Step::Gleaned => None,
+            Step::Passed(lacking) => {
+                let order = view.vault.order(bundle, view.shards)?;
+                for (volume, _) in &held.gleanings.get(&bundle)?.own {
+                    held.posts.entry(volume.post).or_default().gleaned.insert(order, lacking);
+                }
+                None
+            }
             step => task.filling.take_if(|filling| filling.done(cx, tools, step)),
         };
         if let Some(filling) = &filled {
