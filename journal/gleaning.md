@@ -5,24 +5,51 @@
 **The cause.** A [former epoch](former-epochs.md) was copied whole or not at all. Without one header it had no contents, and without one block its archivists never got past that stripe.
 
 **The fix.** Genesis proves each old block by itself. An archivist that has sought a former epoch's contents, or one of its stripes, in vain now **gleans** it: it fetches each block that can still be had, and keeps the header
-and its own places' pieces. It serves those like any old block, lists them in a salvage, and gleans again after a lost disk. It tells the log nothing, so `status` still shows the vault as unsound.
+and its own places' pieces. It serves those like any old block, lists them in a salvage, and gleans again after a lost disk. It does not tell the log that it holds the epoch, so `status` still shows the vault as unsound.
 
-**The cost.** No message and no genesis changes. A former epoch's index on disk has two lines for each item. Each archivist of such an epoch fetches all of it once, at the pace of a backlog, and may hold some pieces twice.
+**The cost.** A former epoch's index on disk has two lines for each item. Each archivist of such an epoch fetches all of it once, at the pace of a backlog, and may hold some pieces twice.
 It asks for the lost blocks again after each rest of ten seconds.
 
 **Tests.** `an_old_block_that_is_lost_does_not_keep_the_rest_of_its_epoch_from_being_repaired` loses headers. `what_is_left_of_an_old_epoch_outlives_the_loss_of_each_new_disk_in_turn` loses only pieces, among peers of
 which none has a whole block.
 
-**What is left.** The registry does not know who has gleaned what. So those pieces are not audited, and a holder is let go without waiting for its heir to have them. That loses them if over 150 places change hands
-before the heirs have gleaned. `what_is_left_of_an_old_epoch_outlives_a_change_of_every_peers_keys` runs that race, and has not shown it: its epoch is short, and its old peers, which are asked first, go on serving.
-
-By reading, an archivist may also never finish, since a search that is given up keeps nothing. A block gets 10 s, eight peers are asked at once, and a silent one costs a second. So with 200 members of which a tenth are silent,
-the turn ends before the vault's archivists are asked. A block whose pieces take over a second to arrive can be given up each time. And a stripe that lacks only a few pieces is sought from a few peers at a time,
-so its chore may be dropped as stuck before it has gone round them all, and then gleaning does not begin. The cure is to carry a search over from one turn to the next.
-A lost header also cuts off the earlier blocks that only it leads to, with or without the old disks.
-
-**Tried against it.** A search counted answers, whoever sent them. So one liar's refusals, sent many times over, had each block given up before the honest were heard. It is now given up early only when each peer has answered
-for itself: `a_liar_that_refuses_again_and_again_does_not_answer_for_the_others`. By reading, these fail: a header must have the id that genesis leads to; pieces are checked, rebuilt and coded again; a page's seal names its kind, and
-the two kinds have lines of their own; a salvage claims no piece of a header that is kept alone; a whole epoch that seems to be in vain is still filled first. Gleaned pages may be unsynced, but nothing is reported of them, and a restart surveys again.
+**Tried against it,** by reading. A header must have the id that genesis leads to; pieces are checked, rebuilt and coded again; a page's seal names its kind, and
+the two kinds have lines of their own; a salvage claims no piece of a header that is kept alone; a whole epoch that seems to be in vain is still filled first.
 
 **Turned down.** Listing the lost blocks in the genesis. A draft sees only some of the disks, so it would file blanks for blocks that others have. Keeping every holder until the epoch is whole would never let one go.
+
+## Its holders were let go before their heirs had it
+
+**How it showed.** Every peer's keys were replaced, at a time when the old peers could not read what they had gleaned. The heirs got all else, and the log let go of the only holders of an old booking's block.
+
+**The cause.** The registry did not know who had gleaned what, so those pieces were no part of "all that it holds".
+
+**The fix.** When an archivist has sought every block of its vault's former epochs, and synced what it got, it reports how much it **lacks**. Unless a quorum holds those epochs whole, a holder is let go only when its heirs,
+and 134 places, lack no more than it does. One that has reported nothing is kept until they have reported something. Of a broker's relieved posts for a place, the one that lacks least is never crowded out.
+
+**The cost.** One more kind of report, and 16 bytes in the vault for each post that has made one. A recovery's genesis has two bytes more for each vault with a former epoch. A federation that was never recovered encodes all as it did.
+After a recovery, a relieved post that holds nothing is also kept until the old epochs have been copied or gleaned, so a revoked peer is needed for longer. A holder of a block that too few others have is kept for good, as for any lost epoch.
+
+**Tests.** `harborline`: `the_holders_of_what_is_left_of_an_old_epoch_are_kept_until_their_heirs_have_it`. `proofs`: `no_holder_of_a_damaged_epoch_is_let_go_until_its_heirs_lack_no_more_of_it`,
+`a_holder_that_has_said_nothing_of_a_damaged_epoch_is_kept_until_its_heirs_have_sought_all_of_it` and `the_post_that_has_gleaned_most_is_not_crowded_out_by_its_brokers_later_ones`. All four fail without the rule.
+
+**Turned down.** Letting a holder go once its heir has made one pass: a pass while the holders are cut off gets nothing. Holding back the heir's other reports until then: new epochs would wait, and a holder that has said nothing went at once.
+
+**What it does not do.** It compares counts, since a list of the lost blocks has no bound. Heirs that lack as many blocks may lack others, if some came to light only after the holder was relieved and they have missed as many of the holder's.
+What a post has gleaned since its last report is not waited for, but those whom it had that from are still kept, or have it in their `retired-` folders. Gleaned pieces are not audited.
+A lost header cuts off the earlier blocks that only it leads to, with or without the old disks.
+
+## A search for a block could be given up every time
+
+**How it showed.** In tests, a block was never gleaned if its pieces were slow to come, or if a tenth of 200 members were silent.
+
+**The cause.** A search was given up after 10 s, or a second after the last question, and kept nothing. It also counted questions and answers, and not peers. So a liar's refusals, sent many times over, could answer for the honest.
+When each had to answer for itself, "all have been asked" was still a count, of the first pool and the posts, which left out later members and elders.
+
+**The fix.** A search keeps the set of those whom it has yet to ask, and ends only when each has answered or had its time. That time doubles with each pass, from 1 s to 64 s. The 16 oldest searches outlast their turns.
+Gleaning also begins after a whole turn in which no stripe came, and goes on until one does, so it no longer needs a stripe's search to have gone round within one chore.
+
+**The cost.** Up to 16 unfinished blocks stay in memory, for up to an hour. While a peer is silent, a later pass takes up to 64 s for each eight blocks that are lost.
+
+**Tests.** `protocol`: `a_block_is_gleaned_though_its_pieces_are_slow_to_come`, `a_block_is_gleaned_though_silent_members_make_its_search_outlast_a_turn` and `a_liar_that_refuses_again_and_again_does_not_answer_for_the_others`.
+No test shows gleaning begin after a wasted turn.

@@ -154,3 +154,185 @@ fn keep(
         disk.write(*volume, Page::Block(item), encode(&(header.leaf(), share)))
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{Arc, Mutex};
+
+    use fixtures::{Log, found, secret};
+    use proofs::bundle::Bundle;
+    use proofs::certificate::BlockId;
+    use proofs::codec::{List, decode};
+    use proofs::committee::SEATS;
+    use proofs::genesis::{Founding, Settings};
+    use proofs::pieces::PIECES_NEEDED;
+    use proofs::pool::Roster;
+    use proofs::registry::Dropped;
+    use proofs::succession::Predecessor;
+    use proofs::{Epoch, Genesis, Hash, Leaf, Shard, Time};
+
+    use super::*;
+    use crate::chain::{Chain, Stored};
+    use crate::effect::{Effect, Effects};
+    use crate::message::{Answer, Cannot, Message, Question};
+    use crate::node::Me;
+    use crate::record::Shelf;
+    use crate::time::Now;
+
+    /// A peer's disk, with room for one page.
+    #[derive(Default)]
+    struct OnePage(Mutex<Option<Vec<u8>>>);
+
+    impl Disk for OnePage {
+        fn bytes(&self) -> u64 {
+            0
+        }
+
+        fn vaults(&self) -> Vec<Shard> {
+            Vec::new()
+        }
+
+        fn volumes(&self, _: Shard, _: Option<Bundle>) -> Vec<Volume> {
+            Vec::new()
+        }
+
+        fn read(&self, _: Volume, _: Page) -> Option<Vec<u8>> {
+            self.0.lock().unwrap().clone()
+        }
+
+        fn write(&self, _: Volume, _: Page, bytes: Vec<u8>) -> io::Result<()> {
+            *self.0.lock().unwrap() = Some(bytes);
+            Ok(())
+        }
+
+        fn sync(&self, _: Volume) -> io::Result<()> {
+            Ok(())
+        }
+
+        fn remove(&self, _: Volume) -> io::Result<()> {
+            unreachable!("gleaning frees nothing")
+        }
+    }
+
+    impl Shelf for OnePage {
+        fn tip(&self) -> Height {
+            Height(0)
+        }
+
+        fn certified(&self, _: Height) -> Option<CertifiedHeader> {
+            None
+        }
+
+        fn roster(&self, _: Epoch) -> Option<Roster> {
+            None
+        }
+
+        fn share(&self, _: BlockId) -> Option<(Leaf, Share)> {
+            None
+        }
+
+        fn archive(&self) -> &dyn Disk {
+            self
+        }
+    }
+
+    /// A federation that was recovered after its first block, and that block.
+    fn recovered(members: usize) -> (Arc<Genesis>, Leaf, Coded) {
+        let settings = fixtures::settings();
+        let log = Log::new(found(&vec![(1, 1); members], settings));
+        let ran = log.decide(&[log.batch(&[log.sign(0, "dock/a:=1")])]);
+        let (old, last) = (&ran.block.state.registry, ran.block.state.leaf.clone());
+        let (last_blocks, beginnings, earlier) = Default::default();
+        let (id, table, signers) = (log.genesis.id(), ran.block.state.table.clone(), old.clone());
+        let before = Predecessor { id, last: last.clone(), last_blocks, table, beginnings, earlier, signers };
+        let mut registry = old.recovered(settings, &last, |_| true, &Dropped::default()).unwrap();
+        registry.inherit_archive(old, settings, &before, &BTreeSet::new());
+        let founding = Founding {
+            settings: Settings { origin: Height(2), ..settings },
+            registry: registry.into(),
+            predecessor: Some(before.into()),
+            ..log.genesis.founding().clone()
+        };
+        (Genesis::new(founding).unwrap().into(), last, ran.coded)
+    }
+
+    /// Whether an archivist gleans a block within five minutes, in turns of ten seconds. It needs the pieces of every
+    /// fourth member, which take `delay` to arrive. Every tenth member is silent.
+    fn is_gleaned(members: usize, delay: Duration) -> bool {
+        let ((genesis, leaf, coded), disk) = (recovered(members), Arc::new(OnePage::default()));
+        let (secret, out) = (secret("archivist"), &mut Effects::default());
+        let (key, stored) = (secret.peer_key(), Stored::new(&genesis, disk.clone()));
+        let chain = &mut Chain::start(Tick::default(), key, stored, out);
+        let (voting, serving, favours, options) = Default::default();
+        let me = &mut Me {
+            key,
+            secret,
+            voting,
+            entropy: Hash::ZERO,
+            serving,
+            favours,
+            genesis: genesis.clone(),
+            options,
+        };
+        let reply = |to, question: &Question| {
+            let (nth, holders) =
+                (usize::from(genesis.pool().find(&to)?.0), genesis.pool().members().len() / 4);
+            Some(match *question {
+                _ if nth % 10 == 0 => return None,
+                Question::Registry(topic) => {
+                    (ms(0), Answer::Registry(Height(2), genesis.registry().excerpt(topic).into()))
+                }
+                _ if nth % 4 == 1 => {
+                    let share = coded.share((nth / 4..PIECES_NEEDED).step_by(holders).collect());
+                    (
+                        delay,
+                        Answer::Former(
+                            decode(&encode(&(&leaf, List::<_, SEATS>::first_of([share])))).unwrap(),
+                        ),
+                    )
+                }
+                _ => (ms(0), Answer::Cannot(Cannot::NotHeld)),
+            })
+        };
+        let volume = Volume { vault: Shard(0), bundle: Bundle::Former(0), post: Height(3) };
+        let mut gleaning = Gleaning::new(vec![(volume, Seats::from_iter([199]))], Height(1)..=Height(1));
+        let (mut tools, mut coming) = (Tools::default(), Vec::<(Tick, _, _, _)>::new());
+        for millis in (0..300_000).step_by(50) {
+            let tick = Tick(ms(millis));
+            let cx = &mut Context { now: Now { tick, wall: Time(0) }, me, chain, out, wake_at: tick };
+            for (_, from, id, answer) in coming.extract_if(.., |(at, ..)| *at <= tick) {
+                tools.fetcher.hear(cx, from, id, answer);
+            }
+            if millis % 15_000 < 10_000
+                && let Some(work) = gleaning.advance(cx, &mut tools)
+                && let Step::Ungleaned(lacking) = work(&*disk).unwrap()
+            {
+                gleaning.surveyed(lacking);
+            }
+            tools.fetcher.forget_unwanted(tick);
+            for effect in out.drain() {
+                if let Effect::Send(peers, Message::Ask { id, question, .. }) = effect {
+                    let answer =
+                        |to| reply(to, &question).map(|(wait, answer)| (tick + wait, to, id, answer));
+                    coming.extend(peers.into_iter().filter_map(answer));
+                }
+            }
+        }
+        gleaned(&*disk, volume, 0).is_some_and(|(_, share)| share.seats().count() == 1)
+    }
+
+    #[test]
+    fn a_block_is_gleaned_from_a_few_quick_members() {
+        assert!(is_gleaned(8, ms(0)));
+    }
+
+    #[test]
+    fn a_block_is_gleaned_though_its_pieces_are_slow_to_come() {
+        assert!(is_gleaned(8, ms(12_000)));
+    }
+
+    #[test]
+    fn a_block_is_gleaned_though_silent_members_make_its_search_outlast_a_turn() {
+        assert!(is_gleaned(200, ms(0)));
+    }
+}

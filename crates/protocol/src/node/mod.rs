@@ -22,7 +22,7 @@ use proofs::registry::{Action, Presence, Registry};
 use proofs::{Address, CertifiedHeader, Contact, Epoch, Genesis, Hash, Height, PeerKey, SecretKey};
 
 pub(crate) use self::context::Context;
-use self::context::Me;
+pub(crate) use self::context::Me;
 use self::herald::Herald;
 use self::joiner::{JOIN_ASK, Joiner, SECOND_ASK};
 use self::mend::{MEND_ASK, Mender};
