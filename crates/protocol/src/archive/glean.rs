@@ -260,6 +260,7 @@ mod tests {
     /// fourth member, which take `delay` to arrive. Every tenth member is silent.
     fn is_gleaned(members: usize, delay: Duration) -> bool {
         let ((genesis, leaf, coded), disk) = (recovered(members), Arc::new(OnePage::default()));
+        assert_eq!(genesis.pool().members().len(), members);
         let (secret, out) = (secret("archivist"), &mut Effects::default());
         let (key, stored) = (secret.peer_key(), Stored::new(&genesis, disk.clone()));
         let chain = &mut Chain::start(Tick::default(), key, stored, out);
