@@ -132,10 +132,7 @@ impl Freight {
                 });
             }
             if rows[0].is_none() {
-                let height = tx.height().expect("the plan has been read");
-                let unowned = |key| self.check_unowned(format!("facility {id}"), key, height);
-                let (plan, line) = Box::pin(join(unowned(&places[0]), unowned(&places[1]))).await;
-                plan.and(line)?;
+                Box::pin(self.claim(&tx, format!("facility {id}"), &places[0])).await?;
             }
             replaces.check(rows[0].as_ref().map(version_of), &format!("facility {id}"))?;
             let old = rows[0].clone().and_then(|row| Published::parse(id, row)).map(|old| old.schedule);
@@ -147,7 +144,6 @@ impl Freight {
             }
             let (id, Plan { name, time_zone, .. }) = (new.id.to_string(), new.plan.clone());
             tx.put(places[0].clone(), to_value(&StoredPlan { id: id.clone(), plan: new.plan, recuts })?);
-            // The line's history shows who made the facility, so it is kept short.
             let line = to_value(&StoredEntry { id: id.clone(), name, time_zone })?;
             if rows[1].as_ref().and_then(|row| row.value.as_ref()) != Some(&line) {
                 tx.put(places[1].clone(), line);
@@ -323,10 +319,8 @@ impl Freight {
         published: &Published,
         keys: &[Key],
     ) -> Result<(), Error> {
-        let id = &published.schedule.id;
-        let (what, line) = (format!("facility {id}"), keys::facility_entry(id));
-        let (read, owned) =
-            join(tx.prefetch(keys), Box::pin(self.check_owner(&what, &published.row, Some(&line)))).await;
+        let what = format!("facility {}", published.schedule.id);
+        let (read, owned) = join(tx.prefetch(keys), Box::pin(self.check_owner(&what, &published.row))).await;
         owned.and(Ok(read?))
     }
 

@@ -8,7 +8,7 @@ use proofs::{Folder, Key};
 
 use crate::Error;
 use crate::name::{Id, Name};
-use crate::time::Minute;
+use crate::time::{Minute, parse_day};
 
 /// The namespaces that a federation must declare as held.
 pub const NAMESPACES: [&str; 2] = ["facility", "space"];
@@ -71,12 +71,35 @@ pub fn pallet(run: &Key, position: u16) -> Key {
     key(format!("{run}/{position:04}"))
 }
 
+/// The row that says who first made the plan or the run under `owned`.
+pub fn deed(owned: &Key) -> Key {
+    key(format!("{owned}/deed"))
+}
+
+/// Whether `key` is exactly what [`plan`] or [`trailer_run`] makes.
+pub fn has_deed(key: &Key) -> bool {
+    let is_name = |text| Name::new("key", text).is_ok_and(|name| name.folded() == text);
+    match Vec::from_iter(key.as_str().split('/'))[..] {
+        ["facility", facility, "plan"] => is_name(facility),
+        ["space", day, trailer] => {
+            parse_day(day).is_ok_and(|date| date.to_string() == day) && is_name(trailer)
+        }
+        _ => false,
+    }
+}
+
+pub fn is_deed(key: &Key) -> bool {
+    key.as_str()
+        .strip_suffix("/deed")
+        .is_some_and(|owned| Key::new(owned).is_ok_and(|owned| has_deed(&owned)))
+}
+
 /// Whether `key` may be one whose holder owns a facility or a run. Whoever takes it next reads the loads booked there.
 pub fn confers_ownership(key: &Key) -> bool {
     matches!(
         Vec::from_iter(key.as_str().split('/'))[..],
         ["facility", _] | ["facility", _, "plan"] | ["space", _, _]
-    )
+    ) || is_deed(key)
 }
 
 /// The rest lie in a broker's own namespace, where no rival can write.

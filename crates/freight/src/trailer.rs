@@ -184,8 +184,7 @@ impl Freight {
             }
             self.check_to_come(which)?;
             if row.is_none() {
-                self.check_unowned(which.title(), &which.key, tx.height().expect("the run has been read"))
-                    .await?;
+                Box::pin(self.claim(&tx, which.title(), &which.key)).await?;
             }
             replaces.check(row.as_ref().map(version_of), &which.title())?;
             let old = row.and_then(|row| Run::parse(which.day, &row));
@@ -265,7 +264,7 @@ impl Freight {
             let owner = self.writer_of(&run.row).await?;
             let (title, places) = (which.title(), [&pallets[..], &self.announcements(&owner)].concat());
             let (read, owned) =
-                join(tx.prefetch(&places), Box::pin(self.check_owner(&title, &run.row, None))).await;
+                join(tx.prefetch(&places), Box::pin(self.check_owner(&title, &run.row))).await;
             owned.and(Ok(read?))?;
             for pallet in &pallets {
                 takes.push(pallet.clone());

@@ -163,6 +163,7 @@ fn fail(error: &anyhow::Error) -> ExitCode {
     let is_undecided = |cause: &client::Error| cause.ending() == client::Ending::Unknown;
     ExitCode::from(match error {
         _ if error.chain().filter_map(|cause| cause.downcast_ref()).any(is_undecided) => 4,
+        _ if error.is::<desk::Unsettled>() => 4,
         _ if error.is::<Unfinished>() => 6,
         _ => 1,
     })

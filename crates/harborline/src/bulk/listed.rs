@@ -60,7 +60,7 @@ impl Listed {
         for (number, line) in (1u64..).zip(BufReader::new(file).lines()) {
             let row = line.map_err(Into::into).and_then(|line| parse(&line, owners));
             let row = row.with_context(|| format!("cannot import line {number} of {}", path.display()))?;
-            row.iter().try_for_each(|row| listed.add(row, shards))?;
+            row.into_iter().try_for_each(|row| listed.add(row, shards))?;
         }
         Ok(listed)
     }
@@ -72,18 +72,20 @@ impl Listed {
             let was = old.broker(writer.broker).with_context(|| format!("{key} has no broker"))?;
             let broker = owners.place(&key, Some(&was.name))?;
             if owners.keeps(&key, broker)? {
-                self.add(&first_row(key, value, broker), shards)?;
+                self.add(first_row(key, value, broker), shards)?;
             }
             Ok(())
         };
         snapshot::read_to_restore(path, add).map(drop)
     }
 
-    fn add(&mut self, row: &Row, shards: Shards) -> Result<()> {
-        if let Some(scratch) = &mut self.0[usize::from(shards.of(&row.key.folder_hash()).0)] {
-            let (file, count) = scratch.get_mut();
-            file.write_all(&encode(row)).context("cannot write a scratch file")?;
-            *count += 1;
+    fn add(&mut self, row: Row, shards: Shards) -> Result<()> {
+        for row in freight::with_new_deed(row) {
+            if let Some(scratch) = &mut self.0[usize::from(shards.of(&row.key.folder_hash()).0)] {
+                let (file, count) = scratch.get_mut();
+                file.write_all(&encode(&row)).context("cannot write a scratch file")?;
+                *count += 1;
+            }
         }
         Ok(())
     }

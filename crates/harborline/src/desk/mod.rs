@@ -18,8 +18,8 @@ use proofs::{Folder, Key, Time, Value};
 use serde::Serialize;
 
 pub use self::command::{Command, EXIT_CODES};
-pub use self::remote::{IN_URL, Remote, Whose};
-use self::remote::{Unsettled, under_key};
+use self::remote::under_key;
+pub use self::remote::{IN_URL, Remote, Unsettled, Whose};
 use crate::gateway::history::{History, Written};
 use crate::gateway::shapes::{self, Answer, Changes, Displaced, Ending, Listing, Problem, Reading};
 use crate::terminal::printable;
@@ -106,7 +106,7 @@ pub fn run(command: Command) -> ExitCode {
             let (receipt, shown) =
                 (gateway.download(&format!("/v1/receipts/{key}"), &query)?, file.display());
             crate::home::write_new(file, &receipt)?;
-            how.show(
+            how.saved(
                 &serde_json::json!({ "file": file }),
                 format!(
                     "Saved. Check it with `harborline verify {shown} --genesis {}`. Anyone else can, with their own \
@@ -137,6 +137,10 @@ impl How {
     fn show(&self, json: &impl Serialize, words: String) -> Result<ExitCode> {
         writeln!(stdout(), "{}", printable(&if self.json { serde_json::to_string(json)? } else { words }))?;
         Ok(ExitCode::SUCCESS)
+    }
+
+    fn saved(&self, json: &impl Serialize, words: String) -> Result<ExitCode> {
+        self.ending(json, Ending::Done, &words)
     }
 
     fn answer(&self, answer: &Answer) -> Result<ExitCode> {

@@ -43,7 +43,7 @@ pub struct Remote {
 #[derive(Debug)]
 pub struct NoAnswer(ureq::Error);
 
-/// A request has a key, and this command could not learn how it ends.
+/// This command could not learn how a request ends.
 #[derive(Debug)]
 pub struct Unsettled(pub String);
 
@@ -184,7 +184,7 @@ impl Remote {
     /// Changes the gateway's own settings, and not the log.
     pub fn manage<T: DeserializeOwned>(&self, method: &str, path: &str, body: &impl Serialize) -> Result<T> {
         let answer = self.send(method, &utf8_percent_encode(path, IN_URL).to_string(), None, body)?;
-        answer.map_err(|why| anyhow!("{why}: list them to see whether the change was made"))
+        Ok(answer.map_err(|why| Unsettled(format!("{why}: list them to see whether the change was made")))?)
     }
 
     /// The token can do everything, so it is sent to no one else who listens on the port.

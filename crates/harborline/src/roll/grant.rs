@@ -1,7 +1,7 @@
 //! Handing the broker's sealing keys to those whom no invitation reaches, and moving to a new root's sealing key.
 
 use anyhow::{Context, Result, ensure};
-use client::{Broker, Error};
+use client::{Broker, Ending, Error};
 use freight::{Keyring, Secret};
 use proofs::registry::{Card, NewRoot, Order, Refusal, Topic};
 use proofs::transaction::WRITES_MAX;
@@ -39,7 +39,7 @@ impl Root {
             Some(Ok(receipt)) => done.map(|()| Some(receipt.position().height)).context(Unfinished(
                 "it is enrolled, but may lack the sealing keys. Run this again, without --replacing",
             )),
-            Some(Err(doubt @ Error::Undecided { .. })) => Err(doubt.into()),
+            Some(Err(doubt)) if doubt.ending() == Ending::Unknown => Err(doubt.into()),
             Some(Err(refusal)) => done.and(Err(refusal.into())),
         }
     }

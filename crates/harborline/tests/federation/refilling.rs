@@ -13,7 +13,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::archive::replace_every_peer;
-use crate::harness::{Federation, Peer, SLOT, eventually, has};
+use crate::harness::{Federation, Peer, Ran, SLOT, eventually, has};
 
 fn shard_of(key: &str) -> u16 {
     Shards::new(2).unwrap().of(&Key::new(key).unwrap().folder_hash()).0
@@ -221,24 +221,75 @@ fn a_history_whose_old_blocks_are_gone_is_refused() {
     federation.run(&format!("history {SLOT}")).says(1, "no peer holds");
 }
 
-#[test]
-#[should_panic(expected = "no peer holds")]
-fn a_facility_that_was_renamed_can_be_booked_though_the_old_blocks_are_gone() {
-    let mut federation = Federation::start("--peers 2 --shards 2");
+/// Loses every block so far, and keeps the rows.
+fn lose_old_blocks(federation: &mut Federation) {
     let peer = federation.peers[0].clone();
-    for words in ["F --name First", "F --name Second", "G --name Edited", "G --name Edited"] {
-        federation.out(&format!("facility put {words} --time-zone UTC --doors A --hours mon=06:00-18:00"));
-    }
     let made = peer.height();
     hurry_until(&peer, "they are old", |status| status["height"].as_u64() > Some(made + 140));
     federation.stop(Signal::TERM);
     federation.run("dev recover").says(0, "resumes it");
     federation.peers.iter().for_each(lose_retired_folder);
     federation.resume();
-    let book =
-        |id| federation.run(&format!("appointment book {id} 2100-01-04T08:00:00Z --minutes 30 --load L1"));
-    assert!(book("G").code == Some(0), "one that has kept its name needs no block");
-    book("F").says(0, "");
+}
+
+fn put_facility(federation: &Federation, words: &str) {
+    federation.out(&format!("facility put {words} --time-zone UTC --doors A --hours mon=06:00-18:00"));
+}
+
+fn book_at(federation: &Federation, facility: &str) -> Ran {
+    federation.run(&format!("appointment book {facility} 2100-01-04T08:00:00Z --minutes 30 --load L1"))
+}
+
+#[test]
+fn a_facility_that_was_renamed_can_be_booked_though_the_old_blocks_are_gone() {
+    let mut federation = Federation::start("--peers 2 --shards 2");
+    for words in ["F --name First", "F --name Second", "G --name Edited", "G --name Edited", "H"] {
+        put_facility(&federation, words);
+    }
+    federation.out("trailer put T 2100-01-04 --pallets 4");
+    federation.out("trailer put T 2100-01-04 --pallets 6");
+    federation.peers[0].put(json!({"facility/h": null, "facility/h/plan": null}));
+    lose_old_blocks(&mut federation);
+    book_at(&federation, "G").says(0, "");
+    book_at(&federation, "F").says(0, "");
+    federation.run("trailer book T 2100-01-04 --pallets 5 --load L1").says(0, "");
+
+    let rival = "facility put H --time-zone UTC --doors A --hours mon=06:00-18:00 --broker b1";
+    federation.run(rival).says(5, "belongs to b0");
+    put_facility(&federation, "H");
+    book_at(&federation, "H").says(0, "");
+}
+
+#[test]
+fn a_facility_that_was_exported_with_no_deed_is_restored_with_one() {
+    let old = Federation::start("--peers 2 --shards 2");
+    put_facility(&old, "F");
+    put_facility(&old, "G");
+    old.out("trailer put T 2100-01-04 --pallets 4");
+    old.peers[0].put(json!({"facility/f/plan/deed": null, "space/2100-01-04/t/deed": null}));
+    old.settle();
+    old.out("export snapshot");
+    let mut new =
+        Federation::start(&format!("--peers 2 --shards 2 --import {}", old.path("snapshot").display()));
+    drop(old);
+    put_facility(&new, "F --name Second");
+    put_facility(&new, "G --name Second");
+    new.out("trailer put T 2100-01-04 --pallets 6");
+    lose_old_blocks(&mut new);
+    book_at(&new, "F").says(0, "");
+    book_at(&new, "G").says(0, "");
+    new.run("trailer book T 2100-01-04 --pallets 5 --load L1").says(0, "");
+}
+
+#[test]
+#[should_panic(expected = "no peer holds")]
+fn a_facility_whose_deed_was_deleted_can_be_booked_though_the_old_blocks_are_gone() {
+    let mut federation = Federation::start("--peers 2 --shards 2");
+    put_facility(&federation, "F --name First");
+    put_facility(&federation, "F --name Second");
+    federation.peers[0].put(json!({"facility/f/plan/deed": null}));
+    lose_old_blocks(&mut federation);
+    book_at(&federation, "F").says(0, "");
 }
 
 #[test]

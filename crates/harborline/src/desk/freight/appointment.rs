@@ -168,7 +168,7 @@ pub fn run(command: Command) -> ExitCode {
             crate::home::write_new(&file, &receipt)?;
             let words =
                 format!("Saved. Anyone can check it with `harborline verify {shown} --genesis GENESIS`.");
-            how.show(&serde_json::json!({ "file": file }), words)
+            how.saved(&serde_json::json!({ "file": file }), words)
         }),
         Command::Watch { from, how } => how.run(|gateway| watch(gateway, from.clone(), &how)),
     }

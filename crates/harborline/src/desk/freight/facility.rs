@@ -119,7 +119,7 @@ pub fn run(command: Command) -> ExitCode {
             let target =
                 format!("{}?strand={strand}&replaces={}", target(&["facilities", &id]), over.replaces);
             let show =
-                |facility: Facility| how.how.show(&facility, format!("Saved. {}", in_words(&facility)));
+                |facility: Facility| how.how.saved(&facility, format!("Saved. {}", in_words(&facility)));
             how.run(|gateway| how.send(gateway, ("PUT", &target), &plan, show))
         }
         Command::List { how } => how.run(|gateway| {

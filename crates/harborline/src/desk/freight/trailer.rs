@@ -62,7 +62,7 @@ pub enum Command {
 pub fn run(command: Command) -> ExitCode {
     match command {
         Command::Put { trailer, day, pallets, over, how } => how.run(|gateway| {
-            let show = |run: TrailerRun| how.how.show(&run, format!("Saved. {}", in_words(&run)));
+            let show = |run: TrailerRun| how.how.saved(&run, format!("Saved. {}", in_words(&run)));
             how.on_day(&day, |day| {
                 let target = format!("{}?replaces={}", target(&["trailers", &trailer, day]), over.replaces);
                 how.send(gateway, ("PUT", &target), &Capacity { pallets }, show)

@@ -19,7 +19,7 @@ use tokio::runtime::Runtime;
 use tokio::time::{sleep, timeout};
 
 use super::{anyone, seed};
-use crate::harness::{Federation, PATIENCE, Peer, SLOT, has};
+use crate::harness::{Federation, PATIENCE, Peer, SLOT, eventually, has, signal};
 
 const DAY: &str = "2100-01-04";
 
@@ -594,17 +594,36 @@ fn markers_that_an_earlier_version_stored_still_give_their_results() {
     );
 }
 
-/// The keys of b0's facility and run, with their values. A thief has deleted them, and been shut out.
-fn with_a_deleted_facility_and_run() -> (Federation, Value) {
+/// The keys of a facility and a run, other than their deeds.
+fn owned_keys() -> Vec<String> {
+    vec!["facility/ord-9".into(), "facility/ord-9/plan".into(), format!("space/{DAY}/t")]
+}
+
+fn deed_keys() -> Vec<String> {
+    vec!["facility/ord-9/plan/deed".into(), format!("space/{DAY}/t/deed")]
+}
+
+fn with_a_facility_and_run() -> Federation {
     let federation = Federation::start("--peers 2");
-    let acme = &federation.peers[0];
-    add_facility(acme);
-    acme.expect(200, &format!("PUT /v1/trailers/T/{DAY}"), json!({"pallets": 4}));
-    let keys = ["facility/ord-9".into(), "facility/ord-9/plan".into(), format!("space/{DAY}/t")];
-    let rows = keys.iter().map(|key| (key.clone(), acme.get(&format!("/v1/keys/{key}"))["value"].clone()));
-    let rows = Value::Object(rows.collect());
+    add_facility(&federation.peers[0]);
+    federation.peers[0].expect(200, &format!("PUT /v1/trailers/T/{DAY}"), json!({"pallets": 4}));
+    federation
+}
+
+fn rows_of(peer: &Peer, keys: &[String]) -> Value {
+    keys.iter().map(|key| (key.clone(), peer.get(&format!("/v1/keys/{key}"))["value"].clone())).collect()
+}
+
+fn deletion_of(keys: &[String]) -> Value {
+    keys.iter().map(|key| (key.clone(), Value::Null)).collect()
+}
+
+/// Those `keys` of b0's facility and run, with their values. A thief has deleted them, and been shut out.
+fn with_a_deleted_facility_and_run(keys: &[String]) -> (Federation, Value) {
+    let federation = with_a_facility_and_run();
+    let rows = rows_of(&federation.peers[0], keys);
     Runtime::new().unwrap().block_on(async {
-        let writes = keys.map(|key| (key.parse().unwrap(), None));
+        let writes = Vec::from_iter(keys.iter().map(|key| (key.parse().unwrap(), None)));
         connect(&federation).broker(writer(&federation, 0)).request().put(&writes).await.unwrap();
     });
     federation.out("revoke b0-writer");
@@ -616,7 +635,16 @@ fn with_a_deleted_facility_and_run() -> (Federation, Value) {
 
 #[test]
 fn a_stolen_peer_cannot_hand_its_brokers_facility_to_a_rival_for_good() {
-    let (federation, _) = with_a_deleted_facility_and_run();
+    only_the_maker_can_make_them_again(&owned_keys());
+}
+
+#[test]
+fn a_stolen_peer_cannot_hand_over_a_facility_by_deleting_its_deed_too() {
+    only_the_maker_can_make_them_again(&[owned_keys(), deed_keys()].concat());
+}
+
+fn only_the_maker_can_make_them_again(deleted: &[String]) {
+    let (federation, _) = with_a_deleted_facility_and_run(deleted);
     let [acme, rogue] = &federation.peers[..] else { panic!() };
     let run = format!("/v1/trailers/T/{DAY}");
     rogue.refuses(403, "PUT /v1/facilities/ORD-9", cross_dock(), "belongs to b0");
@@ -634,7 +662,46 @@ fn a_stolen_peer_cannot_hand_its_brokers_facility_to_a_rival_for_good() {
 
 #[test]
 fn no_load_is_sealed_to_a_rival_that_has_taken_a_deleted_name_by_a_plain_write() {
-    let (federation, rows) = with_a_deleted_facility_and_run();
+    let (federation, rows) = with_a_deleted_facility_and_run(&owned_keys());
+    nothing_is_booked_once_a_rival_writes(&federation, rows);
+}
+
+#[test]
+fn no_load_is_sealed_to_a_rival_that_has_taken_a_deleted_deed_too() {
+    let (federation, rows) = with_a_deleted_facility_and_run(&[owned_keys(), deed_keys()].concat());
+    nothing_is_booked_once_a_rival_writes(&federation, rows);
+}
+
+#[test]
+fn no_load_is_sealed_to_a_rival_by_a_deed_that_it_wrote_before_a_restore() {
+    let old = with_a_facility_and_run();
+    let deeds = rows_of(&old.peers[0], &deed_keys());
+    old.peers[0].put(deletion_of(&deed_keys()));
+    old.settle();
+    old.peers[1].put(deeds);
+    old.settle();
+    old.out("export snapshot");
+    let new = Federation::start(&format!("--peers 2 --import {}", old.path("snapshot").display()));
+    let rows = rows_of(&new.peers[0], &owned_keys());
+    new.peers[0].put(deletion_of(&owned_keys()));
+    new.settle();
+    nothing_is_booked_once_a_rival_writes(&new, rows);
+}
+
+#[test]
+fn no_load_is_sealed_to_a_rival_by_a_deed_that_is_later_than_the_plan() {
+    let model = with_a_facility_and_run();
+    let [owned, deeds] = [owned_keys(), deed_keys()].map(|keys| rows_of(&model.peers[0], &keys));
+    drop(model);
+    let federation = Federation::start("--peers 2");
+    federation.peers[0].put(owned.clone());
+    federation.peers[1].put(deeds);
+    federation.peers[0].put(deletion_of(&owned_keys()));
+    federation.settle();
+    nothing_is_booked_once_a_rival_writes(&federation, owned);
+}
+
+fn nothing_is_booked_once_a_rival_writes(federation: &Federation, rows: Value) {
     let [acme, rogue] = &federation.peers[..] else { panic!() };
     rogue.put(rows);
     federation.settle();
@@ -645,21 +712,22 @@ fn no_load_is_sealed_to_a_rival_that_has_taken_a_deleted_name_by_a_plain_write()
     }
 }
 
-/// Or the rival could show that it wrote the line first, once a thief had deleted the facility.
+/// Or the rival could show that it wrote the deed first, once a thief had deleted the facility.
 #[test]
-fn no_facility_is_made_under_a_name_whose_line_a_rival_once_wrote() {
+fn no_facility_is_made_under_a_name_whose_deed_a_rival_once_wrote() {
     let federation = Federation::start("--peers 2");
     let [acme, rogue] = &federation.peers[..] else { panic!() };
-    rogue.put(json!({"facility/ord-9": "mine"}));
-    rogue.put(json!({"facility/ord-9": null}));
-    federation.settle();
-    acme.refuses(403, "PUT /v1/facilities/ORD-9", cross_dock(), "belongs to b1");
+    for value in [json!("mine"), Value::Null] {
+        rogue.put(json!({"facility/ord-9/plan/deed": value}));
+        federation.settle();
+        acme.refuses(403, "PUT /v1/facilities/ORD-9", cross_dock(), "belongs to b1");
+    }
 }
 
 #[test]
 #[should_panic(expected = "its name is lost")]
 fn a_broker_gets_back_a_facility_whose_name_a_rival_has_taken_by_a_plain_write() {
-    let (federation, rows) = with_a_deleted_facility_and_run();
+    let (federation, rows) = with_a_deleted_facility_and_run(&owned_keys());
     federation.peers[1].put(rows);
     let (status, _) = federation.peers[0].ask("PUT /v1/facilities/ORD-9", &[], &cross_dock().to_string());
     assert_eq!(status, 200, "its name is lost");
@@ -766,7 +834,7 @@ fn a_token_that_books_cannot_hand_its_brokers_facility_or_run_to_a_rival() {
     let (owner, thief) = (&federation.peers[0], federation.token("stolen", "book"));
     add_facility(owner);
     federation.out(&format!("trailer put T {DAY} --pallets 4"));
-    for key in ["facility/ord-9".into(), "facility/ord-9/plan".into(), format!("space/{DAY}/t")] {
+    for key in [owned_keys(), deed_keys()].concat() {
         let value = || owner.get(&format!("/v1/keys/{key}"))["value"].clone();
         let held = json!({"keys": [key], "value": value()});
         for (request, body) in [
@@ -784,6 +852,26 @@ fn a_token_that_books_cannot_hand_its_brokers_facility_or_run_to_a_rival() {
     }
     add_facility(&thief);
     appoint(&thief, "L1");
+}
+
+#[test]
+fn a_change_of_tokens_whose_answer_is_lost_does_not_say_that_it_saved_nothing() {
+    let federation = Federation::start("--peers 1");
+    let peer = &federation.peers[0];
+    let port = format!(":{:04X}", peer.http.rsplit(':').next().unwrap().parse::<u16>().unwrap());
+    let is_unread = |socket: &str| {
+        let fields = Vec::from_iter(socket.split_whitespace());
+        fields[1].ends_with(&port) && fields[3] == "01" && !fields[4].ends_with(":00000000")
+    };
+    signal(peer.pid, Signal::STOP);
+    thread::scope(|scope| {
+        let ran = scope.spawn(|| federation.run("token create tms --scope book"));
+        eventually("it is sent", || {
+            fs::read_to_string("/proc/net/tcp").unwrap().lines().any(is_unread).then_some(())
+        });
+        peer.kill();
+        ran.join().unwrap().says(4, "whether the change was made");
+    });
 }
 
 #[test]

@@ -108,3 +108,15 @@ fn a_repeated_resize_shows_the_run_as_that_request_left_it() {
     book(15, "L2");
     assert_eq!(resize("grow", 10), first);
 }
+
+#[test]
+fn an_edit_whose_answer_cannot_be_printed_does_not_say_that_it_saved_nothing() {
+    let federation = Federation::start("--peers 1");
+    let facility = "facility put F --time-zone UTC --doors A --hours mon=06:00-18:00";
+    for words in [facility, "trailer put T 2100-01-04 --pallets 4"] {
+        let (_, unread) = std::io::pipe().unwrap();
+        assert_eq!(federation.command(words).stdout(unread).status().unwrap().code(), Some(0), "{words}");
+    }
+    federation.out("facility show F");
+    federation.out("trailer show T 2100-01-04");
+}
