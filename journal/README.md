@@ -147,6 +147,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [Answers under a request key](answers-under-a-request-key.md)
 - [A panic when a held key was freed](panic-after-a-freed-key.md)
 - [False answers from `outcome`](false-outcomes.md)
+- [A command that had saved its order said that it had saved nothing](done-in-part.md)
 - [Old state served as the present](stale-reads.md)
 - [Bookings that were stuck behind proofs of freshness](bookings-behind-proofs.md)
 - [A flipped bit in the header file](flipped-header.md)

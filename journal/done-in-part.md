@@ -12,4 +12,7 @@ A `join` whose peer cannot start, `token revoke` when it cannot list what went w
 **Tests.** `an_enrol_whose_grant_fails_does_not_say_that_it_saved_nothing`, `a_rekey_whose_grants_fail_does_not_say_that_it_saved_nothing`, `a_join_whose_peer_cannot_start_does_not_say_that_it_saved_nothing`.
 The first two enrol the root key with another broker, so that its grant is denied. The other siblings have no test.
 
+**What was tried against it.** Two more cases exited with 1. `facility put`, `trailer put` and the two `receipt` commands did if their answer could not be printed, as into a closed pipe. They now exit with 0, as a booking does:
+`an_edit_whose_answer_cannot_be_printed_does_not_say_that_it_saved_nothing`. A change of tokens or webhooks did if its answer was lost, and now exits with 4: `a_change_of_tokens_whose_answer_is_lost_does_not_say_that_it_saved_nothing`.
+
 **The cost.** A script that took only 1 for failure must take 6 too.
