@@ -153,6 +153,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [One member could hide a broker's peers](hidden-peers.md)
 - [A thief changed what a request key does](tampered-markers.md)
 - [A planted marker was believed after its key was replaced, or after a restore](planted-markers.md)
+- [A marker that was written over in its own block disowned its booking](marker-in-its-own-block.md)
 - [A header file that was locked or torn](locked-header.md)
 - [Watches that went silent](silent-watches.md)
 - [A watch that no longer told of displacements](untold-displacements.md)

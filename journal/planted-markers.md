@@ -13,7 +13,7 @@
 An imported result is held to the imported rows that still stand. If those do not bear it out, it is unknown.
 
 **Wrong guesses.** To believe a marker with the caller's own number, since the new key is the likeliest to ask. To compare the present key with the one in genesis, since a key can be replaced and put back.
-And that nothing can write over a marker in the block that saves it, which holds only in shared namespaces.
+And that nothing can write over a marker in the block that saves it, which held only in shared namespaces, [until that was fixed](marker-in-its-own-block.md).
 
 **Tests.** `a_marker_that_a_thief_planted_tells_of_no_booking_once_the_stolen_key_is_replaced`, `the_key_that_replaces_a_stolen_one_believes_its_own_markers_and_not_the_thiefs`, `a_marker_that_a_thief_planted_tells_of_no_booking_after_a_restore`.
 

@@ -24,8 +24,6 @@ use crate::{At, Broker, Client, Done, Error, Request, Tx};
 
 /// How much of a digest a marker keeps. Only its own broker could aim for a collision.
 const DIGEST_BYTES: usize = 16;
-/// Where markers lie in their broker's namespace.
-const MARKERS: &str = "/.requests/";
 /// A call goes back to store the refusal of its transaction this often. Once is enough, unless a held key keeps
 /// changing hands.
 const REFUSALS_MAX: usize = 3;
@@ -278,7 +276,7 @@ pub fn leaves(writes: &[Row], key: &Key, value: Option<&Value>) -> bool {
 
 /// Whether `key` lies where some broker's request keys leave their markers.
 pub fn is_marker(key: &Key) -> bool {
-    key.namespace().starts_with('@') && key.as_str()[key.namespace().len()..].starts_with(MARKERS)
+    Key::is_marker(key.as_str().as_bytes())
 }
 
 /// Where the marker of `broker`'s request key `name` lies.
@@ -286,7 +284,7 @@ pub fn marker_key(broker: &str, name: &str) -> Result<Key, Error> {
     let digest = Hash::of("request key", name).to_string();
     // Markers are spread over folders, since a folder lies in one shard.
     let (folder, rest) = digest[..2 * DIGEST_BYTES].split_at(2);
-    Ok(Key::new(&format!("@{broker}{MARKERS}{folder}/{rest}"))?)
+    Ok(Key::new(&format!("@{broker}{}{folder}/{rest}", Key::MARKERS))?)
 }
 
 impl<'a> Marker<'a> {

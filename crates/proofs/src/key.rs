@@ -54,6 +54,8 @@ fn is_path(bytes: &[u8]) -> bool {
 
 impl Key {
     pub const BYTES_MAX: usize = 200;
+    /// Where request keys leave their markers, in their broker's namespace.
+    pub const MARKERS: &str = "/.requests/";
 
     pub fn new(text: &str) -> Result<Self, BadKey> {
         if Self::admits(text.as_bytes()) {
@@ -71,6 +73,12 @@ impl Key {
     #[inline]
     pub fn split_bytes(key: &[u8]) -> (&[u8], &[u8]) {
         key.split_at(key.iter().rposition(|byte| *byte == b'/').map_or(0, |slash| slash + 1))
+    }
+
+    /// Whether `key` lies among some broker's [markers](Self::MARKERS).
+    pub fn is_marker(key: &[u8]) -> bool {
+        let slash = key.iter().position(|byte| *byte == b'/');
+        key.starts_with(b"@") && slash.is_some_and(|slash| key[slash..].starts_with(Self::MARKERS.as_bytes()))
     }
 
     /// The folder, and the name within it.

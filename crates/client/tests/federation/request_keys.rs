@@ -256,3 +256,30 @@ async fn a_call_under_a_key_that_is_left_undecided_gets_no_ticket() {
     assert!(matches!(&error, Error::Unsettled { why } if !why.contains("ticket")), "{error}");
     assert!(!order_7(&federation.broker(0).0).await.unwrap().is_repeat);
 }
+
+/// The thief sees each booking on its way, and aims for the same block.
+#[tokio::test(start_paused = true)]
+async fn a_thief_that_races_a_booking_to_its_marker_cannot_have_the_booking_disowned() {
+    let federation = Federation::start().await;
+    let ((broker, wire), client) = (federation.broker(0), federation.client().0);
+    let (thief, mut saved) = (client.broker(enrol(&client).await), 0);
+    for slot in (0..12).map(|nth| format!("dock/d/{nth}")) {
+        let (wish, (sent, seen)) = (booking(&[&slot], "L1"), tokio::sync::oneshot::channel());
+        let taken = [&proofs::Hash::of("request", &("book", &wish)).0[..16], &[1]].concat();
+        let theft = [(harborline_client::marker_key("b0", &slot).unwrap(), proofs::Value::new(taken).ok())];
+        let mut sent = Some(sent);
+        wire.tamper(move |_, message| {
+            _ = sent.take_if(|_| matches!(message, Message::Submit { .. })).map(|sent| sent.send(()));
+            vec![message]
+        });
+        let steal = async {
+            seen.await.unwrap();
+            thief.request().put(&theft).await.unwrap()
+        };
+        let first = tokio::join!(broker.request().key(&slot).book(&wish), steal).0.unwrap().value;
+        let again = broker.request().key(&slot).book(&wish).await.unwrap().value;
+        assert_eq!(again, first, "the repeat disowns its booking");
+        saved += usize::from(first == Booked::Choice(0));
+    }
+    assert!((1..12).contains(&saved), "the two never met, since {saved} were saved");
+}

@@ -483,8 +483,12 @@ impl Judge<'_> {
             return self.changed_at(place, write.key);
         }
         // A run keeps only a key's last write. A booking that was overwritten in its own block would be in no run,
-        // so no watch would tell its broker that it had been displaced.
-        let would_hide = sharing.is_some() && self.draft.is_some_and(|draft| draft.has_guarded(write.key));
+        // so no watch would tell its broker that it had been displaced. Nor would an export show that a marker had
+        // held another ending first.
+        let would_hide = self.draft.is_some_and(|draft| match sharing {
+            Some(_) => draft.has_guarded(write.key),
+            None => Key::is_marker(write.key) && draft.written.contains(write.key),
+        });
         would_hide.then(|| self.parent.id.height.next())
     }
 

@@ -129,6 +129,25 @@ fn a_booking_is_never_overwritten_in_its_own_block() {
     assert!(won.iter().all(|count| *count > 0), "{won:?}");
 }
 
+/// An export has only a block's last write to a key, so it would show a thief's ending as the request's first.
+#[test]
+fn a_request_keys_marker_is_never_written_over_in_its_own_block() {
+    let (mut log, mut won) = (Log::default(), [0; 2]);
+    for (nth, theft) in ["=thief", "!=thief", "="].iter().cycle().take(21).enumerate() {
+        let marker = format!("@b0/.requests/00/{nth}");
+        let rivals = [format!("dock/{nth}:=L1 {marker}:=booked"), format!("{marker}{theft}")];
+        let verdicts = log.add(&rivals.map(|steps| log.sign(0, &steps)));
+        let [winner] = winners(&verdicts)[..] else { panic!("a saved request's marker is written over") };
+        assert_eq!(log.get(&marker).as_deref() == Some("booked"), log.get(&format!("dock/{nth}")).is_some());
+        won[winner] += 1;
+    }
+    assert!(won.iter().all(|count| *count > 0), "{won:?}");
+    let others =
+        ["@b0/.requested/a", "@b0/a/.requests/a"].map(|key| [1, 2].map(|nth| format!("{key}={nth}")));
+    let others = Vec::from_iter(others.as_flattened().iter().map(|steps| log.sign(0, steps)));
+    assert_eq!(log.add(&others), [COMMITTED; 4]);
+}
+
 #[test]
 fn a_brokers_own_key_conflicts_only_if_it_was_read() {
     let mut log = Log::default();
