@@ -28,3 +28,6 @@ So only true blocks count, only a whole answer's worth, and never while a snapsh
 **A wrong guess.** That the wait was the only cause. With that fixed the test passed, but took 56 questions where about 20 would do.
 
 **Tests.** `sim`: that one, and `a_peer_fetches_600_notarized_blocks_within_two_minutes`, whose limit neither half of the fix meets alone.
+
+**What was tried against it.** A parent from over 128 blocks below the tip is not kept, so its delta counted as traced at every call. A liar that offered such deltas kept a member that was far behind at its shortest wait, however slow its link.
+Those no longer count: `a_liars_old_steps_do_not_count_as_progress_each_time_that_they_are_traced`. By reading, holes and false deltas cannot keep the next block from being asked for, since the span still shrinks to one.

@@ -308,9 +308,9 @@ impl Blocks {
 
     /// The blocks that are still to be applied on the way to `target`, oldest first. Fails with the newest whose
     /// parent is unknown. A block's identity commits to its parent's, so even a false step shows the true parent.
-    fn trace(&mut self, cx: &Context, target: BlockId) -> Result<Vec<BlockId>, BlockId> {
+    fn trace(&mut self, certified: Height, target: BlockId) -> Result<Vec<BlockId>, BlockId> {
         // No one keeps older steps than these, and a liar could lead us back through the whole log.
-        let oldest = cx.chain.tip().height.minus(OFFERED_MAX as u64);
+        let oldest = certified.minus(OFFERED_MAX as u64);
         self.parents.retain(|id, _| id.height >= oldest);
         let (mut id, mut way) = (target, Vec::new());
         while id.height > self.tip.id.height && !self.open.contains_key(&id) && !self.applying.contains(&id) {
@@ -320,7 +320,8 @@ impl Blocks {
                 None => {
                     let parent = self.best_step(id).ok_or(id)?.1.leaf.parent();
                     self.parents.insert(id, parent);
-                    self.gained += 1;
+                    // An older one is traced afresh at every call.
+                    self.gained += usize::from(id.height >= oldest);
                     parent
                 }
             };
@@ -331,7 +332,7 @@ impl Blocks {
 
     /// Applies the next step towards `target`. Returns the block to ask for, with those before it.
     fn pursue(&mut self, cx: &mut Context, target: BlockId) -> Option<BlockId> {
-        let way = match self.trace(cx, target) {
+        let way = match self.trace(cx.chain.tip().height, target) {
             Ok(way) => way,
             Err(untraced) => return Some(untraced),
         };
@@ -475,6 +476,24 @@ mod tests {
             }
             assert_eq!(offered.all.keys().filter(|(_, sender)| *sender == member).count(), ANSWER_STEPS_MAX);
         }
+    }
+
+    /// Or a member that is far behind would never wait longer for an answer, however slow its link.
+    #[test]
+    fn a_liars_old_steps_do_not_count_as_progress_each_time_that_they_are_traced() {
+        let mut log = fixtures::Log::default();
+        log.idle(6);
+        let mut blocks = Blocks::new(Arc::new(State::genesis(&log.genesis)));
+        for height in 2..=6 {
+            let step: Step = proofs::codec::decode(&proofs::codec::encode(&log.block(height).step)).unwrap();
+            blocks.offered.insert(step.leaf.id(), PeerKey([1; 32]), step.into(), None);
+        }
+        let gains = [(); 3].map(|()| {
+            let traced = blocks.trace(Height(5 + OFFERED_MAX as u64), log.tip.id);
+            assert_eq!(traced, Err(log.block(1).state.id));
+            std::mem::take(&mut blocks.gained)
+        });
+        assert_eq!(gains[1..], [0, 0]);
     }
 
     #[test]
