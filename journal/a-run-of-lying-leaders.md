@@ -31,3 +31,5 @@ Where liars tell every lie, seed 1 has no block for 8 s after the start, of whic
 - Halving the cap at the fourth skip. The p99 was still 6.1 s.
 
 To skip sooner when no shred comes, or to spare the cap when the payload was light, would only flatter our own liars: another would send one shred, or pad.
+
+**What was tried against it.** Only by reading: a liar whose light block is notarized every fifth round keeps the count of skips below six. Each honest leader that is skipped still halves its own cap, so payloads still shrink.

@@ -18,3 +18,5 @@ So an honest broker was told "busy" for a second booking, or because its first h
 Brokers that flood together, of whom none has half of the queue, count as an overload.
 
 **Wrong guesses.** That [a proof hid the queue's age](proof-hides-an-old-queue.md): with that fixed, 6.5% were still refused. And our first rule spared every broker but the heaviest, so two could have taken turns to lengthen the queue without end.
+
+**What was tried against it.** Only by reading: brokers that take turns as the heaviest, and transactions that are put back. Neither lets in more of a flood, since the rule admits only a broker that stays under half of it.

@@ -15,3 +15,6 @@ The walk goes on while the pool is asked. No message has changed, nor has the ru
 **What it costs.** A client that walks asks one peer up to 20 questions at once. Only 512 members and headers may be on their way, so large epochs still come one at a time, and a long enough walk still outlasts any one call. A peer's own walk is as it was.
 
 **Wrong first try.** Asking ahead before a peer had shown that it held the next header fetched ten rosters for nothing, when the client could have leapt.
+
+**What was tried against it.** Three peers of four withheld, swapped or denied rosters that were asked ahead, or left out every tie. It held: `a_walk_ends_in_time_though_three_peers_of_four_spoil_what_is_asked_ahead`.
+By reading, a call whose only contact falls silent in the middle of a walk keeps to the pool that it began with, and fails if that has gone. The next call goes on from where the walk stopped.

@@ -143,6 +143,41 @@ async fn walks_that_overlap_stop_at_a_false_roster_or_header_and_go_on_once_peer
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_walk_ends_in_time_though_three_peers_of_four_spoil_what_is_asked_ahead() {
+    let federation = Federation::with_epochs_of(2).await;
+    federation.reach(Height(2 * 40)).await;
+    let closing = federation.client().0.header(Height(2 * 30)).await.unwrap();
+    for (honest, lie) in (0..4).flat_map(|honest| (0..4).map(move |lie| (honest, lie))) {
+        let contacts =
+            (0..4).map(|nth| Contact { key: peer_key(nth), address: Default::default() }).collect();
+        let patience = Duration::from_secs(5);
+        let (client, wire) =
+            federation.client_with(Config { patience, contacts, ..Config::new(federation.genesis.clone()) });
+        wire.tamper(move |peer, mut message| {
+            match &mut message {
+                Message::Answer { answer: Answer::Landmark { route, .. }, .. } => *route = None,
+                _ if peer == honest => {}
+                Message::Ask { id, question: Question::Roster(epoch), .. } if epoch.0 % 7 == 0 => match lie {
+                    0 => return Vec::new(),
+                    1 => *epoch = epoch.next(),
+                    2 => {
+                        let answer = Answer::Cannot(Cannot::NotHeld);
+                        message = Message::Answer { id: *id, advance: None, answer }
+                    }
+                    _ => {}
+                },
+                Message::Answer { advance: Some(advance), .. } if lie == 3 => advance.consistency = None,
+                Message::Ask { question: Question::Consistency { .. }, .. } => return Vec::new(),
+                _ => {}
+            }
+            vec![message]
+        });
+        assert!(client.latest().await.unwrap().height >= Height(2 * 40), "lie {lie} beside {honest}");
+        assert_eq!(client.header(closing.height).await.unwrap().id(), closing.id());
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_client_that_began_at_a_pin_shows_that_blocks_votes_in_its_receipts_and_to_an_audit() {
     let federation = Federation::with_epochs_of(12).await;
     federation.reach(Height(40)).await;
