@@ -13,6 +13,12 @@ Once its token is revoked a connection is a stranger again, and strangers have a
 **Tried against it.** With a sixteenth on loopback too, and a limit of 1,024, a program that opened 120 connections before it used any lost 57 of them with no answer
 (`a_program_can_open_all_of_its_tokens_connections_before_it_uses_any`).
 
+**A bug that the fix brought.** In the outside check's `keys-16`, with seed 150, a flooded gateway hung up on 17 calls that had a good token. A request over its token's share waited in the strangers' queue,
+which answers 200 a second, and newer connections displaced it before its turn. Nothing of such a call was saved, but its caller could not know that. Now a request with a good token never waits there, so it is refused at once.
+Tokens' requests were never limited in rate, and their refusals now are not either.
+`a_token_with_too_many_connections_is_refused_without_waiting_behind_strangers` fails without that. So does `outside/keys/cases/dropped_in_overload.py`: of 12,000 calls, 6,612 had no answer, and now none.
+A first form of that case, with `flood.py` at a gateway that was cut off, did not show the bug. A connection that has no place can still be displaced while it is idle, or before its request is read.
+
 **The cost.** One token can have at most an eighth of the files: 512 connections where the limit is 4,096. A request on one more is answered with 503.
 
 **Also considered.** Charging a body by its stated length would count each chunked one as the longest.

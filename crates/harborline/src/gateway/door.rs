@@ -66,7 +66,8 @@ impl Strangers {
 }
 
 impl Caller {
-    /// Says whether the connection has a place, or has just been given one by `grant`. Any other waits its turn.
+    /// Says whether the connection has a place, or has just been given one by `grant`. Only a request without a token
+    /// waits its turn: one that is over its token's share could be displaced meanwhile, and never hear its refusal.
     pub async fn let_in(&self, grant: Option<&Grant>, connections: &Total) -> bool {
         let take = |grant: &Grant| {
             let mut share = connections.share(&grant.connections);
@@ -74,8 +75,8 @@ impl Caller {
             has_room.then(|| self.place.send_replace(Some((share, grant.revoked.clone())))).is_some()
         };
         let has_place = self.place.borrow().is_some();
-        if grant.is_some_and(|grant| has_place || take(grant)) {
-            return true;
+        if let Some(grant) = grant {
+            return has_place || take(grant);
         }
         let _turn = self.strangers.turn.lock().await;
         tokio::time::sleep(STRANGERS_GAP).await;
@@ -135,4 +136,26 @@ async fn answer(stream: impl AsyncRead + AsyncWrite + Unpin, caller: Caller, rou
         .serve_connection(TokioIo::new(stream), answer)
         .await
         .ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::super::tokens::Tokens;
+    use super::*;
+
+    #[test]
+    fn a_token_with_too_many_connections_is_refused_without_waiting_behind_strangers() {
+        let dir = tempfile::tempdir().unwrap();
+        let tokens = Tokens::open(dir.path().join("tokens.toml"), "secret").unwrap();
+        let (grant, connections) = (tokens.find("secret", true).unwrap(), Total::default());
+        let mut held = connections.share(&grant.connections);
+        assert!(held.grow(CONNECTIONS_MAX, CONNECTIONS_MAX));
+
+        let caller = Caller { is_loopback: true, place: watch::Sender::new(None), strangers: Arc::default() };
+        let _a_strangers_turn = caller.strangers.turn.try_lock().unwrap();
+        assert_eq!(caller.let_in(Some(&grant), &connections).now_or_never(), Some(false));
+        assert_eq!(caller.let_in(None, &connections).now_or_never(), None);
+    }
 }
