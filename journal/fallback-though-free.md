@@ -18,11 +18,44 @@ An offer that loses to a live booking still falls through in one transaction. A 
 
 - A booking committed though a key that it had read was written since, which the second promise forbids. By reading, `check` would have called its recorded attempt a missed conflict.
 - By reading, marks then decided who may write. Whoever found a name with a held slot's mark, and deleted that name, could write over the live booking. That takes about 2^48 hashes if the rival can also choose the slot's name.
-- It did not end the starving. A rival that books the first choice and keeps rewriting it does the same, and always could, since an offer depends on the booked choices that it passes over.
-
-**What is left.** Both ways of starving are known issues. The booking fails, and nothing false is said. A cure needs seats that know what a key holds.
+- It did not end the starving. A rival that books the first choice and keeps rewriting it does the same, and always could, since an offer depended on the booked choices that it passed over.
 
 **The cost.** Marks have 95 bits, not 96. Headers differ once a block deletes or marks anything.
 
 **Tests.** In `protocol`, `an_offer_takes_no_fallback_while_its_first_choice_is_free` and the three after it. In `client`, `an_offer_whose_first_choice_is_deleted_since_its_read_takes_neither_that_nor_its_fallback`, which failed with the cure that we undid.
 The simulation's model has the rule, and `outside/keys/cases/fallback_though_first_is_free.py` is the first case.
+
+## A rival that rewrites what it has booked
+
+**The cause.** An offer named as read each key that ruled out a choice, though all that it needs of such a key is that it still holds a value. Any rewrite was a conflict.
+
+**The fix** is in the client alone, and the seats' rule is as it was. After four failed attempts, a request looks for keys that ruled out a choice in an earlier attempt too, and have been written since.
+It moves its best free choice into the common part, and offers a choice that writes nothing for each subset of those keys, each after all that read more. With one key there are two: one reads the key, and one reads nothing.
+
+| since the read, the key was | the choice that reads it | so the offer |
+| --- | --- | --- |
+| not written | commits | commits |
+| written, and holds a value | is passed over | commits, by the choice that reads nothing |
+| last deleted | stops the offer | conflicts, and its client reads again |
+
+With more keys, a choice is reached unchanged only if each key that it leaves out was alone in spoiling an earlier choice, and was not last deleted. So no free choice is passed over, and nothing that the committed
+choice names has changed. As in any lost race, the marks decide only what is passed over, and never who may write. A key whose value the request has used in any other way stays in the common part.
+Such an offer is sent only after a proof of freshness, unless it is literal, since a rewrite might be this very booking, made through another client.
+
+**What was tried against it.** `an_offer_that_bears_with_rewrites_passes_over_no_choice_that_is_released_meanwhile` has a rival get in ahead of each transaction, and keep, rewrite or release each of two slots in all nine ways.
+We first thought to take every key that was written since the request began. But in an honest race that is every winner's, and the losers would have lost their fallbacks.
+
+**Tests.** That one, `a_rival_that_keeps_rewriting_the_first_choice_does_not_starve_an_offer` and `a_rival_that_keeps_rewriting_five_choices_does_not_starve_an_offer_under_a_request_key`, which all fail without the fix.
+The second also asked that the rival had written nothing between the read and the commit, which no offer can meet while the rival writes in every block. It now asks that unless the key was occupied, passed over and not named by the choice that committed.
+
+**The cost.** Four attempts are lost first. Such an offer has no fallback of its own, so to lose a race for its one choice costs another attempt. It has up to 80 more names.
+
+## What is left
+
+In both cases the booking fails, and nothing false is said.
+
+- *More than five keys that keep being rewritten.* An offer has 32 choices, and needs one for each subset: the choice that commits must leave out every key that has changed, and may leave out no other.
+  A cure needs a new kind of read, which only a deletion spoils. That changes the protocol, and would not stop a rival that means harm, since it has the next way.
+- *A rival that keeps deleting the best free choice.* The promises leave the seats no verdict but a conflict. The offer may not take its fallback, since a better choice is free. It may not take that choice,
+  since the choice has been written since the read. A newer read is no help, since the rival writes in every block. Nor is it enough to count the deletion of an absent key as no write,
+  which the seats cannot tell anyway: the rival can book and release by turns, and time its releases. The rival would have to be refused, by a lock or a queue for each key, and whoever held that lock could starve others with it.

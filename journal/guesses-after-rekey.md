@@ -18,12 +18,30 @@ With two, the answer is unknown: `a_marker_that_a_thief_planted_under_another_se
 **What is left.** A keeper that helps the thief sees that look: `a_keeper_that_helps_a_thief_cannot_test_guesses_at_a_request_key_that_is_used_after_rekey` is expected to fail. To ask for a part of the folder would still
 show some bits of the name. `rekey` would have to rename every marker.
 
-A transaction that races the announcement is sealed under the old key, and its batcher has it though it conflicts: `a_booking_that_rekey_overtakes_is_not_sealed_to_the_old_key` is expected to fail.
-Nothing can take back what has been sent. A proof of freshness before every booking would shut out those that begin after `rekey` at a gateway that lags, and would double every booking's wait.
-
 **What was tried against it.** The test finds the load again when the digest is keyed with the first key. Two attacks worked, and are fixed:
 
 - A thief deleted the marker of a request key that had not been used yet. That drew the later request to the old key's name and digest, where the thief could see it and test guesses at its load.
   A name now counts only if it has held a value. `a_thief_with_a_peer_and_a_token_who_tries_everything_can_do_nothing_more_after_revoke_and_rekey` shows that, among the rest of a theft.
 - A program that slept through a `rekey` and one back again had the announced key, so it never learnt the other, and booked twice. A keyring must now be as new as the announcement:
   `a_request_key_books_once_through_a_program_that_missed_a_rekey_and_its_undoing`.
+
+## A booking that began after `rekey` was sent under the old key
+
+**How it showed.** A client that lagged read the old announcement after `rekey` had ended. Its transaction could not commit, but its batcher had the load, sealed to the stolen key.
+
+**The cause.** To depend on the announcement keeps a transaction out of the state, and not out of sight. A booking with a request key, or with one free door, was sent with no proof of freshness.
+
+**The fix.** A booking of a door or of pallets sends nothing until its reads are proved fresh. That goes for a stored refusal too, whose marker has a digest of the load. The command line, sheets, the console and Python all book by those two calls.
+A move, a cancellation and a release send no load. A repeat that finds its marker sends nothing, and needs no proof.
+
+**The test.** `a_booking_that_begins_after_rekey_sends_nothing_under_the_old_key_though_its_client_lags` books a door with and without a request key, a door that is taken, and pallets. Without the fix all four are sent under the old key.
+
+**The cost.** Such a booking now reads, waits for a proof, and reads again, as one with a choice of doors and no request key did already. That is one or two more trips through the log, so it waits over twice as long.
+Bookings that wait together share a proof. In a stall it is not sent at all. Bookings of plain keys are as they were.
+
+## A booking that `rekey` overtakes
+
+One that was asked for before `rekey` ended may have been sent under the old key, and its batcher has it though it conflicts. `a_booking_that_rekey_overtakes_is_not_sealed_to_the_old_key` is expected to fail.
+
+No client can avoid that. However many steps a booking takes, there is a last one after which the facility's owner and the broker's other peers can open the load, with the keys that they had when it was sent. A member can hold that
+message back until `rekey` has ended, and the thief has those keys. Only a secret that the seats shared, and gave up on a commit, would stop it. To refuse the second try would make the test's booking fail, and hide nothing from the thief.

@@ -13,7 +13,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::try_join;
 use parking_lot::Mutex;
 use proofs::body::Body;
-use proofs::outcome::{Receipt, Verdict};
 use proofs::read::{ProvenHistory, ProvenRow};
 use proofs::registry::Topic;
 use proofs::row::Row;
@@ -105,11 +104,7 @@ impl Request<'_> {
             Ended::Refused(error) => Err(error),
             Ended::Earlier(value, at) => Ok(Done { value, receipt, position: Some(at), is_repeat: true }),
             Ended::New(mut results) => {
-                let choice = match receipt.as_ref().map(Receipt::verdict) {
-                    Some(Verdict::Committed { choice }) => choice.into(),
-                    _ => 0,
-                };
-                Ok(Done { value: results.swap_remove(choice), receipt, position, is_repeat: false })
+                Ok(Done { value: results.swap_remove(self.chosen), receipt, position, is_repeat: false })
             }
         }
     }

@@ -1,13 +1,14 @@
 //! A broker's request, from admission to its answer. It makes one attempt at a time, and begins another only
 //! once the last is proved not to have committed. So it takes effect at most once.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
 use proofs::outcome::{Denial, Receipt, Verdict};
 use proofs::transaction::{Offer, SignedTransaction};
-use proofs::{Height, PeerKey, Position, SecretKey};
+use proofs::{Height, Key, PeerKey, Position, SecretKey};
 use tokio::time::{Instant, sleep};
 
 use crate::admission::OVERLOADED;
@@ -18,6 +19,7 @@ use crate::{Attempt, Client, Ending, Error, Fate, Ticket, Tx};
 
 const BACKOFF_MIN: Duration = Duration::from_millis(25);
 /// After this many lost races a request no longer backs off, which puts it ahead of those that have lost fewer.
+/// It also stops depending on the values of occupied choices that keep being rewritten.
 const BACKOFFS_MAX: u32 = 4;
 
 /// A client, and a key that writes for one broker. Cheap to clone, and a busy one's clones share signatures.
@@ -42,6 +44,10 @@ pub struct Request<'a> {
     min_height: Height,
     /// Whether the client has had a receipt of a transaction that was made since this request began.
     is_fresh: bool,
+    /// Whether it must be so before anything is sent, even a refusal that is stored without running the body again.
+    must_be_fresh: bool,
+    /// Which of its body's choices has committed.
+    pub(crate) chosen: usize,
     attempts: Option<&'a mut Vec<Attempt>>,
     think: Duration,
     /// Fixed when it is first admitted.
@@ -84,6 +90,8 @@ impl Broker {
             is_literal: false,
             min_height: Height(0),
             is_fresh: false,
+            must_be_fresh: false,
+            chosen: 0,
             attempts: None,
             think: Duration::ZERO,
             deadline: None,
@@ -150,7 +158,7 @@ impl<'a> Request<'a> {
         let core = &self.broker.client.core;
         let mut permit = core.writes.enter(self.broker.key).await?;
         let deadline = *self.deadline.get_or_insert(core.deadline() + self.think);
-        let (mut losses, mut was_late) = (0, false);
+        let (mut losses, mut was_late, mut occupied) = (0, false, BTreeMap::new());
         loop {
             let tx = Tx::new(core.clone(), self.min_height, deadline);
             // A short proof may have only a few blocks left, which is no use without a retry or after a long think.
@@ -158,9 +166,12 @@ impl<'a> Request<'a> {
                 tx.prove_whole();
             }
             // Reading takes far more memory than the wait that follows, so that is given back at once.
-            let prepared = permit.read(Box::pin(Self::prepare(self.broker, &tx, &mut body))).await;
+            let earlier = (losses >= BACKOFFS_MAX).then_some(&occupied);
+            let prepared = permit.read(Box::pin(Self::prepare(self.broker, &tx, &mut body, earlier))).await;
             let may_be_stale = self.may_be_stale();
-            if may_be_stale && is_unchecked(&tx, &prepared) {
+            self.must_be_fresh |= tx.needs_fresh_reads() && !self.is_literal;
+            let is_too_soon = self.must_be_fresh && !self.is_fresh && matches!(prepared, Ok((_, Some(_))));
+            if may_be_stale && is_unchecked(&tx, &prepared) || is_too_soon {
                 core.fresh_height(deadline).await?;
                 self.is_fresh = true;
                 continue;
@@ -187,6 +198,7 @@ impl<'a> Request<'a> {
                 sleep(pause).await;
             }
             losses += 1;
+            tx.occupied().into_iter().for_each(|(key, at)| _ = occupied.entry(key).or_insert(at));
             was_late |= matches!(error, Error::TooOld { .. });
         }
     }
@@ -248,15 +260,27 @@ impl<'a> Request<'a> {
             attempts.push(attempt);
         }
         let receipt = committed(fate, &offer, doubt.ticket)?;
+        if let Verdict::Committed { choice } = receipt.verdict() {
+            self.chosen = tx.chosen(choice);
+        }
         Ok(Done { value, position: Some(receipt.position()), receipt: Some(receipt), is_repeat: false })
     }
 
-    async fn prepare<T, F>(broker: &Broker, tx: &Tx, body: &mut impl FnMut(Tx) -> F) -> Prepared<T>
+    async fn prepare<T, F>(
+        broker: &Broker,
+        tx: &Tx,
+        body: &mut impl FnMut(Tx) -> F,
+        occupied: Option<&BTreeMap<Key, Position>>,
+    ) -> Prepared<T>
     where
         F: Future<Output = Result<T, Error>>,
     {
         let Broker { client, pen, .. } = broker;
-        let (value, offer) = (body(tx.clone()).await?, tx.offer().await?);
+        let value = body(tx.clone()).await?;
+        if let Some(earlier) = occupied {
+            tx.bear_with_rewrites(earlier);
+        }
+        let offer = tx.offer().await?;
         client.core.unforked()?;
         let Some(offer) = offer else { return Ok((value, None)) };
         let signed = pen.sign(client.genesis().id(), &offer).await?;

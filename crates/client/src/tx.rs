@@ -1,7 +1,8 @@
 //! One attempt's view of the store: reads that are all of one height, and writes that wait to be signed.
 //!
 //! Fetched rows are private to this module, and every method that tells anything of one names its key as read.
-//! So nothing that a caller writes or stores can rest on a value that the seats do not check.
+//! So nothing that a caller writes or stores can rest on a value that the seats do not check. Of a key that only
+//! rules out a choice, they may check no more than that it still holds a value: see [`while_occupied`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -12,8 +13,8 @@ use proofs::codec::List;
 use proofs::read::{HolderProof, ProvenRow, ReadProof};
 use proofs::registry::Sharing;
 use proofs::row::Row;
-use proofs::transaction::{BadTransaction, Basis, Offer, Part, Read, WINDOW_BLOCKS, Write};
-use proofs::{CertifiedHeader, Folder, Height, Key, Value};
+use proofs::transaction::{BadTransaction, Basis, CHOICES_MAX, Offer, Part, Read, WINDOW_BLOCKS, Write};
+use proofs::{CertifiedHeader, Folder, Height, Key, Position, Value};
 use tokio::time::Instant;
 
 use crate::client::Core;
@@ -21,6 +22,8 @@ use crate::{At, Attempt, Error};
 
 /// A proof without runs is sent only if the window will cover its fold for this many more blocks.
 const FOLD_MARGIN_BLOCKS: u64 = 12;
+/// An offer has a choice for each subset of so many keys.
+const RESTLESS_MAX: usize = CHOICES_MAX.ilog2() as usize;
 
 /// A transaction being put together. It commits only if nothing that it has read has changed by then.
 #[derive(Clone)]
@@ -51,10 +54,15 @@ struct Draft {
     checked: BTreeSet<Read>,
     writes: BTreeMap<Key, Option<Value>>,
     choices: Vec<Vec<Write>>,
+    /// The keys whose values rule out a choice, and where each was last written.
+    occupied: BTreeMap<Key, Position>,
+    /// Those of them that may be written again without spoiling the offer, which then has only the best choice.
+    restless: Vec<Key>,
     /// Whether those of `writes` whose keys were not read are wanted whatever the keys hold.
     overwrites: bool,
     /// Whether to send it even if it writes nothing.
     needs_certifying: bool,
+    needs_fresh_reads: bool,
 }
 
 impl Tx {
@@ -92,6 +100,16 @@ impl Tx {
 
     pub fn delete(&self, key: Key) {
         self.write(key, None);
+    }
+
+    /// Has nothing sent unless the reads reflect every write that was confirmed before the request began. That takes a
+    /// block more. It is for a transaction that would do harm just by being seen, since even one that conflicts is.
+    pub fn send_only_if_fresh(&self) {
+        self.0.draft.lock().needs_fresh_reads = true;
+    }
+
+    pub(crate) fn needs_fresh_reads(&self) -> bool {
+        self.0.draft.lock().needs_fresh_reads
     }
 
     pub(crate) fn new(core: Arc<Core>, min_height: Height, deadline: Instant) -> Self {
@@ -143,14 +161,40 @@ impl Tx {
     ///
     /// If a key holds a value, and is not among those `vacated`, no choice is added and that row is the error.
     pub(crate) fn choice(&self, keys: &[Key], value: &Value, vacated: &[Key]) -> Result<(), Box<Row>> {
-        let is_occupied = |key: &&Key| self.0.draft.lock().rows[*key].value().is_some();
-        let occupied = keys.iter().filter(|key| !vacated.contains(key)).find(is_occupied);
-        if let Some(row) = occupied.and_then(|key| self.row(key)) {
-            return Err(row.into());
+        let draft = &mut *self.0.draft.lock();
+        let mut rows =
+            keys.iter().filter(|key| !vacated.contains(key)).filter_map(|key| draft.rows[key].row());
+        if let Some(row) = rows.find(|row| row.value.is_some()) {
+            draft.occupied.insert(row.key.clone(), row.position);
+            return Err(row.clone().into());
         }
         let write = |key: &Key| Write { key: key.clone(), value: Some(value.clone()), basis: Basis::Read };
-        self.0.draft.lock().choices.push(keys.iter().map(write).collect());
+        draft.choices.push(keys.iter().map(write).collect());
         Ok(())
+    }
+
+    pub(crate) fn occupied(&self) -> BTreeMap<Key, Position> {
+        self.0.draft.lock().occupied.clone()
+    }
+
+    /// Finds the keys that ruled out a choice `earlier` too, and have been written since. Call it once the body has run.
+    pub(crate) fn bear_with_rewrites(&self, earlier: &BTreeMap<Key, Position>) {
+        let draft = &mut *self.0.draft.lock();
+        let is_restless = |(key, at): &(&Key, &Position)| {
+            earlier.get(*key).is_some_and(|first| first < *at)
+                && !draft.checked.contains(&Read::Key((*key).clone()))
+                && !draft.choices.is_empty()
+        };
+        let mut restless = Vec::from_iter(draft.occupied.iter().filter(is_restless));
+        restless.sort_by_key(|(_, at)| std::cmp::Reverse(*at));
+        draft.restless = restless.into_iter().take(RESTLESS_MAX).map(|(key, _)| key.clone()).collect();
+        // One of those writes may be this very booking, made through another client.
+        draft.needs_fresh_reads |= !draft.restless.is_empty();
+    }
+
+    /// Which of the body's choices has committed, if the offer's choice number `committed` has.
+    pub(crate) fn chosen(&self, committed: u8) -> usize {
+        if self.0.draft.lock().restless.is_empty() { committed.into() } else { 0 }
     }
 
     pub(crate) fn withdraw_choices(&self) {
@@ -245,21 +289,35 @@ impl Tx {
     pub(crate) async fn offer(&self) -> Result<Option<Offer>, Error> {
         let Shared { core, deadline, draft, .. } = &*self.0;
         let (named_height, common, choices) = {
-            let Draft { named_height, checked, writes, choices, overwrites, needs_certifying, .. } =
-                &mut *draft.lock();
+            let Draft {
+                named_height,
+                checked,
+                writes,
+                choices,
+                occupied,
+                restless,
+                overwrites,
+                needs_certifying,
+                ..
+            } = &mut *draft.lock();
             if writes.is_empty() && choices.is_empty() && !*needs_certifying {
                 return Ok(None);
             }
+            checked.extend(occupied.keys().filter(|key| !restless.contains(key)).cloned().map(Read::Key));
             let unread = if *overwrites { Basis::Overwrite } else { Basis::Unread };
             let write = |(key, value): (Key, _)| Write {
                 basis: if checked.remove(&Read::Key(key.clone())) { Basis::Read } else { unread },
                 key,
                 value,
             };
-            let writes = std::mem::take(writes).into_iter().map(write).collect();
+            let mut writes = Vec::from_iter(std::mem::take(writes).into_iter().map(write));
+            let choices = if restless.is_empty() {
+                choices.drain(..).map(|writes| part(Vec::new(), writes)).collect::<Result<_, _>>()?
+            } else {
+                writes.extend(choices.drain(..).take(1).flatten());
+                while_occupied(restless)?
+            };
             let common = part(std::mem::take(checked).into_iter().collect(), writes)?;
-            let choices =
-                choices.drain(..).map(|writes| part(Vec::new(), writes)).collect::<Result<_, _>>()?;
             (*named_height, common, List::new(choices).map_err(|_| BadTransaction::TooManyKeys)?)
         };
         let read_height = match named_height.or(self.header().map(|header| header.height)) {
@@ -320,6 +378,19 @@ impl Tx {
             fate: None,
         }
     }
+}
+
+/// Choices that write nothing, of which one commits just if each of `keys`, which all held values, still holds one.
+///
+/// There is one that reads each subset of `keys`, after all that read more. The seats stop at a choice whose changed keys
+/// were all last deleted. So if they reach one that has not changed, each key that it leaves out holds a value: the
+/// choice that reads that key besides was passed over for that key alone.
+fn while_occupied(keys: &[Key]) -> Result<Vec<Part>, BadTransaction> {
+    let reads = |subset: usize| {
+        let keys = keys.iter().enumerate().filter(|(place, _)| subset >> place & 1 == 1);
+        keys.map(|(_, key)| Read::Key(key.clone())).collect()
+    };
+    (0..1 << keys.len()).rev().map(|subset| part(reads(subset), Vec::new())).collect()
 }
 
 fn part(reads: Vec<Read>, writes: Vec<Write>) -> Result<Part, BadTransaction> {

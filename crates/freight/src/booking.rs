@@ -162,6 +162,8 @@ impl Freight {
         }
 
         let body = |tx: Tx| async move {
+            // An old announcement may name a stolen key, which opens the load, or tests guesses at a marker's digest.
+            tx.send_only_if_fresh();
             let published =
                 self.published(facility, tx.rows(std::slice::from_ref(plan)).await?.remove(0)).await?;
             let candidates = Candidates::new(&published.schedule, wish, self.now())?;

@@ -258,6 +258,8 @@ impl Freight {
         let load = &Load::new(&request.load, request.details.as_ref())?;
         require!(request.pallets > 0, "book at least one pallet");
         let offer = async |tx: &Tx| {
+            // As for a door, an old announcement may name a stolen key.
+            tx.send_only_if_fresh();
             let run = self.read_run(tx, which).await?;
             self.check_to_come(which)?;
             let (pallets, mut takes, mut sets) = (run.pallets(), Vec::new(), 0);

@@ -2,13 +2,16 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use harborline_client::{Booked, Booking, Broker, Ending, Error, Outcome, Won};
+use parking_lot::Mutex;
 use proofs::read::HolderProof;
 use proofs::transaction::Read;
 use proofs::{BrokerId, Height};
+use protocol::Message;
 use tokio::time::Instant;
 
 use crate::harness::{Federation, booking, broker_of, get, key, put, value, won};
@@ -308,6 +311,10 @@ async fn book_beside_a_rival_that_keeps_writing(written: Option<&str>) -> Result
     };
     let (read_height, saved_at) = (attempts.last().unwrap().read_height.unwrap(), done.position.unwrap());
     let missed = writes.take().into_iter().find(|write| read_height < write.height && *write < saved_at);
+    // A choice that is passed over need only be occupied, as when a race for it is lost.
+    let is_passed_over = written.is_some() && done.value == Booked::Choice(1);
+    let missed =
+        missed.filter(|_| !is_passed_over || attempts.last().unwrap().checked.contains(&Read::Key(key(A))));
     assert_eq!(missed, None, "it read at {read_height}, and committed at {saved_at:?} over a later write");
     Ok(done.value)
 }
@@ -326,8 +333,103 @@ async fn a_rival_that_keeps_deleting_the_first_choice_does_not_starve_an_offer()
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it was starved")]
 async fn a_rival_that_keeps_rewriting_the_first_choice_does_not_starve_an_offer() {
     let booked = book_beside_a_rival_that_keeps_writing(Some("L2")).await;
     assert_eq!(booked.expect("it was starved"), Booked::Choice(1));
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Act {
+    Keep,
+    Rewrite,
+    Release,
+}
+
+/// Offers a slot for each of `acts`, which a rival has, and then two free ones. The rival gets in ahead of each transaction.
+/// It rewrites all of its slots until an offer bears with that, and from then on does `acts`, releasing a slot only once.
+async fn book_behind_a_rival(acts: &[Act], name: Option<&str>) -> Result<Booked, Error> {
+    let federation = Federation::start().await;
+    let ((broker, wire), (rival, _)) = (federation.broker(0), federation.broker(1));
+    let slots = Vec::from_iter((0..acts.len() + 2).map(|nth| format!("held/d/{nth}")));
+    let slots = Vec::from_iter(slots.iter().map(String::as_str));
+    let act = async |acts: &[Act]| {
+        let acts = slots.iter().zip(acts).filter(|(_, act)| **act != Act::Keep);
+        let writes =
+            Vec::from_iter(acts.map(|(slot, act)| (key(slot), (*act == Act::Rewrite).then(|| value("L2")))));
+        if !writes.is_empty() {
+            rival.request().put(&writes).await.unwrap();
+        }
+    };
+    let rewrites = vec![Act::Rewrite; acts.len()];
+    act(&rewrites).await;
+
+    let (let_through, (tell, mut told)) =
+        (Arc::new(Mutex::new(BTreeSet::new())), tokio::sync::mpsc::unbounded_channel());
+    wire.tamper({
+        let let_through = let_through.clone();
+        move |_, message| {
+            let Message::Submit { transactions, .. } = &message else { return vec![message] };
+            let mut offers = transactions.iter().map(|each| each.transaction.offer());
+            match offers.find(|offer| offer.names().count() > 0 && !let_through.lock().contains(&offer.nonce))
+            {
+                Some(offer) => {
+                    _ = tell.send(offer);
+                    Vec::new()
+                }
+                None => vec![message],
+            }
+        }
+    });
+    let get_in_ahead = async {
+        let mut acts = acts.to_vec();
+        let mut is_borne_with = false;
+        while let Some(offer) = told.recv().await {
+            if !let_through.lock().contains(&offer.nonce) {
+                is_borne_with |= offer.choices.iter().any(|choice| choice.writes.is_empty());
+                act(if is_borne_with { &acts } else { &rewrites }).await;
+                acts.iter_mut()
+                    .filter(|act| is_borne_with && **act == Act::Release)
+                    .for_each(|act| *act = Act::Keep);
+                let_through.lock().insert(offer.nonce);
+            }
+        }
+    };
+    let offer = booking(&slots, "L1");
+    let ask = || name.into_iter().fold(broker.request(), |request, name| request.key(name)).book(&offer);
+    let booked = tokio::select! {
+        () = get_in_ahead => unreachable!("the wire keeps its tamper"),
+        done = ask() => done?.value,
+    };
+    let rows = broker.client().list(&"held/d/".parse().unwrap(), Height(0)).await.unwrap().rows;
+    let own = rows.iter().filter(|row| row.writer.broker == BrokerId(0));
+    let own = own.map(|row| Booked::Choice(row.key.name().parse().unwrap()));
+    assert_eq!(Vec::from_iter(own), [booked], "{acts:?}");
+    wire.tamper(|_, message| vec![message]);
+    let again = ask().await.unwrap();
+    assert_eq!((again.value, again.is_repeat), (booked, true), "{acts:?}");
+    Ok(booked)
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_offer_that_bears_with_rewrites_passes_over_no_choice_that_is_released_meanwhile() {
+    let all = [Act::Keep, Act::Rewrite, Act::Release];
+    for acts in all.into_iter().flat_map(|first| all.map(|second| [first, second])) {
+        let best = acts.iter().position(|act| *act == Act::Release).unwrap_or(acts.len());
+        assert_eq!(book_behind_a_rival(&acts, None).await, Ok(Booked::Choice(best)), "{acts:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rival_that_keeps_rewriting_five_choices_does_not_starve_an_offer_under_a_request_key() {
+    let mut acts = [Act::Rewrite; 5];
+    assert_eq!(book_behind_a_rival(&acts, Some("L1")).await, Ok(Booked::Choice(5)));
+    (acts[1], acts[3]) = (Act::Keep, Act::Release);
+    assert_eq!(book_behind_a_rival(&acts, Some("L1")).await, Ok(Booked::Choice(3)));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it was starved")]
+async fn a_rival_that_keeps_rewriting_six_choices_does_not_starve_an_offer() {
+    let booked = book_behind_a_rival(&[Act::Rewrite; 6], None).await;
+    assert_eq!(booked.expect("it was starved"), Booked::Choice(6));
 }

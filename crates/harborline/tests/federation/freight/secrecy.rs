@@ -10,6 +10,7 @@ use proofs::codec::encode;
 use proofs::row::Row;
 use proofs::transaction::Write;
 use proofs::{Hash, SecretKey};
+use protocol::Message;
 use serde_json::{Value, json};
 
 use super::{DAY, at, columns, plan, wish, with};
@@ -283,6 +284,52 @@ async fn a_booking_that_rekey_overtakes_is_not_sealed_to_the_old_key() {
     let stolen = Secret::new(&SecretKey::from_seed(rand::random()), Some(SealingKey::from_seed(sealing)));
     let opened = Freight::open(broker, stolen).await.unwrap().appointment(&id).await.unwrap().load;
     assert_eq!(opened, None, "the thief opened the load");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_booking_that_begins_after_rekey_sends_nothing_under_the_old_key_though_its_client_lags() {
+    let (federation, sealing) = before_a_rekey();
+    federation.peers[0].expect(200, &format!("PUT /v1/trailers/T/{DAY}"), json!({"pallets": 1}));
+    federation.peers[0].appoint(wish("F", "12:00", 60, "L0"));
+    let programs = futures::future::join_all((0..4).map(|_| federation.lagging_program(1))).await;
+    federation.out("rekey new.root --broker b1");
+
+    let door = |clock| AppointmentRequest::new("F", &at(clock), 60, LOAD);
+    let (doors, pallet) = (
+        ["08:00", "10:00", "12:00"].map(door),
+        SpaceRequest { pallets: 1, load: LOAD.into(), details: None },
+    );
+    let (keyed, unkeyed, taken, space) = tokio::join!(
+        Box::pin(programs[0].0.book(&doors[0], Some("in"))),
+        Box::pin(programs[1].0.book(&doors[1], None)),
+        Box::pin(programs[2].0.book(&doors[2], Some("noon"))),
+        Box::pin(programs[3].0.book_space("T", DAY, &pallet, Some("space"))),
+    );
+    assert!(matches!(taken, Err(freight::Error::Taken(_))) && space.is_ok(), "{taken:?}, {space:?}");
+
+    let client = Client::connect(federation.client_config()).unwrap();
+    let (broker, _) = federation.program(&client, 1).await;
+    let read = client.get(&["@b1/.keys/seal-to".parse().unwrap()], proofs::Height(0)).await.unwrap();
+    let announced = read.rows[0].row().unwrap().position.height;
+    let first_sent = programs.iter().map(|(_, sent)| {
+        let sent = sent.lock();
+        let transactions = sent.iter().flat_map(|(_, message)| match message {
+            Message::Submit { transactions, .. } => &transactions[..],
+            _ => &[],
+        });
+        transactions.map(|each| each.transaction.offer()).find(|offer| offer.names().count() > 0).unwrap()
+    });
+    let first_sent = Vec::from_iter(first_sent);
+    let are_old = Vec::from_iter(first_sent.iter().map(|offer| offer.read_height < announced));
+    assert_eq!(are_old, [false; 4], "a load or its digest was sent under the old key");
+
+    let stolen = Secret::new(&SecretKey::from_seed(rand::random()), Some(SealingKey::from_seed(sealing)));
+    let thief = Freight::open(broker.clone(), stolen).await.unwrap();
+    for (offer, saved) in first_sent.iter().zip([keyed, unkeyed]) {
+        let load = offer.writes(0).find(|write| write.key.as_str().contains("/.freight/loads/")).unwrap();
+        broker.request().put(&[(load.key.clone(), load.value.clone())]).await.unwrap();
+        assert_eq!(thief.appointment(&saved.unwrap().value.id).await.unwrap().load, None);
+    }
 }
 
 #[test]

@@ -4,10 +4,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use client::{Client, Transport};
+use freight::Freight;
 use parking_lot::Mutex;
 use proofs::transaction::Offer;
-use proofs::{Contact, Time};
-use protocol::message::Message;
+use proofs::{Contact, Height, Time};
+use protocol::keeper::{self, At};
+use protocol::message::{Message, Question};
 
 use crate::harness::Federation;
 
@@ -34,7 +36,7 @@ impl Transport for Tap {
     }
 }
 
-/// The transactions that have not been let through. With none, all are.
+/// The transactions that have not been let through. With none, all are. A proof of freshness always is.
 pub type Withheld = Arc<Mutex<Option<Vec<Offer>>>>;
 
 struct Dam(Arc<dyn Transport>, Withheld);
@@ -42,7 +44,9 @@ struct Dam(Arc<dyn Transport>, Withheld);
 impl Transport for Dam {
     fn send(&self, to: &Contact, message: Message) {
         match (&message, &mut *self.1.lock()) {
-            (Message::Submit { transactions, .. }, Some(withheld)) => {
+            (Message::Submit { transactions, .. }, Some(withheld))
+                if transactions.iter().any(|each| each.transaction.name_count() > 0) =>
+            {
                 withheld.extend(transactions.iter().map(|each| each.transaction.offer()));
             }
             _ => self.0.send(to, message),
@@ -54,7 +58,51 @@ impl Transport for Dam {
     }
 }
 
+/// Keepers can answer for only 64 blocks, so a lag must end though nothing has been sent.
+const LAG_MAX: Duration = Duration::from_secs(10);
+
+/// Every peer answers as of one height, until a transaction is sent.
+struct Lag(Tap, Arc<Mutex<Option<Height>>>);
+
+impl Transport for Lag {
+    fn send(&self, to: &Contact, mut message: Message) {
+        match &mut message {
+            Message::Ask { question: Question::Keeper(keeper::Question::Read { at, .. }), .. } => {
+                *at = self.1.lock().map_or(*at, At::Exactly);
+            }
+            Message::Ask { question: question @ Question::Tip, known, .. } => {
+                if let Some(height) = *self.1.lock() {
+                    (*question, *known) = (Question::Header(height), height.previous());
+                }
+            }
+            Message::Submit { .. } => *self.1.lock() = None,
+            _ => {}
+        }
+        self.0.send(to, message);
+    }
+
+    fn time(&self) -> Time {
+        self.0.time()
+    }
+}
+
 impl Federation {
+    /// Broker number `broker`'s program, which lags from now on, and the list of what it has sent since.
+    pub(super) async fn lagging_program(&self, broker: usize) -> (Freight, Sent) {
+        let (sent, stuck) = (Sent::default(), Arc::new(Mutex::new(None)));
+        let lag = |network| Lag(Tap { network, sent: sent.clone(), delay: Duration::ZERO }, stuck.clone());
+        let client = Client::connect_through(self.client_config(), lag).unwrap();
+        let (_, freight) = self.program(&client, broker).await;
+        let height = client.fresh_height().await.unwrap();
+        *stuck.lock() = Some(height.max(client.tip().height));
+        sent.lock().clear();
+        tokio::spawn(async move {
+            tokio::time::sleep(LAG_MAX).await;
+            *stuck.lock() = None;
+        });
+        (freight, sent)
+    }
+
     pub(super) fn client_that_withholds_transactions(&self) -> (Client, Withheld) {
         let withheld = Withheld::new(Some(Vec::new()).into());
         let dam = |network| Dam(network, withheld.clone());
