@@ -35,9 +35,29 @@ After a recovery, a relieved post that holds nothing is also kept until the old 
 
 **Turned down.** Letting a holder go once its heir has made one pass: a pass while the holders are cut off gets nothing. Holding back the heir's other reports until then: new epochs would wait, and a holder that has said nothing went at once.
 
-**What it does not do.** It compares counts, since a list of the lost blocks has no bound. Heirs that lack as many blocks may lack others, if some came to light only after the holder was relieved and they have missed as many of the holder's.
-What a post has gleaned since its last report is not waited for, but those whom it had that from are still kept, or have it in their `retired-` folders. Gleaned pieces are not audited.
-A lost header cuts off the earlier blocks that only it leads to, with or without the old disks.
+### What was tried against it
+
+Four things broke. Each test here fails without its fix.
+
+| what broke | the fix | test |
+| --- | --- | --- |
+| A peer that had lost what it gleaned stopped saying `mending`, so disks that were replaced one at a time could all be empty | It is mending until its disk is seen to lack no more than it reported. After any restart that can take a turn of 10 s more, and it never ends if such a block is lost | `a_peer_is_mending_until_it_has_again_what_it_had_gleaned` |
+| A post with a former epoch whole has made no report of gleaning, so three later posts that could not get the epoch crowded it out | It lacks least | `a_post_that_has_a_former_epoch_whole_is_not_crowded_out_by_later_ones_that_cannot_get_it` |
+| When the list of posts was full, those that had gleaned most were the first to go, being the oldest | They rank with those that hold most | `the_posts_that_have_gleaned_most_are_kept_though_the_list_of_posts_is_full` |
+| No place of a damaged vault is whole, so one heir that never reported kept a revoked peer needed for good, and from erasing its keys | It is needed only while 30 places have less than it | `one_heir_that_never_gleans_does_not_keep_a_revoked_peer_needed` |
+
+These held, by reading. Liars that say that they lack nothing are at most 66 of the 134 places, and as holders keep only their own posts, within their broker's bound. A liar may lower its count again and again, which costs
+what any report does. The list of counts has a line for each post at most, in a fixed order. A vault with no former epoch takes no count, and ranks its posts as it did. A second recovery begins with no counts,
+and gleans from the retired disks. A liar's answer counts only for itself, and only for the step that it was asked about.
+
+### What is left
+
+- The log compares counts, since a list of the lost blocks has no bound. Heirs that lack as many blocks may lack others, if some came to light only after the holder was relieved and they have missed as many of the holder's.
+  Asking for equal digests of the lists would close that, but then one block that came to light would keep every holder for good. Neither that nor a bounded list of stretches has been built.
+- What a post has gleaned since its last report is not waited for. Those whom it had that from are still kept, unless it came from `retired-` folders.
+- An heir is not weak for failing to glean, so it is not replaced. Its holder keeps its post, and liars with 30 places can keep a revoked peer needed.
+- Gleaned pieces are not audited, and a count is never raised, even after a lost disk.
+- A lost header cuts off the earlier blocks that only it leads to, with or without the old disks.
 
 ## A search for a block could be given up every time
 

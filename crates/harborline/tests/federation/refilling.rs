@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use client::{Client, Config};
 use proofs::read::Watched;
 use proofs::registry::{Post, Topic, Vault};
+use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{Folder, Genesis, Height, Key, SecretKey, Shard, Shards};
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -341,6 +342,39 @@ fn the_holders_of_what_is_left_of_an_old_epoch_are_kept_until_their_heirs_have_i
     let get = format!("get {SLOT} --dir new-p0");
     eventually("a new peer reads the row", || (federation.run(&get).code == Some(0)).then_some(()));
     federation.run(&format!("history {SLOT} --dir new-p0")).says(0, "load L1");
+}
+
+/// Whoever replaces disks one at a time waits for that word.
+#[test]
+fn a_peer_is_mending_until_it_has_again_what_it_had_gleaned() {
+    let federation = recovered_with_a_gap(40);
+    wait_for_vault(&federation, "p0", "all have gleaned", |it| {
+        it.posts.iter().all(|post| it.former.lacked_by(post).is_some())
+    });
+    let is_mended = |status: &Value| status["mending"] == false;
+    let mut running = Vec::from_iter(federation.peers.iter().map(restart_without_retired_folder));
+    federation.peers.iter().for_each(|peer| hurry_until(peer, "a mere restart is got over", is_mended));
+
+    let (peer, others) = federation.peers.split_first().unwrap();
+    let gleanings = |peer| volumes(peer).filter(|it| it.to_string_lossy().contains("-former-0-"));
+    let files =
+        Vec::from_iter(others.iter().flat_map(gleanings).map(|path| (fs::read(&path).unwrap(), path)));
+    let hide = || files.iter().for_each(|(_, path)| fs::write(path, []).unwrap());
+    hide();
+    drop(running.remove(0));
+    gleanings(peer).for_each(|volume| fs::remove_file(volume).unwrap());
+    let _again = peer.restart();
+    peer.wait_until_serving();
+    let (height, since) = (others[0].height(), Instant::now());
+    hurry_until(peer, "no report from the lost disk can come", |status| {
+        assert!(!is_mended(status), "it says that it is mended");
+        status["height"].as_u64() > Some(height + 3 * WINDOW_BLOCKS) && since.elapsed().as_secs() > 15
+    });
+
+    files.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    hurry_until(peer, "it is mended", is_mended);
+    hide();
+    federation.run(&format!("history {SLOT}")).says(0, "load L1");
 }
 
 #[test]

@@ -143,11 +143,10 @@ impl Places<'_> {
             if !old.is_relieved || has_taken_over && old.holdings() == 0 && !(old.may_return && is_present) {
                 return !old.is_relieved;
             }
-            let lacking = vault.former.lacked_by(old).unwrap_or(u32::MAX);
             let has_all = |post: &&Post| {
                 post.epochs.has_all(&old.epochs)
                     && (post.has_snapshot || !old.has_snapshot)
-                    && (has_taken_over || vault.former.lacked_by(post).is_some_and(|own| own <= lacking))
+                    && (has_taken_over || vault.former.lacks_no_more(post, old))
             };
             let heirs = vault.posts.iter().filter(|post| !post.is_relieved).filter(has_all);
             let mut inherited = Seats::default();
@@ -292,15 +291,15 @@ impl Places<'_> {
     }
 }
 
-/// Of a broker's relieved posts for one place, only those that hold most are kept, and the one that has gleaned most, so
-/// that a broker which keeps changing its peers uses up no room but its own. Should the list be full all the same, each
-/// owner's best comes first.
+/// Of a broker's relieved posts for one place, only those that hold most are kept, and the one that lacks least of the
+/// former epochs, so that a broker which keeps changing its peers uses up no room but its own. Should the list be full all
+/// the same, each owner's best of either kind come first.
 fn within_bounds(posts: Vec<Post>, owners: &[BrokerId], former: &Former) -> List<Post, POSTS_MAX> {
     let mut relieved = Vec::from_iter(posts.iter().filter(|post| post.is_relieved));
     let room = POSTS_MAX - (posts.len() - relieved.len());
     relieved.sort_by_key(|post| Reverse(post.holdings()));
     let mut gleaners =
-        Vec::from_iter(relieved.iter().filter_map(|post| Some((former.reported_by(post)?, *post))));
+        Vec::from_iter(relieved.iter().filter_map(|post| Some((former.lacked_by(post)?, *post))));
     gleaners.sort_by_key(|(lacking, _)| *lacking);
     let mut covered = BTreeMap::<BrokerId, Seats>::new();
     gleaners.retain(|(_, post)| {
@@ -309,6 +308,7 @@ fn within_bounds(posts: Vec<Post>, owners: &[BrokerId], former: &Former) -> List
         *covered |= post.places;
         is_best
     });
+    let best = BTreeSet::from_iter(gleaners.into_iter().map(|(_, post)| (post.peer, post.since)));
     let (mut depths, mut ranked) = (BTreeMap::<_, usize>::new(), Vec::new());
     for post in relieved {
         let deepen = |place| {
@@ -317,7 +317,7 @@ fn within_bounds(posts: Vec<Post>, owners: &[BrokerId], former: &Former) -> List
             *depth
         };
         let depth = post.places.iter().map(deepen).min().filter(|depth| *depth <= RELIEVED_MAX);
-        let depth = depth.or_else(|| gleaners.iter().any(|(_, best)| *best == post).then_some(RELIEVED_MAX));
+        let depth = if best.contains(&(post.peer, post.since)) { Some(1) } else { depth };
         let is_lent = post.places.iter().all(|place| owners.get(place) != Some(&post.broker));
         ranked.extend(depth.map(|depth| ((depth, is_lent), (post.peer, post.since))));
     }

@@ -90,7 +90,12 @@ impl Former {
         post.epochs.lacking(0..self.count).next().is_none()
     }
 
-    pub(super) fn reported_by(&self, post: &Post) -> Option<u32> {
+    /// Whether `heir` has sought every block of them, and lacks no more than `old` has said that it does.
+    pub(super) fn lacks_no_more(&self, heir: &Post, old: &Post) -> bool {
+        self.lacked_by(heir).is_some_and(|own| self.lacked_by(old).is_none_or(|said| own <= said))
+    }
+
+    fn reported_by(&self, post: &Post) -> Option<u32> {
         let index = self.gleaned.binary_search_by_key(&(post.peer, post.since), |(post, _)| *post).ok()?;
         Some(self.gleaned[index].1)
     }
@@ -248,7 +253,13 @@ impl Post {
     }
 
     pub(super) fn is_whole(&self, vault: &Vault) -> bool {
-        self.epochs.lacking(0..vault.safe).next().is_none() && (self.has_snapshot || vault.snapshot.is_none())
+        self.is_whole_from(0, vault)
+    }
+
+    /// Whether it holds all that is safe, but for the epochs before the one of order `first`.
+    fn is_whole_from(&self, first: u32, vault: &Vault) -> bool {
+        self.epochs.lacking(first..vault.safe).next().is_none()
+            && (self.has_snapshot || vault.snapshot.is_none())
     }
 
     /// How many bundles it has said that it holds.
@@ -332,10 +343,23 @@ impl Vault {
     }
 
     /// Whether the revoked or replaced peer that had `key` still has a post here, and so many places are weak without the revoked
-    /// that the vault is being repaired.
+    /// that the vault is being repaired. No place can be whole if a former epoch is damaged, so there it is enough to
+    /// have as much as that peer.
     pub fn needs(&self, key: &PeerKey) -> bool {
         let is_revoked = |post: &Post| self.revoked.iter().any(|(id, _)| *id == post.peer);
-        let whole = self.posts.iter().filter(|post| !is_revoked(post) && post.is_whole(self));
+        let is_own = |post: &&Post| {
+            let revoked = self.revoked.iter().filter(|(id, _)| *id == post.peer).map(|(_, contact)| contact);
+            revoked.chain(&post.former).any(|contact| contact.key == *key)
+        };
+        let own = Vec::from_iter(self.posts.iter().filter(is_own));
+        let has_enough = |post: &Post| {
+            post.is_whole_from(self.former.count, self)
+                && own.iter().all(|old| {
+                    let mut lacking = post.epochs.lacking(0..self.former.count);
+                    !lacking.any(|order| old.epochs.has(order)) && self.former.lacks_no_more(post, old)
+                })
+        };
+        let whole = self.posts.iter().filter(|post| !is_revoked(post) && has_enough(post));
         let former = self.posts.iter().filter_map(|post| post.former.as_ref());
         self.revoked.iter().map(|(_, contact)| contact).chain(former).any(|contact| contact.key == *key)
             && places(whole.map(|post| post.counted)).count() + WEAK_PLACES_MAX <= SEATS

@@ -285,6 +285,79 @@ fn the_post_that_has_gleaned_most_is_not_crowded_out_by_its_brokers_later_ones()
 }
 
 #[test]
+fn a_post_that_has_a_former_epoch_whole_is_not_crowded_out_by_later_ones_that_cannot_get_it() {
+    let mut archive = Archive::begin(&[(1, 1); 4], true);
+    let first = archive.serving().into_iter().find(|post| post.peer == PeerId(0)).unwrap();
+    archive.block([holds(&first, 1, None)]);
+    for sequence in 0..8 {
+        archive.rotate(PeerId(0), sequence);
+        archive.work(24);
+    }
+    assert!(archive.relieved().contains(&first.since), "its only holder has been let go");
+}
+
+#[test]
+fn the_posts_that_have_gleaned_most_are_kept_though_the_list_of_posts_is_full() {
+    let mut archive = Archive::begin(&[(1, 1); 200], true);
+    archive.work(2);
+    archive.glean(5);
+    let first = archive.serving()[0].since;
+    for sequence in 0..4 {
+        (0..200).for_each(|id| archive.rotate(PeerId(id), sequence));
+        archive.work(24);
+    }
+    assert_eq!(archive.vault().posts.len(), 800);
+    assert_eq!(archive.relieved().into_iter().filter(|since| *since == first).count(), 200);
+}
+
+/// A peer that is needed does not erase its keys.
+#[test]
+fn one_heir_that_never_gleans_does_not_keep_a_revoked_peer_needed() {
+    let mut archive = Archive::begin(&[(1, 1); 20], true);
+    archive.work(2);
+    archive.glean(5);
+    let (id, key) = (PeerId(0), archive.registry.peer(PeerId(0)).unwrap().key);
+    let first = archive.serving()[0].since;
+    archive.revoke(id);
+    archive.work(24);
+    let heirs = Vec::from_iter(archive.serving().into_iter().filter(|post| post.since > first));
+    let honest = heirs.iter().filter(|post| post.peer != heirs[0].peer);
+    archive.block(honest.map(|post| (post.peer, Report::Gleaned { post: post.since, lacking: 5 })));
+    archive.work(4);
+    assert!(archive.vault().posts.iter().any(|post| post.peer == id) && !archive.vault().needs(&key));
+}
+
+#[test]
+fn a_replaced_peer_is_needed_while_30_places_lack_more_of_a_damaged_epoch_than_it() {
+    let mut archive = Archive::begin(&[(1, 1); 4], true);
+    archive.work(2);
+    archive.glean(5);
+    let key = archive.registry.peer(PeerId(0)).unwrap().key;
+    archive.rotate(PeerId(0), 0);
+    archive.work(40);
+    assert!(archive.vault().needs(&key));
+    archive.glean(6);
+    assert!(archive.vault().needs(&key));
+    archive.glean(5);
+    assert!(!archive.vault().needs(&key));
+}
+
+/// Block 1 comes to light after the holders are relieved, and they are cut off while block 2 is sought.
+#[test]
+#[should_panic(expected = "the only holders of a block have been let go")]
+fn the_holders_of_a_damaged_epoch_are_kept_while_their_heirs_lack_other_blocks_than_they() {
+    let (holders_lack, heirs_lack) = ([Height(1)], [Height(2)]);
+    let mut archive = Archive::begin(&[(1, 1); 4], true);
+    archive.work(2);
+    archive.glean(holders_lack.len() as u32);
+    (0..4).for_each(|id| archive.rotate(PeerId(id), 0));
+    archive.work(40);
+    assert_eq!(archive.relieved().len(), 4);
+    archive.glean(heirs_lack.len() as u32);
+    assert_eq!(archive.relieved().len(), 4, "the only holders of a block have been let go");
+}
+
+#[test]
 fn a_vault_with_no_former_epoch_takes_no_word_of_gleaning() {
     let mut archive = Archive::new(&[(1, 1); 4]);
     let before = archive.vault();

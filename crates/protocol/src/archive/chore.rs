@@ -276,7 +276,10 @@ impl Chore {
             let snapshots = view.vault.snapshots().filter(|(since, _)| !held.snapshots.contains(since));
             let mut lacking = (oldest.map(|order| view.vault.epoch(self.number, order, view.shards)))
                 .chain(snapshots.map(|(since, _)| Bundle::Snapshot(self.number, since)));
-            held.epochs.has_all(&post.epochs) && !lacking.any(may_be_claimed)
+            let former = &view.vault.former;
+            held.epochs.has_all(&post.epochs)
+                && former.lacked_by(post).is_none_or(|said| held.lacks_at_most(said, former.count))
+                && !lacking.any(may_be_claimed)
         }))
     }
 

@@ -48,6 +48,13 @@ pub struct Lack {
     has_header: bool,
 }
 
+impl Lack {
+    /// A block's header and its pieces each count as one.
+    pub fn count(&self) -> u32 {
+        2 - u32::from(self.has_header)
+    }
+}
+
 impl Gleaning {
     pub fn new(own: Vec<(Volume, Seats)>, heights: RangeInclusive<Height>) -> Self {
         let (lacking, missed, dead_ends, rest_until) = Default::default();
@@ -97,7 +104,7 @@ impl Gleaning {
         }
         let is_ending = lacking.len() <= BLOCKS_AT_ONCE || !self.missed.is_empty();
         if lacking.is_empty() && found.is_empty() {
-            let count = self.missed.iter().map(|lack| 2 - u32::from(lack.has_header)).sum();
+            let count = self.missed.iter().map(Lack::count).sum();
             lacking.extend(self.missed.drain(..));
             (self.dead_ends, self.rest_until) = (BTreeSet::new(), cx.wake_by(now + REST));
             self.patience = PATIENCE_MAX.min(2 * self.patience);

@@ -15,7 +15,7 @@ use proofs::{Height, PeerId};
 use super::chore::Outcome;
 use super::disk::Volume;
 use super::fill::{Filling, Step, Work};
-use super::glean::Gleaning;
+use super::glean::{Gleaning, Lack};
 use super::view::View;
 use super::{Done, STUCK, Tools};
 use crate::effect::Urgency;
@@ -47,13 +47,23 @@ pub struct Held {
     pub snapshots: Vec<Height>,
     /// How much it lacked of each former epoch, by its order, when a pass of gleaning last ended.
     gleaned: BTreeMap<u32, u32>,
+    /// The least that it has been seen to lack of each, whether or not the rest had been sought.
+    seen: BTreeMap<u32, u32>,
 }
 
 impl Held {
     /// How much it lacks of the first `count` epochs, if it has gleaned some of those and holds the others.
     pub fn lacking(&self, count: u32) -> Option<u32> {
-        self.gleaned.first_key_value()?;
-        let mut each = self.epochs.lacking(0..count).map(|order| self.gleaned.get(&order));
+        self.epochs.lacking(0..count).next().and(self.sum(&self.gleaned, count))
+    }
+
+    /// Whether it has been seen to lack no more than `said` of the first `count` epochs.
+    pub fn lacks_at_most(&self, said: u32, count: u32) -> bool {
+        self.sum(&self.seen, count).is_some_and(|lacking| lacking <= said)
+    }
+
+    fn sum(&self, by_order: &BTreeMap<u32, u32>, count: u32) -> Option<u32> {
+        let mut each = self.epochs.lacking(0..count).map(|order| by_order.get(&order));
         each.try_fold(0, |sum: u32, lacking| Some(sum.saturating_add(*lacking?)))
     }
 }
@@ -157,6 +167,17 @@ impl Holdings {
             self.gleanings.insert(bundle, Gleaning::new(own, heights));
         }
         self.gleanings.get_mut(&bundle)?.advance(cx, tools)
+    }
+
+    /// Notes how much of `bundle` is `lacking` in the posts that glean it.
+    fn note(&mut self, view: &View, bundle: Bundle, lacking: u32, was_sought: bool) -> Option<()> {
+        let order = view.vault.order(bundle, view.shards)?;
+        for (volume, _) in &self.gleanings.get(&bundle)?.own {
+            let held = self.posts.entry(volume.post).or_default();
+            held.seen.entry(order).and_modify(|least| *least = lacking.min(*least)).or_insert(lacking);
+            held.gleaned.extend(was_sought.then_some((order, lacking)));
+        }
+        Some(())
     }
 
     fn add(&mut self, view: &View, post: &Post, bundle: Bundle) {
@@ -321,15 +342,13 @@ impl Tasks {
         }
         let filled = match step {
             Step::Ungleaned(lacking) => {
+                held.note(view, bundle, lacking.iter().map(Lack::count).sum(), false)?;
                 held.gleanings.get_mut(&bundle)?.surveyed(lacking);
                 None
             }
             Step::Gleaned => None,
             Step::Passed(lacking) => {
-                let order = view.vault.order(bundle, view.shards)?;
-                for (volume, _) in &held.gleanings.get(&bundle)?.own {
-                    held.posts.entry(volume.post).or_default().gleaned.insert(order, lacking);
-                }
+                held.note(view, bundle, lacking, true)?;
                 None
             }
             step => task.filling.take_if(|filling| filling.done(cx, tools, step)),
