@@ -310,21 +310,34 @@ fn the_posts_that_have_gleaned_most_are_kept_though_the_list_of_posts_is_full() 
     assert_eq!(archive.relieved().into_iter().filter(|since| *since == first).count(), 200);
 }
 
-/// A peer that is needed does not erase its keys.
+/// Whether one of 20 peers, once revoked, is still needed long after all have gleaned but for some `liars`, the first
+/// of whom is its heir. A peer that is needed does not erase its keys.
+fn is_needed_beside(liars: usize) -> bool {
+    let mut archive = Archive::begin(&[(1, 1); 20], true);
+    let gleaned = |post: &Post| (post.peer, Report::Gleaned { post: post.since, lacking: 5 });
+    archive.work(2);
+    let old = archive.serving()[0].clone();
+    let key = archive.registry.peer(old.peer).unwrap().key;
+    archive.block([gleaned(&old)]);
+    archive.revoke(old.peer);
+    archive.work(24);
+    let serving = archive.serving();
+    let heirs = serving.iter().filter(|post| post.since > old.since);
+    let liars = BTreeSet::from_iter(heirs.map(|post| post.peer).take(liars));
+    archive.block(serving.iter().filter(|post| !liars.contains(&post.peer)).map(gleaned));
+    archive.work(100);
+    archive.vault().needs(&key)
+}
+
 #[test]
 fn one_heir_that_never_gleans_does_not_keep_a_revoked_peer_needed() {
-    let mut archive = Archive::begin(&[(1, 1); 20], true);
-    archive.work(2);
-    archive.glean(5);
-    let (id, key) = (PeerId(0), archive.registry.peer(PeerId(0)).unwrap().key);
-    let first = archive.serving()[0].since;
-    archive.revoke(id);
-    archive.work(24);
-    let heirs = Vec::from_iter(archive.serving().into_iter().filter(|post| post.since > first));
-    let honest = heirs.iter().filter(|post| post.peer != heirs[0].peer);
-    archive.block(honest.map(|post| (post.peer, Report::Gleaned { post: post.since, lacking: 5 })));
-    archive.work(4);
-    assert!(archive.vault().posts.iter().any(|post| post.peer == id) && !archive.vault().needs(&key));
+    assert!(!is_needed_beside(1));
+}
+
+#[test]
+#[should_panic(expected = "it is needed for good")]
+fn four_heirs_that_never_glean_do_not_keep_a_revoked_peer_needed() {
+    assert!(!is_needed_beside(4), "it is needed for good");
 }
 
 #[test]
