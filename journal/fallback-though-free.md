@@ -45,6 +45,11 @@ Such an offer is sent only after a proof of freshness, unless it is literal, sin
 **What was tried against it.** `an_offer_that_bears_with_rewrites_passes_over_no_choice_that_is_released_meanwhile` has a rival get in ahead of each transaction, and keep, rewrite or release each of two slots in all nine ways.
 We first thought to take every key that was written since the request began. But in an honest race that is every winner's, and the losers would have lost their fallbacks.
 
+The verdict's number is no longer the body's choice, so we looked at all who read it. Only `Attempt`, which goes by the offer's own parts, and `Tx::chosen` do. HTTP, Python, freight, markers and histories take the body's result.
+`a_move_that_bears_with_rewrites_gives_up_only_what_its_best_free_choice_leaves` and `of_32_choices_one_that_bears_with_rewrites_has_only_its_own_writes_and_result` commit by choice 31 in a held namespace, and ask again through another client.
+On four real peers, 336 bookings ran beside a rival that rewrote, and now and then deleted, one to five of their best choices 25 times a second. None failed, and 175 committed without naming an occupied choice. `check` and Porcupine passed that history.
+By reading, the 80 names can push an offer that is within 20 KB or 80 names of a transaction's limits over them. It is then refused as too large, where it was starved.
+
 **Tests.** That one, `a_rival_that_keeps_rewriting_the_first_choice_does_not_starve_an_offer` and `a_rival_that_keeps_rewriting_five_choices_does_not_starve_an_offer_under_a_request_key`, which all fail without the fix.
 The second also asked that the rival had written nothing between the read and the commit, which no offer can meet while the rival writes in every block. It now asks that unless the key was occupied, passed over and not named by the choice that committed.
 
@@ -52,10 +57,13 @@ The second also asked that the rival had written nothing between the read and th
 
 ## What is left
 
-In both cases the booking fails, and nothing false is said.
+In each case the booking fails, and nothing false is said.
 
 - *More than five keys that keep being rewritten.* An offer has 32 choices, and needs one for each subset: the choice that commits must leave out every key that has changed, and may leave out no other.
   A cure needs a new kind of read, which only a deletion spoils. That changes the protocol, and would not stop a rival that means harm, since it has the next way.
+- *A rival that keeps releasing a choice that was occupied at the read*, even a worse one than the best that is free. It is enough to move a booking to and fro between two fallbacks.
+  An offer that has only its best choice need not depend on worse ones. But `Tx::choose` tells its caller which key rules one out, and the caller's other writes may rest on that. To drop the key would trade a failure
+  for a wrong commit, and would not stop a rival that means harm either.
 - *A rival that keeps deleting the best free choice.* The promises leave the seats no verdict but a conflict. The offer may not take its fallback, since a better choice is free. It may not take that choice,
   since the choice has been written since the read. A newer read is no help, since the rival writes in every block. Nor is it enough to count the deletion of an absent key as no write,
   which the seats cannot tell anyway: the rival can book and release by turns, and time its releases. The rival would have to be refused, by a lock or a queue for each key, and whoever held that lock could starve others with it.

@@ -36,6 +36,9 @@ A move, a cancellation and a release send no load. A repeat that finds its marke
 
 **The test.** `a_booking_that_begins_after_rekey_sends_nothing_under_the_old_key_though_its_client_lags` books a door with and without a request key, a door that is taken, and pallets. Without the fix all four are sent under the old key.
 
+**What was tried against it.** `what_waits_in_vain_for_a_proof_of_freshness_is_not_sent_and_is_unknown_only_under_a_request_key` drops every proof. The request ends at its deadline, as failed, or as unknown under a request key,
+which can then be used again. A waiting request holds room in the limiter, but a proof needs none, so they cannot wait for each other.
+
 **The cost.** Such a booking now reads, waits for a proof, and reads again, as one with a choice of doors and no request key did already. That is one or two more trips through the log, so it waits over twice as long.
 Bookings that wait together share a proof. In a stall it is not sent at all. Bookings of plain keys are as they were.
 

@@ -6,15 +6,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use harborline_client::{Booked, Booking, Broker, Ending, Error, Outcome, Won};
+use harborline_client::{Booked, Booking, Broker, Choice, Done, Ending, Error, Evidence, Outcome, Tx, Won};
 use parking_lot::Mutex;
+use proofs::outcome::Verdict;
 use proofs::read::HolderProof;
-use proofs::transaction::Read;
-use proofs::{BrokerId, Height};
+use proofs::transaction::{Offer, Read};
+use proofs::{BrokerId, Height, Key};
 use protocol::Message;
 use tokio::time::Instant;
 
-use crate::harness::{Federation, booking, broker_of, get, key, put, value, won};
+use crate::harness::{Federation, Wire, booking, broker_of, get, key, put, value, won};
 
 const A: &str = "dock/d/0800";
 const B: &str = "dock/d/0900";
@@ -345,6 +346,39 @@ enum Act {
     Release,
 }
 
+/// Holds back each transaction on `wire` that names a key, until `act` has ended. The result must be polled, and never ends.
+fn ahead_of_each_offer(wire: &Wire, mut act: impl AsyncFnMut(&Offer)) -> impl Future<Output = ()> {
+    let (let_through, (tell, mut told)) =
+        (Arc::new(Mutex::new(BTreeSet::new())), tokio::sync::mpsc::unbounded_channel());
+    wire.tamper({
+        let let_through = let_through.clone();
+        move |_, message| {
+            let Message::Submit { transactions, .. } = &message else { return vec![message] };
+            let mut offers = transactions.iter().map(|each| each.transaction.offer());
+            match offers.find(|offer| offer.names().count() > 0 && !let_through.lock().contains(&offer.nonce))
+            {
+                Some(offer) => {
+                    _ = tell.send(offer);
+                    Vec::new()
+                }
+                None => vec![message],
+            }
+        }
+    });
+    async move {
+        while let Some(offer) = told.recv().await {
+            if !let_through.lock().contains(&offer.nonce) {
+                act(&offer).await;
+                let_through.lock().insert(offer.nonce);
+            }
+        }
+    }
+}
+
+fn bears_with_rewrites(offer: &Offer) -> bool {
+    offer.choices.iter().any(|choice| choice.writes.is_empty())
+}
+
 /// Offers a slot for each of `acts`, which a rival has, and then two free ones. The rival gets in ahead of each transaction.
 /// It rewrites all of its slots until an offer bears with that, and from then on does `acts`, releasing a slot only once.
 async fn book_behind_a_rival(acts: &[Act], name: Option<&str>) -> Result<Booked, Error> {
@@ -363,37 +397,12 @@ async fn book_behind_a_rival(acts: &[Act], name: Option<&str>) -> Result<Booked,
     let rewrites = vec![Act::Rewrite; acts.len()];
     act(&rewrites).await;
 
-    let (let_through, (tell, mut told)) =
-        (Arc::new(Mutex::new(BTreeSet::new())), tokio::sync::mpsc::unbounded_channel());
-    wire.tamper({
-        let let_through = let_through.clone();
-        move |_, message| {
-            let Message::Submit { transactions, .. } = &message else { return vec![message] };
-            let mut offers = transactions.iter().map(|each| each.transaction.offer());
-            match offers.find(|offer| offer.names().count() > 0 && !let_through.lock().contains(&offer.nonce))
-            {
-                Some(offer) => {
-                    _ = tell.send(offer);
-                    Vec::new()
-                }
-                None => vec![message],
-            }
-        }
+    let (mut next, mut is_borne_with) = (acts.to_vec(), false);
+    let get_in_ahead = ahead_of_each_offer(&wire, async |offer| {
+        is_borne_with |= bears_with_rewrites(offer);
+        act(if is_borne_with { &next } else { &rewrites }).await;
+        next.iter_mut().filter(|act| is_borne_with && **act == Act::Release).for_each(|act| *act = Act::Keep);
     });
-    let get_in_ahead = async {
-        let mut acts = acts.to_vec();
-        let mut is_borne_with = false;
-        while let Some(offer) = told.recv().await {
-            if !let_through.lock().contains(&offer.nonce) {
-                is_borne_with |= offer.choices.iter().any(|choice| choice.writes.is_empty());
-                act(if is_borne_with { &acts } else { &rewrites }).await;
-                acts.iter_mut()
-                    .filter(|act| is_borne_with && **act == Act::Release)
-                    .for_each(|act| *act = Act::Keep);
-                let_through.lock().insert(offer.nonce);
-            }
-        }
-    };
     let offer = booking(&slots, "L1");
     let ask = || name.into_iter().fold(broker.request(), |request, name| request.key(name)).book(&offer);
     let booked = tokio::select! {
@@ -432,4 +441,113 @@ async fn a_rival_that_keeps_rewriting_five_choices_does_not_starve_an_offer_unde
 async fn a_rival_that_keeps_rewriting_six_choices_does_not_starve_an_offer() {
     let booked = book_behind_a_rival(&[Act::Rewrite; 6], None).await;
     assert_eq!(booked.expect("it was starved"), Booked::Choice(6));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it was starved")]
+async fn a_rival_that_keeps_moving_between_two_fallbacks_does_not_starve_an_offer() {
+    let federation = Federation::start().await;
+    let ((broker, wire), (rival, _)) = (federation.broker(0), federation.broker(1));
+    let [best, mut from, mut to] = ["held/d/0", "held/d/1", "held/d/2"];
+    let offer = booking(&[best, from, to], "L1");
+    rival.request().book(&booking(&[from], "L2")).await.unwrap();
+    let get_in_ahead = ahead_of_each_offer(&wire, async |_| {
+        rival.request().move_to(won(from, "L2"), vec![vec![key(to)]]).await.unwrap();
+        (from, to) = (to, from);
+    });
+    let booked = tokio::select! {
+        () = get_in_ahead => unreachable!("the wire keeps its tamper"),
+        done = broker.request().book(&offer) => done,
+    };
+    assert_eq!(booked.expect("it was starved").value, Booked::Choice(0));
+}
+
+/// Runs `ask` while a rival has slots 0 to 4, and rewrites them ahead of each transaction. The result is also all that
+/// broker 0 then has in their folder.
+async fn beside_five_restless_slots<T>(
+    federation: &Federation,
+    ask: impl AsyncFn(&Broker) -> Result<Done<T>, Error>,
+) -> (T, Vec<String>)
+where
+    T: PartialEq + std::fmt::Debug,
+{
+    let ((broker, wire), (rival, _)) = (federation.broker(0), federation.broker(1));
+    let rewrites = Vec::from_iter((0..5).map(|nth| (slot(nth), Some(value("L2")))));
+    rival.request().put(&rewrites).await.unwrap();
+    let get_in_ahead =
+        ahead_of_each_offer(&wire, async |_| _ = rival.request().put(&rewrites).await.unwrap());
+    let done = tokio::select! {
+        () = get_in_ahead => unreachable!("the wire keeps its tamper"),
+        done = ask(&broker) => done.unwrap(),
+    };
+    assert_eq!(done.receipt.unwrap().verdict(), Verdict::Committed { choice: 31 });
+    let (elsewhere, _) = federation.broker(0);
+    let again = ask(&elsewhere).await.unwrap();
+    assert_eq!((&again.value, again.is_repeat), (&done.value, true));
+    let rows = elsewhere.client().list(&"held/d/".parse().unwrap(), Height(0)).await.unwrap().rows;
+    let own = rows.iter().filter(|row| row.writer.broker == BrokerId(0));
+    (done.value, own.map(|row| row.key.name().to_owned()).collect())
+}
+
+fn slot(nth: usize) -> Key {
+    key(&format!("held/d/{nth}"))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_that_bears_with_rewrites_gives_up_only_what_its_best_free_choice_leaves() {
+    for name in [None, Some("move")] {
+        let federation = Federation::start().await;
+        let old = Won { keys: vec![slot(5), slot(6)], value: value("L1") };
+        let booking = Booking::new(vec![old.keys.clone()], old.value.clone());
+        federation.broker(0).0.request().book(&booking).await.unwrap();
+        let taken = (0..5).map(|nth| vec![slot(nth)]);
+        let any_of = Vec::from_iter(taken.chain([vec![slot(6), slot(7)], vec![slot(5), slot(8)]]));
+        let ask = async |broker: &Broker| {
+            let request = name.into_iter().fold(broker.request(), |request, name| request.key(name));
+            request.move_to(old.clone(), any_of.clone()).await
+        };
+        let (booked, own) = beside_five_restless_slots(&federation, ask).await;
+        assert_eq!((booked, own.join(" ")), (Booked::Choice(5), "6 7".into()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn of_32_choices_one_that_bears_with_rewrites_has_only_its_own_writes_and_result() {
+    let body = |tx: Tx| async move {
+        let mut results = Vec::new();
+        tx.prefetch(&Vec::from_iter((0..32).map(slot))).await?;
+        for nth in 0..32 {
+            let also = vec![(slot(100 + nth), Some(value("note")))];
+            if tx.choose(Choice { takes: vec![slot(nth)], value: value("L1"), also }, &[]).await?.is_none() {
+                results.push(nth);
+            }
+        }
+        Ok(results)
+    };
+    let evidence = Evidence { places: &|_| Vec::new(), is_borne_out: &|_, _| None };
+    let ask = async |broker: &Broker| broker.request().key("L1").offer(&(), &[], &evidence, body).await;
+    let (result, own) = beside_five_restless_slots(&Federation::start().await, ask).await;
+    assert_eq!((result, own.join(" ")), (5, "105 5".into()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_waits_in_vain_for_a_proof_of_freshness_is_not_sent_and_is_unknown_only_under_a_request_key() {
+    let federation = Federation::start().await;
+    let (broker, wire) = federation.broker(0);
+    put(&broker, B, "L0").await;
+    wire.tamper(|_, message| {
+        let Message::Submit { transactions, .. } = &message else { return vec![message] };
+        assert!(transactions.iter().all(|each| each.transaction.name_count() == 0), "it was sent");
+        Vec::new()
+    });
+    let body = |tx: Tx| async move {
+        tx.send_only_if_fresh();
+        tx.get(&key(A)).await?;
+        tx.put(key(A), value("L1"));
+        Ok(())
+    };
+    let (keyed, unkeyed) = tokio::join!(broker.request().key("L1").transact(body), broker.transact(body));
+    assert_eq!([keyed, unkeyed].map(|done| done.unwrap_err().ending()), [Ending::Unknown, Ending::Failed]);
+    wire.tamper(|_, message| vec![message]);
+    assert!(!broker.request().key("L1").transact(body).await.unwrap().is_repeat);
 }
