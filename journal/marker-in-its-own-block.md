@@ -11,4 +11,7 @@ Once the key was revoked a repeat looked in the block, and was right again. But 
 
 **The cost.** One more rule for the seats, which they look at only for a key that two of a block's transactions name. An honest request reads its marker, so its verdict is as it was. A block from before this rule can still hide a first value from an export.
 
+**What was tried against it.** Second choices, deletes, overwrites, and a rival that writes or lists there: `no_ranked_choice_writes_over_a_marker_in_its_block_and_no_rival_can_spoil_one`. It held.
+The simulation's model lacked the rule, and no seed writes a marker blindly. It has the rule now, and `puts_and_deletes_that_race_to_a_marker_each_take_a_block_and_match_the_model` holds the seats to it.
+
 **Thought of, and dropped.** To fetch the marker's block at every repeat would not help after a restore.

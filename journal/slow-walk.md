@@ -17,4 +17,13 @@ The walk goes on while the pool is asked. No message has changed, nor has the ru
 **Wrong first try.** Asking ahead before a peer had shown that it held the next header fetched ten rosters for nothing, when the client could have leapt.
 
 **What was tried against it.** Three peers of four withheld, swapped or denied rosters that were asked ahead, or left out every tie. It held: `a_walk_ends_in_time_though_three_peers_of_four_spoil_what_is_asked_ahead`.
-By reading, a call whose only contact falls silent in the middle of a walk keeps to the pool that it began with, and fails if that has gone. The next call goes on from where the walk stopped.
+
+## A contact that fell silent in the middle of a walk
+
+**How it showed.** A client's first pool had gone, and its only contact was slow to begin, led it through 30 epochs and fell silent. The call failed, though the pool that it had reached would have answered.
+
+**Cause.** A call looked for a newer pool only once its contacts had been asked to the end, and a silent one is asked until the deadline.
+
+**Fix** (`client/follow.rs`). It looks every 3 s meanwhile, and the walk goes on beside that. **Test.** `a_call_whose_only_contact_falls_silent_in_a_walk_turns_to_the_pool_that_it_has_reached`.
+
+**What it costs.** While a contact leads a long walk, the call's question is put to another pool every 3 s.

@@ -120,18 +120,21 @@ impl Core {
     where
         F: Future<Output = Result<T, Trouble>>,
     {
-        let mut first = pin!(self.ask_the_way(0, deadline).fuse());
-        _ = timeout(STEP_TIME_MAX, &mut first).await;
+        let mut way = pin!(self.ask_the_way(0, deadline).fuse());
+        _ = timeout(STEP_TIME_MAX, &mut way).await;
         loop {
             let members = self.batchers();
-            // Every member that it knows of may have gone, and its contacts may only have been slow.
+            // Every member that it knows of may have gone, and its contacts may only have been slow. They may also fall
+            // silent once they have led it to another pool, so the way need not end for that pool to be asked.
             let replaced = async {
-                if !first.is_terminated() {
-                    first.as_mut().await;
-                }
-                for turn in (1..).take_while(|_| Arc::ptr_eq(&members, &self.batchers())) {
-                    sleep(CANVASS_GAP).await;
-                    self.ask_the_way(turn, deadline).await;
+                let mut turn = 0;
+                while Arc::ptr_eq(&members, &self.batchers()) {
+                    if way.is_terminated() {
+                        sleep(CANVASS_GAP).await;
+                        turn += 1;
+                        way.set(self.ask_the_way(turn, deadline).fuse());
+                    }
+                    _ = timeout(STEP_TIME_MAX, &mut way).await;
                 }
             };
             tokio::select! {

@@ -8,7 +8,7 @@ use harborline_client::{Booking, Broker, Client, Config, Inbox, Transport, Won};
 use parking_lot::Mutex;
 use proofs::bls::VotingSecret;
 use proofs::genesis::{Founding, Settings};
-use proofs::registry::{self, Namespace, Peer, Registry, Sharing, Voter};
+use proofs::registry::{self, Card, Namespace, Order, Peer, Registry, Sharing, Voter};
 use proofs::{BrokerId, Contact, Genesis, Hash, Height, Key, PeerKey, SecretKey, Shards, Time, Value, codec};
 use protocol::keeper::{self, Keeper, Lane, MemoryDisk};
 use protocol::time::{Now, Tick};
@@ -40,7 +40,7 @@ pub struct Federation {
 pub struct Wire {
     key: PeerKey,
     pub federation: Arc<Mutex<Federation>>,
-    /// What it has sent to any but the four peers, none of which arrives.
+    /// What it has sent to any but the peers, none of which arrives.
     pub strays: Arc<Mutex<Vec<(Contact, Message)>>>,
     tamper: Arc<Mutex<Tamper>>,
     sent_back: mpsc::UnboundedSender<Post>,
@@ -124,6 +124,16 @@ impl Federation {
         }
         federation.reach(Height(2)).await;
         federation
+    }
+
+    /// Enrols and starts a fifth peer, whose number is [`PEERS`].
+    pub async fn add_peer(&self) {
+        let (name, address) = ("late".parse().unwrap(), "late:1".parse().ok());
+        let (whose, voter) = ((self.genesis.id(), BrokerId(0)), Some(Voter::of(&voting(PEERS))));
+        let card = Card::sign(whose, &secret("peer", PEERS), name, address, voter);
+        let root = self.client().0.broker(root_of(0));
+        root.order(BrokerId(0), Order::Enrol { card, may_write: true }).await.unwrap();
+        tokio::spawn(self.clone().run_peer(PEERS, self.mailbox(peer_key(PEERS)).1));
     }
 
     pub async fn reach(&self, height: Height) {
@@ -283,7 +293,7 @@ impl Wire {
     }
 
     fn pass(&self, peer: PeerKey, message: Message) -> Vec<Message> {
-        self.tamper.lock()((0..PEERS).find(|number| peer_key(*number) == peer).unwrap(), message)
+        self.tamper.lock()((0..=PEERS).find(|number| peer_key(*number) == peer).unwrap(), message)
     }
 
     async fn deliver(self, mut mail: mpsc::UnboundedReceiver<Post>, inbox: Inbox) {
@@ -296,7 +306,7 @@ impl Wire {
 
 impl Transport for Wire {
     fn send(&self, to: &Contact, message: Message) {
-        if (0..PEERS).all(|number| peer_key(number) != to.key) {
+        if (0..=PEERS).all(|number| peer_key(number) != to.key) {
             return self.strays.lock().push((to.clone(), message));
         }
         for message in self.pass(to.key, message) {

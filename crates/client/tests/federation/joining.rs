@@ -11,7 +11,7 @@ use proofs::{Contact, Height, PeerKey, codec};
 use protocol::Message;
 use protocol::message::{Answer, Cannot, Question};
 
-use crate::harness::{Federation, Wire, get, peer_key, put};
+use crate::harness::{Federation, PEERS, Wire, get, peer_key, put};
 
 /// Counts the rosters that arrive, while peers 0 and 1 point their landmarks at another header. No shelf has
 /// a header below `kept_from`.
@@ -174,6 +174,34 @@ async fn a_walk_ends_in_time_though_three_peers_of_four_spoil_what_is_asked_ahea
         });
         assert!(client.latest().await.unwrap().height >= Height(2 * 40), "lie {lie} beside {honest}");
         assert_eq!(client.header(closing.height).await.unwrap().id(), closing.id());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_call_whose_only_contact_falls_silent_in_a_walk_turns_to_the_pool_that_it_has_reached() {
+    let federation = Federation::with_epochs_of(4).await;
+    federation.add_peer().await;
+    federation.reach(Height(4 * 40)).await;
+    // The first pool has gone, but for the contact. That begins to answer at once, or after the pool has been asked.
+    for slow_for in [0, 4, 9].map(Duration::from_secs) {
+        let contacts = vec![Contact { key: peer_key(0), address: Default::default() }];
+        let patience = Duration::from_secs(30);
+        let (client, wire) =
+            federation.client_with(Config { patience, contacts, ..Config::new(federation.genesis.clone()) });
+        let (wakes, mut has_gone) = (tokio::time::Instant::now() + slow_for, false);
+        wire.tamper(move |peer, mut message| {
+            match &mut message {
+                Message::Answer { answer: Answer::Landmark { route, .. }, .. } => *route = None,
+                Message::Ask { question: Question::Roster(epoch), .. } => has_gone |= epoch.0 >= 35,
+                _ => {}
+            }
+            let is_there = peer == PEERS || peer == 0 && !has_gone && tokio::time::Instant::now() >= wakes;
+            Vec::from_iter(is_there.then_some(message))
+        });
+        let latest = client.latest().await;
+        let reached = client.tip().epoch;
+        let latest = latest.unwrap_or_else(|error| panic!("after {slow_for:?}, at {reached:?}: {error}"));
+        assert!(latest.height >= Height(4 * 40));
     }
 }
 

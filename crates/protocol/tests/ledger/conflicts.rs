@@ -148,6 +148,30 @@ fn a_request_keys_marker_is_never_written_over_in_its_own_block() {
     assert_eq!(log.add(&others), [COMMITTED; 4]);
 }
 
+/// Each meets the other only in its second choice, and a rival that writes or lists there is no obstacle to either.
+#[test]
+fn no_ranked_choice_writes_over_a_marker_in_its_block_and_no_rival_can_spoil_one() {
+    let (mut log, mut won) = (Log::default(), [0; 2]);
+    log.add(&[log.sign(1, "dock/taken=L0")]);
+    for (nth, theft) in ["=thief", "!=thief", "="].iter().cycle().take(21).enumerate() {
+        let marker = format!("@b0/.requests/00/{nth}");
+        let second = |steps| log.draft(0, "").read_at(0).choosing(["dock/taken:=L1".into(), steps]).sign();
+        let all = [
+            second(format!("dock/{nth}:=L1 {marker}:=booked")),
+            second(format!("{marker}{theft}")),
+            log.sign(1, &format!("{marker}{theft}")),
+            log.sign(2, &format!("@b0/.requests/00/ @b2/.requests/00/{nth}=own")),
+        ];
+        let verdicts = log.add(&all);
+        let saved = verdicts.iter().map(|verdict| *verdict == Some(Verdict::Committed { choice: 1 }));
+        let saved = Vec::from_iter(saved);
+        assert!(saved[0] != saved[1] && matches!(verdicts[2], Some(Verdict::Denied(_))), "{verdicts:?}");
+        assert_eq!(log.get(&marker).as_deref() == Some("booked"), saved[0]);
+        won[usize::from(saved[1])] += 1;
+    }
+    assert!(won.iter().all(|count| *count > 0), "{won:?}");
+}
+
 #[test]
 fn a_brokers_own_key_conflicts_only_if_it_was_read() {
     let mut log = Log::default();

@@ -151,6 +151,7 @@ impl Model {
             return Expected::TooOld;
         }
         let own = format!("@b{broker}");
+        let markers = format!("{own}/.requests/");
         let may_write = |key: &Key| match key.namespace() {
             "dock" => true,
             "held" => {
@@ -170,7 +171,10 @@ impl Model {
                 self.newest(key).is_none_or(|row| row.position.height < height)
                     || self.overwritten.get(key) == Some(&height)
             }
-            (namespace, Basis::Unread | Basis::Overwrite) if namespace == own => true,
+            (namespace, Basis::Unread | Basis::Overwrite) if namespace == own => {
+                !key.as_str().starts_with(&markers)
+                    || self.newest(key).is_none_or(|row| row.position.height < height)
+            }
             _ => is_unchanged(key),
         };
         let holds_but_for = |part: &Part, is_excused: &dyn Fn(&Key) -> bool| {

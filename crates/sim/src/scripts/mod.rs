@@ -1,6 +1,7 @@
 //! Scripted troubles that no seed draws. Each is within the promises.
 
 mod false_folds;
+mod markers;
 mod outages;
 mod pruning;
 mod reads;
