@@ -17,16 +17,16 @@
 **The cause.** The owner was whoever held the plan's key now, though the documents say that it is whoever first made it.
 
 **The fix.** The owner of a plan or a run is the writer of its key's first value, or of the first since the steward last deleted it. Another broker gets 403 for that name, and the owner can make it again.
-If a rival takes the key by a plain write, every booking and move there is refused. A key that was written once needs only its history, and any other needs its [deed](#a-deed).
+If a rival takes the key by a plain write, every booking and move there is refused. A [deed](#a-deed) spares the look into old blocks.
 
 **Wrong guesses.** To seal to the first owner and book anyway would book under the rival's plan. To count a deletion as meant unless its key is revoked would miss a stolen token, and undo a handover when a laptop is retired.
 
 **Tests.** `a_stolen_peer_cannot_hand_its_brokers_facility_to_a_rival_for_good`, `no_load_is_sealed_to_a_rival_that_has_taken_a_deleted_name_by_a_plain_write`, `a_facility_that_is_renamed_after_a_restore_is_still_its_owners`.
 
-**The cost.** A process asks for a key's history at its first booking there, beside a read that it makes anyway, and before it makes a facility or a run. For a plan or a run that was saved again, that first booking takes one more round trip.
+**The cost.** A process asks for a key's history and its deed at its first booking there, beside a read that it makes anyway, and before it makes a facility or a run.
 Without a steward, a name can no longer pass to another broker, even on purpose.
 
-**What is left.** The seats hold no history, so they let a rival take the free key and keep it, and an export does not say who had it first.
+**What is left.** The seats hold no history, so they let a rival take the free key and keep it, and an export does not prove who had it first.
 `a_broker_gets_back_a_facility_whose_name_a_rival_has_taken_by_a_plain_write` is expected to fail.
 
 ## A deed
@@ -38,7 +38,7 @@ Nor could one that was saved 10,000 times, which is all that a history keeps.
 
 **The fix.** The transaction that makes a plan or a run also writes its *deed*, under the same key with `/deed` after it. Nothing writes that again, so its row and its history of one height prove who was first.
 A name whose deed a rival once wrote is that rival's, and a deed that is later than its plan counts for nothing.
-An export from before there were deeds has none, or a rival's. So an import leaves out the file's deeds, and gives a new one to the holder of each plan and run.
+An export from before there were deeds has none, or a rival's. So an import gives a new deed to the holder of each plan or run that lacks its own.
 
 **Wrong guesses.** To use the facility's line in the list, which a rename writes again, and which a run lacks. To write a missing deed at the next edit, which no one could tell from a rival's.
 
@@ -46,8 +46,8 @@ An export from before there were deeds has none, or a rival's. So an import leav
 Against it: `a_stolen_peer_cannot_hand_over_a_facility_by_deleting_its_deed_too`, `no_load_is_sealed_to_a_rival_that_has_taken_a_deleted_deed_too`, `no_load_is_sealed_to_a_rival_by_a_deed_that_it_wrote_before_a_restore`,
 `no_load_is_sealed_to_a_rival_by_a_deed_that_is_later_than_the_plan`, `no_facility_is_made_under_a_name_whose_deed_a_rival_once_wrote`.
 
-**The cost.** One more row for each facility and run. Making either reads that row and its history, beside the history that it read already. A booking's usual path is as it was.
-A steward must delete the deed too. An import that has plans or runs has other roots than an earlier version gave it, and a deed whose plan was deleted is not restored.
+**The cost.** One more row for each facility and run. Making either reads that row and its history, beside the history that it read already. So does a process's first booking there, in the same round trip, and later ones are as they were.
+A steward must delete the deed too. An import that has plans or runs with no deed has other roots than an earlier version gave it.
 
 **What is left.** A thief can delete the deed too, and a rival can write to either key before the facility is made. The blocks of those writes then say who was first.
 If they are gone as well, the rows that remain look the same whoever was, so to book would be a guess: `a_facility_whose_deed_was_deleted_can_be_booked_though_the_old_blocks_are_gone` is expected to fail.
@@ -56,5 +56,16 @@ If they are gone as well, the rows that remain look the same whoever was, so to 
 
 **What held.** Forty renames and resizes, and then a recovery: `a_renamed_facility_and_a_resized_run_can_be_booked_after_a_recovery`.
 
-**Stewards.** `found` and `dev` give freight's namespaces none, so no test runs that rule. By reading, it does not free a name that was saved over 32 times, or one that the steward made itself,
-and the first maker can take a name back from a later one whose keys are deleted.
+**A restore lost a deed.** An import left out every deed in its file, so a rival could make a facility whose plan had been deleted before the export. Now a deed stands unless another broker holds its plan, and a first booking reads it even for a plan that was written once:
+`a_facility_that_was_deleted_before_a_restore_is_still_its_makers`, `an_import_keeps_its_deeds_in_any_order_unless_another_broker_holds_the_plan`. The second also finds the same roots for a file and for its export.
+Where the two holders differ, the plan's still wins. A thief can delete either row or both, so to prefer the deed's would stop no one.
+
+**Stewards.** `found` gives freight's namespaces none, and a hidden flag of `dev` now does, for tests. A rival whose plan the steward had cleared away was sealed loads if it wrote the plan again, since a deed that named another was only one of two chances.
+A name that was saved over 32 times could not be freed. By reading, a former owner could take a name back, since the search ended at its first write, and a process remembered it.
+Now a deed that is no later than its plan decides, clearing away a squatter frees nothing, and where there is a steward a process checks each new plan, with up to 32 blocks:
+`a_steward_that_evicts_a_rival_takes_nothing_from_the_maker`, `a_maker_whose_name_a_steward_has_freed_cannot_take_it_back_from_the_next`.
+By reading, a steward still cannot free a name that it made itself or whose deed was written over 32 times, and a name that it has freed needs the blocks of its deed.
+
+**A late deed.** A rival's deed that was later than a plain write of the plan kept the maker from making it again: `a_deed_that_is_later_than_the_plan_takes_nothing_from_its_maker`.
+
+**Races and names.** These held: `of_brokers_that_race_to_make_a_run_one_gets_it_with_its_deed`, which has a trailer named `deed`. No name has a slash and every position is a number, so nothing else has a deed's key.

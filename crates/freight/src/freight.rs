@@ -17,6 +17,9 @@ use crate::name::Id;
 use crate::time::Minute;
 use crate::{Error, Keyring, NAMESPACES, SealingKey, Secret, Taken, keys};
 
+/// An owner, and the height of the only row that it is known to own, if it may not own later ones.
+type KnownOwner = (BrokerId, Option<Height>);
+
 const LACKS_KEY: &str = "this peer has not been granted its broker's present sealing key";
 
 const REFUSED: client::Error = client::Error::BadRequest("the freight layer refused it");
@@ -37,7 +40,7 @@ struct Shared {
     /// Each facility's plan as last read. It only says which keys to prefetch, so a stale one costs a round trip.
     plans: Mutex<HashMap<Key, Published>>,
     /// The plans' and runs' keys whose owners have been found.
-    owners: Mutex<HashMap<Key, BrokerId>>,
+    owners: Mutex<HashMap<Key, KnownOwner>>,
 }
 
 /// What a write came to.
@@ -194,7 +197,7 @@ impl Freight {
         self.shared.plans.lock().get(plan).cloned()
     }
 
-    pub(crate) fn remember_owner(&self, key: &Key, owner: BrokerId) {
+    pub(crate) fn remember_owner(&self, key: &Key, owner: KnownOwner) {
         let mut owners = self.shared.owners.lock();
         if owners.len() >= Self::OWNERS_MAX {
             owners.clear();
@@ -202,8 +205,8 @@ impl Freight {
         owners.insert(key.clone(), owner);
     }
 
-    pub(crate) fn is_known_owner(&self, key: &Key, broker: BrokerId) -> bool {
-        self.shared.owners.lock().get(key) == Some(&broker)
+    pub(crate) fn is_known_owner(&self, key: &Key, owner: KnownOwner) -> bool {
+        self.shared.owners.lock().get(key) == Some(&owner)
     }
 
     /// The row of each of `keys` that holds a value.

@@ -88,7 +88,7 @@ pub fn has_deed(key: &Key) -> bool {
     }
 }
 
-pub fn is_deed(key: &Key) -> bool {
+fn is_deed(key: &Key) -> bool {
     key.as_str()
         .strip_suffix("/deed")
         .is_some_and(|owned| Key::new(owned).is_ok_and(|owned| has_deed(&owned)))

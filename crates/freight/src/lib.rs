@@ -54,7 +54,7 @@ pub use holding::Holding;
 pub use keyring::{Keyring, Secret};
 pub use keys::{NAMESPACES, confers_ownership, plan_key};
 pub use load::Details;
-pub use owner::with_new_deed;
+pub use owner::deed_for;
 pub use plan::{Closure, Hours, Plan};
 pub use receipt::appointments_in;
 pub use sealing::SealingKey;

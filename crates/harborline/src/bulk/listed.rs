@@ -1,7 +1,7 @@
 //! Rows from a file, in any order. They are dealt into a scratch file for each shard, so that only the shards
 //! being built are ever in memory.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Seek, Write};
 use std::path::Path;
@@ -28,7 +28,7 @@ struct Line {
 /// Only the wanted shards have a scratch file.
 pub struct Listed(Vec<Option<Mutex<Scratch>>>);
 
-/// A file, and how many rows it has.
+/// A file, and how many rows it has. Each comes with whether it is a deed that is due, and not a row of the import.
 type Scratch = (BufWriter<File>, u32);
 
 pub fn parse(line: &str, owners: &Owners) -> Result<Option<Row>> {
@@ -80,10 +80,11 @@ impl Listed {
     }
 
     fn add(&mut self, row: Row, shards: Shards) -> Result<()> {
-        for row in freight::with_new_deed(row) {
+        let due = freight::deed_for(&row).map(|deed| (deed, true));
+        for entry @ (row, _) in [Some((row, false)), due].iter().flatten() {
             if let Some(scratch) = &mut self.0[usize::from(shards.of(&row.key.folder_hash()).0)] {
                 let (file, count) = scratch.get_mut();
-                file.write_all(&encode(&row)).context("cannot write a scratch file")?;
+                file.write_all(&encode(entry)).context("cannot write a scratch file")?;
                 *count += 1;
             }
         }
@@ -96,10 +97,23 @@ impl ByShard for Listed {
         let (file, count) = &mut *self.0[usize::from(shard.0)].as_ref().expect("it was wanted").lock();
         let mut bytes = encode(count);
         file.rewind().and_then(|()| std::io::copy(file.get_mut(), &mut bytes))?;
-        let (rows, mut keys): (Vec<Row>, _) = (decode(&bytes)?, HashSet::new());
+        let (mut rows, mut due, mut keys) = (Vec::new(), HashMap::new(), HashSet::new());
+        for (row, is_due) in decode::<Vec<(Row, bool)>>(&bytes)? {
+            match is_due {
+                true => _ = due.insert(row.key.clone(), row),
+                false => rows.push(row),
+            }
+        }
         if let Some(Row { key, .. }) = rows.iter().find(|row| !keys.insert(row.key.as_str())) {
             bail!("{key} is in the import twice, and can have only one value and one holder: leave one out");
         }
+        // The import's own deed stands, unless another broker holds its plan or run.
+        for row in &mut rows {
+            if let Some(deed) = due.remove(&row.key).filter(|deed| deed.writer.broker != row.writer.broker) {
+                *row = deed;
+            }
+        }
+        rows.extend(due.into_values());
         Ok(Box::new(in_order(rows).into_iter()))
     }
 }

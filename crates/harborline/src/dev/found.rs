@@ -80,7 +80,8 @@ pub fn found(args: &Args, dir: &Path, claims: &mut Claims) -> Result<()> {
     let place = |number: u32| (&hosts[number as usize % hosts.len()], number as usize / hosts.len());
     let addresses = (0..peers).map(place).map(|(host, nth)| format!("{host}:{}", link_ports[nth]));
 
-    let registry = Arc::new(registry(seed, addresses.collect(), brokers, settings)?);
+    let registry =
+        Arc::new(registry(seed, addresses.collect(), brokers, settings, args.steward.map(BrokerId))?);
     let founder = |&number: &u32| {
         let data = peer_home(dir, number).data();
         // A founding that was cut short may have left it half made.
@@ -169,6 +170,7 @@ fn registry(
     addresses: Vec<String>,
     brokers: u32,
     settings: genesis::Settings,
+    steward: Option<BrokerId>,
 ) -> Result<Registry> {
     let voter = |number| Voter::of(&VotingSecret::from_seed(seed.of("voting", number)));
     let broker = |number: u32| {
@@ -198,8 +200,7 @@ fn registry(
         (0..addresses.len() as u32).into_par_iter().zip(&addresses).map(peer).collect::<Result<_>>()?;
     peers.extend((0..brokers).map(writer));
     let open = ["dock", "trailer"].map(|text| (text, Sharing::Open));
-    let held =
-        ["held"].into_iter().chain(freight::NAMESPACES).map(|text| (text, Sharing::Held { steward: None }));
+    let held = ["held"].into_iter().chain(freight::NAMESPACES).map(|text| (text, Sharing::Held { steward }));
     let namespaces =
         open.into_iter().chain(held).map(|(text, sharing)| Namespace { name: name(text), sharing }).collect();
     let brokers = (0..brokers).into_par_iter().map(broker).collect();

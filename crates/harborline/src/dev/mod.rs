@@ -77,6 +77,9 @@ pub struct Args {
     /// A payload goes through relays if sending it whole to every seat would take more than this [default: 4096]
     #[arg(long, value_name = "KIB")]
     pub whole_payloads_kib: Option<u16>,
+    /// For tests: the number of the broker that is the steward of the held namespaces
+    #[arg(long, hide = true)]
+    pub steward: Option<u32>,
     /// Replace peers with empty, newly invited ones, oldest first, at this many percent an hour
     #[arg(long, value_name = "PERCENT", value_parser = value_parser!(u32).range(1..))]
     pub churn: Option<u32>,

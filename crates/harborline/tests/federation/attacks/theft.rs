@@ -4,6 +4,7 @@ use std::fs;
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
@@ -19,7 +20,7 @@ use tokio::runtime::Runtime;
 use tokio::time::{sleep, timeout};
 
 use super::{anyone, seed};
-use crate::harness::{Federation, PATIENCE, Peer, SLOT, eventually, has, signal};
+use crate::harness::{Federation, PATIENCE, Peer, SLOT, eventually, harborline, has, run, signal};
 
 const DAY: &str = "2100-01-04";
 
@@ -605,8 +606,7 @@ fn deed_keys() -> Vec<String> {
 
 fn with_a_facility_and_run() -> Federation {
     let federation = Federation::start("--peers 2");
-    add_facility(&federation.peers[0]);
-    federation.peers[0].expect(200, &format!("PUT /v1/trailers/T/{DAY}"), json!({"pallets": 4}));
+    add_facility_and_run(&federation.peers[0]);
     federation
 }
 
@@ -701,8 +701,147 @@ fn no_load_is_sealed_to_a_rival_by_a_deed_that_is_later_than_the_plan() {
     nothing_is_booked_once_a_rival_writes(&federation, owned);
 }
 
-fn nothing_is_booked_once_a_rival_writes(federation: &Federation, rows: Value) {
+#[test]
+fn a_deed_that_is_later_than_the_plan_takes_nothing_from_its_maker() {
+    let federation = Federation::start("--peers 2");
     let [acme, rogue] = &federation.peers[..] else { panic!() };
+    acme.put(json!({"facility/ord-9/plan": "to come"}));
+    rogue.put(json!({"facility/ord-9/plan/deed": "{}"}));
+    acme.put(json!({"facility/ord-9/plan": null}));
+    federation.settle();
+    rogue.refuses(403, "PUT /v1/facilities/ORD-9", cross_dock(), "belongs to b0");
+    add_facility(acme);
+    appoint(acme, "L1");
+}
+
+#[test]
+fn a_facility_that_was_deleted_before_a_restore_is_still_its_makers() {
+    let old = with_a_facility_and_run();
+    let rows = rows_of(&old.peers[0], &owned_keys());
+    old.peers[0].put(deletion_of(&owned_keys()));
+    old.settle();
+    old.out("export snapshot");
+    let new = Federation::start(&format!("--peers 2 --import {}", old.path("snapshot").display()));
+    drop(old);
+    new.peers[1].refuses(403, "PUT /v1/facilities/ORD-9", cross_dock(), "belongs to b0");
+    nothing_is_booked_once_a_rival_writes(&new, rows);
+    new.peers[1].put(deletion_of(&owned_keys()));
+    new.settle();
+    add_facility(&new.peers[0]);
+    appoint(&new.peers[0], "L1");
+}
+
+#[test]
+fn an_import_keeps_its_deeds_in_any_order_unless_another_broker_holds_the_plan() {
+    let rows = [
+        ("space/2100-01-04/kept/deed", "own", "b0"),
+        ("space/2100-01-04/deed", "run", "b1"),
+        ("space/2100-01-04/rivals", "run", "b0"),
+        ("facility/deed/plan/deed", "alone", "b1"),
+        ("space/2100-01-04/kept", "run", "b0"),
+        ("space/2100-01-04/rivals/deed", "planted", "b1"),
+    ];
+    let lines =
+        rows.map(|(key, value, broker)| json!({"key": key, "value": value, "broker": broker}).to_string());
+    let files = tempfile::tempdir().unwrap();
+    let file = files.path().join("rows");
+    fs::write(&file, lines.join("\n")).unwrap();
+    let federation = Federation::start(&format!("--peers 2 --shards 4 --import {}", file.display()));
+    let wanted = json!({
+        "space/2100-01-04/kept/deed": "own", "space/2100-01-04/deed/deed": "{}",
+        "space/2100-01-04/rivals/deed": "{}", "facility/deed/plan/deed": "alone",
+    });
+    let keys = Vec::from_iter(wanted.as_object().unwrap().keys().cloned());
+    assert_eq!(rows_of(&federation.peers[0], &keys), wanted);
+
+    federation.out("export snapshot");
+    let roots = |file: &Path| run(&mut harborline(&format!("roots --shards 4 --import {}", file.display())));
+    let [first, again] = [&file, &federation.path("snapshot")].map(|file| roots(file));
+    first.says(0, "roots");
+    assert_eq!(first.out, again.out);
+    fs::write(&file, [&lines[..], &lines[..1]].concat().join("\n")).unwrap();
+    roots(&file).says(1, "kept/deed is in the import twice");
+}
+
+/// Each peer in turn makes its writes. The steward's is p2.
+fn in_turn(federation: &Federation, turns: &[(usize, &Value)]) {
+    for (peer, writes) in turns {
+        federation.settle();
+        let (peer, keys) = (&federation.peers[*peer], writes.as_object().unwrap().keys());
+        let seen =
+            peer.transact(&json!(peer.height()), &Vec::from_iter(keys.map(|key| &**key)), (*writes).clone());
+        has(&seen, json!({"outcome": "committed"}));
+    }
+    federation.settle();
+}
+
+fn add_facility_and_run(owner: &Peer) {
+    add_facility(owner);
+    owner.expect(200, &format!("PUT /v1/trailers/T/{DAY}"), json!({"pallets": 4}));
+}
+
+#[test]
+fn a_steward_that_evicts_a_rival_takes_nothing_from_the_maker() {
+    for keys in [owned_keys(), [owned_keys(), deed_keys()].concat()] {
+        let federation = Federation::start("--peers 3 --steward 2");
+        add_facility_and_run(&federation.peers[0]);
+        let (rows, deletion) = (rows_of(&federation.peers[0], &keys), deletion_of(&keys));
+        in_turn(&federation, &[(0, &deletion), (1, &rows), (2, &deletion)]);
+        nothing_is_booked_once_a_rival_writes(&federation, rows);
+        in_turn(&federation, &[(2, &deletion)]);
+        add_facility(&federation.peers[0]);
+        appoint(&federation.peers[0], "L1");
+    }
+}
+
+#[test]
+fn a_maker_whose_name_a_steward_has_freed_cannot_take_it_back_from_the_next() {
+    let federation = Federation::start("--peers 3 --steward 2");
+    let [acme, rogue, _] = &federation.peers[..] else { panic!() };
+    add_facility_and_run(rogue);
+    for _ in 0..33 {
+        add_facility(rogue);
+    }
+    federation.settle();
+    let booked = acme.post(&format!("/v1/trailers/T/{DAY}/space"), json!({"pallets": 1, "load": "L0"}));
+    has(&booked, json!({"result": "booked"}));
+    let rows = rows_of(rogue, &owned_keys());
+    in_turn(&federation, &[(2, &deletion_of(&[owned_keys(), deed_keys()].concat()))]);
+    add_facility_and_run(acme);
+    in_turn(&federation, &[(0, &deletion_of(&owned_keys()))]);
+    rogue.refuses(403, "PUT /v1/facilities/ORD-9", cross_dock(), "belongs to b0");
+    nothing_is_booked_once_a_rival_writes(&federation, rows);
+}
+
+#[test]
+fn of_brokers_that_race_to_make_a_run_one_gets_it_with_its_deed() {
+    let federation = Federation::start("--peers 3");
+    for trailer in ["a", "b", "deed"] {
+        let put = &format!("PUT /v1/trailers/{trailer}/{DAY}");
+        let mut statuses = thread::scope(|scope| {
+            let race = federation
+                .peers
+                .iter()
+                .map(|peer| scope.spawn(move || peer.ask(put, &[], r#"{"pallets": 4}"#).0));
+            Vec::from_iter(Vec::from_iter(race).into_iter().map(|each| each.join().unwrap()))
+        });
+        let winner = &federation.peers[statuses.iter().position(|status| *status == 200).unwrap()];
+        statuses.sort();
+        assert_eq!(statuses, [200, 403, 403]);
+        winner.expect(200, put, json!({"pallets": 5}));
+        federation.settle();
+        for peer in &federation.peers {
+            let booked = peer
+                .post(&format!("/v1/trailers/{trailer}/{DAY}/space"), json!({"pallets": 1, "load": "L1"}));
+            has(&booked, json!({"result": "booked"}));
+        }
+    }
+    let listed = federation.peers[0].get(&format!("/v1/trailers?day={DAY}"));
+    assert_eq!(listed["trailers"].as_array().unwrap().len(), 3);
+}
+
+fn nothing_is_booked_once_a_rival_writes(federation: &Federation, rows: Value) {
+    let [acme, rogue, ..] = &federation.peers[..] else { panic!() };
     rogue.put(rows);
     federation.settle();
     let wish = json!({"facility": "ORD-9", "start": format!("{DAY}T08:00:00Z"), "minutes": 30, "load": "L1"});
