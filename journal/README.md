@@ -147,12 +147,14 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [Answers under a request key](answers-under-a-request-key.md)
 - [A panic when a held key was freed](panic-after-a-freed-key.md)
 - [False answers from `outcome`](false-outcomes.md)
+- [A command that had saved its order said that it had saved nothing](done-in-part.md)
 - [Old state served as the present](stale-reads.md)
 - [Bookings that were stuck behind proofs of freshness](bookings-behind-proofs.md)
 - [A flipped bit in the header file](flipped-header.md)
 - [One member could hide a broker's peers](hidden-peers.md)
 - [A thief changed what a request key does](tampered-markers.md)
 - [A planted marker was believed after its key was replaced, or after a restore](planted-markers.md)
+- [A marker that was written over in its own block disowned its booking](marker-in-its-own-block.md)
 - [A header file that was locked or torn](locked-header.md)
 - [Watches that went silent](silent-watches.md)
 - [A watch that no longer told of displacements](untold-displacements.md)

@@ -15,3 +15,15 @@ The walk goes on while the pool is asked. No message has changed, nor has the ru
 **What it costs.** A client that walks asks one peer up to 20 questions at once. Only 512 members and headers may be on their way, so large epochs still come one at a time, and a long enough walk still outlasts any one call. A peer's own walk is as it was.
 
 **Wrong first try.** Asking ahead before a peer had shown that it held the next header fetched ten rosters for nothing, when the client could have leapt.
+
+**What was tried against it.** Three peers of four withheld, swapped or denied rosters that were asked ahead, or left out every tie. It held: `a_walk_ends_in_time_though_three_peers_of_four_spoil_what_is_asked_ahead`.
+
+## A contact that fell silent in the middle of a walk
+
+**How it showed.** A client's first pool had gone, and its only contact was slow to begin, led it through 30 epochs and fell silent. The call failed, though the pool that it had reached would have answered.
+
+**Cause.** A call looked for a newer pool only once its contacts had been asked to the end, and a silent one is asked until the deadline.
+
+**Fix** (`client/follow.rs`). It looks every 3 s meanwhile, and the walk goes on beside that. **Test.** `a_call_whose_only_contact_falls_silent_in_a_walk_turns_to_the_pool_that_it_has_reached`.
+
+**What it costs.** While a contact leads a long walk, the call's question is put to another pool every 3 s.

@@ -13,7 +13,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::try_join;
 use parking_lot::Mutex;
 use proofs::body::Body;
-use proofs::outcome::{Receipt, Verdict};
 use proofs::read::{ProvenHistory, ProvenRow};
 use proofs::registry::Topic;
 use proofs::row::Row;
@@ -24,8 +23,6 @@ use crate::{At, Broker, Client, Done, Error, Request, Tx};
 
 /// How much of a digest a marker keeps. Only its own broker could aim for a collision.
 const DIGEST_BYTES: usize = 16;
-/// Where markers lie in their broker's namespace.
-const MARKERS: &str = "/.requests/";
 /// A call goes back to store the refusal of its transaction this often. Once is enough, unless a held key keeps
 /// changing hands.
 const REFUSALS_MAX: usize = 3;
@@ -106,11 +103,7 @@ impl Request<'_> {
             Ended::Refused(error) => Err(error),
             Ended::Earlier(value, at) => Ok(Done { value, receipt, position: Some(at), is_repeat: true }),
             Ended::New(mut results) => {
-                let choice = match receipt.as_ref().map(Receipt::verdict) {
-                    Some(Verdict::Committed { choice }) => choice.into(),
-                    _ => 0,
-                };
-                Ok(Done { value: results.swap_remove(choice), receipt, position, is_repeat: false })
+                Ok(Done { value: results.swap_remove(self.chosen), receipt, position, is_repeat: false })
             }
         }
     }
@@ -279,7 +272,7 @@ pub fn leaves(writes: &[Row], key: &Key, value: Option<&Value>) -> bool {
 
 /// Whether `key` lies where some broker's request keys leave their markers.
 pub fn is_marker(key: &Key) -> bool {
-    key.namespace().starts_with('@') && key.as_str()[key.namespace().len()..].starts_with(MARKERS)
+    Key::is_marker(key.as_str().as_bytes())
 }
 
 /// Where the marker of `broker`'s request key `name` lies.
@@ -287,7 +280,7 @@ pub fn marker_key(broker: &str, name: &str) -> Result<Key, Error> {
     let digest = Hash::of("request key", name).to_string();
     // Markers are spread over folders, since a folder lies in one shard.
     let (folder, rest) = digest[..2 * DIGEST_BYTES].split_at(2);
-    Ok(Key::new(&format!("@{broker}{MARKERS}{folder}/{rest}"))?)
+    Ok(Key::new(&format!("@{broker}{}{folder}/{rest}", Key::MARKERS))?)
 }
 
 impl<'a> Marker<'a> {

@@ -183,8 +183,7 @@ impl Freight {
             }
             self.check_to_come(which)?;
             if row.is_none() {
-                self.check_unowned(which.title(), &which.key, tx.height().expect("the run has been read"))
-                    .await?;
+                Box::pin(self.claim(&tx, which.title(), &which.key)).await?;
             }
             replaces.check(row.as_ref().map(|row| self.version_at(row.position.height)), &which.title())?;
             let old = row.and_then(|row| Run::parse(which.day, &row));
@@ -257,6 +256,8 @@ impl Freight {
         let load = &Load::new(&request.load, request.details.as_ref())?;
         require!(request.pallets > 0, "book at least one pallet");
         let offer = async |tx: &Tx| {
+            // As for a door, an old announcement may name a stolen key.
+            tx.send_only_if_fresh();
             let run = self.read_run(tx, which).await?;
             self.check_to_come(which)?;
             let (pallets, mut takes, mut sets) = (run.pallets(), Vec::new(), 0);
@@ -264,7 +265,7 @@ impl Freight {
             let owner = self.writer_of(&run.row).await?;
             let (title, places) = (which.title(), [&pallets[..], &self.announcements(&owner)].concat());
             let (read, owned) =
-                join(tx.prefetch(&places), Box::pin(self.check_owner(&title, &run.row, None))).await;
+                join(tx.prefetch(&places), Box::pin(self.check_owner(&title, &run.row))).await;
             owned.and(Ok(read?))?;
             for pallet in &pallets {
                 takes.push(pallet.clone());

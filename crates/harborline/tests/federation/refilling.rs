@@ -1,19 +1,21 @@
 //! What the archive still gives after a recovery.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use client::{Client, Config};
-use fixtures::may_fail;
 use proofs::read::Watched;
-use proofs::{Folder, Genesis, Height, Key, SecretKey, Shards};
+use proofs::registry::{Post, Topic, Vault};
+use proofs::transaction::WINDOW_BLOCKS;
+use proofs::{Folder, Genesis, Height, Key, SecretKey, Shard, Shards};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::archive::replace_every_peer;
-use crate::harness::{Federation, Peer, SLOT, eventually, has};
+use crate::harness::{Federation, Peer, Ran, SLOT, eventually, has};
 
 fn shard_of(key: &str) -> u16 {
     Shards::new(2).unwrap().of(&Key::new(key).unwrap().folder_hash()).0
@@ -222,24 +224,75 @@ fn a_history_whose_old_blocks_are_gone_is_refused() {
     federation.run(&format!("history {SLOT}")).says(1, "no peer holds");
 }
 
-#[test]
-#[should_panic(expected = "no peer holds")]
-fn a_facility_that_was_renamed_can_be_booked_though_the_old_blocks_are_gone() {
-    let mut federation = Federation::start("--peers 2 --shards 2");
+/// Loses every block so far, and keeps the rows.
+fn lose_old_blocks(federation: &mut Federation) {
     let peer = federation.peers[0].clone();
-    for words in ["F --name First", "F --name Second", "G --name Edited", "G --name Edited"] {
-        federation.out(&format!("facility put {words} --time-zone UTC --doors A --hours mon=06:00-18:00"));
-    }
     let made = peer.height();
     hurry_until(&peer, "they are old", |status| status["height"].as_u64() > Some(made + 140));
     federation.stop(Signal::TERM);
     federation.run("dev recover").says(0, "resumes it");
     federation.peers.iter().for_each(lose_retired_folder);
     federation.resume();
-    let book =
-        |id| federation.run(&format!("appointment book {id} 2100-01-04T08:00:00Z --minutes 30 --load L1"));
-    assert!(book("G").code == Some(0), "one that has kept its name needs no block");
-    book("F").says(0, "");
+}
+
+fn put_facility(federation: &Federation, words: &str) {
+    federation.out(&format!("facility put {words} --time-zone UTC --doors A --hours mon=06:00-18:00"));
+}
+
+fn book_at(federation: &Federation, facility: &str) -> Ran {
+    federation.run(&format!("appointment book {facility} 2100-01-04T08:00:00Z --minutes 30 --load L1"))
+}
+
+#[test]
+fn a_facility_that_was_renamed_can_be_booked_though_the_old_blocks_are_gone() {
+    let mut federation = Federation::start("--peers 2 --shards 2");
+    for words in ["F --name First", "F --name Second", "G --name Edited", "G --name Edited", "H"] {
+        put_facility(&federation, words);
+    }
+    federation.out("trailer put T 2100-01-04 --pallets 4");
+    federation.out("trailer put T 2100-01-04 --pallets 6");
+    federation.peers[0].put(json!({"facility/h": null, "facility/h/plan": null}));
+    lose_old_blocks(&mut federation);
+    book_at(&federation, "G").says(0, "");
+    book_at(&federation, "F").says(0, "");
+    federation.run("trailer book T 2100-01-04 --pallets 5 --load L1").says(0, "");
+
+    let rival = "facility put H --time-zone UTC --doors A --hours mon=06:00-18:00 --broker b1";
+    federation.run(rival).says(1, "belongs to b0");
+    put_facility(&federation, "H");
+    book_at(&federation, "H").says(0, "");
+}
+
+#[test]
+fn a_facility_that_was_exported_with_no_deed_is_restored_with_one() {
+    let old = Federation::start("--peers 2 --shards 2");
+    put_facility(&old, "F");
+    put_facility(&old, "G");
+    old.out("trailer put T 2100-01-04 --pallets 4");
+    old.peers[0].put(json!({"facility/f/plan/deed": null, "space/2100-01-04/t/deed": null}));
+    old.settle();
+    old.out("export snapshot");
+    let mut new =
+        Federation::start(&format!("--peers 2 --shards 2 --import {}", old.path("snapshot").display()));
+    drop(old);
+    put_facility(&new, "F --name Second");
+    put_facility(&new, "G --name Second");
+    new.out("trailer put T 2100-01-04 --pallets 6");
+    lose_old_blocks(&mut new);
+    book_at(&new, "F").says(0, "");
+    book_at(&new, "G").says(0, "");
+    new.run("trailer book T 2100-01-04 --pallets 5 --load L1").says(0, "");
+}
+
+#[test]
+#[should_panic(expected = "no peer holds")]
+fn a_facility_whose_deed_was_deleted_can_be_booked_though_the_old_blocks_are_gone() {
+    let mut federation = Federation::start("--peers 2 --shards 2");
+    put_facility(&federation, "F --name First");
+    put_facility(&federation, "F --name Second");
+    federation.peers[0].put(json!({"facility/f/plan/deed": null}));
+    lose_old_blocks(&mut federation);
+    book_at(&federation, "F").says(0, "");
 }
 
 #[test]
@@ -280,15 +333,100 @@ fn recovered_with_a_gap(epoch_blocks: u64) -> Federation {
 
 #[test]
 fn what_is_left_of_an_old_epoch_outlives_a_change_of_every_peers_keys() {
-    may_fail("no peer holds what was asked for", || {
-        let federation = recovered_with_a_gap(40);
-        hurry_until(&federation.peers[0], "each shard has a snapshot", |it| it["archive"]["snapshots"] == 2);
-        let _old = Vec::from_iter(federation.peers.iter().map(restart_without_retired_folder));
-        let _new = replace_every_peer(&federation);
-        let get = format!("get {SLOT} --dir new-p0");
-        eventually("a new peer reads the row", || (federation.run(&get).code == Some(0)).then_some(()));
-        federation.run(&format!("history {SLOT} --dir new-p0")).says(0, "load L1");
+    let federation = recovered_with_a_gap(40);
+    hurry_until(&federation.peers[0], "each shard has a snapshot", |it| it["archive"]["snapshots"] == 2);
+    let _old = Vec::from_iter(federation.peers.iter().map(restart_without_retired_folder));
+    let _new = replace_every_peer(&federation);
+    let get = format!("get {SLOT} --dir new-p0");
+    eventually("a new peer reads the row", || (federation.run(&get).code == Some(0)).then_some(()));
+    federation.run(&format!("history {SLOT} --dir new-p0")).says(0, "load L1");
+}
+
+/// Waits until the vault that has the first former epoch `is` so, as the peer in `dir` can see.
+fn wait_for_vault(federation: &Federation, dir: &str, what: &str, is: impl Fn(&Vault) -> bool) -> Vault {
+    let genesis = Genesis::from_file(&fs::read(federation.path("genesis")).unwrap()).unwrap();
+    let peer = Peer { data: federation.path(dir).join("data"), ..federation.peers[0].clone() };
+    let config =
+        Config { reader: Some(SecretKey::from_seed(peer.secret("identity"))), ..Config::new(genesis.into()) };
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = runtime.block_on(async { Client::connect(config).unwrap() });
+    eventually(what, || {
+        federation.run(&format!("put @b0/busy/key work --dir {dir}"));
+        let look = async {
+            client.latest().await?;
+            client.known_registry(Topic::Vault(Shard(0))).await
+        };
+        runtime.block_on(look).ok()?.vault(Shard(0)).filter(|vault| is(vault)).cloned()
+    })
+}
+
+/// The heirs get all else, and seek the damaged epoch in vain, since for a while its holders cannot read it.
+#[test]
+fn the_holders_of_what_is_left_of_an_old_epoch_are_kept_until_their_heirs_have_it() {
+    let federation = recovered_with_a_gap(40);
+    hurry_until(&federation.peers[0], "each shard has a snapshot", |it| it["archive"]["snapshots"] == 2);
+    let has_gleaned = |vault: &Vault, post: &Post| vault.former.lacked_by(post).is_some();
+    wait_for_vault(&federation, "p0", "all have gleaned", |it| {
+        it.posts.iter().all(|post| has_gleaned(it, post))
     });
+    let _old = Vec::from_iter(federation.peers.iter().map(restart_without_retired_folder));
+    let files =
+        federation.peers.iter().flat_map(volumes).filter(|it| it.to_string_lossy().contains("-former-0-"));
+    let files = Vec::from_iter(files.map(|path| (fs::read(&path).unwrap(), path)));
+    let hide = || files.iter().for_each(|(_, path)| fs::write(path, []).unwrap());
+    hide();
+
+    let _new = replace_every_peer(&federation);
+    let vault = wait_for_vault(&federation, "new-p0", "the heirs have all else", |vault| {
+        let (old, heirs): (Vec<_>, Vec<_>) = vault.posts.iter().partition(|post| post.is_relieved);
+        let has_all = |heir: &&Post| old.iter().all(|old| heir.epochs.has_all(&old.epochs));
+        heirs.iter().map(|heir| heir.counted.count()).sum::<usize>() == 200
+            && heirs.iter().all(|heir| heir.has_snapshot && has_gleaned(vault, heir) && has_all(heir))
+    });
+    let kept = vault.posts.iter().filter(|post| post.former.is_some()).flat_map(|post| post.places.iter());
+    assert_eq!(BTreeSet::from_iter(kept).len(), 200, "the only holders have been let go");
+
+    files.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    wait_for_vault(&federation, "new-p0", "they are let go", |it| {
+        it.posts.iter().all(|post| !post.is_relieved)
+    });
+    hide();
+    let get = format!("get {SLOT} --dir new-p0");
+    eventually("a new peer reads the row", || (federation.run(&get).code == Some(0)).then_some(()));
+    federation.run(&format!("history {SLOT} --dir new-p0")).says(0, "load L1");
+}
+
+/// Whoever replaces disks one at a time waits for that word.
+#[test]
+fn a_peer_is_mending_until_it_has_again_what_it_had_gleaned() {
+    let federation = recovered_with_a_gap(40);
+    wait_for_vault(&federation, "p0", "all have gleaned", |it| {
+        it.posts.iter().all(|post| it.former.lacked_by(post).is_some())
+    });
+    let is_mended = |status: &Value| status["mending"] == false;
+    let mut running = Vec::from_iter(federation.peers.iter().map(restart_without_retired_folder));
+    federation.peers.iter().for_each(|peer| hurry_until(peer, "a mere restart is got over", is_mended));
+
+    let (peer, others) = federation.peers.split_first().unwrap();
+    let gleanings = |peer| volumes(peer).filter(|it| it.to_string_lossy().contains("-former-0-"));
+    let files =
+        Vec::from_iter(others.iter().flat_map(gleanings).map(|path| (fs::read(&path).unwrap(), path)));
+    let hide = || files.iter().for_each(|(_, path)| fs::write(path, []).unwrap());
+    hide();
+    drop(running.remove(0));
+    gleanings(peer).for_each(|volume| fs::remove_file(volume).unwrap());
+    let _again = peer.restart();
+    peer.wait_until_serving();
+    let (height, since) = (others[0].height(), Instant::now());
+    hurry_until(peer, "no report from the lost disk can come", |status| {
+        assert!(!is_mended(status), "it says that it is mended");
+        status["height"].as_u64() > Some(height + 3 * WINDOW_BLOCKS) && since.elapsed().as_secs() > 15
+    });
+
+    files.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    hurry_until(peer, "it is mended", is_mended);
+    hide();
+    federation.run(&format!("history {SLOT}")).says(0, "load L1");
 }
 
 #[test]

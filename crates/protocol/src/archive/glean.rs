@@ -1,7 +1,7 @@
 //! Keeping what is left of a former epoch that cannot be had whole.
 //!
 //! Genesis proves each old block by itself. So an archivist fetches those that can still be had one by one, and keeps
-//! the header and its own places' pieces of each. It tells the log nothing, since it does not hold the epoch.
+//! the header and its own places' pieces of each. It does not hold the epoch, so it tells the log only how much it lacks.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
@@ -14,6 +14,7 @@ use proofs::pieces::{Coded, Gathered, Share};
 use proofs::{CertifiedHeader, Height};
 
 use super::Tools;
+use super::canvass::PACE;
 use super::disk::{Disk, Page, Volume, check_room, gleaned};
 use super::fill::{Step, UNSYNCED_BYTES_MAX, Work};
 use super::former::Part;
@@ -21,8 +22,10 @@ use crate::node::Context;
 use crate::time::{Tick, ms};
 
 const BLOCKS_AT_ONCE: usize = 8;
-/// The longest that one block is sought, and the rest before those that were missed are sought again.
-const TURN: Duration = ms(10_000);
+/// Before those that were missed are sought again.
+const REST: Duration = ms(10_000);
+/// Links may be slow, so each pass waits twice as long as the last for those who are silent, up to this.
+const PATIENCE_MAX: Duration = ms(64_000);
 
 pub struct Gleaning {
     /// This peer's posts' volumes, with their places.
@@ -34,19 +37,28 @@ pub struct Gleaning {
     /// The headers that no one gave in this pass. The blocks that only they lead to are not asked for.
     dead_ends: BTreeSet<Height>,
     rest_until: Tick,
+    patience: Duration,
+    /// How much was lacking when a pass last ended.
+    lacked: Option<u32>,
 }
 
 #[derive(Clone, Copy)]
 pub struct Lack {
     height: Height,
     has_header: bool,
-    turn_ends: Option<Tick>,
+}
+
+impl Lack {
+    /// A block's header and its pieces each count as one.
+    pub fn count(&self) -> u32 {
+        2 - u32::from(self.has_header)
+    }
 }
 
 impl Gleaning {
     pub fn new(own: Vec<(Volume, Seats)>, heights: RangeInclusive<Height>) -> Self {
         let (lacking, missed, dead_ends, rest_until) = Default::default();
-        Self { own, heights, lacking, missed, dead_ends, rest_until }
+        Self { own, heights, lacking, missed, dead_ends, rest_until, patience: PACE, lacked: None }
     }
 
     pub fn surveyed(&mut self, lacking: VecDeque<Lack>) {
@@ -68,13 +80,12 @@ impl Gleaning {
             let (height, part) = (lack.height, Part::Transactions);
             let sought = tools.fetcher.trail(cx, height, part).map(|trail| trail.sought().height);
             if sought.is_some_and(|sought| !self.dead_ends.contains(&sought)) {
-                if let Some((header, pieces)) = tools.fetcher.former(cx, height, part) {
+                if let Some((header, pieces)) = tools.fetcher.former_within(cx, height, part, self.patience) {
                     found.push((header, Some(pieces)));
                     lacking.remove(index);
                     continue;
                 }
-                let is_over = cx.is_time(*lack.turn_ends.get_or_insert(now + TURN));
-                let Some(trail) = tools.fetcher.give_up_trail(height, part, is_over) else {
+                let Some(trail) = tools.fetcher.give_up_trail(height, part, false) else {
                     index += 1;
                     continue;
                 };
@@ -86,13 +97,19 @@ impl Gleaning {
                     Some(_) => {}
                     None => _ = self.dead_ends.insert(trail.sought().height),
                 }
+            } else {
+                tools.fetcher.give_up_trail(height, part, true);
             }
-            self.missed.extend(lacking.remove(index).map(|lack| Lack { turn_ends: None, ..lack }));
+            self.missed.extend(lacking.remove(index));
         }
         let is_ending = lacking.len() <= BLOCKS_AT_ONCE || !self.missed.is_empty();
-        if lacking.is_empty() {
+        if lacking.is_empty() && found.is_empty() {
+            let count = self.missed.iter().map(Lack::count).sum();
             lacking.extend(self.missed.drain(..));
-            (self.dead_ends, self.rest_until) = (BTreeSet::new(), cx.wake_by(now + TURN));
+            (self.dead_ends, self.rest_until) = (BTreeSet::new(), cx.wake_by(now + REST));
+            self.patience = PATIENCE_MAX.min(2 * self.patience);
+            (self.lacked.replace(count) != Some(count)).then_some(())?;
+            return Some(Box::new(move |disk| sync(disk, &own).map(|()| Step::Passed(count))));
         }
         found.first()?;
         let bytes = found.iter().map(|(header, _)| header.body.len as usize).sum();
@@ -102,11 +119,16 @@ impl Gleaning {
             check_room(disk, budget.saturating_sub(bytes as u64))?;
             found.into_iter().try_for_each(|(header, pieces)| keep(disk, &own, first, &header, pieces))?;
             if is_ending || bytes > UNSYNCED_BYTES_MAX {
-                own.iter().try_for_each(|(volume, _)| disk.sync(*volume))?;
+                sync(disk, &own)?;
             }
             Ok(Step::Gleaned)
         }))
     }
+}
+
+fn sync(disk: &dyn Disk, own: &[(Volume, Seats)]) -> io::Result<()> {
+    let is_begun = |volume: &Volume| disk.volumes(volume.vault, Some(volume.bundle)).contains(volume);
+    own.iter().map(|(volume, _)| *volume).filter(is_begun).try_for_each(|volume| disk.sync(volume))
 }
 
 fn survey(disk: &dyn Disk, own: &[(Volume, Seats)], first: Height, last: Height) -> VecDeque<Lack> {
@@ -116,7 +138,7 @@ fn survey(disk: &dyn Disk, own: &[(Volume, Seats)], first: Height, last: Height)
         let is_whole = kept.as_ref().is_some_and(|kept| {
             kept.iter().all(|(leaf, share)| leaf.header.transactions == 0 || share.seats().count() > 0)
         });
-        (!is_whole).then_some(Lack { height, has_header: kept.is_some(), turn_ends: None })
+        (!is_whole).then_some(Lack { height, has_header: kept.is_some() })
     };
     (first.0..=last.0).rev().map(Height).filter_map(lack).collect()
 }
@@ -138,4 +160,187 @@ fn keep(
         let share = coded.as_ref().map_or_else(Share::default, |coded| coded.share(*places));
         disk.write(*volume, Page::Block(item), encode(&(header.leaf(), share)))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{Arc, Mutex};
+
+    use fixtures::{Log, found, secret};
+    use proofs::bundle::Bundle;
+    use proofs::certificate::BlockId;
+    use proofs::codec::{List, decode};
+    use proofs::committee::SEATS;
+    use proofs::genesis::{Founding, Settings};
+    use proofs::pieces::PIECES_NEEDED;
+    use proofs::pool::Roster;
+    use proofs::registry::Dropped;
+    use proofs::succession::Predecessor;
+    use proofs::{Epoch, Genesis, Hash, Leaf, Shard, Time};
+
+    use super::*;
+    use crate::chain::{Chain, Stored};
+    use crate::effect::{Effect, Effects};
+    use crate::message::{Answer, Cannot, Message, Question};
+    use crate::node::Me;
+    use crate::record::Shelf;
+    use crate::time::Now;
+
+    /// A peer's disk, with room for one page.
+    #[derive(Default)]
+    struct OnePage(Mutex<Option<Vec<u8>>>);
+
+    impl Disk for OnePage {
+        fn bytes(&self) -> u64 {
+            0
+        }
+
+        fn vaults(&self) -> Vec<Shard> {
+            Vec::new()
+        }
+
+        fn volumes(&self, _: Shard, _: Option<Bundle>) -> Vec<Volume> {
+            Vec::new()
+        }
+
+        fn read(&self, _: Volume, _: Page) -> Option<Vec<u8>> {
+            self.0.lock().unwrap().clone()
+        }
+
+        fn write(&self, _: Volume, _: Page, bytes: Vec<u8>) -> io::Result<()> {
+            *self.0.lock().unwrap() = Some(bytes);
+            Ok(())
+        }
+
+        fn sync(&self, _: Volume) -> io::Result<()> {
+            Ok(())
+        }
+
+        fn remove(&self, _: Volume) -> io::Result<()> {
+            unreachable!("gleaning frees nothing")
+        }
+    }
+
+    impl Shelf for OnePage {
+        fn tip(&self) -> Height {
+            Height(0)
+        }
+
+        fn certified(&self, _: Height) -> Option<CertifiedHeader> {
+            None
+        }
+
+        fn roster(&self, _: Epoch) -> Option<Roster> {
+            None
+        }
+
+        fn share(&self, _: BlockId) -> Option<(Leaf, Share)> {
+            None
+        }
+
+        fn archive(&self) -> &dyn Disk {
+            self
+        }
+    }
+
+    /// A federation that was recovered after its first block, and that block.
+    fn recovered(members: usize) -> (Arc<Genesis>, Leaf, Coded) {
+        let settings = fixtures::settings();
+        let log = Log::new(found(&vec![(1, 1); members], settings));
+        let ran = log.decide(&[log.batch(&[log.sign(0, "dock/a:=1")])]);
+        let (old, last) = (&ran.block.state.registry, ran.block.state.leaf.clone());
+        let (last_blocks, beginnings, earlier) = Default::default();
+        let (id, table, signers) = (log.genesis.id(), ran.block.state.table.clone(), old.clone());
+        let before = Predecessor { id, last: last.clone(), last_blocks, table, beginnings, earlier, signers };
+        let mut registry = old.recovered(settings, &last, |_| true, &Dropped::default()).unwrap();
+        registry.inherit_archive(old, settings, &before, &BTreeSet::new());
+        let founding = Founding {
+            settings: Settings { origin: Height(2), ..settings },
+            registry: registry.into(),
+            predecessor: Some(before.into()),
+            ..log.genesis.founding().clone()
+        };
+        (Genesis::new(founding).unwrap().into(), last, ran.coded)
+    }
+
+    /// Whether an archivist gleans a block within five minutes, in turns of ten seconds. It needs the pieces of every
+    /// fourth member, which take `delay` to arrive. Every tenth member is silent.
+    fn is_gleaned(members: usize, delay: Duration) -> bool {
+        let ((genesis, leaf, coded), disk) = (recovered(members), Arc::new(OnePage::default()));
+        assert_eq!(genesis.pool().members().len(), members);
+        let (secret, out) = (secret("archivist"), &mut Effects::default());
+        let (key, stored) = (secret.peer_key(), Stored::new(&genesis, disk.clone()));
+        let chain = &mut Chain::start(Tick::default(), key, stored, out);
+        let (voting, serving, favours, options) = Default::default();
+        let me = &mut Me {
+            key,
+            secret,
+            voting,
+            entropy: Hash::ZERO,
+            serving,
+            favours,
+            genesis: genesis.clone(),
+            options,
+        };
+        let reply = |to, question: &Question| {
+            let (nth, holders) =
+                (usize::from(genesis.pool().find(&to)?.0), genesis.pool().members().len() / 4);
+            Some(match *question {
+                _ if nth % 10 == 0 => return None,
+                Question::Registry(topic) => {
+                    (ms(0), Answer::Registry(Height(2), genesis.registry().excerpt(topic).into()))
+                }
+                _ if nth % 4 == 1 => {
+                    let share = coded.share((nth / 4..PIECES_NEEDED).step_by(holders).collect());
+                    (
+                        delay,
+                        Answer::Former(
+                            decode(&encode(&(&leaf, List::<_, SEATS>::first_of([share])))).unwrap(),
+                        ),
+                    )
+                }
+                _ => (ms(0), Answer::Cannot(Cannot::NotHeld)),
+            })
+        };
+        let volume = Volume { vault: Shard(0), bundle: Bundle::Former(0), post: Height(3) };
+        let mut gleaning = Gleaning::new(vec![(volume, Seats::from_iter([199]))], Height(1)..=Height(1));
+        let (mut tools, mut coming) = (Tools::default(), Vec::<(Tick, _, _, _)>::new());
+        for millis in (0..300_000).step_by(50) {
+            let tick = Tick(ms(millis));
+            let cx = &mut Context { now: Now { tick, wall: Time(0) }, me, chain, out, wake_at: tick };
+            for (_, from, id, answer) in coming.extract_if(.., |(at, ..)| *at <= tick) {
+                tools.fetcher.hear(cx, from, id, answer);
+            }
+            if millis % 15_000 < 10_000
+                && let Some(work) = gleaning.advance(cx, &mut tools)
+                && let Step::Ungleaned(lacking) = work(&*disk).unwrap()
+            {
+                gleaning.surveyed(lacking);
+            }
+            tools.fetcher.forget_unwanted(tick);
+            for effect in out.drain() {
+                if let Effect::Send(peers, Message::Ask { id, question, .. }) = effect {
+                    let answer =
+                        |to| reply(to, &question).map(|(wait, answer)| (tick + wait, to, id, answer));
+                    coming.extend(peers.into_iter().filter_map(answer));
+                }
+            }
+        }
+        gleaned(&*disk, volume, 0).is_some_and(|(_, share)| share.seats().count() == 1)
+    }
+
+    #[test]
+    fn a_block_is_gleaned_from_a_few_quick_members() {
+        assert!(is_gleaned(8, ms(0)));
+    }
+
+    #[test]
+    fn a_block_is_gleaned_though_its_pieces_are_slow_to_come() {
+        assert!(is_gleaned(8, ms(12_000)));
+    }
+
+    #[test]
+    fn a_block_is_gleaned_though_silent_members_make_its_search_outlast_a_turn() {
+        assert!(is_gleaned(200, ms(0)));
+    }
 }
