@@ -56,6 +56,24 @@ To take any height at which a value that the gateway gave out was unchanged: any
 
 **The cost.** After any recovery or import, even one that lost nothing, a version is no longer a height, and a sequence may have a gap. That includes `dev --keys`.
 
+## An export with no rows
+
+**How it showed.** A stream in a federation that was restored from such an export resumed from an id of the old log, with no notice. Its versions were bare heights too.
+
+**The cause.** Ids and versions took a log for a first one if it began with no rows. Places asked whether it had an import.
+
+**The fix.** All three ask `Genesis::is_first`. A recovery hands on the roots of an import that had no rows, since nothing else in its genesis tells that from no import. Without them, the ids and
+versions that it kept would change. The test is `an_export_that_has_no_rows_begins_another_log_and_a_recovery_does_not_forget_that`.
+
+**The cost.** Such a federation has the tagged ids and long versions of any other that was restored.
+
+## What was tried against these
+
+A transaction with a request key and a bare height keeps its first answer through a recovery, and through a restart that empties the gateway's memory, and a height from before the recovery is too old:
+`a_keyed_transaction_with_a_bare_height_keeps_its_first_answer_through_a_recovery_and_a_restart`. One backup that `dev` recovers twice becomes two federations. By reading, a 409 is stored only by a
+transaction that finds the marker empty, so the request cannot be saved before or after it. A repeat through another gateway may so refuse a request that was still on its way, and then both calls get that refusal.
+Nothing in the console, calendars, webhooks, Python or the command line takes a version for a height, or a sequence for a count. `outside/freight/check.py` does both, and runs only in a first log.
+
 ## What is left
 
 - A bare `read_height` of a lost block is taken if the same gateway has given out the same reads again, one of them at just that height. The request is then, byte for byte, what that second
@@ -63,5 +81,5 @@ To take any height at which a value that the gateway gave out was unchanged: any
 - So it is in a federation made by `dev --import`. Its genesis looks like that of `dev --keys`, where a bare height must work through any gateway.
   `a_test_federation_refuses_a_read_height_of_the_log_that_it_imported` is expected to fail. A request that names its `federation` is safe from both.
 - Two logs that both follow another may give an edit the same numbers, by chance: one pair in a million has the same mark, and one in 10,000 the same leap. And a notarized block that a recovery
-  keeps has the numbers of any other that was certified at its height. Neither has been made to happen.
+  keeps has the numbers of any other that was certified at its height. The shortest leap is passed by 1,000 lost changes. None of these has been made to happen.
 - A bare height from an unrelated federation is taken by one that was founded empty. A place is not.

@@ -103,10 +103,8 @@ impl Core {
         let (genesis, Place { height, federation, seen }) = (&self.config.genesis, place);
         let is_of_this_log = match (federation, seen) {
             // Imported rows are in no block, so not even a watch from the start would tell of them.
-            (None, _) if height == Height(0) => {
-                self.settings().shards.all().all(|shard| genesis.beginning(shard).was_empty)
-            }
-            (None, _) => genesis.predecessor().is_none() && genesis.founding().imported.is_empty(),
+            (None, _) if height == Height(0) => genesis.began_empty(),
+            (None, _) => genesis.is_first(genesis.id()),
             (Some(federation), _) if federation == start_of(genesis.id()) => true,
             (Some(_), None) => false,
             (Some(federation), Some(seen)) => {

@@ -37,11 +37,9 @@ pub enum Replaces {
 
 /// Stands for the federation that wrote at `height`, unless no log came before its own. Later recoveries do not change it.
 fn mark(genesis: &Genesis, height: Height) -> Option<u64> {
-    let (id, settings) = (genesis.id_at(height), genesis.federation().settings);
-    let began_empty = || settings.shards.all().all(|shard| genesis.beginning(shard).was_empty);
-    let is_first = id == genesis.id_at(Height(0)) && began_empty();
+    let id = genesis.id_at(height);
     let [a, b, c, d, ..] = id.0.0;
-    (!is_first).then(|| 1 + u64::from(u32::from_be_bytes([a, b, c, d])) % MARKS)
+    (!genesis.is_first(id)).then(|| 1 + u64::from(u32::from_be_bytes([a, b, c, d])) % MARKS)
 }
 
 impl Freight {

@@ -139,6 +139,16 @@ impl Genesis {
         self.lineage().find(|(_, last)| height <= *last).map_or(self.id(), |(id, _)| id)
     }
 
+    /// Whether the log's first federation had no rows when it was founded.
+    pub fn began_empty(&self) -> bool {
+        self.federation().settings.shards.all().all(|shard| self.beginning(shard).was_empty)
+    }
+
+    /// Whether no log can have come before that of `federation`. An import may be a restore, even if it has no rows.
+    pub fn is_first(&self, federation: FederationId) -> bool {
+        federation == self.id_at(Height(0)) && self.began_empty() && self.founding().imported.is_empty()
+    }
+
     pub fn beginning(&self, shard: Shard) -> Beginning {
         let index = usize::from(shard.0);
         match self.predecessor() {

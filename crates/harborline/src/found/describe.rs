@@ -27,7 +27,7 @@ pub fn describe(genesis: &Genesis) -> String {
         settings.shards.count(),
         settings.epoch_blocks
     ));
-    if !genesis.founding().imported.is_empty() {
+    if genesis.predecessor().is_none() && !genesis.founding().imported.is_empty() {
         lines.push("It starts with imported rows.".into());
     }
     lines.extend(registry.namespaces().iter().map(|shared| match shared.sharing {

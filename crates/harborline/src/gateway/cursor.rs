@@ -24,9 +24,7 @@ pub struct Start {
 
 /// What is added to an id that `federation` gives. That is nothing, if no log can have come before its own.
 pub fn tag(genesis: &Genesis, federation: FederationId) -> String {
-    let began_empty =
-        || genesis.federation().settings.shards.all().all(|shard| genesis.beginning(shard).was_empty);
-    if federation == genesis.id_at(Height(0)) && began_empty() {
+    if genesis.is_first(federation) {
         return String::new();
     }
     format!("@{}", &federation.to_string()[..TAG_DIGITS])

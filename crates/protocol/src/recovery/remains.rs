@@ -274,7 +274,8 @@ impl Remains {
             time: last.header.time,
             settings: Settings { origin: last.header.height.next(), ..settings },
             registry: Arc::new(registry),
-            imported: List::default(),
+            // The beginnings do not tell an import that had no rows from no import.
+            imported: if old.began_empty() { old.founding().imported.clone() } else { List::default() },
             predecessor: Some(Box::new(predecessor)),
         })?)
     }

@@ -404,6 +404,30 @@ fn a_test_federation_with_rows_from_the_start_takes_a_read_height_from_any_gatew
     has(&book_as_read(&federation.peers[1], &[], SLOT, &bare(&read)).1, json!({"outcome": "committed"}));
 }
 
+#[test]
+fn a_keyed_transaction_with_a_bare_height_keeps_its_first_answer_through_a_recovery_and_a_restart() {
+    let mut federation = Federation::start("--peers 2 --shards 2");
+    let peer = federation.peers[0].clone();
+    let read = |slot: &str| bare(&peer.get(&format!("/v1/keys/{slot}")));
+    let book =
+        |slot, read: &serde_json::Value| book_as_read(&peer, &[("idempotency-key", slot)], slot, read).1;
+    let (first, unsent) = (read("dock/a"), read("dock/c"));
+    let saved = book("dock/a", &first);
+    federation.settle();
+    federation.stop(Signal::TERM);
+    federation.run("dev recover").says(0, "resumes it");
+    federation.resume();
+    has(&book("dock/a", &first), json!({"result": "done", "repeat": true, "height": saved["height"]}));
+    // The gateway leaves a height from before the recovery to the seats.
+    has(&book_as_read(&peer, &[], "dock/c", &unsent).1, json!({"outcome": "too_old"}));
+
+    let second = read("dock/b");
+    let saved = book("dock/b", &second);
+    federation.stop(Signal::TERM);
+    federation.resume();
+    has(&book("dock/b", &second), json!({"result": "done", "repeat": true, "height": saved["height"]}));
+}
+
 /// Moves an appointment to `clock`, if its sequence is still that of `read`.
 fn move_as_read(peer: &Peer, read: &serde_json::Value, clock: &str) -> (u16, serde_json::Value) {
     let request = format!("POST /v1/appointments/{}/move", read["id"].as_str().unwrap());
@@ -478,24 +502,51 @@ fn a_change_after_a_recovery_does_not_take_the_webhook_id_of_one_that_was_lost()
     assert_ne!(cancel("new"), lost);
 }
 
+/// The status, and the lines up to the first id.
+fn open_stream(peer: &Peer, path: &str, headers: &[(&str, &str)]) -> (u16, String) {
+    let response = peer.send(&format!("GET /v1/{path}"), headers, "");
+    let (status, mut text) = (response.status().as_u16(), String::new());
+    for line in BufReader::new(response.into_body().into_reader()).lines() {
+        text += &format!("\n{}", line.unwrap());
+        if text.contains("\nid: ") {
+            break;
+        }
+    }
+    (status, text)
+}
+
+#[test]
+fn an_export_that_has_no_rows_begins_another_log_and_a_recovery_does_not_forget_that() {
+    let old = Federation::start("--peers 2 --shards 2");
+    old.out("export snapshot");
+    pass(&old.peers[0], 5);
+    let id = |peer| open_stream(peer, "watch/dock/", &[]).1.split_once("\nid: ").unwrap().1.to_owned();
+    let (lost, height) = (id(&old.peers[0]), old.peers[0].height());
+    let mut new =
+        Federation::start(&format!("--peers 2 --shards 2 --import {}", old.path("snapshot").display()));
+    let peer = new.peers[0].clone();
+    let version = peer.expect(200, "PUT /v1/facilities/F", plan(&["A"]))["version"].clone();
+    pass(&peer, height);
+    let (kept, resume) = (id(&peer), |id| open_stream(&peer, "watch/dock/", &[("last-event-id", id)]).0);
+    assert_eq!([resume(&lost), resume(&kept)], [409, 200], "it resumed from an id of the old log");
+    // The old log gave this version to whatever it wrote at that height.
+    assert_ne!(version, peer.get("/v1/keys/facility/f/plan")["written_at"]);
+
+    new.settle();
+    new.stop(Signal::TERM);
+    new.run("dev recover").says(0, "resumes it");
+    new.resume();
+    assert_eq!([resume(&lost), resume(&kept)], [409, 200], "the recovery forgot the import");
+    has(&peer.get("/v1/facilities/F"), json!({"version": version}));
+}
+
 #[test]
 fn a_stream_misses_nothing_silently_after_a_recovery_that_lost_its_last_blocks() {
     const STREAMS: [&str; 3] = ["watch/dock/", "appointment-changes", "facilities/F/changes"];
     let mut federation = Federation::start("--peers 2 --shards 2");
     let peer = federation.peers[0].clone();
     peer.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
-    // The status, and the lines up to the first id.
-    let open = |path: &str, headers: &[(&str, &str)]| {
-        let response = peer.send(&format!("GET /v1/{path}"), headers, "");
-        let (status, mut text) = (response.status().as_u16(), String::new());
-        for line in BufReader::new(response.into_body().into_reader()).lines() {
-            text += &format!("\n{}", line.unwrap());
-            if text.contains("\nid: ") {
-                break;
-            }
-        }
-        (status, text)
-    };
+    let open = |path: &str, headers: &[(&str, &str)]| open_stream(&peer, path, headers);
     let ids = || STREAMS.map(|path| open(path, &[]).1.split_once("\nid: ").unwrap().1.to_owned());
     let kept = ids();
     federation.settle();
