@@ -64,8 +64,28 @@ Where the two holders differ, the plan's still wins. A thief can delete either r
 A name that was saved over 32 times could not be freed. By reading, a former owner could take a name back, since the search ended at its first write, and a process remembered it.
 Now a deed that is no later than its plan decides, clearing away a squatter frees nothing, and where there is a steward a process checks each new plan, with up to 32 blocks:
 `a_steward_that_evicts_a_rival_takes_nothing_from_the_maker`, `a_maker_whose_name_a_steward_has_freed_cannot_take_it_back_from_the_next`.
-By reading, a steward still cannot free a name that it made itself or whose deed was written over 32 times, and a name that it has freed needs the blocks of its deed.
 
 **A late deed.** A rival's deed that was later than a plain write of the plan kept the maker from making it again: `a_deed_that_is_later_than_the_plan_takes_nothing_from_its_maker`.
 
 **Races and names.** These held: `of_brokers_that_race_to_make_a_run_one_gets_it_with_its_deed`, which has a trailer named `deed`. No name has a slash and every position is a number, so nothing else has a deed's key.
+
+**One deletion too many.** A rival deleted a free plan's key, or its deed's, in exactly 32 blocks. The facility could then be made, and never booked, since the search for its owner ended one block short of the write that made it.
+A name is now free only if the search would reach that write too, so the maker is told at once to choose another, as it was after 33: `no_facility_is_made_that_a_rivals_earlier_deletions_would_keep_from_being_booked`. It costs nothing, since a rival can take any free name.
+
+## What a steward cannot free
+
+`found` always declares freight's namespaces with no steward, and no resolution can declare them again. So only a test federation meets these.
+
+- A name that the steward made itself, since its deletion looks like a thief's: `a_steward_frees_a_name_that_it_made_itself` is expected to fail.
+- A name whose deed was written over 32 times, since the search ends before the deletion: so is `a_steward_frees_a_name_whose_deed_was_written_over_32_times`. The name stays its maker's, and freight makes it for no one else.
+  To refuse everyone instead would let a rival that holds a deleted deed's key end the name for good.
+- By reading, a freed name needs its deed's old blocks, as any deleted deed does. Without them it is refused.
+
+## What a long history forgets
+
+A history keeps its last 10,000 heights. A plan that was made by a plain write has no deed, so a rival can write one, which counts for nothing while the plan's history shows that it came later.
+By reading, after 10,000 more writes of the plan it seems to have come first. The maker's bookings are then refused, and if the plan is deleted the rival can take it and be sealed loads. The rival can make those writes itself, once the key is free.
+Likewise, a rival can outwrite the history of an imported deed that has no plan, once a thief has deleted that deed.
+
+**Why it is open.** The rows and histories that remain are just those of a plan that freight made and that was saved as often. To refuse would stop every such facility, which is what deeds were added to prevent.
+A cure needs each row to keep the height of its first write. No test makes 10,000 blocks. A plan that freight makes, or that an import brings, has its own deed.

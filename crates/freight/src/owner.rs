@@ -176,7 +176,8 @@ impl Freight {
         let (steward, mut tenure) = (self.steward(key), Tenure::default());
         let heights =
             Vec::from_iter(history.heights().iter().filter(|each| (Height(1)..=height).contains(each)));
-        let is_settled = history.is_whole() && heights.len() <= BLOCKS_SEARCHED_MAX;
+        // A name is free only if the search would also reach the write that takes it.
+        let is_settled = history.is_whole() && heights.len() < BLOCKS_SEARCHED_MAX;
         for &written in heights.into_iter().take(BLOCKS_SEARCHED_MAX).filter(|_| history.is_whole()) {
             let body = self.client().any_body(written).await?;
             for row in body.rows(written).filter(|row| row.key == *key) {

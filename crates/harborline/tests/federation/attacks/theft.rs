@@ -813,6 +813,58 @@ fn a_maker_whose_name_a_steward_has_freed_cannot_take_it_back_from_the_next() {
     nothing_is_booked_once_a_rival_writes(&federation, rows);
 }
 
+/// The steward deletes every key of the facility and the run, and b0 then asks for the facility's name.
+fn the_steward_frees_the_name(federation: &Federation) {
+    in_turn(federation, &[(2, &deletion_of(&[owned_keys(), deed_keys()].concat()))]);
+    let (status, answer) =
+        federation.peers[0].ask("PUT /v1/facilities/ORD-9", &[], &cross_dock().to_string());
+    assert_ne!(status, 403, "the name is not free: {answer}");
+    assert_eq!(status, 200, "{answer}");
+}
+
+#[test]
+#[should_panic(expected = "the name is not free")]
+fn a_steward_frees_a_name_that_it_made_itself() {
+    let federation = Federation::start("--peers 3 --steward 2");
+    add_facility_and_run(&federation.peers[2]);
+    the_steward_frees_the_name(&federation);
+}
+
+#[test]
+#[should_panic(expected = "the name is not free")]
+fn a_steward_frees_a_name_whose_deed_was_written_over_32_times() {
+    let federation = Federation::start("--peers 3 --steward 2");
+    add_facility_and_run(&federation.peers[1]);
+    for _ in 0..32 {
+        federation.peers[1].put(json!({"facility/ord-9/plan/deed": "{}"}));
+    }
+    the_steward_frees_the_name(&federation);
+}
+
+/// A broker can delete a key that is free, and each deletion is one more block to search for the owner.
+#[test]
+fn no_facility_is_made_that_a_rivals_earlier_deletions_would_keep_from_being_booked() {
+    let federation = Federation::start("--peers 2");
+    let [acme, rogue] = &federation.peers[..] else { panic!() };
+    let spoilt = ["facility/ord-7/plan".into(), "facility/ord-8/plan/deed".into()];
+    for _ in 0..31 {
+        rogue.put(deletion_of(&[&spoilt[..], &owned_keys(), &deed_keys()].concat()));
+    }
+    rogue.put(deletion_of(&spoilt));
+    federation.settle();
+    add_facility(acme);
+    appoint(acme, "L1");
+    for id in ["ORD-7", "ORD-8"] {
+        let (status, answer) = acme.ask(&format!("PUT /v1/facilities/{id}"), &[], &cross_dock().to_string());
+        let wish = json!({"facility": id, "start": format!("{DAY}T08:00:00Z"), "minutes": 30, "load": "L1"});
+        let booked = acme.ask("POST /v1/appointments", &[], &wish.to_string());
+        assert!(
+            status == 409 && answer.to_string().contains("needs another name"),
+            "{status}, and {booked:?}"
+        );
+    }
+}
+
 #[test]
 fn of_brokers_that_race_to_make_a_run_one_gets_it_with_its_deed() {
     let federation = Federation::start("--peers 3");
