@@ -5,6 +5,8 @@ The fixes before that one left a booking's wait, the rate and the CPU within noi
 
 [The later fixes](#the-later-fixes) took a repeat under a request key from 2 ms to 6, and may have cost several percent of the highest rate. A booking with a fallback still takes 500 ms, after [a change](bookings-behind-proofs.md) to it.
 
+**[Sealing a load only on fresh reads](#sealing-a-load-only-on-fresh-reads) took a freight appointment from about 125 ms to 500,** if it has a request key or names its door. One with neither took 500 already.
+
 ## How it was measured
 
 Old and new ran in turn on a 32-core AMD EPYC VM with ext4, which ran nothing else. To repeat it, run this in a checkout of each commit in turn. Older commits lack the script, so call it from a newer checkout.
@@ -14,10 +16,10 @@ cargo build --release --bin harborline && scripts/booking-path
 ```
 
 Three federations run side by side on one disk. 4 peers with their load have 12 cores, and so do 16: each is offered 100 bookings a second for 10 s, and then a high rate for 10 s.
-On the other 8 cores, one gateway of 4 peers gets 100 calls of each kind, 37 ms apart. The first comparison had only two kinds, the second had no gateway, and only the last had repeats.
+On the other 8 cores, one gateway of 4 peers gets 100 calls of each kind, 37 ms apart. The first comparison had only two kinds, the second had no gateway, only the last two had repeats, and only the last had four kinds of appointment.
 
 Each cell is a median, with the range of the runs. Waits are in ms, and rates are a second. "CPU" is a peer's µs for each commit, and "journal" is its µs for each commit spent writing the journal and shelf, syncs included.
-Every history passed `check`, and no operation ended as unknown. None failed, except where the last comparison says so.
+Every history passed `check`, and no operation ended as unknown. None failed, except where [the later fixes](#the-later-fixes) say so.
 
 ## The fixes before fresh reads
 
@@ -144,8 +146,38 @@ Then only the highest rates were run, on another VM of the same kind. Bookings f
   But each median is inside the old range, the best run of all was the new commit's, and the overloads committed within 2% of what they did.
 - **An overload may fail more bookings.** With 4 peers the median is four times the old one, though inside the old range. A batcher that now sees its queue's age would say "busy" sooner, but that was not isolated.
 
+## Sealing a load only on fresh reads
+
+Three runs each. Between these commits is c293994, after which [an appointment waits for a proof of freshness](guesses-after-rekey.md#a-booking-that-began-after-rekey-was-sent-under-the-old-key). Other fixes came with it, and they were measured only together.
+"Any door" leaves a choice of ten, all free. No two appointments compete.
+
+| | b6f621c | dff0bf0 |
+| --- | --- | --- |
+| gateway: **a keyed appointment at one door**, p50 | 124 (123 to 127) | 504 (502 to 504) |
+| p90 | 206 (205 to 208) | 585 (585 to 587) |
+| the same again, p50 | 6.1 (5.8 to 6.1) | 5.8 (5.8 to 6.0) |
+| **keyed, at any door**, p50 | 133 (126 to 135) | 504 (504 to 508) |
+| **no request key, at one door**, p50 | 132 (131 to 136) | 504 (503 to 507) |
+| no request key, at any door, p50 | 505 (504 to 508) | 506 (504 to 508) |
+| a booking of plain keys with a fallback and no request key, p50 | 502 (501 to 507) | 502 (499 to 505) |
+| a read that names no height, p50 | 303 (303 to 303) | 302 (301 to 303) |
+| 4 peers at 100: p50 | 131 (126 to 131) | 128 (124 to 129) |
+| p99 | 231 (227 to 232) | 227 (225 to 229) |
+| 16 peers at 100: p50 | 135 (133 to 137) | 134 (133 to 134) |
+| p99 | 234 (233 to 237) | 233 (231 to 234) |
+| 4 peers at 38,000: committed | 35,481 (34,968 to 35,617) | 35,625 (35,586 to 35,633) |
+| p99 | 618 (598 to 856) | 639 (602 to 676) |
+| CPU | 39.9 (39.3 to 41.9) | 40.0 (39.2 to 40.0) |
+| 16 peers at 20,000: committed | 18,717 (17,630 to 18,729) | 18,739 (18,309 to 18,745) |
+| p99 | 684 (541 to 1,999) | 561 (440 to 799) |
+| CPU | 26.5 (26.2 to 29.2) | 26.1 (25.7 to 26.7) |
+
+Three kinds of appointment wait about 375 ms more, which is two blocks, and so four times as long. All four kinds now have a p90 of about 590 ms, so they have no room under the aim of a p99 of 0.6 s at 100 a second.
+The other waits, the rates and the CPU are no worse. The rates are of plain keys, which wait for no proof.
+
 ## Not measured
 
+- An appointment's p99, or its wait under load, in a race or amid faults. Bookings of pallets.
 - The highest rate, before the later fixes. The high rates are about four-fifths of it, and both sides kept up, so CPU is the only guide to it.
 - A disk whose sync is slow, as a laptop's can be. A booking waits for two more syncs, whatever they take.
 - More than 16 peers, many machines, liars, held namespaces under load, and runs of over 20 s.

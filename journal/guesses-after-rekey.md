@@ -36,7 +36,7 @@ A move, a cancellation and a release send no load. A repeat that finds its marke
 
 **The test.** `a_booking_that_begins_after_rekey_sends_nothing_under_the_old_key_though_its_client_lags` books a door with and without a request key, a door that is taken, and pallets. Without the fix all four are sent under the old key.
 
-**The cost.** Such a booking now reads, waits for a proof, and reads again, as one with a choice of doors and no request key did already. That is one or two more trips through the log, so it waits over twice as long.
+**The cost.** Such a booking now reads, waits for a proof, and reads again, as one with a choice of doors and no request key did already. On 4 idle peers an appointment's median wait over HTTP [went from about 125 ms to 500](cost-of-the-fixes.md#sealing-a-load-only-on-fresh-reads).
 Bookings that wait together share a proof. In a stall it is not sent at all. Bookings of plain keys are as they were.
 
 ## A booking that `rekey` overtakes
