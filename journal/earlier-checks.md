@@ -5,7 +5,27 @@ A violation that is called a known issue here may have been fixed since.
 
 ## The runs
 
-[The outside check](../outside/README.md) was run on **fc8855c**, once for each seed, with a debug build. Two parts at a time shared six cores of a busy machine, so it says nothing of speed.
+[The outside check](../outside/README.md) was run on **b6f621c**, once for each seed, with a debug build. Two parts at a time shared ten cores, at times with a compiler, and the machine's load was 15 to 119 on 32 cores.
+So it says nothing of speed. It found no lost data, no wrong answer and one new bug, since fixed. `keys-40` was not run.
+
+| part | seed | what it covered | what it found |
+| --- | --- | --- | --- |
+| `keys-4` | 3379 | 18,537 calls, 1,749 booked, 16 faults | nothing |
+| `keys-16` | 150 | 48,574 calls, 3,290 booked, 29 faults | **Failed.** A flooded gateway [hung up on 17 calls](token-connections.md), instead of refusing them |
+| `freight-4` | 147 | 5,873 calls, 2,600 confirmed writes, 10 faults | nothing |
+| `freight-16` | 7460 | 8,374 calls, 3,318 confirmed writes, 20 faults | nothing |
+| `recovery` | 1582 | 3,846 calls, 523 booked and 4 faults, and then a recovery | nothing |
+| `old-disks` | 7302 | 4,847 calls, 832 booked, and two returns of over a third of the seats with old disks | nothing |
+| `power-cuts-4` | 151 | 41,966 operations, 24,196 booked, 6 cuts. All 78 undecided writes were settled | nothing |
+| `power-cuts-16` | 3403 | 53,410 operations, 30,413 booked, 15 cuts. All 244 were settled | nothing |
+| `torture-churn` | 9002 | 58,671 operations, 35,289 booked, 34 faults. All 263 were settled | nothing |
+| `torture-gateways` | 6294 | 58,849 operations, 33,944 booked, 31 faults, and 114 of gateways. All 532 were settled | nothing |
+| `torture-destroy` | 827 | 114,755 operations, 65,921 booked, 9 faults. All 231 were settled | nothing |
+| `cases` | | 26 cases, of which 25 kept their promise | **`refused_after_overload.py` failed:** refusals went on for 14 s after the overload, where the aim is 5 s. That is a [known issue](../README.md#known-issues). The case needs six cores to itself, and did not have them |
+
+Two parts were then run on 1938bb7, which has that fix, and found nothing: `keys-16` with seed 150 again (51,144 calls, 3,738 booked, 32 faults), and `freight-4` with seed 4418 (6,411 calls, 2,877 confirmed writes, 10 faults).
+
+Before that, it was run on **fc8855c**, once for each seed, with a debug build. Two parts at a time shared six cores of a busy machine, so it says nothing of speed.
 It found no new bug. `keys-40` and `power-cuts-16` were not run.
 
 | part | seeds | what it covered | what it found |
