@@ -95,6 +95,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A peer with new keys and a new name did not mend its disk](renamed-and-wiped.md)
 - [A peer that skipped ahead never got the headers that it then needed](skipped-headers.md)
 - [A new client walked too slowly to reach the tip](slow-walk.md)
+- [A power cut took a peer's walk from it](walk-lost-with-the-power.md)
 
 **Keepers and the archive**
 

@@ -137,7 +137,8 @@ pub struct Writer {
     pub reader: Arc<Reader>,
     unsynced: BTreeSet<String>,
     has_new_files: bool,
-    has_landed: bool,
+    /// Whether a header has been shelved after a gap since the last sync.
+    pub has_landed: bool,
 }
 
 impl Writer {

@@ -1,12 +1,14 @@
 //! The journal and the shelf together, doing what the protocol asks in the order that it asks.
 //!
 //! A vote waits for two syncs. The first is of the journal, which takes a copy of whatever was shelved since the last.
-//! Only when that is too much to be worth writing twice is the shelf synced itself. The second is of the [`crate::note`].
+//! The shelf is synced itself only when that is too much to be worth writing twice, or after a leap. The second is of
+//! the [`crate::note`].
 //!
 //! After any error, what the files hold is unknown. The store then refuses all work, so that no vote can follow,
 //! and must be opened again as after a crash.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -168,8 +170,8 @@ impl Store {
                         .replace(records.into_iter().map(encode).chain(noted.iter().map(codec::encode)))?;
                     store.note.follow(store.generation)?;
                 }
-                Disk::Prune(height, epoch) => store.shelf.prune(Height(0)..height, Epoch(0)..epoch)?,
-                Disk::PruneAmong(heights, epochs) => store.shelf.prune(heights, epochs)?,
+                Disk::Prune(height, epoch) => store.prune(Height(0)..height, Epoch(0)..epoch)?,
+                Disk::PruneAmong(heights, epochs) => store.prune(heights, epochs)?,
                 Disk::Sync(id) => {
                     store.copy_to_journal();
                     store.asked = Some(id);
@@ -182,6 +184,7 @@ impl Store {
     /// Writes the group. If it asked for syncs, does one for them all, and returns the last one's id.
     pub fn commit(&mut self) -> io::Result<Option<SyncId>> {
         self.unless_failed(|store| {
+            store.sync_landing()?;
             if store.asked.is_none() {
                 return store.journal.write().map(|()| None);
             }
@@ -204,6 +207,17 @@ impl Store {
     fn sync_shelf(&mut self) -> io::Result<()> {
         (self.copies, self.copies_bytes) = (Vec::new(), 0);
         self.shelf.sync()
+    }
+
+    /// A peer that is catching up casts no vote, so no other sync would keep the epochs that it has passed.
+    fn sync_landing(&mut self) -> io::Result<()> {
+        if self.shelf.has_landed { self.sync_shelf() } else { Ok(()) }
+    }
+
+    /// What goes may be all that the peer could start from, until its last leap is durable.
+    fn prune(&mut self, heights: Range<Height>, epochs: Range<Epoch>) -> io::Result<()> {
+        self.sync_landing()?;
+        self.shelf.prune(heights, epochs)
     }
 
     fn unless_failed<T>(&mut self, work: impl FnOnce(&mut Self) -> io::Result<T>) -> io::Result<T> {

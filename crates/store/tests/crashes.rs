@@ -279,6 +279,41 @@ fn mending_an_old_header_does_not_hide_a_later_leap() {
     }
 }
 
+/// The shelf's tip after each of 20 ways in which the power may go now, if its header can be read.
+fn tips_after_power_cuts(files: &Simulated) -> Vec<Option<Height>> {
+    let tip = |seed| {
+        let disk = files.copy();
+        disk.lose_power(&mut ChaCha8Rng::seed_from_u64(seed));
+        let shelf = Store::open(Arc::new(disk), FEDERATION).unwrap().0.shelf();
+        shelf.header(shelf.tip()).map(|_| shelf.tip())
+    };
+    (0..20).map(tip).collect()
+}
+
+#[test]
+fn each_epoch_that_a_peer_has_walked_outlives_a_power_cut_though_it_has_cast_no_vote() {
+    let files = Simulated::default();
+    let (mut store, _) = Store::open(Arc::new(files.clone()), FEDERATION).unwrap();
+    for closing in [30, 60, 1050] {
+        store.apply(shelve_header(closing)).and_then(|()| store.commit()).unwrap();
+        assert_eq!(tips_after_power_cuts(&files), [Some(Height(closing)); 20]);
+    }
+    let before = files.syncs();
+    store.apply(shelve_header(1051)).and_then(|()| store.commit()).unwrap();
+    assert_eq!(files.syncs(), before, "following the log takes no sync");
+}
+
+#[test]
+fn a_power_cut_never_takes_a_leap_once_the_blocks_before_it_are_pruned() {
+    let files = Simulated::default();
+    let (mut store, _) = Store::open(Arc::new(files.clone()), FEDERATION).unwrap();
+    let prune = Disk::Prune(Height(4000), Epoch(1));
+    for write in [shelve_header(1), Disk::Replace(Vec::new()), shelve_header(5000), prune] {
+        store.apply(write).unwrap();
+    }
+    assert_eq!(tips_after_power_cuts(&files), [Some(Height(5000)); 20]);
+}
+
 /// Opens the store, and says what its journal is worth.
 fn doubt(files: Arc<dyn Files>) -> Option<Doubt> {
     Doubt::of(&Store::open(files, FEDERATION).unwrap().1)
