@@ -1,8 +1,15 @@
 //! What a federation meets in its first month: lapses, draws of keepers, pruning, long sleeps, and new stakes and keys.
 
-use harborline_sim::{Character, Episode, Life, Plan, Work, run_plans};
+use harborline_sim::{Character, Episode, Life, Plan, Report, Work, run_plans};
 
-use crate::pass;
+const UNBRIDGED: &str = "changes of keys that no landmark bridges";
+
+/// Landmarks must also lead all the way from genesis.
+fn pass(plan: Plan) -> Report {
+    let report = crate::pass(plan);
+    assert_eq!(report.count(UNBRIDGED), 0);
+    report
+}
 
 /// Equal, honest peers that each keep every shard, with no faults. Shelves are pruned only as the store itself does it.
 fn calm(peers: usize, episodes: &[(u64, Episode)]) -> Plan {
@@ -78,6 +85,27 @@ fn the_landmarks_that_bridge_one_brokers_new_keys_are_not_forgotten() {
     pass(with_one_rekey(true));
 }
 
+/// Two brokers of four replace their keys, two landmarks apart. If asked, a third sleeps through both changes.
+fn with_two_rekeys(has_sleeper: bool) -> Plan {
+    let sleep = Episode::Sleep { peer: 0, blocks: 150, is_polite: true, loses_disk: true };
+    let episodes = [(60, Episode::Rekey { broker: 2 }), (110, Episode::Rekey { broker: 3 }), (5, sleep)];
+    let mut plan = Plan { blocks: 160, ..calm(4, &episodes[..2 + usize::from(has_sleeper)]) };
+    plan.settings.epoch_blocks = 12;
+    plan
+}
+
+#[test]
+fn landmarks_lead_from_genesis_in_hops_after_two_brokers_of_four_replaced_their_keys() {
+    pass(with_two_rekeys(false));
+}
+
+/// As in lifetime 277. The first new key is vouched for by only half of the stake, and the second leaves only half
+/// of the old keys. So no signatures lead from genesis, and a new client walks.
+#[test]
+fn a_new_client_reads_after_two_brokers_of_four_replaced_their_keys_while_a_third_slept() {
+    assert_eq!(crate::pass(with_two_rekeys(true)).count(UNBRIDGED), 1);
+}
+
 /// Five peers restart in turn, as for an upgrade, which moves some of the 16 shards. Each has one keeper.
 fn with_moving_shards(seed: u64, stumbles: bool) -> Plan {
     let episodes = [(5, Episode::Upgrade { blocks: 25 }), (1, Episode::Stumble { blocks: 200 })];
@@ -126,6 +154,7 @@ fn the_first_lifetimes_keep_every_promise() {
         failures.is_empty(),
         "replay one with `cargo run -p harborline-sim -- --lifetime SEED`: {failures:#?}"
     );
+    assert_eq!(sum.count(UNBRIDGED), 0);
     for sight in ["episode: Sleep", "action: leave", "action: filled", "heartbeats of peers that were away"] {
         assert!(sum.count(sight) > 0, "{sight} never came about");
     }
