@@ -3,7 +3,7 @@
 **How it showed.** `harborline-sim --lifetime 277`, with four equal brokers and no liars: "waited in vain for the registry to settle: the last landmark that genesis
 leads to is Some(Height(168))".
 
-**Cause.** The check was wrong. Broker 0 slept through the first 300 blocks. Broker 2 replaced its witness key after landmark 192, and broker 3 after landmark 240.
+**Cause.** The check asked the registry for signatures that were never made. Broker 0 slept through the first 300 blocks. Broker 2 replaced its witness key after landmark 192, and broker 3 after landmark 240.
 
 | landmark | signed with the keys of genesis | with new keys |
 | --- | --- | --- |
@@ -25,6 +25,9 @@ was signed or still can be, that block is genesis and the check is as it was. Ot
 **Tests.** `sim`: `a_new_client_reads_after_two_brokers_of_four_replaced_their_keys_while_a_third_slept`. Every other test of a lifetime asserts that there was no gap, and so
 still needs a route from genesis. One of those, `landmarks_lead_from_genesis_in_hops_after_two_brokers_of_four_replaced_their_keys`, is the same story with no sleeper,
 and fails if routes are cut to one hop. Lifetime 277 passes, with the same story.
+
+**What is left.** The walk to such a gap grows with the log, where newcomers are promised logarithmic proofs. That is a [known issue](../README.md#known-issues), and
+`landmarks_lead_from_genesis_though_a_broker_slept_while_two_of_four_replaced_their_keys` keeps the old demand as an expected failure. No cure has been tried.
 
 **What it costs.** Nothing in the system, where a newcomer with only genesis walks to such a gap, as before. In a sweep of lifetimes, signatures that a fault of the code kept out of the log
 just while half of the stake changed its keys would show only in that count.

@@ -7,7 +7,7 @@ const UNBRIDGED: &str = "changes of keys that no landmark bridges";
 /// Landmarks must also lead all the way from genesis.
 fn pass(plan: Plan) -> Report {
     let report = crate::pass(plan);
-    assert_eq!(report.count(UNBRIDGED), 0);
+    assert_eq!(report.count(UNBRIDGED), 0, "a newcomer with only genesis must walk");
     report
 }
 
@@ -104,6 +104,13 @@ fn landmarks_lead_from_genesis_in_hops_after_two_brokers_of_four_replaced_their_
 #[test]
 fn a_new_client_reads_after_two_brokers_of_four_replaced_their_keys_while_a_third_slept() {
     assert_eq!(crate::pass(with_two_rekeys(true)).count(UNBRIDGED), 1);
+}
+
+/// That walk grows with the log, where newcomers are promised logarithmic proofs.
+#[test]
+#[should_panic(expected = "a newcomer with only genesis must walk")]
+fn landmarks_lead_from_genesis_though_a_broker_slept_while_two_of_four_replaced_their_keys() {
+    pass(with_two_rekeys(true));
 }
 
 /// Five peers restart in turn, as for an upgrade, which moves some of the 16 shards. Each has one keeper.
