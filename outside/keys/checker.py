@@ -396,6 +396,9 @@ class Checker:
 
     def check_reads(self):
         log = self.log
+        named = {call["answer"].get("federation"): call for call in self.answered if call["route"] == "keys"}
+        if len(named) > 1:
+            self.broken("P11/wrong-read", f"reads of one log name the federations {list(named)}", *named.values())
         for call in self.calls:
             if call["route"] == "receipts" and call["status"] == 404 and log.row(call["name"], call["query"]["height"])["written_at"] == call["query"]["height"]:
                 self.broken("P32/receipt-denies-a-write", f"{call['path']}: {words(call)}", call)

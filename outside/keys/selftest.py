@@ -107,6 +107,11 @@ def a_denial_in_an_open_namespace(record):
 
 
 @plant("P11/wrong-read")
+def a_read_names_another_federation(record):
+    record.call("keys")["answer"].update(federation="another")
+
+
+@plant("P11/wrong-read")
 def a_false_absence(record):
     record.call("keys", lambda call: call["answer"]["value"])["answer"].update(value=None, writer=None, written_at=None)
 
