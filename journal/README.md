@@ -96,6 +96,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A peer that skipped ahead never got the headers that it then needed](skipped-headers.md)
 - [A new client walked too slowly to reach the tip](slow-walk.md)
 - [A power cut took a peer's walk from it](walk-lost-with-the-power.md)
+- [A sleeper woke, and knew no one who was left](sleeper-that-knew-no-one.md)
 
 **Keepers and the archive**
 

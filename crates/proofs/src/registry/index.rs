@@ -4,9 +4,13 @@ use imbl::{HashMap, OrdSet};
 
 use super::{Entry, Presence, Registry, Rows};
 use crate::committee::SEATS;
-use crate::{BrokerId, PeerId, PeerKey, Writer};
+use crate::{BrokerId, Height, PeerId, PeerKey, Writer};
 
 pub const ANYONE: [PeerId; 2] = [PeerId(0), PeerId(u32::MAX)];
+/// A peer that has been absent for this many blocks is called, in case all the peers that it knows have gone.
+const CALL_AFTER_BLOCKS: u64 = 256;
+/// No peer is called more often than this.
+const CALL_GAP_BLOCKS: u32 = 64;
 
 #[derive(Clone, Debug, Default)]
 pub struct Index {
@@ -93,5 +97,13 @@ impl Registry {
     pub fn fed_by(&self, seat: usize) -> impl Iterator<Item = (PeerId, &Entry)> {
         let ids = self.index.by_seat.range((seat as u8, ANYONE[0])..=(seat as u8, ANYONE[1]));
         ids.filter_map(|(_, id)| Some((*id, self.entry(*id)?)))
+    }
+
+    /// The peer whose turn it is to be shown the header at `height`, if it has long been absent, and the seat that does so.
+    pub fn called_at(&self, height: Height) -> Option<(usize, &Entry)> {
+        let id = PeerId((height.0 % u64::from(self.rows.peers.len().max(CALL_GAP_BLOCKS))) as u32);
+        let entry = self.entry(id)?;
+        let (Presence::Gone(since) | Presence::Leaving(since)) = entry.presence else { return None };
+        (height.since(since) >= CALL_AFTER_BLOCKS).then_some((seat(id).into(), entry))
     }
 }

@@ -1,10 +1,10 @@
 //! What follows when a round is certified: its headers are sealed, and keepers are fed.
 
-use proofs::CertifiedHeader;
 use proofs::body::Runs;
 use proofs::certificate::Motion;
 use proofs::log::{ConsistencyProof, Subtree};
 use proofs::registry::Entry;
+use proofs::{CertifiedHeader, Shard};
 
 use super::Held;
 use super::duty::Duty;
@@ -55,29 +55,35 @@ pub fn feed(cx: &mut Context, header: &CertifiedHeader, block: &Block) -> Option
 
     let pool = cx.chain.pool(header.epoch)?.clone();
     let committee = pool.committee(header.round);
+    let called = state.registry.called_at(header.height);
     for seat in committee.seats_of(pool.find(&cx.me.key)?).iter() {
+        // It may be awake, and know no one who is left to ask. A link takes little from a stranger, so it gets no runs.
+        if let Some((_, entry)) = called.filter(|(caller, _)| *caller == seat) {
+            feed_one(cx, header, (state, runs), entry, &[]);
+        }
         for (_, entry) in state.registry.fed_by(seat) {
             let (peer, shards) = (&entry.peer, &entry.shards);
             // Members get their headers from the collectors, and those on duty have the rows too.
             let needs_nothing =
                 pool.find(&peer.key).is_some_and(|member| shards.is_empty() || committee.has(member));
             if !needs_nothing {
-                feed_one(cx, header, (state, runs), entry);
+                feed_one(cx, header, (state, runs), entry, shards);
             }
         }
     }
     Some(())
 }
 
-/// Sends the peer of `entry` a block's header, and its shards' runs.
+/// Sends the peer of `entry` a block's header, and the runs of `shards`.
 pub fn feed_one(
     cx: &mut Context,
     header: &CertifiedHeader,
     (state, runs): (&State, &Runs),
     entry: &Entry,
+    shards: &[Shard],
 ) -> Option<()> {
     cx.out.push(Effect::Learn(entry.peer.contact()?));
-    let (feed, changed) = (Feed::new(&state.table, runs, &entry.shards), state.registry.place_changed(entry));
+    let (feed, changed) = (Feed::new(&state.table, runs, shards), state.registry.place_changed(entry));
     cx.out.send(entry.peer.key, Message::Feed { header: Box::new(header.sealed().clone()), feed, changed });
     Some(())
 }

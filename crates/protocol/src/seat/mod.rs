@@ -275,7 +275,8 @@ impl Seat {
     pub fn feed(&self, cx: &mut Context, peer: PeerKey, height: Height) -> Option<()> {
         let (block, header) = (self.certified_block(height)?, cx.chain.recent.get(height)?.clone());
         let (registry, runs) = (&block.state.registry, block.runs.as_ref().filter(|_| header.is_sealed())?);
-        certified::feed_one(cx, &header, (&block.state, runs), registry.entry(registry.find(&peer)?.0)?)
+        let entry = registry.entry(registry.find(&peer)?.0)?;
+        certified::feed_one(cx, &header, (&block.state, runs), entry, &entry.shards)
     }
 
     /// The latest certified state that we hold, which is genesis unless we are in the pool.

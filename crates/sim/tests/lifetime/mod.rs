@@ -78,6 +78,15 @@ fn the_landmarks_that_bridge_one_brokers_new_keys_are_not_forgotten() {
     pass(with_one_rekey(true));
 }
 
+/// The first newcomer sleeps while the founders, who are its contacts and all the pool that it knows, are replaced.
+#[test]
+fn a_sleeper_is_found_though_every_peer_that_it_knows_has_gone() {
+    let sleep = Episode::Sleep { peer: 5, blocks: 600, is_polite: true, loses_disk: false };
+    let mut plan = calm(5, &[(0, sleep)]).with_churn();
+    plan.settings.epoch_blocks = 20;
+    assert_eq!(pass(plan).count("episode: Sleep"), 1);
+}
+
 /// Five peers restart in turn, as for an upgrade, which moves some of the 16 shards. Each has one keeper.
 fn with_moving_shards(seed: u64, stumbles: bool) -> Plan {
     let episodes = [(5, Episode::Upgrade { blocks: 25 }), (1, Episode::Stumble { blocks: 200 })];
