@@ -82,7 +82,7 @@ fn the_landmarks_that_bridge_one_brokers_new_keys_are_not_forgotten() {
 #[test]
 fn a_sleeper_is_found_though_every_peer_that_it_knows_has_gone() {
     let sleep = Episode::Sleep { peer: 5, blocks: 600, is_polite: true, loses_disk: false };
-    let mut plan = calm(5, &[(0, sleep)]).with_churn();
+    let mut plan = calm(5, &[(30, sleep)]).with_churn();
     plan.settings.epoch_blocks = 20;
     assert_eq!(pass(plan).count("episode: Sleep"), 1);
 }
