@@ -14,6 +14,10 @@ Both seeds pass on b6f621c with it. As it changes a seed's story, they were also
 
 **What it costs.** About six syncs for each epoch that a peer walks, or fewer if several share a group. The walk does not wait for them, though a vote just after a leap does. Following the log takes none. This was not measured on a real disk.
 
+**What was tried against it.** A cut between a long leap's write and its sync. The shelf took the leap's new file for a sign of where its tip was: after a leap from 3,000 to 50,000, at 47,103, where there is no header.
+By reading, the peer then began again from genesis, and its landings below that height were not synced. The shelf now goes back through its files until one leads to a header.
+The test is `a_power_cut_in_the_middle_of_a_long_leap_leaves_a_peer_at_one_end_of_it`.
+
 **What is left.** A peer still walks one epoch at a time, and begins again if its disk is emptied. The simulation's shelf hides pruned rosters even once they are fetched again, which the store does not, so it made the second fall look worse than it is.
 
 **Wrong guess.** That the archive had lost an epoch, since a vault had only 61 safe ones by epoch 123. Two vaults share the epochs.

@@ -167,25 +167,32 @@ impl Writer {
         }
         // Far less than a range is ever left unsynced, but pieces may have begun the one after the tip's.
         let names = files.names()?;
-        let recent = |series: &str| {
-            let ranges = names.iter().filter_map(|name| name.strip_prefix(series)?.parse::<u64>().ok());
-            let last = ranges.max();
-            last.into_iter().flat_map(|last| last.saturating_sub(2)..=last)
+        let ranges = |series: &str| {
+            BTreeSet::from_iter(
+                names.iter().filter_map(|name| name.strip_prefix(series)?.parse::<u64>().ok()),
+            )
         };
         for series in ["blocks-", "rosters-"] {
-            writer.unsynced.extend(recent(series).map(|range| format!("{series}{range}")));
+            let recent = ranges(series).pop_last().into_iter().flat_map(|last| last.saturating_sub(2)..=last);
+            writer.unsynced.extend(recent.map(|range| format!("{series}{range}")));
         }
-        // A disk keeps unsynced writes in any order, so the tip is where the first gap is.
-        let mut tip = Height(recent("blocks-").next().unwrap_or(0) * RANGE).previous();
         let landings = files.read(LANDING, 0, u64::MAX).unwrap_or_default();
         // The last process may have died between noting one and syncing it.
         writer.has_landed = !landings.is_empty();
         let landings =
             landings.chunks_exact(size_of::<Height>()).filter_map(|bytes| codec::decode(bytes).ok());
-        tip = landings.filter(|landing| reader.header(*landing).is_some()).fold(tip, Ord::max);
-        while reader.header(tip.next()).is_some() {
-            tip = tip.next();
-        }
+        let landing = landings.filter(|landing| reader.header(*landing).is_some()).fold(Height(0), Ord::max);
+        // A disk keeps unsynced writes in any order, so the tip is where the first gap is.
+        let tip_by = |last: u64| {
+            let mut tip = Height(last.saturating_sub(2) * RANGE).previous().max(landing);
+            while reader.header(tip.next()).is_some() {
+                tip = tip.next();
+            }
+            tip
+        };
+        // A leap that was cut short may have left a range that leads to no header.
+        let mut tips = ranges("blocks-").into_iter().rev().map(tip_by);
+        let tip = tips.find(|tip| reader.header(*tip).is_some()).unwrap_or(Height(0));
         reader.tip.store(tip.0, Ordering::Release);
         writer.sync()?;
         Ok(writer)

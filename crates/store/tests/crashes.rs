@@ -314,6 +314,16 @@ fn a_power_cut_never_takes_a_leap_once_the_blocks_before_it_are_pruned() {
     assert_eq!(tips_after_power_cuts(&files), [Some(Height(5000)); 20]);
 }
 
+#[test]
+fn a_power_cut_in_the_middle_of_a_long_leap_leaves_a_peer_at_one_end_of_it() {
+    let files = Simulated::default();
+    let (mut store, _) = Store::open(Arc::new(files.clone()), FEDERATION).unwrap();
+    store.apply(shelve_header(3000)).and_then(|()| store.commit()).unwrap();
+    store.apply(shelve_header(50_000)).unwrap();
+    let tips = tips_after_power_cuts(&files);
+    assert!(tips.iter().all(|tip| matches!(tip, Some(Height(3000 | 50_000)))), "{tips:?}");
+}
+
 /// Opens the store, and says what its journal is worth.
 fn doubt(files: Arc<dyn Files>) -> Option<Doubt> {
     Doubt::of(&Store::open(files, FEDERATION).unwrap().1)
