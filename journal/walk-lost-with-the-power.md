@@ -17,6 +17,8 @@ Both seeds pass on b6f621c with it. As it changes a seed's story, they were also
 **What was tried against it.** A cut between a long leap's write and its sync. The shelf took the leap's new file for a sign of where its tip was: after a leap from 3,000 to 50,000, at 47,103, where there is no header.
 By reading, the peer then began again from genesis, and its landings below that height were not synced. The shelf now goes back through its files until one leads to a header.
 The test is `a_power_cut_in_the_middle_of_a_long_leap_leaves_a_peer_at_one_end_of_it`.
+That leap's file also misled a later start, which synced only the last three ranges. Headers that a killed process had left were then taken for durable, and a second cut took them.
+A start now syncs every range that is not pruned, at two syncs each. The test is `what_a_restart_finds_is_durable_though_a_broken_leap_has_left_a_later_file`.
 
 **What is left.** A peer still walks one epoch at a time, and begins again if its disk is emptied. The simulation's shelf hides pruned rosters even once they are fetched again, which the store does not, so it made the second fall look worse than it is.
 

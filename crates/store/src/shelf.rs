@@ -165,16 +165,15 @@ impl Writer {
             }
             writer.unsynced.insert(title.file());
         }
-        // Far less than a range is ever left unsynced, but pieces may have begun the one after the tip's.
         let names = files.names()?;
         let ranges = |series: &str| {
             BTreeSet::from_iter(
                 names.iter().filter_map(|name| name.strip_prefix(series)?.parse::<u64>().ok()),
             )
         };
+        // The last files need not be the ones that were written last, if a leap was cut short.
         for series in ["blocks-", "rosters-"] {
-            let recent = ranges(series).pop_last().into_iter().flat_map(|last| last.saturating_sub(2)..=last);
-            writer.unsynced.extend(recent.map(|range| format!("{series}{range}")));
+            writer.unsynced.extend(ranges(series).iter().map(|range| format!("{series}{range}")));
         }
         let landings = files.read(LANDING, 0, u64::MAX).unwrap_or_default();
         // The last process may have died between noting one and syncing it.
@@ -183,6 +182,7 @@ impl Writer {
             landings.chunks_exact(size_of::<Height>()).filter_map(|bytes| codec::decode(bytes).ok());
         let landing = landings.filter(|landing| reader.header(*landing).is_some()).fold(Height(0), Ord::max);
         // A disk keeps unsynced writes in any order, so the tip is where the first gap is.
+        // Far less than a range is ever left unsynced, but pieces may have begun the one after the tip's.
         let tip_by = |last: u64| {
             let mut tip = Height(last.saturating_sub(2) * RANGE).previous().max(landing);
             while reader.header(tip.next()).is_some() {

@@ -324,6 +324,18 @@ fn a_power_cut_in_the_middle_of_a_long_leap_leaves_a_peer_at_one_end_of_it() {
     assert!(tips.iter().all(|tip| matches!(tip, Some(Height(3000 | 50_000)))), "{tips:?}");
 }
 
+#[test]
+fn what_a_restart_finds_is_durable_though_a_broken_leap_has_left_a_later_file() {
+    let files = Simulated::default();
+    let open = || Store::open(Arc::new(files.clone()), FEDERATION).unwrap().0;
+    let mut store = open();
+    store.apply(shelve_header(3000)).and_then(|()| store.commit()).unwrap();
+    files.write("blocks-48", 0, &[0]).unwrap();
+    (3001..=3010).for_each(|height| store.apply(shelve_header(height)).unwrap());
+    assert_eq!(open().shelf().tip(), Height(3010));
+    assert_eq!(tips_after_power_cuts(&files), [Some(Height(3010)); 20]);
+}
+
 /// Opens the store, and says what its journal is worth.
 fn doubt(files: Arc<dyn Files>) -> Option<Doubt> {
     Doubt::of(&Store::open(files, FEDERATION).unwrap().1)
