@@ -68,6 +68,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [After skipped rounds, every payload could stay empty](empty-payloads.md)
 - [An offer took its fallback, though its first choice was free](fallback-though-free.md)
 - [One broker's large folds stopped the log](large-folds.md)
+- [A leader that fills every payload fills the disks](full-payloads.md)
 - [A liar withheld a block's outcomes, and so wiped the earlier ones](withheld-outcomes.md)
 - [Dead brokers keep their seats](dead-brokers.md)
 - [`audit --from` took any of 100 leaders' lots](audit-of-lots.md)

@@ -10,6 +10,7 @@ All of these pass, so none found a bug.
 | --- | --- | --- |
 | Plans with churn | No flipped bit, lost row, old disk or empty disk | All four, on any peer that has joined and not yet gone, as in plans with a lifetime |
 | Plans with churn | Undecided tickets were not settled, and no watch ran from genesis | Both are, but in the one plan that destroys epochs on purpose |
+| Plans with churn | Only faulty peers lied as keepers, and there were no twins | `every_founder_is_replaced_amid_faults_twins_and_keepers_that_alone_lie` has both, in two seeds. Seeds 3 to 62 passed too |
 | Bad keepers | 2 of 8 peers, of which one must make way | All must also have lost their places within twelve terms. `three_bad_keepers_among_twelve_peers_all_lose_their_places` has the first sizes, and takes 67 s |
 | Keepers that rotate | Seeds 1 to 6 | `keepers_rotate_in_the_seeds_up_to_99_too` has the rest with at most 20 peers. It takes 335 s, spread over all cores |
 | Seeds over 10,000 | 20 seeds, of up to 10 peers and with no overload | 30 seeds, of up to 16 peers |
@@ -27,7 +28,7 @@ Seeds 10,015 to 10,042 with at most 16 founders passed too, but for 10024, which
 
 ## Still eased
 
-- With churn, only faulty peers lie as keepers, and there are no twins. We have not tried the stricter form.
+- In the plans that seeds draw with churn, only faulty peers lie as keepers, and there are no twins. A newcomer can fill a shard only from an honest keeper, which those plans do not assure.
 - With churn, a revoked founder stays until 50 honest places hold its pieces, which the simulation knows and an operator cannot.
 - The client's tests of overload run against a model, and their limits followed changes of design.
 

@@ -84,8 +84,11 @@ A name is now free only if the search would reach that write too, so the maker i
 ## What a long history forgets
 
 A history keeps its last 10,000 heights. A plan that was made by a plain write has no deed, so a rival can write one, which counts for nothing while the plan's history shows that it came later.
-By reading, after 10,000 more writes of the plan it seems to have come first. The maker's bookings are then refused, and if the plan is deleted the rival can take it and be sealed loads. The rival can make those writes itself, once the key is free.
-Likewise, a rival can outwrite the history of an imported deed that has no plan, once a thief has deleted that deed.
+After 10,000 more writes of the plan it seems to have come first. The maker's bookings are then refused, and if the plan is deleted the rival can take it and be sealed loads. The rival can make those writes itself, once the key is free.
+By reading, a rival can likewise outwrite the history of an imported deed that has no plan, once a thief has deleted that deed.
 
 **Why it is open.** The rows and histories that remain are just those of a plan that freight made and that was saved as often. To refuse would stop every such facility, which is what deeds were added to prevent.
-A cure needs each row to keep the height of its first write. No test makes 10,000 blocks. A plan that freight makes, or that an import brings, has its own deed.
+A cure needs each row to keep the height of its first write. A keeper cannot simply remember it, since a leaf commits to its heights by a chain, and the first is proved only with all the rest.
+So every leaf and root would change, and the formats with them. A plan that freight makes, or that an import brings, has its own deed.
+
+**The test.** `no_load_is_sealed_to_a_rival_with_a_late_deed_however_often_it_writes_the_plan` is expected to fail. A booking is refused before the rival's 10,100 writes, and is made after them.

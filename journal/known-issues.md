@@ -22,5 +22,7 @@ Those that flood a peer or take gigabytes are in modules named `exhaustion`. `ca
 
 ## What has no test
 
-Refusals at an epoch's end, and over 5 s after an overload, did not show in eight simulated loads on 16 peers. Tests that were eased are not behaviour of the program.
-Where one bug shows in several ways, not each has a test: tombstones that end a listing and a leader that fills every payload have none of their own.
+Refusals at an epoch's end did not show in eight simulated loads on 16 peers, or in one on 100. Nor does the 69% that 100 real clients got at three times capacity. They took half of the five cores, and simulated clients take none:
+16 simulated members on five cores refused nothing at 6,500 a second, and committed 6,600 of 18,000. [Thousands of clients](many-clients.md#thousands-of-clients) do far worse, but nothing shows that the cause is the same.
+Tests that were eased are not behaviour of the program.
+Where one bug shows in several ways, not each has a test: tombstones that end a listing have none of their own.

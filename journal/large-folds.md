@@ -15,6 +15,7 @@ So a seat checks a late fold and remembers the result, and a carrier asks again 
 By reading, the short message amplifies nothing: only a member is heard, and it gets one signature, as it did for a known witness.
 
 **What is left.** Four peers were tried. In a large pool a carrier sends 80 copies or more, so on a slow link such a fold takes many minutes, and the rogue's shard fills meanwhile. Lanes do nothing about a queue in the network.
-The simulation's links still have two lanes.
+The simulation's links still have two lanes, so a script gives folds a lane of their own, at a hundredth of 20 Mbit/s. Among twelve members, a fold of 440 KB then had a quarter of the next 75 s of another broker's bookings refused:
+`a_shard_takes_bookings_on_slow_links_while_a_rival_makes_a_huge_fold` is expected to fail. With ordinary names the same deletions made no fold over 22 KB, and nothing was refused.
 
 **Tests.** `a_broker_that_makes_large_folds_does_not_stop_the_log`, which now also demands that a large fold lands. It lost none of 750 writes. In `links`, `no_lane_waits_for_a_long_message_in_the_background`.

@@ -38,6 +38,21 @@ was kept for what it did [on real machines](large-pools.md#overload).
 **The price.** A client that has been a small part of a busy federation starts a burst with sixteen writes at once. That grows about sixfold with each half second or so, by arithmetic.
 And modest clients now refuse near capacity: at 11,000 a second, one spell in twelve refused 2.5%.
 
+## Thousands of clients
+
+This is of the present limiter, and is open. The same federation, with 84 more peers outside the pool, was offered 6,000 literal bookings a second, then 24,000 for 15 s, and then 4,000.
+
+| simulated clients | which stand for | goodput in each spell of the overload | refused or failed, from 5 to 10 s after it |
+| --- | --- | --- | --- |
+| 8 | 400 | 7,340, 12,040, 10,570 | none |
+| 40, with 24 peers outside the pool | 2,000 | 390, 12,870, 8,330 | none |
+| 100 | 5,000 | 450, 0, 0 | 36% |
+| 200 at a scale of 25, with 184 outside | 5,000 | 475, 0, 0 | 72% |
+
+With 5,000, no block was saved for ten seconds, and the members' cores were never idle. Hardly anything was refused at first. We take it that the surge keeps the batchers from saying that they are busy, which alone shuts a client's window.
+A simulated inbox is never full, so real peers may do better, and they were not tried. We tried no fix, since [rules that shut it sooner](large-pools.md#overload) refused bookings below capacity.
+`three_times_capacity_from_thousands_of_clients_keeps_goodput` and `nothing_is_refused_five_seconds_after_an_overload_from_thousands_of_clients` are expected to fail.
+
 ## Notarized and never certified
 
 With 66 seats that neither voted nor relayed (`--pool 100 --machines 50 --liars 33 --lies NoShreds,SilentRelay,NoVote,NoCertificate`), five blocks were saved in ten seconds though

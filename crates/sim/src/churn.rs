@@ -18,7 +18,7 @@ const LEFT_BEHIND_MAX: u32 = 40;
 impl World {
     /// A few peers to ask the way. Some may be down, and some may lie.
     pub fn contacts(&self) -> Vec<Contact> {
-        let running = self.hosts.iter().rev().filter(|host| host.is_wanted);
+        let running = self.hosts.iter().rev().filter(|host| host.is_wanted && host.place == host.peer);
         running
             .take(4)
             .map(|host| Contact { key: host.key, address: text(format!("p{}:1", host.peer)) })
@@ -35,43 +35,47 @@ pub async fn replace_founders(sim: &Sim) {
             assert!(height.0 < SNAPSHOTS_BLOCKS, "the first rows have not been archived");
             sim.wait_until("the log to go on", |world| world.outside.oracle.saved > height).await;
         }
-        let broker = sim.plan.peers[new].broker;
-        with_new_clients(sim, async |client| {
-            let tell = |error: &Error| {
-                tracing::debug!("{} ms: peer {new} is not enrolled yet: {error}", sim.now_ms())
-            };
-            enrol(sim, client, new).await.inspect_err(tell).is_ok()
-        })
-        .await;
-        let is_serving =
-            |world: &mut World| world.hosts[new].status().is_some_and(|(_, is_serving)| is_serving);
-        sim.wait_until("a newcomer to serve", is_serving).await;
-
-        with_new_clients(sim, async |client| {
-            let (root, revoke) = (client.broker(sim.plan.root(broker)), Order::Revoke(PeerId(old as u32)));
-            // It is gone if an earlier try was saved.
-            matches!(
-                root.order(BrokerId(broker as u32), revoke).await,
-                Ok(_) | Err(Error::Refused(Refusal::NoSuch))
-            )
-        })
-        .await;
-        // Its seats would add to the liars', so it stays until it has none, and until others hold its shards.
-        let (settings, revoked) = (sim.plan.settings, sim.oracle().saved);
-        let unseated = settings.closing(settings.epoch_of(revoked).plus(2)).plus(2);
-        sim.wait_until("a revoked peer's seats to pass on", |world| world.outside.oracle.saved >= unseated)
-            .await;
-        // This waits only where its going would leave too few honest places for anything to be promised.
-        let is_spare = |World { hosts, outside, .. }: &mut World| {
-            outside.oracle.is_covered_by(|place| place != old && hosts[place].is_wanted)
-        };
-        sim.wait_until("a revoked peer to hand on its pieces", is_spare).await;
-        sim.with(|World { hosts, outside, .. }| {
-            hosts[old].is_wanted = false;
-            hosts[old].kill(outside, true);
-        });
-        sim.count("founders replaced");
+        replace(sim, new, old).await;
     }
+}
+
+/// Enrols the spare peer `new`, revokes `old`, and switches `old` off.
+pub async fn replace(sim: &Sim, new: usize, old: usize) {
+    let broker = sim.plan.peers[new].broker;
+    with_new_clients(sim, async |client| {
+        let tell =
+            |error: &Error| tracing::debug!("{} ms: peer {new} is not enrolled yet: {error}", sim.now_ms());
+        enrol(sim, client, new).await.inspect_err(tell).is_ok()
+    })
+    .await;
+    let is_serving = |world: &mut World| world.hosts[new].status().is_some_and(|(_, is_serving)| is_serving);
+    sim.wait_until("a newcomer to serve", is_serving).await;
+
+    with_new_clients(sim, async |client| {
+        let (root, revoke) = (client.broker(sim.plan.root(broker)), Order::Revoke(PeerId(old as u32)));
+        // It is gone if an earlier try was saved.
+        matches!(
+            root.order(BrokerId(broker as u32), revoke).await,
+            Ok(_) | Err(Error::Refused(Refusal::NoSuch))
+        )
+    })
+    .await;
+    // Its seats would add to the liars', so it stays until it has none, and until others hold its shards.
+    let (settings, revoked) = (sim.plan.settings, sim.oracle().saved);
+    let unseated = settings.closing(settings.epoch_of(revoked).plus(2)).plus(2);
+    sim.wait_until("a revoked peer's seats to pass on", |world| world.outside.oracle.saved >= unseated).await;
+    // This waits only where its going would leave too few honest places for anything to be promised.
+    let is_spare = |World { hosts, outside, .. }: &mut World| {
+        outside.oracle.is_covered_by(|place| hosts[place].peer != old && hosts[place].is_wanted)
+    };
+    sim.wait_until("a revoked peer to hand on its pieces", is_spare).await;
+    sim.with(|World { hosts, outside, .. }| {
+        for host in hosts.iter_mut().filter(|host| host.peer == old) {
+            host.is_wanted = false;
+            host.kill(outside, true);
+        }
+    });
+    sim.count("founders replaced");
 }
 
 /// Gives `succeeds` one new client after another until it does.
@@ -128,9 +132,10 @@ async fn enrol(sim: &Sim, client: &Client, peer: usize) -> Result<(), Error> {
     let pin = client.header(closing).await.ok().filter(|pin| pin.height.0 > 0 && sim.chance(0.5));
     sim.with(|world| {
         let contacts = world.contacts();
-        let host = &mut world.hosts[peer];
-        (host.options.contacts, host.options.pin, host.is_wanted) = (contacts, pin, true);
-        host.release(&mut world.outside, 0);
+        for host in world.hosts.iter_mut().filter(|host| host.peer == peer) {
+            (host.options.contacts, host.options.pin, host.is_wanted) = (contacts.clone(), pin.clone(), true);
+            host.release(&mut world.outside, 0);
+        }
     });
     Ok(())
 }

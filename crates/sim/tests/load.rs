@@ -115,6 +115,30 @@ fn three_times_capacity_of_literal_bookings_keeps_goodput_and_bytes_and_leaves_n
     three_times_capacity(true);
 }
 
+/// A hundred clients stand for 5,000. They offer two-thirds of capacity, three times capacity for 15 s, and then a third.
+fn overload_from_thousands_of_clients() -> Vec<Measurement> {
+    let load = spells(&[(3 * CAPACITY, 3), (CAPACITY / 3, 2)]);
+    let all = measure(&Load { outsiders: 84, clients: 100, literal: true, ..load });
+    assert!(all[0].goodput() > CAPACITY / 2, "the first spell was not carried");
+    all
+}
+
+/// The keepers outside the pool cost some capacity, so this asks only for 85% of what the first spell carried.
+#[test]
+#[should_panic(expected = "the overload committed only")]
+fn three_times_capacity_from_thousands_of_clients_keeps_goodput() {
+    let all = overload_from_thousands_of_clients();
+    let goodput = all[1..4].iter().map(Measurement::goodput).sum::<u64>() / 3;
+    assert!(goodput > all[0].goodput() * 85 / 100, "the overload committed only {goodput} a second");
+}
+
+#[test]
+#[should_panic(expected = "refusals outlast the overload")]
+fn nothing_is_refused_five_seconds_after_an_overload_from_thousands_of_clients() {
+    let after = overload_from_thousands_of_clients().remove(5);
+    assert_eq!(after.refused, 0, "refusals outlast the overload: {after}");
+}
+
 /// A batcher that swallows never says that it is busy, so it looks like the one with room.
 fn after_an_overload_with_batchers_that_swallow(literal: bool) -> Measurement {
     let load = spells(&[(3 * CAPACITY, 4), (CAPACITY / 2, 2)]);

@@ -591,6 +591,25 @@ fn every_founder_is_replaced_amid_faults_and_a_liar_and_nothing_is_lost() {
     }
 }
 
+/// Half of the founders and of their heirs have honest seats, and tell every lie as keepers. Every peer keeps every
+/// shard, so one honest keeper is always left. The faulty founder and its heir each run on two machines.
+#[test]
+fn every_founder_is_replaced_amid_faults_twins_and_keepers_that_alone_lie() {
+    for seed in 1..=2 {
+        let mut plan =
+            Plan { faults: Fault::ALL.into(), ..with_liar(seed, &Habits::default().lies) }.with_churn();
+        for peer in &mut plan.peers {
+            peer.has_twin = peer.is_faulty;
+            if peer.broker < 2 {
+                peer.habits = Some(Habits { lies: Lie::OF_KEEPERS.into(), percent: 80 });
+            }
+        }
+        let report = pass(plan);
+        assert_eq!(report.count("founders replaced"), 4);
+        assert!(report.count("action: filled") >= 4, "{report:?}");
+    }
+}
+
 /// Seed 151, with churn. A revoked peer's address left the registry with it, so its heirs never asked it for its
 /// pieces. The 28 places of the two that go before it are too few to be repaired, which leaves only the liar's.
 #[test]

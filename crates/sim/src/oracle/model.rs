@@ -154,9 +154,11 @@ impl Model {
         let markers = format!("{own}/.requests/");
         let may_write = |key: &Key| match key.namespace() {
             "dock" => true,
-            "held" => {
+            // A script declares `facility`, with no steward.
+            namespace @ ("held" | "facility") => {
                 let holder = self.row(key, offer.read_height).filter(|row| row.value.is_some());
-                broker == BrokerId(0) || holder.is_none_or(|row| row.writer.broker == broker)
+                (namespace, broker) == ("held", BrokerId(0))
+                    || holder.is_none_or(|row| row.writer.broker == broker)
             }
             namespace => namespace == own,
         };

@@ -1,11 +1,14 @@
 //! Scripted troubles that no seed draws. Each is within the promises.
 
+mod deeds;
 mod false_folds;
+mod hogs;
 mod markers;
 mod outages;
 mod pruning;
 mod reads;
 mod restarts;
+mod sleepers;
 mod uncertified;
 
 use std::sync::Arc;
