@@ -10,6 +10,7 @@
 **The cost.** Cancelling over 16 cells takes one more read. A change of slot length that strands is refused for that too.
 
 **What it does not do.** A rival can still make a *move* of such an appointment too large, as it can refuse it by booking the new time. It can then be cancelled, and booked in parts.
+`a_rival_cannot_keep_a_long_appointment_from_being_moved` shows that, if the shard has been folded by then. A move must be whole, so it cannot give up its cells in parts as a cancellation does.
 A true appointment holds the slot length until it ends, or until its door is renamed. The owner's day reads the cells at a door that is gone by the new length.
 
 **What was tried against it.** A cancellation was cut short, and its broker and a rival booked the cells that were free by then. The repeat freed the rest and no others:

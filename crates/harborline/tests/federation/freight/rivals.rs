@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use fixtures::may_fail;
 use serde_json::{Map, Value, json};
 
 use super::{DAY, always_open, at, columns, plan, wish, with};
@@ -179,6 +180,16 @@ fn a_rival_cannot_keep_a_long_appointment_from_being_cancelled_under_a_request_k
     has(&cancel(), json!({"result": "done"}));
     has(&cancel(), json!({"result": "done", "repeat": true}));
     assert_vacated(acme, &id);
+}
+
+#[test]
+fn a_rival_cannot_keep_a_long_appointment_from_being_moved() {
+    may_fail("larger than 768 KiB", || {
+        let (federation, id) = with_a_crowded_appointment();
+        let start = json!({"start": "2100-02-01T00:00:00Z"}).to_string();
+        let (_, moved) = federation.peers[1].ask(&format!("POST /v1/appointments/{id}/move"), &[], &start);
+        assert_eq!(moved["result"], "booked", "{moved}");
+    });
 }
 
 fn assert_vacated(acme: &Peer, id: &str) {
