@@ -136,6 +136,13 @@ impl Federation {
         tokio::spawn(self.clone().run_peer(PEERS, self.mailbox(peer_key(PEERS)).1));
     }
 
+    /// Half of the peers hear nothing more, so the log stops.
+    pub fn stall(&self) {
+        // A peer takes a closed mailbox for a mistake.
+        (PEERS / 2..PEERS)
+            .for_each(|number| std::mem::forget(self.mailboxes.lock().remove(&peer_key(number))));
+    }
+
     pub async fn reach(&self, height: Height) {
         let client = self.client().0;
         while client.latest().await.unwrap().height < height {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use freight::{Freight, Secret};
 use futures::future::join_all;
-use harborline_client::{Booked, Client, Config, Error, Won};
+use harborline_client::{Booked, Broker, Client, Config, Error, Won};
 use proofs::registry::{Card, Excerpt, Order, Topic};
 use proofs::{BrokerId, Hash, Height, SecretKey, codec};
 use protocol::Message;
@@ -79,6 +79,45 @@ async fn a_client_that_is_cut_off_does_not_say_that_a_slot_which_its_broker_has_
         Ok(Booked::Taken),
         "its own broker has the slot"
     );
+}
+
+/// Each way to read `A` at `height` or later, and the error that it ends with.
+async fn read_each_way(broker: &Broker, height: Height) -> [Option<Error>; 4] {
+    let (client, slot) = (broker.client(), key(A));
+    [
+        client.get(std::slice::from_ref(&slot), height).await.err(),
+        client.list(&slot.folder(), height).await.err(),
+        client.history(&slot, height).await.err(),
+        broker.request().min_height(height).book(&booking(&[A], "L1")).await.err(),
+    ]
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_that_names_a_min_height_is_not_answered_from_a_block_that_is_over_a_minute_old() {
+    let federation = Federation::start().await;
+    let ((behind, _), (rival, _)) = (federation.broker(0), federation.broker(1));
+    let held_at = put(&rival, A, "L2").await;
+    federation.reach(held_at.plus(2)).await;
+    // No client can tell this from peers that withhold the newer blocks.
+    federation.stall();
+    assert_eq!(read_each_way(&behind, held_at).await, [None, None, None, None]);
+    sleep(Duration::from_secs(61)).await;
+    let errors = read_each_way(&behind, held_at).await;
+    assert!(errors.iter().all(|error| matches!(error, Some(Error::Stale { .. }))), "{errors:?}");
+    assert!(behind.client().get_at(&[key(A)], held_at).await.is_ok(), "an exact height has no age");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_that_names_a_min_height_is_answered_after_a_long_rest_with_no_proof() {
+    let federation = Federation::start().await;
+    let ((broker, wire), (rival, _)) = (federation.broker(0), federation.broker(1));
+    let held_at = put(&rival, A, "L2").await;
+    broker.client().header(held_at).await.unwrap();
+    sleep(Duration::from_secs(61)).await;
+    wire.tamper(|_, message| {
+        Vec::from_iter(Some(message).filter(|it| !matches!(it, Message::Submit { .. })))
+    });
+    assert_eq!(read_each_way(&broker, held_at).await, [None, None, None, None]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -22,6 +22,7 @@ use tokio_util::sync::CancellationToken;
 use super::https::Certificate;
 use super::shares::{Share, Total};
 use super::tokens::Grant;
+use super::unread::Explaining;
 
 /// A broker's own connections count until their first request is read, and it may open hundreds at once.
 const STRANGERS_MAX: usize = 1024;
@@ -131,11 +132,12 @@ async fn answer(stream: impl AsyncRead + AsyncWrite + Unpin, caller: Caller, rou
         request.extensions_mut().insert(caller.clone());
         router.call(request)
     });
-    http1::Builder::new()
+    let mut stream = Explaining::new(stream);
+    _ = http1::Builder::new()
         .max_buf_size(HEAD_BYTES_MAX)
-        .serve_connection(TokioIo::new(stream), answer)
-        .await
-        .ok()
+        .serve_connection(TokioIo::new(&mut stream), answer)
+        .await;
+    stream.finish().await
 }
 
 #[cfg(test)]

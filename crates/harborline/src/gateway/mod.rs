@@ -24,6 +24,7 @@ pub mod shapes;
 mod shares;
 mod stored;
 pub mod tokens;
+mod unread;
 mod watch;
 pub mod webhooks;
 mod writes;

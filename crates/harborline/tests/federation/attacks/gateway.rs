@@ -96,6 +96,28 @@ fn a_long_head_is_not_waited_for() {
 }
 
 #[test]
+fn a_request_whose_head_cannot_be_read_is_told_in_json_what_to_change() {
+    let federation = Federation::start("--peers 1");
+    let ask = |path: &str, fields: &str| format!("GET {path} HTTP/1.1\r\nhost: localhost\r\n{fields}\r\n");
+    let long_key = |bytes| ask(&format!("/v1/keys/dock/{}", "x".repeat(bytes)), "");
+    for (request, advice) in [
+        (long_key(100_000), "64 KiB"),
+        (long_key(1_000_000), "64 KiB"),
+        (ask("/v1/status", &"a: b\r\n".repeat(200)), "100 headers"),
+        (ask("/v1/keys/dock/a b", ""), "Percent-encode"),
+        (ask("/v1/status", "content-length: some\r\n"), "check the headers"),
+        (DOCUMENT.to_owned() + "\0\r\n\r\n", "HTTP/1.1"),
+    ] {
+        let mut answers = String::new();
+        call(&federation.peers[0], &request).read_to_string(&mut answers).unwrap();
+        let (heads, body) = answers.rsplit_once("\r\n\r\n").unwrap();
+        let body: serde_json::Value = serde_json::from_str(body).expect("the refusal is JSON");
+        assert!(heads.rsplit_once("HTTP/1.1 ").unwrap().1.starts_with('4'), "{heads}");
+        assert!(body["error"].as_str().unwrap().contains(advice), "{body}");
+    }
+}
+
+#[test]
 fn a_token_that_holds_back_long_bodies_is_refused_more_and_keeps_no_other_token_out() {
     let federation = Federation::start("--peers 1");
     let (ann, thief) = (&federation.peers[0], federation.token("stolen", "book"));

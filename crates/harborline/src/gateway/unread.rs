@@ -1,0 +1,98 @@
+//! A request whose head cannot be read reaches no route. hyper refuses it with no body, and has no hook for that, so its
+//! refusal is caught on the way out and replaced by one that says what to change.
+
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use axum::http::StatusCode;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
+
+/// To hang up on bytes that are unread resets the connection, which can lose the refusal. So some are read first.
+const REST_BYTES_MAX: u64 = 8 << 20;
+const REST_TIME_MAX: Duration = Duration::from_secs(2);
+
+pub struct Explaining<S> {
+    stream: S,
+    refused: Option<StatusCode>,
+}
+
+/// The status of `bytes`, if they are all of a refusal that hyper made by itself. No route's refusal lacks a body.
+fn bare_refusal(bytes: &[u8]) -> Option<StatusCode> {
+    let head = bytes.strip_prefix(b"HTTP/1.1 ")?.strip_suffix(b"\r\n\r\n")?;
+    let mut lines = str::from_utf8(head).ok()?.lines();
+    let status = StatusCode::from_bytes(lines.next()?.get(..3)?.as_bytes()).ok()?;
+    let fields = lines.filter(|line| !line.starts_with("date: "));
+    let is_bare = fields.eq(["connection: close", "content-length: 0"]);
+    (is_bare && [400, 414, 431].contains(&status.as_u16())).then_some(status)
+}
+
+impl<S: AsyncRead + AsyncWrite + Unpin> Explaining<S> {
+    pub fn new(stream: S) -> Self {
+        Self { stream, refused: None }
+    }
+
+    /// Sends the refusal, if hyper has made one.
+    pub async fn finish(mut self) -> Option<()> {
+        let status = self.refused?;
+        let error = match status {
+            StatusCode::BAD_REQUEST => {
+                "Nothing changed: that is not a request in HTTP/1.1. Percent-encode the path, and check the headers."
+            }
+            _ => {
+                "Nothing changed: the path and headers must be under 64 KiB in all, with at most 100 headers."
+            }
+        };
+        let body = serde_json::json!({ "error": error }).to_string();
+        let fields =
+            format!("connection: close\r\ncontent-type: application/json\r\ncontent-length: {}", body.len());
+        let refuse = async {
+            self.stream.write_all(format!("HTTP/1.1 {status}\r\n{fields}\r\n\r\n{body}").as_bytes()).await?;
+            self.stream.shutdown().await?;
+            tokio::io::copy(&mut self.stream.take(REST_BYTES_MAX), &mut tokio::io::sink()).await
+        };
+        tokio::time::timeout(REST_TIME_MAX, refuse).await.ok()?.ok().map(drop)
+    }
+}
+
+impl<S: AsyncRead + Unpin> AsyncRead for Explaining<S> {
+    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buf: &mut ReadBuf) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_read(cx, buf)
+    }
+}
+
+impl<S: AsyncWrite + Unpin> AsyncWrite for Explaining<S> {
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        parts: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        if let [bytes] = parts
+            && let Some(status) = bare_refusal(bytes)
+        {
+            self.refused = Some(status);
+            return Poll::Ready(Ok(bytes.len()));
+        }
+        Pin::new(&mut self.stream).poll_write_vectored(cx, parts)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.stream.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        match self.refused {
+            Some(_) => Poll::Ready(Ok(())),
+            None => Pin::new(&mut self.stream).poll_shutdown(cx),
+        }
+    }
+}

@@ -1,0 +1,12 @@
+# A request that could not be read was refused with no body
+
+**How it showed.** A malformed or oversize request is promised a 4xx status and JSON that says what to change. A read of a key of 100 KB got its status, and an empty body.
+
+**The cause.** hyper refuses by itself a head that is too long or is no HTTP, and no route sees the request. A space in a path, a bad `content-length` and over 100 headers went the same way.
+It then hung up with the rest unread, which could lose even the status.
+
+**The fix.** hyper has no hook for that, so `gateway/unread.rs` holds back a write that is all of such a refusal, and sends one with a body. It then reads and drops up to 8 MiB for up to 2 s, so that the caller gets to see it.
+
+**The test.** `a_request_whose_head_cannot_be_read_is_told_in_json_what_to_change` fails without it, and would also fail if hyper changed the words of its refusal.
+
+**The cost.** A connection that is refused stays open up to 2 s longer. It counts against the strangers' limit or its token's meanwhile, as any other does.
