@@ -14,3 +14,13 @@ A true appointment holds the slot length until it ends, or until its door is ren
 
 **What was tried against it.** A cancellation was cut short, and its broker and a rival booked the cells that were free by then. The repeat freed the rest and no others:
 `a_cancellation_that_was_cut_short_goes_on_and_frees_no_cell_that_has_been_booked_since`. Until someone cancels again, under any key or none, the rest stay held.
+
+## A door that came back was given twice
+
+**How it showed.** A door was left out with an appointment at it, and the slots went from 30 minutes to 5. In that appointment's last ten minutes the door could be added again, and a rival could book its last five.
+
+**The cause.** The check of a door that is added began at the present cell of five minutes. The appointment's last cell is a quarter of an hour long, and had begun before that.
+
+**The fix.** The check begins with the quarter of an hour, and passes over the appointments that have ended. It costs nothing.
+
+**The test** is `a_door_that_comes_back_with_shorter_cells_is_not_given_twice_in_an_appointments_last_quarter_of_an_hour`. It cannot set the log's clock, so without the fix it fails only in the last ten minutes of each quarter of an hour.

@@ -222,8 +222,9 @@ impl Freight {
         };
         let finest = Schedule::new(new.id.clone(), Plan { slot_minutes: 5, ..new.plan.clone() })?;
         let start = self.now().floor(old.map_or(15, Schedule::cell_minutes));
+        // At a door that comes back, the cell of an appointment that is still going on may be longer than `old` has them.
         let ((stretches, height), mut records) =
-            (self.scan_ahead(tx, &finest, start, slow).await?, BTreeSet::new());
+            (self.scan_ahead(tx, &finest, start.floor(15), slow).await?, BTreeSet::new());
         for stretch in stretches.iter().filter(|stretch| counts(&stretch.door)) {
             if let Some(id) = stretch.id {
                 records.insert(keys::appointment(&self.holding(&finest, stretch).await?.holder, id));
@@ -233,6 +234,7 @@ impl Freight {
             let Some(Placed { record, facility, door, span, .. }) = Placed::parse(row) else { continue };
             if facility == new.id
                 && record.state == State::Booked
+                && span.end > start
                 && record.cell_minutes != new.cell_minutes()
             {
                 return Err(Error::Conflict(format!(

@@ -1,9 +1,10 @@
 //! An appointment is at the time that was asked for, and stays there.
 
-use serde_json::json;
+use jiff::Timestamp;
+use serde_json::{Value, json};
 
 use super::{DAY, always_open, columns, wish, with};
-use crate::harness::{Federation, run};
+use crate::harness::{Federation, Peer, run};
 
 #[test]
 fn an_offset_after_tomorrow_is_obeyed_or_refused() {
@@ -92,6 +93,42 @@ fn a_plan_that_is_deleted_and_made_again_with_other_cells_gives_no_door_twice() 
         owner.put(json!({format!("facility/{id}/plan"): null, format!("facility/{id}"): null}));
         owner.refuses(409, &put, always_open("UTC", new), "appointments to come");
         owner.expect(200, &put, always_open("UTC", old));
+    }
+}
+
+/// Gives a facility that never closes these doors and slots, whatever that strands.
+fn edit(owner: &Peer, id: &str, doors: &[&str], slot_minutes: u32) -> (u16, Value) {
+    let plan = with(always_open("UTC", slot_minutes), json!({"doors": doors}));
+    owner.ask(&format!("PUT /v1/facilities/{id}?strand=true"), &[], &plan.to_string())
+}
+
+/// Only in the last ten minutes of a quarter of an hour is that quarter's cell behind the present one of five minutes.
+#[test]
+fn a_door_that_comes_back_with_shorter_cells_is_not_given_twice_in_an_appointments_last_quarter_of_an_hour() {
+    let federation = Federation::start("--peers 1");
+    let owner = &federation.peers[0];
+    let quarter = || {
+        let height = owner.put(json!({"@b0/clock/tick": "tock"}))["height"].clone();
+        owner.get(&format!("/v1/blocks/{height}"))["time"].as_i64().unwrap() / 900_000
+    };
+    for facility in ["f", "g"] {
+        for slot_minutes in [30, 5] {
+            assert_eq!(edit(owner, facility, &["A"], slot_minutes).0, 200);
+        }
+        // These are the rows of an appointment that was booked at door B when that was in the plan, and has begun.
+        let (began, id) = (quarter(), facility.replace('g', "e").repeat(20));
+        let start = Timestamp::from_second(began * 900).unwrap();
+        let record = json!({
+            "id": id, "facility": facility, "door": "B", "start": start.to_string(), "minutes": 15, "cell_minutes": 15,
+            "state": "booked", "sequence": 0,
+        });
+        let cell = format!("facility/{facility}/{} b", start.strftime("%Y-%m-%dT%H:%MZ"));
+        owner.put(json!({cell: id, format!("@b0/.freight/appointments/{id}"): record.to_string()}));
+        let (status, answer) = edit(owner, facility, &["A", "B"], 5);
+        if quarter() == began {
+            assert_eq!(status, 409, "the rest of its time can be booked again: {answer}");
+            break;
+        }
     }
 }
 
