@@ -10,7 +10,7 @@
 **The cost.** Cancelling over 16 cells takes one more read. A change of slot length that strands is refused for that too.
 
 **What it does not do.** A rival can still make a *move* of such an appointment too large, as it can refuse it by booking the new time. It can then be cancelled, and booked in parts.
-A true appointment holds the slot length until it ends, or until its door is renamed. The owner's day reads the cells at a door that is gone by the new length.
+A true appointment holds the slot length until it ends, or until its door is renamed.
 
 **What was tried against it.** A cancellation was cut short, and its broker and a rival booked the cells that were free by then. The repeat freed the rest and no others:
 `a_cancellation_that_was_cut_short_goes_on_and_frees_no_cell_that_has_been_booked_since`. Until someone cancels again, under any key or none, the rest stay held.
@@ -24,3 +24,16 @@ A true appointment holds the slot length until it ends, or until its door is ren
 **The fix.** The check begins with the quarter of an hour, and passes over the appointments that have ended. It costs nothing.
 
 **The test** is `a_door_that_comes_back_with_shorter_cells_is_not_given_twice_in_an_appointments_last_quarter_of_an_hour`. It cannot set the log's clock, so without the fix it fails only in the last ten minutes of each quarter of an hour.
+
+## An appointment at a door that is gone was misread
+
+**How it showed.** After its door was left out and the slots went from 5 minutes to 30, an appointment was missing from the owner's day and from the edit's list of what it strands. After a change the other way, one was shown as several short ones.
+
+**The cause.** Cells were read by the plan's length, which may change while appointments are to come at a door that the plan lacks.
+
+**The fix.** At such a door, an appointment's record says how long its cells are. At the plan's own doors no record is believed, so a rival still seems to hold no more than it keeps from others.
+The test is `an_appointment_at_a_door_that_is_gone_is_shown_as_it_was_booked_after_the_slot_length_changes`.
+
+**The cost.** One more read, for a day that has cells at a door that is gone.
+
+**What it does not do.** If that door comes back once the appointment is over, its past day is read by the plan's length again. The holder's own list and history go by the record, and are right.

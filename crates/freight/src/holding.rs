@@ -3,7 +3,7 @@
 //! A cell's value is believed only as an id. So a modified client can appear to hold no more than it does hold, and
 //! a key that no honest client would make is ignored.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -14,6 +14,7 @@ use proofs::{BrokerId, Height, Key};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::appointment::Placed;
 use crate::facility::Published;
 use crate::name::{Id, Name};
 use crate::plan::Schedule;
@@ -46,16 +47,30 @@ pub struct Stretch {
     pub id: Option<Id>,
 }
 
+/// How long the cells of some appointments are, by their holders and ids.
+type Lengths = BTreeMap<(BrokerId, Id), u32>;
+
 /// Joins cells into stretches, in order of start. `rows` are in the order of their keys.
 pub fn stretches<'a>(schedule: &Schedule, rows: impl IntoIterator<Item = &'a Row>) -> Vec<Stretch> {
+    stretches_by(schedule, &Lengths::new(), rows)
+}
+
+/// The same, with these `lengths` at the doors that the plan lacks. At its own doors no record is believed.
+fn stretches_by<'a>(
+    schedule: &Schedule,
+    lengths: &Lengths,
+    rows: impl IntoIterator<Item = &'a Row>,
+) -> Vec<Stretch> {
     let (mut stretches, mut last_at_door) = (Vec::<Stretch>::new(), std::collections::HashMap::new());
     for row in rows {
         let Some((door, start)) = keys::parse_cell(&schedule.id, &row.key) else { continue };
-        let cell_minutes = schedule.cell_minutes_at(start);
+        let (holder, id) = (row.writer.broker, row.value.as_ref().and_then(Id::held_in));
+        let recorded =
+            id.and_then(|id| lengths.get(&(holder, id))).filter(|_| !schedule.doors.contains(&door));
+        let cell_minutes = recorded.copied().unwrap_or_else(|| schedule.cell_minutes_at(start));
         if start.floor(cell_minutes) != start {
             continue;
         }
-        let (holder, id) = (row.writer.broker, row.value.as_ref().and_then(Id::held_in));
         let (span, last) = (Span::new(start, cell_minutes), last_at_door.get(door.folded()));
         match last.and_then(|last: &usize| stretches.get_mut(*last)) {
             Some(last) if (last.span.end, last.holder, last.id) == (start, holder, id) => {
@@ -105,7 +120,31 @@ impl Freight {
         at: At,
     ) -> Result<(Vec<Stretch>, Height), Error> {
         let (rows, height) = self.cells_in(&schedule.id, span, at).await?;
-        Ok((stretches(schedule, &rows), height))
+        let lengths = Box::pin(self.lengths_at_former_doors(schedule, &rows, height)).await?;
+        Ok((stretches_by(schedule, &lengths, &rows), height))
+    }
+
+    /// The length of cells can change while appointments are to come at a door that the plan lacks. Only their records
+    /// then say how long theirs are. `cells` are of `height`.
+    async fn lengths_at_former_doors(
+        &self,
+        schedule: &Schedule,
+        cells: &[Row],
+        height: Height,
+    ) -> Result<Lengths, Error> {
+        let is_at_former_door = |row: &&Row| {
+            keys::parse_cell(&schedule.id, &row.key).is_some_and(|(door, _)| !schedule.doors.contains(&door))
+        };
+        let held_for = |row: &Row| Some((row.writer.broker, Id::held_in(row.value.as_ref()?)?));
+        let appointments = BTreeSet::from_iter(cells.iter().filter(is_at_former_door).filter_map(held_for));
+        let mut records = Vec::new();
+        for (holder, id) in &appointments {
+            records.push(keys::appointment(&self.client().broker_name(*holder).await?, *id));
+        }
+        let length = |(appointment, row): (_, Option<Row>)| {
+            Some((appointment, Placed::parse(&row?)?.record.cell_minutes))
+        };
+        Ok(appointments.into_iter().zip(self.rows(&records, height).await?).filter_map(length).collect())
     }
 
     async fn cells_in(&self, facility: &Name, span: Span, at: At) -> Result<(Vec<Row>, Height), Error> {

@@ -3,7 +3,7 @@
 use jiff::Timestamp;
 use serde_json::{Value, json};
 
-use super::{DAY, always_open, columns, wish, with};
+use super::{DAY, always_open, at, columns, wish, with};
 use crate::harness::{Federation, Peer, run};
 
 #[test]
@@ -128,6 +128,23 @@ fn a_door_that_comes_back_with_shorter_cells_is_not_given_twice_in_an_appointmen
         if quarter() == began {
             assert_eq!(status, 409, "the rest of its time can be booked again: {answer}");
             break;
+        }
+    }
+}
+
+#[test]
+fn an_appointment_at_a_door_that_is_gone_is_shown_as_it_was_booked_after_the_slot_length_changes() {
+    let federation = Federation::start("--peers 2");
+    let [owner, acme] = &federation.peers[..] else { panic!() };
+    for (facility, clock, old, new) in [("f", "08:05", 5, 30), ("g", "08:00", 30, 5)] {
+        edit(owner, facility, &["A"], old);
+        let id = acme.appoint(wish(facility, clock, old, "L1"));
+        edit(owner, facility, &["B"], old);
+        let saved = edit(owner, facility, &["B"], new).1;
+        let day = owner.get(&format!("/v1/facilities/{facility}/day?day={DAY}"));
+        let start = at(clock).parse::<Timestamp>().unwrap().display_with_offset(jiff::tz::Offset::UTC);
+        for shown in [&day["holdings"], &json!(saved["stranded"].as_array().unwrap_or(&Vec::new()))] {
+            assert_eq!(columns(shown, &["id", "start", "minutes"]), json!([[id, start.to_string(), old]]));
         }
     }
 }
