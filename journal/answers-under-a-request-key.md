@@ -47,3 +47,6 @@ These held, by reading: a marker lies where only its broker can write; a stored 
 kind of error that is stored. `book-csv` uses no request key.
 
 A time with no offset [may mean another at each try](times-that-move-between-tries.md), which is mended too.
+
+**A refusal that rested on an old read.** An edit that added a door looked for appointments with cells of another length there, outside its transaction. Through a client that lagged, it was refused for one that had been cancelled before the edit began,
+and that was stored. The refusal now depends on the appointment's record, at one more read for an edit that is refused: `a_keyed_edit_is_not_refused_for_an_appointment_that_was_cancelled_before_it_began`.

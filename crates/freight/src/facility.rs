@@ -237,6 +237,8 @@ impl Freight {
                 && span.end > start
                 && record.cell_minutes != new.cell_minutes()
             {
+                // The refusal may be stored under a request key, so it must not rest on an old read.
+                tx.rows(std::slice::from_ref(&row.key)).await?;
                 return Err(Error::Conflict(format!(
                     "slots of {} minutes cannot replace those of the appointments to come at {}: {} has door {door} at \
                      {}. Either both lengths or neither must be a multiple of 15",

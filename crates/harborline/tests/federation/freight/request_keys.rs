@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use client::{Client, Config, Ending};
-use freight::{AppointmentRequest, Error};
+use freight::{AppointmentRequest, Error, Replaces, Stranding};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -109,6 +109,22 @@ fn a_request_that_was_refused_under_its_key_is_not_booked_by_a_late_copy() {
     });
     assert_eq!(refused.0, 422, "{refused:?}");
     assert_ne!(late.1["result"], "booked", "after {refused:?}, the same key gave {late:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_keyed_edit_is_not_refused_for_an_appointment_that_was_cancelled_before_it_began() {
+    let federation = Federation::start("--peers 2");
+    let [owner, acme] = &federation.peers[..] else { panic!() };
+    let slots = |doors, slot_minutes: u32| with(plan(doors), json!({"slot_minutes": slot_minutes}));
+    owner.expect(200, "PUT /v1/facilities/F", slots(&["A"], 30));
+    let id = acme.appoint(wish("F", "08:00", 30, "L1"));
+    owner.expect(200, "PUT /v1/facilities/F?strand=true", slots(&["B"], 30));
+    owner.expect(200, "PUT /v1/facilities/F", slots(&["B"], 20));
+    let (lagging, _) = federation.lagging_program(0).await;
+    has(&acme.expect(200, &format!("DELETE /v1/appointments/{id}"), Value::Null), json!({"result": "done"}));
+
+    let both = serde_json::from_value(slots(&["A", "B"], 20)).unwrap();
+    lagging.put_facility("F", &both, Replaces::Any, Stranding::Refuse, Some("reopen")).await.unwrap();
 }
 
 #[test]
