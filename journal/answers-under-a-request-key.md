@@ -50,3 +50,6 @@ A time with no offset [may mean another at each try](times-that-move-between-tri
 
 **A refusal that rested on an old read.** An edit that added a door looked for appointments with cells of another length there, outside its transaction. Through a client that lagged, it was refused for one that had been cancelled before the edit began,
 and that was stored. The refusal now depends on the appointment's record, at one more read for an edit that is refused: `a_keyed_edit_is_not_refused_for_an_appointment_that_was_cancelled_before_it_began`.
+
+**A token that may not write those keys.** A plain write to a key that says who owns a facility [needs an `admin` token](facility-given-away.md). Its repeat under a `book` token got a bare 403, which says that nothing changed, since only a handler can tell what is written.
+That 403 now says `unknown`, as any other refusal of a token does, and costs nothing: `a_saved_request_is_not_disowned_because_the_token_of_its_repeat_may_not_write_its_keys`.

@@ -32,6 +32,8 @@ const BODIES_BYTES_MAX: usize = 512 << 20;
 /// A sender hears an answer only once it has finished sending, so a body that is too long is read this far.
 const DISCARD_BYTES_MAX: usize = 256 << 20;
 
+const NEEDS_ADMIN: &str = "says who owns a facility or a run. Edit that, or use a token of scope admin";
+
 /// What a request's body has taken of its token's share.
 type Room = Arc<Mutex<Share>>;
 
@@ -41,6 +43,16 @@ pub struct Refusal(pub StatusCode, pub String);
 impl Refusal {
     pub fn revoked() -> Self {
         Self(StatusCode::UNAUTHORIZED, "this token has been revoked: ask for a new one".into())
+    }
+
+    /// For a plain write to `key`, which says who owns a facility or a run.
+    pub fn needs_admin(key: &proofs::Key) -> Self {
+        Self(StatusCode::FORBIDDEN, format!("{key} {NEEDS_ADMIN}"))
+    }
+
+    /// Whether a handler has refused the token, and so might have taken the same request under another.
+    pub fn is_of_token(&self) -> bool {
+        self.0 == StatusCode::UNAUTHORIZED || self.0 == StatusCode::FORBIDDEN && self.1.ends_with(NEEDS_ADMIN)
     }
 
     fn too_many(what: &str) -> Self {

@@ -45,7 +45,8 @@ pub async fn admit(gateway: Shared, caller: Extension<Caller>, request: Request,
     // A `PUT` answers with what it saved, and so has no `result` to look at.
     let status = if request.method() == Method::PUT { StatusCode::GATEWAY_TIMEOUT } else { StatusCode::OK };
     let admitted = guard::admit(gateway, caller, request, next).await;
-    let was_admitted = admitted.as_ref().is_ok_and(|response| response.status() != StatusCode::UNAUTHORIZED);
+    let refuses_token = |response: &Response| response.extensions().get().is_some_and(Refusal::is_of_token);
+    let was_admitted = admitted.as_ref().is_ok_and(|response| !refuses_token(response));
     let mut response = admitted.into_response();
     let words = match response.extensions_mut().remove::<Refusal>().filter(|_| has_key) {
         Some(Refusal(StatusCode::GATEWAY_TIMEOUT, words)) => words,

@@ -239,9 +239,7 @@ fn check_writable<'a>(by: &Grant, keys: impl IntoIterator<Item = &'a Key>) -> Re
             )));
         }
         if by.token.scope < Scope::Admin && freight::confers_ownership(key) {
-            let why =
-                format!("{key} says who owns a facility or a run. Edit that, or use a token of scope admin");
-            return Err(Refusal(StatusCode::FORBIDDEN, why));
+            return Err(Refusal::needs_admin(key));
         }
     }
     Ok(())

@@ -65,6 +65,16 @@ fn a_saved_request_is_not_disowned_because_its_peer_or_its_token_has_been_revoke
 }
 
 #[test]
+fn a_saved_request_is_not_disowned_because_the_token_of_its_repeat_may_not_write_its_keys() {
+    let federation = Federation::start("--peers 1");
+    let (ann, clerk) = (&federation.peers[0], federation.token("clerk", "book"));
+    let body = json!({"any_of": [[SLOT]], "value": "L1", "also": {"facility/f": "x"}}).to_string();
+    has(&ann.ask("POST /v1/bookings", &[KEYED], &body).1, json!({"result": "booked"}));
+    let (status, again) = clerk.ask("POST /v1/bookings", &[KEYED], &body);
+    assert_eq!((status, &again["result"]), (403, &json!("unknown")), "{again}");
+}
+
+#[test]
 fn a_transaction_that_was_refused_under_its_key_is_refused_again_once_the_cause_has_gone() {
     let (federation, held) = (Federation::start(""), "held/D/0800");
     let [ann, bob, ..] = &federation.peers[..] else { panic!() };
