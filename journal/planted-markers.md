@@ -24,3 +24,6 @@ have changed since, such as a booking that was cancelled. `Evidence` also names 
 **What it does not do.** After a restore, "booked" says that the broker holds that slot with that value, or has that appointment at that time. It cannot say which request made it so.
 
 **What was tried against it.** A recovery keeps the height at which each entry changed, so the first rule still holds after one: `a_marker_that_a_thief_planted_tells_of_no_booking_after_its_key_is_replaced_and_a_recovery`.
+
+**A choice that the booking lacks.** Until its key is revoked, a planted marker is believed. One that named a choice past the end of the list made the gateway's request panic, and hang up with no answer. The library now says that the request key
+was used for something else, as it does after the revocation. That costs nothing: `a_planted_marker_that_names_a_choice_which_the_booking_lacks_makes_no_request_panic`.

@@ -178,9 +178,14 @@ impl Request<'_> {
             places: &|found| booking.places(found),
             is_borne_out: &|found, rows| booking.is_borne_out(found, rows),
         };
+        let request_key = self.key;
         let Done { value, receipt, position, is_repeat } =
             self.once(&("book", booking), &keys, &evidence, offer).await?;
         let (value, position, is_repeat) = match value {
+            // Only a marker that was planted can say so.
+            Found::Free(choice) | Found::Own(choice, _) if choice >= any_of.len() => {
+                return Err(Error::KeyReused { key: request_key.unwrap_or_default().into() });
+            }
             Found::Free(choice) => (Booked::Choice(choice), position, is_repeat),
             Found::Taken => (Booked::Taken, position, is_repeat),
             Found::Gone => (Booked::Gone, position, is_repeat),

@@ -427,6 +427,16 @@ fn a_marker_that_a_thief_overwrote_or_planted_gives_no_wrong_answer_after_its_re
 }
 
 #[test]
+fn a_planted_marker_that_names_a_choice_which_the_booking_lacks_makes_no_request_panic() {
+    let federation = Federation::start("--peers 1");
+    let booking = client::Booking::new(vec![vec![SLOT.parse().unwrap()]], "L1".parse().unwrap());
+    let second_choice = [&[0], &1u64.to_le_bytes()[..]].concat();
+    tamper(&federation, "planted", Some(marker_of(&("book", booking), &second_choice)));
+    let wish = json!({"any_of": [[SLOT]], "value": "L1"}).to_string();
+    assert_eq!(federation.peers[0].ask("POST /v1/bookings", &[("idempotency-key", "planted")], &wish).0, 409);
+}
+
+#[test]
 fn a_marker_that_a_thief_planted_tells_of_no_appointment_after_its_revocation() {
     let federation = Federation::start("--peers 1");
     let acme = &federation.peers[0];
