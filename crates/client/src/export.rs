@@ -39,11 +39,18 @@ fn read_row(input: &mut impl Read) -> io::Result<Option<Kept>> {
 
 impl Client {
     /// Writes the file to `out`. The shards are first copied to `scratch`, which must be empty.
+    ///
+    /// Its block is at `min_height` or later. With 0, that is after every write that has been confirmed to anyone.
     pub async fn export<E: From<Error> + From<io::Error>>(
         &self,
+        min_height: Height,
         scratch: impl Read + Write + Seek,
         mut out: impl Write,
     ) -> Result<(), E> {
+        match min_height {
+            Height(0) => _ = self.fresh_height().await?,
+            named => self.reach(named).await?,
+        }
         let shards = self.genesis().federation().settings.shards;
         let mut copies = BufWriter::new(scratch);
         let (began, mut runs) = (self.latest().await?.height, BTreeMap::<(Shard, Height), Run>::new());

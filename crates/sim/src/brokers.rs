@@ -148,7 +148,9 @@ impl Office {
     /// Exports every row while others are being written, and reads the file as one who has only genesis would.
     pub async fn export(&self) -> Result<(), Box<dyn std::error::Error>> {
         let (floor, mut file, mut rows) = (self.height(), Vec::new(), Vec::new());
-        self.client.export::<Box<dyn std::error::Error>>(Cursor::new(Vec::new()), &mut file).await?;
+        self.client
+            .export::<Box<dyn std::error::Error>>(floor.max(Height(1)), Cursor::new(Vec::new()), &mut file)
+            .await?;
         let keep = |row| {
             rows.push(row);
             Ok::<_, Box<dyn std::error::Error>>(())

@@ -8,17 +8,18 @@ use anyhow::{Context, Result};
 use borsh::BorshDeserialize;
 use client::Client;
 use client::export::{self, MAGIC};
+use proofs::Height;
 use proofs::provenance::Provenance;
 use proofs::registry::Registry;
 use proofs::row::Row;
 use tempfile::{NamedTempFile, tempfile_in};
 
-pub async fn export(client: &Client, path: &Path) -> Result<()> {
+pub async fn export(client: &Client, min_height: Height, path: &Path) -> Result<()> {
     crate::home::check_absent(path)?;
     let folder = std::path::absolute(path)?.with_file_name("");
     let write = async {
         let mut file = NamedTempFile::new_in(&folder)?;
-        client.export::<anyhow::Error>(tempfile_in(&folder)?, BufWriter::new(&mut file)).await?;
+        client.export::<anyhow::Error>(min_height, tempfile_in(&folder)?, BufWriter::new(&mut file)).await?;
         file.as_file().sync_all()?;
         file.persist_noclobber(path).map_err(io::Error::from)?;
         anyhow::Ok(File::open(&folder)?.sync_all()?)

@@ -33,6 +33,9 @@ pub enum Command {
     #[command(after_help = "Example:\n  harborline export rows.snapshot")]
     Export {
         file: PathBuf,
+        /// Export no lower than this height, which works while the log is stalled [default: prove the export fresh]
+        #[arg(long)]
+        min_height: Option<u64>,
         /// A peer's folder, or a test federation's
         #[arg(long, env = "HARBORLINE_DIR", default_value = home::DIR_DEFAULT)]
         dir: PathBuf,
@@ -50,9 +53,9 @@ pub async fn run(command: Command) -> Result<()> {
                 format!("{} proves nothing about federation {}", file.display(), genesis.id())
             })
         }
-        Command::Export { file, dir } => {
+        Command::Export { file, min_height, dir } => {
             let (client, _) = roll::caught_up(&dir).await?;
-            snapshot::export(&client, &file).await?;
+            snapshot::export(&client, Height(min_height.unwrap_or(0)), &file).await?;
             verify(&file, client.genesis(), Some(&dir)).await
         }
         Command::Audit(args) => audit::run(&args).await,

@@ -184,6 +184,24 @@ fn in_a_stall_every_command_answers_a_read_that_names_a_height() {
 }
 
 #[test]
+fn an_export_that_names_no_height_leaves_out_no_booking_though_only_a_peer_that_is_behind_answers() {
+    let federation = Federation::start("--shards 2");
+    let (behind, others) = federation.peers.split_first().unwrap();
+    behind.book("dock/a/early", "L0");
+    behind.kill();
+    others[0].book(SLOT, "L1");
+    others.iter().for_each(Peer::kill);
+    let _behind = behind.restart();
+    eventually("it is up", || behind.is_up().then_some(()));
+
+    let fresh = Running::start(&mut federation.command("export fresh.snapshot --dir p0"));
+    federation.run("export old.snapshot --dir p0 --min-height 1").says(0, "Verified");
+    let _others = Vec::from_iter(others.iter().map(Peer::restart));
+    let said = fresh.line_with("Verified");
+    assert!(said.contains("all 2 keys"), "a confirmed booking is left out: {said}");
+}
+
+#[test]
 fn status_shows_no_height_below_one_that_its_gateway_has_confirmed() {
     let mut wired = Wired::start();
     wired.tell(json!({"Cuts": [[[LAST], OTHERS], [OTHERS, [LAST]]]}));
