@@ -9,5 +9,7 @@ and a script that copies a prepared federation got an error. One of our own test
 A real peer, started by `harborline peer`, never vouches for a copy.
 
 **Turned down.** Vouching for a copy only while the original is at hand and has voted no further. A backup that was made with `mv` and is put back with `cp` is just that.
+A note outside the folder, of how far the federation at that path has gone, could tell that the folder is old. But the booking is on no disk any more, so all that `dev` could do is refuse.
+And a script that copies a prepared federation to the same path for each run makes just the steps of the test, and has been promised that `dev` resumes on an existing folder. No rule can both resume and refuse.
 
 **Tests.** `it_does_not_go_on_from_an_old_backup_of_its_whole_folder` is expected to fail. `it_resumes_a_folder_that_was_renamed` passes.

@@ -6,7 +6,7 @@ colleague's longer appointment back, "Offer a trailer" resized a run that existe
 **The cause.** A form sends back all that it read, and no request could say what that was. Looking again just before the save, as "Add a facility" did, only narrows the gap.
 
 **The fix** is one rule, in `freight/src/version.rs`: an edit names the version that it `replaces`, and its transaction is refused if that has changed. A plan's or a run's version is the
-height of its row, so nothing new is stored. An appointment's is its `sequence`. HTTP, the command line and Python all take it, and the console always sends it. The form of a move also
+height of its row, so nothing new is stored. An appointment's is its `sequence`. [After a recovery or a restore, both are digests](watches-from-lost-heights.md#what-an-edit-replaces). HTTP, the command line and Python all take it, and the console always sends it. The form of a move also
 gives way to the appointment's panel when a colleague changes it. What an edit replaces is part of what its request key knows it by, and a repeat is answered before the check, so it is
 never refused for its own change.
 

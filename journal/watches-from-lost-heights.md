@@ -34,10 +34,11 @@ A place from before a recovery takes one old header to check, and fails if no pe
 **The fix.** A read of a key or a folder gives its `federation`, and a transaction may send that back. Any gateway takes its own federation's, and refuses another with 409.
 In a log that follows another, a gateway takes a bare height only if it has itself given out each of the `reads` at that height or later, and one of them, or a key that is written,
 at just that height. A listing's first page counts for its keys. `gateway/served.rs` remembers the last 64 heights, and 262,144 reads at most. A height that the seats will find too old is left to them.
-A log follows another if it was recovered, or has an import and is not for tests.
+A log follows another if it was recovered, or has an import: `Genesis::follows_another`. The made-up rows of `dev --keys` are none, since a bare height must work there through any gateway.
+At first no test federation's import counted, and `dev --import` booked a slot twice. Genesis now tells the two apart by its name, `dev` or `dev-imported`, so its format is the same.
 
-**Tests.** `a_transaction_over_http_that_read_in_a_lost_block_does_not_write_over_a_booking`, `a_transaction_over_http_that_read_before_a_restore_does_not_write_over_a_booking` and
-`a_test_federation_with_rows_from_the_start_takes_a_read_height_from_any_gateway`. The command line and the console send no read height.
+**Tests.** `a_transaction_over_http_that_read_in_a_lost_block_does_not_write_over_a_booking`, `a_transaction_over_http_that_read_before_a_restore_does_not_write_over_a_booking`,
+`a_test_federation_refuses_a_read_height_of_the_log_that_it_imported` and `a_test_federation_with_rows_from_the_start_takes_a_read_height_from_any_gateway`. The command line and the console send no read height.
 
 **The cost.** In such a log, for good, a program that names no `federation` gets 409 if it read through another gateway, or before this one restarted, or took its height from a status, a stream or a write.
 A gateway there holds up to about 20 MB more. A request key's marker can store one more kind of refusal.
@@ -49,12 +50,22 @@ To take any height at which a value that the gateway gave out was unchanged: any
 
 **How it showed.** A move that had read the lost sequence 1 replaced a colleague's move, which the new log had given sequence 1 too. The version of a plan or a run is a height, and had the same fault.
 
-**The fix.** A log that follows another gives out other numbers, so no request has to change. A version that it writes has a mark of its federation's id above the height's 32 bits. An appointment's first change there adds
-1,000 to 10 million to its sequence, by the same mark. A revision that was kept keeps its number through a recovery. The console compares two sizes of a run by height, where it compared versions.
+**A first fix, which fell.** A later log added a mark of its federation's id to each height, and an appointment's first change there added 1,000 to 10 million to its sequence. But one pair of later logs
+in a million had the same mark, and one in 10,000 the same leap. Many lost changes passed a leap. And a notarized block that a recovery kept had the numbers of any other that was certified at its height.
 
-**Tests.** `an_edit_of_a_revision_that_was_lost_does_not_replace_another` and `an_edit_of_a_revision_that_an_export_lacks_does_not_replace_another`.
+**The fix.** A version says what was read, and not where. An appointment has a `version` too, which is 52 bits of a hash of its record. In a log that follows another, a plan's or a run's is such a digest of its height
+and of the plan or the size, and a sequence is refused. So an edit that is taken has read a revision with just the content that it replaces, but for one chance in 2^52, which is all that JavaScript's numbers leave room for.
+A first log has no rival revisions, and goes on taking heights and sequences. The leap stays, for calendars, and nothing that is saved rests on it. The console sends versions, and compares two sizes of a run by height.
 
-**The cost.** After any recovery or import, even one that lost nothing, a version is no longer a height, and a sequence may have a gap. That includes `dev --keys`.
+**Tests.** `an_edit_of_a_revision_that_was_lost_does_not_replace_another` and `an_edit_of_a_revision_that_an_export_lacks_does_not_replace_another`. Three more failed under the first fix:
+`an_edit_of_a_lost_revision_does_not_replace_another_that_has_leapt_to_its_sequence`, `a_version_in_a_log_that_follows_another_does_not_follow_from_its_height` and
+`an_edit_of_a_rival_blocks_revision_does_not_replace_the_one_that_a_recovery_kept`. The last two send the numbers that a log with the same mark, or a rival block, would have given out. They do not make that log or block.
+
+**The cost.** After any recovery or import, even one that lost nothing, a program that `replaces` a sequence gets 409 until it sends the `version`. A plan's or a run's version from a first log is refused, even if its revision was kept,
+and a repeat under a request key answers with the new one. Digests stay the same through later recoveries. A sequence may have a gap. In such a log the console refuses a move or a cancellation from the board until it has read the appointment.
+
+**Wrong guesses.** To count recoveries in genesis: two recoveries of one backup have the same count, and a restore has none. To leap further: a calendar takes only 31 bits. To keep the numbers of the blocks that were certified:
+genesis does not say which those are, and a field for that would end every federation of this format.
 
 ## An export with no rows
 
@@ -62,8 +73,8 @@ To take any height at which a value that the gateway gave out was unchanged: any
 
 **The cause.** Ids and versions took a log for a first one if it began with no rows. Places asked whether it had an import.
 
-**The fix.** All three ask `Genesis::is_first`. A recovery hands on the roots of an import that had no rows, since nothing else in its genesis tells that from no import. Without them, the ids and
-versions that it kept would change. The test is `an_export_that_has_no_rows_begins_another_log_and_a_recovery_does_not_forget_that`.
+**The fix.** All three ask whether it had an import. A recovery hands on the roots of an import that had no rows, since nothing else in its genesis tells that from no import. Without them, the ids
+that it kept would change. The test is `an_export_that_has_no_rows_begins_another_log_and_a_recovery_does_not_forget_that`.
 
 **The cost.** Such a federation has the tagged ids and long versions of any other that was restored.
 
@@ -78,8 +89,6 @@ Nothing in the console, calendars, webhooks, Python or the command line takes a 
 
 - A bare `read_height` of a lost block is taken if the same gateway has given out the same reads again, one of them at just that height. The request is then, byte for byte, what that second
   reader may send, so it cannot be refused while a plain read and write works. `a_lost_read_height_is_refused_though_its_key_has_been_read_at_that_height_again` is expected to fail.
-- So it is in a federation made by `dev --import`. Its genesis looks like that of `dev --keys`, where a bare height must work through any gateway.
-  `a_test_federation_refuses_a_read_height_of_the_log_that_it_imported` is expected to fail. A request that names its `federation` is safe from both.
-- Two logs that both follow another may give an edit the same numbers, by chance: one pair in a million has the same mark, and one in 10,000 the same leap. And a notarized block that a recovery
-  keeps has the numbers of any other that was certified at its height. The shortest leap is passed by 1,000 lost changes. None of these has been made to happen.
+  A request that names its `federation` is safe.
+- A folder that an earlier release's `dev --import` made has the name `dev`, and passes for one of `dev --keys`.
 - A bare height from an unrelated federation is taken by one that was founded empty. A place is not.

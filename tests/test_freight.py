@@ -71,7 +71,10 @@ def test_an_edit_is_refused_if_what_it_replaces_has_changed(brokers):
     owner.move(booked.id, at(7), replaces=booked.sequence)
     with pytest.raises(harborline.Refused):
         owner.move(booked.id, at(8), replaces=booked.sequence)
-    owner.cancel(booked.id)
+    with pytest.raises(harborline.Refused):
+        owner.cancel(booked.id, replaces=booked.version)
+    moved = owner.move(booked.id, at(8), replaces=owner.appointment(booked.id).version)
+    owner.cancel(booked.id, replaces=moved.version)
 
 
 def test_a_read_that_names_a_height_goes_on_in_a_stall(federation, brokers):

@@ -69,6 +69,8 @@ class Appointment:
     state: Literal["booked", "cancelled"]
     sequence: int
     """0 when it is booked, and one more with each move and with its cancellation."""
+    version: int
+    """What a move or a cancellation of this revision `replaces`."""
     stranded: str | None
     """In a listing or a look-up, why the facility's present plan no longer allows it."""
 
@@ -211,7 +213,8 @@ class Freight:
     ) -> Appointment:
         """If this raises `Taken`, the appointment stands where it was.
 
-        `replaces` is its `sequence` when it was read. If it has been moved since, this raises `Refused`.
+        `replaces` is its `version` when it was read. If it has been moved since, this raises `Refused`. Its `sequence`
+        does as well, unless the federation began with a recovery or a restore.
         """
         to = _json(start=start, door=door, minutes=minutes, replaces=replaces)
         return _one(Appointment, self._core.move_to(id, to, request_key))

@@ -121,7 +121,7 @@ impl Freight {
         self.write(py, self.open(py, request_key)?.move_to(id, &parse::<MoveRequest>(to)?, request_key))
     }
 
-    fn cancel(&self, py: Python, id: &str, replaces: Option<u32>, request_key: Option<&str>) -> PyResult<()> {
+    fn cancel(&self, py: Python, id: &str, replaces: Option<u64>, request_key: Option<&str>) -> PyResult<()> {
         self.write(py, self.open(py, request_key)?.cancel(id, replaces, request_key)).map(drop)
     }
 

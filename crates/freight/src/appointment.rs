@@ -21,7 +21,7 @@ use crate::freight::from_row;
 use crate::load::Load;
 use crate::name::{Id, Name};
 use crate::time::{DAY_MINUTES, Minute, Span, parse_day};
-use crate::{Details, Error, Freight, Replaces, keys};
+use crate::{Details, Error, Freight, keys, version};
 
 /// One of this broker's appointments.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -40,6 +40,8 @@ pub struct Appointment {
     /// 0 when it is booked, and one more with each move and with its cancellation. Its first change after a recovery or
     /// a restore leaps further, past the numbers of any changes that were lost.
     pub sequence: u32,
+    /// What a move or a cancellation of this revision `replaces`.
+    pub version: u64,
     /// In a listing or a look-up, why the appointment must be moved: its facility's plan no longer allows it, or its
     /// door has been lost.
     pub stranded: Option<String>,
@@ -112,9 +114,22 @@ type Plans = BTreeMap<String, Published>;
 
 impl Record {
     pub fn show(self, load: Option<Load>) -> Appointment {
+        let version = version::digest(&self);
         let Self { id, facility, door, start, minutes, state, sequence, .. } = self;
         let (load, details) = Load::split(load);
-        Appointment { id, facility, door, start, minutes, load, details, state, sequence, stranded: None }
+        Appointment {
+            id,
+            facility,
+            door,
+            start,
+            minutes,
+            load,
+            details,
+            state,
+            sequence,
+            version,
+            stranded: None,
+        }
     }
 }
 
@@ -136,11 +151,6 @@ impl Placed {
             written: Height(0),
             record,
         })
-    }
-
-    /// Refuses a move or a cancellation that was decided on at another `sequence`.
-    pub fn check_sequence(&self, read: Option<u32>) -> Result<(), Error> {
-        Replaces::sequence(read).check(Some(self.record.sequence.into()), &format!("appointment {}", self.id))
     }
 
     /// The day on which it starts, by its facility's present clocks.

@@ -79,7 +79,7 @@ impl Freight {
         let facility = Facility::new(
             schedule,
             self.writer_of(&published.row).await?,
-            self.version_at(published.row.position.height),
+            self.version_of(published.row.position.height, &schedule.plan),
         );
         Ok(FacilityDay { height: height.0, facility, day: day.to_owned(), slots, closed, holdings })
     }

@@ -62,14 +62,15 @@ pub struct MoveRequest {
     #[schema(minimum = 1, maximum = 1440)]
     #[serde(default, deserialize_with = "crate::number::whole_or_none")]
     pub minutes: Option<u32>,
-    /// The appointment's `sequence` when it was read. If it has been moved since, this move is refused.
-    #[schema(maximum = 4294967295u32)]
+    /// The appointment's `version` when it was read. If it has been moved since, this move is refused. Its `sequence` does as
+    /// well, unless the federation began with a recovery or a restore.
+    #[schema(maximum = 9007199254740991u64)]
     #[serde(
         default,
         deserialize_with = "crate::number::whole_or_none",
         skip_serializing_if = "Option::is_none"
     )]
-    pub replaces: Option<u32>,
+    pub replaces: Option<u64>,
 }
 
 impl AppointmentRequest {
@@ -203,7 +204,7 @@ impl Freight {
             if old.record.state == State::Cancelled {
                 return Err(Error::Conflict(format!("appointment {id} has been cancelled. Book a new one")));
             }
-            old.check_sequence(to.replaces)?;
+            self.check_revision(&old.record, to.replaces)?;
             let mut places = old.cells();
             places.push(keys::plan(&old.facility));
             let plan = tx.rows(&places).await?.pop().flatten();
@@ -236,14 +237,14 @@ impl Freight {
 
     /// Gives up an appointment's door. Cancelling a cancelled appointment writes nothing, and is no error.
     ///
-    /// `replaces` is its `sequence` when it was read. If it has been moved since, it is not cancelled.
+    /// `replaces` is as for a move. If it has been moved since, it is not cancelled.
     ///
     /// If a rival has made the cells too costly to prove at once, they are given up after the cancellation is saved.
     /// Should that be cut short, the ending is unknown, and the same call goes on with it.
     pub async fn cancel(
         &self,
         id: &str,
-        replaces: Option<u32>,
+        replaces: Option<u64>,
         request_key: Option<&str>,
     ) -> Result<Saved<()>, Error> {
         let key = &self.record_key(id)?;
@@ -256,7 +257,7 @@ impl Freight {
                 cells.into_iter().for_each(|cell| tx.delete(cell));
             }
             if old.record.state == State::Booked {
-                old.check_sequence(replaces)?;
+                self.check_revision(&old.record, replaces)?;
                 tx.delete(keys::day_entry(self.broker_name(), old.day, old.id));
                 let sequence = self.sequence_after(old.record.sequence, old.written);
                 tx.put(key.clone(), to_value(&Record { state: State::Cancelled, sequence, ..old.record })?);
@@ -264,7 +265,7 @@ impl Freight {
             // An earlier version stored none.
             Ok(vec![Some(leaves_cells)])
         };
-        let request = (Replaces::sequence(replaces).qualify("cancel"), key.as_str());
+        let request = (replaces.map_or(Replaces::Any, Replaces::Version).qualify("cancel"), key.as_str());
         // One that found it cancelled wrote nothing. But a cancellation is final, so the record can bear any out.
         let saved = self
             .write(&request, request_key, std::slice::from_ref(key), |_| Vec::new(), |_, _| true, body)

@@ -133,9 +133,10 @@ impl Freight {
             if rows[0].is_none() {
                 Box::pin(self.claim(&tx, format!("facility {id}"), &places[0])).await?;
             }
-            let version = rows[0].as_ref().map(|row| self.version_at(row.position.height));
-            replaces.check(version, &format!("facility {id}"))?;
             let old = rows[0].clone().and_then(|row| Published::parse(id, row)).map(|old| old.schedule);
+            let version =
+                |row: &Row| self.version_of(row.position.height, &old.as_ref().map(|old| &old.plan));
+            replaces.check(rows[0].as_ref().map(version), &format!("facility {id}"))?;
             let new = Schedule::new(old.as_ref().map_or(id, |old| &old.id).clone(), plan.clone())?;
             let recuts = old.as_ref().map_or(Ok(Vec::new()), |old| self.recuts(old, &new))?;
             self.check_cells(&tx, old.as_deref(), &new, !recuts.is_empty(), slow).await?;
@@ -164,7 +165,7 @@ impl Freight {
         let height = saved.height.unwrap_or_default();
         let mut facility = Facility {
             id: saved.value.clone(),
-            ..Facility::new(&checked, self.broker_name().into(), self.version_at(height))
+            ..Facility::new(&checked, self.broker_name().into(), self.version_of(height, &checked.plan))
         };
         if stranding == Stranding::Allow {
             let stranded = async {
@@ -290,7 +291,7 @@ impl Freight {
         Ok(Facility::new(
             &published.schedule,
             self.writer_of(&published.row).await?,
-            self.version_at(published.row.position.height),
+            self.version_of(published.row.position.height, &published.schedule.plan),
         ))
     }
 

@@ -185,8 +185,9 @@ impl Freight {
             if row.is_none() {
                 Box::pin(self.claim(&tx, which.title(), &which.key)).await?;
             }
-            replaces.check(row.as_ref().map(|row| self.version_at(row.position.height)), &which.title())?;
-            let old = row.and_then(|row| Run::parse(which.day, &row));
+            let old = row.as_ref().and_then(|row| Run::parse(which.day, row));
+            let size = old.as_ref().map(|old| old.positions.len());
+            replaces.check(row.map(|row| self.version_of(row.position.height, &size)), &which.title())?;
             let mut positions = BTreeSet::new();
             if let Some(old) = &old {
                 for (position, row) in old.positions.iter().zip(tx.rows(&old.pallets()).await?) {
@@ -225,7 +226,7 @@ impl Freight {
         let run = async {
             let Some(bookings) = bookings else {
                 let present = self.at_least(height).trailer(&trailer, day).await.ok();
-                return present.filter(|run| run.version == self.version_at(height));
+                return present.filter(|run| run.version == self.version_of(height, &pallets));
             };
             let space = |(id, holder, pallets)| Space { id, holder, pallets, load: None, details: None };
             let bookings =
@@ -238,7 +239,7 @@ impl Freight {
                 pallets,
                 free: unsold(pallets, &bookings),
                 bookings,
-                version: self.version_at(height),
+                version: self.version_of(height, &pallets),
             })
         };
         Ok(saved.with(run.await.ok_or_else(|| Error::unlisted("the run's bookings"))?))
@@ -374,7 +375,7 @@ impl Freight {
             pallets,
             free: unsold(pallets, &bookings),
             bookings,
-            version: self.version_at(run.row.position.height),
+            version: self.version_of(run.row.position.height, &pallets),
         })
     }
 

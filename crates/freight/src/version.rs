@@ -1,23 +1,27 @@
 //! An edit names the version that it replaces, and is refused if that has changed.
 //!
-//! The version of a plan or a run is the height at which it was last written, and an appointment's is its `sequence`.
 //! An edit's transaction depends on the row that it read the version from, so no change can slip in between.
 //!
-//! A recovery or a restore may lose a revision that was read, and uses its height again. So a log that follows another
-//! gives out other numbers: its versions carry a mark of its federation's id, and its sequences begin with a leap.
+//! An appointment's version is a digest of its record. In a first log its `sequence` does as well, and the version of a
+//! plan or a run is the height at which it was last written.
+//!
+//! A recovery or a restore may lose a revision that was read, and gives its height and its sequence to another. A
+//! recovery may even keep a rival of the block that was read. So a log that follows another takes only digests, which say
+//! what was read, and not where.
 
 use std::fmt;
 use std::str::FromStr;
 
-use proofs::{Genesis, Height};
-use serde::Deserialize;
+use proofs::{Hash, Height};
+use serde::{Deserialize, Serialize};
 
+use crate::appointment::Record;
 use crate::error::quoted;
+use crate::freight::json;
 use crate::{Error, Freight};
 
-/// A marked version stays below 2^53, so JavaScript can hold it.
-const MARKS: u64 = 1 << 20;
-const HEIGHT_BITS: u32 = 32;
+/// A digest is above every height and sequence, and below 2^53, so JavaScript can hold it.
+const DIGEST_MIN: u64 = 1 << 52;
 /// A sequence leaps by 1 to `LEAPS` of these. A calendar takes sequences up to 2^31, which is over 200 of the longest.
 const LEAP: u32 = 1000;
 const LEAPS: u64 = 10_000;
@@ -35,36 +39,42 @@ pub enum Replaces {
     Version(u64),
 }
 
-/// Stands for the federation that wrote at `height`, unless no log came before its own. Later recoveries do not change it.
-fn mark(genesis: &Genesis, height: Height) -> Option<u64> {
-    let id = genesis.id_at(height);
-    let [a, b, c, d, ..] = id.0.0;
-    (!genesis.is_first(id)).then(|| 1 + u64::from(u32::from_be_bytes([a, b, c, d])) % MARKS)
+/// A version that only a revision with this `content` has.
+pub(crate) fn digest(content: &impl Serialize) -> u64 {
+    DIGEST_MIN + Hash::of("version", &json(content)).number() % DIGEST_MIN
 }
 
 impl Freight {
-    /// The version of a plan or a run that was `written` at that height.
-    pub(crate) fn version_at(&self, written: Height) -> u64 {
-        written.0 + (mark(self.client().genesis(), written).unwrap_or(0) << HEIGHT_BITS)
+    /// The version of a plan or a run that was `written` at that height. Its `content` is the plan, or the run's size.
+    pub(crate) fn version_of(&self, written: Height, content: &impl Serialize) -> u64 {
+        if self.client().genesis().follows_another() { digest(&(written.0, content)) } else { written.0 }
     }
 
-    /// The sequence that follows one that was `written` at that height.
+    /// Refuses a move or a cancellation unless the version or the sequence that it has `read` is surely that of `record`.
+    pub(crate) fn check_revision(&self, record: &Record, read: Option<u64>) -> Result<(), Error> {
+        let (Some(read), what) = (read, format!("appointment {}", record.id)) else { return Ok(()) };
+        let is_sequence = read < DIGEST_MIN;
+        if is_sequence && self.client().genesis().follows_another() {
+            return Err(Error::Conflict(format!(
+                "after a recovery or a restore, a sequence does not say which revision of {what} you read. Look at it \
+                 again, and give its `version` as what your change replaces"
+            )));
+        }
+        let found = if is_sequence { record.sequence.into() } else { digest(record) };
+        Replaces::Version(read).check(Some(found), &what)
+    }
+
+    /// The sequence that follows one that was `written` at that height. In a later log the first change leaps, since a
+    /// calendar ignores a change whose sequence is no higher than a lost one's.
     pub(crate) fn sequence_after(&self, sequence: u32, written: Height) -> u32 {
         let genesis = self.client().genesis();
-        let origin = genesis.federation().settings.origin;
-        let step = match mark(genesis, origin) {
-            Some(mark) if written <= origin => LEAP * (1 + mark % LEAPS) as u32,
-            _ => 1,
-        };
-        sequence.saturating_add(step)
+        let leaps = !genesis.is_first(genesis.id()) && written <= genesis.federation().settings.origin;
+        let leap = LEAP * (1 + genesis.id().0.number() % LEAPS) as u32;
+        sequence.saturating_add(if leaps { leap } else { 1 })
     }
 }
 
 impl Replaces {
-    pub(crate) fn sequence(read: Option<u32>) -> Self {
-        read.map_or(Self::Any, |sequence| Self::Version(sequence.into()))
-    }
-
     /// `found` is the version that `what` has now, if it exists.
     pub(crate) fn check(self, found: Option<u64>, what: &str) -> Result<(), Error> {
         let why = match (self, found) {
@@ -113,5 +123,17 @@ impl TryFrom<String> for Replaces {
 
     fn try_from(text: String) -> Result<Self, String> {
         text.parse()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn revisions_at_one_height_have_different_versions_that_javascript_can_hold() {
+        let versions = std::collections::BTreeSet::from_iter((0..=1000).map(|pallets| digest(&(7, pallets))));
+        assert_eq!(versions.len(), 1001);
+        assert!(versions.iter().all(|version| (1 << 52..1 << 53).contains(version)));
     }
 }

@@ -21,7 +21,7 @@ export function openAppointment(first, how) {
     [shown, isRefused] = [appointment, false];
     if (isSame) return;
     const hadFocus = box.contains(document.activeElement);
-    fill(box, describe(appointment, () => shown.sequence), story(appointment));
+    fill(box, describe(appointment, () => shown.version), story(appointment));
     if (hadFocus) box.parentElement.focus();
   }
   show(first);
@@ -36,8 +36,8 @@ export function openAppointment(first, how) {
   openPanel(box, run, how);
 }
 
-/** `sequence` gives the newest at which the appointment was as it is described. */
-function describe(appointment, sequence) {
+/** `version` gives the newest at which the appointment was as it is described. */
+function describe(appointment, version) {
   const { load, state, facility, door, start, minutes, stranded, id } = appointment;
   const isBooked = state === "booked";
   const doors = h("a", { href: address({ view: "doors", facility, day: dayOf(start) }) }, facility);
@@ -50,7 +50,7 @@ function describe(appointment, sequence) {
       ["Id", h("code", id)],
     ]),
     stranded && h("p.note.bad", `This appointment no longer stands: ${stranded}. Move or cancel it.`),
-    isBooked && session.mayWrite && actions(appointment, sequence),
+    isBooked && session.mayWrite && actions(appointment, version),
   ];
 }
 
@@ -59,14 +59,14 @@ const detailsIn = ({ details }) =>
 
 export const detailsOf = (holding) => holding.details && facts(detailsIn(holding));
 
-function actions(appointment, sequence) {
+function actions(appointment, version) {
   const box = h("div");
   const show = (content) => fill(box, content).querySelector("button").focus();
   const buttons = () => h("div.row", h("button", { onclick: () => openMove(appointment) }, "Move…"), h("button", { onclick: confirm }, "Cancel appointment…"));
   function confirm() {
     const words = { doing: `Cancelling ${appointment.load}`, done: `Cancelled ${appointment.load}` };
-    // The board gives -1, as for a move.
-    const cancel = () => request("DELETE", url`/v1/appointments/${appointment.id}?replaces=${Math.max(sequence(), 0)}`, undefined, words);
+    // The board gives none, as for a move.
+    const cancel = () => request("DELETE", url`/v1/appointments/${appointment.id}?replaces=${version() ?? 0}`, undefined, words);
     const keep = h("button", { type: "button", onclick: () => show(buttons()) }, "Keep it");
     show(form(cancel, h("p", "Any broker may then take the door."), h("div.row", keep, writeButton("Cancel it"))));
   }

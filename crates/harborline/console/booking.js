@@ -43,14 +43,15 @@ export function openBooking(wish) {
 export function openMove(appointment) {
   const { id, facility, start, minutes, load } = appointment;
   const finder = doorFinder({ facility, day: dayOf(start), minutes, moving: id });
-  // The board does not know an appointment's sequence, and gives -1. If 0 is wrong, the move is only refused.
-  let replaces = Math.max(appointment.sequence, 0);
+  let read = appointment;
   function draw(now) {
-    if (now.sequence < replaces) return;
-    if (["state", "start", "minutes", "door"].every((name) => now[name] === appointment[name])) replaces = now.sequence;
+    if (now.sequence < read.sequence) return;
+    if (["state", "start", "minutes", "door"].every((name) => now[name] === appointment[name])) read = now;
     else openAppointment(now, { keepsResult: true });
   }
   async function move() {
+    // The board does not know an appointment's version. If its sequence is not surely 0, the move is only refused.
+    const replaces = read.version ?? 0;
     const answer = await request("POST", url`/v1/appointments/${id}/move`, { ...finder.chosen(), replaces }, { doing: `Moving ${load}`, done: `Moved ${load}` });
     if (answer?.isSaved && content.isConnected) openAppointment(answer.appointment, { keepsResult: true });
   }

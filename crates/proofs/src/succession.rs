@@ -10,12 +10,16 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::certificate::BlockId;
 use crate::codec::List;
+use crate::genesis::Founding;
 use crate::registry::Registry;
 use crate::table::Table;
 use crate::{FederationId, Genesis, Hash, Height, Leaf, Shard, Shards, trie};
 
 /// Keepers flush lazily, so the writes of this many of the old log's last blocks are handed on with it.
 pub const LAST_BLOCKS_MAX: usize = 128;
+
+/// A test federation of this name says that any rows that it began with were made up, and came from no other log.
+pub const MADE_UP: &str = "dev";
 
 /// What is handed on of one of the old log's last blocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -147,6 +151,14 @@ impl Genesis {
     /// Whether no log can have come before that of `federation`. An import may be a restore, even if it has no rows.
     pub fn is_first(&self, federation: FederationId) -> bool {
         federation == self.id_at(Height(0)) && self.began_empty() && self.founding().imported.is_empty()
+    }
+
+    /// Whether this log may use another's heights again. Any import may be a restore, but rows that were made up for a
+    /// test are none.
+    pub fn follows_another(&self) -> bool {
+        let Founding { name, settings, imported, predecessor, .. } = self.founding();
+        let is_made_up = settings.for_tests && **name == *MADE_UP;
+        predecessor.is_some() || !imported.is_empty() && !is_made_up
     }
 
     pub fn beginning(&self, shard: Shard) -> Beginning {

@@ -98,7 +98,7 @@ pub fn found(args: &Args, dir: &Path, claims: &mut Claims) -> Result<()> {
     )?);
 
     let genesis = Genesis::new(Founding {
-        name: name("dev"),
+        name: name(if args.rows.import.is_some() { "dev-imported" } else { proofs::succession::MADE_UP }),
         // Machines that share a seed do not share a clock.
         time: if args.seed.is_some() { Time(0) } else { crate::now() },
         settings,

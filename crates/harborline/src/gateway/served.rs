@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, HashSet};
 
 use client::{Client, Place};
 use proofs::transaction::{Read, WINDOW_BLOCKS};
-use proofs::{FederationId, Genesis, Hash, Height, Key, Value};
+use proofs::{FederationId, Hash, Height, Key, Value};
 
 use super::Gateway;
 
@@ -48,15 +48,9 @@ impl Served {
     }
 }
 
-/// An import may be a restore. A test federation's is taken for its first rows.
-fn follows_another(genesis: &Genesis) -> bool {
-    let is_restored = !genesis.founding().imported.is_empty() && !genesis.federation().settings.for_tests;
-    is_restored || genesis.predecessor().is_some()
-}
-
 impl Gateway {
     pub fn note_served(&self, read: &Read, height: Height) {
-        if follows_another(&self.config.genesis) {
+        if self.config.genesis.follows_another() {
             self.served.lock().note(read, height);
         }
     }
@@ -81,7 +75,7 @@ impl Gateway {
         // The seats abort such a transaction, whichever log it read in.
         let is_too_old =
             || height < self.floor().minus(WINDOW_BLOCKS).max(genesis.federation().settings.origin);
-        if !follows_another(genesis) || was_served() || is_too_old() {
+        if !genesis.follows_another() || was_served() || is_too_old() {
             client.vouched_place(height)
         } else {
             height.into()

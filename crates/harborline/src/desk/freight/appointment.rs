@@ -48,18 +48,18 @@ pub enum Command {
         /// [default: the same if it is free, and else the first that is]
         #[arg(long)]
         door: Option<String>,
-        /// Refuse unless its `sequence`, which `show --json` prints, is still this
-        #[arg(long, value_name = "SEQUENCE")]
-        replaces: Option<u32>,
+        /// Refuse unless its `version`, which `show --json` prints, is still this
+        #[arg(long, value_name = "VERSION")]
+        replaces: Option<u64>,
         #[command(flatten)]
         how: HowOnce,
     },
     /// Cancel an appointment
     Cancel {
         id: String,
-        /// Refuse unless its `sequence`, which `show --json` prints, is still this
-        #[arg(long, value_name = "SEQUENCE")]
-        replaces: Option<u32>,
+        /// Refuse unless its `version`, which `show --json` prints, is still this
+        #[arg(long, value_name = "VERSION")]
+        replaces: Option<u64>,
         #[command(flatten)]
         how: HowOnce,
     },
@@ -137,7 +137,7 @@ pub fn run(command: Command) -> ExitCode {
             )
         }),
         Command::Cancel { id, replaces, how } => {
-            let query = replaces.map(|sequence| format!("?replaces={sequence}")).unwrap_or_default();
+            let query = replaces.map(|version| format!("?replaces={version}")).unwrap_or_default();
             how.run(|gateway| how.book(gateway, ("DELETE", &(target(&["appointments", &id]) + &query)), &()))
         }
         Command::List { day, how } => how.run(|gateway| {

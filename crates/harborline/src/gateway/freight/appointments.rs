@@ -66,9 +66,10 @@ pub async fn move_appointment(
 
 #[derive(Deserialize, IntoParams)]
 pub struct Cancelling {
-    /// The appointment's `sequence` when it was read. If it has been moved since, the answer is 409.
-    #[param(maximum = 4294967295u32)]
-    replaces: Option<u32>,
+    /// The appointment's `version` when it was read. If it has been moved since, the answer is 409. Its `sequence` does as
+    /// well, unless the federation began with a recovery or a restore.
+    #[param(maximum = 9007199254740991u64)]
+    replaces: Option<u64>,
 }
 
 /// Cancel an appointment. Its history stays.

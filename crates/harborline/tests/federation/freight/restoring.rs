@@ -12,7 +12,7 @@ use fixtures::may_fail;
 use proofs::read::Watched;
 use proofs::{Genesis, Hash, Height, Key, SecretKey, Value, transaction};
 use rustix::process::Signal;
-use serde_json::json;
+use serde_json::{Value as Json, json};
 
 use super::{DAY, at, plan, wish};
 use crate::harness::{Federation, Peer, Ran, Running, SLOT, eventually, harborline, has, run};
@@ -286,23 +286,18 @@ fn a_transaction_of_the_library_that_read_in_a_lost_block_does_not_write_over_a_
 }
 
 /// Books `slot` through `peer`, on the word of `read`. The request names the read's log if `read` does.
-fn book_as_read(
-    peer: &Peer,
-    headers: &[(&str, &str)],
-    slot: &str,
-    read: &serde_json::Value,
-) -> (u16, serde_json::Value) {
+fn book_as_read(peer: &Peer, headers: &[(&str, &str)], slot: &str, read: &Json) -> (u16, Json) {
     let mut body = json!({"read_height": read["height"], "reads": [slot], "writes": {slot: "second"}});
     read.get("federation").iter().for_each(|id| body["federation"] = (*id).clone());
     peer.ask("POST /v1/transactions", headers, &body.to_string())
 }
 
-fn bare(read: &serde_json::Value) -> serde_json::Value {
+fn bare(read: &Json) -> Json {
     json!({"height": read["height"]})
 }
 
 /// `lost` read that the slot was free, in an earlier log. This one has passed that height, and has the slot booked below it.
-fn takes_only_reads_of_its_own_log(peers: &[Peer], lost: &serde_json::Value) {
+fn takes_only_reads_of_its_own_log(peers: &[Peer], lost: &Json) {
     let value = || peers[0].get(&format!("/v1/keys/{SLOT}"))["value"].clone();
     // Other reads, of the slot or at that height, vouch for nothing.
     assert_eq!(value(), "first");
@@ -326,7 +321,7 @@ fn takes_only_reads_of_its_own_log(peers: &[Peer], lost: &serde_json::Value) {
 }
 
 /// Has `peer` book the slot below the height of `read`, and has the log pass that height.
-fn book_below(peer: &Peer, read: &serde_json::Value) {
+fn book_below(peer: &Peer, read: &Json) {
     let (booked, height) = (peer.put(json!({SLOT: "first"})), read["height"].as_u64().unwrap());
     assert!(booked["height"].as_u64().unwrap() <= height, "the new log has passed the read already");
     pass(peer, height);
@@ -349,7 +344,7 @@ fn restored_peer(old: &Federation, ran: &impl Fn(&str) -> Ran, firm: &str) -> Pe
 }
 
 /// Reads that the slot is free, at a height that a new log will take a while to reach.
-fn read_late(old: &Federation) -> serde_json::Value {
+fn read_late(old: &Federation) -> Json {
     pass(&old.peers[0], 60);
     old.peers[0].get(&format!("/v1/keys/{SLOT}"))
 }
@@ -380,21 +375,12 @@ fn a_lost_read_height_is_refused_though_its_key_has_been_read_at_that_height_aga
 
 #[test]
 fn a_test_federation_refuses_a_read_height_of_the_log_that_it_imported() {
-    may_fail("the slot is booked twice", || {
-        let old = Federation::start("--peers 2 --shards 2");
-        let lost = read_late(&old);
-        old.out("export snapshot");
-        let new =
-            Federation::start(&format!("--peers 2 --shards 2 --import {}", old.path("snapshot").display()));
-        book_below(&new.peers[1], &lost);
-        assert_eq!(book_as_read(&new.peers[0], &[], SLOT, &lost).0, 409);
-        book_as_read(&new.peers[0], &[], SLOT, &bare(&lost));
-        assert_eq!(
-            new.peers[0].get(&format!("/v1/keys/{SLOT}"))["value"],
-            "first",
-            "the slot is booked twice"
-        );
-    });
+    let old = Federation::start("--peers 2 --shards 2");
+    let lost = read_late(&old);
+    old.out("export snapshot");
+    let new = Federation::start(&format!("--peers 2 --shards 2 --import {}", old.path("snapshot").display()));
+    book_below(&new.peers[1], &lost);
+    takes_only_reads_of_its_own_log(&new.peers, &lost);
 }
 
 #[test]
@@ -402,6 +388,8 @@ fn a_test_federation_with_rows_from_the_start_takes_a_read_height_from_any_gatew
     let federation = Federation::start("--peers 2 --shards 2 --keys 10");
     let read = federation.peers[0].get(&format!("/v1/keys/{SLOT}"));
     has(&book_as_read(&federation.peers[1], &[], SLOT, &bare(&read)).1, json!({"outcome": "committed"}));
+    let booked = make_things_to_edit(&federation.peers[0]);
+    assert_eq!(move_over(&federation.peers[0], &booked, &booked["sequence"], "11:00").0, 200);
 }
 
 #[test]
@@ -409,8 +397,7 @@ fn a_keyed_transaction_with_a_bare_height_keeps_its_first_answer_through_a_recov
     let mut federation = Federation::start("--peers 2 --shards 2");
     let peer = federation.peers[0].clone();
     let read = |slot: &str| bare(&peer.get(&format!("/v1/keys/{slot}")));
-    let book =
-        |slot, read: &serde_json::Value| book_as_read(&peer, &[("idempotency-key", slot)], slot, read).1;
+    let book = |slot, read: &Json| book_as_read(&peer, &[("idempotency-key", slot)], slot, read).1;
     let (first, unsent) = (read("dock/a"), read("dock/c"));
     let saved = book("dock/a", &first);
     federation.settle();
@@ -428,36 +415,64 @@ fn a_keyed_transaction_with_a_bare_height_keeps_its_first_answer_through_a_recov
     has(&book("dock/b", &second), json!({"result": "done", "repeat": true, "height": saved["height"]}));
 }
 
-/// Moves an appointment to `clock`, if its sequence is still that of `read`.
-fn move_as_read(peer: &Peer, read: &serde_json::Value, clock: &str) -> (u16, serde_json::Value) {
-    let request = format!("POST /v1/appointments/{}/move", read["id"].as_str().unwrap());
-    let edit = json!({"start": at(clock), "replaces": read["sequence"].as_u64().unwrap()});
+/// Moves `appointment` to `clock`, if it is still what the move `replaces`. Null replaces whatever is there.
+fn move_over(peer: &Peer, appointment: &Json, replaces: &Json, clock: &str) -> (u16, Json) {
+    let request = format!("POST /v1/appointments/{}/move", appointment["id"].as_str().unwrap());
+    let edit = json!({"start": at(clock), "replaces": replaces});
     let (status, answer) = peer.ask(&request, &[], &edit.to_string());
     (status, answer["appointment"].clone())
 }
 
+/// The same, if its version is still that of `read`.
+fn move_as_read(peer: &Peer, read: &Json, clock: &str) -> (u16, Json) {
+    move_over(peer, read, &read["version"].as_u64().unwrap().into(), clock)
+}
+
+/// Neither number of the `lost` revision moves or cancels the appointment.
+fn refuses_edits_of(peer: &Peer, lost: &Json) {
+    for number in ["sequence", "version"].map(|field| &lost[field]) {
+        assert_eq!(
+            move_over(peer, lost, number, "13:00").0,
+            409,
+            "it replaced a revision that it never read"
+        );
+        let cancel = format!("DELETE /v1/appointments/{}?replaces={number}", lost["id"].as_str().unwrap());
+        peer.expect(409, &cancel, json!(null));
+    }
+}
+
 /// Makes facility F and a run, and books an appointment. Returns that.
-fn make_things_to_edit(peer: &Peer) -> serde_json::Value {
+fn make_things_to_edit(peer: &Peer) -> Json {
     peer.expect(200, "PUT /v1/facilities/F", plan(&["A"]));
     peer.expect(200, &format!("PUT /v1/trailers/T/{DAY}"), json!({"pallets": 2}));
     peer.get(&format!("/v1/appointments/{}", peer.appoint(wish("F", "10:00", 30, "load"))))
 }
 
+/// The facility's and the run's paths and keys, each with an edit.
+fn things_to_edit() -> [(String, String, Json); 2] {
+    [
+        ("/v1/facilities/F".into(), "facility/f/plan".into(), plan(&["A", "B"])),
+        (format!("/v1/trailers/T/{DAY}"), format!("space/{DAY}/t"), json!({"pallets": 3})),
+    ]
+}
+
+fn written_at(peer: &Peer, key: &str) -> u64 {
+    peer.get(&format!("/v1/keys/{key}"))["written_at"].as_u64().unwrap()
+}
+
 /// This log has the appointment as it was `kept`. The first log had moved it since, which made the `lost` revision.
-fn edits_only_revisions_of_its_own_log(peer: &Peer, kept: &serde_json::Value, lost: &serde_json::Value) {
+fn edits_only_revisions_of_its_own_log(peer: &Peer, kept: &Json, lost: &Json) {
     let (status, moved) = move_as_read(peer, kept, "12:00");
     assert_eq!(status, 200);
-    assert_eq!(move_as_read(peer, lost, "13:00").0, 409, "it replaced a revision that it never read");
+    refuses_edits_of(peer, lost);
     let (_, next) = move_as_read(peer, &moved, "14:00");
     has(&next, json!({"sequence": moved["sequence"].as_u64().unwrap() + 1}));
 
-    let run = (format!("/v1/trailers/T/{DAY}"), format!("space/{DAY}/t"), json!({"pallets": 3}));
-    for (path, key, edit) in [("/v1/facilities/F".into(), "facility/f/plan".into(), plan(&["A", "B"])), run] {
-        let over = |version: &serde_json::Value| format!("PUT {path}?replaces={version}");
+    for (path, key, edit) in things_to_edit() {
+        let over = |version: &Json| format!("PUT {path}?replaces={version}");
         let saved = peer.expect(200, &over(&peer.get(&path)["version"]), edit.clone());
         // The first log gave this version to whatever it wrote at that height.
-        let height = peer.get(&format!("/v1/keys/{key}"))["written_at"].clone();
-        peer.expect(409, &over(&height), edit.clone());
+        peer.expect(409, &over(&written_at(peer, &key).into()), edit.clone());
         assert_eq!(peer.get(&path)["version"], saved["version"]);
         peer.expect(200, &over(&saved["version"]), edit);
     }
@@ -467,22 +482,81 @@ fn edits_only_revisions_of_its_own_log(peer: &Peer, kept: &serde_json::Value, lo
 fn an_edit_of_a_revision_that_was_lost_does_not_replace_another() {
     let mut federation = Federation::start("--peers 2 --shards 2");
     let peer = federation.peers[0].clone();
-    let (kept, facility) = (make_things_to_edit(&peer), peer.get("/v1/facilities/F"));
+    let kept = make_things_to_edit(&peer);
     federation.settle();
     let (_, lost) = recover_without(&mut federation, || move_as_read(&peer, &kept, "11:00"));
-    has(&peer.get("/v1/facilities/F"), json!({"version": facility["version"]}));
     edits_only_revisions_of_its_own_log(&peer, &kept, &lost);
 }
 
-#[test]
-fn an_edit_of_a_revision_that_an_export_lacks_does_not_replace_another() {
+/// A federation that can be restored with its loads, and its appointment.
+fn with_things_to_restore() -> (Federation, Json) {
     let old = Federation::start("--peers 2 --shards 2");
     old.out("keygen b0.root --name b0");
     old.out("rekey b0.root --broker b0");
     let kept = make_things_to_edit(&old.peers[0]);
+    (old, kept)
+}
+
+#[test]
+fn an_edit_of_a_revision_that_an_export_lacks_does_not_replace_another() {
+    let (old, kept) = with_things_to_restore();
     let (ran, _peers) = restore(&old, &[]);
     let (_, lost) = move_as_read(&old.peers[0], &kept, "11:00");
     edits_only_revisions_of_its_own_log(&restored_peer(&old, &ran, "b0"), &kept, &lost);
+}
+
+/// Many lost changes bring a sequence that far, and so does a lost log that made the same leap.
+#[test]
+fn an_edit_of_a_lost_revision_does_not_replace_another_that_has_leapt_to_its_sequence() {
+    let (old, kept) = with_things_to_restore();
+    let (ran, _peers) = restore(&old, &[]);
+    let peer = restored_peer(&old, &ran, "b0");
+    let (_, moved) = move_over(&peer, &kept, &json!(null), "12:00");
+
+    // One write stands for all but the last of the lost moves.
+    let key = format!("@b0/.freight/appointments/{}", kept["id"].as_str().unwrap());
+    let stored = old.peers[0].get(&format!("/v1/keys/{key}"));
+    let mut record: Json = stored["value"].as_str().unwrap().parse().unwrap();
+    record["sequence"] = json!(moved["sequence"].as_u64().unwrap() - 1);
+    old.peers[0].put(json!({key: record.to_string()}));
+    let (_, lost) = move_over(&old.peers[0], &kept, &json!(null), "11:00");
+    assert_eq!(lost["sequence"], moved["sequence"]);
+    refuses_edits_of(&peer, &lost);
+}
+
+/// A recovery may keep a block that was only notarized, where another was certified, and genesis does not say which
+/// blocks those are. The other block's edits would have had the same heights and sequences.
+#[test]
+fn an_edit_of_a_rival_blocks_revision_does_not_replace_the_one_that_a_recovery_kept() {
+    let mut federation = Federation::start("--peers 2 --shards 2");
+    let peer = federation.peers[0].clone();
+    let (_, kept) = move_over(&peer, &make_things_to_edit(&peer), &json!(null), "11:00");
+    federation.settle();
+    federation.stop(Signal::TERM);
+    federation.run("dev recover").says(0, "resumes it");
+    federation.resume();
+    let plans = things_to_edit().map(|(path, key, edit)| {
+        peer.ask(&format!("PUT {path}?replaces={}", written_at(&peer, &key)), &[], &edit.to_string()).0
+    });
+    let (moved, _) = move_over(&peer, &kept, &kept["sequence"], "12:00");
+    assert_eq!((plans, moved), ([409; 2], 409), "it may have replaced a revision that it never read");
+    assert_eq!(move_as_read(&peer, &kept, "12:00").0, 200);
+}
+
+/// Two logs' marks may be the same, by chance. Nothing that a log adds to all of its heights can tell their revisions apart.
+#[test]
+fn a_version_in_a_log_that_follows_another_does_not_follow_from_its_height() {
+    let rows = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&rows, r#"{"key": "dock/a", "value": "a"}"#).unwrap();
+    let federation = Federation::start(&format!("--peers 1 --shards 2 --import {}", rows.path().display()));
+    let peer = &federation.peers[0];
+    make_things_to_edit(peer);
+    for (path, key, edit) in things_to_edit() {
+        let mark = peer.get(&path)["version"].as_u64().unwrap() - written_at(peer, &key);
+        peer.expect(200, &format!("PUT {path}"), edit.clone());
+        let request = format!("PUT {path}?replaces={}", mark + written_at(peer, &key));
+        assert_eq!(peer.ask(&request, &[], &edit.to_string()).0, 409, "it took another log's version");
+    }
 }
 
 /// Its receiver would ignore the second.
