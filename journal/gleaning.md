@@ -50,11 +50,40 @@ These held, by reading. Liars that say that they lack nothing are at most 66 of 
 what any report does. The list of counts has a line for each post at most, in a fixed order. A vault with no former epoch takes no count, and ranks its posts as it did. A second recovery begins with no counts,
 and gleans from the retired disks. A liar's answer counts only for itself, and only for the step that it was asked about.
 
+## Its holders were let go for heirs that lacked other blocks
+
+**How it showed.** In the log's rules. Holders lacked block 1, and their heirs block 2, and the holders went. So did holders that had a block which they had not reported yet, or had reported nothing, if they were cut off during their heirs' pass.
+
+**The cause.** The log compared counts. And it took a holder's last report for all that it had, though one that is revoked or has new keys can never make another.
+
+**The fix.** Two things must now be shown before a holder goes, and what cannot be shown is taken to be untrue.
+
+- Its heirs, and 134 places, have each block that it has reported. A report has the count, the first eight stretches of what is lacking, and a digest of them all. One post has all that another does if their digests
+  are equal, or if all that it lacks is listed, and lies within what the other has listed.
+- It has **disclaimed** the rest. A search asks every holder anyway. So an heir notes which of those who had its places answered, for each block that it missed, that they have not got it, and names them in its report.
+  Silence, `Busy`, a false answer, or the pieces of all the holder's places are no disclaimer. Nor is lacking a header of another epoch, without which this one's blocks cannot be asked for.
+  A holder with new keys must answer under both. When a place changes hands again, its next heir must ask for itself. An heir that lacks nothing need not ask.
+
+A revoked peer that has not been heard to disclaim is needed while 30 places are weak or await a disclaimer. Until the former epochs are taken over, a broker's oldest relieved post for a place is never crowded out.
+
+**The cost.** Genesis is of version 7, the links of 8 and recovery files of 4, and older ones are refused. Only a recovered federation's vaults and reports are encoded otherwise: about 50 to 185 bytes for each post that has gleaned, where it was 16,
+and 37 for each that has disclaimed. In a vault with a block that is lost for good, a holder that is dead, or whose old keys no longer run, keeps its post.
+A peer that has had new keys on the same disk then keeps its old pieces beside the new. Every holder keeps its post if a lost header of another epoch cuts off some of the vault's blocks. So may one that lacks over eight stretches,
+when a block comes to light. A live holder that is kept so may be needed for good, and then stops only with `--force`.
+
+**Tests.** `proofs`: `the_holders_of_a_damaged_epoch_are_kept_while_their_heirs_lack_other_blocks_than_they`, `the_holders_of_a_damaged_epoch_are_kept_while_they_may_have_a_block_that_they_have_not_reported`,
+`a_holder_is_not_let_go_on_the_word_of_an_heir_that_has_been_replaced` and `the_first_holder_of_a_damaged_epoch_is_not_crowded_out_by_its_brokers_later_ones`. `protocol`: `a_holder_that_is_silent_or_busy_is_not_taken_to_lack_a_block`
+and `a_holder_that_shows_its_places_pieces_of_a_block_is_not_taken_to_lack_it`. Each fails without its part of the fix. `lacks_are_within_others_only_if_every_one_is_shared` holds the comparison to that of sets,
+and `a_holder_that_is_dead_does_not_keep_the_next_holder_of_its_places` bounds the cost.
+
+**Turned down.** The holder's own consent in the log: old keys cannot sign there. Digests alone: one block that came to light would keep every holder. Disclaimers alone: a holder that cannot read its disk for a while
+disclaims what it has reported. Disclaimers by place, and not by post: one dead holder would keep all who came after it.
+
 ### What is left
 
-- The log compares counts, since a list of the lost blocks has no bound. Heirs that lack as many blocks may lack others, if some came to light only after the holder was relieved and they have missed as many of the holder's.
-  Asking for equal digests of the lists would close that, but then one block that came to light would keep every holder for good. Neither that nor a bounded list of stretches has been built.
-- What a post has gleaned since its last report is not waited for. Those whom it had that from are still kept, unless it came from `retired-` folders.
+- The list of posts has a bound, and a change of keys cannot be refused, so some relieved post must give way. Of a broker's for one place, the oldest, the one that lacks least and the three that hold most are kept.
+  One between those may have a block that they do not.
+- A block is not waited for if it is unreported and its holder cannot read it when asked, or gets it only after it has answered. In the second case its source has outlasted the heir's pass, and the heir goes on seeking it.
 - An heir is not weak for failing to glean, so it is not replaced. Its holder keeps its post, and liars with 30 places can keep a revoked peer needed.
 - Gleaned pieces are not audited, and a count is never raised, even after a lost disk.
 - A lost header cuts off the earlier blocks that only it leads to, with or without the old disks.

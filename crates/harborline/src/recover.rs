@@ -20,7 +20,7 @@ use protocol::recovery::{CannotRecover, LastBlocks, Loss, Missing, Remains, Salv
 use crate::home::{self, Home};
 
 /// The files that brokers send each other start with this. The last byte is the format's version.
-const MAGIC: &[u8] = b"harborline recovery\0\x03";
+const MAGIC: &[u8] = b"harborline recovery\0\x04";
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {

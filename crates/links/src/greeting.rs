@@ -10,7 +10,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use crate::Fault;
 
 /// Covers the fragments and the messages inside them.
-const VERSION: u16 = 7;
+const VERSION: u16 = 8;
 
 pub struct Greeting {
     version: u16,

@@ -76,9 +76,13 @@ impl Draft<'_> {
                     });
                 }
             }),
-            Report::Gleaned { post: since, lacking } => own
-                .filter(|post| post.since == since && post.is_filling())
-                .for_each(|post| vault.former.hear(post, lacking)),
+            Report::Gleaned { post: since, ref lacks, ref disclaimed } => {
+                for post in own.filter(|post| post.since == since && post.is_filling()) {
+                    vault.former.hear(post, lacks);
+                    let asked = was.posts.iter().filter(|old| disclaimed.contains(&old.id()));
+                    asked.for_each(|old| vault.former.settle(post, old));
+                }
+            }
             Report::Snapshot(since, digest) => {
                 let asked = Renewal::new(id, since);
                 vault.renewal.as_mut().filter(|next| **next == asked).ok_or(Refusal::Needless)?.digest =

@@ -14,7 +14,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::vault::{POSTS_MAX, places};
-use super::{Draft, Former, Post, Vault};
+use super::{Draft, Post, PostId, Vault};
 use crate::codec::List;
 use crate::committee::{SEATS, Seats};
 use crate::{BrokerId, Hash, Header, PeerId, Shard};
@@ -134,8 +134,8 @@ impl Places<'_> {
     /// that is present goes only for heirs of the place's owner, or of its own broker, and a voter not for its
     /// own broker's kiosks.
     ///
-    /// A post may have more of the former epochs than it has said. So until those have been taken over, its heirs must
-    /// have sought every block of them, and lack no more than it does.
+    /// Until the former epochs have been taken over, its heirs must have sought every block of them, and have each that
+    /// it has reported. It may have more than that, so they must also have heard from it that it has none that they lack.
     pub fn dismiss_relieved(&self, vault: &mut Vault) {
         let has_taken_over = vault.has_taken_over();
         let is_needed = |old: &&Post| {
@@ -150,7 +150,9 @@ impl Places<'_> {
             };
             let heirs = vault.posts.iter().filter(|post| !post.is_relieved).filter(has_all);
             let mut inherited = Seats::default();
-            for heir in heirs.clone().filter(|heir| (heir.places & old.places).count() > 0) {
+            let is_settled = |heir: &&Post| has_taken_over || vault.former.unsettled(heir, old).count() == 0;
+            for heir in heirs.clone().filter(|heir| (heir.places & old.places).count() > 0).filter(is_settled)
+            {
                 let is_rightful = |place: &usize| match heir.broker == old.broker {
                     _ if !is_present => true,
                     true => self.draft.votes(heir.peer) || !self.draft.votes(old.peer),
@@ -176,6 +178,8 @@ impl Places<'_> {
         if repair == Repair::default() {
             return;
         }
+        let returned = repair.returning.iter().flat_map(|index| vault.posts[*index].places.iter());
+        vault.former.unsettle(returned.chain(repair.vacant.iter().map(|(place, ..)| *place)).collect());
         let mut posts = vault.posts.to_vec();
         for (index, post) in posts.iter_mut().enumerate() {
             if repair.returning.contains(&index) {
@@ -192,7 +196,7 @@ impl Places<'_> {
         }
         let post = |((peer, broker), places)| Post::new(peer, broker, self.draft.height, places);
         posts.extend(heirs.into_iter().map(post));
-        vault.posts = within_bounds(posts, &vault.owners, &vault.former);
+        vault.posts = within_bounds(posts, vault);
         self.count(vault);
     }
 
@@ -292,23 +296,18 @@ impl Places<'_> {
 }
 
 /// Of a broker's relieved posts for one place, only those that hold most are kept, and the one that lacks least of the
-/// former epochs, so that a broker which keeps changing its peers uses up no room but its own. Should the list be full all
-/// the same, each owner's best of either kind come first.
-fn within_bounds(posts: Vec<Post>, owners: &[BrokerId], former: &Former) -> List<Post, POSTS_MAX> {
+/// former epochs, so that a broker which keeps changing its peers uses up no room but its own. Until those epochs have been
+/// taken over its oldest is kept too, which may have what none of the later ones could get. Should the list be full all
+/// the same, each owner's best of each kind come first.
+fn within_bounds(posts: Vec<Post>, vault: &Vault) -> List<Post, POSTS_MAX> {
+    let Vault { owners, former, .. } = vault;
     let mut relieved = Vec::from_iter(posts.iter().filter(|post| post.is_relieved));
     let room = POSTS_MAX - (posts.len() - relieved.len());
     relieved.sort_by_key(|post| Reverse(post.holdings()));
-    let mut gleaners =
-        Vec::from_iter(relieved.iter().filter_map(|post| Some((former.lacked_by(post)?, *post))));
-    gleaners.sort_by_key(|(lacking, _)| *lacking);
-    let mut covered = BTreeMap::<BrokerId, Seats>::new();
-    gleaners.retain(|(_, post)| {
-        let covered = covered.entry(post.broker).or_default();
-        let is_best = *covered & post.places != post.places;
-        *covered |= post.places;
-        is_best
-    });
-    let best = BTreeSet::from_iter(gleaners.into_iter().map(|(_, post)| (post.peer, post.since)));
+    let mut best = first_of_each_place(&relieved, |post| Some(former.lacked_by(post)?.count.into()));
+    if !vault.has_taken_over() {
+        best.extend(first_of_each_place(&relieved, |post| Some(post.since.0)));
+    }
     let (mut depths, mut ranked) = (BTreeMap::<_, usize>::new(), Vec::new());
     for post in relieved {
         let deepen = |place| {
@@ -326,4 +325,18 @@ fn within_bounds(posts: Vec<Post>, owners: &[BrokerId], former: &Former) -> List
     List::first_of(
         posts.into_iter().filter(|post| !post.is_relieved || kept.contains(&(post.peer, post.since))),
     )
+}
+
+/// Each broker's post of the lowest `rank` for each place, among those that have one.
+fn first_of_each_place(posts: &[&Post], rank: impl Fn(&Post) -> Option<u64>) -> BTreeSet<PostId> {
+    let mut ranked = Vec::from_iter(posts.iter().filter_map(|post| Some((rank(post)?, *post))));
+    ranked.sort_by_key(|(rank, _)| *rank);
+    let mut covered = BTreeMap::<BrokerId, Seats>::new();
+    ranked.retain(|(_, post)| {
+        let covered = covered.entry(post.broker).or_default();
+        let is_first = *covered & post.places != post.places;
+        *covered |= post.places;
+        is_first
+    });
+    ranked.into_iter().map(|(_, post)| post.id()).collect()
 }

@@ -5,11 +5,12 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
+use std::sync::LazyLock;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::places::WEAK_PLACES_MAX;
-use super::{Entry, Orders, Registry};
+use super::{Entry, Lacks, Missing, Orders, Registry};
 use crate::bundle::Bundle;
 use crate::codec::List;
 use crate::committee::{SEATS, Seats};
@@ -61,55 +62,98 @@ pub struct Vault {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Former {
     pub count: u32,
-    /// The least that each post has said that it lacks of them, in the order of the posts' peers and heights.
-    pub(super) gleaned: List<((PeerId, Height), u32), POSTS_MAX>,
+    /// The least that each post has said that it lacks of them.
+    pub(super) gleaned: ByPost<Lacks>,
+    /// The places of each relieved post whose present heirs have heard from it that it has none of what they lack.
+    pub(super) disclaimed: ByPost<Seats>,
+}
+
+/// A post's peer, and the height at which it was given.
+pub type PostId = (PeerId, Height);
+
+/// In the order of the posts' ids.
+type ByPost<T> = List<(PostId, T), POSTS_MAX>;
+
+fn line_of<'a, T>(lines: &'a ByPost<T>, post: &Post) -> Option<&'a T> {
+    Some(&lines[lines.binary_search_by_key(&post.id(), |(id, _)| *id).ok()?].1)
+}
+
+fn set_line<T>(lines: &mut ByPost<T>, post: &Post, line: T) {
+    let all = std::mem::take(lines).into_iter().chain([(post.id(), line)]);
+    *lines = List::first_of(BTreeMap::from_iter(all));
 }
 
 impl BorshSerialize for Former {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         self.count.serialize(writer)?;
-        if self.count == 0 { Ok(()) } else { self.gleaned.serialize(writer) }
+        if self.count == 0 { Ok(()) } else { (&self.gleaned, &self.disclaimed).serialize(writer) }
     }
 }
 
 impl BorshDeserialize for Former {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let count = u32::deserialize_reader(reader)?;
-        let gleaned = if count == 0 { List::default() } else { List::deserialize_reader(reader)? };
-        Ok(Self { count, gleaned })
+        let (gleaned, disclaimed) =
+            if count == 0 { Default::default() } else { BorshDeserialize::deserialize_reader(reader)? };
+        Ok(Self { count, gleaned, disclaimed })
     }
 }
 
 impl Former {
-    /// How much `post` lacks of them, once it has sought every block.
-    pub fn lacked_by(&self, post: &Post) -> Option<u32> {
-        if self.are_held_by(post) { Some(0) } else { self.reported_by(post) }
+    /// What `post` lacks of them, once it has sought every block.
+    pub fn lacked_by(&self, post: &Post) -> Option<&Lacks> {
+        static NOTHING: LazyLock<Lacks> = LazyLock::new(|| Missing::default().summary());
+        if self.are_held_by(post) { Some(&NOTHING) } else { line_of(&self.gleaned, post) }
     }
 
     pub(super) fn are_held_by(&self, post: &Post) -> bool {
         post.epochs.lacking(0..self.count).next().is_none()
     }
 
-    /// Whether `heir` has sought every block of them, and lacks no more than `old` has said that it does.
+    /// Whether `heir` has sought every block of them, and has each that `old` has said that it does.
     pub(super) fn lacks_no_more(&self, heir: &Post, old: &Post) -> bool {
-        self.lacked_by(heir).is_some_and(|own| self.lacked_by(old).is_none_or(|said| own <= said))
+        self.lacked_by(heir).is_some_and(|own| self.lacked_by(old).is_none_or(|said| own.is_within(said)))
     }
 
-    fn reported_by(&self, post: &Post) -> Option<u32> {
-        let index = self.gleaned.binary_search_by_key(&(post.peer, post.since), |(post, _)| *post).ok()?;
-        Some(self.gleaned[index].1)
+    /// The places that `heir` has from `old`, of which `old` may have a block that it has not reported and `heir` lacks.
+    pub fn unsettled(&self, heir: &Post, old: &Post) -> Seats {
+        let shared = heir.places & old.places;
+        let is_heir = !heir.is_relieved && old.is_relieved && shared.count() > 0;
+        if !is_heir || self.lacked_by(heir).is_some_and(|lacks| lacks.count == 0) {
+            return Seats::default();
+        }
+        without(shared, line_of(&self.disclaimed, old).copied().unwrap_or_default())
     }
 
-    pub(super) fn hear(&mut self, post: &Post, lacking: u32) {
-        if self.lacked_by(post).is_none_or(|before| lacking < before) {
-            let all = self.gleaned.iter().copied().chain([((post.peer, post.since), lacking)]);
-            self.gleaned = List::first_of(BTreeMap::from_iter(all));
+    /// Whether it is news that `post` has no more than these `lacks`.
+    pub fn is_news(&self, post: &Post, lacks: &Lacks) -> bool {
+        self.lacked_by(post).is_none_or(|said| lacks.count < said.count)
+    }
+
+    pub(super) fn hear(&mut self, post: &Post, lacks: &Lacks) {
+        if self.is_news(post, lacks) {
+            set_line(&mut self.gleaned, post, lacks.clone());
         }
     }
 
+    /// `old` has told `heir` that it has none of what `heir` lacks.
+    pub(super) fn settle(&mut self, heir: &Post, old: &Post) {
+        let settled = self.unsettled(heir, old);
+        if settled.count() > 0 {
+            let all = places(line_of(&self.disclaimed, old).copied().into_iter().chain([settled]));
+            set_line(&mut self.disclaimed, old, all);
+        }
+    }
+
+    /// The `moved` places have other heirs, who must ask for themselves.
+    pub(super) fn unsettle(&mut self, moved: Seats) {
+        self.disclaimed = List::first_of(self.disclaimed.iter().map(|(id, all)| (*id, without(*all, moved))));
+    }
+
     pub(super) fn forget_all_but(&mut self, posts: &[Post]) {
-        let is_kept = |(of, _): &(_, u32)| posts.iter().any(|post| (post.peer, post.since) == *of);
-        self.gleaned = List::first_of(self.gleaned.iter().copied().filter(is_kept));
+        let is_kept = |id: &PostId| posts.iter().any(|post| post.id() == *id);
+        self.gleaned = List::first_of(self.gleaned.iter().filter(|(id, _)| is_kept(id)).cloned());
+        self.disclaimed = List::first_of(self.disclaimed.iter().filter(|(id, _)| is_kept(id)).copied());
     }
 }
 
@@ -169,8 +213,8 @@ pub enum Report {
     /// From an archivist that has long been given nothing of the snapshot that was asked for at that height.
     Missed(Height),
     /// Every block of the former epochs has been sought for the post that it got at that height, and what could be had
-    /// is on its disk. A block's header and its pieces each count as one that is `lacking`.
-    Gleaned { post: Height, lacking: u32 },
+    /// is on its disk. The holders of the relieved posts in `disclaimed` have answered that they have none of the rest.
+    Gleaned { post: Height, lacks: Lacks, disclaimed: List<PostId, 16> },
 }
 
 /// How the whole archive stands. Every excerpt shows it.
@@ -222,6 +266,10 @@ pub(super) fn places(each: impl IntoIterator<Item = Seats>) -> Seats {
     places
 }
 
+pub(super) fn without(all: Seats, some: Seats) -> Seats {
+    all.iter().filter(|place| !some.contains(*place)).collect()
+}
+
 impl Post {
     pub(super) fn new(peer: PeerId, broker: BrokerId, since: Height, places: Seats) -> Self {
         let (counted, epochs, has_snapshot, has_renewal, is_relieved, may_return, former, faults, stalled) =
@@ -241,6 +289,10 @@ impl Post {
             faults,
             stalled,
         }
+    }
+
+    pub fn id(&self) -> PostId {
+        (self.peer, self.since)
     }
 
     /// Whether its peer is to fetch what it lacks.
@@ -344,7 +396,8 @@ impl Vault {
 
     /// Whether the revoked or replaced peer that had `key` still has a post here, and so many places are weak without the revoked
     /// that the vault is being repaired. No place can be whole if a former epoch is damaged, so there it is enough to
-    /// have as much as that peer.
+    /// have all that that peer has. While that peer may have more than it has said, a place is also weak if its own last
+    /// holder may.
     pub fn needs(&self, key: &PeerKey) -> bool {
         let is_revoked = |post: &Post| self.revoked.iter().any(|(id, _)| *id == post.peer);
         let is_own = |post: &&Post| {
@@ -360,9 +413,12 @@ impl Vault {
                 })
         };
         let whole = self.posts.iter().filter(|post| !is_revoked(post) && has_enough(post));
+        let unsettled = |old: &Post| places(self.posts.iter().map(|heir| self.former.unsettled(heir, old)));
+        let is_in_doubt = !self.has_taken_over() && own.iter().any(|old| unsettled(old).count() > 0);
+        let doubted = places(self.posts.iter().filter(|_| is_in_doubt).map(unsettled));
         let former = self.posts.iter().filter_map(|post| post.former.as_ref());
         self.revoked.iter().map(|(_, contact)| contact).chain(former).any(|contact| contact.key == *key)
-            && places(whole.map(|post| post.counted)).count() + WEAK_PLACES_MAX <= SEATS
+            && without(places(whole.map(|post| post.counted)), doubted).count() + WEAK_PLACES_MAX <= SEATS
     }
 
     pub fn peers(&self) -> impl Iterator<Item = PeerId> {

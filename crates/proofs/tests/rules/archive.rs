@@ -9,7 +9,7 @@ use harborline_proofs::codec::List;
 use harborline_proofs::committee::Seats;
 use harborline_proofs::genesis::Settings;
 use harborline_proofs::registry::{
-    Action, Card, Deed, Order, Orders, Peer, Post, Registry, Report, Vault, panel,
+    Action, Card, Deed, Missing, Order, Orders, Peer, Post, Registry, Report, Vault, panel,
 };
 use harborline_proofs::succession::Predecessor;
 use harborline_proofs::table::Table;
@@ -108,11 +108,28 @@ impl Archive {
         self.enact(&[Deed { signer, read_height: self.last.header.height, action }]);
     }
 
-    /// Each post that serves says that it lacks this much of the former epochs.
-    fn glean(&mut self, lacking: u32) {
-        self.block(
-            self.serving().iter().map(|post| (post.peer, Report::Gleaned { post: post.since, lacking })),
-        );
+    /// Each post that serves says that it lacks the first so many blocks, and that every relieved one does too.
+    fn glean(&mut self, lacking: u64) {
+        self.glean_but(&Vec::from_iter(0..lacking), |_| true);
+    }
+
+    /// Each post that serves says that it lacks those `blocks`, as does each relieved one that it `has_heard`.
+    fn glean_but(&mut self, blocks: &[u64], has_heard: impl Fn(&Post) -> bool) {
+        self.block(Vec::from_iter(self.serving().iter().map(|post| self.gleaned(post, blocks, &has_heard))));
+    }
+
+    fn gleaned(&self, post: &Post, blocks: &[u64], has_heard: impl Fn(&Post) -> bool) -> (PeerId, Report) {
+        let lacks = Missing::of(blocks.iter().map(|height| (Height(*height), true))).summary();
+        let is_forerunner = |old: &&Post| old.is_relieved && (old.places & post.places).count() > 0;
+        let heard = self
+            .vault()
+            .posts
+            .iter()
+            .filter(is_forerunner)
+            .filter(|old| has_heard(old))
+            .map(Post::id)
+            .collect::<Vec<_>>();
+        (post.peer, Report::Gleaned { post: post.since, lacks, disclaimed: List::first_of(heard) })
     }
 
     fn relieved(&self) -> Vec<Height> {
@@ -254,7 +271,7 @@ fn no_holder_of_a_damaged_epoch_is_let_go_until_its_heirs_lack_no_more_of_it() {
     assert_eq!(archive.relieved().len(), 4, "their heirs have missed a block");
     // One's word is not enough, even for its own places.
     let heir = archive.serving()[0].clone();
-    archive.block([(heir.peer, Report::Gleaned { post: heir.since, lacking: 0 })]);
+    archive.block([archive.gleaned(&heir, &[], |_| true)]);
     assert_eq!(archive.relieved().len(), 4);
     archive.glean(5);
     assert_eq!((archive.relieved().len(), archive.registry.archive().weakest), (0, Some(0)));
@@ -314,17 +331,18 @@ fn the_posts_that_have_gleaned_most_are_kept_though_the_list_of_posts_is_full() 
 /// of whom is its heir. A peer that is needed does not erase its keys.
 fn is_needed_beside(liars: usize) -> bool {
     let mut archive = Archive::begin(&[(1, 1); 20], true);
-    let gleaned = |post: &Post| (post.peer, Report::Gleaned { post: post.since, lacking: 5 });
+    let gleaned = |archive: &Archive, post: &Post| archive.gleaned(post, &[0, 1, 2, 3, 4], |_| true);
     archive.work(2);
     let old = archive.serving()[0].clone();
     let key = archive.registry.peer(old.peer).unwrap().key;
-    archive.block([gleaned(&old)]);
+    archive.block([gleaned(&archive, &old)]);
     archive.revoke(old.peer);
     archive.work(24);
     let serving = archive.serving();
     let heirs = serving.iter().filter(|post| post.since > old.since);
     let liars = BTreeSet::from_iter(heirs.map(|post| post.peer).take(liars));
-    archive.block(serving.iter().filter(|post| !liars.contains(&post.peer)).map(gleaned));
+    let honest = serving.iter().filter(|post| !liars.contains(&post.peer));
+    archive.block(Vec::from_iter(honest.map(|post| gleaned(&archive, post))));
     archive.work(100);
     archive.vault().needs(&key)
 }
@@ -355,19 +373,100 @@ fn a_replaced_peer_is_needed_while_30_places_lack_more_of_a_damaged_epoch_than_i
     assert!(!archive.vault().needs(&key));
 }
 
-/// Block 1 comes to light after the holders are relieved, and they are cut off while block 2 is sought.
-#[test]
-#[should_panic(expected = "the only holders of a block have been let go")]
-fn the_holders_of_a_damaged_epoch_are_kept_while_their_heirs_lack_other_blocks_than_they() {
-    let (holders_lack, heirs_lack) = ([Height(1)], [Height(2)]);
+/// Four holders that have said that they lack those `blocks`, if they have said anything, and have been replaced.
+fn replaced_holders(blocks: Option<&[u64]>) -> Archive {
     let mut archive = Archive::begin(&[(1, 1); 4], true);
     archive.work(2);
-    archive.glean(holders_lack.len() as u32);
+    blocks.inspect(|blocks| archive.glean_but(blocks, |_| true));
     (0..4).for_each(|id| archive.rotate(PeerId(id), 0));
     archive.work(40);
     assert_eq!(archive.relieved().len(), 4);
-    archive.glean(heirs_lack.len() as u32);
-    assert_eq!(archive.relieved().len(), 4, "the only holders of a block have been let go");
+    archive
+}
+
+/// Block 1 comes to light after the holders are relieved, and they cannot read their disks while block 2 is sought.
+#[test]
+fn the_holders_of_a_damaged_epoch_are_kept_while_their_heirs_lack_other_blocks_than_they() {
+    let scattered = Vec::from_iter((10..50).step_by(2));
+    let beside = |block| [&scattered[..], &[block]].concat();
+    for (holders_lack, heirs_lack) in [(vec![1], vec![2]), (vec![0, 1], vec![2]), (beside(61), beside(62))] {
+        let mut archive = replaced_holders(Some(&holders_lack));
+        archive.glean_but(&heirs_lack, |_| true);
+        assert_eq!(archive.relieved().len(), 4, "the only holders of a block have been let go");
+        archive.glean_but(&[], |_| false);
+        assert_eq!(archive.relieved(), []);
+    }
+}
+
+/// The holders have block 2, and are cut off while it is sought.
+#[test]
+fn the_holders_of_a_damaged_epoch_are_kept_while_they_may_have_a_block_that_they_have_not_reported() {
+    for reported in [None, Some(&[1, 2][..])] {
+        let mut archive = replaced_holders(reported);
+        let keys =
+            Vec::from_iter(archive.vault().posts.iter().filter_map(|post| Some(post.former.as_ref()?.key)));
+        let needed = |archive: &Archive| keys.iter().filter(|key| archive.vault().needs(key)).count();
+        archive.glean_but(&[1, 2], |_| false);
+        archive.work(40);
+        assert_eq!(
+            (archive.relieved().len(), needed(&archive)),
+            (4, 4),
+            "the only holders of a block have been let go"
+        );
+        archive.glean_but(&[1], |old| old.peer != PeerId(0));
+        assert_eq!((archive.relieved().len(), needed(&archive)), (1, 1));
+        archive.glean_but(&[1], |_| true);
+        assert_eq!((archive.relieved().len(), needed(&archive)), (0, 0));
+    }
+}
+
+/// The first heirs had block 2 from the holders, who therefore disclaimed all that those lacked. The next have not.
+#[test]
+fn a_holder_is_not_let_go_on_the_word_of_an_heir_that_has_been_replaced() {
+    let mut archive = replaced_holders(None);
+    let (first, heir) = (archive.relieved()[0], archive.serving()[0].clone());
+    archive.block([archive.gleaned(&heir, &[1], |_| true)]);
+    (0..4).for_each(|id| archive.rotate(PeerId(id), 1));
+    archive.work(40);
+    archive.glean_but(&[1, 2], |_| false);
+    assert_eq!(archive.relieved().into_iter().filter(|since| *since == first).count(), 4);
+}
+
+#[test]
+fn a_holder_that_is_dead_does_not_keep_the_next_holder_of_its_places() {
+    let mut archive = replaced_holders(Some(&[1]));
+    let dead = archive.relieved();
+    archive.glean_but(&[1], |_| false);
+    let key = archive.registry.peer(PeerId(0)).unwrap().key;
+    archive.rotate(PeerId(0), 1);
+    archive.work(40);
+    archive.glean_but(&[1], |old| !dead.contains(&old.since));
+    assert_eq!((archive.relieved(), archive.vault().needs(&key)), (dead, false));
+}
+
+/// Whether the `nth` holders are kept while seven sets of heirs in turn hear nothing from any before them.
+fn are_kept_among_later_ones(nth: usize) -> bool {
+    let mut archive = Archive::begin(&[(1, 1); 4], true);
+    let mut holders = Vec::new();
+    for sequence in 0..8 {
+        archive.work(24);
+        holders.push(archive.serving()[0].since);
+        archive.glean_but(&[1, 2], |_| false);
+        (0..4).for_each(|id| archive.rotate(PeerId(id), sequence));
+    }
+    archive.work(24);
+    archive.relieved().contains(&holders[nth])
+}
+
+#[test]
+fn the_first_holder_of_a_damaged_epoch_is_not_crowded_out_by_its_brokers_later_ones() {
+    assert!(are_kept_among_later_ones(0));
+}
+
+#[test]
+#[should_panic(expected = "the only holders of a block have been let go")]
+fn a_later_holder_of_a_damaged_epoch_is_not_crowded_out_by_its_brokers_still_later_ones() {
+    assert!(are_kept_among_later_ones(1), "the only holders of a block have been let go");
 }
 
 #[test]

@@ -58,9 +58,10 @@ impl Canvass {
         peers
     }
 
-    pub fn hear(&mut self, from: PeerKey) {
-        self.silent.remove(&from);
+    /// Returns whether `from` had been asked, and had yet to answer.
+    pub fn hear(&mut self, from: PeerKey) -> bool {
         self.awaited.remove(&from);
+        self.silent.remove(&from)
     }
 
     /// When each will have answered, or have had `patience` in which to. That is known once all have been asked.
@@ -83,7 +84,7 @@ mod tests {
         let (mut canvass, now) = (Canvass::default(), Tick::default());
         canvass.add(peers(0..9));
         let mut asked = canvass.next(now);
-        (0..20).for_each(|_| canvass.hear(asked[0].key));
+        (0..20).for_each(|_| _ = canvass.hear(asked[0].key));
         assert_eq!((canvass.next(now), canvass.ends_at(PACE)), (vec![], None));
         asked.extend(canvass.next(now + PACE));
         for honest in asked[1..].iter().rev() {

@@ -225,9 +225,13 @@ impl Chore {
             is_news.then_some(Report::Held { post: post.since, epochs, snapshots })
         };
         let gleaning = |post: &Post| {
-            let lacking = held.posts.get(&post.since)?.lacking(view.vault.former.count)?;
-            let is_news = view.vault.former.lacked_by(post).is_none_or(|said| lacking < said);
-            is_news.then_some(Report::Gleaned { post: post.since, lacking })
+            let former = &view.vault.former;
+            let (lacks, disclaimed) = held.posts.get(&post.since)?.lacks(former.count)?;
+            let asked = view.vault.posts.iter().filter(|old| disclaimed.contains(&old.id()));
+            let disclaimed =
+                List::first_of(asked.filter(|old| former.unsettled(post, old).count() > 0).map(Post::id));
+            let is_news = former.is_news(post, &lacks) || !disclaimed.is_empty();
+            is_news.then_some(Report::Gleaned { post: post.since, lacks, disclaimed })
         };
         let is_awaited = |since| {
             view.vault.renewal.is_some_and(|renewal| renewal.since == since && renewal.digest.is_none())

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofs::bundle::{Bundle, Catalog};
+use proofs::committee::Seats;
 use proofs::pieces::Gathered;
 use proofs::registry::{Excerpt, Topic};
 use proofs::{CertifiedHeader, Contact, Hash, Height, PeerKey, Shard};
@@ -22,7 +23,7 @@ use super::{Done, FIRST_ASK, Question};
 use crate::Stored;
 use crate::effect::{Effect, Urgency};
 use crate::ledger::State;
-use crate::message::{self, Answer, AskId, Message};
+use crate::message::{self, Answer, AskId, Cannot, Message};
 use crate::node::Context;
 use crate::time::{Tick, ms};
 
@@ -61,8 +62,12 @@ struct Viewing {
     offered: Option<(Height, Topic, Excerpt)>,
 }
 
+/// The pieces that each peer has shown in answer to a search's last step. One that is silent, busy or false is left out.
+pub type Shown = BTreeMap<PeerKey, Seats>;
+
 struct Following {
     trail: Trail,
+    shown: Shown,
     /// Of those who may know its next step.
     canvass: Canvass,
     /// Every survivor has been asked, so the vault that has the block is looked up.
@@ -74,7 +79,8 @@ struct Following {
 
 impl Following {
     fn new(trail: Trail) -> Self {
-        Self { trail, canvass: Canvass::default(), is_stuck: false, has_archivists: false, is_in_vain: false }
+        let (shown, canvass) = Default::default();
+        Self { trail, shown, canvass, is_stuck: false, has_archivists: false, is_in_vain: false }
     }
 }
 
@@ -308,10 +314,11 @@ impl Fetcher {
         Trail::new(&cx.me.genesis, &self.leaves, height, part)
     }
 
-    /// Stops seeking a block if no one has helped or if the search `is_over`, and then gives the way so far.
-    pub fn give_up_trail(&mut self, height: Height, part: Part, is_over: bool) -> Option<Trail> {
+    /// Stops seeking a block if no one has helped or if the search `is_over`, and then gives the way so far and the answers.
+    pub fn give_up_trail(&mut self, height: Height, part: Part, is_over: bool) -> Option<(Trail, Shown)> {
         (is_over || self.trails.get(&(height, part))?.state.is_in_vain).then_some(())?;
-        Some(self.trails.remove(&(height, part))?.state.trail)
+        let Following { trail, shown, .. } = self.trails.remove(&(height, part))?.state;
+        Some((trail, shown))
     }
 
     /// Whether the bundle's contents, or one of its stripes, have been sought and not found.
@@ -346,10 +353,17 @@ impl Fetcher {
             fetch.state.hear(from, if let Answer::Pieces(pieces) = answer { Some(pieces) } else { None });
         } else if let Some(Fetch { state, id, .. }) = self.trails.values_mut().find(|fetch| fetch.id == id) {
             let sought = state.trail.sought();
-            if let Answer::Former(block) = answer {
-                _ = state.trail.hear(&mut self.leaves, *block);
+            let shown = match answer {
+                Answer::Former(block) => {
+                    let seats = block.seats();
+                    state.trail.hear(&mut self.leaves, *block).ok().map(|()| seats)
+                }
+                Answer::Cannot(Cannot::NotHeld) => Some(Seats::default()),
+                _ => None,
+            };
+            if state.canvass.hear(from) {
+                state.shown.extend(shown.map(|seats| (from, seats)));
             }
-            state.canvass.hear(from);
             // The next step is a new question, or late answers to the last would be taken for answers to it.
             if state.trail.sought() != sought {
                 self.serial += 1;

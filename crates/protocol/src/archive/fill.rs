@@ -19,7 +19,7 @@ use proofs::registry::Post;
 use proofs::{Hash, Key, PeerId, PeerKey};
 
 use super::disk::{Disk, Page, Volume, check_room};
-use super::glean::Lack;
+use super::glean::{Lack, Pass};
 use super::read::table_at;
 use super::snapshot::inspect;
 use super::view::View;
@@ -88,8 +88,8 @@ pub enum Step {
     Synced,
     Ungleaned(VecDeque<Lack>),
     Gleaned,
-    /// A pass of gleaning has ended with this much lacking, and the rest is synced.
-    Passed(u32),
+    /// A pass of gleaning has ended so, and what it got is synced.
+    Passed(Pass),
 }
 
 pub type Work = Box<dyn FnOnce(&dyn Disk) -> io::Result<Step> + Send>;

@@ -35,6 +35,12 @@ pub struct FormerBlock {
     shares: List<Share, SEATS>,
 }
 
+impl FormerBlock {
+    pub(super) fn seats(&self) -> Seats {
+        self.shares.iter().flat_map(|share| share.seats().iter()).collect()
+    }
+}
+
 /// Headers from before a recovery that have been proved. Each shortens the way to those before it.
 #[derive(Default)]
 pub struct Leaves(BTreeMap<Height, Leaf>);

@@ -1,7 +1,8 @@
 //! Keeping what is left of a former epoch that cannot be had whole.
 //!
 //! Genesis proves each old block by itself. So an archivist fetches those that can still be had one by one, and keeps
-//! the header and its own places' pieces of each. It does not hold the epoch, so it tells the log only how much it lacks.
+//! the header and its own places' pieces of each. It does not hold the epoch, so it tells the log only what it lacks,
+//! and which of those who had its places before it have answered that they lack that too.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
@@ -11,11 +12,13 @@ use std::time::Duration;
 use proofs::codec::encode;
 use proofs::committee::Seats;
 use proofs::pieces::{Coded, Gathered, Share};
-use proofs::{CertifiedHeader, Height};
+use proofs::registry::{Missing, PostId};
+use proofs::{CertifiedHeader, Height, PeerKey};
 
 use super::Tools;
 use super::canvass::PACE;
 use super::disk::{Disk, Page, Volume, check_room, gleaned};
+use super::fetch::Shown;
 use super::fill::{Step, UNSYNCED_BYTES_MAX, Work};
 use super::former::Part;
 use crate::node::Context;
@@ -38,8 +41,9 @@ pub struct Gleaning {
     dead_ends: BTreeSet<Height>,
     rest_until: Tick,
     patience: Duration,
-    /// How much was lacking when a pass last ended.
-    lacked: Option<u32>,
+    /// Those who were relieved before this pass began, and have disclaimed each block that it has missed.
+    disclaiming: Option<Vec<Forerunner>>,
+    passed: Option<Pass>,
 }
 
 #[derive(Clone, Copy)]
@@ -48,17 +52,37 @@ pub struct Lack {
     has_header: bool,
 }
 
-impl Lack {
-    /// A block's header and its pieces each count as one.
-    pub fn count(&self) -> u32 {
-        2 - u32::from(self.has_header)
+pub fn missing<'a>(lacking: impl IntoIterator<Item = &'a Lack>) -> Missing {
+    Missing::of(lacking.into_iter().map(|lack| (lack.height, lack.has_header)))
+}
+
+/// How a pass ended.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Pass {
+    pub missing: Missing,
+    /// The relieved posts whose holders have answered that they have none of that.
+    pub disclaimed: BTreeSet<PostId>,
+}
+
+/// A relieved post that had some of this peer's places.
+pub struct Forerunner {
+    pub id: PostId,
+    pub places: Seats,
+    /// Its pieces may be with any of these.
+    pub keys: Vec<PeerKey>,
+}
+
+impl Forerunner {
+    /// One that has gleaned a block has the pieces of all its places. Any others are strays from its old disk.
+    fn has_disclaimed(&self, shown: &Shown) -> bool {
+        self.keys.iter().all(|key| shown.get(key).is_some_and(|seats| *seats & self.places != self.places))
     }
 }
 
 impl Gleaning {
     pub fn new(own: Vec<(Volume, Seats)>, heights: RangeInclusive<Height>) -> Self {
-        let (lacking, missed, dead_ends, rest_until) = Default::default();
-        Self { own, heights, lacking, missed, dead_ends, rest_until, patience: PACE, lacked: None }
+        let (lacking, missed, dead_ends, rest_until, disclaiming, passed) = Default::default();
+        Self { own, heights, lacking, missed, dead_ends, rest_until, patience: PACE, disclaiming, passed }
     }
 
     pub fn surveyed(&mut self, lacking: VecDeque<Lack>) {
@@ -66,7 +90,12 @@ impl Gleaning {
     }
 
     /// The next job, if one can be started. If that fails, this must be begun anew.
-    pub fn advance(&mut self, cx: &mut Context, tools: &mut Tools) -> Option<Work> {
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        tools: &mut Tools,
+        forerunners: impl FnOnce() -> Vec<Forerunner>,
+    ) -> Option<Work> {
         (cx.is_time(self.rest_until) && tools.may_go(cx, true)).then_some(())?;
         let (now, first, own) = (cx.now.tick, *self.heights.start(), self.own.clone());
         let Some(lacking) = &mut self.lacking else {
@@ -74,6 +103,7 @@ impl Gleaning {
             return Some(Box::new(move |disk| Ok(Step::Ungleaned(survey(disk, &own, first, last)))));
         };
         let (mut found, mut index) = (Vec::new(), 0);
+        let disclaiming = self.disclaiming.get_or_insert_with(forerunners);
         while index + found.len() < BLOCKS_AT_ONCE
             && let Some(lack) = lacking.get_mut(index)
         {
@@ -85,10 +115,13 @@ impl Gleaning {
                     lacking.remove(index);
                     continue;
                 }
-                let Some(trail) = tools.fetcher.give_up_trail(height, part, false) else {
+                let Some((trail, shown)) = tools.fetcher.give_up_trail(height, part, false) else {
                     index += 1;
                     continue;
                 };
+                // To lack a header of another epoch says nothing of this one's blocks, which cannot be asked for without it.
+                let is_own = self.heights.contains(&trail.sought().height);
+                disclaiming.retain(|old| is_own && old.has_disclaimed(&shown));
                 match trail.header() {
                     // It leads to the blocks before it.
                     Some(header) if !std::mem::replace(&mut lack.has_header, true) => {
@@ -104,12 +137,13 @@ impl Gleaning {
         }
         let is_ending = lacking.len() <= BLOCKS_AT_ONCE || !self.missed.is_empty();
         if lacking.is_empty() && found.is_empty() {
-            let count = self.missed.iter().map(Lack::count).sum();
+            let disclaimed = self.disclaiming.take().into_iter().flatten().map(|old| old.id).collect();
+            let pass = Pass { missing: missing(&self.missed), disclaimed };
             lacking.extend(self.missed.drain(..));
             (self.dead_ends, self.rest_until) = (BTreeSet::new(), cx.wake_by(now + REST));
             self.patience = PATIENCE_MAX.min(2 * self.patience);
-            (self.lacked.replace(count) != Some(count)).then_some(())?;
-            return Some(Box::new(move |disk| sync(disk, &own).map(|()| Step::Passed(count))));
+            (self.passed.replace(pass.clone()).as_ref() != Some(&pass)).then_some(())?;
+            return Some(Box::new(move |disk| sync(disk, &own).map(|()| Step::Passed(pass))));
         }
         found.first()?;
         let bytes = found.iter().map(|(header, _)| header.body.len as usize).sum();
@@ -176,7 +210,7 @@ mod tests {
     use proofs::pool::Roster;
     use proofs::registry::Dropped;
     use proofs::succession::Predecessor;
-    use proofs::{Epoch, Genesis, Hash, Leaf, Shard, Time};
+    use proofs::{Epoch, Genesis, Hash, Leaf, PeerId, Shard, Time};
 
     use super::*;
     use crate::chain::{Chain, Stored};
@@ -263,9 +297,12 @@ mod tests {
         (Genesis::new(founding).unwrap().into(), last, ran.coded)
     }
 
-    /// Whether an archivist gleans a block within five minutes, in turns of ten seconds. It needs the pieces of every
-    /// fourth member, which take `delay` to arrive. Every tenth member is silent.
-    fn is_gleaned(members: usize, delay: Duration) -> bool {
+    /// An archivist gleans for five minutes, in turns of ten seconds. Member 1 had its place before it, and two more.
+    /// `reply` is how the nth member answers about the block, if at all. Returns whether the block was got, and each pass.
+    fn glean(
+        members: usize,
+        reply: impl Fn(usize, &dyn Fn(Seats) -> Answer) -> Option<(Duration, Answer)>,
+    ) -> (bool, Vec<Pass>) {
         let ((genesis, leaf, coded), disk) = (recovered(members), Arc::new(OnePage::default()));
         assert_eq!(genesis.pool().members().len(), members);
         let (secret, out) = (secret("archivist"), &mut Effects::default());
@@ -282,26 +319,24 @@ mod tests {
             genesis: genesis.clone(),
             options,
         };
+        let pieces = |seats| {
+            let shares = List::<_, SEATS>::first_of([coded.share(seats)]);
+            Answer::Former(decode(&encode(&(&leaf, shares))).unwrap())
+        };
         let reply = |to, question: &Question| {
-            let (nth, holders) =
-                (usize::from(genesis.pool().find(&to)?.0), genesis.pool().members().len() / 4);
+            let answer = reply(usize::from(genesis.pool().find(&to)?.0), &pieces)?;
             Some(match *question {
-                _ if nth % 10 == 0 => return None,
                 Question::Registry(topic) => {
                     (ms(0), Answer::Registry(Height(2), genesis.registry().excerpt(topic).into()))
                 }
-                _ if nth % 4 == 1 => {
-                    let share = coded.share((nth / 4..PIECES_NEEDED).step_by(holders).collect());
-                    (
-                        delay,
-                        Answer::Former(
-                            decode(&encode(&(&leaf, List::<_, SEATS>::first_of([share])))).unwrap(),
-                        ),
-                    )
-                }
-                _ => (ms(0), Answer::Cannot(Cannot::NotHeld)),
+                _ => answer,
             })
         };
+        let forerunners = || {
+            let keys = vec![genesis.pool().members().nth(1).unwrap().1.contact.key];
+            vec![Forerunner { id: (PeerId(1), Height(2)), places: (197..200).collect(), keys }]
+        };
+        let mut passes = Vec::new();
         let volume = Volume { vault: Shard(0), bundle: Bundle::Former(0), post: Height(3) };
         let mut gleaning = Gleaning::new(vec![(volume, Seats::from_iter([199]))], Height(1)..=Height(1));
         let (mut tools, mut coming) = (Tools::default(), Vec::<(Tick, _, _, _)>::new());
@@ -312,10 +347,13 @@ mod tests {
                 tools.fetcher.hear(cx, from, id, answer);
             }
             if millis % 15_000 < 10_000
-                && let Some(work) = gleaning.advance(cx, &mut tools)
-                && let Step::Ungleaned(lacking) = work(&*disk).unwrap()
+                && let Some(work) = gleaning.advance(cx, &mut tools, forerunners)
             {
-                gleaning.surveyed(lacking);
+                match work(&*disk).unwrap() {
+                    Step::Ungleaned(lacking) => gleaning.surveyed(lacking),
+                    Step::Passed(pass) => passes.push(pass),
+                    _ => {}
+                }
             }
             tools.fetcher.forget_unwanted(tick);
             for effect in out.drain() {
@@ -326,7 +364,41 @@ mod tests {
                 }
             }
         }
-        gleaned(&*disk, volume, 0).is_some_and(|(_, share)| share.seats().count() == 1)
+        (gleaned(&*disk, volume, 0).is_some_and(|(_, share)| share.seats().count() == 1), passes)
+    }
+
+    /// Whether a block is gleaned that needs the pieces of every fourth member, which take `delay` to arrive. Every tenth
+    /// member is silent.
+    fn is_gleaned(members: usize, delay: Duration) -> bool {
+        let (is_gleaned, _) = glean(members, |nth, pieces| match nth {
+            _ if nth % 10 == 0 => None,
+            _ if nth % 4 == 1 => {
+                Some((delay, pieces((nth / 4..PIECES_NEEDED).step_by(members / 4).collect())))
+            }
+            _ => Some((ms(0), Answer::Cannot(Cannot::NotHeld))),
+        });
+        is_gleaned
+    }
+
+    /// Whether the last holder is ever taken to lack a block that cannot be had, if it gives that `answer`.
+    fn is_disclaimed(answer: impl Fn(&dyn Fn(Seats) -> Answer) -> Option<Answer>) -> bool {
+        let (_, passes) = glean(8, |nth, pieces| {
+            Some((ms(0), if nth == 1 { answer(pieces)? } else { Answer::Cannot(Cannot::NotHeld) }))
+        });
+        assert!(passes.last().unwrap().missing.count() > 0);
+        passes.iter().any(|pass| !pass.disclaimed.is_empty())
+    }
+
+    #[test]
+    fn a_holder_that_is_silent_or_busy_is_not_taken_to_lack_a_block() {
+        assert!(!is_disclaimed(|_| None) && !is_disclaimed(|_| Some(Answer::Cannot(Cannot::Busy))));
+        assert!(is_disclaimed(|_| Some(Answer::Cannot(Cannot::NotHeld))));
+    }
+
+    #[test]
+    fn a_holder_that_shows_its_places_pieces_of_a_block_is_not_taken_to_lack_it() {
+        assert!(!is_disclaimed(|pieces| Some(pieces((197..200).collect()))));
+        assert!(is_disclaimed(|pieces| Some(pieces((190..198).collect()))));
     }
 
     #[test]

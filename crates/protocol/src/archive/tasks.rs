@@ -9,13 +9,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofs::bundle::Bundle;
-use proofs::registry::{Orders, Post};
+use proofs::registry::{Lacks, Missing, Orders, Post, PostId};
 use proofs::{Height, PeerId};
 
 use super::chore::Outcome;
 use super::disk::Volume;
 use super::fill::{Filling, Step, Work};
-use super::glean::{Gleaning, Lack};
+use super::glean::{Gleaning, Pass, missing};
 use super::view::View;
 use super::{Done, STUCK, Tools};
 use crate::effect::Urgency;
@@ -45,26 +45,30 @@ enum Queue {
 pub struct Held {
     pub epochs: Orders<{ 1 << 16 }>,
     pub snapshots: Vec<Height>,
-    /// How much it lacked of each former epoch, by its order, when a pass of gleaning last ended.
-    gleaned: BTreeMap<u32, u32>,
+    /// How the last pass of gleaning ended in each former epoch, by its order.
+    gleaned: BTreeMap<u32, Pass>,
     /// The least that it has been seen to lack of each, whether or not the rest had been sought.
-    seen: BTreeMap<u32, u32>,
+    seen: BTreeMap<u32, Missing>,
 }
 
 impl Held {
-    /// How much it lacks of the first `count` epochs, if it has gleaned some of those and holds the others.
-    pub fn lacking(&self, count: u32) -> Option<u32> {
-        self.epochs.lacking(0..count).next().and(self.sum(&self.gleaned, count))
+    /// What it lacks of the first `count` epochs, and who has disclaimed all of that, if it has gleaned some of those
+    /// and holds the others.
+    pub fn lacks(&self, count: u32) -> Option<(Lacks, BTreeSet<PostId>)> {
+        let passes = self.of_damaged(&self.gleaned, count)?;
+        let mut disclaimed = passes.first()?.disclaimed.clone();
+        disclaimed.retain(|old| passes.iter().all(|pass| pass.disclaimed.contains(old)));
+        Some((Missing::among(passes.iter().map(|pass| &pass.missing)).summary(), disclaimed))
     }
 
-    /// Whether it has been seen to lack no more than `said` of the first `count` epochs.
-    pub fn lacks_at_most(&self, said: u32, count: u32) -> bool {
-        self.sum(&self.seen, count).is_some_and(|lacking| lacking <= said)
+    /// Whether it has been seen to lack nothing of the first `count` epochs but what it has `said`.
+    pub fn lacks_at_most(&self, said: &Lacks, count: u32) -> bool {
+        self.of_damaged(&self.seen, count).is_some_and(|each| Missing::among(each).summary().is_within(said))
     }
 
-    fn sum(&self, by_order: &BTreeMap<u32, u32>, count: u32) -> Option<u32> {
-        let mut each = self.epochs.lacking(0..count).map(|order| by_order.get(&order));
-        each.try_fold(0, |sum: u32, lacking| Some(sum.saturating_add(*lacking?)))
+    /// The line for each of the first `count` epochs that it does not hold, if all have one.
+    fn of_damaged<'a, T>(&self, by_order: &'a BTreeMap<u32, T>, count: u32) -> Option<Vec<&'a T>> {
+        self.epochs.lacking(0..count).map(|order| by_order.get(&order)).collect()
     }
 }
 
@@ -166,16 +170,18 @@ impl Holdings {
         if self.gleanings.get(&bundle).is_none_or(|gleaning| gleaning.own != own) {
             self.gleanings.insert(bundle, Gleaning::new(own, heights));
         }
-        self.gleanings.get_mut(&bundle)?.advance(cx, tools)
+        self.gleanings.get_mut(&bundle)?.advance(cx, tools, || view.forerunners(me))
     }
 
-    /// Notes how much of `bundle` is `lacking` in the posts that glean it.
-    fn note(&mut self, view: &View, bundle: Bundle, lacking: u32, was_sought: bool) -> Option<()> {
+    /// Notes what is `missing` of `bundle` in the posts that glean it, and the `pass` that showed that, if one did.
+    fn note(&mut self, view: &View, bundle: Bundle, missing: &Missing, pass: Option<&Pass>) -> Option<()> {
         let order = view.vault.order(bundle, view.shards)?;
         for (volume, _) in &self.gleanings.get(&bundle)?.own {
             let held = self.posts.entry(volume.post).or_default();
-            held.seen.entry(order).and_modify(|least| *least = lacking.min(*least)).or_insert(lacking);
-            held.gleaned.extend(was_sought.then_some((order, lacking)));
+            if held.seen.get(&order).is_none_or(|least| missing.count() <= least.count()) {
+                held.seen.insert(order, missing.clone());
+            }
+            held.gleaned.extend(pass.map(|pass| (order, pass.clone())));
         }
         Some(())
     }
@@ -342,13 +348,13 @@ impl Tasks {
         }
         let filled = match step {
             Step::Ungleaned(lacking) => {
-                held.note(view, bundle, lacking.iter().map(Lack::count).sum(), false)?;
+                held.note(view, bundle, &missing(&lacking), None)?;
                 held.gleanings.get_mut(&bundle)?.surveyed(lacking);
                 None
             }
             Step::Gleaned => None,
-            Step::Passed(lacking) => {
-                held.note(view, bundle, lacking, true)?;
+            Step::Passed(pass) => {
+                held.note(view, bundle, &pass.missing, Some(&pass))?;
                 None
             }
             step => task.filling.take_if(|filling| filling.done(cx, tools, step)),

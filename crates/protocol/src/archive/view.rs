@@ -10,6 +10,7 @@ use proofs::registry::{Post, Registry, Topic, Vault};
 use proofs::{Contact, Epoch, Hash, Height, PeerId, PeerKey, Shard, Shards};
 
 use super::Volume;
+use super::glean::Forerunner;
 use crate::message::Answer;
 
 #[derive(Debug)]
@@ -101,6 +102,19 @@ impl View {
     /// The posts that `id` is to fill.
     pub(super) fn posts_of(&self, id: PeerId) -> impl Iterator<Item = &Post> {
         self.vault.posts.iter().filter(move |post| post.peer == id && post.is_filling())
+    }
+
+    /// The relieved posts whose word the log awaits from `id`, which has some of their places.
+    pub(super) fn forerunners(&self, id: PeerId) -> Vec<Forerunner> {
+        let is_awaited =
+            |old: &&Post| self.posts_of(id).any(|heir| self.vault.former.unsettled(heir, old).count() > 0);
+        let forerunner = |old: &Post| {
+            let contacts =
+                self.contacts.get(&old.peer).map(|(contact, _)| contact).into_iter().chain(&old.former);
+            let keys = Vec::from_iter(contacts.map(|contact| contact.key));
+            (!keys.is_empty()).then_some(Forerunner { id: old.id(), places: old.places, keys })
+        };
+        self.vault.posts.iter().filter(is_awaited).filter_map(forerunner).collect()
     }
 
     /// Whether `id` has the post that was given at `since`, or this record is too old to say.
