@@ -79,11 +79,33 @@ and `a_holder_that_is_dead_does_not_keep_the_next_holder_of_its_places` bounds t
 **Turned down.** The holder's own consent in the log: old keys cannot sign there. Digests alone: one block that came to light would keep every holder. Disclaimers alone: a holder that cannot read its disk for a while
 disclaims what it has reported. Disclaimers by place, and not by post: one dead holder would keep all who came after it.
 
+### What was tried against that
+
+Four things broke. Each test here fails without its fix.
+
+| what broke | the fix | test |
+| --- | --- | --- |
+| A holder whose disk gave an error said that it lacked the block, or showed its header and no pieces. Both were disclaimers | The store counts failed reads. If one fails during an answer, that is `Busy`, or has what could be read and says that it is unsure | `a_holder_that_fails_to_read_a_block_is_not_taken_to_lack_it` |
+| A gleaner that failed to read its own pieces, and found only the header, wrote that over them | It writes nothing, and begins anew | `a_header_is_not_written_over_pieces_that_cannot_be_read` |
+| The second holder of a place was crowded out by three later ones, though the list of posts was nearly empty | Until the former epochs are taken over, a broker's other posts that have gleaned are kept too, up to three for each place that it owns, those that lack least first | `a_later_holder_of_a_damaged_epoch_is_not_crowded_out_by_its_brokers_still_later_ones` |
+| A holder that no heir had heard was not needed while its places had no heir, so it could erase its keys then | Having no heir is no disclaimer | `a_holder_that_has_not_been_heard_is_needed_while_its_places_are_between_heirs` |
+
+**The cost.** An answer about a former block has one byte more. A holder with a file that can never be read is kept for good, and an heir that can never read its own page of a lost block never ends a pass.
+A broker may have as many relieved posts as it could before by having a peer for each place, and every search for a lost block asks their holders.
+
+These held, by reading. A report is under 400 bytes, and a vault's lines under 180 KB. An heir with over 16 disclaimers gives the rest in its next report, and stops when none is unsettled. A liar's answer counts only for itself,
+and its report only for its own places. Every order is fixed. A vault with no former epoch takes no such report and ranks its posts as it did, and heirs that get those epochs whole ask no one.
+
 ### What is left
 
-- The list of posts has a bound, and a change of keys cannot be refused, so some relieved post must give way. Of a broker's for one place, the oldest, the one that lacks least and the three that hold most are kept.
-  One between those may have a block that they do not.
-- A block is not waited for if it is unreported and its holder cannot read it when asked, or gets it only after it has answered. In the second case its source has outlasted the heir's pass, and the heir goes on seeking it.
+- The list of posts has a bound, and a change of keys cannot be refused, so some relieved post must give way. Of a broker's for one place, the oldest, the one that lacks least and the three that hold most are kept,
+  and other gleaners while it has room. One that gives way may have a block that they do not. Reports cannot show which may go, since a silent holder may have more than it has said. And if a broker with no room
+  got no new post, no heir would ask its holders, so none would ever go, and the place would hold no new epoch.
+- A block is not waited for if it is unreported and its holder gets it only after it has answered. Its source has then outlasted the heir's pass, and the heir goes on seeking it. Nor is it if the holder's files are missing or garbled
+  when it is asked, or its `retired-` folder could not be opened when it started: those are taken for lost.
+- The log has a disclaimer on the heir's word. So liars can let go of those whose places they inherit, which loses an unreported block that fewer than 116 honest places have.
+- No holder can disclaim a block that a lost header of another epoch cuts off, since a block is asked for by its id. That it lacks the header is not enough: it may have the block from before the header was lost.
+  So all are kept. A question by height would free only those that have none of those blocks.
 - An heir is not weak for failing to glean, so it is not replaced. Its holder keeps its post, and liars with 30 places can keep a revoked peer needed.
 - Gleaned pieces are not audited, and a count is never raised, even after a lost disk.
 - A lost header cuts off the earlier blocks that only it leads to, with or without the old disks.

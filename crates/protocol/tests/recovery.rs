@@ -339,7 +339,7 @@ fn genesis_alone_leads_to_every_old_block_and_no_liar_leads_elsewhere() {
     let answer = |height: u64, pieces_of: u64| {
         let share = old.coded[pieces_of as usize - 1].share((0..50).collect());
         let shares = List::<_, SEATS>::first_of([share]);
-        decode::<FormerBlock>(&encode(&(&old.log.block(height).state.leaf, shares))).unwrap()
+        decode::<FormerBlock>(&encode(&(&old.log.block(height).state.leaf, shares, false))).unwrap()
     };
     for wanted in 1..=12 {
         let known = &mut Leaves::default();

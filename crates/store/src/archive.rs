@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use proofs::bundle::Bundle;
@@ -22,6 +23,7 @@ pub struct Volumes {
     federation: FederationId,
     /// Where the next page of each goes.
     ends: Mutex<BTreeMap<Volume, u64>>,
+    failed_reads: AtomicU64,
 }
 
 /// A former epoch has two lines for each item, and any other bundle one.
@@ -37,13 +39,19 @@ fn line(volume: Volume, page: Page) -> u64 {
 
 impl Volumes {
     pub fn open(files: Arc<dyn Files>, federation: FederationId) -> io::Result<Self> {
-        let volumes = Self { files, federation, ends: Mutex::default() };
+        let volumes = Self { files, federation, ends: Mutex::default(), failed_reads: AtomicU64::new(0) };
         for name in volumes.files.names()? {
             if let Some(volume) = volumes.parse(name.strip_suffix(".index").unwrap_or(&name)) {
                 volumes.ends.lock().insert(volume, volumes.files.len(&volumes.names(volume)[0])?);
             }
         }
         Ok(volumes)
+    }
+
+    /// Reads one of the folder's files, and counts an error.
+    pub fn read_file(&self, name: &str, offset: u64, len: u64) -> Option<Vec<u8>> {
+        let read = self.files.read(name, offset, len);
+        read.inspect_err(|_| _ = self.failed_reads.fetch_add(1, Ordering::SeqCst)).ok()
     }
 
     /// Names start with the federation's, so that one which is recovered leaves its predecessor's history alone.
@@ -94,12 +102,16 @@ impl Disk for Volumes {
     fn read(&self, volume: Volume, page: Page) -> Option<Vec<u8>> {
         let [file, index] = self.names(volume);
         let (offset, len): (u64, u32) =
-            decode(&self.files.read(&index, line(volume, page), LINE_BYTES).ok()?).ok()?;
-        let mut sealed = self.files.read(&file, offset, len.min(PAGE_BYTES_MAX).into()).ok()?;
+            decode(&self.read_file(&index, line(volume, page), LINE_BYTES)?).ok()?;
+        let mut sealed = self.read_file(&file, offset, len.min(PAGE_BYTES_MAX).into())?;
         // A length that has grown would pass while its page is the last, and never again.
         (sealed.len() == len as usize).then_some(())?;
         sealed.truncate(unseal(&encode(&(self.federation, volume, page)), &sealed)?.len());
         Some(sealed)
+    }
+
+    fn failed_reads(&self) -> u64 {
+        self.failed_reads.load(Ordering::SeqCst)
     }
 
     fn write(&self, volume: Volume, page: Page, bytes: Vec<u8>) -> io::Result<()> {
@@ -132,7 +144,25 @@ impl Disk for Volumes {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Simulated;
+    use crate::{Directory, Simulated};
+
+    #[test]
+    fn a_read_that_fails_is_told_from_a_page_that_is_not_there() {
+        let volume = Volume { vault: Shard(0), bundle: Bundle::Former(0), post: Height(9) };
+        for nth in 0..2 {
+            let (dir, federation) = (tempfile::tempdir().unwrap(), FederationId(proofs::Hash::ZERO));
+            let volumes = Volumes::open(Arc::new(Directory(dir.path().into())), federation).unwrap();
+            let read = |item| (volumes.read(volume, Page::Block(item)), volumes.failed_reads());
+            assert_eq!(read(1), (None, 0));
+            volumes.write(volume, Page::Block(1), vec![7]).unwrap();
+            assert_eq!([0, 1, 2].map(read), [(None, 0), (Some(vec![7]), 0), (None, 0)]);
+            // A link to itself cannot be opened.
+            let path = dir.path().join(&volumes.names(volume)[nth]);
+            std::fs::remove_file(&path).unwrap();
+            std::os::unix::fs::symlink(&path, &path).unwrap();
+            assert_eq!(read(1), (None, 1));
+        }
+    }
 
     #[test]
     fn a_length_that_has_grown_spoils_the_last_page_at_once() {

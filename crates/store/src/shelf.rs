@@ -85,13 +85,13 @@ impl Reader {
 
     fn find(&self, title: Title) -> Option<Shelved> {
         let (file, digest) = (title.file(), self.digest(title));
-        let mut index = self.files.read(&index_of(&file), 0, u64::MAX).ok()?;
+        let mut index = self.archive.read_file(&index_of(&file), 0, u64::MAX)?;
         // A torn line is read as the next write will leave it, or its item could be missing now and there later.
         index.resize(index.len().next_multiple_of(PLACE_BYTES), 0);
         let mut lines = index.chunks_exact(PLACE_BYTES).rev().filter(|line| line[..4] == digest[..4]);
         lines.find_map(|line| {
             let place = codec::decode::<Place>(line).ok().filter(|place| place.len <= ITEM_BYTES_MAX)?;
-            let sealed = self.files.read(&file, place.offset, place.len.into()).ok()?;
+            let sealed = self.archive.read_file(&file, place.offset, place.len.into())?;
             // A length that has grown would still give the file's last item, but only until another follows it.
             let sealed = Some(sealed).filter(|sealed| sealed.len() == place.len as usize)?;
             codec::decode(unseal(&digest, &sealed)?).ok()

@@ -297,18 +297,26 @@ impl Places<'_> {
 
 /// Of a broker's relieved posts for one place, only those that hold most are kept, and the one that lacks least of the
 /// former epochs, so that a broker which keeps changing its peers uses up no room but its own. Until those epochs have been
-/// taken over its oldest is kept too, which may have what none of the later ones could get. Should the list be full all
-/// the same, each owner's best of each kind come first.
+/// taken over its oldest is kept too, which may have what none of the later ones could get, and so are its other
+/// gleaners, as far as its room goes: that is as many posts as if each place that it owns had its own. Should the list be
+/// full all the same, each owner's best of each kind come first.
 fn within_bounds(posts: Vec<Post>, vault: &Vault) -> List<Post, POSTS_MAX> {
     let Vault { owners, former, .. } = vault;
     let mut relieved = Vec::from_iter(posts.iter().filter(|post| post.is_relieved));
     let room = POSTS_MAX - (posts.len() - relieved.len());
     relieved.sort_by_key(|post| Reverse(post.holdings()));
     let mut best = first_of_each_place(&relieved, |post| Some(former.lacked_by(post)?.count.into()));
-    if !vault.has_taken_over() {
+    let has_taken_over = vault.has_taken_over();
+    if !has_taken_over {
         best.extend(first_of_each_place(&relieved, |post| Some(post.since.0)));
     }
     let (mut depths, mut ranked) = (BTreeMap::<_, usize>::new(), Vec::new());
+    let (mut spare, mut gleaners) = (BTreeMap::<BrokerId, usize>::new(), Vec::new());
+    owners.iter().for_each(|owner| *spare.entry(*owner).or_default() += RELIEVED_MAX);
+    let mut take_room = |broker| {
+        let left = spare.entry(broker).or_default();
+        std::mem::replace(left, left.saturating_sub(1)) > 0
+    };
     for post in relieved {
         let deepen = |place| {
             let depth = depths.entry((post.broker, place)).or_default();
@@ -318,7 +326,16 @@ fn within_bounds(posts: Vec<Post>, vault: &Vault) -> List<Post, POSTS_MAX> {
         let depth = post.places.iter().map(deepen).min().filter(|depth| *depth <= RELIEVED_MAX);
         let depth = if best.contains(&(post.peer, post.since)) { Some(1) } else { depth };
         let is_lent = post.places.iter().all(|place| owners.get(place) != Some(&post.broker));
-        ranked.extend(depth.map(|depth| ((depth, is_lent), (post.peer, post.since))));
+        if let Some(depth) = depth {
+            take_room(post.broker);
+            ranked.push(((depth, is_lent), post.id()));
+        } else if let Some(lacks) = former.lacked_by(post).filter(|_| !has_taken_over) {
+            gleaners.push((lacks.count, post.since, post.peer, post.broker, is_lent));
+        }
+    }
+    gleaners.sort_unstable();
+    for (_, since, peer, broker, is_lent) in gleaners {
+        ranked.extend(take_room(broker).then_some(((RELIEVED_MAX + 1, is_lent), (peer, since))));
     }
     ranked.sort_by_key(|(rank, _)| *rank);
     let kept = BTreeSet::from_iter(ranked.into_iter().take(room).map(|(_, post)| post));

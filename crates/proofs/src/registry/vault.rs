@@ -414,7 +414,9 @@ impl Vault {
         };
         let whole = self.posts.iter().filter(|post| !is_revoked(post) && has_enough(post));
         let unsettled = |old: &Post| places(self.posts.iter().map(|heir| self.former.unsettled(heir, old)));
-        let is_in_doubt = !self.has_taken_over() && own.iter().any(|old| unsettled(old).count() > 0);
+        let served = places(self.posts.iter().filter(|post| !post.is_relieved).map(|post| post.places));
+        let is_unheard = |old: &Post| unsettled(old).count() > 0 || without(old.places, served).count() > 0;
+        let is_in_doubt = !self.has_taken_over() && own.iter().any(|old| is_unheard(old));
         let doubted = places(self.posts.iter().filter(|_| is_in_doubt).map(unsettled));
         let former = self.posts.iter().filter_map(|post| post.former.as_ref());
         self.revoked.iter().map(|(_, contact)| contact).chain(former).any(|contact| contact.key == *key)

@@ -444,29 +444,92 @@ fn a_holder_that_is_dead_does_not_keep_the_next_holder_of_its_places() {
     assert_eq!((archive.relieved(), archive.vault().needs(&key)), (dead, false));
 }
 
-/// Whether the `nth` holders are kept while seven sets of heirs in turn hear nothing from any before them.
-fn are_kept_among_later_ones(nth: usize) -> bool {
-    let mut archive = Archive::begin(&[(1, 1); 4], true);
+/// Whether the `nth` holders are kept while so many `sets` of peers, one for each of `brokers`, take over in turn and
+/// hear nothing from any before them.
+fn are_kept_among_later_ones(nth: usize, brokers: u32, sets: u64) -> bool {
+    let mut archive = Archive::begin(&vec![(1, 1); brokers as usize], true);
     let mut holders = Vec::new();
-    for sequence in 0..8 {
+    for sequence in 0..sets {
         archive.work(24);
-        holders.push(archive.serving()[0].since);
+        holders.push(BTreeSet::from_iter(archive.serving().iter().map(Post::id)));
         archive.glean_but(&[1, 2], |_| false);
-        (0..4).for_each(|id| archive.rotate(PeerId(id), sequence));
+        (0..brokers).for_each(|id| archive.rotate(PeerId(id), sequence));
     }
     archive.work(24);
-    archive.relieved().contains(&holders[nth])
+    let vault = archive.vault();
+    let kept = vault.posts.iter().filter(|post| holders[nth].contains(&post.id()));
+    kept.map(|post| post.places.count()).sum::<usize>() == 200
 }
 
 #[test]
 fn the_first_holder_of_a_damaged_epoch_is_not_crowded_out_by_its_brokers_later_ones() {
-    assert!(are_kept_among_later_ones(0));
+    assert!(are_kept_among_later_ones(0, 4, 8));
+}
+
+#[test]
+fn a_later_holder_of_a_damaged_epoch_is_not_crowded_out_by_its_brokers_still_later_ones() {
+    for nth in 1..8 {
+        assert!(are_kept_among_later_ones(nth, 4, 8), "the only holders of a block have been let go");
+    }
 }
 
 #[test]
 #[should_panic(expected = "the only holders of a block have been let go")]
-fn a_later_holder_of_a_damaged_epoch_is_not_crowded_out_by_its_brokers_still_later_ones() {
-    assert!(are_kept_among_later_ones(1), "the only holders of a block have been let go");
+fn a_later_holder_of_a_damaged_epoch_is_not_crowded_out_though_its_broker_has_no_room() {
+    assert!(are_kept_among_later_ones(3, 100, 8), "the only holders of a block have been let go");
+}
+
+#[test]
+fn a_broker_that_keeps_changing_its_gleaners_has_three_relieved_posts_for_each_place_that_it_owns() {
+    let mut archive = Archive::begin(&[(1, 1); 50], true);
+    for sequence in 0..16 {
+        archive.work(24);
+        archive.glean_but(&[1], |old| old.peer != PeerId(0));
+        archive.rotate(PeerId(0), sequence);
+    }
+    archive.work(24);
+    let vault = archive.vault();
+    assert_eq!(vault.posts.iter().filter(|post| post.is_relieved && post.peer == PeerId(0)).count(), 3 * 4);
+}
+
+/// A vault is looked at in its turn, so its places may have no heir for some blocks. Keys are erased for good.
+#[test]
+fn a_holder_that_has_not_been_heard_is_needed_while_its_places_are_between_heirs() {
+    let mut archive = Archive::begin(&[(1, 1); 20], true);
+    archive.work(2);
+    let old = archive.serving()[0].clone();
+    let key = archive.registry.peer(old.peer).unwrap().key;
+    (0..20).for_each(|id| archive.rotate(PeerId(id), 0));
+    archive.work(40);
+    archive.glean_but(&[1], |_| false);
+    let mut vault = archive.vault();
+    assert!(vault.needs(&key));
+    let others = |places: Seats| places.iter().filter(|place| !old.places.contains(*place)).collect();
+    vault.posts = List::first_of(vault.posts.iter().cloned().map(|mut post| {
+        if !post.is_relieved {
+            (post.places, post.counted) = (others(post.places), others(post.counted));
+        }
+        post
+    }));
+    assert!(vault.needs(&key));
+}
+
+/// 50 holders with a place each have block 1, and are cut off before they report it. One of their heirs lies.
+#[test]
+#[should_panic(expected = "too few holders of a block are left")]
+fn a_holder_is_not_let_go_for_a_disclaimer_that_its_heir_has_made_up() {
+    let mut archive = Archive::begin(&[(1, 1); 200], true);
+    archive.work(2);
+    let holders = || archive.serving().into_iter().filter(|post| post.peer.0 < 50);
+    let (first, holders) = (holders().next().unwrap(), BTreeSet::from_iter(holders().map(|post| post.id())));
+    archive.dead = (0..50).map(PeerId).collect();
+    archive.work(100);
+    let left =
+        |archive: &Archive| archive.vault().posts.iter().filter(|it| holders.contains(&it.id())).count();
+    archive.glean_but(&[1], |_| false);
+    assert_eq!(left(&archive), 50);
+    archive.glean_but(&[1], |old| old.id() == first.id());
+    assert_eq!(left(&archive), 50, "too few holders of a block are left");
 }
 
 #[test]

@@ -38,6 +38,10 @@ pub trait Disk: Send + Sync {
     fn volumes(&self, vault: Shard, only: Option<Bundle>) -> Vec<Volume>;
 
     fn read(&self, volume: Volume, page: Page) -> Option<Vec<u8>>;
+    /// How many reads of this peer's pieces or headers have given nothing because of an error, so far.
+    fn failed_reads(&self) -> u64 {
+        0
+    }
     fn write(&self, volume: Volume, page: Page, bytes: Vec<u8>) -> io::Result<()>;
     fn sync(&self, volume: Volume) -> io::Result<()>;
     fn remove(&self, volume: Volume) -> io::Result<()>;
@@ -98,9 +102,7 @@ pub(super) fn contents(
 pub fn answer(stored: &Stored, question: Question) -> Option<Answer> {
     let (disk, settings) = (stored.shelf.archive(), stored.federation.settings);
     match question {
-        Question::Former { block, with_pieces } => {
-            former::answer(stored, block, with_pieces).map(|block| Answer::Former(block.into()))
-        }
+        Question::Former { block, with_pieces } => former::answer(stored, block, with_pieces),
         Question::Contents(Bundle::Snapshot(_, since))
         | Question::Pieces { bundle: Bundle::Snapshot(_, since), .. }
             if since < settings.origin =>

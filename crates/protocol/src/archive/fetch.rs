@@ -62,7 +62,7 @@ struct Viewing {
     offered: Option<(Height, Topic, Excerpt)>,
 }
 
-/// The pieces that each peer has shown in answer to a search's last step. One that is silent, busy or false is left out.
+/// The pieces that each peer has shown in answer to a search's last step. One that is silent, busy, unsure or false is left out.
 pub type Shown = BTreeMap<PeerKey, Seats>;
 
 struct Following {
@@ -356,7 +356,7 @@ impl Fetcher {
             let shown = match answer {
                 Answer::Former(block) => {
                     let seats = block.seats();
-                    state.trail.hear(&mut self.leaves, *block).ok().map(|()| seats)
+                    state.trail.hear(&mut self.leaves, *block).ok().and(seats)
                 }
                 Answer::Cannot(Cannot::NotHeld) => Some(Seats::default()),
                 _ => None,

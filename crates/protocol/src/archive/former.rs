@@ -21,6 +21,7 @@ use proofs::{BadProof, CertifiedHeader, Contact, Genesis, Height, Leaf};
 use super::disk::{Page, Volume, gleaned, kept_contents, volumes};
 use super::{Pieces, Question};
 use crate::Stored;
+use crate::message::{Answer, Cannot};
 
 /// How many peers are asked about one block at once.
 pub const ASKED_AT_ONCE: usize = 8;
@@ -33,11 +34,14 @@ const SHELVED_MIN: u64 = 4096;
 pub struct FormerBlock {
     leaf: Leaf,
     shares: List<Share, SEATS>,
+    /// A read failed, so it may have more.
+    is_unsure: bool,
 }
 
 impl FormerBlock {
-    pub(super) fn seats(&self) -> Seats {
-        self.shares.iter().flat_map(|share| share.seats().iter()).collect()
+    /// The pieces that its sender has, if it knows.
+    pub(super) fn seats(&self) -> Option<Seats> {
+        (!self.is_unsure).then(|| self.shares.iter().flat_map(|share| share.seats().iter()).collect())
     }
 }
 
@@ -153,14 +157,20 @@ fn disks(stored: &Stored) -> impl Iterator<Item = &Stored> {
     std::iter::once(stored).chain(stored.shelf.retired())
 }
 
-/// Answers from this peer's volumes, from its old disks, or from the blocks that the recovery handed on.
-pub(super) fn answer(stored: &Stored, block: BlockId, with_pieces: bool) -> Option<FormerBlock> {
+/// Answers from this peer's volumes, from its old disks, or from the blocks that the recovery handed on. A holder is let
+/// go on its word that it lacks a block, so it does not give that word if a read has failed meanwhile.
+pub(super) fn answer(stored: &Stored, block: BlockId, with_pieces: bool) -> Option<Answer> {
+    let failed_reads = || disks(stored).map(|disk| disk.shelf.archive().failed_reads()).sum::<u64>();
+    let (failed_before, mut pieces) = (failed_reads(), Vec::new());
     let found = Found::among(stored, block.height..=block.height);
-    let (leaf, mut pieces) = (found.leaves.first().filter(|leaf| leaf.id() == block)?.clone(), Vec::new());
+    let Some(leaf) = found.leaves.first().filter(|leaf| leaf.id() == block).cloned() else {
+        return (failed_reads() != failed_before).then_some(Answer::Cannot(Cannot::Busy));
+    };
     if with_pieces {
         found.add_pieces(block.height, &mut pieces);
     }
-    Some(FormerBlock { leaf, shares: List::first_of(pieces.into_iter().map(|(_, share)| share)) })
+    let shares = List::first_of(pieces.into_iter().map(|(_, share)| share));
+    Some(Answer::Former(FormerBlock { leaf, shares, is_unsure: failed_reads() != failed_before }.into()))
 }
 
 /// A former epoch's contents, if this peer's disks have all of its headers.

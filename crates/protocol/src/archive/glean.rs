@@ -187,10 +187,14 @@ fn keep(
     let body = pieces.filter(|_| header.transactions > 0).and_then(|pieces| pieces.rebuild());
     let coded = body.map(Coded::new).filter(|coded| coded.coding() == header.body);
     let item = header.height.since(first) as u32;
-    // A header alone must not take the place of pieces that one of the posts has.
-    let mut lacking =
-        own.iter().filter(|(volume, _)| coded.is_some() || gleaned(disk, *volume, item).is_none());
-    lacking.try_for_each(|(volume, places)| {
+    // A header alone must not take the place of pieces that one of the posts has, or may have.
+    let failed_before = disk.failed_reads();
+    let lacking = own.iter().filter(|(volume, _)| coded.is_some() || gleaned(disk, *volume, item).is_none());
+    let lacking = Vec::from_iter(lacking);
+    if coded.is_none() && disk.failed_reads() != failed_before {
+        return Err(io::Error::other("a read of the disk has failed"));
+    }
+    lacking.into_iter().try_for_each(|(volume, places)| {
         let share = coded.as_ref().map_or_else(Share::default, |coded| coded.share(*places));
         disk.write(*volume, Page::Block(item), encode(&(header.leaf(), share)))
     })
@@ -198,6 +202,8 @@ fn keep(
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
+    use std::sync::atomic::{AtomicU64, Ordering};
     use std::sync::{Arc, Mutex};
 
     use fixtures::{Log, found, secret};
@@ -220,9 +226,25 @@ mod tests {
     use crate::record::Shelf;
     use crate::time::Now;
 
+    const VOLUME: Volume = Volume { vault: Shard(0), bundle: Bundle::Former(0), post: Height(3) };
+
     /// A peer's disk, with room for one page.
     #[derive(Default)]
-    struct OnePage(Mutex<Option<Vec<u8>>>);
+    struct OnePage {
+        page: Mutex<Option<Vec<u8>>>,
+        /// How many more reads succeed, if not all do.
+        good_reads: Mutex<Option<u32>>,
+        failed_reads: AtomicU64,
+    }
+
+    impl OnePage {
+        /// It has the pieces of `places`, and fails after so many `good_reads`.
+        fn failing(places: std::ops::Range<usize>, good_reads: u32) -> Self {
+            let (_, leaf, coded) = recovered(8, 1);
+            let page = Some(encode(&(leaf, coded.share(places.collect())))).into();
+            Self { page, good_reads: Some(good_reads).into(), ..Self::default() }
+        }
+    }
 
     impl Disk for OnePage {
         fn bytes(&self) -> u64 {
@@ -234,15 +256,28 @@ mod tests {
         }
 
         fn volumes(&self, _: Shard, _: Option<Bundle>) -> Vec<Volume> {
-            Vec::new()
+            vec![VOLUME]
         }
 
-        fn read(&self, _: Volume, _: Page) -> Option<Vec<u8>> {
-            self.0.lock().unwrap().clone()
+        fn read(&self, _: Volume, page: Page) -> Option<Vec<u8>> {
+            matches!(page, Page::Block(_)).then_some(())?;
+            match &mut *self.good_reads.lock().unwrap() {
+                Some(0) => {
+                    self.failed_reads.fetch_add(1, Ordering::SeqCst);
+                    return None;
+                }
+                Some(left) => *left -= 1,
+                None => {}
+            }
+            self.page.lock().unwrap().clone()
+        }
+
+        fn failed_reads(&self) -> u64 {
+            self.failed_reads.load(Ordering::SeqCst)
         }
 
         fn write(&self, _: Volume, _: Page, bytes: Vec<u8>) -> io::Result<()> {
-            *self.0.lock().unwrap() = Some(bytes);
+            *self.page.lock().unwrap() = Some(bytes);
             Ok(())
         }
 
@@ -277,10 +312,11 @@ mod tests {
         }
     }
 
-    /// A federation that was recovered after its first block, and that block.
-    fn recovered(members: usize) -> (Arc<Genesis>, Leaf, Coded) {
+    /// A federation that was recovered after so many `blocks`, and the last of those.
+    fn recovered(members: usize, blocks: u64) -> (Arc<Genesis>, Leaf, Coded) {
         let settings = fixtures::settings();
-        let log = Log::new(found(&vec![(1, 1); members], settings));
+        let mut log = Log::new(found(&vec![(1, 1); members], settings));
+        log.idle(blocks - 1);
         let ran = log.decide(&[log.batch(&[log.sign(0, "dock/a:=1")])]);
         let (old, last) = (&ran.block.state.registry, ran.block.state.leaf.clone());
         let (last_blocks, beginnings, earlier) = Default::default();
@@ -289,7 +325,7 @@ mod tests {
         let mut registry = old.recovered(settings, &last, |_| true, &Dropped::default()).unwrap();
         registry.inherit_archive(old, settings, &before, &BTreeSet::new());
         let founding = Founding {
-            settings: Settings { origin: Height(2), ..settings },
+            settings: Settings { origin: Height(blocks + 1), ..settings },
             registry: registry.into(),
             predecessor: Some(before.into()),
             ..log.genesis.founding().clone()
@@ -303,7 +339,16 @@ mod tests {
         members: usize,
         reply: impl Fn(usize, &dyn Fn(Seats) -> Answer) -> Option<(Duration, Answer)>,
     ) -> (bool, Vec<Pass>) {
-        let ((genesis, leaf, coded), disk) = (recovered(members), Arc::new(OnePage::default()));
+        glean_of(members, (Height(1), 1), reply)
+    }
+
+    /// Likewise, where its epoch is the block at `height`, in an old log of so many `blocks`.
+    fn glean_of(
+        members: usize,
+        (height, blocks): (Height, u64),
+        reply: impl Fn(usize, &dyn Fn(Seats) -> Answer) -> Option<(Duration, Answer)>,
+    ) -> (bool, Vec<Pass>) {
+        let ((genesis, leaf, coded), disk) = (recovered(members, blocks), Arc::new(OnePage::default()));
         assert_eq!(genesis.pool().members().len(), members);
         let (secret, out) = (secret("archivist"), &mut Effects::default());
         let (key, stored) = (secret.peer_key(), Stored::new(&genesis, disk.clone()));
@@ -321,13 +366,13 @@ mod tests {
         };
         let pieces = |seats| {
             let shares = List::<_, SEATS>::first_of([coded.share(seats)]);
-            Answer::Former(decode(&encode(&(&leaf, shares))).unwrap())
+            Answer::Former(decode(&encode(&(&leaf, shares, false))).unwrap())
         };
         let reply = |to, question: &Question| {
             let answer = reply(usize::from(genesis.pool().find(&to)?.0), &pieces)?;
             Some(match *question {
                 Question::Registry(topic) => {
-                    (ms(0), Answer::Registry(Height(2), genesis.registry().excerpt(topic).into()))
+                    (ms(0), Answer::Registry(Height(blocks + 1), genesis.registry().excerpt(topic).into()))
                 }
                 _ => answer,
             })
@@ -337,8 +382,7 @@ mod tests {
             vec![Forerunner { id: (PeerId(1), Height(2)), places: (197..200).collect(), keys }]
         };
         let mut passes = Vec::new();
-        let volume = Volume { vault: Shard(0), bundle: Bundle::Former(0), post: Height(3) };
-        let mut gleaning = Gleaning::new(vec![(volume, Seats::from_iter([199]))], Height(1)..=Height(1));
+        let mut gleaning = Gleaning::new(vec![(VOLUME, Seats::from_iter([199]))], height..=height);
         let (mut tools, mut coming) = (Tools::default(), Vec::<(Tick, _, _, _)>::new());
         for millis in (0..300_000).step_by(50) {
             let tick = Tick(ms(millis));
@@ -364,7 +408,7 @@ mod tests {
                 }
             }
         }
-        (gleaned(&*disk, volume, 0).is_some_and(|(_, share)| share.seats().count() == 1), passes)
+        (gleaned(&*disk, VOLUME, 0).is_some_and(|(_, share)| share.seats().count() == 1), passes)
     }
 
     /// Whether a block is gleaned that needs the pieces of every fourth member, which take `delay` to arrive. Every tenth
@@ -399,6 +443,59 @@ mod tests {
     fn a_holder_that_shows_its_places_pieces_of_a_block_is_not_taken_to_lack_it() {
         assert!(!is_disclaimed(|pieces| Some(pieces((197..200).collect()))));
         assert!(is_disclaimed(|pieces| Some(pieces((190..198).collect()))));
+    }
+
+    /// What a holder with that `disk` says when it is asked for the block.
+    fn answer_from(disk: OnePage) -> Answer {
+        let (genesis, leaf, _) = recovered(8, 1);
+        let question = super::super::Question::Former { block: leaf.id(), with_pieces: true };
+        let answer = super::super::disk::answer(&Stored::new(&genesis, Arc::new(disk)), question);
+        answer.unwrap_or(Answer::Cannot(Cannot::NotHeld))
+    }
+
+    /// It reads the header first, and then the pieces.
+    #[test]
+    fn a_holder_that_fails_to_read_a_block_is_not_taken_to_lack_it() {
+        for good_reads in [0, 1] {
+            let answer = answer_from(OnePage::failing(197..200, good_reads));
+            assert!(!is_disclaimed(|_| Some(answer.clone())), "{answer:?}");
+        }
+        for disk in [OnePage::default(), OnePage::failing(0..0, 2)] {
+            let answer = answer_from(disk);
+            assert!(is_disclaimed(|_| Some(answer.clone())), "{answer:?}");
+        }
+    }
+
+    #[test]
+    fn a_header_is_not_written_over_pieces_that_cannot_be_read() {
+        let (disk, (_, leaf, _)) = (OnePage::failing(199..200, 0), recovered(8, 1));
+        let header = CertifiedHeader::vouched(leaf.clone(), leaf.id()).unwrap();
+        let kept = keep(&disk, &[(VOLUME, Seats::from_iter([199]))], Height(1), &header, None);
+        *disk.good_reads.lock().unwrap() = None;
+        assert_eq!((gleaned(&disk, VOLUME, 0).unwrap().1.seats().count(), kept.is_ok()), (1, false));
+    }
+
+    /// It gets the block after its first few answers, or its files are back by then.
+    #[test]
+    #[should_panic(expected = "the holder has been taken to lack its block")]
+    fn a_holder_that_has_a_block_only_after_it_has_answered_is_not_taken_to_lack_it() {
+        let asked = Cell::new(0);
+        let is_disclaimed = is_disclaimed(|pieces| match asked.replace(asked.get() + 1) {
+            0..10 => Some(Answer::Cannot(Cannot::NotHeld)),
+            _ => Some(pieces((197..200).collect())),
+        });
+        assert!(asked.get() > 10);
+        assert!(!is_disclaimed, "the holder has been taken to lack its block");
+    }
+
+    /// Only the header of block 1 leads to block 0.
+    #[test]
+    #[should_panic(expected = "a live holder with nothing to give is kept")]
+    fn a_holder_can_disclaim_a_block_that_a_lost_header_of_another_epoch_cuts_off() {
+        let (_, passes) = glean_of(8, (Height(0), 2), |_, _| Some((ms(0), Answer::Cannot(Cannot::NotHeld))));
+        let last = passes.last().unwrap();
+        assert_eq!(last.missing, Missing::of([(Height(0), false)]));
+        assert!(!last.disclaimed.is_empty(), "a live holder with nothing to give is kept");
     }
 
     #[test]
