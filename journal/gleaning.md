@@ -50,11 +50,62 @@ These held, by reading. Liars that say that they lack nothing are at most 66 of 
 what any report does. The list of counts has a line for each post at most, in a fixed order. A vault with no former epoch takes no count, and ranks its posts as it did. A second recovery begins with no counts,
 and gleans from the retired disks. A liar's answer counts only for itself, and only for the step that it was asked about.
 
+## Its holders were let go for heirs that lacked other blocks
+
+**How it showed.** In the log's rules. Holders lacked block 1, and their heirs block 2, and the holders went. So did holders that had a block which they had not reported yet, or had reported nothing, if they were cut off during their heirs' pass.
+
+**The cause.** The log compared counts. And it took a holder's last report for all that it had, though one that is revoked or has new keys can never make another.
+
+**The fix.** Two things must now be shown before a holder goes, and what cannot be shown is taken to be untrue.
+
+- Its heirs, and 134 places, have each block that it has reported. A report has the count, the first eight stretches of what is lacking, and a digest of them all. One post has all that another does if their digests
+  are equal, or if all that it lacks is listed, and lies within what the other has listed.
+- It has **disclaimed** the rest. A search asks every holder anyway. So an heir notes which of those who had its places answered, for each block that it missed, that they have not got it, and names them in its report.
+  Silence, `Busy`, a false answer, or the pieces of all the holder's places are no disclaimer. Nor is lacking a header of another epoch, without which this one's blocks cannot be asked for.
+  A holder with new keys must answer under both. When a place changes hands again, its next heir must ask for itself. An heir that lacks nothing need not ask.
+
+A revoked peer that has not been heard to disclaim is needed while 30 places are weak or await a disclaimer. Until the former epochs are taken over, a broker's oldest relieved post for a place is never crowded out.
+
+**The cost.** Genesis is of version 7, the links of 8 and recovery files of 4, and older ones are refused. Only a recovered federation's vaults and reports are encoded otherwise: about 50 to 185 bytes for each post that has gleaned, where it was 16,
+and 37 for each that has disclaimed. In a vault with a block that is lost for good, a holder that is dead, or whose old keys no longer run, keeps its post.
+A peer that has had new keys on the same disk then keeps its old pieces beside the new. Every holder keeps its post if a lost header of another epoch cuts off some of the vault's blocks. So may one that lacks over eight stretches,
+when a block comes to light. A live holder that is kept so may be needed for good, and then stops only with `--force`.
+
+**Tests.** `proofs`: `the_holders_of_a_damaged_epoch_are_kept_while_their_heirs_lack_other_blocks_than_they`, `the_holders_of_a_damaged_epoch_are_kept_while_they_may_have_a_block_that_they_have_not_reported`,
+`a_holder_is_not_let_go_on_the_word_of_an_heir_that_has_been_replaced` and `the_first_holder_of_a_damaged_epoch_is_not_crowded_out_by_its_brokers_later_ones`. `protocol`: `a_holder_that_is_silent_or_busy_is_not_taken_to_lack_a_block`
+and `a_holder_that_shows_its_places_pieces_of_a_block_is_not_taken_to_lack_it`. Each fails without its part of the fix. `lacks_are_within_others_only_if_every_one_is_shared` holds the comparison to that of sets,
+and `a_holder_that_is_dead_does_not_keep_the_next_holder_of_its_places` bounds the cost.
+
+**Turned down.** The holder's own consent in the log: old keys cannot sign there. Digests alone: one block that came to light would keep every holder. Disclaimers alone: a holder that cannot read its disk for a while
+disclaims what it has reported. Disclaimers by place, and not by post: one dead holder would keep all who came after it.
+
+### What was tried against that
+
+Four things broke. Each test here fails without its fix.
+
+| what broke | the fix | test |
+| --- | --- | --- |
+| A holder whose disk gave an error said that it lacked the block, or showed its header and no pieces. Both were disclaimers | The store counts failed reads. If one fails during an answer, that is `Busy`, or has what could be read and says that it is unsure | `a_holder_that_fails_to_read_a_block_is_not_taken_to_lack_it` |
+| A gleaner that failed to read its own pieces, and found only the header, wrote that over them | It writes nothing, and begins anew | `a_header_is_not_written_over_pieces_that_cannot_be_read` |
+| The second holder of a place was crowded out by three later ones, though the list of posts was nearly empty | Until the former epochs are taken over, a broker's other posts that have gleaned are kept too, up to three for each place that it owns, those that lack least first | `a_later_holder_of_a_damaged_epoch_is_not_crowded_out_by_its_brokers_still_later_ones` |
+| A holder that no heir had heard was not needed while its places had no heir, so it could erase its keys then | Having no heir is no disclaimer | `a_holder_that_has_not_been_heard_is_needed_while_its_places_are_between_heirs` |
+
+**The cost.** An answer about a former block has one byte more. A holder with a file that can never be read is kept for good, and an heir that can never read its own page of a lost block never ends a pass.
+A broker may have as many relieved posts as it could before by having a peer for each place, and every search for a lost block asks their holders.
+
+These held, by reading. A report is under 400 bytes, and a vault's lines under 180 KB. An heir with over 16 disclaimers gives the rest in its next report, and stops when none is unsettled. A liar's answer counts only for itself,
+and its report only for its own places. Every order is fixed. A vault with no former epoch takes no such report and ranks its posts as it did, and heirs that get those epochs whole ask no one.
+
 ### What is left
 
-- The log compares counts, since a list of the lost blocks has no bound. Heirs that lack as many blocks may lack others, if some came to light only after the holder was relieved and they have missed as many of the holder's.
-  Asking for equal digests of the lists would close that, but then one block that came to light would keep every holder for good. Neither that nor a bounded list of stretches has been built.
-- What a post has gleaned since its last report is not waited for. Those whom it had that from are still kept, unless it came from `retired-` folders.
+- The list of posts has a bound, and a change of keys cannot be refused, so some relieved post must give way. Of a broker's for one place, the oldest, the one that lacks least and the three that hold most are kept,
+  and other gleaners while it has room. One that gives way may have a block that they do not. Reports cannot show which may go, since a silent holder may have more than it has said. And if a broker with no room
+  got no new post, no heir would ask its holders, so none would ever go, and the place would hold no new epoch.
+- A block is not waited for if it is unreported and its holder gets it only after it has answered. Its source has then outlasted the heir's pass, and the heir goes on seeking it. Nor is it if the holder's files are missing or garbled
+  when it is asked, or its `retired-` folder could not be opened when it started: those are taken for lost.
+- The log has a disclaimer on the heir's word. So liars can let go of those whose places they inherit, which loses an unreported block that fewer than 116 honest places have.
+- No holder can disclaim a block that a lost header of another epoch cuts off, since a block is asked for by its id. That it lacks the header is not enough: it may have the block from before the header was lost.
+  So all are kept. A question by height would free only those that have none of those blocks.
 - An heir is not weak for failing to glean, so it is not replaced. Its holder keeps its post, and liars with 30 places can keep a revoked peer needed.
 - Gleaned pieces are not audited, and a count is never raised, even after a lost disk.
 - A lost header cuts off the earlier blocks that only it leads to, with or without the old disks.

@@ -1,7 +1,8 @@
 //! Keeping what is left of a former epoch that cannot be had whole.
 //!
 //! Genesis proves each old block by itself. So an archivist fetches those that can still be had one by one, and keeps
-//! the header and its own places' pieces of each. It does not hold the epoch, so it tells the log only how much it lacks.
+//! the header and its own places' pieces of each. It does not hold the epoch, so it tells the log only what it lacks,
+//! and which of those who had its places before it have answered that they lack that too.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
@@ -11,11 +12,13 @@ use std::time::Duration;
 use proofs::codec::encode;
 use proofs::committee::Seats;
 use proofs::pieces::{Coded, Gathered, Share};
-use proofs::{CertifiedHeader, Height};
+use proofs::registry::{Missing, PostId};
+use proofs::{CertifiedHeader, Height, PeerKey};
 
 use super::Tools;
 use super::canvass::PACE;
 use super::disk::{Disk, Page, Volume, check_room, gleaned};
+use super::fetch::Shown;
 use super::fill::{Step, UNSYNCED_BYTES_MAX, Work};
 use super::former::Part;
 use crate::node::Context;
@@ -38,8 +41,9 @@ pub struct Gleaning {
     dead_ends: BTreeSet<Height>,
     rest_until: Tick,
     patience: Duration,
-    /// How much was lacking when a pass last ended.
-    lacked: Option<u32>,
+    /// Those who were relieved before this pass began, and have disclaimed each block that it has missed.
+    disclaiming: Option<Vec<Forerunner>>,
+    passed: Option<Pass>,
 }
 
 #[derive(Clone, Copy)]
@@ -48,17 +52,37 @@ pub struct Lack {
     has_header: bool,
 }
 
-impl Lack {
-    /// A block's header and its pieces each count as one.
-    pub fn count(&self) -> u32 {
-        2 - u32::from(self.has_header)
+pub fn missing<'a>(lacking: impl IntoIterator<Item = &'a Lack>) -> Missing {
+    Missing::of(lacking.into_iter().map(|lack| (lack.height, lack.has_header)))
+}
+
+/// How a pass ended.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Pass {
+    pub missing: Missing,
+    /// The relieved posts whose holders have answered that they have none of that.
+    pub disclaimed: BTreeSet<PostId>,
+}
+
+/// A relieved post that had some of this peer's places.
+pub struct Forerunner {
+    pub id: PostId,
+    pub places: Seats,
+    /// Its pieces may be with any of these.
+    pub keys: Vec<PeerKey>,
+}
+
+impl Forerunner {
+    /// One that has gleaned a block has the pieces of all its places. Any others are strays from its old disk.
+    fn has_disclaimed(&self, shown: &Shown) -> bool {
+        self.keys.iter().all(|key| shown.get(key).is_some_and(|seats| *seats & self.places != self.places))
     }
 }
 
 impl Gleaning {
     pub fn new(own: Vec<(Volume, Seats)>, heights: RangeInclusive<Height>) -> Self {
-        let (lacking, missed, dead_ends, rest_until) = Default::default();
-        Self { own, heights, lacking, missed, dead_ends, rest_until, patience: PACE, lacked: None }
+        let (lacking, missed, dead_ends, rest_until, disclaiming, passed) = Default::default();
+        Self { own, heights, lacking, missed, dead_ends, rest_until, patience: PACE, disclaiming, passed }
     }
 
     pub fn surveyed(&mut self, lacking: VecDeque<Lack>) {
@@ -66,7 +90,12 @@ impl Gleaning {
     }
 
     /// The next job, if one can be started. If that fails, this must be begun anew.
-    pub fn advance(&mut self, cx: &mut Context, tools: &mut Tools) -> Option<Work> {
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        tools: &mut Tools,
+        forerunners: impl FnOnce() -> Vec<Forerunner>,
+    ) -> Option<Work> {
         (cx.is_time(self.rest_until) && tools.may_go(cx, true)).then_some(())?;
         let (now, first, own) = (cx.now.tick, *self.heights.start(), self.own.clone());
         let Some(lacking) = &mut self.lacking else {
@@ -74,6 +103,7 @@ impl Gleaning {
             return Some(Box::new(move |disk| Ok(Step::Ungleaned(survey(disk, &own, first, last)))));
         };
         let (mut found, mut index) = (Vec::new(), 0);
+        let disclaiming = self.disclaiming.get_or_insert_with(forerunners);
         while index + found.len() < BLOCKS_AT_ONCE
             && let Some(lack) = lacking.get_mut(index)
         {
@@ -85,10 +115,13 @@ impl Gleaning {
                     lacking.remove(index);
                     continue;
                 }
-                let Some(trail) = tools.fetcher.give_up_trail(height, part, false) else {
+                let Some((trail, shown)) = tools.fetcher.give_up_trail(height, part, false) else {
                     index += 1;
                     continue;
                 };
+                // To lack a header of another epoch says nothing of this one's blocks, which cannot be asked for without it.
+                let is_own = self.heights.contains(&trail.sought().height);
+                disclaiming.retain(|old| is_own && old.has_disclaimed(&shown));
                 match trail.header() {
                     // It leads to the blocks before it.
                     Some(header) if !std::mem::replace(&mut lack.has_header, true) => {
@@ -104,12 +137,13 @@ impl Gleaning {
         }
         let is_ending = lacking.len() <= BLOCKS_AT_ONCE || !self.missed.is_empty();
         if lacking.is_empty() && found.is_empty() {
-            let count = self.missed.iter().map(Lack::count).sum();
+            let disclaimed = self.disclaiming.take().into_iter().flatten().map(|old| old.id).collect();
+            let pass = Pass { missing: missing(&self.missed), disclaimed };
             lacking.extend(self.missed.drain(..));
             (self.dead_ends, self.rest_until) = (BTreeSet::new(), cx.wake_by(now + REST));
             self.patience = PATIENCE_MAX.min(2 * self.patience);
-            (self.lacked.replace(count) != Some(count)).then_some(())?;
-            return Some(Box::new(move |disk| sync(disk, &own).map(|()| Step::Passed(count))));
+            (self.passed.replace(pass.clone()).as_ref() != Some(&pass)).then_some(())?;
+            return Some(Box::new(move |disk| sync(disk, &own).map(|()| Step::Passed(pass))));
         }
         found.first()?;
         let bytes = found.iter().map(|(header, _)| header.body.len as usize).sum();
@@ -153,10 +187,14 @@ fn keep(
     let body = pieces.filter(|_| header.transactions > 0).and_then(|pieces| pieces.rebuild());
     let coded = body.map(Coded::new).filter(|coded| coded.coding() == header.body);
     let item = header.height.since(first) as u32;
-    // A header alone must not take the place of pieces that one of the posts has.
-    let mut lacking =
-        own.iter().filter(|(volume, _)| coded.is_some() || gleaned(disk, *volume, item).is_none());
-    lacking.try_for_each(|(volume, places)| {
+    // A header alone must not take the place of pieces that one of the posts has, or may have.
+    let failed_before = disk.failed_reads();
+    let lacking = own.iter().filter(|(volume, _)| coded.is_some() || gleaned(disk, *volume, item).is_none());
+    let lacking = Vec::from_iter(lacking);
+    if coded.is_none() && disk.failed_reads() != failed_before {
+        return Err(io::Error::other("a read of the disk has failed"));
+    }
+    lacking.into_iter().try_for_each(|(volume, places)| {
         let share = coded.as_ref().map_or_else(Share::default, |coded| coded.share(*places));
         disk.write(*volume, Page::Block(item), encode(&(header.leaf(), share)))
     })
@@ -164,6 +202,8 @@ fn keep(
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
+    use std::sync::atomic::{AtomicU64, Ordering};
     use std::sync::{Arc, Mutex};
 
     use fixtures::{Log, found, secret};
@@ -176,7 +216,7 @@ mod tests {
     use proofs::pool::Roster;
     use proofs::registry::Dropped;
     use proofs::succession::Predecessor;
-    use proofs::{Epoch, Genesis, Hash, Leaf, Shard, Time};
+    use proofs::{Epoch, Genesis, Hash, Leaf, PeerId, Shard, Time};
 
     use super::*;
     use crate::chain::{Chain, Stored};
@@ -186,9 +226,25 @@ mod tests {
     use crate::record::Shelf;
     use crate::time::Now;
 
+    const VOLUME: Volume = Volume { vault: Shard(0), bundle: Bundle::Former(0), post: Height(3) };
+
     /// A peer's disk, with room for one page.
     #[derive(Default)]
-    struct OnePage(Mutex<Option<Vec<u8>>>);
+    struct OnePage {
+        page: Mutex<Option<Vec<u8>>>,
+        /// How many more reads succeed, if not all do.
+        good_reads: Mutex<Option<u32>>,
+        failed_reads: AtomicU64,
+    }
+
+    impl OnePage {
+        /// It has the pieces of `places`, and fails after so many `good_reads`.
+        fn failing(places: std::ops::Range<usize>, good_reads: u32) -> Self {
+            let (_, leaf, coded) = recovered(8, 1);
+            let page = Some(encode(&(leaf, coded.share(places.collect())))).into();
+            Self { page, good_reads: Some(good_reads).into(), ..Self::default() }
+        }
+    }
 
     impl Disk for OnePage {
         fn bytes(&self) -> u64 {
@@ -200,15 +256,28 @@ mod tests {
         }
 
         fn volumes(&self, _: Shard, _: Option<Bundle>) -> Vec<Volume> {
-            Vec::new()
+            vec![VOLUME]
         }
 
-        fn read(&self, _: Volume, _: Page) -> Option<Vec<u8>> {
-            self.0.lock().unwrap().clone()
+        fn read(&self, _: Volume, page: Page) -> Option<Vec<u8>> {
+            matches!(page, Page::Block(_)).then_some(())?;
+            match &mut *self.good_reads.lock().unwrap() {
+                Some(0) => {
+                    self.failed_reads.fetch_add(1, Ordering::SeqCst);
+                    return None;
+                }
+                Some(left) => *left -= 1,
+                None => {}
+            }
+            self.page.lock().unwrap().clone()
+        }
+
+        fn failed_reads(&self) -> u64 {
+            self.failed_reads.load(Ordering::SeqCst)
         }
 
         fn write(&self, _: Volume, _: Page, bytes: Vec<u8>) -> io::Result<()> {
-            *self.0.lock().unwrap() = Some(bytes);
+            *self.page.lock().unwrap() = Some(bytes);
             Ok(())
         }
 
@@ -243,10 +312,11 @@ mod tests {
         }
     }
 
-    /// A federation that was recovered after its first block, and that block.
-    fn recovered(members: usize) -> (Arc<Genesis>, Leaf, Coded) {
+    /// A federation that was recovered after so many `blocks`, and the last of those.
+    fn recovered(members: usize, blocks: u64) -> (Arc<Genesis>, Leaf, Coded) {
         let settings = fixtures::settings();
-        let log = Log::new(found(&vec![(1, 1); members], settings));
+        let mut log = Log::new(found(&vec![(1, 1); members], settings));
+        log.idle(blocks - 1);
         let ran = log.decide(&[log.batch(&[log.sign(0, "dock/a:=1")])]);
         let (old, last) = (&ran.block.state.registry, ran.block.state.leaf.clone());
         let (last_blocks, beginnings, earlier) = Default::default();
@@ -255,7 +325,7 @@ mod tests {
         let mut registry = old.recovered(settings, &last, |_| true, &Dropped::default()).unwrap();
         registry.inherit_archive(old, settings, &before, &BTreeSet::new());
         let founding = Founding {
-            settings: Settings { origin: Height(2), ..settings },
+            settings: Settings { origin: Height(blocks + 1), ..settings },
             registry: registry.into(),
             predecessor: Some(before.into()),
             ..log.genesis.founding().clone()
@@ -263,10 +333,22 @@ mod tests {
         (Genesis::new(founding).unwrap().into(), last, ran.coded)
     }
 
-    /// Whether an archivist gleans a block within five minutes, in turns of ten seconds. It needs the pieces of every
-    /// fourth member, which take `delay` to arrive. Every tenth member is silent.
-    fn is_gleaned(members: usize, delay: Duration) -> bool {
-        let ((genesis, leaf, coded), disk) = (recovered(members), Arc::new(OnePage::default()));
+    /// An archivist gleans for five minutes, in turns of ten seconds. Member 1 had its place before it, and two more.
+    /// `reply` is how the nth member answers about the block, if at all. Returns whether the block was got, and each pass.
+    fn glean(
+        members: usize,
+        reply: impl Fn(usize, &dyn Fn(Seats) -> Answer) -> Option<(Duration, Answer)>,
+    ) -> (bool, Vec<Pass>) {
+        glean_of(members, (Height(1), 1), reply)
+    }
+
+    /// Likewise, where its epoch is the block at `height`, in an old log of so many `blocks`.
+    fn glean_of(
+        members: usize,
+        (height, blocks): (Height, u64),
+        reply: impl Fn(usize, &dyn Fn(Seats) -> Answer) -> Option<(Duration, Answer)>,
+    ) -> (bool, Vec<Pass>) {
+        let ((genesis, leaf, coded), disk) = (recovered(members, blocks), Arc::new(OnePage::default()));
         assert_eq!(genesis.pool().members().len(), members);
         let (secret, out) = (secret("archivist"), &mut Effects::default());
         let (key, stored) = (secret.peer_key(), Stored::new(&genesis, disk.clone()));
@@ -282,28 +364,25 @@ mod tests {
             genesis: genesis.clone(),
             options,
         };
+        let pieces = |seats| {
+            let shares = List::<_, SEATS>::first_of([coded.share(seats)]);
+            Answer::Former(decode(&encode(&(&leaf, shares, false))).unwrap())
+        };
         let reply = |to, question: &Question| {
-            let (nth, holders) =
-                (usize::from(genesis.pool().find(&to)?.0), genesis.pool().members().len() / 4);
+            let answer = reply(usize::from(genesis.pool().find(&to)?.0), &pieces)?;
             Some(match *question {
-                _ if nth % 10 == 0 => return None,
                 Question::Registry(topic) => {
-                    (ms(0), Answer::Registry(Height(2), genesis.registry().excerpt(topic).into()))
+                    (ms(0), Answer::Registry(Height(blocks + 1), genesis.registry().excerpt(topic).into()))
                 }
-                _ if nth % 4 == 1 => {
-                    let share = coded.share((nth / 4..PIECES_NEEDED).step_by(holders).collect());
-                    (
-                        delay,
-                        Answer::Former(
-                            decode(&encode(&(&leaf, List::<_, SEATS>::first_of([share])))).unwrap(),
-                        ),
-                    )
-                }
-                _ => (ms(0), Answer::Cannot(Cannot::NotHeld)),
+                _ => answer,
             })
         };
-        let volume = Volume { vault: Shard(0), bundle: Bundle::Former(0), post: Height(3) };
-        let mut gleaning = Gleaning::new(vec![(volume, Seats::from_iter([199]))], Height(1)..=Height(1));
+        let forerunners = || {
+            let keys = vec![genesis.pool().members().nth(1).unwrap().1.contact.key];
+            vec![Forerunner { id: (PeerId(1), Height(2)), places: (197..200).collect(), keys }]
+        };
+        let mut passes = Vec::new();
+        let mut gleaning = Gleaning::new(vec![(VOLUME, Seats::from_iter([199]))], height..=height);
         let (mut tools, mut coming) = (Tools::default(), Vec::<(Tick, _, _, _)>::new());
         for millis in (0..300_000).step_by(50) {
             let tick = Tick(ms(millis));
@@ -312,10 +391,13 @@ mod tests {
                 tools.fetcher.hear(cx, from, id, answer);
             }
             if millis % 15_000 < 10_000
-                && let Some(work) = gleaning.advance(cx, &mut tools)
-                && let Step::Ungleaned(lacking) = work(&*disk).unwrap()
+                && let Some(work) = gleaning.advance(cx, &mut tools, forerunners)
             {
-                gleaning.surveyed(lacking);
+                match work(&*disk).unwrap() {
+                    Step::Ungleaned(lacking) => gleaning.surveyed(lacking),
+                    Step::Passed(pass) => passes.push(pass),
+                    _ => {}
+                }
             }
             tools.fetcher.forget_unwanted(tick);
             for effect in out.drain() {
@@ -326,7 +408,94 @@ mod tests {
                 }
             }
         }
-        gleaned(&*disk, volume, 0).is_some_and(|(_, share)| share.seats().count() == 1)
+        (gleaned(&*disk, VOLUME, 0).is_some_and(|(_, share)| share.seats().count() == 1), passes)
+    }
+
+    /// Whether a block is gleaned that needs the pieces of every fourth member, which take `delay` to arrive. Every tenth
+    /// member is silent.
+    fn is_gleaned(members: usize, delay: Duration) -> bool {
+        let (is_gleaned, _) = glean(members, |nth, pieces| match nth {
+            _ if nth % 10 == 0 => None,
+            _ if nth % 4 == 1 => {
+                Some((delay, pieces((nth / 4..PIECES_NEEDED).step_by(members / 4).collect())))
+            }
+            _ => Some((ms(0), Answer::Cannot(Cannot::NotHeld))),
+        });
+        is_gleaned
+    }
+
+    /// Whether the last holder is ever taken to lack a block that cannot be had, if it gives that `answer`.
+    fn is_disclaimed(answer: impl Fn(&dyn Fn(Seats) -> Answer) -> Option<Answer>) -> bool {
+        let (_, passes) = glean(8, |nth, pieces| {
+            Some((ms(0), if nth == 1 { answer(pieces)? } else { Answer::Cannot(Cannot::NotHeld) }))
+        });
+        assert!(passes.last().unwrap().missing.count() > 0);
+        passes.iter().any(|pass| !pass.disclaimed.is_empty())
+    }
+
+    #[test]
+    fn a_holder_that_is_silent_or_busy_is_not_taken_to_lack_a_block() {
+        assert!(!is_disclaimed(|_| None) && !is_disclaimed(|_| Some(Answer::Cannot(Cannot::Busy))));
+        assert!(is_disclaimed(|_| Some(Answer::Cannot(Cannot::NotHeld))));
+    }
+
+    #[test]
+    fn a_holder_that_shows_its_places_pieces_of_a_block_is_not_taken_to_lack_it() {
+        assert!(!is_disclaimed(|pieces| Some(pieces((197..200).collect()))));
+        assert!(is_disclaimed(|pieces| Some(pieces((190..198).collect()))));
+    }
+
+    /// What a holder with that `disk` says when it is asked for the block.
+    fn answer_from(disk: OnePage) -> Answer {
+        let (genesis, leaf, _) = recovered(8, 1);
+        let question = super::super::Question::Former { block: leaf.id(), with_pieces: true };
+        let answer = super::super::disk::answer(&Stored::new(&genesis, Arc::new(disk)), question);
+        answer.unwrap_or(Answer::Cannot(Cannot::NotHeld))
+    }
+
+    /// It reads the header first, and then the pieces.
+    #[test]
+    fn a_holder_that_fails_to_read_a_block_is_not_taken_to_lack_it() {
+        for good_reads in [0, 1] {
+            let answer = answer_from(OnePage::failing(197..200, good_reads));
+            assert!(!is_disclaimed(|_| Some(answer.clone())), "{answer:?}");
+        }
+        for disk in [OnePage::default(), OnePage::failing(0..0, 2)] {
+            let answer = answer_from(disk);
+            assert!(is_disclaimed(|_| Some(answer.clone())), "{answer:?}");
+        }
+    }
+
+    #[test]
+    fn a_header_is_not_written_over_pieces_that_cannot_be_read() {
+        let (disk, (_, leaf, _)) = (OnePage::failing(199..200, 0), recovered(8, 1));
+        let header = CertifiedHeader::vouched(leaf.clone(), leaf.id()).unwrap();
+        let kept = keep(&disk, &[(VOLUME, Seats::from_iter([199]))], Height(1), &header, None);
+        *disk.good_reads.lock().unwrap() = None;
+        assert_eq!((gleaned(&disk, VOLUME, 0).unwrap().1.seats().count(), kept.is_ok()), (1, false));
+    }
+
+    /// It gets the block after its first few answers, or its files are back by then.
+    #[test]
+    #[should_panic(expected = "the holder has been taken to lack its block")]
+    fn a_holder_that_has_a_block_only_after_it_has_answered_is_not_taken_to_lack_it() {
+        let asked = Cell::new(0);
+        let is_disclaimed = is_disclaimed(|pieces| match asked.replace(asked.get() + 1) {
+            0..10 => Some(Answer::Cannot(Cannot::NotHeld)),
+            _ => Some(pieces((197..200).collect())),
+        });
+        assert!(asked.get() > 10);
+        assert!(!is_disclaimed, "the holder has been taken to lack its block");
+    }
+
+    /// Only the header of block 1 leads to block 0.
+    #[test]
+    #[should_panic(expected = "a live holder with nothing to give is kept")]
+    fn a_holder_can_disclaim_a_block_that_a_lost_header_of_another_epoch_cuts_off() {
+        let (_, passes) = glean_of(8, (Height(0), 2), |_, _| Some((ms(0), Answer::Cannot(Cannot::NotHeld))));
+        let last = passes.last().unwrap();
+        assert_eq!(last.missing, Missing::of([(Height(0), false)]));
+        assert!(!last.disclaimed.is_empty(), "a live holder with nothing to give is kept");
     }
 
     #[test]
