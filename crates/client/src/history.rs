@@ -8,8 +8,8 @@ use proofs::body::Body;
 use proofs::codec::{List, encoded_len};
 use proofs::landmark::Route;
 use proofs::log::{ConsistencyProof, InclusionProof, Subtree};
-use proofs::provenance::{Provenance, ReceiptFile};
-use proofs::read::ProvenHistory;
+use proofs::provenance::{Earlier, Premise, Provenance, ReceiptFile};
+use proofs::read::{HistoryProof, ProvenHistory};
 use proofs::row::Row;
 use proofs::transaction::TransactionId;
 use proofs::{CertifiedHeader, Epoch, Hash, Height, Key, Leaf, Time};
@@ -19,6 +19,7 @@ use tokio::time::Instant;
 
 use crate::ask::Pace;
 use crate::client::persist;
+use crate::read::ShardRead;
 use crate::remote::Remote;
 use crate::{Client, Error, Trouble};
 
@@ -68,11 +69,62 @@ impl Client {
         Ok(writes)
     }
 
-    /// A receipt for the last write to `key` in the block at `height`, if there is one.
+    /// A receipt for the last write to `key` in the block at `height`, if there is one. For a key of freight's, use
+    /// `freight::receipt`.
     pub async fn receipt(&self, key: &Key, height: Height) -> Result<Option<ReceiptFile>, Error> {
+        self.receipt_with(key, height, |_| None).await
+    }
+
+    /// The same. If `premise` names a key for the transaction's writes, it also proves what that key held then.
+    pub async fn receipt_with(
+        &self,
+        key: &Key,
+        height: Height,
+        premise: fn(&[Row]) -> Option<Key>,
+    ) -> Result<Option<ReceiptFile>, Error> {
         let (header, body) = self.block(height).await?;
         let Some(row) = body.rows(height).filter(|row| row.key == *key).last() else { return Ok(None) };
-        Ok(Some(ReceiptFile { provenance: self.provenance(&header).await?, body, index: row.position.index }))
+        let writes = Vec::from_iter(body.rows(height).filter(|each| each.position == row.position));
+        let (last, premise) = match premise(&writes) {
+            Some(key) => Box::pin(self.premise(key, &header)).await.map(|(last, its)| (last, Some(its)))?,
+            None => (header, None),
+        };
+        let provenance = self.provenance(&last).await?;
+        Ok(Some(ReceiptFile { provenance, body, index: row.position.index, premise }))
+    }
+
+    /// What shows what `key` held before `block`, to one who believes the header that is returned.
+    async fn premise(
+        &self,
+        key: Key,
+        block: &CertifiedHeader,
+    ) -> Result<(CertifiedHeader, Box<Premise>), Error> {
+        let (core, deadline, before) = (&self.core, self.core.deadline(), block.height.previous());
+        let (shard, keys) = (core.shard(&key.folder_hash()), std::slice::from_ref(&key));
+        let read = || async {
+            let read = core.read_shard(shard, keys, At::AtLeast(block.height), deadline).await?;
+            let history = match read.rows[0].unchanged_since(before) {
+                Some(_) => None,
+                None => Some(core.history_proof(&key, At::Exactly(read.header.height), deadline).await?),
+            };
+            Ok((read, history))
+        };
+        let (ShardRead { header: last, proof, .. }, history) = persist(deadline, read).await?;
+        let (proven, history) = history.unzip();
+        let mut written = None;
+        if let Some(height) = proven.and_then(|it| it.last_up_to(before)).filter(|it| *it > Height(0)) {
+            match self.block(height).await {
+                Ok((header, body)) => written = Some((self.earlier(&header, &last).await?, body)),
+                Err(Error::NotHeld) if Premise::may_lack(self.genesis(), height) => {}
+                Err(trouble) => return Err(trouble),
+            }
+        }
+        let block = self.earlier(block, &last).await?;
+        Ok((last, Box::new(Premise { block, key, read: *proof, history, written })))
+    }
+
+    async fn earlier(&self, block: &CertifiedHeader, last: &CertifiedHeader) -> Result<Earlier, Error> {
+        Ok(Earlier { leaf: block.leaf().clone(), tie: self.prove(block, last).await?.1 })
     }
 
     /// What shows that `block` is saved, to one who has only the genesis file. That is the votes of every epoch up to
@@ -156,9 +208,18 @@ impl Client {
 
 impl crate::client::Core {
     pub async fn history(&self, key: &Key, at: At, deadline: Instant) -> Result<ProvenHistory, Error> {
+        Ok(self.history_proof(key, at, deadline).await?.0)
+    }
+
+    async fn history_proof(
+        &self,
+        key: &Key,
+        at: At,
+        deadline: Instant,
+    ) -> Result<(ProvenHistory, HistoryProof), Error> {
         let question = |at| keeper::Question::History { key: key.clone(), at };
         let check = |answer, table| match answer {
-            keeper::Answer::History(proof) => Ok(proof.check(table, key)?),
+            keeper::Answer::History(proof) => Ok((proof.check(table, key)?, *proof)),
             _ => Err(Trouble::OFF_THE_POINT),
         };
         Ok(self

@@ -250,7 +250,7 @@ impl Freight {
         }
         let (key, heights, _) = self.at_least(named).heights(id).await?;
         let found = heights.into_iter().rfind(|each| height.is_none_or(|height| height == *each));
-        self.client().receipt(&key, found.ok_or_else(none)?).await?.ok_or_else(none)
+        crate::receipt(self.client(), &key, found.ok_or_else(none)?).await?.ok_or_else(none)
     }
 
     /// The record's key, the blocks that wrote the record, and the height up to which that is proved.

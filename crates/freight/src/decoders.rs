@@ -35,7 +35,10 @@ fn try_to_book(schedule: &Schedule, start: &str, minutes: u32) -> bool {
 pub fn row(row: &Row, start: &str) -> bool {
     let Some(value) = &row.value else { return false };
     let (key, text) = (SealingKey::from_seed([1; 32]), String::from_utf8_lossy(value.as_bytes()));
-    _ = (keys::confers_ownership(&row.key), appointments_in(std::slice::from_ref(row)));
+    _ = (
+        keys::confers_ownership(&row.key),
+        appointments_in(std::slice::from_ref(row), proofs::Time(0), None),
+    );
     let seal = |recipient| sealing::seal(&row.key, b"load", &[recipient]);
     let plan = Published::parse(&facility(), row.clone());
     plan.is_some_and(|plan| try_to_book(&plan.schedule, start, plan.schedule.plan.slot_minutes))

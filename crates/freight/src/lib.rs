@@ -56,7 +56,7 @@ pub use keys::{NAMESPACES, confers_ownership, plan_key};
 pub use load::Details;
 pub use owner::deed_for;
 pub use plan::{Closure, Hours, Plan};
-pub use receipt::appointments_in;
+pub use receipt::{Shown, appointments_in, receipt};
 pub use sealing::SealingKey;
 pub use trailer::{Capacity, Space, SpaceRequest, TrailerEntry, TrailerRun, TrailerRuns};
 pub use version::Replaces;

@@ -63,7 +63,8 @@ pub fn exports(bytes: &[u8]) {
 }
 
 pub fn export_seeds() -> Vec<Vec<u8>> {
-    let receipt = ReceiptFile { provenance: provenance(), body: HISTORY.body(), index: 0 }.to_file();
+    let receipt =
+        ReceiptFile { provenance: provenance(), body: HISTORY.body(), index: 0, premise: None }.to_file();
     assert!(!exported(&true_export()).unwrap().is_empty());
     vec![true_export(), receipt]
 }

@@ -5,7 +5,7 @@ pub mod audit;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use freight::Appointment;
+use freight::{Appointment, Shown};
 use proofs::provenance::{ReceiptFile, Vouched, Witnesses};
 use proofs::{CertifiedHeader, Genesis, Height, Time};
 
@@ -97,8 +97,8 @@ async fn header_in_the_log(dir: &Path, genesis: &Genesis, height: Height) -> Res
 
 fn read_receipt(file: &Path, genesis: &Genesis) -> Result<(Vouched, String)> {
     let committed = ReceiptFile::verify(&home::read(file)?, genesis, Witnesses::Believed)?;
-    let appointments = freight::appointments_in(&committed.writes)?;
-    let (header, broker) = (&committed.block.header, committed.writes[0].writer.broker);
+    let (header, broker) = (&committed.block, committed.writes[0].writer.broker);
+    let appointments = freight::appointments_in(&committed.writes, header.time, committed.premise.as_ref())?;
     let broker = genesis
         .registry()
         .broker(broker)
@@ -117,14 +117,20 @@ fn read_receipt(file: &Path, genesis: &Genesis) -> Result<(Vouched, String)> {
             None => format!("\n  {key} was deleted"),
         };
     }
-    for (Appointment { facility, door, start, minutes, .. }, cell_minutes) in appointments {
-        let slots = if cell_minutes == 15 { "a multiple" } else { "no multiple" };
-        words += &format!(
-            "\nSo {broker} held door {door:?} at {facility:?} from {start} for {minutes} minutes, if the slots there \
-             were {slots} of 15 minutes."
-        );
+    let door = |Appointment { facility, door, start, minutes, .. }| {
+        format!("{broker} held door {door:?} at {facility:?} from {start} for {minutes} minutes")
+    };
+    for shown in appointments {
+        words += &match shown {
+            Shown::Held(appointment) => format!("\nSo {}.", door(appointment)),
+            Shown::Unknown(appointment) => format!(
+                "\nIt is unknown whether {}. The facility's plan of that time has been replaced, and is in no block \
+                 that can be shown.",
+                door(appointment)
+            ),
+        };
     }
-    Ok((committed.block, words + "\nIt may have been changed since, which `harborline history` would show."))
+    Ok((committed.under, words + "\nIt may have been changed since, which `harborline history` would show."))
 }
 
 fn read_snapshot(file: &Path, genesis: &Genesis) -> Result<(Vouched, String)> {
