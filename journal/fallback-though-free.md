@@ -55,15 +55,27 @@ The second also asked that the rival had written nothing between the read and th
 
 **The cost.** Four attempts are lost first. Such an offer has no fallback of its own, so to lose a race for its one choice costs another attempt. It has up to 80 more names.
 
+## A rival that moves between two fallbacks
+
+**The cause.** An offer that bore with rewrites had only its best free choice, and still depended on the keys that ruled out worse ones. To release any of those spoilt it.
+
+**The fix.** Such an offer no longer names those keys. `Tx::choose` tells its caller which key rules out a choice, and the caller's other writes may rest on that. So it is done only for a body that has called
+`Tx::may_drop_fallbacks`, as a booking, a move, an appointment and a trailer's space do. A key that also rules out a better choice, or that was read in any other way, is named as before.
+
+**Why it books nothing twice.** The best choice's own keys are still named. And the same booking, made through another client, cannot take a key that was dropped: that key held a value at this read, so the other client
+can take it only by a later read. It then finds the best choice free and takes that, or finds it written, and either way this offer conflicts.
+
+**Tests.** `a_rival_that_keeps_moving_between_two_fallbacks_does_not_starve_an_offer`. Against it, `an_offer_that_has_dropped_its_fallbacks_still_takes_the_best_choice_that_is_free`.
+
+**The cost.** None beyond that of bearing with rewrites.
+
 ## What is left
 
 In each case the booking fails, and nothing false is said.
 
-- *More than five keys that keep being rewritten.* An offer has 32 choices, and needs one for each subset: the choice that commits must leave out every key that has changed, and may leave out no other.
+- *More than five keys that keep being rewritten,* of choices that are better than the best that is free. An offer has 32 choices, and needs one for each subset: the choice that commits must leave out every key that has changed, and may leave out no other.
   A cure needs a new kind of read, which only a deletion spoils. That changes the protocol, and would not stop a rival that means harm, since it has the next way.
-- *A rival that keeps releasing a choice that was occupied at the read*, even a worse one than the best that is free. It is enough to move a booking to and fro between two fallbacks.
-  An offer that has only its best choice need not depend on worse ones. But `Tx::choose` tells its caller which key rules one out, and the caller's other writes may rest on that. To drop the key would trade a failure
-  for a wrong commit, and would not stop a rival that means harm either.
-- *A rival that keeps deleting the best free choice.* The promises leave the seats no verdict but a conflict. The offer may not take its fallback, since a better choice is free. It may not take that choice,
+- *A rival that keeps deleting the best free choice.* The promises leave the seats no verdict but a conflict. A rival that keeps moving among better choices does the same, since each move deletes one.
+  The offer may not take its fallback, since a better choice is free. It may not take that choice,
   since the choice has been written since the read. A newer read is no help, since the rival writes in every block. Nor is it enough to count the deletion of an absent key as no write,
   which the seats cannot tell anyway: the rival can book and release by turns, and time its releases. The rival would have to be refused, by a lock or a queue for each key, and whoever held that lock could starve others with it.

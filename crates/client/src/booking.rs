@@ -66,6 +66,7 @@ impl Booking {
             holder.is_some() && self.replaces.as_ref().is_some_and(|won| won.keys.len() > held.len());
         let is_move = holder.is_some() && self.replaces.as_ref().is_some_and(|won| won.value == self.value);
         let mut offered = Vec::new();
+        tx.may_drop_fallbacks();
         for (choice, keys) in self.any_of.iter().enumerate() {
             match (tx.choice(keys, &self.value, if is_move { &held } else { &[] }), holder) {
                 (Ok(()), _) => offered.push(choice),

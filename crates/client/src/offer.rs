@@ -56,7 +56,8 @@ impl Tx {
     /// Adds the next best choice. The transaction's other writes commit together with one choice, or not at all.
     ///
     /// If a key that the choice takes holds a value, and is not among those `vacated`, nothing is added. That key
-    /// is then returned, and the transaction commits only while that key holds a value.
+    /// is then returned, and the transaction commits only while that key holds a value, unless it
+    /// [may drop fallbacks](Self::may_drop_fallbacks) and has a better choice.
     pub async fn choose(&self, choice: Choice, vacated: &[Key]) -> Result<Option<Key>, Error> {
         let (Choice { takes, value, also }, place) = (choice, self.choice_count());
         self.fetch(takes.iter()).await?;

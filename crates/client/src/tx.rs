@@ -3,6 +3,7 @@
 //! Fetched rows are private to this module, and every method that tells anything of one names its key as read.
 //! So nothing that a caller writes or stores can rest on a value that the seats do not check. Of a key that only
 //! rules out a choice, they may check no more than that it still holds a value: see [`while_occupied`].
+//! If that choice is worse than the only one offered, they may check nothing: see [`Tx::may_drop_fallbacks`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -56,7 +57,13 @@ struct Draft {
     choices: Vec<Vec<Write>>,
     /// The keys whose values rule out a choice, and where each was last written.
     occupied: BTreeMap<Key, Position>,
-    /// Those of them that may be written again without spoiling the offer, which then has only the best choice.
+    /// Those of them that rule out a choice which is better than any that is free.
+    ahead: BTreeSet<Key>,
+    /// Whether the best free choice rests on none of the others.
+    may_drop_fallbacks: bool,
+    /// Those others, once the offer has only the best choice and so does not depend on them.
+    dropped: BTreeSet<Key>,
+    /// Those in `occupied` that may be written again without spoiling the offer, which then has only the best choice.
     restless: Vec<Key>,
     /// Whether those of `writes` whose keys were not read are wanted whatever the keys hold.
     overwrites: bool,
@@ -106,6 +113,12 @@ impl Tx {
     /// block more. It is for a transaction that would do harm just by being seen, since even one that conflicts is.
     pub fn send_only_if_fresh(&self) {
         self.0.draft.lock().needs_fresh_reads = true;
+    }
+
+    /// Says that nothing that goes with the best free choice rests on what [`Self::choose`] has told of worse ones. If
+    /// those keep changing, the best is then offered alone.
+    pub fn may_drop_fallbacks(&self) {
+        self.0.draft.lock().may_drop_fallbacks = true;
     }
 
     pub(crate) fn needs_fresh_reads(&self) -> bool {
@@ -166,6 +179,7 @@ impl Tx {
             keys.iter().filter(|key| !vacated.contains(key)).filter_map(|key| draft.rows[key].row());
         if let Some(row) = rows.find(|row| row.value.is_some()) {
             draft.occupied.insert(row.key.clone(), row.position);
+            draft.ahead.extend(draft.choices.is_empty().then(|| row.key.clone()));
             return Err(row.clone().into());
         }
         let write = |key: &Key| Write { key: key.clone(), value: Some(value.clone()), basis: Basis::Read };
@@ -186,10 +200,18 @@ impl Tx {
                 && !draft.choices.is_empty()
         };
         let mut restless = Vec::from_iter(draft.occupied.iter().filter(is_restless));
+        if restless.is_empty() {
+            return;
+        }
+        if draft.may_drop_fallbacks {
+            draft.dropped = draft.occupied.keys().filter(|key| !draft.ahead.contains(key)).cloned().collect();
+        }
+        restless.retain(|(key, _)| !draft.dropped.contains(key));
         restless.sort_by_key(|(_, at)| std::cmp::Reverse(*at));
         draft.restless = restless.into_iter().take(RESTLESS_MAX).map(|(key, _)| key.clone()).collect();
+        draft.choices.truncate(1);
         // One of those writes may be this very booking, made through another client.
-        draft.needs_fresh_reads |= !draft.restless.is_empty();
+        draft.needs_fresh_reads = true;
     }
 
     /// Which of the body's choices has committed, if the offer's choice number `committed` has.
@@ -295,6 +317,7 @@ impl Tx {
                 writes,
                 choices,
                 occupied,
+                dropped,
                 restless,
                 overwrites,
                 needs_certifying,
@@ -303,7 +326,8 @@ impl Tx {
             if writes.is_empty() && choices.is_empty() && !*needs_certifying {
                 return Ok(None);
             }
-            checked.extend(occupied.keys().filter(|key| !restless.contains(key)).cloned().map(Read::Key));
+            let must_not_change = |key: &&Key| !restless.contains(key) && !dropped.contains(key);
+            checked.extend(occupied.keys().filter(must_not_change).cloned().map(Read::Key));
             let unread = if *overwrites { Basis::Overwrite } else { Basis::Unread };
             let write = |(key, value): (Key, _)| Write {
                 basis: if checked.remove(&Read::Key(key.clone())) { Basis::Read } else { unread },
@@ -314,7 +338,7 @@ impl Tx {
             let choices = if restless.is_empty() {
                 choices.drain(..).map(|writes| part(Vec::new(), writes)).collect::<Result<_, _>>()?
             } else {
-                writes.extend(choices.drain(..).take(1).flatten());
+                writes.extend(choices.drain(..).flatten());
                 while_occupied(restless)?
             };
             let common = part(std::mem::take(checked).into_iter().collect(), writes)?;

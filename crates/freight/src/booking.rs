@@ -328,6 +328,7 @@ impl Freight {
         let old_entry = old.map(|old| keys::day_entry(name, old.day, id));
         let day_entry = keys::day_entry(name, span.start.wall_clock(&schedule.zone).date(), id);
         tx.prefetch(&candidates.cells()).await?;
+        tx.may_drop_fallbacks();
 
         let (mut records, mut offered_keys) = (Vec::new(), 0);
         for door in doors {

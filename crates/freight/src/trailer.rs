@@ -267,6 +267,7 @@ impl Freight {
             let (read, owned) =
                 join(tx.prefetch(&places), Box::pin(self.check_owner(&title, &run.row))).await;
             owned.and(Ok(read?))?;
+            tx.may_drop_fallbacks();
             for pallet in &pallets {
                 takes.push(pallet.clone());
                 if takes.len() == wanted && sets < SETS_OFFERED_MAX && sets * wanted < KEYS_OFFERED_MAX {

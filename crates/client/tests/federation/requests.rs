@@ -444,7 +444,6 @@ async fn a_rival_that_keeps_rewriting_six_choices_does_not_starve_an_offer() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it was starved")]
 async fn a_rival_that_keeps_moving_between_two_fallbacks_does_not_starve_an_offer() {
     let federation = Federation::start().await;
     let ((broker, wire), (rival, _)) = (federation.broker(0), federation.broker(1));
@@ -460,6 +459,32 @@ async fn a_rival_that_keeps_moving_between_two_fallbacks_does_not_starve_an_offe
         done = broker.request().book(&offer) => done,
     };
     assert_eq!(booked.expect("it was starved").value, Booked::Choice(0));
+}
+
+/// A rival has slot 0, and moves between slots 2 and 3 ahead of each transaction. Ahead of the first that has dropped its
+/// fallbacks, it also writes `also`. Returns what an offer of slots 0 to 3 comes to.
+async fn book_beside_a_moving_rival(also: (Key, Option<proofs::Value>)) -> Booked {
+    let federation = Federation::start().await;
+    let ((broker, wire), (rival, _)) = (federation.broker(0), federation.broker(1));
+    let (mut from, mut to, mut also) = (slot(2), slot(3), Some(also));
+    rival.request().put(&[slot(0), from.clone()].map(|key| (key, Some(value("L2"))))).await.unwrap();
+    let get_in_ahead = ahead_of_each_offer(&wire, async |offer| {
+        let mut writes = vec![(from.clone(), None), (to.clone(), Some(value("L2")))];
+        writes.extend(also.take_if(|_| offer.choices.len() == 1));
+        rival.request().put(&writes).await.unwrap();
+        std::mem::swap(&mut from, &mut to);
+    });
+    let offer = Booking::new(Vec::from_iter((0..4).map(|nth| vec![slot(nth)])), value("L1"));
+    tokio::select! {
+        () = get_in_ahead => unreachable!("the wire keeps its tamper"),
+        done = broker.request().book(&offer) => done.expect("it was starved").value,
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_offer_that_has_dropped_its_fallbacks_still_takes_the_best_choice_that_is_free() {
+    assert_eq!(book_beside_a_moving_rival((slot(9), None)).await, Booked::Choice(1));
+    assert_eq!(book_beside_a_moving_rival((slot(0), None)).await, Booked::Choice(0));
 }
 
 /// Runs `ask` while a rival has slots 0 to 4, and rewrites them ahead of each transaction. The result is also all that
