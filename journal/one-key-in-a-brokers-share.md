@@ -14,7 +14,19 @@ a resolution that it had signed and that had not passed.
 **Tests.** `harborline`: `a_stolen_key_that_may_only_read_does_not_keep_out_its_own_revocation`, `a_resolution_that_has_not_passed_does_not_use_up_the_share_of_a_broker_that_signed_it`. `protocol`:
 `a_key_that_floods_keeps_out_nothing_that_its_brokers_other_keys_sign`, `a_resolution_that_is_sent_again_and_again_keeps_out_neither_its_brokers_nor_another_resolution`.
 
-**What it costs.** A batcher makes a few more lookups for each booking. A broker with one busy key may queue a third more. Its other keys' bookings still wait behind what the thief has queued, and two stolen keys
-can have them refused, until the revocation, which no number of keys can keep out: `two_keys_that_flood_keep_out_nothing_that_their_brokers_other_keys_sign` is expected to fail.
+**What it costs.** A batcher makes a few more lookups for each booking. A broker with one busy key may queue a third more. Its other keys' bookings still wait behind what the thief has queued.
 
 **Weighed and dropped.** A queue for each key would give a broker a turn for each key that it enrols, or need a second level of turns on every booking's path.
+
+## Several keys
+
+**How it showed.** Two stolen keys that flooded together had a third key's bookings refused, since neither had three-quarters of the queue.
+
+**Fix.** A key that has under 4 KiB queued, and under a quarter of what its broker has, may add a light transaction, however full or old the queue is. That ends once the broker has 4 MiB queued.
+
+**Tests.** `two_keys_that_flood_keep_out_nothing_that_their_brokers_other_keys_sign`, `dozens_of_keys_that_flood_leave_room_for_their_brokers_other_keys`.
+
+**What it costs.** In an overload, a broker with many keys queues a few bookings more for each before it is told that the batcher is busy. One with a single key is treated as before.
+
+**What is left.** Some 40 stolen keys can fill those 4 MiB, until the revocation, which no number of keys can keep out: `hundreds_of_keys_that_flood_leave_room_for_their_brokers_other_keys` is expected to fail.
+With no such bound, a broker's 4,096 keys could take 128 MiB of each batcher's memory. Two keys can still keep out a heavy transaction.

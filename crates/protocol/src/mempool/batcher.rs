@@ -302,6 +302,14 @@ impl Batcher {
         if broker.is_some() && self.queue.flood().is_some_and(|flood| 2 * (queued + weight) < flood) {
             return Ok(());
         }
+        // Nor is a key that has little queued refused for what several of its broker's others have heaped up.
+        let by_key = broker.map(|broker| self.hogs.weight_of(broker, author(transaction)));
+        if by_key.is_some_and(|by_key| by_key < SHARE_MIN && 4 * by_key < queued)
+            && weight <= LIGHT_WEIGHT_MAX
+            && queued < 2 * QUEUE_WEIGHT
+        {
+            return Ok(());
+        }
         // What one key has heaped up, and how long that has waited, is not held against its broker's other keys.
         let hogged = broker.and_then(|broker| self.hogs.other_than(author(transaction), broker, queued));
         let oldest = self.queue.front(&broker).filter(|_| hogged.is_none());
@@ -674,7 +682,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the third key's booking is refused")]
     fn two_keys_that_flood_keep_out_nothing_that_their_brokers_other_keys_sign() {
         let (log, mut batcher) =
             (Log::new(fixtures::found(&[(1, 3); 4], fixtures::settings())), Batcher::default());
@@ -684,6 +691,32 @@ mod tests {
         // No number of keys keeps out the order that ends this.
         assert!(offer(&mut batcher, &log, log.order(0, Order::Revoke(proofs::PeerId(1)))));
         assert!(offer(&mut batcher, &log, log.sign(0, "dock/a=1")), "the third key's booking is refused");
+    }
+
+    /// Whether a broker's first key can book, once so many of its others have queued all that they can of the heaviest
+    /// that is light, and that has grown old.
+    fn books_beside_a_flood_by(keys: usize) -> bool {
+        let (log, mut batcher) = (Log::default(), Batcher::default());
+        let steps = format!("@b0/a={0} @b0/b={0}", "x".repeat(16_000));
+        for key in 1..=keys {
+            let flood =
+                || fixtures::Draft { signer: secret(&format!("b0.{key}")), ..log.draft(0, &steps) }.sign();
+            while take(&mut batcher, &log, Some(0), flood()) {}
+        }
+        assert!(batcher.queue.weight() < 2 * QUEUE_WEIGHT + LIGHT_WEIGHT_MAX, "the queue has no bound");
+        batcher.payloads += MISSES_MAX;
+        take(&mut batcher, &log, Some(0), log.sign(0, "dock/a=1"))
+    }
+
+    #[test]
+    fn dozens_of_keys_that_flood_leave_room_for_their_brokers_other_keys() {
+        assert!([2, 5, 36].into_iter().all(books_beside_a_flood_by));
+    }
+
+    #[test]
+    #[should_panic(expected = "the last key's booking is refused")]
+    fn hundreds_of_keys_that_flood_leave_room_for_their_brokers_other_keys() {
+        assert!(books_beside_a_flood_by(200), "the last key's booking is refused");
     }
 
     #[test]

@@ -28,6 +28,10 @@ impl Hogs {
         }
     }
 
+    pub fn weight_of(&self, broker: BrokerId, key: PeerKey) -> usize {
+        self.weights.get(&(broker, key)).copied().unwrap_or(0)
+    }
+
     /// The weight of a key other than `key` that has over three-quarters of what `broker` has `queued`.
     pub fn other_than(&self, key: PeerKey, broker: BrokerId, queued: usize) -> Option<usize> {
         let hog = self.heaviest.get(&broker).filter(|hog| **hog != key)?;
