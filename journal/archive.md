@@ -129,7 +129,7 @@ peer is not coming back, and it can hand on its pieces only while it is left run
 
 | | |
 | --- | --- |
-| replace every revoked peer at once | at full scale a whole vault is read for one place. Not built |
+| replace every revoked peer at once | at full scale a whole vault is read for one place. [Built later](documents.md#two-promises-that-are-not-met) |
 | repair at 10 revoked places | up to three times as many repairs at full scale, and a peer with fewer is still never replaced. Not built |
 | **replace it at once if the vault has 20 archivists or fewer** | they have ten places each on average, and a large federation pays nothing |
 

@@ -16,9 +16,11 @@ The condition for going on stays as it is. It narrows no promise of safety, and 
 
 ## Two promises that are not met
 
-Neither was given a fix. Each has a test that is expected to fail.
+The first has no fix, and has a test that is expected to fail. The second has since been met.
 
 - *A replaced key is worth nothing from the next block.* Its voting key keeps its seats. A verifier checks a block's votes by a roster that an earlier header names, and has no registry in which to see that a key has gone since.
   No later act can close a ciphertext to a key that it was sealed to, either.
-- *A revoked peer hands on its pieces.* In a vault of over 20 archivists it waits until 30 places are weak, as an absent one does. Each repair reads the whole vault, and one broker can revoke a peer in every block.
-  Meanwhile 170 other places are sound, of which 50 suffice.
+- *A revoked peer hands on its pieces.* In a vault of over 20 archivists it waited until 30 places were weak, as an absent one does, since each repair reads the whole vault, and one broker can revoke a peer in every block.
+  That guarded nothing: a broker can as well give a peer new keys in every block, and those places always got heirs at once. So now a revoked peer's do too: `a_revoked_peers_places_get_heirs_among_40_archivists`.
+  The cost is that each revocation has every vault in which the peer had a place read in full. It changes the registry's rules, so a log with such a revocation cannot be replayed under the old ones.
+  `a_revoked_peer_is_replaced_at_once_but_an_absent_one_is_waited_for` used to ask that one of 21 be left waiting, and now asks of 21 what it asks of 10 and 20.

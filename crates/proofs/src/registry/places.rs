@@ -6,8 +6,8 @@
 //! A holder that is present but weak gets a spare beside it, keeps what it has, and takes its places back when it can.
 //!
 //! Repair waits until 30 places are weak: most absences end before that, and each stripe is then rebuilt once for
-//! all 30. But where each archivist has many places, a revoked peer is replaced at once, and a broker that returns
-//! has its places back at once. Nor does a vault wait while it is short of a quorum.
+//! all 30. But a revoked peer never returns, and is replaced at once. Where each archivist has many places, a broker that
+//! returns has its places back at once. Nor does a vault wait while it is short of a quorum.
 
 use std::cell::OnceCell;
 use std::cmp::Reverse;
@@ -246,7 +246,7 @@ impl Places<'_> {
         let are_few = BTreeSet::from_iter(serving().map(|(_, post)| post.peer)).len() <= FEW_ARCHIVISTS_MAX;
         for (index, post) in serving() {
             let is_revoked = draft.registry.entry(post.peer).is_none();
-            let is_due = must_repair || are_few && (is_revoked || !is_weak[index]);
+            let is_due = must_repair || is_revoked || are_few && !is_weak[index];
             if !is_fit[index] && (is_due || (post.places & returned).count() > 0) {
                 repair.spent.insert(index);
             } else if self.is_overloaded(post)

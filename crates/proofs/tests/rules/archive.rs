@@ -198,8 +198,8 @@ fn absence_is_waited_out_until_30_places_are_weak_and_no_one_is_let_go_before_it
 }
 
 #[test]
-fn a_revoked_peer_is_replaced_at_once_among_20_archivists_but_an_absent_one_is_waited_for() {
-    for (count, is_replaced) in [(10, true), (20, true), (21, false)] {
+fn a_revoked_peer_is_replaced_at_once_but_an_absent_one_is_waited_for() {
+    for count in [10, 20, 21] {
         let mut archive = Archive::new(&vec![(1, 1); count]);
         archive.work(2);
         archive.dead.insert(PeerId(0));
@@ -209,13 +209,12 @@ fn a_revoked_peer_is_replaced_at_once_among_20_archivists_but_an_absent_one_is_w
         archive.work(20);
         archive.revoke(PeerId(1));
         archive.work(3);
-        assert_eq!(archive.places_of(|id| id.0 == 1) == 0, is_replaced);
-        assert_eq!(archive.registry.archive().weakest == Some(200), is_replaced);
+        assert_eq!(archive.places_of(|id| id.0 == 1), 0);
+        assert_eq!(archive.registry.archive().weakest, Some(200));
     }
 }
 
 #[test]
-#[should_panic(expected = "its places have no heir")]
 fn a_revoked_peers_places_get_heirs_among_40_archivists() {
     let mut archive = Archive::new(&[(1, 1); 40]);
     archive.work(2);
