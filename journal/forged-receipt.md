@@ -21,7 +21,7 @@ It says in words which door and time are proved, and escapes all that is not ASC
 An appointment's premise is its facility's plan, by whichever route the receipt is asked for. `verify` refuses it unless that plan had the door, and cells of that length.
 
 **Tests.** `a_rival_gets_no_receipt_that_verifies_for_ten_minutes_in_cells_that_the_facility_does_not_use`. Against it, `a_receipt_is_held_to_the_plan_that_its_facility_had_when_it_was_booked` has a plan that later comes to suit the forgery,
-a door that the plan has dropped, a premise with a part left out or swapped, and an owner that deletes its plan.
+a door that the plan has dropped, a premise with a part left out or swapped, and an owner that deletes its plan. `an_appointments_receipt_proves_a_plan_from_before_a_recovery` passes too.
 
 **The cost.** Receipts have version 2, and those of version 1 are refused, and must be asked for again. An appointment's takes one more read, and once the plan has changed a history and a block, which it needs to be in the archive.
 Its provenance reaches the block at which it was asked for. So one that is asked for [past the first 256 epochs](receipt-on-a-landmark.md) rests on a landmark, however early its booking was.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use proofs::codec::decode;
 use proofs::provenance::ReceiptFile;
+use rustix::process::Signal;
 use serde_json::{Map, Value, json};
 
 use super::{DAY, always_open, at, columns, plan, wish, with};
@@ -152,6 +153,21 @@ fn a_receipt_proves_its_door_though_the_imported_plan_that_it_was_booked_by_has_
     let verified = verify_changed(&new, &own, "after", |_| {});
     verified.says(0, "b1 held door");
     assert!(!verified.out.contains("It is unknown whether"), "the receipt does not prove its door");
+}
+
+#[test]
+fn an_appointments_receipt_proves_a_plan_from_before_a_recovery() {
+    let (mut federation, before) = with_an_appointment();
+    federation.settle();
+    federation.stop(Signal::TERM);
+    federation.run("dev recover --drop-peer p3").says(0, "resumes it");
+    federation.resume();
+    let after = federation.peers[1].appoint(wish("F", "09:00", 30, "L2"));
+    federation.peers[0].expect(200, "PUT /v1/facilities/F", plan(&["A", "B"]));
+    for id in [before, after] {
+        federation.out(&format!("appointment receipt {id} {id} --broker b1"));
+        federation.run(&format!("verify {id} --genesis genesis")).says(0, "So b1 held door");
+    }
 }
 
 #[test]
