@@ -127,7 +127,7 @@ pub async fn receipt(
     }
     Ok((
         [(CONTENT_TYPE, "application/octet-stream")],
-        freight::receipt(&client, &key, height).await?.ok_or_else(none)?.to_file(),
+        freight::receipt(client, &key, height).await?.ok_or_else(none)?.to_file(),
     ))
 }
 
