@@ -49,9 +49,52 @@ This is of the present limiter, and is open. The same federation, with 84 more p
 | 100 | 5,000 | 450, 0, 0 | 36% |
 | 200 at a scale of 25, with 184 outside | 5,000 | 475, 0, 0 | 72% |
 
-With 5,000, no block was saved for ten seconds, and the members' cores were never idle. Hardly anything was refused at first. We take it that the surge keeps the batchers from saying that they are busy, which alone shuts a client's window.
-A simulated inbox is never full, so real peers may do better, and they were not tried. We tried no fix, since [rules that shut it sooner](large-pools.md#overload) refused bookings below capacity.
+With 5,000, no block was saved for ten seconds, and the members' cores were never idle. Hardly anything was refused at first.
 `three_times_capacity_from_thousands_of_clients_keeps_goodput` and `nothing_is_refused_five_seconds_after_an_overload_from_thousands_of_clients` are expected to fail.
+
+### The cause
+
+**The queue is in front of the inboxes, in the links that wait to be read.** In the tests' run, the members that we looked at had hundreds of messages waiting to be read, and for the first ten seconds next to none in any inbox.
+Ranks, bounds and refusals all come after a message has been read, so two things follow:
+
+- A member's link waits its turn behind every client's that is ready, so each step of a round takes seconds. `a_peer_in_the_address_book_does_not_wait_for_every_stranger` shows that order on real sockets, and is expected to fail.
+- No batcher sees that queue, so none says busy, which alone shuts a client's window for writes.
+
+**Our wrong guess** was that a real peer's bounded inboxes would spare it. They do not fill.
+
+The simulation does exaggerate. It reads every connection's urgent lane before any connection's bulk, so a hundred parts and shreds waited at one member for twenty seconds. A real peer takes connections in turn,
+each with all that it has waiting. A model that did so too still saved no block for a whole spell, and failed both tests' limits. It was not kept, since it changes the story of every load and neither verdict.
+
+### What was tried against it
+
+- **Turns.** Strangers' connections queue for sixteen places in the runtime, so that a peer in the address book waits for few of them.
+- **Saying busy when late.** With turns, an offer whose link has queued for half a second is turned back.
+
+Simulated with that closer model, at 33,000 a second for three spells and then at 3,666:
+
+| | blocks in each spell of the overload | goodput in those | in the two spells after | refused in the second |
+| --- | --- | --- | --- | --- |
+| neither | 2, 0, 5 | 550, 0, 0 | 240, 3,240 | 4.6% |
+| turns | 4, 1, 4 | 590, 1,220, 10 | 0, 0 | 1.4%, and 21% failed |
+| turns, and seven late offers in eight turned back | 4, 3, 4 | 570, 1,970, 220 | 3,860, 7,910 | 15% |
+| turns, and every late offer turned back | 4, 6, 11 | 580, 2,070, 4,430 | 8,960, 4,410 | none |
+
+With turns alone, refusals ended ten seconds later than with neither, in seeds 1 and 2. Having clients resend less, or not at all, while their answers were late gained little or nothing.
+
+Then four real peers, in a debug build, shared one core of a busy machine. 3,000 strangers each asked every peer for its tip four times a second, while two clients made about 300 operations in 12 s, with a patience of 10 s.
+Thousands of real clients would not fit on that machine. Each figure is of one run:
+
+| | blocks a second | operations that failed or were left unknown |
+| --- | --- | --- |
+| no strangers | 5 | 0 |
+| neither | 0.7, 0.8 | 33, 0 |
+| turns | 3.2, 3.8 | 78, 107 |
+| turns, and seven late offers in eight turned back | 2.4 | 236 |
+
+**Neither was kept.** Turns keep the log moving, but more bookings fail, we take it because the rounds then use the core that the clients' links had. They did help when only two of the four peers were flooded,
+where a booking's median fell from 659 ms to 213. Saying busy when late ends an honest overload, but lets strangers who only lengthen the queue have every broker's bookings refused.
+
+A fix must tell whose links make the queue. We would next give turns by broker, to links that a batcher has vouched for, with all strangers as one, and say busy only to a broker whose own turns are late.
 
 ## Notarized and never certified
 

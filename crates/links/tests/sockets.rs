@@ -594,3 +594,36 @@ async fn one_stranger_too_many_displaces_the_oldest_from_a_relay_but_never_a_pee
         assert!(is_served(&mut callers[kept]).await);
     }
 }
+
+/// One thread runs every end, and the member sends last.
+#[tokio::test]
+#[should_panic(expected = "strangers went before the member")]
+async fn a_peer_in_the_address_book_does_not_wait_for_every_stranger() {
+    let config = listening(1);
+    let address = config.listener.as_ref().unwrap().address().to_string().parse().unwrap();
+    let (tell, mut heard) = mpsc::unbounded_channel();
+    let peer = Links::start(config, move |event| {
+        if let Event::Heard { from, .. } = event {
+            _ = tell.send(from);
+        }
+        async {}
+    });
+    let contact = Contact { key: peer.key(), address };
+    let ends = Vec::from_iter((2..202).map(|seed| End::start(self::config(seed))));
+    for end in &ends {
+        end.links.learn(contact.clone());
+        end.links.dial(&contact.key);
+        until(|| end.links.is_up(&contact.key)).await;
+    }
+    // It was a stranger too when it called.
+    let member = ends.last().unwrap();
+    peer.learn(Contact { key: member.key, ..contact.clone() });
+
+    ends.iter().for_each(|end| end.links.send(&contact.key, Lane::Urgent, "hello".into()));
+    let mut order = Vec::new();
+    while order.len() < ends.len() {
+        order.push(timeout(PATIENCE, heard.recv()).await.unwrap().unwrap());
+    }
+    let ahead = order.iter().position(|from| *from == member.key).unwrap();
+    assert!(ahead < ends.len() * 3 / 4, "{ahead} strangers went before the member");
+}
