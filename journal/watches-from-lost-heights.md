@@ -72,7 +72,7 @@ versions that it kept would change. The test is `an_export_that_has_no_rows_begi
 A transaction with a request key and a bare height keeps its first answer through a recovery, and through a restart that empties the gateway's memory, and a height from before the recovery is too old:
 `a_keyed_transaction_with_a_bare_height_keeps_its_first_answer_through_a_recovery_and_a_restart`. One backup that `dev` recovers twice becomes two federations. By reading, a 409 is stored only by a
 transaction that finds the marker empty, so the request cannot be saved before or after it. A repeat through another gateway may so refuse a request that was still on its way, and then both calls get that refusal.
-Nothing in the console, calendars, webhooks, Python or the command line takes a version for a height, or a sequence for a count. `outside/freight/check.py` does both, and runs only in a first log.
+Nothing in the console, calendars, webhooks, Python or the command line takes a version for a height, or a sequence for a count. `outside/freight/check.py` does both, and runs only in a first log. [`recovery-edits`](../outside/README.md#recoveries) does neither, and checks transactions, edits and streams across three recoveries.
 
 ## What is left
 

@@ -284,7 +284,7 @@ class Federation:
 
     # Calls
 
-    def call(self, peer, path, body=None, key=None, client="-", timeout=CALL_TIMEOUT, save=None):
+    def call(self, peer, path, body=None, key=None, client="-", timeout=CALL_TIMEOUT, save=None, method=None, **about):
         """One HTTP call, recorded. `status` is None if no answer came, and `sent` is false if it cannot have arrived."""
         headers = {"Authorization": f"Bearer {peer.token}"} | ({"Idempotency-Key": key} if key else {})
         connection = http.client.HTTPConnection("127.0.0.1", peer.http_port, timeout=timeout)
@@ -292,7 +292,7 @@ class Federation:
         try:
             connection.connect()
             sent = True
-            connection.request("POST" if body else "GET", path, body and json.dumps(body), headers)
+            connection.request(method or ("POST" if body else "GET"), path, body and json.dumps(body), headers)
             response = connection.getresponse()
             content = response.read()
             if save and response.status == 200:
@@ -307,7 +307,7 @@ class Federation:
         for bulky in ("shards", "covers"):
             answer.pop(bulky, None)
         return self.record.add("call", client=client, peer=peer.name, broker=peer.broker, path=path, body=body, key=key,
-                               began=began, sent=sent, status=status, answer=answer, error=error, timeout=timeout)
+                               began=began, sent=sent, status=status, answer=answer, error=error, timeout=timeout, **about)
 
     def command(self, *words, timeout=CALL_TIMEOUT):
         """Runs the program. Returns its exit code, which is None if it took too long, and all that it printed."""
