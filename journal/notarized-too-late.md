@@ -37,12 +37,32 @@ The limit is back at half of the longest timeout. The ranges in the table are th
 That left seats waiting about 12 s at most, so with every vote taking 20 s nothing was saved. A higher limit on the backoff would let liars put off the log's resuming.
 
 Now a seat that has voted also waits twice as long as the *quickest* of its last nine quorums took. Liars can raise that only while the log cannot move without them, and the first round of an honest leader undoes it.
-The cost is that after such an outage each liar that leads before an honest leader can hold its round for that long. So it stops at two minutes, and votes that all take longer still save nothing.
 
-Both are known issues, with tests. A liar whose votes were a minute late during an outage put off the log's resuming from 8 s to 114 s. The waiting seats hear one peer vote to skip, and nothing from another.
-They would hear the same if the first were the liar and the second were slow, so no rule can be quick in the one case and patient in the other.
+## Votes that take over two minutes, and a liar's late votes
+
+After such an outage, each liar that led before an honest leader could hold its round for that long. So the wait stopped at two minutes, which left two bugs: votes that all took longer
+saved nothing, and a liar whose votes were a minute late during an outage put off the log's resuming from 8 s to 114 s.
+
+Both had one cause: the wait rested only on past rounds, and took no notice of who had voted in the present one. If all votes are slow, a seat has heard from less than a quorum.
+After an outage it has heard from a quorum, since the honest seats are one, and their votes are *split* between notarizing and skipping.
+
+So the wait has no limit now, and ends 12 s after the seat has a split quorum's votes. Liars have too few seats to make one by themselves, and cannot hide the honest seats' votes.
+The log resumes after 20 s, whether the liar was one minute late or four, and blocks are saved though every vote takes five minutes. No rule of agreement and no encoding changed.
+
+That alone took 69 s among 102 peers, because a resent vote reaches only three more members each time. So a seat that still waits sends its votes to the whole committee at every tenth resend, and
+from its own tenth resend on, a seat that has given up sends its votes to those that it knows to be waiting. That takes 28 s. We did not have every seat send to all, since a pool that has just restarted is short of time for handshakes.
+
+**The cost.** A round of over 15 to 20 s has those further votes. Each liar that leads after such an outage, and before an honest leader, can still hold its round for 12 s, or by reading for about half a minute in a committee of over twelve members.
+Seats that had learned to wait for one slow peer no longer do so in a round where another's vote to skip completes a quorum.
+
+## What is left
+
+A liar that votes only to skip stops the log for as long as an honest peer that is needed votes over 12 s after the others. It could before this fix too: the seats learn only from rounds that are notarized, and none is.
+The waiting seats hear one peer vote to skip, and nothing from another. They would hear the same after an outage, from an honest peer that is back and a liar that has fallen silent.
+So whatever time they give the slow peer, they give to each liar that leads. This is a known issue, with a test.
 
 ## Tests
 
-`sim`: `seats_learn_to_wait_when_every_round_is_notarized_only_after_they_have_given_up` and `blocks_are_saved_though_every_vote_takes_twenty_seconds`.
-`protocol`: `leaders_that_are_late_on_purpose_get_at_most_half_of_the_longest_timeout` and `a_seat_waits_for_slow_votes_within_a_bound_and_only_while_all_are_slow`.
+`sim`: `seats_learn_to_wait_when_every_round_is_notarized_only_after_they_have_given_up`, `blocks_are_saved_though_every_vote_takes_twenty_seconds`, `blocks_are_saved_though_every_vote_takes_over_two_minutes`,
+`a_liars_quick_votes_to_skip_do_not_cut_short_the_wait_for_slow_votes`, `the_log_soon_resumes_after_an_outage_in_which_a_liars_votes_were_a_minute_late` and `a_large_committee_soon_resumes_after_an_outage_in_which_a_liars_votes_were_late`.
+`protocol`: `leaders_that_are_late_on_purpose_get_at_most_half_of_the_longest_timeout` and `a_seat_waits_for_slow_votes_only_while_all_are_slow_and_no_quorum_is_split`.

@@ -28,7 +28,16 @@ The second works once it rests on what a leader can know and prove. **A payload 
 A seat does not even decide a block that breaks the rule. It only withholds votes, so agreement is as safe as it was.
 
 The cost is that after 32 rounds without a certificate, the first blocks to be certified are empty, and bookings wait two or three rounds more. A proposal has room for a ninth certificate.
-A seat still keeps each round's votes, certificates and empty block until one is certified, which is a known issue: 3 MiB in two hours.
+
+## What is left
+
+A seat still keeps each round's votes, certificates and empty block until one is certified, which is a known issue: 3 MiB in two hours if the liar only skips, and 11 MiB in twenty minutes
+if it notarizes too, since rounds are then quick. A bound needs seats either to forget rounds or to stop making them. None of these was built, since each fails by reading:
+
+- *Forget old certificates.* The peer that comes back may vote only once it has a certificate for every round since the parent's, and the log needs its vote. One certificate for a span of rounds would do, but that is a new rule of agreement.
+- *Keep only the steps of old empty blocks, and not their states.* Memory would grow more slowly, and still without end.
+- *Make each round longer than the last.* Memory would grow ever more slowly, but the log would resume as late as the last round is long, for each liar that leads.
+- *The same, but start afresh when a member is heard from again.* A liar with two peers can have one leave and come back. If each member may do so only once, an honest peer that has restarted twice brings back the long wait.
 
 ## What was tried against it
 

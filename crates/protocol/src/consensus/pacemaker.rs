@@ -24,8 +24,8 @@ const BACKDATING_MAX: Duration = ms(150);
 const SEALING_ROUNDS_MAX: u32 = 2;
 const TIMEOUT_MIN: Duration = ms(330);
 const TIMEOUT_MAX: Duration = ms(8_000);
-/// The most that a seat which has voted waits for the others, however slow they have been.
-const VOTING_MAX: Duration = ms(120_000);
+/// The most that slow quorums make a seat wait once a quorum has voted and is split. It is about the longest other wait.
+const SPLIT_MAX: Duration = ms(12_000);
 /// All the time that a leader gets, if it has been silent since it last failed.
 const SILENT_TIMEOUT: Duration = ms(60);
 /// With a third of the leaders silent, this many skips in a row says nothing about the network.
@@ -57,8 +57,8 @@ pub enum Progress {
     Waiting(Tick),
     /// The proposal came then, and our own cores are at work on it.
     Working(Tick),
-    /// We could vote for the block from then on.
-    Decided(Tick),
+    /// We could vote for the block from `at` on. Since `split_at` we have the votes of a quorum, which do not notarize it.
+    Decided { at: Tick, split_at: Option<Tick> },
 }
 
 pub struct Pacemaker {
@@ -231,9 +231,12 @@ impl Pacemaker {
             }
             Progress::Working(heard_at) => heard_at + 6 * timeout,
             // The others may still be fetching. With 66 faulty seats, one early vote to skip leaves the block uncertified.
-            Progress::Decided(at) => {
-                let voting = (2 * self.voting.always()).min(VOTING_MAX);
-                (at + timeout.max(voting)).max(self.skip_at(round, Progress::Waiting(at)))
+            Progress::Decided { at, split_at } => {
+                // Liars can make quorums as slow as they like during an outage. But once the honest seats are back,
+                // those alone are a quorum, and their votes end this wait.
+                let slow = at + 2 * self.voting.always();
+                let slow = split_at.map_or(slow, |split_at| slow.min(split_at + SPLIT_MAX));
+                slow.max(at + timeout).max(self.skip_at(round, Progress::Waiting(at)))
             }
         }
     }
@@ -339,14 +342,17 @@ mod tests {
     }
 
     #[test]
-    fn a_seat_waits_for_slow_votes_within_a_bound_and_only_while_all_are_slow() {
+    fn a_seat_waits_for_slow_votes_only_while_all_are_slow_and_no_quorum_is_split() {
         let (mut pacemaker, at) = (Pacemaker::default(), Tick::default());
         let round = Timing { entered_at: at, due: at, is_busy: true };
         let mut wait_after = |(rounds, seconds)| {
             (0..rounds).for_each(|_| pacemaker.voting.note(Duration::from_secs(seconds)));
-            pacemaker.skip_at(round, Progress::Decided(at)).since(at).as_secs()
+            [None, Some(at + ms(5000))].map(|split_at| {
+                pacemaker.skip_at(round, Progress::Decided { at, split_at }).since(at).as_secs()
+            })
         };
-        assert_eq!([(8, 20), (1, 20), (9, 3600), (1, 0)].map(&mut wait_after), [2, 40, 120, 1]);
+        let waits = [(8, 20), (1, 20), (9, 3600), (1, 0)].map(&mut wait_after);
+        assert_eq!(waits, [[2, 2], [40, 17], [7200, 17], [1, 1]]);
     }
 
     /// Liars lead three rounds running by chance. Each has its block notarized just after the seats have given up.
@@ -376,7 +382,7 @@ mod tests {
         let (pacemaker, at) = (Pacemaker::default(), Tick(ms(1000)));
         let round = Timing { entered_at: at, due: at, is_busy: true };
         assert!(
-            pacemaker.skip_at(round, Progress::Decided(at))
+            pacemaker.skip_at(round, Progress::Decided { at, split_at: Some(at) })
                 >= pacemaker.skip_at(round, Progress::Waiting(at))
         );
     }

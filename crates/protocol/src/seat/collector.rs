@@ -110,6 +110,21 @@ impl Collector {
         self.ballots.contains_key(&round)
     }
 
+    /// Whether a quorum has voted in `round`, and yet no motion has one.
+    pub fn is_split(&self, round: Round) -> bool {
+        let Some(Ballot { seats, .. }) = self.ballots.get(&round) else { return false };
+        let mut voted = Seats::default();
+        seats.values().for_each(|seats| voted |= *seats);
+        voted.is_quorum() && !seats.values().any(Seats::is_quorum)
+    }
+
+    /// The members that have voted in `round` and, as far as we know, have not given up on it.
+    pub fn waiting(&self, round: Round) -> impl Iterator<Item = MemberId> {
+        let voters = self.ballots.get(&round).into_iter().flat_map(|ballot| &ballot.votes);
+        let has_given_up = |votes: &[Vote]| votes.iter().any(|vote| vote.statement.motion == Motion::Skip);
+        voters.filter(move |(_, votes)| !has_given_up(votes)).map(|(voter, _)| *voter)
+    }
+
     pub fn votes_of(&self, voter: MemberId) -> impl Iterator<Item = Vote> {
         self.ballots.values().filter_map(move |ballot| ballot.votes.get(&voter)).flatten().copied()
     }

@@ -31,6 +31,8 @@ const ROUNDS_NEAR: u32 = 4;
 /// A question for certificates goes back this far before the first that is lacking, since one of those rounds may have
 /// been certified. A round has two certificates at most, so they take up a quarter of an answer.
 const ROUNDS_ASKED_AGAIN: u32 = 32;
+/// A round is long after this many resends, which take 15 to 20 s.
+const LONG_ROUND_RESENDS: u32 = 10;
 
 pub struct Duty {
     pub pool: Arc<Pool>,
@@ -462,6 +464,9 @@ impl Duty {
 
     fn vote(&mut self, cx: &mut Context, held: &mut Held) {
         let (round, timing) = (self.schedule.round(), self.schedule.timing);
+        if let Some(proposed) = self.proposals.get_mut(&round).filter(|_| self.collector.is_split(round)) {
+            proposed.split_at.get_or_insert(cx.now.tick);
+        }
         let proposed = self.proposals.get(&round);
         let leader = self.pool.key(self.schedule.leader());
         // A leader whose payload has come is most likely still deciding the parent, and a skip would send that
@@ -472,7 +477,7 @@ impl Duty {
         let unproposed =
             if has_sealed { Progress::Waiting(timing.due) } else { Progress::Unproposed(leader) };
         let progress = proposed.map_or(Some(unproposed), |proposed| proposed.progress(timing));
-        if let Some(Progress::Decided(at)) = progress
+        if let Some(Progress::Decided { at, .. }) = progress
             && let Some(Proposed { proposal, stage: Stage::Valid(block), .. }) = proposed
             && cx.is_time(at)
         {
@@ -532,10 +537,23 @@ impl Duty {
             let anyone = cx.pick(self.schedule.committee.holders()).map(|id| self.pool.key(*id));
             return self.want_certificates(cx, anyone);
         }
-        let to = route::resent_vote(&self.schedule.committee, self.turn.resends);
+        let mut to = route::resent_vote(&self.schedule.committee, self.turn.resends);
         self.share_certificates(cx, held, to.iter().copied(), round.previous());
+        let others = self.long_round_hearers().into_iter().map(|id| self.pool.key(id));
+        to.extend(Vec::from_iter(others.filter(|key| !to.contains(key))));
         for vote in votes {
             cx.out.send_all(to.iter().copied(), SeatMessage::Vote { vote: *vote, is_resent: true });
+        }
+    }
+
+    /// Who else our votes go to in a long round. A seat that waits for slow votes must hear a quorum's to learn that
+    /// they are split. So now and then it tells the whole committee, and those who have given up tell those who wait.
+    fn long_round_hearers(&self) -> Vec<MemberId> {
+        match self.turn.resends {
+            ..LONG_ROUND_RESENDS => Vec::new(),
+            _ if self.gave_up == self.schedule.round() => self.collector.waiting(self.gave_up).collect(),
+            resends if resends.is_multiple_of(LONG_ROUND_RESENDS) => self.schedule.committee.members(),
+            _ => Vec::new(),
         }
     }
 

@@ -71,6 +71,8 @@ pub struct Proposed {
     pub supplied_at: Option<Tick>,
     /// When its block was decided or, until then, when it was heard.
     pub decided_at: Tick,
+    /// When we first had the votes of a quorum in its round, and they notarized nothing.
+    pub split_at: Option<Tick>,
     pub stage: Stage,
     /// A block with a wrong time is still decided, since others may notarize it, but gets no vote of ours.
     pub date: Date,
@@ -110,6 +112,7 @@ impl Proposed {
             heard_at: cx.now.tick,
             supplied_at: None,
             decided_at: cx.now.tick,
+            split_at: None,
             stage,
             date,
             committee,
@@ -120,14 +123,13 @@ impl Proposed {
 
     /// How far this has got, unless it will never have our vote.
     pub fn progress(&self, round: Timing) -> Option<Progress> {
+        let decided = |at| Some(Progress::Decided { at, split_at: self.split_at });
         match (self.stage, self.date) {
             (Stage::Invalid, _) | (_, Date::Wrong) => None,
             (Stage::Waiting, _) => Some(Progress::Waiting(self.heard_at)),
             (Stage::Checking | Stage::Deciding, _) => Some(Progress::Working(self.heard_at)),
-            (Stage::Valid(_), Date::Timely) => Some(Progress::Decided(self.decided_at)),
-            (Stage::Valid(_), Date::Ahead) => {
-                Some(Progress::Decided(self.decided_at.max(Pacemaker::late_vote_at(round))))
-            }
+            (Stage::Valid(_), Date::Timely) => decided(self.decided_at),
+            (Stage::Valid(_), Date::Ahead) => decided(self.decided_at.max(Pacemaker::late_vote_at(round))),
         }
     }
 

@@ -14,6 +14,7 @@ use protocol::ledger::Payload;
 use protocol::message::{Message, SeatMessage};
 
 use super::{calm, kill, play, propose, reach, seconds, start, with_liar, within};
+use crate::Plan;
 use crate::network::Place;
 use crate::plan::text;
 use crate::story;
@@ -78,15 +79,58 @@ fn blocks_are_saved_though_every_vote_takes_a_hundred_seconds() {
 }
 
 #[test]
-#[should_panic(expected = "is notarized and only block")]
 fn blocks_are_saved_though_every_vote_takes_over_two_minutes() {
     expect_blocks_to_be_saved(130_000, 60);
 }
 
+#[test]
+fn blocks_are_saved_though_every_vote_takes_five_minutes() {
+    expect_blocks_to_be_saved(300_000, 120);
+}
+
+/// A liar votes at once, and only to skip, so each round needs the votes of the `slow` peers, which take `vote_ms`.
+fn expect_blocks_to_be_saved_beside_a_liar_that_skips(slow: &'static [Place], vote_ms: u64, minutes: u64) {
+    play(with_liar(4, 3), async |sim| {
+        reach(sim, 5).await;
+        let held = HeldVotes::default();
+        let holding = held.clone();
+        let voting = sim.plan.secrets(3).1;
+        let federation = sim.with(|world| world.outside.genesis.pool().federation().id);
+        let tap = move |from: Place, to: &[PeerKey], message: &Message| {
+            let Message::Seat(SeatMessage::Vote { vote, is_resent }) = *message else { return None };
+            if from == 3 {
+                let vote = Statement { motion: Motion::Skip, ..vote.statement }.sign(federation, &voting);
+                return Some(vec![(to.to_vec(), SeatMessage::Vote { vote, is_resent }.into())]);
+            }
+            slow.contains(&from).then(|| {
+                holding.borrow_mut().push((from, to.to_vec(), message.clone()));
+                Vec::new()
+            })
+        };
+        sim.with(|world| world.outside.tap = Some(Box::new(tap)));
+        let has_moved = |world: &mut World| {
+            deliver(&held, vote_ms, world);
+            world.outside.oracle.saved > Height(10)
+        };
+        assert!(within(sim, 60 * minutes, has_moved).await, "the log stood still for {minutes} minutes");
+    });
+}
+
+#[test]
+fn a_liars_quick_votes_to_skip_do_not_cut_short_the_wait_for_slow_votes() {
+    expect_blocks_to_be_saved_beside_a_liar_that_skips(&[0, 1, 2], 130_000, 60);
+}
+
+#[test]
+#[should_panic(expected = "the log stood still")]
+fn blocks_are_saved_though_a_liar_skips_every_round_and_one_peers_votes_take_twenty_seconds() {
+    expect_blocks_to_be_saved_beside_a_liar_that_skips(&[0], 20_000, 20);
+}
+
 /// While an honest peer is down, a liar has each block notarized `late_ms` late, and certifies none. It falls silent in
 /// mid-round just as that peer comes back.
-fn expect_the_log_to_resume_after_late_votes(late_ms: u64) {
-    play(with_liar(4, 3), async |sim| {
+fn expect_the_log_to_resume_after_late_votes(plan: Plan, late_ms: u64) {
+    play(plan, async |sim| {
         reach(sim, 5).await;
         kill(sim, 0);
         let (held, voted) = (HeldVotes::default(), Rc::new(Cell::new(Round(0))));
@@ -130,13 +174,25 @@ fn expect_the_log_to_resume_after_late_votes(late_ms: u64) {
 
 #[test]
 fn the_log_soon_resumes_after_an_outage_in_which_a_liars_votes_were_a_little_late() {
-    expect_the_log_to_resume_after_late_votes(1000);
+    expect_the_log_to_resume_after_late_votes(with_liar(4, 3), 1000);
 }
 
 #[test]
-#[should_panic(expected = "the log resumed only after")]
 fn the_log_soon_resumes_after_an_outage_in_which_a_liars_votes_were_a_minute_late() {
-    expect_the_log_to_resume_after_late_votes(60_000);
+    expect_the_log_to_resume_after_late_votes(with_liar(4, 3), 60_000);
+}
+
+#[test]
+fn the_log_soon_resumes_after_an_outage_in_which_a_liars_votes_were_four_minutes_late() {
+    expect_the_log_to_resume_after_late_votes(with_liar(4, 3), 240_000);
+}
+
+/// Votes that go to a few members at a time would take a minute to show each seat that the round is split.
+#[test]
+fn a_large_committee_soon_resumes_after_an_outage_in_which_a_liars_votes_were_late() {
+    let mut plan = with_liar(102, 3);
+    (plan.stakes[0], plan.stakes[3]) = (50_000, 50_000);
+    expect_the_log_to_resume_after_late_votes(plan, 40_000);
 }
 
 thread_local! {
