@@ -53,7 +53,12 @@ That alone took 69 s among 102 peers, because a resent vote reaches only three m
 from its own tenth resend on, a seat that has given up sends its votes to those that it knows to be waiting. That takes 28 s. We did not have every seat send to all, since a pool that has just restarted is short of time for handshakes.
 
 **The cost.** A round of over 15 to 20 s has those further votes. Each liar that leads after such an outage, and before an honest leader, can still hold its round for 12 s, or by reading for about half a minute in a committee of over twelve members.
-Seats that had learned to wait for one slow peer no longer do so in a round where another's vote to skip completes a quorum.
+Seats that had learned to wait for one slow peer no longer do so in a round where another's vote to skip completes a quorum. So a peer that begins to skip every round only then stops the log, where before
+it had first to cast one quick vote to notarize, which undid what the seats had learned.
+
+**What was tried against it.** One attack worked. After the outage the liar proposes a valid block, with a parent that no certificate justifies. The seats decide the block and may not vote for it, so they never hold a quorum's votes,
+and they waited twice as long as the liar had been late: the log resumed after 474 s, against 114 s under the old limit. Now a seat that has cast no vote in its round counts the round as split from when it decided the block, and the log resumes after 8 s.
+With 30% or 60% of votes lost, or with peers restarting in mid-round, the log resumed sooner than under the old limit. Among 102 peers it took fewer votes in all, though twice as many a second.
 
 ## What is left
 
@@ -64,5 +69,6 @@ So whatever time they give the slow peer, they give to each liar that leads. Thi
 ## Tests
 
 `sim`: `seats_learn_to_wait_when_every_round_is_notarized_only_after_they_have_given_up`, `blocks_are_saved_though_every_vote_takes_twenty_seconds`, `blocks_are_saved_though_every_vote_takes_over_two_minutes`,
-`a_liars_quick_votes_to_skip_do_not_cut_short_the_wait_for_slow_votes`, `the_log_soon_resumes_after_an_outage_in_which_a_liars_votes_were_a_minute_late` and `a_large_committee_soon_resumes_after_an_outage_in_which_a_liars_votes_were_late`.
+`a_liars_quick_votes_to_skip_do_not_cut_short_the_wait_for_slow_votes`, `the_log_soon_resumes_after_a_liars_late_votes_and_a_block_that_no_seat_may_vote_for`,
+`the_log_soon_resumes_after_an_outage_in_which_a_liars_votes_were_a_minute_late` and `a_large_committee_soon_resumes_after_an_outage_in_which_a_liars_votes_were_late`.
 `protocol`: `leaders_that_are_late_on_purpose_get_at_most_half_of_the_longest_timeout` and `a_seat_waits_for_slow_votes_only_while_all_are_slow_and_no_quorum_is_split`.

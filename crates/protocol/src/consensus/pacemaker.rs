@@ -57,7 +57,8 @@ pub enum Progress {
     Waiting(Tick),
     /// The proposal came then, and our own cores are at work on it.
     Working(Tick),
-    /// We could vote for the block from `at` on. Since `split_at` we have the votes of a quorum, which do not notarize it.
+    /// We could vote for the block from `at` on. Since `split_at` we have the votes of a quorum, which do not notarize it,
+    /// or we have lacked the certificates that would let us vote.
     Decided { at: Tick, split_at: Option<Tick> },
 }
 

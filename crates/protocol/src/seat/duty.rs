@@ -484,6 +484,12 @@ impl Duty {
             let motion = self.agreement.notarize(round, proposal.parent, *block);
             self.cast(cx, held, round, motion);
         }
+        // If we may not vote for the block, it may be that no one can, and then no quorum's votes will end our wait.
+        let has_voted = || self.agreement.cast().any(|(cast_in, _)| cast_in == round);
+        let progress = progress.map(|progress| match progress {
+            Progress::Decided { at, .. } if !has_voted() => Progress::Decided { at, split_at: Some(at) },
+            progress => progress,
+        });
         let skip_at = progress.map_or(cx.now.tick, |progress| held.pacemaker.skip_at(timing, progress));
         if self.gave_up < round
             && self.agreement.is_voting()

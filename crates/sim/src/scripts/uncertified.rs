@@ -12,6 +12,7 @@ use proofs::{Height, PeerKey, Round, Shards};
 use protocol::dissemination::Sealed;
 use protocol::ledger::Payload;
 use protocol::message::{Message, SeatMessage};
+use protocol::seat::Proposal;
 
 use super::{calm, kill, play, propose, reach, seconds, start, with_liar, within};
 use crate::Plan;
@@ -130,18 +131,31 @@ fn blocks_are_saved_though_a_liar_skips_every_round_and_one_peers_votes_take_twe
 /// While an honest peer is down, a liar has each block notarized `late_ms` late, and certifies none. It falls silent in
 /// mid-round just as that peer comes back.
 fn expect_the_log_to_resume_after_late_votes(plan: Plan, late_ms: u64) {
+    expect_the_log_to_resume_after_a_last_proposal(plan, late_ms, Proposal::clone);
+}
+
+/// The same, where the liar's last proposal is what `last` makes of an honest one.
+fn expect_the_log_to_resume_after_a_last_proposal(plan: Plan, late_ms: u64, last: fn(&Proposal) -> Proposal) {
     play(plan, async |sim| {
         reach(sim, 5).await;
         kill(sim, 0);
         let (held, voted) = (HeldVotes::default(), Rc::new(Cell::new(Round(0))));
         let (holding, voting, led) = (held.clone(), voted.clone(), Rc::new(Cell::new((Round(0), Height(0)))));
-        let leading = led.clone();
+        let (leading, liar) = (led.clone(), sim.with(|world| world.hosts[3].key));
         let tap = move |from: Place, to: &[PeerKey], message: &Message| {
             let Statement { round, motion, .. } = match (from, message) {
                 (3, Message::Seat(SeatMessage::Vote { vote, .. })) => vote.statement,
                 (3, Message::Seat(SeatMessage::Proposal(proposal))) => {
                     leading.set((proposal.round, proposal.parent.1.height));
-                    return None;
+                    if proposal.round <= Round(30) {
+                        return None;
+                    }
+                    let sent = SeatMessage::Proposal(last(proposal).into());
+                    let sent_to = |key: &PeerKey| match *key == liar {
+                        true => (vec![*key], message.clone()),
+                        false => (vec![*key], sent.clone().into()),
+                    };
+                    return Some(to.iter().map(sent_to).collect());
                 }
                 _ => return None,
             };
@@ -185,6 +199,14 @@ fn the_log_soon_resumes_after_an_outage_in_which_a_liars_votes_were_a_minute_lat
 #[test]
 fn the_log_soon_resumes_after_an_outage_in_which_a_liars_votes_were_four_minutes_late() {
     expect_the_log_to_resume_after_late_votes(with_liar(4, 3), 240_000);
+}
+
+/// The block is valid, but names a round that did not notarize its parent. So the seats decide it, and cast no vote.
+#[test]
+fn the_log_soon_resumes_after_a_liars_late_votes_and_a_block_that_no_seat_may_vote_for() {
+    let unjustified =
+        |honest: &Proposal| Proposal { parent: (honest.round, honest.parent.1), ..honest.clone() };
+    expect_the_log_to_resume_after_a_last_proposal(with_liar(4, 3), 240_000, unjustified);
 }
 
 /// Votes that go to a few members at a time would take a minute to show each seat that the round is split.
