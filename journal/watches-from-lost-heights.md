@@ -67,6 +67,17 @@ and a repeat under a request key answers with the new one. Digests stay the same
 **Wrong guesses.** To count recoveries in genesis: two recoveries of one backup have the same count, and a restore has none. To leap further: a calendar takes only 31 bits. To keep the numbers of the blocks that were certified:
 genesis does not say which those are, and a field for that would end every federation of this format.
 
+## A version with a decimal point
+
+**How it showed.** A sound move was refused as changed, where its program wrote the version as a float: `7678342179381249.0` was read as one more. So too a fraction in a load's details could
+come back with another last digit.
+
+**The cause.** Unless it is asked to be exact, the JSON parser rounds twice when a number's digits pass 2^53.
+
+**The fix.** The workspace asks for `float_roundtrip`. The tests are `a_version_that_is_written_with_a_decimal_point_is_not_rounded` and `a_fraction_in_the_details_keeps_its_last_digit`.
+
+**The cost.** A booking with such a fraction, which an earlier release saved under a request key, is another request to this one. Its repeat is refused, and books nothing.
+
 ## An export with no rows
 
 **How it showed.** A stream in a federation that was restored from such an export resumed from an id of the old log, with no notice. Its versions were bare heights too.
@@ -83,6 +94,8 @@ that it kept would change. The test is `an_export_that_has_no_rows_begins_anothe
 A transaction with a request key and a bare height keeps its first answer through a recovery, and through a restart that empties the gateway's memory, and a height from before the recovery is too old:
 `a_keyed_transaction_with_a_bare_height_keeps_its_first_answer_through_a_recovery_and_a_restart`. One backup that `dev` recovers twice becomes two federations. By reading, a 409 is stored only by a
 transaction that finds the marker empty, so the request cannot be saved before or after it. A repeat through another gateway may so refuse a request that was still on its way, and then both calls get that refusal.
+An appointment has one version in a booking's answer, its repeat, a look-up, a list and a history, through two gateways, and after a `rekey`, a recovery or an import. A move there and back changes it.
+A keyed move that named a sequence keeps its first answer through a recovery. A digest covers only what is stored in the clear.
 Nothing in the console, calendars, webhooks, Python or the command line takes a version for a height, or a sequence for a count. `outside/freight/check.py` does both, and runs only in a first log.
 
 ## What is left

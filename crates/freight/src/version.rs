@@ -136,4 +136,13 @@ mod tests {
         assert_eq!(versions.len(), 1001);
         assert!(versions.iter().all(|version| (1 << 52..1 << 53).contains(version)));
     }
+
+    /// Python writes a float so, and other languages have no other kind of number.
+    #[test]
+    fn a_version_that_is_written_with_a_decimal_point_is_not_rounded() {
+        for version in (0..100).map(|content| digest(&content)) {
+            let body = format!(r#"{{"start": "", "replaces": {version}.0}}"#);
+            assert_eq!(serde_json::from_str::<crate::MoveRequest>(&body).unwrap().replaces, Some(version));
+        }
+    }
 }

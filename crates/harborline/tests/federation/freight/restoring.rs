@@ -486,6 +486,15 @@ fn an_edit_of_a_revision_that_was_lost_does_not_replace_another() {
     federation.settle();
     let (_, lost) = recover_without(&mut federation, || move_as_read(&peer, &kept, "11:00"));
     edits_only_revisions_of_its_own_log(&peer, &kept, &lost);
+
+    // A revision that another recovery keeps has its digest still.
+    let versions = || things_to_edit().map(|(path, ..)| peer.get(&path)["version"].as_u64().unwrap());
+    let before = versions();
+    federation.settle();
+    federation.stop(Signal::TERM);
+    federation.run("dev recover").says(0, "resumes it");
+    federation.resume();
+    assert_eq!(versions(), before);
 }
 
 /// A federation that can be restored with its loads, and its appointment.
