@@ -262,7 +262,7 @@ impl Chore {
     ) -> Option<bool> {
         let view = self.view.as_ref().filter(|view| view.height >= self.called.min(fresh))?;
         let (is_open, nothing) = (view.height < fresh.plus(WINDOW_BLOCKS), Held::default());
-        Some(view.posts_of(me).all(|post| {
+        Some(view.answered_by(me).all(|post| {
             let held = held.posts.get(&post.since).unwrap_or(&nothing);
             let may_be_claimed = |bundle| {
                 let filed = match bundle {
@@ -270,7 +270,7 @@ impl Chore {
                     Bundle::Snapshot(_, since) => since,
                     Bundle::Former(_) => settings.origin,
                 };
-                view.holds(post, bundle) || is_open && filed.max(post.since) < fresh
+                view.holds(post, bundle) || is_open && post.is_filling() && filed.max(post.since) < fresh
             };
             let oldest = held.epochs.lacking(0..view.vault.epochs()).take(1);
             let snapshots = view.vault.snapshots().filter(|(since, _)| !held.snapshots.contains(since));
@@ -278,7 +278,8 @@ impl Chore {
                 .chain(snapshots.map(|(since, _)| Bundle::Snapshot(self.number, since)));
             let former = &view.vault.former;
             held.epochs.has_all(&post.epochs)
-                && former.lacked_by(post).is_none_or(|said| held.lacks_at_most(said, former.count))
+                && (!post.is_filling()
+                    || former.lacked_by(post).is_none_or(|said| held.lacks_at_most(said, former.count)))
                 && !lacking.any(may_be_claimed)
         }))
     }

@@ -121,13 +121,17 @@ impl Queue {
         };
         let snapshots = vault.snapshots().filter(|(since, _)| !held.snapshots.contains(since));
         let snapshots = snapshots.map(|(since, _)| Bundle::Snapshot(view.number, since));
+        let new = held.epochs.lacking(vault.safe..vault.epochs()).map(epoch);
+        let is_owed = |bundle: &Bundle| view.owes(post, *bundle);
         match self {
-            Self::New => held.epochs.lacking(vault.safe..vault.epochs()).map(epoch).take(count).collect(),
+            Self::New => new.filter(is_owed).take(count).collect(),
             Self::Claimed => safe(true).take(count).collect(),
-            Self::Owed => safe(false).rev().take(count).collect(),
-            Self::Renewal | Self::Snapshot => {
-                snapshots.filter(|bundle| view.is_safe(*bundle) == self.is_backlog()).collect()
-            }
+            Self::Owed if post.is_filling() => safe(false).rev().take(count).collect(),
+            Self::Owed => Vec::new(),
+            Self::Renewal | Self::Snapshot => snapshots
+                .filter(is_owed)
+                .filter(|bundle| view.is_safe(*bundle) == self.is_backlog())
+                .collect(),
         }
     }
 }
@@ -215,8 +219,8 @@ impl Tasks {
         let is_wanted = |task: &Task| {
             let mut own = task.filling.iter().flat_map(|filling| &filling.own);
             view.digest(task.bundle).is_some()
-                && view.posts_of(me).next().is_some()
-                && own.all(|own| view.posts_of(me).any(|post| post.since == own.since))
+                && view.owing(me, task.bundle).next().is_some()
+                && own.all(|own| view.owing(me, task.bundle).any(|post| post.since == own.since))
         };
         self.0.retain(|task| task.is_working || is_wanted(task));
         self.0.iter().all(is_wanted)
@@ -251,7 +255,7 @@ impl Tasks {
                 let own = held.posts.get(&(post as &Post).since).unwrap_or(&nothing);
                 queue.wants(view, post, own, given_way + most)
             };
-            let mut wants = Vec::from_iter(view.posts_of(me).flat_map(wants));
+            let mut wants = Vec::from_iter(view.answered_by(me).flat_map(wants));
             if count > 0 || !wants.is_empty() {
                 left = left.max(if queue.is_backlog() { Left::Backlog } else { Left::News });
             }
@@ -286,7 +290,8 @@ impl Tasks {
         for Task { bundle, queue, filling, is_working, .. } in &mut self.0 {
             let bundle = *bundle;
             if filling.is_none() {
-                let own = view.posts_of(me).filter(|post| !held.has(view, post, bundle)).cloned().collect();
+                let own =
+                    view.owing(me, bundle).filter(|post| !held.has(view, post, bundle)).cloned().collect();
                 let catalog = tools.fetcher.catalog(cx, view, bundle);
                 *filling = catalog.map(|catalog| Filling::new(view.clone(), catalog, own));
             }

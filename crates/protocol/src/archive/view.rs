@@ -103,6 +103,21 @@ impl View {
         self.vault.posts.iter().filter(move |post| post.peer == id && post.is_filling())
     }
 
+    /// The posts whose word `id` must make good. The log still counts on one that has been relieved, and it may
+    /// return. One that was left with former keys is another disk's.
+    pub(super) fn answered_by(&self, id: PeerId) -> impl Iterator<Item = &Post> {
+        self.vault.posts.iter().filter(move |post| post.peer == id && post.former.is_none())
+    }
+
+    /// Those of them that should have `bundle`. One that is not filling needs only what it has reported.
+    pub(super) fn owing(&self, id: PeerId, bundle: Bundle) -> impl Iterator<Item = &Post> {
+        self.answered_by(id).filter(move |post| self.owes(post, bundle))
+    }
+
+    pub(super) fn owes(&self, post: &Post, bundle: Bundle) -> bool {
+        post.is_filling() || self.holds(post, bundle)
+    }
+
     /// Whether `id` has the post that was given at `since`, or this record is too old to say.
     pub(super) fn may_have_post(&self, id: PeerId, since: Height) -> bool {
         since > self.height || self.vault.posts.iter().any(|post| (post.peer, post.since) == (id, since))

@@ -5,6 +5,7 @@ mod markers;
 mod outages;
 mod pruning;
 mod reads;
+mod relieved;
 mod restarts;
 mod uncertified;
 

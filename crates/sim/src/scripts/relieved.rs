@@ -1,0 +1,71 @@
+//! A disk that is lost while its peer's places are passing to others.
+
+use proofs::codec::List;
+use proofs::registry::{Action, Decree, Resolution};
+use proofs::{BrokerId, PeerId, Shard};
+
+use super::*;
+use crate::host::{Disks, Restore};
+use crate::ordeals::insist;
+
+fn restart_with_room(sim: &Sim, place: Place, archive_bytes_max: Option<u64>) {
+    kill(sim, place);
+    sim.with(|world| world.hosts[place].options.archive_bytes_max = archive_bytes_max);
+    start(sim, place);
+}
+
+async fn set_stake(sim: &Sim, broker: BrokerId, stake: u32) {
+    let (client, plan) = (sim.connect(0, PATIENCE), &sim.plan);
+    let resolution = Resolution { sequence: 0, decrees: List::first_of([Decree::Stake(broker, stake)]) };
+    let approve = |by| resolution.approve(client.genesis().id(), BrokerId(by as u32), &plan.root(by));
+    let approvals = List::first_of((0..plan.stakes.len()).map(approve));
+    let (root, resolve) = (client.broker(plan.root(1)), Action::Resolve(resolution, approvals));
+    insist(async || root.act(resolve.clone()).await).await.expect("all have approved");
+}
+
+/// Seed 638 of a lifetime, staged. With no stake the peer has only the relieved post, and with some it has a new one too.
+#[test]
+fn a_peer_is_mending_until_it_has_again_what_it_reported_for_a_post_that_has_been_relieved() {
+    for stake in [0, 200] {
+        let mut plan = calm(4).with_rows(30);
+        (plan.settings.epoch_blocks, plan.settings.presence_epochs) = (10, u8::MAX);
+        play(plan, async |sim| {
+            let first_post = |world: &mut World| {
+                let vault = world.outside.oracle.registry().vault(Shard(0))?;
+                vault.posts.iter().find(|post| post.peer == PeerId(0)).cloned()
+            };
+            let is_filled = |world: &mut World| {
+                first_post(world).is_some_and(|post| post.epochs.has(1) && post.has_snapshot)
+            };
+            assert!(within(sim, 300, is_filled).await);
+
+            // Its heirs have no room, so the post stays.
+            (1..4).for_each(|heir| restart_with_room(sim, heir, Some(0)));
+            set_stake(sim, BrokerId(0), stake).await;
+            let is_relieved = |world: &mut World| first_post(world).is_some_and(|post| !post.is_filling());
+            assert!(within(sim, 300, is_relieved).await);
+            let relieved = sim.with(first_post).expect("it has one").since;
+
+            kill(sim, 0);
+            sim.with(|World { hosts, outside, .. }| {
+                hosts[0].disks.restore(Disks::default(), Restore::Data);
+                hosts[0].options.archive_bytes_max = Some(0);
+                outside.oracle.damage(0, true);
+            });
+            start(sim, 0);
+            let is_mended = |world: &mut World| {
+                world.pardon_the_mended();
+                !world.outside.oracle.is_faulty(0)
+            };
+            assert!(!within(sim, 120, is_mended).await, "it says that it is mended, and has stored nothing");
+
+            restart_with_room(sim, 0, None);
+            assert!(within(sim, 300, is_mended).await, "it is never mended");
+            assert!(sim.with(first_post).is_some_and(|post| post.since == relieved && !post.is_filling()));
+            sim.with(|World { hosts, outside, .. }| {
+                let federation = outside.genesis.id();
+                outside.oracle.audit_vaults(&|place| Some(hosts[place].disks.archive(federation)));
+            });
+        });
+    }
+}
