@@ -290,8 +290,10 @@ impl Tasks {
         for Task { bundle, queue, filling, is_working, .. } in &mut self.0 {
             let bundle = *bundle;
             if filling.is_none() {
-                let own =
-                    view.owing(me, bundle).filter(|post| !held.has(view, post, bundle)).cloned().collect();
+                let own = view.owing(me, bundle).filter(|post| !held.has(view, post, bundle)).cloned();
+                // Those that are not filling go first and alone, since the disk may have no room for the others.
+                let (open, relieved): (Vec<_>, Vec<_>) = own.partition(Post::is_filling);
+                let own = if relieved.is_empty() { open } else { relieved };
                 let catalog = tools.fetcher.catalog(cx, view, bundle);
                 *filling = catalog.map(|catalog| Filling::new(view.clone(), catalog, own));
             }

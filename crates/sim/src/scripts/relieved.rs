@@ -46,6 +46,11 @@ fn a_peer_is_mending_until_it_has_again_what_it_reported_for_a_post_that_has_bee
             assert!(within(sim, 300, is_relieved).await);
             let relieved = sim.with(first_post).expect("it has one").since;
 
+            restart_with_room(sim, 1, Some(0));
+            let is_sure =
+                |world: &mut World| world.hosts[1].status().is_some_and(|(it, _)| it.mending.is_none());
+            assert!(within(sim, 300, is_sure).await, "a full disk that has lost nothing is never mended");
+
             kill(sim, 0);
             sim.with(|World { hosts, outside, .. }| {
                 hosts[0].disks.restore(Disks::default(), Restore::Data);
