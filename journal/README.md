@@ -87,6 +87,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [No one could catch up after half of the stake changed its keys](unbridged-keys.md)
 - [Once shelves were pruned, a wiped peer could not mend for hours](mending-after-pruning.md)
 - [A wiped peer said that it was mended, and lacked its pieces](mending-without-seats.md)
+- [A wiped peer said that it was mended, and lacked the pieces of a relieved post](relieved-and-wiped.md)
 - [A verifier leapt because its pool was silent](leap-on-silence.md)
 - [A retired peer's disk kept its keys](retired-keys.md)
 - [`verify` passed a receipt that three machines had forged](receipt-on-a-landmark.md)

@@ -14,6 +14,10 @@ fn restart_with_room(sim: &Sim, place: Place, archive_bytes_max: Option<u64>) {
     start(sim, place);
 }
 
+fn says_mended(world: &mut World, place: Place) -> bool {
+    world.hosts[place].status().is_some_and(|(status, _)| status.mending.is_none())
+}
+
 async fn set_stake(sim: &Sim, broker: BrokerId, stake: u32) {
     let (client, plan) = (sim.connect(0, PATIENCE), &sim.plan);
     let resolution = Resolution { sequence: 0, decrees: List::first_of([Decree::Stake(broker, stake)]) };
@@ -47,9 +51,10 @@ fn a_peer_is_mending_until_it_has_again_what_it_reported_for_a_post_that_has_bee
             let relieved = sim.with(first_post).expect("it has one").since;
 
             restart_with_room(sim, 1, Some(0));
-            let is_sure =
-                |world: &mut World| world.hosts[1].status().is_some_and(|(it, _)| it.mending.is_none());
-            assert!(within(sim, 300, is_sure).await, "a full disk that has lost nothing is never mended");
+            assert!(
+                within(sim, 300, |world| says_mended(world, 1)).await,
+                "a full disk that has lost nothing is never mended"
+            );
 
             kill(sim, 0);
             sim.with(|World { hosts, outside, .. }| {
@@ -58,13 +63,14 @@ fn a_peer_is_mending_until_it_has_again_what_it_reported_for_a_post_that_has_bee
                 outside.oracle.damage(0, true);
             });
             start(sim, 0);
+            let is_too_soon = within(sim, 120, |world| says_mended(world, 0)).await;
+            assert!(!is_too_soon, "it says that it is mended, and has stored nothing");
+
+            restart_with_room(sim, 0, None);
             let is_mended = |world: &mut World| {
                 world.pardon_the_mended();
                 !world.outside.oracle.is_faulty(0)
             };
-            assert!(!within(sim, 120, is_mended).await, "it says that it is mended, and has stored nothing");
-
-            restart_with_room(sim, 0, None);
             assert!(within(sim, 300, is_mended).await, "it is never mended");
             assert!(sim.with(first_post).is_some_and(|post| post.since == relieved && !post.is_filling()));
             sim.with(|World { hosts, outside, .. }| {
