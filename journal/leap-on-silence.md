@@ -28,6 +28,7 @@ Peers and gateways already kept their progress. A lost epoch leaves nothing but 
 Seed 501 of `harborline-sim --lifetime` fails by this cost, with "no new client catches up, though the log goes on". Its epochs have two blocks, and two founders with 64% of the stake are gone by about height 2,060.
 So a client with only genesis, and no peer of its own, must walk over 1,000 epochs before a pool that it knows can second a leap. It is shown a landmark at once, and is rightly refused a second for it.
 The walk is not stuck: amid the faults, each client got to between height 186 and 2,436 in its 10 s, and the next began again from genesis. When the last of them was kept and given `catch_up`, it reached the tip, at 4,099,
-in 9.5 s more, and its order was saved a second later. A faster walk would only move the length of log at which this happens. The seed takes over five minutes, so it is not among the tests.
+in 9.5 s more, and its order was saved a second later. A faster walk would only move the length of log at which this happens.
+Seed 884 is alike, with one founder of 47% gone and slower links: the client that was kept reached the tip in 75 s more, and enrolled its peer. Each seed takes over five minutes, so neither is among the tests.
 
 **Weighed and dropped.** With 67 seats one is honest, but only while no retired key counts. To need every contact is no help to one who has a single contact.
