@@ -7,6 +7,7 @@ mod markers;
 mod outages;
 mod pruning;
 mod reads;
+mod relieved;
 mod restarts;
 mod sleepers;
 mod uncertified;
