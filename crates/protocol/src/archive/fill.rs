@@ -94,10 +94,12 @@ pub enum Step {
 
 pub type Work = Box<dyn FnOnce(&dyn Disk) -> io::Result<Step> + Send>;
 
-/// How long a courier is waited for. All the turns together must take less time than a vault has for an epoch.
-fn quiet(settings: Settings) -> Duration {
+/// How long a courier is waited for, if the usual stripe has `bytes`. All the turns together must take less time than
+/// a vault has for an epoch. Any leader can make stripes large, so each of the three parts has its bound.
+fn quiet(settings: Settings, bytes: usize, leisure: Duration) -> Duration {
     let blocks = settings.epoch_blocks.saturating_mul(settings.shards.count() as u64);
-    QUIET_MAX.min(ms(blocks.saturating_mul(QUIET_MS_A_BLOCK)))
+    let parts: [_; 3] = [ms(blocks.saturating_mul(QUIET_MS_A_BLOCK)), time_for(10 * bytes), leisure / 16];
+    parts.into_iter().map(|part| part.min(QUIET_MAX)).sum()
 }
 
 fn write(disk: &dyn Disk, volume: Volume, first: u32, pieces: &Pieces) -> io::Result<()> {
@@ -303,8 +305,7 @@ impl Filling {
         while rebuilding.is_none() {
             let Some(items) = self.next_own(turn, leisure) else {
                 let usual = catalog.bytes() as usize / catalog.stripes().len();
-                let quiet =
-                    quiet(cx.federation().settings) + time_for(10 * usual) + (leisure / 16).min(QUIET_MAX);
+                let quiet = quiet(cx.federation().settings, usual, leisure);
                 if turn == COURIER_TURNS || !cx.is_time(quiet_since + quiet) {
                     break;
                 }

@@ -1,5 +1,6 @@
 //! Scripted troubles that no seed draws. Each is within the promises.
 
+mod couriers;
 mod false_folds;
 mod markers;
 mod outages;
