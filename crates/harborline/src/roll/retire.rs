@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use client::{Client, Error};
 use futures::{StreamExt, TryStreamExt, stream};
 use proofs::registry::{Entry, Topic, Vault};
-use proofs::{PeerId, Shard};
+use proofs::{Epoch, PeerId, PeerKey, Shard};
 use tokio::time::timeout;
 
 use super::root::Root;
@@ -68,13 +68,26 @@ pub fn parting_words(entry: &Entry) -> Option<String> {
     })
 }
 
+/// The first closed epoch that the archive lacks, and whose pool had `key`. Only its seats have that epoch's blocks.
+async fn unarchived_seat(client: &Client, key: &PeerKey) -> Result<Option<Epoch>> {
+    let (tip, settings) = (client.latest().await?, client.genesis().federation().settings);
+    let registry = client.known_registry(Topic::Vault(Shard(0))).await?;
+    for epoch in registry.safe_epochs().lacking(1..tip.epoch.0).map(Epoch) {
+        let closing = client.header(settings.closing(epoch)).await?;
+        if client.committee(&closing).await?.pool().find(key).is_some() {
+            return Ok(Some(epoch));
+        }
+    }
+    Ok(None)
+}
+
 /// Refuses if the peer has been revoked, and the archive still needs its pieces.
 pub async fn check_may_stop(home: &Home) -> Result<()> {
     let remote = Remote::to(home).map(Remote::impatient);
     let status = tokio::task::spawn_blocking(|| remote?.get::<Status>("/v1/status", &[])).await?;
     // A peer that is not running, or that has failed, is handing nothing on.
-    let Some(status) = status.ok().filter(|status| status.archive.bytes > 0 && status.trouble.is_none())
-    else {
+    let may_be_needed = |status: &Status| status.revoked || status.archive.bytes > 0;
+    let Some(status) = status.ok().filter(|status| may_be_needed(status) && status.trouble.is_none()) else {
         return Ok(());
     };
     let ((client, _), key) = (super::connect(home.dir())?, home.secrets()?.key());
@@ -85,12 +98,15 @@ pub async fn check_may_stop(home: &Home) -> Result<()> {
     if !(status.revoked || status.stuck.is_none() && is_unknown().await) {
         return Ok(());
     }
-    let count =
-        count_vaults(&client, client.genesis().federation().settings.shards.all(), |vault| vault.needs(&key))
-            .await
-            .context(
-                "nothing changed: this peer is revoked, and the archive may still need it. --force stops it",
-            )?;
+    let unsure = "nothing changed: this peer is revoked, and the archive may still need it. --force stops it";
+    if let Some(epoch) = unarchived_seat(&client, &key).await.context(unsure)? {
+        bail!(
+            "nothing changed: this peer is revoked, and the archivists still need its pieces of epoch {epoch}, in \
+             which it had seats. Leave it running and try again later, or stop it with --force"
+        );
+    }
+    let shards = client.genesis().federation().settings.shards.all();
+    let count = count_vaults(&client, shards, |vault| vault.needs(&key)).await.context(unsure)?;
     ensure!(
         count == 0,
         "nothing changed: this peer is revoked, and {count} of the archive's vaults still need its pieces. Leave it \

@@ -12,6 +12,7 @@ use proofs::{Genesis, landmark};
 use serde_json::{Value, json};
 
 use crate::harness::{Federation, Peer, Running, SLOT, eventually, has};
+use crate::laptops::change_settings;
 
 /// Changes one bit in each of many places, one at a time. No such file may pass.
 fn refuses_every_forgery(federation: &Federation, name: &str) {
@@ -189,6 +190,31 @@ fn whoever_revokes_or_stops_a_peer_is_told_that_the_archive_still_needs_it() {
         (0..8).for_each(|_| _ = peers[0].put(json!({"@b0/busy/key": "work"})));
         (federation.run("stop --dir p3").code == Some(0)).then_some(())
     });
+}
+
+#[test]
+fn a_revoked_peer_is_not_stopped_while_the_archive_lacks_an_epoch_in_which_it_had_seats() {
+    let federation = Federation::start("--peers 4 --shards 1 --epoch-blocks 8");
+    let without_room = |peer: &Peer| {
+        change_settings(peer, json!({"archive_megabytes": 0}));
+        peer.kill();
+        let running = peer.restart();
+        peer.wait_until_serving();
+        running
+    };
+    let (_running, ann) = (Vec::from_iter(federation.peers.iter().map(without_room)), &federation.peers[0]);
+    let work = |blocks| {
+        let goal = ann.height() + blocks;
+        while ann.put(json!({"@b0/busy/key": "work"}))["height"].as_u64() < Some(goal) {}
+    };
+    work(8);
+    federation.run("revoke p3 --broker b3").says(0, "is revoked");
+    eventually("it knows that it is revoked", || {
+        work(8);
+        (federation.peers[3].get("/v1/status")["revoked"] == true).then_some(())
+    });
+    work(8);
+    federation.run("stop --dir p3").says(1, "in which it had seats");
 }
 
 #[test]

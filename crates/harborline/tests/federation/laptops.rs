@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 
 use crate::harness::{Federation, Peer, SLOT, eventually, has, signal};
 
-fn change_settings(peer: &Peer, changes: Value) {
+pub fn change_settings(peer: &Peer, changes: Value) {
     let path = peer.data.with_file_name("settings.toml");
     let mut settings: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
     settings.extend(toml::Table::try_from(changes).unwrap());

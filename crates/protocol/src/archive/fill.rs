@@ -165,7 +165,7 @@ impl Filling {
     pub fn advance(&mut self, cx: &mut Context, tools: &mut Tools) -> Option<Work> {
         let (catalog, volumes) =
             (self.catalog.clone(), Vec::from_iter(self.own.iter().map(|post| self.volume(post))));
-        let is_safe = self.is_safe();
+        let (is_safe, is_small) = (self.is_safe(), self.is_small());
         match &mut self.stage {
             &mut Stage::Surveying(from) => {
                 let places: usize = self.own.iter().map(|post| post.places.count().min(PIECES_NEEDED)).sum();
@@ -176,7 +176,10 @@ impl Filling {
                 let survey = move |disk: &dyn Disk| {
                     survey(disk, &catalog, &volumes, from, budget.saturating_sub(needed))
                 };
-                tools.may_go(cx, is_safe).then(|| Box::new(survey) as Work)
+                // A large stripe costs its courier seconds of the pace. If it took no parcels meanwhile, and its word
+                // were needed, the whole vault would be no quicker than one courier.
+                let is_awaited = from == 0 && !is_safe && !is_small;
+                (is_awaited || tools.may_go(cx, is_safe)).then(|| Box::new(survey) as Work)
             }
             Stage::Receiving { .. } => self.unpack(tools).or_else(|| self.rebuild(cx, tools)),
             Stage::Inspecting { stripe, after, is_begun } => {
