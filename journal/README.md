@@ -222,6 +222,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [The checks of earlier commits](earlier-checks.md)
 - [Fault tests that had been eased](eased-tests.md)
 - [The simulation waited for a route that no one had signed](route-never-signed.md)
+- [A broker that gave up its stake stopped signing landmarks](stakeless-witness.md)
 
 ## The baseline
 

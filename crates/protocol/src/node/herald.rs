@@ -93,7 +93,8 @@ impl Herald {
         }
     }
 
-    /// Brokers take turns, and then so do a broker's peers, of whom only the first need be heard.
+    /// Brokers take turns, and then so do a broker's peers, of whom only the first need be heard. A broker with no
+    /// stake signs too, since a verifier counts the stake that it had in an older table.
     fn cosign(&mut self, cx: &mut Context, place: &Place, enrolled: &Enrolled) -> Option<()> {
         let (settings, tip) = (cx.federation().settings, cx.chain.tip().height);
         let (period, height) = (settings.landmark_blocks(), settings.landmark_by(tip));
@@ -107,7 +108,7 @@ impl Herald {
             && tip.since(height) >= turn
             && said.1 < COSIGNINGS
             && said.may_repeat(tip);
-        let secret = cx.me.options.witness.as_ref().filter(|_| is_due && enrolled.broker.stake > 0)?;
+        let secret = cx.me.options.witness.as_ref().filter(|_| is_due)?;
         enrolled.broker.witness.as_ref().filter(|witness| witness.key == secret.key())?;
         let header = cx.chain.header(height)?;
         let signature = secret.sign(&landmark::digest(cx.federation().id, header.id(), header.brokers));

@@ -113,6 +113,15 @@ fn landmarks_lead_from_genesis_though_a_broker_slept_while_two_of_four_replaced_
     pass(with_two_rekeys(true));
 }
 
+/// As in lifetime 1129. Genesis still counts their stake, so no landmark leads from it unless they go on signing.
+#[test]
+fn landmarks_lead_from_genesis_after_three_brokers_of_six_gave_up_their_stake() {
+    let episodes = [0, 1, 2].map(|broker| (1 + 4 * broker as u64, Episode::Stake { broker, stake: 0 }));
+    let mut plan = Plan { blocks: 60, ..calm(6, &episodes) };
+    plan.settings.epoch_blocks = 12;
+    assert_eq!(pass(plan).count("episode: Stake"), 3);
+}
+
 /// The first newcomer sleeps while the founders, who are its contacts and all the pool that it knows, are replaced.
 #[test]
 fn a_sleeper_is_found_though_every_peer_that_it_knows_has_gone() {
