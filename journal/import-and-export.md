@@ -15,7 +15,12 @@ By reading, a repeated key cannot hide in another shard or in a snapshot, since 
 
 **The cause.** It took the newest header that a peer would show. It was the one read that had been left out of [the rule for freshness](stale-reads.md).
 
-**The fix.** `Client::export` proves its block fresh, as any read does, unless it is given a height. The command has `--min-height` for that.
-The test is `an_export_that_names_no_height_leaves_out_no_booking_though_only_a_peer_that_is_behind_answers`.
+**The fix.** `Client::export` proves its block fresh unless it is given a height. The command waits 20 s for that proof. No client can tell a stall from peers that withhold blocks, and an operator needs an export most in a stall.
+So it then goes on with the newest block that it can get, and in place of "Verified" says that the export is of that height and is not proved to be the newest.
+The test is `an_export_and_an_audit_go_on_in_a_stall_and_say_that_their_block_is_not_proved_the_newest`.
 
-**The cost.** One more block. In a stall, an export that names no height fails after a minute, and says to name one. The simulation's exports name their client's height, and are held to that as before.
+**Its sibling.** `audit` took the same header for the newest, and now does as `export` does. By reading, the other commands that ask for the newest header either prove it fresh or claim nothing from it.
+
+**Tried, and undone.** A first fix failed in a stall unless a flag named a height.
+
+**The cost.** One more block, and 20 s more in a stall. An export that is not proved the newest still ends with 0, so a script must read its line.

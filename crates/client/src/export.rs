@@ -40,16 +40,17 @@ fn read_row(input: &mut impl Read) -> io::Result<Option<Kept>> {
 impl Client {
     /// Writes the file to `out`. The shards are first copied to `scratch`, which must be empty.
     ///
-    /// Its block is at `min_height` or later. With 0, that is after every write that has been confirmed to anyone.
+    /// Its block is at `min_height` or later. With none, it is proved to come after every write that has been confirmed
+    /// to anyone, which fails in a stall.
     pub async fn export<E: From<Error> + From<io::Error>>(
         &self,
-        min_height: Height,
+        min_height: Option<Height>,
         scratch: impl Read + Write + Seek,
         mut out: impl Write,
     ) -> Result<(), E> {
         match min_height {
-            Height(0) => _ = self.fresh_height().await?,
-            named => self.reach(named).await?,
+            None => _ = self.fresh_height().await?,
+            Some(named) => self.reach(named).await?,
         }
         let shards = self.genesis().federation().settings.shards;
         let mut copies = BufWriter::new(scratch);

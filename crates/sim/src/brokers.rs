@@ -149,7 +149,7 @@ impl Office {
     pub async fn export(&self) -> Result<(), Box<dyn std::error::Error>> {
         let (floor, mut file, mut rows) = (self.height(), Vec::new(), Vec::new());
         self.client
-            .export::<Box<dyn std::error::Error>>(floor.max(Height(1)), Cursor::new(Vec::new()), &mut file)
+            .export::<Box<dyn std::error::Error>>(Some(floor), Cursor::new(Vec::new()), &mut file)
             .await?;
         let keep = |row| {
             rows.push(row);

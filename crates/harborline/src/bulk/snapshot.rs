@@ -14,7 +14,7 @@ use proofs::registry::Registry;
 use proofs::row::Row;
 use tempfile::{NamedTempFile, tempfile_in};
 
-pub async fn export(client: &Client, min_height: Height, path: &Path) -> Result<()> {
+pub async fn export(client: &Client, min_height: Option<Height>, path: &Path) -> Result<()> {
     crate::home::check_absent(path)?;
     let folder = std::path::absolute(path)?.with_file_name("");
     let write = async {

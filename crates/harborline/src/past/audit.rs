@@ -15,7 +15,8 @@ use proofs::{CertifiedHeader, Epoch, Genesis, Height, Round};
 use protocol::ledger::State;
 use tokio::task::spawn_blocking;
 
-use crate::{home, roll};
+use crate::home;
+use crate::roll::{self, Newest};
 
 const BLOCKS_AT_ONCE: usize = 16;
 
@@ -46,13 +47,14 @@ struct Checked {
 
 pub async fn run(args: &Args) -> Result<()> {
     let (client, _) = roll::connect(&args.dir)?;
-    let (first, tip) =
-        (client.genesis().federation().settings.closing(Epoch(0)).next(), client.catch_up().await?);
-    let (from, to) = (args.from.map_or(first, Height), args.to.map_or(tip.height, Height));
+    let first = client.genesis().federation().settings.closing(Epoch(0)).next();
+    client.catch_up().await?;
+    let Newest { height: last, is_proved } = roll::newest(&client, super::PROOF_TIME_MAX).await?;
+    let doubt = if is_proved { "" } else { ", which is not proved to be the newest" };
+    let (from, to) = (args.from.map_or(first, Height), args.to.map_or(last, Height));
     ensure!(
-        first <= from && from <= to && to <= tip.height,
-        "choose blocks from {first} to {}, in order",
-        tip.height
+        first <= from && from <= to && to <= last,
+        "choose blocks, in order, from {first} to {last}{doubt}"
     );
     let mut state = (from == first)
         .then(|| whole_genesis(args, &client))
@@ -86,7 +88,8 @@ pub async fn run(args: &Args) -> Result<()> {
             "Every certificate and signature is good, and every outcome is the certified one. None was judged again"
         }
     };
-    say!("The audit passed: blocks {from} to {to}, with {transactions} transactions. {how}.");
+    let doubt = if args.to.is_none() { doubt } else { "" };
+    say!("The audit passed: blocks {from} to {to}{doubt}, with {transactions} transactions. {how}.");
     Ok(())
 }
 

@@ -3,6 +3,7 @@
 pub mod audit;
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use freight::Appointment;
@@ -12,6 +13,9 @@ use proofs::{CertifiedHeader, Genesis, Height, Time};
 use crate::bulk::snapshot;
 use crate::gateway::shapes::Content;
 use crate::{home, roll};
+
+/// How long `export` and `audit` wait for the log to prove their block the newest, before they go on without that.
+const PROOF_TIME_MAX: Duration = Duration::from_secs(20);
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -33,9 +37,6 @@ pub enum Command {
     #[command(after_help = "Example:\n  harborline export rows.snapshot")]
     Export {
         file: PathBuf,
-        /// Export no lower than this height, which works while the log is stalled [default: prove the export fresh]
-        #[arg(long)]
-        min_height: Option<u64>,
         /// A peer's folder, or a test federation's
         #[arg(long, env = "HARBORLINE_DIR", default_value = home::DIR_DEFAULT)]
         dir: PathBuf,
@@ -49,14 +50,25 @@ pub async fn run(command: Command) -> Result<()> {
             let genesis = home::read_front_of(&path)?;
             let dir = dir.unwrap_or(std::path::absolute(path)?.with_file_name(""));
             let verified = verify(&file, &genesis, (!trust_witnesses).then_some(&dir)).await;
-            verified.with_context(|| {
+            let (_, words) = verified.with_context(|| {
                 format!("{} proves nothing about federation {}", file.display(), genesis.id())
-            })
+            })?;
+            say!("Verified. {words}");
+            Ok(())
         }
-        Command::Export { file, min_height, dir } => {
+        Command::Export { file, dir } => {
             let (client, _) = roll::caught_up(&dir).await?;
-            snapshot::export(&client, Height(min_height.unwrap_or(0)), &file).await?;
-            verify(&file, client.genesis(), Some(&dir)).await
+            let newest = roll::newest(&client, PROOF_TIME_MAX).await?;
+            snapshot::export(&client, Some(newest.height), &file).await?;
+            let (height, words) = verify(&file, client.genesis(), Some(&dir)).await?;
+            match newest.is_proved {
+                true => say!("Verified. {words}"),
+                false => say!(
+                    "The export is of height {height}, and is not proved to be the newest: the log has not been seen \
+                     to move, so later bookings may be missing. {words}"
+                ),
+            }
+            Ok(())
         }
         Command::Audit(args) => audit::run(&args).await,
     }
@@ -64,12 +76,13 @@ pub async fn run(command: Command) -> Result<()> {
 
 pub fn date(time: Time) -> String {
     // The last moment that has four digits in its year.
-    let time = std::time::Duration::from_millis(time.0.min(253_402_300_799_999));
+    let time = Duration::from_millis(time.0.min(253_402_300_799_999));
     humantime::format_rfc3339_millis(std::time::UNIX_EPOCH + time).to_string()
 }
 
 /// A file that rests on a landmark must be of a block that the log has, unless there is no `dir` to ask that from.
-async fn verify(file: &Path, genesis: &Genesis, dir: Option<&Path>) -> Result<()> {
+/// Returns the block's height, and what the file shows.
+async fn verify(file: &Path, genesis: &Genesis, dir: Option<&Path>) -> Result<(Height, String)> {
     let read = if snapshot::is_one(file) { read_snapshot } else { read_receipt };
     let (block, words) = read(file, genesis)?;
     let grounds = match dir.filter(|_| block.landmark.is_some()) {
@@ -86,8 +99,7 @@ async fn verify(file: &Path, genesis: &Genesis, dir: Option<&Path>) -> Result<()
         }
         None => whose_word(&block),
     };
-    say!("Verified. {words}\n{grounds}");
-    Ok(())
+    Ok((block.header.height, format!("{words}\n{grounds}")))
 }
 
 async fn header_in_the_log(dir: &Path, genesis: &Genesis, height: Height) -> Result<CertifiedHeader> {

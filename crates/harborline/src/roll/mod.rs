@@ -20,7 +20,7 @@ use anyhow::{Context, Result, bail, ensure};
 use client::Client;
 use futures::{StreamExt, TryStreamExt, stream};
 use proofs::registry::{Applicant, Card, Order, Peer, Registry, Stake, Topic};
-use proofs::{BrokerId, Contact, PeerId, SecretKey};
+use proofs::{BrokerId, Contact, Height, PeerId, SecretKey};
 use tokio::time::timeout;
 
 use self::code::Rights;
@@ -166,16 +166,12 @@ pub async fn run(command: Command) -> Result<()> {
         }
         Command::Peers { json, signer } => {
             let root = signer.open().await?;
-            let height = match timeout(PROOF_TIME_MAX, root.client.fresh_height()).await {
-                Ok(Ok(height)) => height,
-                _ => {
-                    let height = root.client.latest().await?.height;
-                    warn!(
-                        "the log has not been seen to move. This list is of height {height}, and may be out of date"
-                    );
-                    height
-                }
-            };
+            let Newest { height, is_proved } = newest(&root.client, PROOF_TIME_MAX).await?;
+            if !is_proved {
+                warn!(
+                    "the log has not been seen to move. This list is of height {height}, and may be out of date"
+                );
+            }
             for (id, entry) in
                 root.client.known_registry(Topic::Broker(root.broker)).await?.peers_of(root.broker)
             {
@@ -230,6 +226,21 @@ pub async fn caught_up(dir: &Path) -> Result<(Client, Vec<Contact>)> {
     let (client, contacts) = connect(dir)?;
     client.catch_up().await?;
     Ok((client, contacts))
+}
+
+/// The newest block that a command could get.
+pub struct Newest {
+    pub height: Height,
+    /// Whether it is proved to come after every write that had been confirmed. If not, the command must say so.
+    pub is_proved: bool,
+}
+
+/// For a command that must go on in a stall, which no client can tell from peers that withhold their newer blocks.
+pub async fn newest(client: &Client, patience: Duration) -> Result<Newest> {
+    Ok(match timeout(patience, client.fresh_height()).await {
+        Ok(Ok(height)) => Newest { height, is_proved: true },
+        _ => Newest { height: client.latest().await?.height, is_proved: false },
+    })
 }
 
 async fn broker_named(client: &Client, name: &str) -> Result<BrokerId> {

@@ -51,7 +51,7 @@ pub async fn check_history(client: &Client, watch: &Followed, first: Height) -> 
 
 /// Nothing has been written since `read_back`. There must be `imported` rows that no block wrote.
 pub async fn check_export(client: &Client, file: &Path, read_back: &[Record], imported: u64) -> Result<()> {
-    snapshot::export(client, Height(0), file).await?;
+    snapshot::export(client, None, file).await?;
     let attempts = read_back.iter().flat_map(|record| &record.attempts);
     let mut expected: BTreeMap<_, _> = attempts.flat_map(|attempt| attempt.reads.clone()).collect();
     let mut unwritten = 0;

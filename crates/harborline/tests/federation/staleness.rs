@@ -184,7 +184,7 @@ fn in_a_stall_every_command_answers_a_read_that_names_a_height() {
 }
 
 #[test]
-fn an_export_that_names_no_height_leaves_out_no_booking_though_only_a_peer_that_is_behind_answers() {
+fn an_export_and_an_audit_go_on_in_a_stall_and_say_that_their_block_is_not_proved_the_newest() {
     let federation = Federation::start("--shards 2");
     let (behind, others) = federation.peers.split_first().unwrap();
     behind.book("dock/a/early", "L0");
@@ -194,10 +194,26 @@ fn an_export_that_names_no_height_leaves_out_no_booking_though_only_a_peer_that_
     let _behind = behind.restart();
     eventually("it is up", || behind.is_up().then_some(()));
 
-    let fresh = Running::start(&mut federation.command("export fresh.snapshot --dir p0"));
-    federation.run("export old.snapshot --dir p0 --min-height 1").says(0, "Verified");
+    let doubt = "is not proved to be the newest";
+    thread::scope(|scope| {
+        scope.spawn(|| _ = federation.run("audit --dir p0").says(0, doubt));
+        let old = federation.run("export old.snapshot --dir p0");
+        assert!(
+            old.out.starts_with("The export is of height") && !old.out.contains("Verified"),
+            "{}",
+            old.out
+        );
+        old.says(0, doubt);
+    });
+    federation.run("verify old.snapshot --genesis p0/genesis").says(0, "all 1 keys");
+
+    // On a slow machine the proof may come too late even now. But only an export that has both bookings is "Verified".
     let _others = Vec::from_iter(others.iter().map(Peer::restart));
-    let said = fresh.line_with("Verified");
+    let mut files = 0..;
+    let said = eventually("an export is proved fresh", || {
+        let said = federation.run(&format!("export {}.snapshot --dir p0", files.next()?)).out;
+        said.starts_with("Verified").then_some(said)
+    });
     assert!(said.contains("all 2 keys"), "a confirmed booking is left out: {said}");
 }
 
