@@ -9,4 +9,6 @@ It then hung up with the rest unread, which could lose even the status.
 
 **The test.** `a_request_whose_head_cannot_be_read_is_told_in_json_what_to_change` fails without it, and would also fail if hyper changed the words of its refusal.
 
+**What was tried against it.** TLS, a bad request behind 120 others whose answers were read late, a watch, and a flood of 1,500 strangers all held. After a request in HTTP/1.0 that kept its connection, hyper's refusal had other words and went out bare. That is now caught too, and is in the test.
+
 **The cost.** A connection that is refused stays open up to 2 s longer. It counts against the strangers' limit or its token's meanwhile, as any other does.

@@ -20,11 +20,13 @@ pub struct Explaining<S> {
 
 /// The status of `bytes`, if they are all of a refusal that hyper made by itself. No route's refusal lacks a body.
 fn bare_refusal(bytes: &[u8]) -> Option<StatusCode> {
-    let head = bytes.strip_prefix(b"HTTP/1.1 ")?.strip_suffix(b"\r\n\r\n")?;
+    // After a request in HTTP/1.0, hyper answers in that, and does not say that it will close.
+    let head = bytes.strip_prefix(b"HTTP/1.1 ").or_else(|| bytes.strip_prefix(b"HTTP/1.0 "))?;
+    let head = head.strip_suffix(b"\r\n\r\n")?;
     let mut lines = str::from_utf8(head).ok()?.lines();
     let status = StatusCode::from_bytes(lines.next()?.get(..3)?.as_bytes()).ok()?;
-    let fields = lines.filter(|line| !line.starts_with("date: "));
-    let is_bare = fields.eq(["connection: close", "content-length: 0"]);
+    let fields = lines.filter(|line| !line.starts_with("date: ") && *line != "connection: close");
+    let is_bare = fields.eq(["content-length: 0"]);
     (is_bare && [400, 414, 431].contains(&status.as_u16())).then_some(status)
 }
 

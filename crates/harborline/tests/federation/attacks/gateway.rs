@@ -107,6 +107,7 @@ fn a_request_whose_head_cannot_be_read_is_told_in_json_what_to_change() {
         (ask("/v1/keys/dock/a b", ""), "Percent-encode"),
         (ask("/v1/status", "content-length: some\r\n"), "check the headers"),
         (DOCUMENT.to_owned() + "\0\r\n\r\n", "HTTP/1.1"),
+        (ask("/v1/status", "connection: keep-alive\r\n").replace("1.1", "1.0") + "\0\r\n\r\n", "HTTP/1.1"),
     ] {
         let mut answers = String::new();
         call(&federation.peers[0], &request).read_to_string(&mut answers).unwrap();
