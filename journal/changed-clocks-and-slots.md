@@ -13,10 +13,9 @@ To refuse a change of zone while appointments are to come would have let one riv
 
 - An owner who was refused a change of slot length could delete the plan as a plain key, and make it again. Nothing was checked then, so with cells of another length a rival could book a door that
   was held. A plan that follows no usable one is now held to the records of the appointments to come: `a_plan_that_is_deleted_and_made_again_with_other_cells_gives_no_door_twice`.
-  So making a facility lists its folder and depends on it, and a rival who writes there first can hold that up, as one who takes the name can. Past days are read by the new length.
+  So making a facility lists its folder and depends on it, and a rival who writes there first can hold that up, as one who takes the name can. Past days are [read by their records](rivals-in-the-way.md#a-past-day-was-misread-at-a-door-that-came-back).
   An owner that writes a plan of its own as a plain key is still [trusted with its doors](../docs/threats.md).
 - The 33rd change dropped the first, and every day before that was misread. It is now refused, and two changes at one time undo each other: `a_past_day_is_not_misread_however_often_the_slot_length_changes`.
 
 By reading, these hold: zones 26 hours apart, the first and last days that can be named, a booking that races a change of length, and a rival's `recuts` that are many, unsorted or no times.
-By reading, for up to ten minutes after a change from 5 to 15, an edit can name as stranded an appointment that has just ended.
-A change there and back within one quarter of an hour stores its two times out of order, but is refused if any appointment has a cell between them.
+A change there and back within one quarter of an hour stores its two times out of order. An appointment between them is read by its record too.

@@ -24,7 +24,10 @@ A true appointment holds the slot length until it ends, or until its door is ren
 
 **The fix.** The check begins with the quarter of an hour, and passes over the appointments that have ended. It costs nothing.
 
-**The test** is `a_door_that_comes_back_with_shorter_cells_is_not_given_twice_in_an_appointments_last_quarter_of_an_hour`. It cannot set the log's clock, so without the fix it fails only in the last ten minutes of each quarter of an hour.
+**The test** is `a_door_that_comes_back_with_shorter_cells_is_not_given_twice_in_an_appointments_last_quarter_of_an_hour`. It runs in virtual time, and without the fix the rival gets the door.
+
+**What was tried against it.** `no_run_of_edits_gives_a_door_twice_or_changes_what_the_day_shows` takes random steps in virtual time: edits of doors and slots, plans that are deleted and made again, bookings that race them, moves and cancellations.
+It holds each answer, each list of what is stranded and the facility's day to a list of the confirmed appointments. Without this fix, 3 seeds of 18 failed, and the test keeps two of those.
 
 ## An appointment at a door that is gone was misread
 
@@ -32,9 +35,22 @@ A true appointment holds the slot length until it ends, or until its door is ren
 
 **The cause.** Cells were read by the plan's length, which may change while appointments are to come at a door that the plan lacks.
 
-**The fix.** At such a door, an appointment's record says how long its cells are. At the plan's own doors no record is believed, so a rival still seems to hold no more than it keeps from others.
+**The fix.** At such a door, an appointment's record says how long its cells are.
 The test is `an_appointment_at_a_door_that_is_gone_is_shown_as_it_was_booked_after_the_slot_length_changes`.
 
 **The cost.** One more read, for a day that has cells at a door that is gone.
 
-**What it does not do.** If that door comes back once the appointment is over, its past day is read by the plan's length again. The holder's own list and history go by the record, and are right.
+## A past day was misread at a door that came back
+
+**How it showed.** That door came back once its appointment was over. One of 30 minutes was then shown as two of 5, and one of 5 not at all. A plan that was deleted and made again with other cells had the same cause.
+
+**The cause.** At its own doors, the plan said how long every cell was.
+
+**The fix.** The record also gives the length of a cell that has begun and is no newer than the plan. A record is only its holder's word, so at the plan's doors it is not believed if it would overlap another cell, or claim time to come that the cell does not keep from others.
+An edit reads the present cells in the same way, and names no appointment as stranded that has ended.
+The tests are `a_past_day_is_shown_as_it_was_booked_at_a_door_that_has_come_back_with_other_cells`, `a_rivals_false_record_does_not_show_it_at_a_door_that_another_held` and the random one above.
+
+**The cost.** A day reads the record of each appointment that has begun and was booked before the plan's last edit.
+
+**What a rival can do.** Who held a door is told by who holds its cells. A rival that writes to a free key within that past time is shown as its holder, as at any other past time, and the appointment around it is then read by the plan's length.
+The holder's list, history and receipt go by its record.

@@ -106,9 +106,10 @@ impl Freight {
         let length = |schedule: &Schedule| minutes.unwrap_or(schedule.plan.slot_minutes);
         let reach = |schedule: &Schedule| {
             let whole = Span::of_day(date, &schedule.zone);
+            let start = self.now().floor(15).clamp(whole.start, whole.end);
             schedule
                 .check_length(length(schedule))
-                .map(|()| Span { end: whole.end.plus(length(schedule)), ..whole })
+                .map(|()| Span { start, end: whole.end.plus(length(schedule)) })
         };
         let (published, stretches, height) = self.survey(facility, reach).await?;
         let (schedule, now) = (&published.schedule, self.now());

@@ -13,7 +13,7 @@ use utoipa::ToSchema;
 
 use crate::appointment::Placed;
 use crate::freight::{from_row, to_value};
-use crate::holding::{SlowScan, Stretch};
+use crate::holding::{SlowScan, Stretch, stretches};
 use crate::name::Name;
 use crate::plan::{Schedule, is_title};
 use crate::time::{Minute, Span};
@@ -140,8 +140,8 @@ impl Freight {
             let new = Schedule::new(old.as_ref().map_or(id, |old| &old.id).clone(), plan.clone())?;
             let recuts = old.as_ref().map_or(Ok(Vec::new()), |old| self.recuts(old, &new))?;
             self.check_cells(&tx, old.as_deref(), &new, !recuts.is_empty(), slow).await?;
-            if let Some(old) = &old {
-                self.check_edit(&tx, old, &new, stranding, slow).await?;
+            if let (Some(old), Some(row)) = (&old, &rows[0]) {
+                self.check_edit(&tx, old, row.position.height, &new, stranding, slow).await?;
             }
             let (id, Plan { name, time_zone, .. }) = (new.id.to_string(), new.plan.clone());
             tx.put(places[0].clone(), to_value(&StoredPlan { id: id.clone(), plan: new.plan, recuts })?);
@@ -169,7 +169,8 @@ impl Freight {
         };
         if stranding == Stranding::Allow {
             let stranded = async {
-                let (stretches, _) = self.scan(&checked, self.future(&checked), At::AtLeast(height)).await?;
+                let ahead = Span { start: self.now().floor(15), end: Minute::NEVER };
+                let (stretches, _) = self.scan(&checked, height, ahead, At::AtLeast(height)).await?;
                 self.stranded(&checked, stretches).await
             };
             facility.stranded =
@@ -184,6 +185,7 @@ impl Freight {
         &self,
         tx: &Tx,
         old: &Schedule,
+        planned: Height,
         new: &Schedule,
         stranding: Stranding,
         slow: &SlowScan,
@@ -192,7 +194,11 @@ impl Freight {
             return Ok(());
         }
         tx.depend_on(&keys::facility(&old.id));
-        let (mut stretches, _) = self.scan_ahead(tx, old, self.future(old).start, slow).await?;
+        let (mut cells, height) = self.scan_ahead(tx, &old.id, self.present_cell(old), slow).await?;
+        cells.retain(|row| {
+            keys::parse_cell(&old.id, &row.key).is_some_and(|(door, _)| old.doors.contains(&door))
+        });
+        let mut stretches = Box::pin(self.stretches_as_booked(old, planned, &cells, height)).await?;
         stretches.retain(|stretch| old.strands(&stretch.door, stretch.span).is_none());
         let stranded = self.stranded(new, stretches).await?;
         if stranded.is_empty() { Ok(()) } else { Err(Error::Strands(stranded)) }
@@ -224,9 +230,9 @@ impl Freight {
         let finest = Schedule::new(new.id.clone(), Plan { slot_minutes: 5, ..new.plan.clone() })?;
         let start = self.now().floor(old.map_or(15, Schedule::cell_minutes));
         // At a door that comes back, the cell of an appointment that is still going on may be longer than `old` has them.
-        let ((stretches, height), mut records) =
-            (self.scan_ahead(tx, &finest, start.floor(15), slow).await?, BTreeSet::new());
-        for stretch in stretches.iter().filter(|stretch| counts(&stretch.door)) {
+        let ((cells, height), mut records) =
+            (self.scan_ahead(tx, &new.id, start.floor(15), slow).await?, BTreeSet::new());
+        for stretch in stretches(&finest, &cells).iter().filter(|stretch| counts(&stretch.door)) {
             if let Some(id) = stretch.id {
                 records.insert(keys::appointment(&self.holding(&finest, stretch).await?.holder, id));
             }
@@ -255,7 +261,7 @@ impl Freight {
 
     /// What the plan that follows `old` stores as its `recuts`.
     fn recuts(&self, old: &Schedule, new: &Schedule) -> Result<Vec<String>, Error> {
-        let (mut recuts, now) = (old.recuts.clone(), self.future(old).start);
+        let (mut recuts, now) = (old.recuts.clone(), self.present_cell(old));
         if old.cell_minutes() != new.cell_minutes() {
             // Two changes at one time undo each other.
             if let Some(place) = recuts.iter().position(|recut| *recut == now) {
@@ -274,14 +280,14 @@ impl Freight {
         Ok(recuts.iter().map(|recut| recut.in_zone(&TimeZone::UTC)).collect())
     }
 
-    fn future(&self, schedule: &Schedule) -> Span {
-        Span { start: self.now().floor(schedule.cell_minutes()), end: Minute::NEVER }
+    fn present_cell(&self, schedule: &Schedule) -> Minute {
+        self.now().floor(schedule.cell_minutes())
     }
 
-    /// The appointments among `stretches` that `new` does not allow.
+    /// The appointments among `stretches` that have not ended, and that `new` does not allow.
     async fn stranded(&self, new: &Schedule, stretches: Vec<Stretch>) -> Result<Vec<Holding>, Error> {
-        let mut stranded = Vec::new();
-        for stretch in stretches {
+        let (mut stranded, now) = (Vec::new(), self.now());
+        for stretch in stretches.into_iter().filter(|stretch| stretch.span.end > now) {
             if stretch.id.is_some() && new.strands(&stretch.door, stretch.span).is_some() {
                 stranded.push(self.holding(new, &stretch).await?);
             }

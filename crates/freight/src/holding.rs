@@ -47,27 +47,41 @@ pub struct Stretch {
     pub id: Option<Id>,
 }
 
-/// How long the cells of some appointments are, by their holders and ids.
-type Lengths = BTreeMap<(BrokerId, Id), u32>;
+/// A row whose key is spelled as a cell's.
+struct Cell {
+    door: Name,
+    start: Minute,
+    minutes: u32,
+    holder: BrokerId,
+    id: Option<Id>,
+    written: Height,
+}
+
+/// The cells among `rows`, each as long as `schedule` says.
+fn cells<'a>(schedule: &Schedule, rows: impl IntoIterator<Item = &'a Row>) -> Vec<Cell> {
+    let cell = |row: &Row| {
+        let (door, start) = keys::parse_cell(&schedule.id, &row.key)?;
+        let (holder, id) = (row.writer.broker, row.value.as_ref().and_then(Id::held_in));
+        Some(Cell {
+            door,
+            start,
+            minutes: schedule.cell_minutes_at(start),
+            holder,
+            id,
+            written: row.position.height,
+        })
+    };
+    rows.into_iter().filter_map(cell).collect()
+}
 
 /// Joins cells into stretches, in order of start. `rows` are in the order of their keys.
 pub fn stretches<'a>(schedule: &Schedule, rows: impl IntoIterator<Item = &'a Row>) -> Vec<Stretch> {
-    stretches_by(schedule, &Lengths::new(), rows)
+    join(schedule, cells(schedule, rows))
 }
 
-/// The same, with these `lengths` at the doors that the plan lacks. At its own doors no record is believed.
-fn stretches_by<'a>(
-    schedule: &Schedule,
-    lengths: &Lengths,
-    rows: impl IntoIterator<Item = &'a Row>,
-) -> Vec<Stretch> {
+fn join(schedule: &Schedule, cells: Vec<Cell>) -> Vec<Stretch> {
     let (mut stretches, mut last_at_door) = (Vec::<Stretch>::new(), std::collections::HashMap::new());
-    for row in rows {
-        let Some((door, start)) = keys::parse_cell(&schedule.id, &row.key) else { continue };
-        let (holder, id) = (row.writer.broker, row.value.as_ref().and_then(Id::held_in));
-        let recorded =
-            id.and_then(|id| lengths.get(&(holder, id))).filter(|_| !schedule.doors.contains(&door));
-        let cell_minutes = recorded.copied().unwrap_or_else(|| schedule.cell_minutes_at(start));
+    for Cell { door, start, minutes: cell_minutes, holder, id, .. } in cells {
         if start.floor(cell_minutes) != start {
             continue;
         }
@@ -112,39 +126,62 @@ impl SlowScan {
 }
 
 impl Freight {
-    /// All that is held within `span`, proved complete at the height returned.
+    /// All that is held within `span`, proved complete at the height returned. The plan was saved at `planned`.
     pub(crate) async fn scan(
         &self,
         schedule: &Schedule,
+        planned: Height,
         span: Span,
         at: At,
     ) -> Result<(Vec<Stretch>, Height), Error> {
         let (rows, height) = self.cells_in(&schedule.id, span, at).await?;
-        let lengths = Box::pin(self.lengths_at_former_doors(schedule, &rows, height)).await?;
-        Ok((stretches_by(schedule, &lengths, &rows), height))
+        Ok((Box::pin(self.stretches_as_booked(schedule, planned, &rows, height)).await?, height))
     }
 
-    /// The length of cells can change while appointments are to come at a door that the plan lacks. Only their records
-    /// then say how long theirs are. `cells` are of `height`.
-    async fn lengths_at_former_doors(
+    /// Joins `rows`, which are of `height`. A plan tells the length of the cells to come at its own doors, and of those
+    /// that were written after it. Any other may be from a plan with another length, which only its record tells.
+    pub(crate) async fn stretches_as_booked(
         &self,
         schedule: &Schedule,
-        cells: &[Row],
+        planned: Height,
+        rows: &[Row],
         height: Height,
-    ) -> Result<Lengths, Error> {
-        let is_at_former_door = |row: &&Row| {
-            keys::parse_cell(&schedule.id, &row.key).is_some_and(|(door, _)| !schedule.doors.contains(&door))
+    ) -> Result<Vec<Stretch>, Error> {
+        let (mut cells, now) = (cells(schedule, rows), self.now());
+        let in_doubt = |cell: &Cell| {
+            let is_old = cell.start <= now && cell.written <= planned;
+            Some((cell.holder, cell.id?)).filter(|_| is_old || !schedule.doors.contains(&cell.door))
         };
-        let held_for = |row: &Row| Some((row.writer.broker, Id::held_in(row.value.as_ref()?)?));
-        let appointments = BTreeSet::from_iter(cells.iter().filter(is_at_former_door).filter_map(held_for));
-        let mut records = Vec::new();
+        let (appointments, mut records) =
+            (BTreeSet::from_iter(cells.iter().filter_map(in_doubt)), Vec::new());
         for (holder, id) in &appointments {
             records.push(keys::appointment(&self.client().broker_name(*holder).await?, *id));
         }
         let length = |(appointment, row): (_, Option<Row>)| {
             Some((appointment, Placed::parse(&row?)?.record.cell_minutes))
         };
-        Ok(appointments.into_iter().zip(self.rows(&records, height).await?).filter_map(length).collect())
+        let lengths = appointments.into_iter().zip(self.rows(&records, height).await?).filter_map(length);
+        let lengths = BTreeMap::from_iter(lengths);
+        let recorded = |cell: &Cell| lengths.get(&in_doubt(cell)?).copied();
+
+        // A record is only its holder's word. So at the plan's doors it cannot claim time to come, or another's time.
+        let claim = |cell: &Cell| {
+            let minutes = recorded(cell).unwrap_or(cell.minutes);
+            let place = (cell.door.folded().to_owned(), cell.start);
+            (cell.start.floor(minutes) == cell.start).then_some((place, Span::new(cell.start, minutes)))
+        };
+        let claims = BTreeMap::from_iter(cells.iter().filter_map(claim));
+        for cell in &mut cells {
+            let Some(minutes) = recorded(cell) else { continue };
+            let (span, place) = (Span::new(cell.start, minutes), |at| (cell.door.folded().to_owned(), at));
+            let mut near = claims.range(place(span.start.floor(15))..place(span.end));
+            let is_alone = near.all(|(_, other)| other.start == span.start || !other.overlaps(span));
+            let is_harmless = is_alone && (span.end <= now || minutes == schedule.cell_minutes());
+            if is_harmless || !schedule.doors.contains(&cell.door) {
+                cell.minutes = minutes;
+            }
+        }
+        Ok(join(schedule, cells))
     }
 
     async fn cells_in(&self, facility: &Name, span: Span, at: At) -> Result<(Vec<Row>, Height), Error> {
@@ -153,22 +190,22 @@ impl Freight {
         Ok(self.client().sift(&keys::facility(facility), Some((&start, &end)), at, keep).await?)
     }
 
-    /// All that is held from `start` on, at the height of `tx` or a later one, which is returned. `start` is in this
+    /// The cells from `start` on, at the height of `tx` or a later one, which is returned. `start` is in this
     /// quarter of an hour.
     pub(crate) async fn scan_ahead(
         &self,
         tx: &Tx,
-        schedule: &Schedule,
+        id: &Name,
         start: Minute,
         slow: &SlowScan,
-    ) -> Result<(Vec<Stretch>, Height), Error> {
-        let (id, read) = (&schedule.id, tx.height().expect("the plan has been read"));
+    ) -> Result<(Vec<Row>, Height), Error> {
+        let read = tx.height().expect("the plan has been read");
         let ahead = keys::before_cells(id, start)..keys::before_cells(id, Minute::NEVER);
         let Some((mut cells, mut height)) = slow.found.lock().take() else {
             let span = Span { start: start.floor(15), end: Minute::NEVER };
             let (rows, height) = self.cells_in(id, span, At::Exactly(read)).await?;
             if height == read {
-                return Ok((stretches(schedule, rows.iter().filter(|row| ahead.contains(&row.key))), height));
+                return Ok((rows.into_iter().filter(|row| ahead.contains(&row.key)).collect(), height));
             }
             *slow.found.lock() = Some((rows.into_iter().map(|row| (row.key.clone(), row)).collect(), height));
             slow.has_outlasted.store(true, Relaxed);
@@ -184,7 +221,7 @@ impl Freight {
             }
             height = changes.to();
         }
-        let found = stretches(schedule, cells.values().filter(|row| ahead.contains(&row.key)));
+        let found = cells.values().filter(|row| ahead.contains(&row.key)).cloned().collect();
         *slow.found.lock() = Some((cells, height));
         Ok((found, height))
     }
@@ -198,9 +235,9 @@ impl Freight {
         const TRIES: usize = 3;
         let (mut published, mut height) = self.look_up(facility).await?;
         for _ in 0..TRIES {
-            let schedule = &published.schedule;
-            let (stretches, scanned) = self.scan(schedule, span(schedule)?, At::Exactly(height)).await?;
-            let planned = published.row.position;
+            let (schedule, planned) = (&published.schedule, published.row.position);
+            let (stretches, scanned) =
+                self.scan(schedule, planned.height, span(schedule)?, At::Exactly(height)).await?;
             if scanned > height {
                 (published, height) = self.at_least(scanned).look_up(facility).await?;
             }

@@ -31,6 +31,8 @@ pub struct Federation {
     pub genesis: Arc<Genesis>,
     /// How fast the peers' clocks are. A client's is right.
     pub fast_by: Arc<Mutex<Duration>>,
+    /// How far every clock has been put forward.
+    pub skipped: Arc<Mutex<Duration>>,
     born: Instant,
     mailboxes: Arc<Mutex<BTreeMap<PeerKey, mpsc::UnboundedSender<Post>>>>,
 }
@@ -62,7 +64,7 @@ pub fn peer_key(number: u32) -> PeerKey {
     secret("peer", number).peer_key()
 }
 
-fn genesis(epoch_blocks: u64) -> Genesis {
+fn genesis(epoch_blocks: u64, held: &[&str]) -> Genesis {
     let shards = Shards::new(4).unwrap();
     let settings = Settings {
         shards,
@@ -95,9 +97,11 @@ fn genesis(epoch_blocks: u64) -> Genesis {
         ..writer(number)
     };
     let peers = (0..PEERS).map(peer).chain((0..BROKERS).map(writer)).collect();
-    let namespaces = [("dock", Sharing::Open), ("held", Sharing::Held { steward: None })];
+    let held = held.iter().map(|name| (*name, Sharing::Held { steward: None }));
+    let namespaces = [("dock", Sharing::Open)].into_iter().chain(held);
     let namespaces = namespaces.map(|(name, sharing)| Namespace { name: name.parse().unwrap(), sharing });
-    let registry = Registry::found((0..BROKERS).map(broker).collect(), peers, namespaces.into(), shards, 20);
+    let registry =
+        Registry::found((0..BROKERS).map(broker).collect(), peers, namespaces.collect(), shards, 20);
     let (name, registry) = ("test".parse().unwrap(), Arc::new(registry.unwrap()));
     Genesis::new(Founding {
         name,
@@ -116,9 +120,17 @@ impl Federation {
     }
 
     pub async fn with_epochs_of(blocks: u64) -> Self {
-        let genesis = Arc::new(genesis(blocks));
+        Self::of(genesis(blocks, &["held"])).await
+    }
+
+    pub async fn for_freight() -> Self {
+        Self::of(genesis(1000, &freight::NAMESPACES)).await
+    }
+
+    async fn of(genesis: Genesis) -> Self {
+        let (fast_by, skipped, mailboxes) = Default::default();
         let federation =
-            Self { genesis, fast_by: Arc::default(), born: Instant::now(), mailboxes: Arc::default() };
+            Self { genesis: Arc::new(genesis), fast_by, skipped, born: Instant::now(), mailboxes };
         for number in 0..PEERS {
             tokio::spawn(federation.clone().run_peer(number, federation.mailbox(peer_key(number)).1));
         }
@@ -155,7 +167,7 @@ impl Federation {
     }
 
     pub fn time(&self) -> Time {
-        Time(1_000_000) + self.born.elapsed()
+        Time(1_000_000) + self.born.elapsed() + *self.skipped.lock()
     }
 
     fn mailbox(&self, key: PeerKey) -> (mpsc::UnboundedSender<Post>, mpsc::UnboundedReceiver<Post>) {

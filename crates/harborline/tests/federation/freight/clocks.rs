@@ -102,36 +102,6 @@ fn edit(owner: &Peer, id: &str, doors: &[&str], slot_minutes: u32) -> (u16, Valu
     owner.ask(&format!("PUT /v1/facilities/{id}?strand=true"), &[], &plan.to_string())
 }
 
-/// Only in the last ten minutes of a quarter of an hour is that quarter's cell behind the present one of five minutes.
-#[test]
-fn a_door_that_comes_back_with_shorter_cells_is_not_given_twice_in_an_appointments_last_quarter_of_an_hour() {
-    let federation = Federation::start("--peers 1");
-    let owner = &federation.peers[0];
-    let quarter = || {
-        let height = owner.put(json!({"@b0/clock/tick": "tock"}))["height"].clone();
-        owner.get(&format!("/v1/blocks/{height}"))["time"].as_i64().unwrap() / 900_000
-    };
-    for facility in ["f", "g"] {
-        for slot_minutes in [30, 5] {
-            assert_eq!(edit(owner, facility, &["A"], slot_minutes).0, 200);
-        }
-        // These are the rows of an appointment that was booked at door B when that was in the plan, and has begun.
-        let (began, id) = (quarter(), facility.replace('g', "e").repeat(20));
-        let start = Timestamp::from_second(began * 900).unwrap();
-        let record = json!({
-            "id": id, "facility": facility, "door": "B", "start": start.to_string(), "minutes": 15, "cell_minutes": 15,
-            "state": "booked", "sequence": 0,
-        });
-        let cell = format!("facility/{facility}/{} b", start.strftime("%Y-%m-%dT%H:%MZ"));
-        owner.put(json!({cell: id, format!("@b0/.freight/appointments/{id}"): record.to_string()}));
-        let (status, answer) = edit(owner, facility, &["A", "B"], 5);
-        if quarter() == began {
-            assert_eq!(status, 409, "the rest of its time can be booked again: {answer}");
-            break;
-        }
-    }
-}
-
 #[test]
 fn an_appointment_at_a_door_that_is_gone_is_shown_as_it_was_booked_after_the_slot_length_changes() {
     let federation = Federation::start("--peers 2");

@@ -1,0 +1,289 @@
+//! A facility's doors while its plan is edited and its clock runs. Only in virtual time can a test see appointments end.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use freight::{
+    Appointment, AppointmentRequest, Error, Freight, Hours, MoveRequest, Plan, Replaces, SealingKey, Secret,
+    Stranding,
+};
+use harborline_client::Broker;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tokio::time::sleep;
+
+use crate::harness::{Federation, key, put, root_of, value};
+
+const DAY: &str = "1970-01-05";
+const DAY_BEGINS: u64 = 4 * 24 * 60;
+/// Doors that are seldom booked, so that the slots can change while appointments go on at the others.
+const IDLE: &[&str] = &["C"];
+
+/// An appointment's door, its start in minutes after the day's, and its length.
+type Place = (String, u32, u32);
+
+/// Broker 0 owns the facility, and 1 and 2 are rivals.
+struct Dock {
+    federation: Federation,
+    brokers: Vec<Broker>,
+    desks: Vec<Freight>,
+    now: u32,
+}
+
+fn time(minute: u32) -> String {
+    format!("{DAY}T{:02}:{:02}:00+00:00", minute / 60, minute % 60)
+}
+
+fn place(door: &str, start: &str, minutes: u32) -> Place {
+    (
+        door.to_uppercase(),
+        start[11..13].parse::<u32>().unwrap() * 60 + start[14..16].parse::<u32>().unwrap(),
+        minutes,
+    )
+}
+
+fn overlap(one: &Place, other: &Place) -> bool {
+    one.0 == other.0 && one.1 < other.1 + other.2 && other.1 < one.1 + one.2
+}
+
+impl Dock {
+    async fn open() -> Self {
+        let federation = Federation::for_freight().await;
+        let (brokers, mut desks) =
+            (Vec::from_iter((0..3).map(|number| federation.broker(number).0)), Vec::new());
+        for (broker, root) in brokers.iter().zip((0..).map(root_of)) {
+            let secret = Secret::new(&root, Some(SealingKey::of_root(&root.seed())));
+            desks.push(Freight::open(broker.clone(), secret).await.unwrap());
+        }
+        let mut dock = Self { federation, brokers, desks, now: 0 };
+        dock.wait_until(0).await;
+        dock
+    }
+
+    /// Puts the clocks forward to the start of `minute`, and has every broker see that.
+    async fn wait_until(&mut self, minute: u32) {
+        let wanted = (DAY_BEGINS + u64::from(minute)) * 60_000;
+        let gap = wanted.checked_sub(self.federation.time().0).expect("no minute's steps take a minute");
+        *self.federation.skipped.lock() += Duration::from_millis(gap);
+        for broker in &self.brokers {
+            while broker.client().tip().time.0 < wanted {
+                put(broker, "dock/tick", "tock").await;
+            }
+        }
+        self.now = minute;
+    }
+
+    async fn edit(
+        &self,
+        doors: &[&str],
+        slot_minutes: u32,
+        stranding: Stranding,
+    ) -> Result<Vec<String>, Error> {
+        let [mon, tue, wed, thu, fri, sat, sun] = [(); 7].map(|()| vec!["00:00".into(), "24:00".into()]);
+        let plan = Plan {
+            name: "F".into(),
+            time_zone: "UTC".into(),
+            slot_minutes,
+            doors: doors.iter().map(|&door| door.into()).collect(),
+            hours: Hours { mon, tue, wed, thu, fri, sat, sun },
+            closures: Vec::new(),
+        };
+        let saved = self.desks[0].put_facility("F", &plan, Replaces::Any, stranding, None).await?;
+        Ok(saved.value.stranded.into_iter().filter_map(|holding| holding.id).collect())
+    }
+
+    async fn book(&self, broker: usize, (door, start, minutes): Place) -> Result<Appointment, Error> {
+        let request = AppointmentRequest::new("F", &time(start), minutes, "L");
+        Ok(self.desks[broker].book(&AppointmentRequest { door: Some(door), ..request }, None).await?.value)
+    }
+
+    /// The day's holdings. An id that is shown twice is an appointment in pieces.
+    async fn shown(&self) -> Vec<(String, Place)> {
+        let holdings = self.desks[0].day("F", DAY).await.unwrap().holdings.into_iter();
+        let mut shown =
+            Vec::from_iter(holdings.map(|it| (it.id.unwrap(), place(&it.door, &it.start, it.minutes))));
+        shown.sort();
+        shown
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_door_that_comes_back_with_shorter_cells_is_not_given_twice_in_an_appointments_last_quarter_of_an_hour()
+ {
+    let mut dock = Dock::open().await;
+    dock.edit(&["A", "B"], 30, Stranding::Refuse).await.unwrap();
+    dock.book(1, ("B".into(), 30, 30)).await.unwrap();
+    dock.edit(&["A"], 30, Stranding::Allow).await.unwrap();
+    dock.edit(&["A"], 5, Stranding::Refuse).await.unwrap();
+    dock.wait_until(52).await;
+    let back = dock.edit(&["A", "B"], 5, Stranding::Refuse).await;
+    assert!(dock.book(2, ("B".into(), 55, 5)).await.is_err(), "the door is given twice");
+    assert!(matches!(back, Err(Error::Conflict(_))), "{back:?}");
+    dock.wait_until(60).await;
+    dock.edit(&["A", "B"], 5, Stranding::Refuse).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_past_day_is_shown_as_it_was_booked_at_a_door_that_has_come_back_with_other_cells() {
+    for (old, new, start) in [(30, 5, 30), (5, 30, 35)] {
+        let (mut dock, booked) = (Dock::open().await, ("B".to_owned(), start, old));
+        dock.edit(&["A", "B"], old, Stranding::Refuse).await.unwrap();
+        let id = dock.book(1, booked.clone()).await.unwrap().id;
+        dock.edit(&["A"], old, Stranding::Allow).await.unwrap();
+        dock.edit(&["A"], new, Stranding::Refuse).await.unwrap();
+        dock.wait_until(60).await;
+        dock.edit(&["A", "B"], new, Stranding::Refuse).await.unwrap();
+        assert_eq!(dock.shown().await, [(id, booked)]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rivals_false_record_does_not_show_it_at_a_door_that_another_held() {
+    for (slot, true_start, false_start, false_length) in [(5, 35, 30, 15), (15, 30, 35, 5)] {
+        let (mut dock, id) = (Dock::open().await, "f".repeat(20));
+        dock.edit(&["A"], slot, Stranding::Refuse).await.unwrap();
+        let start = time(false_start);
+        let record = format!(
+            r#"{{"id":"{id}","facility":"F","door":"A","start":"{start}","minutes":{false_length},
+            "cell_minutes":{false_length},"state":"booked","sequence":0}}"#
+        );
+        let writes = [
+            (key(&format!("facility/f/{}Z a", &start[..16])), Some(value(&id))),
+            (key(&format!("@b2/.freight/appointments/{id}")), Some(value(&record))),
+        ];
+        dock.brokers[2].request().put(&writes).await.unwrap();
+        dock.book(1, ("A".into(), true_start, slot)).await.unwrap();
+        let before = dock.shown().await;
+        dock.wait_until(60).await;
+        dock.edit(&["A", "B"], slot, Stranding::Refuse).await.unwrap();
+        assert_eq!(dock.shown().await, before);
+    }
+}
+
+/// Takes steps at random. The model is the appointments that were confirmed, each with its broker.
+async fn follow_story(seed: u64, steps: usize) {
+    let (mut dock, mut dice) = (Dock::open().await, ChaCha8Rng::seed_from_u64(seed));
+    let mut below = move |bound: usize| dice.next_u32() as usize % bound;
+    let (mut model, mut story) = (BTreeMap::<String, (usize, Place)>::new(), format!("seed {seed}"));
+    let (mut doors, mut slot): (&[&str], u32) = (&["A", "B"], 15);
+    dock.edit(doors, slot, Stranding::Refuse).await.unwrap();
+    for step in 1..=steps {
+        let (now, some) = (dock.now, model.clone().into_iter().nth(below(model.len().max(1))));
+        // A door that is gone is often brought back, since it alone can hold cells of another length.
+        let reopens = doors.len() == 1 && below(4) == 0;
+        let start = (now / slot + 1 + below(2) as u32) * slot;
+        let wish = (
+            doors[below(doors.len())].to_owned(),
+            start,
+            slot * (1 + u32::from(slot < 15) * below(3) as u32),
+        );
+        let is_free_for =
+            |id: &str| model.iter().all(|(other, (_, held))| other == id || !overlap(held, &wish));
+        match (if reopens { 3 } else { below(12) }, some) {
+            (kind, _) if kind < 3 || step % 10 == 0 || kind > 7 && doors == IDLE => {
+                dock.wait_until(now + 1 + below(5) as u32).await;
+                story += &format!("\nit is minute {}", dock.now);
+            }
+            (3..7, _) => {
+                let (some_doors, some_slot) =
+                    ([&["A"][..], &["A", "B"], IDLE, IDLE][below(4)], [5, 5, 10, 15, 15, 30][below(6)]);
+                let new = match below(5) {
+                    _ if reopens => (&["A", "B"][..], slot),
+                    _ if doors == IDLE => (doors, if slot.is_multiple_of(15) { 5 } else { some_slot }),
+                    0 => (some_doors, some_slot),
+                    1 | 2 => (some_doors, slot),
+                    _ => (doors, some_slot),
+                };
+                let stranding = if below(4) == 0 { Stranding::Refuse } else { Stranding::Allow };
+                let is_made_anew = below(16) == 0;
+                if is_made_anew {
+                    dock.brokers[0].request().put(&[(key("facility/f/plan"), None)]).await.unwrap();
+                }
+                // A booking that suits every slot length may race the edit.
+                let (races, delay) = (below(8) == 0, Duration::from_millis(below(500) as u64));
+                let racer = (wish.0.clone(), (now / 30 + 1) * 30, 30);
+                let race = async {
+                    sleep(delay).await;
+                    if races { dock.book(1, racer.clone()).await.ok() } else { None }
+                };
+                let edit = async {
+                    sleep(Duration::from_millis(if races { 400 } else { 0 })).await;
+                    dock.edit(new.0, new.1, stranding).await
+                };
+                let (saved, raced) = tokio::join!(edit, race);
+                if let Some(placed) = raced {
+                    story += &format!("\nrace {racer:?}: {}", placed.id);
+                    assert!(
+                        model.values().all(|(_, held)| !overlap(held, &racer)),
+                        "a door is given twice in {story}"
+                    );
+                    model.insert(placed.id, (1, racer));
+                }
+                story += &format!("\nedit {new:?} {stranding:?}, anew {is_made_anew}: {saved:?}");
+                let lacks =
+                    |(door, start, minutes): &Place| !new.0.contains(&&**door) && start + minutes > now;
+                let stranded =
+                    Vec::from_iter(model.iter().filter(|it| lacks(&it.1.1)).map(|it| it.0.clone()));
+                match saved {
+                    Ok(mut listed) => {
+                        listed.sort();
+                        assert!(
+                            stranding == Stranding::Refuse || listed == stranded,
+                            "{stranded:?} in {story}"
+                        );
+                        let is_new = |id: &String| !is_made_anew && doors.contains(&&*model[id].1.0);
+                        assert!(stranding == Stranding::Allow || !stranded.iter().any(is_new), "{story}");
+                        (doors, slot) = new;
+                        for (broker, held) in model.values().filter(|it| doors.contains(&&*it.1.0)) {
+                            let last = (held.0.clone(), (held.1 + held.2 - 1) / slot * slot, slot);
+                            let is_given = last.1 > now && dock.book(3 - broker, last).await.is_ok();
+                            assert!(!is_given, "the end of {held:?} is given twice in {story}");
+                        }
+                    }
+                    Err(Error::Strands(_)) if !stranded.is_empty() => {}
+                    // With no plan before it, one must suit the appointments at every door. So some must end first.
+                    Err(Error::Conflict(_)) if is_made_anew => {
+                        while dock.edit(doors, slot, Stranding::Allow).await.is_err() {
+                            dock.wait_until(dock.now + 7).await;
+                        }
+                    }
+                    Err(Error::Conflict(_)) => {}
+                    Err(error) => panic!("{error} in {story}"),
+                }
+            }
+            (7, Some((id, (broker, _)))) => {
+                dock.desks[broker].cancel(&id, None, None).await.unwrap();
+                story += &format!("\ncancel {id}");
+                model.remove(&id);
+            }
+            (kind, some) => {
+                let (id, broker, ended) = match some.filter(|_| kind == 8) {
+                    Some((id, (broker, _))) => {
+                        let (start, door, minutes) = (time(wish.1), Some(wish.0.clone()), Some(wish.2));
+                        let to = MoveRequest { start, door, minutes, replaces: None };
+                        let moved = dock.desks[broker].move_to(&id, &to, None).await;
+                        (id, broker, moved.map(|saved| saved.value))
+                    }
+                    None => (String::new(), 1 + step % 2, dock.book(1 + step % 2, wish.clone()).await),
+                };
+                story += &format!("\nplace {id} at {wish:?}: {:?}", ended.as_ref().map(|it| &it.id));
+                match (ended, is_free_for(&id)) {
+                    (Ok(placed), true) => _ = model.insert(placed.id, (broker, wish)),
+                    (Ok(_), false) => panic!("a door is given twice in {story}"),
+                    (Err(Error::Taken(_)), false) => {}
+                    (Err(error), _) => panic!("{error} in {story}"),
+                }
+            }
+        }
+        let booked = Vec::from_iter(model.iter().map(|(id, (_, place))| (id.clone(), place.clone())));
+        assert_eq!(dock.shown().await, booked, "{story}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_run_of_edits_gives_a_door_twice_or_changes_what_the_day_shows() {
+    // About one seed in six brings a door back in an appointment's last ten minutes. These two do.
+    for seed in [4, 15] {
+        follow_story(seed, 120).await;
+    }
+}
