@@ -196,7 +196,7 @@ fn an_export_and_an_audit_go_on_in_a_stall_and_say_that_their_block_is_not_prove
 
     let doubt = "is not proved to be the newest";
     thread::scope(|scope| {
-        scope.spawn(|| _ = federation.run("audit --dir p0").says(0, doubt));
+        scope.spawn(|| federation.run("audit --dir p0").says(0, doubt));
         let old = federation.run("export old.snapshot --dir p0");
         assert!(
             old.out.starts_with("The export is of height") && !old.out.contains("Verified"),
