@@ -6,15 +6,15 @@
 //! A holder that is present but weak gets a spare beside it, keeps what it has, and takes its places back when it can.
 //!
 //! Repair waits until 30 places are weak: most absences end before that, and each stripe is then rebuilt once for
-//! all 30. But where each archivist has many places, a revoked peer is replaced at once, and a broker that returns
-//! has its places back at once. Nor does a vault wait while it is short of a quorum.
+//! all 30. But a revoked peer never returns, and is replaced at once. Where each archivist has many places, a broker that
+//! returns has its places back at once. Nor does a vault wait while it is short of a quorum.
 
 use std::cell::OnceCell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::vault::{POSTS_MAX, places};
-use super::{Draft, Former, Post, Vault};
+use super::{Draft, Post, PostId, Vault};
 use crate::codec::List;
 use crate::committee::{SEATS, Seats};
 use crate::{BrokerId, Hash, Header, PeerId, Shard};
@@ -134,8 +134,8 @@ impl Places<'_> {
     /// that is present goes only for heirs of the place's owner, or of its own broker, and a voter not for its
     /// own broker's kiosks.
     ///
-    /// A post may have more of the former epochs than it has said. So until those have been taken over, its heirs must
-    /// have sought every block of them, and lack no more than it does.
+    /// Until the former epochs have been taken over, its heirs must have sought every block of them, and have each that
+    /// it has reported. It may have more than that, so they must also have heard from it that it has none that they lack.
     pub fn dismiss_relieved(&self, vault: &mut Vault) {
         let has_taken_over = vault.has_taken_over();
         let is_needed = |old: &&Post| {
@@ -150,7 +150,9 @@ impl Places<'_> {
             };
             let heirs = vault.posts.iter().filter(|post| !post.is_relieved).filter(has_all);
             let mut inherited = Seats::default();
-            for heir in heirs.clone().filter(|heir| (heir.places & old.places).count() > 0) {
+            let is_settled = |heir: &&Post| has_taken_over || vault.former.unsettled(heir, old).count() == 0;
+            for heir in heirs.clone().filter(|heir| (heir.places & old.places).count() > 0).filter(is_settled)
+            {
                 let is_rightful = |place: &usize| match heir.broker == old.broker {
                     _ if !is_present => true,
                     true => self.draft.votes(heir.peer) || !self.draft.votes(old.peer),
@@ -176,6 +178,8 @@ impl Places<'_> {
         if repair == Repair::default() {
             return;
         }
+        let returned = repair.returning.iter().flat_map(|index| vault.posts[*index].places.iter());
+        vault.former.unsettle(returned.chain(repair.vacant.iter().map(|(place, ..)| *place)).collect());
         let mut posts = vault.posts.to_vec();
         for (index, post) in posts.iter_mut().enumerate() {
             if repair.returning.contains(&index) {
@@ -192,7 +196,7 @@ impl Places<'_> {
         }
         let post = |((peer, broker), places)| Post::new(peer, broker, self.draft.height, places);
         posts.extend(heirs.into_iter().map(post));
-        vault.posts = within_bounds(posts, &vault.owners, &vault.former);
+        vault.posts = within_bounds(posts, vault);
         self.count(vault);
     }
 
@@ -246,7 +250,7 @@ impl Places<'_> {
         let are_few = BTreeSet::from_iter(serving().map(|(_, post)| post.peer)).len() <= FEW_ARCHIVISTS_MAX;
         for (index, post) in serving() {
             let is_revoked = draft.registry.entry(post.peer).is_none();
-            let is_due = must_repair || are_few && (is_revoked || !is_weak[index]);
+            let is_due = must_repair || is_revoked || are_few && !is_weak[index];
             if !is_fit[index] && (is_due || (post.places & returned).count() > 0) {
                 repair.spent.insert(index);
             } else if self.is_overloaded(post)
@@ -292,24 +296,27 @@ impl Places<'_> {
 }
 
 /// Of a broker's relieved posts for one place, only those that hold most are kept, and the one that lacks least of the
-/// former epochs, so that a broker which keeps changing its peers uses up no room but its own. Should the list be full all
-/// the same, each owner's best of either kind come first.
-fn within_bounds(posts: Vec<Post>, owners: &[BrokerId], former: &Former) -> List<Post, POSTS_MAX> {
+/// former epochs, so that a broker which keeps changing its peers uses up no room but its own. Until those epochs have been
+/// taken over its oldest is kept too, which may have what none of the later ones could get, and so are its other
+/// gleaners, as far as its room goes: that is as many posts as if each place that it owns had its own. Should the list be
+/// full all the same, each owner's best of each kind come first.
+fn within_bounds(posts: Vec<Post>, vault: &Vault) -> List<Post, POSTS_MAX> {
+    let Vault { owners, former, .. } = vault;
     let mut relieved = Vec::from_iter(posts.iter().filter(|post| post.is_relieved));
     let room = POSTS_MAX - (posts.len() - relieved.len());
     relieved.sort_by_key(|post| Reverse(post.holdings()));
-    let mut gleaners =
-        Vec::from_iter(relieved.iter().filter_map(|post| Some((former.lacked_by(post)?, *post))));
-    gleaners.sort_by_key(|(lacking, _)| *lacking);
-    let mut covered = BTreeMap::<BrokerId, Seats>::new();
-    gleaners.retain(|(_, post)| {
-        let covered = covered.entry(post.broker).or_default();
-        let is_best = *covered & post.places != post.places;
-        *covered |= post.places;
-        is_best
-    });
-    let best = BTreeSet::from_iter(gleaners.into_iter().map(|(_, post)| (post.peer, post.since)));
+    let mut best = first_of_each_place(&relieved, |post| Some(former.lacked_by(post)?.count.into()));
+    let has_taken_over = vault.has_taken_over();
+    if !has_taken_over {
+        best.extend(first_of_each_place(&relieved, |post| Some(post.since.0)));
+    }
     let (mut depths, mut ranked) = (BTreeMap::<_, usize>::new(), Vec::new());
+    let (mut spare, mut gleaners) = (BTreeMap::<BrokerId, usize>::new(), Vec::new());
+    owners.iter().for_each(|owner| *spare.entry(*owner).or_default() += RELIEVED_MAX);
+    let mut take_room = |broker| {
+        let left = spare.entry(broker).or_default();
+        std::mem::replace(left, left.saturating_sub(1)) > 0
+    };
     for post in relieved {
         let deepen = |place| {
             let depth = depths.entry((post.broker, place)).or_default();
@@ -319,11 +326,34 @@ fn within_bounds(posts: Vec<Post>, owners: &[BrokerId], former: &Former) -> List
         let depth = post.places.iter().map(deepen).min().filter(|depth| *depth <= RELIEVED_MAX);
         let depth = if best.contains(&(post.peer, post.since)) { Some(1) } else { depth };
         let is_lent = post.places.iter().all(|place| owners.get(place) != Some(&post.broker));
-        ranked.extend(depth.map(|depth| ((depth, is_lent), (post.peer, post.since))));
+        if let Some(depth) = depth {
+            take_room(post.broker);
+            ranked.push(((depth, is_lent), post.id()));
+        } else if let Some(lacks) = former.lacked_by(post).filter(|_| !has_taken_over) {
+            gleaners.push((lacks.count, post.since, post.peer, post.broker, is_lent));
+        }
+    }
+    gleaners.sort_unstable();
+    for (_, since, peer, broker, is_lent) in gleaners {
+        ranked.extend(take_room(broker).then_some(((RELIEVED_MAX + 1, is_lent), (peer, since))));
     }
     ranked.sort_by_key(|(rank, _)| *rank);
     let kept = BTreeSet::from_iter(ranked.into_iter().take(room).map(|(_, post)| post));
     List::first_of(
         posts.into_iter().filter(|post| !post.is_relieved || kept.contains(&(post.peer, post.since))),
     )
+}
+
+/// Each broker's post of the lowest `rank` for each place, among those that have one.
+fn first_of_each_place(posts: &[&Post], rank: impl Fn(&Post) -> Option<u64>) -> BTreeSet<PostId> {
+    let mut ranked = Vec::from_iter(posts.iter().filter_map(|post| Some((rank(post)?, *post))));
+    ranked.sort_by_key(|(rank, _)| *rank);
+    let mut covered = BTreeMap::<BrokerId, Seats>::new();
+    ranked.retain(|(_, post)| {
+        let covered = covered.entry(post.broker).or_default();
+        let is_first = *covered & post.places != post.places;
+        *covered |= post.places;
+        is_first
+    });
+    ranked.into_iter().map(|(_, post)| post.id()).collect()
 }

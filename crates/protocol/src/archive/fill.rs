@@ -19,7 +19,7 @@ use proofs::registry::Post;
 use proofs::{Hash, Key, PeerId, PeerKey};
 
 use super::disk::{Disk, Page, Volume, check_room};
-use super::glean::Lack;
+use super::glean::{Lack, Pass};
 use super::read::table_at;
 use super::snapshot::inspect;
 use super::view::View;
@@ -88,16 +88,18 @@ pub enum Step {
     Synced,
     Ungleaned(VecDeque<Lack>),
     Gleaned,
-    /// A pass of gleaning has ended with this much lacking, and the rest is synced.
-    Passed(u32),
+    /// A pass of gleaning has ended so, and what it got is synced.
+    Passed(Pass),
 }
 
 pub type Work = Box<dyn FnOnce(&dyn Disk) -> io::Result<Step> + Send>;
 
-/// How long a courier is waited for. All the turns together must take less time than a vault has for an epoch.
-fn quiet(settings: Settings) -> Duration {
+/// How long a courier is waited for, if the usual stripe has `bytes`. All the turns together must take less time than
+/// a vault has for an epoch. Any leader can make stripes large, so each of the three parts has its bound.
+fn quiet(settings: Settings, bytes: usize, leisure: Duration) -> Duration {
     let blocks = settings.epoch_blocks.saturating_mul(settings.shards.count() as u64);
-    QUIET_MAX.min(ms(blocks.saturating_mul(QUIET_MS_A_BLOCK)))
+    let parts: [_; 3] = [ms(blocks.saturating_mul(QUIET_MS_A_BLOCK)), time_for(10 * bytes), leisure / 16];
+    parts.into_iter().map(|part| part.min(QUIET_MAX)).sum()
 }
 
 fn write(disk: &dyn Disk, volume: Volume, first: u32, pieces: &Pieces) -> io::Result<()> {
@@ -163,7 +165,7 @@ impl Filling {
     pub fn advance(&mut self, cx: &mut Context, tools: &mut Tools) -> Option<Work> {
         let (catalog, volumes) =
             (self.catalog.clone(), Vec::from_iter(self.own.iter().map(|post| self.volume(post))));
-        let is_safe = self.is_safe();
+        let (is_safe, is_small) = (self.is_safe(), self.is_small());
         match &mut self.stage {
             &mut Stage::Surveying(from) => {
                 let places: usize = self.own.iter().map(|post| post.places.count().min(PIECES_NEEDED)).sum();
@@ -174,7 +176,10 @@ impl Filling {
                 let survey = move |disk: &dyn Disk| {
                     survey(disk, &catalog, &volumes, from, budget.saturating_sub(needed))
                 };
-                tools.may_go(cx, is_safe).then(|| Box::new(survey) as Work)
+                // A large stripe costs its courier seconds of the pace. If it took no parcels meanwhile, and its word
+                // were needed, the whole vault would be no quicker than one courier.
+                let is_awaited = from == 0 && !is_safe && !is_small;
+                (is_awaited || tools.may_go(cx, is_safe)).then(|| Box::new(survey) as Work)
             }
             Stage::Receiving { .. } => self.unpack(tools).or_else(|| self.rebuild(cx, tools)),
             Stage::Inspecting { stripe, after, is_begun } => {
@@ -303,8 +308,7 @@ impl Filling {
         while rebuilding.is_none() {
             let Some(items) = self.next_own(turn, leisure) else {
                 let usual = catalog.bytes() as usize / catalog.stripes().len();
-                let quiet =
-                    quiet(cx.federation().settings) + time_for(10 * usual) + (leisure / 16).min(QUIET_MAX);
+                let quiet = quiet(cx.federation().settings, usual, leisure);
                 if turn == COURIER_TURNS || !cx.is_time(quiet_since + quiet) {
                     break;
                 }

@@ -1,5 +1,6 @@
 //! Scripted troubles that no seed draws. Each is within the promises.
 
+mod couriers;
 mod deeds;
 mod false_folds;
 mod hogs;
@@ -7,6 +8,7 @@ mod markers;
 mod outages;
 mod pruning;
 mod reads;
+mod relieved;
 mod restarts;
 mod sleepers;
 mod uncertified;
