@@ -22,11 +22,14 @@ a resolution that it had signed and that had not passed.
 
 **How it showed.** Two stolen keys that flooded together had a third key's bookings refused, since neither had three-quarters of the queue.
 
-**Fix.** A key that has under 4 KiB queued, and under a quarter of what its broker has, may add a light transaction, however full or old the queue is. That ends once the broker has 4 MiB queued.
+**Fix.** A key that has under 4 KiB queued, and under a quarter of what its broker has, may add a light transaction, however full or old the queue is. That ends once the broker has 4 MiB queued, or all brokers together have 16 MiB.
 
 **Tests.** `two_keys_that_flood_keep_out_nothing_that_their_brokers_other_keys_sign`, `dozens_of_keys_that_flood_leave_room_for_their_brokers_other_keys`.
+
+**What was tried against it.** At first only each broker's queue had a bound. So every broker that enrolled 130 keys could keep 4 MiB at each batcher, where all had shared 2 MiB.
+`many_brokers_with_many_keys_neither_fill_a_batchers_memory_nor_keep_out_another_broker` has ten do so. They win no turns by it, since those go by broker.
 
 **What it costs.** In an overload, a broker with many keys queues a few bookings more for each before it is told that the batcher is busy. One with a single key is treated as before.
 
 **What is left.** Some 40 stolen keys can fill those 4 MiB, until the revocation, which no number of keys can keep out: `hundreds_of_keys_that_flood_leave_room_for_their_brokers_other_keys` is expected to fail.
-With no such bound, a broker's 4,096 keys could take 128 MiB of each batcher's memory. Two keys can still keep out a heavy transaction.
+With no such bound, a broker's 4,096 keys could take 128 MiB of each batcher's memory. Two keys can still keep out a heavy transaction, or any while several other brokers keep those 16 MiB full.

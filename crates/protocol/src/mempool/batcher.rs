@@ -31,6 +31,8 @@ const MISSES_MAX: u64 = 3;
 /// Once the queue is more than the next three leaders will take, or weighs this much, it takes more only from brokers that
 /// have less than an equal share of that, or nothing.
 const QUEUE_WEIGHT: usize = 2 << 20;
+/// Once the queue weighs this much, a broker's many keys win it no more room than one would.
+const CROWDED_WEIGHT: usize = 8 * QUEUE_WEIGHT;
 /// Keys that are not enrolled share this much of each payload, so that they can still get a certified denial.
 const STRANGERS_WEIGHT: usize = 128 << 10;
 /// Enough for a few bookings.
@@ -307,6 +309,7 @@ impl Batcher {
         if by_key.is_some_and(|by_key| by_key < SHARE_MIN && 4 * by_key < queued)
             && weight <= LIGHT_WEIGHT_MAX
             && queued < 2 * QUEUE_WEIGHT
+            && self.queue.weight() < CROWDED_WEIGHT
         {
             return Ok(());
         }
@@ -693,16 +696,31 @@ mod tests {
         assert!(offer(&mut batcher, &log, log.sign(0, "dock/a=1")), "the third key's booking is refused");
     }
 
-    /// Whether a broker's first key can book, once so many of its others have queued all that they can of the heaviest
-    /// that is light, and that has grown old.
-    fn books_beside_a_flood_by(keys: usize) -> bool {
-        let (log, mut batcher) = (Log::default(), Batcher::default());
+    /// So many of a broker's keys, but not its first, queue all that they can of the heaviest that is light.
+    fn flood_by(batcher: &mut Batcher, log: &Log, broker: u32, keys: usize) {
         let steps = format!("@b0/a={0} @b0/b={0}", "x".repeat(16_000));
         for key in 1..=keys {
-            let flood =
-                || fixtures::Draft { signer: secret(&format!("b0.{key}")), ..log.draft(0, &steps) }.sign();
-            while take(&mut batcher, &log, Some(0), flood()) {}
+            let signer = || secret(&format!("b{broker}.{key}"));
+            let flood = || fixtures::Draft { signer: signer(), ..log.draft(0, &steps) }.sign();
+            while take(batcher, log, Some(broker), flood()) {}
         }
+    }
+
+    #[test]
+    fn many_brokers_with_many_keys_neither_fill_a_batchers_memory_nor_keep_out_another_broker() {
+        let (log, mut batcher) = (Log::default(), Batcher::default());
+        (1..=10).for_each(|broker| flood_by(&mut batcher, &log, broker, 130));
+        let weight = batcher.queue.weight();
+        // Each broker that comes later still has its equal share, and a third more beside its busiest key.
+        let shares: usize = (5..=10).map(|senders| QUEUE_WEIGHT / senders + 2 * LIGHT_WEIGHT_MAX).sum();
+        assert!(weight < CROWDED_WEIGHT + shares * 4 / 3, "{} MiB are queued", weight >> 20);
+        assert!((0..100).all(|_| take(&mut batcher, &log, Some(0), log.sign(0, "dock/a=1"))));
+    }
+
+    /// Whether a broker's first key can book, once so many of its others have flooded, and that has grown old.
+    fn books_beside_a_flood_by(keys: usize) -> bool {
+        let (log, mut batcher) = (Log::default(), Batcher::default());
+        flood_by(&mut batcher, &log, 0, keys);
         assert!(batcher.queue.weight() < 2 * QUEUE_WEIGHT + LIGHT_WEIGHT_MAX, "the queue has no bound");
         batcher.payloads += MISSES_MAX;
         take(&mut batcher, &log, Some(0), log.sign(0, "dock/a=1"))
