@@ -24,3 +24,4 @@ The first has no fix, and has a test that is expected to fail. The second has si
   That guarded nothing: a broker can as well give a peer new keys in every block, and those places always got heirs at once. So now a revoked peer's do too: `a_revoked_peers_places_get_heirs_among_40_archivists`.
   The cost is that each revocation has every vault in which the peer had a place read in full. It changes the registry's rules, so a log with such a revocation cannot be replayed under the old ones.
   `a_revoked_peer_is_replaced_at_once_but_an_absent_one_is_waited_for` used to ask that one of 21 be left waiting, and now asks of 21 what it asks of 10 and 20.
+  What still changes at 21 is held by `a_broker_that_returns_has_its_places_back_at_once_among_20_archivists_and_no_more`.

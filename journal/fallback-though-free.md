@@ -65,7 +65,8 @@ The second also asked that the rival had written nothing between the read and th
 **Why it books nothing twice.** The best choice's own keys are still named. And the same booking, made through another client, cannot take a key that was dropped: that key held a value at this read, so the other client
 can take it only by a later read. It then finds the best choice free and takes that, or finds it written, and either way this offer conflicts.
 
-**Tests.** `a_rival_that_keeps_moving_between_two_fallbacks_does_not_starve_an_offer`. Against it, `an_offer_that_has_dropped_its_fallbacks_still_takes_the_best_choice_that_is_free`.
+**Tests.** `a_rival_that_keeps_moving_between_two_fallbacks_does_not_starve_an_offer`. Against it, `an_offer_that_has_dropped_its_fallbacks_still_takes_the_best_choice_that_is_free`
+and `a_move_that_has_dropped_its_fallbacks_is_made_once_through_whichever_client`.
 
 **The cost.** None beyond that of bearing with rewrites.
 

@@ -22,6 +22,7 @@ An appointment's premise is its facility's plan, by whichever route the receipt 
 
 **Tests.** `a_rival_gets_no_receipt_that_verifies_for_ten_minutes_in_cells_that_the_facility_does_not_use`. Against it, `a_receipt_is_held_to_the_plan_that_its_facility_had_when_it_was_booked` has a plan that later comes to suit the forgery,
 a door that the plan has dropped, a premise with a part left out or swapped, and an owner that deletes its plan. `an_appointments_receipt_proves_a_plan_from_before_a_recovery` passes too.
+The fuzzer's `exports` target has a seed for each way in which a premise is shown, and holds any that verifies to the true row.
 
 **The cost.** Receipts have version 2, and those of version 1 are refused, and must be asked for again. An appointment's takes one more read, and once the plan has changed a history and a block, which it needs to be in the archive.
 Its provenance reaches the block at which it was asked for. So one that is asked for [past the first 256 epochs](receipt-on-a-landmark.md) rests on a landmark, however early its booking was.
@@ -33,3 +34,5 @@ Its provenance reaches the block at which it was asked for. So one that is asked
 A plan that was imported is in no block, and one from before a recovery may be in a lost one, which no one can prove. A history forgets all but 10,000 heights. Once such a plan has been replaced, a receipt may lack it.
 `verify` then proves the writes, and says that it is unknown whether the door was held. To refuse would take from honest brokers all proof of those bookings. A receipt that was asked for before the plan was replaced stays whole. Where the block is lost, the request first looks for it for 30 s.
 `a_receipt_proves_its_door_though_the_imported_plan_that_it_was_booked_by_has_been_replaced` is expected to fail.
+
+A premise shows the plan, and not that its writer kept freight's rules. By reading, an owner that changes its cells by a plain write can get a receipt for a door that another holds. It is [trusted with its own doors](../docs/threats.md#sealed-loads).

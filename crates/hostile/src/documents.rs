@@ -7,9 +7,11 @@ use client::export;
 use fixtures::secret;
 use proofs::chunk::Chunk;
 use proofs::codec::{List, decode, encode};
-use proofs::provenance::{Provenance, ReceiptFile, Witnesses};
+use proofs::provenance::{Earlier, Held, Premise, Provenance, ReceiptFile, Witnesses};
+use proofs::read::HistoryProof;
 use proofs::registry::Topic;
 use proofs::row::Row;
+use proofs::{Height, Key};
 use protocol::Stored;
 use protocol::keeper::MemoryDisk;
 use protocol::recovery::{Remains, Salvage};
@@ -52,21 +54,47 @@ fn exported(file: &[u8]) -> Result<Vec<Row>, Box<dyn Error>> {
     Ok(rows)
 }
 
-/// An export that is accepted has the true rows, and so has a receipt.
+/// An export that is accepted has the true rows, and so has a receipt, for its writes and for its premise.
 pub fn exports(bytes: &[u8]) {
     static ROWS: LazyLock<Vec<Row>> = LazyLock::new(|| exported(&true_export()).unwrap());
     assert!(exported(bytes).ok().is_none_or(|rows| rows == *ROWS));
     if let Ok(committed) = ReceiptFile::verify(bytes, &HISTORY.log.genesis, Witnesses::Believed) {
-        let written = Vec::from_iter(HISTORY.body().rows(HISTORY.tip().height));
-        assert!(committed.writes.iter().all(|row| written.contains(row)));
+        assert!(committed.writes.iter().all(|row| written().any(|each| each == *row)));
+        if let Some((key, held)) = committed.premise {
+            let last = written().filter(|row| row.key == key && row.position <= committed.writes[0].position);
+            assert!(matches!(held, Held::Row(row) if row == last.last()));
+        }
     }
+}
+
+fn written() -> impl Iterator<Item = Row> {
+    HISTORY.bodies.iter().zip(1..).flat_map(|(body, height)| body.rows(Height(height)))
+}
+
+/// A receipt for a write at `height`, which also proves what `name` held then.
+fn receipt_with(name: &str, height: u64) -> Vec<u8> {
+    let (log, key) = (&HISTORY.log, Key::new(name).unwrap());
+    let earlier = |at: u64| Earlier { leaf: log.block(at).state.leaf.clone(), tie: log.extends(at, TIP) };
+    let body = |at: u64| HISTORY.bodies[at as usize - 1].clone();
+    let heights = written().filter(|row| row.key == key).map(|row| row.position.height.0);
+    let (before, since): (Vec<_>, Vec<_>) = heights.partition(|at| *at < height);
+    let history = since.first().map(|_| log.view(name, |view| HistoryProof::prove(view, &key).unwrap()));
+    let written = before.last().filter(|_| history.is_some()).map(|at| (earlier(*at), body(*at)));
+    let premise = Premise { block: earlier(height), key, read: log.prove(name), history, written };
+    let index = body(height).rows(Height(height)).next().unwrap().position.index;
+    let premise = Some(Box::new(premise));
+    let file = ReceiptFile { provenance: provenance(), body: body(height), index, premise }.to_file();
+    ReceiptFile::verify(&file, &log.genesis, Witnesses::Believed).unwrap();
+    file
 }
 
 pub fn export_seeds() -> Vec<Vec<u8>> {
     let receipt =
         ReceiptFile { provenance: provenance(), body: HISTORY.body(), index: 0, premise: None }.to_file();
     assert!(!exported(&true_export()).unwrap().is_empty());
-    vec![true_export(), receipt]
+    // Its key is unchanged since, written before and since, written only since, and written in its own block.
+    let premises = [("dock/1", 5), ("dock/0", 4), ("dock/0", 2), ("dock/0", TIP)];
+    [true_export(), receipt].into_iter().chain(premises.map(|(key, at)| receipt_with(key, at))).collect()
 }
 
 fn salvage(peer: &str, disk: Simulated) -> Salvage {

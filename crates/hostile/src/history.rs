@@ -28,6 +28,8 @@ pub struct History {
     pub headers: Vec<CertifiedHeader>,
     /// The last block's pieces.
     pub coded: Coded,
+    /// From height 1.
+    pub bodies: Vec<Body>,
     /// What the others said to make each block, in order.
     pub said: Vec<(PeerKey, Message)>,
     pub peers: [PeerKey; 5],
@@ -41,8 +43,8 @@ impl History {
     fn new() -> Self {
         let mut log = Log::new(found(&[(1, 1); 4], Settings { epoch_blocks: 4, ..settings() }));
         let peers = NAMES.map(|name| secret(name).peer_key());
-        let (mut headers, mut said, mut coded) =
-            (vec![CertifiedHeader::genesis(&log.genesis)], Vec::new(), None);
+        let (mut headers, mut said, mut coded, mut bodies) =
+            (vec![CertifiedHeader::genesis(&log.genesis)], Vec::new(), None, Vec::new());
         for height in 1..=TIP {
             log.skipped = u32::from(height == 3);
             let ((pool, opening), batches, parent) = (log.opening(), log.traffic(), log.tip.clone());
@@ -87,11 +89,14 @@ impl History {
             if height != 2 {
                 say(peers[3], certificate(round, Motion::Certify(id)));
             }
+            let mut gathered = Gathered::new(ran.coded.coding());
+            gathered.add(ran.coded.share((0..50).collect())).unwrap();
+            bodies.push(decode(&gathered.rebuild().unwrap()).unwrap());
             coded = Some(ran.coded);
             log.push(ran.block);
             headers.push(log.certified(height));
         }
-        Self { log, headers, coded: coded.unwrap(), said, peers }
+        Self { log, headers, coded: coded.unwrap(), bodies, said, peers }
     }
 
     pub fn tip(&self) -> &CertifiedHeader {
@@ -110,8 +115,6 @@ impl History {
 
     /// The last block's body.
     pub fn body(&self) -> Body {
-        let mut gathered = Gathered::new(self.coded.coding());
-        gathered.add(self.coded.share((0..50).collect())).unwrap();
-        decode(&gathered.rebuild().unwrap()).unwrap()
+        self.bodies[TIP as usize - 1].clone()
     }
 }

@@ -487,6 +487,42 @@ async fn an_offer_that_has_dropped_its_fallbacks_still_takes_the_best_choice_tha
     assert_eq!(book_beside_a_moving_rival((slot(0), None)).await, Booked::Choice(0));
 }
 
+/// Broker 0 moves from slots 5 and 6 to slots 6 and 7, with fallbacks of which a rival keeps moving between two. Ahead of
+/// the first transaction that has dropped them, the same move may be made through another client.
+#[tokio::test(start_paused = true)]
+async fn a_move_that_has_dropped_its_fallbacks_is_made_once_through_whichever_client() {
+    for (name, has_twin) in [(None, false), (None, true), (Some("move"), false), (Some("move"), true)] {
+        let federation = Federation::start().await;
+        let ((broker, wire), (rival, _)) = (federation.broker(0), federation.broker(1));
+        let (twin, _) = federation.broker(0);
+        let old = Won { keys: vec![slot(5), slot(6)], value: value("L1") };
+        twin.request().book(&Booking::new(vec![old.keys.clone()], old.value.clone())).await.unwrap();
+        let any_of = [vec![slot(6), slot(7)], vec![slot(2)], vec![slot(3)], vec![slot(5), slot(8)]];
+        let ask = async |broker: &Broker| {
+            let request = name.into_iter().fold(broker.request(), |request, name| request.key(name));
+            let done = request.move_to(old.clone(), any_of.to_vec()).await.unwrap();
+            (done.value, done.is_repeat)
+        };
+        let (mut from, mut to) = (slot(2), slot(3));
+        rival.request().put(&[(from.clone(), Some(value("L2")))]).await.unwrap();
+        let get_in_ahead = ahead_of_each_offer(&wire, async |offer| {
+            rival.request().put(&[(from.clone(), None), (to.clone(), Some(value("L2")))]).await.unwrap();
+            std::mem::swap(&mut from, &mut to);
+            if has_twin && offer.choices.len() == 1 {
+                assert_eq!(ask(&twin).await.0, Booked::Choice(0));
+            }
+        });
+        tokio::select! {
+            () = get_in_ahead => unreachable!("the wire keeps its tamper"),
+            done = ask(&broker) => assert_eq!(done, (Booked::Choice(0), has_twin)),
+        };
+        assert_eq!(ask(&twin).await, (Booked::Choice(0), true));
+        let rows = twin.client().list(&"held/d/".parse().unwrap(), Height(0)).await.unwrap().rows;
+        let own = rows.iter().filter(|row| row.writer.broker == BrokerId(0));
+        assert_eq!(Vec::from_iter(own.map(|row| row.key.name())), ["6", "7"]);
+    }
+}
+
 /// Runs `ask` while a rival has slots 0 to 4, and rewrites them ahead of each transaction. The result is also all that
 /// broker 0 then has in their folder.
 async fn beside_five_restless_slots<T>(

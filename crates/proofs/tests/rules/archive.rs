@@ -232,6 +232,20 @@ fn a_revoked_peer_is_replaced_at_once_but_an_absent_one_is_waited_for() {
 }
 
 #[test]
+fn a_broker_that_returns_has_its_places_back_at_once_among_20_archivists_and_no_more() {
+    for (others, has_them_back) in [(20, true), (21, false)] {
+        let mut archive = Archive::new(&vec![(1, 1); others + 4]);
+        archive.work(2);
+        archive.dead = (0..4).map(PeerId).collect();
+        archive.work(80);
+        assert_eq!(archive.places_of(|id| id.0 < 4), 0);
+        archive.dead.remove(&PeerId(0));
+        archive.work(20);
+        assert_eq!(archive.places_of(|id| id.0 == 0) > 0, has_them_back);
+    }
+}
+
+#[test]
 fn a_revoked_peers_places_get_heirs_among_40_archivists() {
     let mut archive = Archive::new(&[(1, 1); 40]);
     archive.work(2);
