@@ -196,10 +196,11 @@ impl Home {
     /// What it has left of the federations that `genesis` was recovered from.
     pub fn retired_before(&self, genesis: &Genesis) -> Vec<peer::Retired> {
         let open = |(id, _)| {
-            let dir = Some(self.retired_from(id)).filter(|dir| dir.join("data").exists())?;
+            let dir =
+                Some(self.retired_from(id)).filter(|dir| dir.join("data").try_exists().unwrap_or(true))?;
             let old =
                 read_front(&dir).inspect_err(|why| tracing::warn!("cannot serve the old blocks: {why:#}"));
-            Some(peer::Retired { genesis: old.ok().filter(|old| old.id() == id)?, data: dir.join("data") })
+            Some(peer::Retired { genesis: old.ok().filter(|old| old.id() == id), data: dir.join("data") })
         };
         genesis.lineage().filter_map(open).collect()
     }

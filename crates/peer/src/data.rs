@@ -31,21 +31,21 @@ pub enum CannotStart {
     Thread(io::Error),
 }
 
-/// The data that a recovery set aside, with the genesis of the federation that it is of.
+/// The data that a recovery set aside, with the genesis of the federation that it is of, if that can be read.
 pub struct Retired {
-    pub genesis: Genesis,
+    pub genesis: Option<Genesis>,
     pub data: PathBuf,
 }
 
-/// One that cannot be read is done without, as a lost one is.
-pub fn open_retired(all: &[Retired]) -> Vec<Stored> {
+/// One that cannot be read is done without, but is not taken for lost.
+pub fn open_retired(all: &[Retired]) -> Vec<Option<Stored>> {
     let open = |Retired { genesis, data }: &Retired| {
-        let opened = Store::open_retired(Arc::new(Directory(data.clone())), genesis);
+        let opened = Store::open_retired(Arc::new(Directory(data.clone())), genesis.as_ref()?);
         opened
             .inspect_err(|error| tracing::warn!("cannot serve the old blocks in {}: {error}", data.display()))
             .ok()
     };
-    all.iter().filter_map(open).collect()
+    all.iter().map(open).collect()
 }
 
 /// Prepares a founder's folder. Do this once for a key: it lets the peer vote without asking how it voted before.

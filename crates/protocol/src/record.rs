@@ -67,4 +67,8 @@ pub trait Shelf: Send + Sync {
     fn retired(&self) -> &[Stored] {
         &[]
     }
+    /// Whether it has more from those federations, which could not be opened.
+    fn has_unopened(&self) -> bool {
+        false
+    }
 }

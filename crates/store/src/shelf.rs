@@ -75,7 +75,8 @@ pub struct Reader {
     federation: FederationId,
     tip: AtomicU64,
     archive: Volumes,
-    pub retired: OnceLock<Vec<Stored>>,
+    /// With whether there are more, which could not be opened.
+    pub retired: OnceLock<(Vec<Stored>, bool)>,
 }
 
 impl Reader {
@@ -121,7 +122,11 @@ impl Shelf for Reader {
     }
 
     fn retired(&self) -> &[Stored] {
-        self.retired.get().map_or(&[], Vec::as_slice)
+        self.retired.get().map_or(&[], |(opened, _)| opened)
+    }
+
+    fn has_unopened(&self) -> bool {
+        self.retired.get().is_some_and(|(_, has_unopened)| *has_unopened)
     }
 
     fn share(&self, block: BlockId) -> Option<(Leaf, Share)> {

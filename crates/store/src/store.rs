@@ -125,9 +125,10 @@ impl Store {
         Ok(())
     }
 
-    /// Has the shelf show what this peer had in earlier federations. Only the first call counts.
-    pub fn set_retired(&self, retired: Vec<Stored>) {
-        _ = self.shelf.reader.retired.set(retired);
+    /// Has the shelf show what this peer had in earlier federations, where each could be opened. Only the first call counts.
+    pub fn set_retired(&self, retired: Vec<Option<Stored>>) {
+        let has_unopened = retired.iter().any(Option::is_none);
+        _ = self.shelf.reader.retired.set((retired.into_iter().flatten().collect(), has_unopened));
     }
 
     /// Opens the shelf of a store that has given its salvage, and so has all that its journal had copies of.

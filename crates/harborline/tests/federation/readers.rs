@@ -103,6 +103,34 @@ fn questions(genesis: &Genesis, at: At) -> Vec<Question> {
     of_keepers.map(Question::Keeper).into_iter().chain(of_others).collect()
 }
 
+/// A holder is let go on its word that it lacks a block.
+#[test]
+fn a_peer_whose_retired_folder_cannot_be_opened_does_not_say_that_it_lacks_a_block() {
+    let mut federation = Federation::start("--peers 2 --shards 2");
+    federation.stop(rustix::process::Signal::TERM);
+    federation.run("dev recover").says(0, "resumes it");
+    let genesis = Genesis::from_file(&fs::read(federation.path("genesis")).unwrap()).unwrap();
+    let retired = format!("p1/retired-{}/genesis", hex::encode(&genesis.predecessor().unwrap().id.0.0[..4]));
+    fs::write(federation.path(&retired), "damaged").unwrap();
+    federation.resume();
+    let mut block = genesis.predecessor().unwrap().last.id();
+    block.root = Hash::ZERO;
+    let question = Question::Archive(protocol::archive::Question::Former { block, with_pieces: true });
+    let runtime = Runtime::new().unwrap();
+    let _inside = runtime.enter();
+    let [sound, unsure] = ["p0", "p1"].map(|name| {
+        let asker = Asker::new(&genesis, &contact(&federation, name), anyone());
+        asker.send(&Message::Pass(Pass::sign(genesis.id(), &identity(&federation, name), asker.links.key())));
+        let read = &questions(&genesis, At::AtLeast(Height(0)))[0];
+        eventually("it answers", || asker.ask(read).ok());
+        asker
+    });
+    assert_eq!(sound.ask(&question), Err(Cannot::NotHeld));
+    unsure.send(&Message::Ask { id: AskId(0), known: Height(0), question });
+    let answer = codec::decode(&unsure.heard.recv_timeout(PATIENCE).unwrap()).unwrap();
+    assert!(matches!(answer, Message::Answer { answer: Answer::Cannot(Cannot::Busy), .. }), "{answer:?}");
+}
+
 #[test]
 fn only_enrolled_keys_read_and_a_revoked_key_stops_in_the_pool_and_outside_it() {
     let federation = Federation::start("--epoch-blocks 20 --shards 2");

@@ -2,17 +2,25 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::ops::RangeInclusive;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use client::{Client, Config};
+use proofs::bundle::Bundle;
+use proofs::codec::encode;
+use proofs::pieces::{Coded, Gathered};
 use proofs::read::Watched;
 use proofs::registry::{Post, Topic, Vault};
 use proofs::transaction::WINDOW_BLOCKS;
-use proofs::{Folder, Genesis, Height, Key, SecretKey, Shard, Shards};
+use proofs::{Folder, Genesis, Height, Key, PeerId, SecretKey, Shard, Shards};
+use protocol::Stored;
+use protocol::archive::{Disk, Page, Volume};
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use store::{Directory, Store, Volumes};
 
 use crate::archive::replace_every_peer;
 use crate::harness::{Federation, Peer, Ran, SLOT, eventually, has};
@@ -394,6 +402,83 @@ fn the_holders_of_what_is_left_of_an_old_epoch_are_kept_until_their_heirs_have_i
     let get = format!("get {SLOT} --dir new-p0");
     eventually("a new peer reads the row", || (federation.run(&get).code == Some(0)).then_some(()));
     federation.run(&format!("history {SLOT} --dir new-p0")).says(0, "load L1");
+}
+
+/// The pages that `post` would have gleaned of `heights`, by the old disks.
+fn pages(old: &[Stored], post: &Post, heights: RangeInclusive<u64>) -> Vec<(Height, Vec<u8>)> {
+    let page = |height| {
+        let header = old.iter().find_map(|disk| disk.header(height))?;
+        let mut pieces = Gathered::new(header.body);
+        old.iter().filter_map(|disk| disk.shelf.share(header.id())).for_each(|(_, it)| _ = pieces.add(it));
+        let share = pieces.rebuild().map(|body| Coded::new(body).share(post.places));
+        Some((height, encode(&(header.leaf(), share.unwrap_or_default()))))
+    };
+    heights.map(Height).filter_map(page).collect()
+}
+
+/// The only holder of a booking's block has not reported it, and cannot find it when its heirs ask.
+#[test]
+fn a_holder_that_is_let_go_keeps_what_is_left_of_an_old_epoch_and_its_heirs_glean_that() {
+    let mut federation = Federation::start("--peers 4 --shards 2 --epoch-blocks 1000");
+    let (peer, holder) = (federation.peers[0].clone(), federation.peers[3].clone());
+    hurry_until(&peer, "it has begun", |status| status["height"].as_u64() > Some(10));
+    let booked = peer.book(SLOT, "load L1")["height"].as_u64().unwrap();
+    hurry_until(&peer, "the booking is old", |status| status["height"].as_u64() > Some(booked + 140));
+    federation.stop(Signal::TERM);
+    let [genesis_path, aside] = ["genesis", "aside"].map(|name| federation.path(name));
+    let genesis = || Genesis::from_file(&fs::read(&genesis_path).unwrap()).unwrap();
+    let before = genesis();
+    federation.run("dev recover").says(0, "resumes it");
+    fs::create_dir(&aside).unwrap();
+    let set_aside = |(nth, old): (usize, PathBuf)| {
+        let new = aside.join(nth.to_string());
+        fs::rename(old, &new).unwrap();
+        Store::open_retired(Arc::new(Directory(new.join("data"))), &before).unwrap()
+    };
+    let old = Vec::from_iter(federation.peers.iter().flat_map(retired_folders).enumerate().map(set_aside));
+    federation.resume();
+    let vault = wait_for_vault(&federation, "p0", "all have gleaned", |it| {
+        it.posts.iter().filter(|post| it.former.lacked_by(post).is_some()).count() == 4
+    });
+    let post = vault.posts.iter().find(|post| post.peer == PeerId(3)).unwrap();
+    let lacked = vault.former.lacked_by(post).unwrap().count;
+
+    holder.kill();
+    let is_index = |path: &PathBuf| {
+        path.to_string_lossy().contains("-former-0-") && path.extension().is_some_and(|it| it == "index")
+    };
+    let index = volumes(&holder).find(is_index).unwrap();
+    let without = fs::read(&index).unwrap();
+    let disk = Volumes::open(Arc::new(Directory(holder.data.clone())), genesis().id()).unwrap();
+    let (first, last) = genesis().former_epochs().heights(0).unwrap().into_inner();
+    for (height, page) in pages(&old, post, booked..=last.0) {
+        let volume = Volume { vault: Shard(0), bundle: Bundle::Former(0), post: post.since };
+        disk.write(volume, Page::Block(height.since(first) as u32), page).unwrap();
+    }
+    let with = fs::read(&index).unwrap();
+    fs::write(&index, without).unwrap();
+    let running = holder.restart();
+
+    federation.out("resolution propose change --stake b3=0");
+    for broker in ["b0", "b1", "b2"] {
+        federation.out(&format!("resolution sign change --broker {broker}"));
+    }
+    federation.out("resolution submit change");
+    wait_for_vault(&federation, "p0", "it is let go", |it| it.posts.iter().all(|it| it.peer != post.peer));
+    drop(running);
+    let running = holder.restart();
+    holder.wait_until_serving();
+    hurry_until(&holder, "it has freed what it may", |status| status["archive"]["filling"] == 0);
+    assert!(index.exists(), "the only pieces of a block have been freed");
+
+    fs::write(&index, with).unwrap();
+    federation.run(&format!("history {SLOT}")).says(0, "load L1");
+    wait_for_vault(&federation, "p0", "the heirs have the block", |it| {
+        let has_it = |post: &Post| it.former.lacked_by(post).is_some_and(|lacks| lacks.count < lacked);
+        it.posts.iter().all(has_it)
+    });
+    drop(running);
+    federation.run(&format!("history {SLOT}")).says(0, "load L1");
 }
 
 /// Whoever replaces disks one at a time waits for that word.

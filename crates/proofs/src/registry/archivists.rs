@@ -26,6 +26,8 @@ const RENEWAL_EPOCHS_MIN: u64 = 32;
 const LIGHT_LOAD_BYTES: u32 = 16 << 10;
 /// A snapshot keeps other shards' waiting for no longer than this, since its keeper may be withholding it.
 const TURN_BLOCKS: u64 = 256;
+/// How many elders a broker may have in a vault for each place that it owns, so that none can fill the list.
+const ELDERS_A_PLACE: usize = 8;
 
 impl Renewal {
     fn new(keeper: PeerId, since: Height) -> Self {
@@ -43,7 +45,7 @@ impl Vault {
     }
 
     /// Whether a quorum holds all of its former epochs, if it has any.
-    pub(super) fn has_taken_over(&self) -> bool {
+    pub fn has_taken_over(&self) -> bool {
         self.former.count == 0 || self.vouching(|post| self.former.are_held_by(post)).is_quorum()
     }
 
@@ -229,6 +231,7 @@ impl Draft<'_> {
         let has_post = |(id, _): &&(PeerId, _)| vault.posts.iter().any(|post| post.peer == *id);
         vault.revoked = List::first_of(vault.revoked.iter().filter(has_post).cloned());
         vault.former.forget_all_but(&vault.posts);
+        self.list_elders(was, &mut vault);
         if !vault.elders.is_empty() && vault.snapshot.is_some() && vault.has_taken_over() {
             vault.elders = List::default();
         }
@@ -253,6 +256,23 @@ impl Draft<'_> {
         }
         self.file(number, vault, called);
         Some(())
+    }
+
+    /// A holder keeps its pieces of the former epochs until those are taken over, so it is still asked when its post is gone.
+    fn list_elders(&self, was: &Vault, vault: &mut Vault) {
+        if vault.has_taken_over() {
+            return;
+        }
+        let posted = BTreeSet::from_iter(vault.posts.iter().map(|post| post.peer));
+        let broker_of = |id: &PeerId| self.registry.peer(*id).map(|peer| peer.broker);
+        for gone in was.posts.iter().filter(|post| !posted.contains(&post.peer)) {
+            let places = vault.owners.iter().filter(|owner| **owner == gone.broker).count();
+            let listed = vault.elders.iter().filter(|id| broker_of(id) == Some(gone.broker)).count();
+            if listed < ELDERS_A_PLACE * places.max(1) && !vault.elders.contains(&gone.peer) {
+                let all = vault.elders.iter().copied().chain([gone.peer]);
+                vault.elders = List::first_of(all.filter(|id| broker_of(id).is_some()));
+            }
+        }
     }
 
     pub(super) fn is_present(&self, id: PeerId) -> bool {

@@ -33,7 +33,8 @@ pub struct Vault {
     /// Those of them that are from before a recovery. They come first, and count as safe, so that one which was lost
     /// holds up no other.
     pub former: Former,
-    /// Those who had a part in those, or in the shard's old snapshot. They are listed until the vault needs neither.
+    /// Those who had a part in those, or in the shard's old snapshot, here or before the recovery. They are listed until
+    /// the vault needs neither.
     pub elders: List<PeerId, { 2 * POSTS_MAX }>,
     /// A quorum of places has held the epoch before this, and the earlier ones that are `saved`.
     pub safe: u32,

@@ -462,7 +462,7 @@ fn are_kept_among_later_ones(nth: usize, brokers: u32, sets: u64) -> bool {
 
 #[test]
 fn the_first_holder_of_a_damaged_epoch_is_not_crowded_out_by_its_brokers_later_ones() {
-    assert!(are_kept_among_later_ones(0, 4, 8));
+    assert!(are_kept_among_later_ones(0, 4, 8) && are_kept_among_later_ones(0, 100, 8));
 }
 
 #[test]
@@ -529,6 +529,21 @@ fn a_holder_is_not_let_go_for_a_disclaimer_that_its_heir_has_made_up() {
     assert_eq!(left(&archive), 50);
     archive.glean_but(&[1], |old| old.id() == first.id());
     assert_eq!(left(&archive), 50, "too few holders of a block are left");
+}
+
+/// It keeps its pieces, and a search asks the elders.
+#[test]
+fn a_holder_that_is_let_go_is_an_elder_until_the_former_epochs_are_taken_over() {
+    for is_damaged in [true, false] {
+        let mut archive = Archive::begin(&[(1, 1); 4], is_damaged);
+        archive.work(2);
+        archive.dead.insert(PeerId(0));
+        archive.work(100);
+        archive.glean(5);
+        let vault = archive.vault();
+        assert!(vault.posts.iter().all(|post| post.peer != PeerId(0)));
+        assert_eq!(vault.elders[..], Vec::from_iter(is_damaged.then_some(PeerId(0))));
+    }
 }
 
 #[test]

@@ -16,6 +16,7 @@ use proofs::{Hash, Height, PeerId, Shard};
 use super::audit::Audit;
 use super::disk::{Disk, Page, Volume};
 use super::fill::Step;
+use super::leftovers::thin;
 use super::snapshot::Commission;
 use super::tasks::{Held, Holdings, Left, Tasks};
 use super::view::View;
@@ -119,7 +120,7 @@ impl Chore {
         let Some(view) = self.view.clone() else { return Left::News };
         let is_audited = self.audit(cx, tools, &view, me);
         if self.swept < view.height && self.tasks.drop_unwanted(&view, me, held) && !self.is_working {
-            self.sweep(cx, &view, me);
+            self.sweep(cx, &view, me, held);
         }
         let is_made = !self.is_working && self.make_snapshot(cx, &view, me);
         let left = self.tasks.choose(cx, tools, (&view, me), held, self.has_turn);
@@ -150,14 +151,28 @@ impl Chore {
         if is_settled { left } else { Left::News }
     }
 
-    fn sweep(&mut self, cx: &mut Context, view: &View, me: PeerId) {
+    fn sweep(&mut self, cx: &mut Context, view: &View, me: PeerId, held: &mut Holdings) {
         let mut spent = cx.chain.stored.shelf.archive().volumes(self.number, None);
         let ids = Vec::from_iter(view.ids_of(cx.me.key).chain([me]));
         spent.retain(|volume| !ids.iter().any(|id| view.needs(*id, volume)));
-        self.swept = view.height;
-        if !spent.is_empty() {
-            self.work(cx, |disk| {
-                Outcome::Swept(spent.into_iter().try_for_each(|volume| disk.remove(volume)))
+        let scarce = Vec::from_iter(spent.extract_if(.., |volume| view.is_scarce(volume)));
+        held.compared.retain(|volume| scarce.contains(volume));
+        let is_new = |same: &&[Volume]| same.len() > 1 && same.iter().any(|it| !held.compared.contains(it));
+        // One former epoch is read at a time.
+        let rivals = scarce.chunk_by(|a, b| a.bundle == b.bundle).find(is_new).unwrap_or_default().to_vec();
+        held.compared.extend(&rivals);
+        let items = rivals.first().and_then(|volume| {
+            let Bundle::Former(number) = volume.bundle else { return None };
+            let (first, last) = cx.chain.stored.former.heights(number)?.into_inner();
+            Some(last.since(first) as u32 + 1)
+        });
+        if rivals.is_empty() {
+            self.swept = view.height;
+        }
+        if !spent.is_empty() || !rivals.is_empty() {
+            self.work(cx, move |disk| {
+                let freed = spent.into_iter().try_for_each(|volume| disk.remove(volume));
+                Outcome::Swept(freed.and_then(|()| thin(disk, &rivals, items.unwrap_or(0))))
             });
         }
     }

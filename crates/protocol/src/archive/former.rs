@@ -158,19 +158,21 @@ fn disks(stored: &Stored) -> impl Iterator<Item = &Stored> {
 }
 
 /// Answers from this peer's volumes, from its old disks, or from the blocks that the recovery handed on. A holder is let
-/// go on its word that it lacks a block, so it does not give that word if a read has failed meanwhile.
+/// go on its word that it lacks a block, so it does not give that word if a read has failed meanwhile, or an old disk
+/// could not be opened.
 pub(super) fn answer(stored: &Stored, block: BlockId, with_pieces: bool) -> Option<Answer> {
     let failed_reads = || disks(stored).map(|disk| disk.shelf.archive().failed_reads()).sum::<u64>();
     let (failed_before, mut pieces) = (failed_reads(), Vec::new());
+    let is_unsure = || stored.shelf.has_unopened() || failed_reads() != failed_before;
     let found = Found::among(stored, block.height..=block.height);
     let Some(leaf) = found.leaves.first().filter(|leaf| leaf.id() == block).cloned() else {
-        return (failed_reads() != failed_before).then_some(Answer::Cannot(Cannot::Busy));
+        return is_unsure().then_some(Answer::Cannot(Cannot::Busy));
     };
     if with_pieces {
         found.add_pieces(block.height, &mut pieces);
     }
     let shares = List::first_of(pieces.into_iter().map(|(_, share)| share));
-    Some(Answer::Former(FormerBlock { leaf, shares, is_unsure: failed_reads() != failed_before }.into()))
+    Some(Answer::Former(FormerBlock { leaf, shares, is_unsure: is_unsure() }.into()))
 }
 
 /// A former epoch's contents, if this peer's disks have all of its headers.

@@ -13,6 +13,7 @@ mod fill;
 mod former;
 mod gather;
 mod glean;
+mod leftovers;
 mod parcels;
 mod read;
 mod snapshot;

@@ -84,6 +84,8 @@ pub struct Holdings {
     /// The former epochs of which no stripe has come since they were sought in vain, or for a whole turn.
     damaged: BTreeSet<Bundle>,
     gleanings: BTreeMap<Bundle, Gleaning>,
+    /// The volumes whose posts are gone that have been compared with their fellows.
+    pub compared: BTreeSet<Volume>,
 }
 
 struct Task {

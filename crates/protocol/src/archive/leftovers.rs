@@ -1,0 +1,140 @@
+//! A peer's volumes of former epochs whose posts are gone.
+//!
+//! The log may let a holder go that has a block which no one else does: it has only reports, and a bounded list of posts.
+//! So until the vault has taken those epochs over, such a volume is freed only if others on the same disk have all of it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+
+use proofs::codec::decode;
+use proofs::committee::Seats;
+
+use super::Pieces;
+use super::disk::{Disk, Page, Volume, gleaned};
+
+/// The pieces that a volume has of each item. An item with none has its header alone.
+type Stock = BTreeMap<u32, Seats>;
+
+/// Frees each of `volumes` that adds nothing to the rest. All are of one former epoch, which has so many `items`.
+pub(super) fn thin(disk: &dyn Disk, volumes: &[Volume], items: u32) -> io::Result<()> {
+    let failed_before = disk.failed_reads();
+    let mut stocks = BTreeMap::from_iter(volumes.iter().map(|it| (*it, stock(disk, *it, items))));
+    let has_contents = |volume: &&Volume| disk.read(**volume, Page::Contents).is_some();
+    let catalogued = BTreeSet::from_iter(volumes.iter().filter(has_contents));
+    if disk.failed_reads() != failed_before {
+        return Err(io::Error::other("a read of the disk has failed"));
+    }
+    for volume in volumes {
+        let own = stocks.remove(volume).unwrap_or_default();
+        let is_held = |(item, seats): (&u32, &Seats)| {
+            let others = stocks.values().filter_map(|other| other.get(item).copied());
+            let all = others.reduce(|all, each| all.iter().chain(each.iter()).collect());
+            all.is_some_and(|all| all & *seats == *seats)
+        };
+        // One that shows nothing may be out of reach for a while.
+        if !own.is_empty()
+            && own.iter().all(is_held)
+            && (!catalogued.contains(volume) || stocks.keys().any(|other| catalogued.contains(other)))
+        {
+            stocks.keys().try_for_each(|other| disk.sync(*other))?;
+            disk.remove(*volume)?;
+        } else {
+            stocks.insert(*volume, own);
+        }
+    }
+    Ok(())
+}
+
+fn stock(disk: &dyn Disk, volume: Volume, items: u32) -> Stock {
+    let (mut stock, has_contents) = (Stock::new(), disk.read(volume, Page::Contents).is_some());
+    for item in 0..items {
+        let stripe = disk.read(volume, Page::Stripe(item));
+        // Those pieces have no headers, so they stand in for no others.
+        if stripe.is_some() && !has_contents {
+            return Stock::new();
+        }
+        let stripe = stripe.and_then(|page| decode::<Pieces>(&page).ok()).into_iter().flatten();
+        let alone = gleaned(disk, volume, item).map(|(_, share)| (0, share));
+        for (nth, share) in stripe.chain(alone) {
+            *stock.entry(item + u32::from(nth)).or_default() |= share.seats();
+        }
+    }
+    stock
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+    use std::sync::Mutex;
+    use std::sync::atomic::{AtomicU64, Ordering};
+
+    use fixtures::{found, settings};
+    use proofs::bundle::Bundle;
+    use proofs::codec::encode;
+    use proofs::pieces::Coded;
+    use proofs::{CertifiedHeader, Height, Shard};
+
+    use super::*;
+
+    /// The items and places that each volume has gleaned. Reads of item 3 fail.
+    struct Gleanings(Mutex<BTreeMap<Volume, Vec<(u32, Range<usize>)>>>, AtomicU64);
+
+    impl Disk for Gleanings {
+        fn bytes(&self) -> u64 {
+            0
+        }
+
+        fn vaults(&self) -> Vec<Shard> {
+            Vec::new()
+        }
+
+        fn volumes(&self, _: Shard, _: Option<Bundle>) -> Vec<Volume> {
+            self.0.lock().unwrap().keys().copied().collect()
+        }
+
+        fn read(&self, volume: Volume, page: Page) -> Option<Vec<u8>> {
+            let kept = self.0.lock().unwrap()[&volume].clone();
+            let (item, places) = kept.into_iter().find(|(item, _)| page == Page::Block(*item))?;
+            self.1.fetch_add((item == 3).into(), Ordering::SeqCst);
+            let header = CertifiedHeader::genesis(&found(&[(1, 1)], settings()));
+            (item != 3)
+                .then(|| encode(&(header.leaf(), Coded::new(vec![7; 99].into()).share(places.collect()))))
+        }
+
+        fn failed_reads(&self) -> u64 {
+            self.1.load(Ordering::SeqCst)
+        }
+
+        fn write(&self, _: Volume, _: Page, _: Vec<u8>) -> io::Result<()> {
+            unreachable!("nothing is moved")
+        }
+
+        fn sync(&self, _: Volume) -> io::Result<()> {
+            Ok(())
+        }
+
+        fn remove(&self, volume: Volume) -> io::Result<()> {
+            self.0.lock().unwrap().remove(&volume);
+            Ok(())
+        }
+    }
+
+    /// Which of `volumes` are left.
+    fn left(volumes: &[&[(u32, Range<usize>)]]) -> Vec<u64> {
+        let volume = |post| Volume { vault: Shard(0), bundle: Bundle::Former(0), post: Height(post) };
+        let all = (0..).map(volume).zip(volumes.iter().map(|pages| pages.to_vec()));
+        let disk = Gleanings(Mutex::new(all.collect()), AtomicU64::new(0));
+        _ = thin(&disk, &disk.volumes(Shard(0), None), 4);
+        disk.volumes(Shard(0), None).iter().map(|volume| volume.post.0).collect()
+    }
+
+    #[test]
+    fn a_volume_is_freed_only_if_the_rest_are_seen_to_have_all_of_it() {
+        assert_eq!(left(&[&[(0, 0..4)], &[(0, 0..4)], &[(0, 0..4)]]), [2]);
+        assert_eq!(left(&[&[(0, 1..3)], &[(0, 0..2)], &[(0, 2..4)]]), [1, 2]);
+        assert_eq!(left(&[&[(0, 0..4), (1, 0..4)], &[(0, 0..4), (1, 0..0)]]), [0]);
+        assert_eq!(left(&[&[(0, 0..4), (1, 0..0)], &[(0, 0..4), (2, 0..4)]]), [0, 1]);
+        assert_eq!(left(&[&[], &[(0, 0..4)]]), [0, 1]);
+        assert_eq!(left(&[&[(0, 0..4), (3, 0..4)], &[(0, 0..4)]]), [0, 1]);
+    }
+}
