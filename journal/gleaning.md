@@ -96,14 +96,36 @@ A broker may have as many relieved posts as it could before by having a peer for
 These held, by reading. A report is under 400 bytes, and a vault's lines under 180 KB. An heir with over 16 disclaimers gives the rest in its next report, and stops when none is unsettled. A liar's answer counts only for itself,
 and its report only for its own places. Every order is fixed. A vault with no former epoch takes no such report and ranks its posts as it did, and heirs that get those epochs whole ask no one.
 
+## A holder that was let go too soon deleted the last pieces
+
+**How it showed.** The log can still let a holder go that has a block which no heir does, in the ways [below](#what-is-left). The holder then freed its volumes, and one outside the pools was no longer asked.
+
+**The cause.** A peer took the end of its post for proof that others had its pieces. Of a damaged epoch the log cannot prove that.
+
+**The fix.** Until 134 places hold all of a vault's former epochs, a peer frees no volume of those for want of a post. It answers from them as from any other, also after a restart. The vault adds it to its elders, whom every search asks.
+Of several such volumes of one epoch, one is freed if the rest have each of its headers and pieces, they are synced, and no read has failed. A peer whose `retired-` folder cannot be opened is unsure of every old block, and disclaims none.
+
+**The cost.** No encoding changes. In a vault with a block that is lost for good, those volumes are kept for good, and count towards `archive_megabytes`: a peer that they fill takes no new pieces, and drops none.
+Each has a piece or a header that the others do not, but may repeat what a present post has. They are compared once after each start, and when there is a new one. Those of a peer with no post left in the vault
+are freed only at its first start after the epochs are taken over. A broker may have eight elders for each place that it owns, at four bytes each, and a search for a lost block waits for those that are silent.
+A peer with a `retired-` folder that can never be opened keeps its post until that folder is deleted.
+
+**Tests.** `harborline`: `a_holder_that_is_let_go_keeps_what_is_left_of_an_old_epoch_and_its_heirs_glean_that` and `a_peer_whose_retired_folder_cannot_be_opened_does_not_say_that_it_lacks_a_block`. Each fails without its rule.
+`proofs`: `a_holder_that_is_let_go_is_an_elder_until_the_former_epochs_are_taken_over`. `protocol`: `a_volume_is_freed_only_if_the_rest_are_seen_to_have_all_of_it`. No test has peers find a holder that only the elders list.
+
+**Turned down.** Keeping a revoked peer needed until the epochs are taken over. With a block that is lost for good, none could ever erase its keys.
+
 ### What is left
+
+A holder that loses its post in one of the first three ways here keeps its pieces, and is asked for them while it is enrolled. They are lost if it is then revoked, or its keys move to another disk, since the old peer erases its keys and stops.
+They are also lost with its disk, and out of reach if it is outside the pools and its broker has no room among the elders, or that list of 1,600 is full. A page that is garbled just when its volume is compared with others is taken for lost.
 
 - The list of posts has a bound, and a change of keys cannot be refused, so some relieved post must give way. Of a broker's for one place, the oldest, the one that lacks least and the three that hold most are kept,
   and other gleaners while it has room. One that gives way may have a block that they do not. Reports cannot show which may go, since a silent holder may have more than it has said. And if a broker with no room
   got no new post, no heir would ask its holders, so none would ever go, and the place would hold no new epoch.
 - A block is not waited for if it is unreported and its holder gets it only after it has answered. Its source has then outlasted the heir's pass, and the heir goes on seeking it. Nor is it if the holder's files are missing or garbled
-  when it is asked, or its `retired-` folder could not be opened when it started: those are taken for lost.
-- The log has a disclaimer on the heir's word. So liars can let go of those whose places they inherit, which loses an unreported block that fewer than 116 honest places have.
+  when it is asked: those are taken for lost.
+- The log has a disclaimer on the heir's word. So liars can let go of those whose places they inherit, which puts at risk an unreported block that fewer than 116 honest places have.
 - No holder can disclaim a block that a lost header of another epoch cuts off, since a block is asked for by its id. That it lacks the header is not enough: it may have the block from before the header was lost.
   So all are kept. A question by height would free only those that have none of those blocks.
 - An heir is not weak for failing to glean, so it is not replaced. Its holder keeps its post, and liars with 30 places can keep a revoked peer needed.

@@ -13,7 +13,7 @@ use proofs::bundle::Bundle;
 use proofs::codec::encode;
 use proofs::pieces::{Coded, Gathered};
 use proofs::read::Watched;
-use proofs::registry::{Post, Topic, Vault};
+use proofs::registry::{Missing, Post, Topic, Vault};
 use proofs::transaction::WINDOW_BLOCKS;
 use proofs::{Folder, Genesis, Height, Key, PeerId, SecretKey, Shard, Shards};
 use protocol::Stored;
@@ -420,7 +420,7 @@ fn pages(old: &[Stored], post: &Post, heights: RangeInclusive<u64>) -> Vec<(Heig
 #[test]
 fn a_holder_that_is_let_go_keeps_what_is_left_of_an_old_epoch_and_its_heirs_glean_that() {
     let mut federation = Federation::start("--peers 4 --shards 2 --epoch-blocks 1000");
-    let (peer, holder) = (federation.peers[0].clone(), federation.peers[3].clone());
+    let peer = federation.peers[0].clone();
     hurry_until(&peer, "it has begun", |status| status["height"].as_u64() > Some(10));
     let booked = peer.book(SLOT, "load L1")["height"].as_u64().unwrap();
     hurry_until(&peer, "the booking is old", |status| status["height"].as_u64() > Some(booked + 140));
@@ -441,13 +441,13 @@ fn a_holder_that_is_let_go_keeps_what_is_left_of_an_old_epoch_and_its_heirs_glea
         it.posts.iter().filter(|post| it.former.lacked_by(post).is_some()).count() == 4
     });
     let post = vault.posts.iter().find(|post| post.peer == PeerId(3)).unwrap();
-    let lacked = vault.former.lacked_by(post).unwrap().count;
 
+    let holder = &federation.peers[3];
     holder.kill();
     let is_index = |path: &PathBuf| {
         path.to_string_lossy().contains("-former-0-") && path.extension().is_some_and(|it| it == "index")
     };
-    let index = volumes(&holder).find(is_index).unwrap();
+    let index = volumes(holder).find(is_index).unwrap();
     let without = fs::read(&index).unwrap();
     let disk = Volumes::open(Arc::new(Directory(holder.data.clone())), genesis().id()).unwrap();
     let (first, last) = genesis().former_epochs().heights(0).unwrap().into_inner();
@@ -468,13 +468,14 @@ fn a_holder_that_is_let_go_keeps_what_is_left_of_an_old_epoch_and_its_heirs_glea
     drop(running);
     let running = holder.restart();
     holder.wait_until_serving();
-    hurry_until(&holder, "it has freed what it may", |status| status["archive"]["filling"] == 0);
+    hurry_until(holder, "it has freed what it may", |status| status["archive"]["filling"] == 0);
     assert!(index.exists(), "the only pieces of a block have been freed");
 
     fs::write(&index, with).unwrap();
     federation.run(&format!("history {SLOT}")).says(0, "load L1");
+    let lost = Missing::of((first.0..booked).map(|height| (Height(height), false))).summary();
     wait_for_vault(&federation, "p0", "the heirs have the block", |it| {
-        let has_it = |post: &Post| it.former.lacked_by(post).is_some_and(|lacks| lacks.count < lacked);
+        let has_it = |post: &Post| it.former.lacked_by(post).is_some_and(|lacks| lacks.is_within(&lost));
         it.posts.iter().all(has_it)
     });
     drop(running);

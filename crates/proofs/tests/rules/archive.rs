@@ -546,6 +546,22 @@ fn a_holder_that_is_let_go_is_an_elder_until_the_former_epochs_are_taken_over() 
     }
 }
 
+/// Its heirs' word may be untrue, or out of date.
+#[test]
+#[should_panic(expected = "no search will ask it")]
+fn a_revoked_holder_of_a_damaged_epoch_is_still_asked_once_it_has_been_let_go() {
+    let mut archive = Archive::begin(&[(1, 1); 4], true);
+    archive.work(2);
+    archive.revoke(PeerId(0));
+    archive.work(40);
+    let is_listed = |vault: Vault| {
+        vault.revoked.iter().any(|(id, _)| *id == PeerId(0)) || vault.elders.contains(&PeerId(0))
+    };
+    assert!(is_listed(archive.vault()));
+    archive.glean(5);
+    assert!(is_listed(archive.vault()), "no search will ask it");
+}
+
 #[test]
 fn a_vault_with_no_former_epoch_takes_no_word_of_gleaning() {
     let mut archive = Archive::new(&[(1, 1); 4]);
