@@ -76,8 +76,11 @@ mod tests {
 
     use super::*;
 
-    /// The items and places that each volume has gleaned. Reads of item 3 fail.
-    struct Gleanings(Mutex<BTreeMap<Volume, Vec<(u32, Range<usize>)>>>, AtomicU64);
+    /// An item, and the places whose pieces are kept.
+    type Kept = (u32, Range<usize>);
+
+    /// What each volume has gleaned. Reads of item 3 fail.
+    struct Gleanings(Mutex<BTreeMap<Volume, Vec<Kept>>>, AtomicU64);
 
     impl Disk for Gleanings {
         fn bytes(&self) -> u64 {
@@ -97,8 +100,7 @@ mod tests {
             let (item, places) = kept.into_iter().find(|(item, _)| page == Page::Block(*item))?;
             self.1.fetch_add((item == 3).into(), Ordering::SeqCst);
             let header = CertifiedHeader::genesis(&found(&[(1, 1)], settings()));
-            (item != 3)
-                .then(|| encode(&(header.leaf(), Coded::new(vec![7; 99].into()).share(places.collect()))))
+            (item != 3).then(|| encode(&(header.leaf(), Coded::new(vec![7; 99]).share(places.collect()))))
         }
 
         fn failed_reads(&self) -> u64 {
@@ -120,7 +122,7 @@ mod tests {
     }
 
     /// Which of `volumes` are left.
-    fn left(volumes: &[&[(u32, Range<usize>)]]) -> Vec<u64> {
+    fn left(volumes: &[&[Kept]]) -> Vec<u64> {
         let volume = |post| Volume { vault: Shard(0), bundle: Bundle::Former(0), post: Height(post) };
         let all = (0..).map(volume).zip(volumes.iter().map(|pages| pages.to_vec()));
         let disk = Gleanings(Mutex::new(all.collect()), AtomicU64::new(0));
