@@ -50,6 +50,14 @@ def seen_by(read):
     return mark_of(read["answer"]) if read["kind"] == "look" else read["answer"]["name" if read["kind"] == "plan" else "value"]
 
 
+def name_of(call):
+    return call["kind"] + (f" by {call['by']}" if "by" in call else "")
+
+
+def is_doubt(event):
+    return event["event"] == "notice" and "recovery" in event["data"]["error"]
+
+
 def verdict(call):
     if not call["sent"]:
         return None
@@ -89,7 +97,7 @@ class Checker:
             self.expect(False, "P24/stopped", f"{entry['peer']}: {entry['text']}", entry)
         if self.expect(self.entries["end"], "P76/not-read-back", "the record has no end"):
             self.kept = [int(re.search(r"kept up to height (\d+)", each["text"])[1]) for each in self.recoveries]
-            for part in (self.losses, self.slots, self.doors, self.writes, self.reads, self.streams):
+            for part in (self.losses, self.slots, self.doors, self.writes, self.reads, self.versions, self.streams):
                 part()
         return self.violations
 
@@ -175,16 +183,24 @@ class Checker:
                 if read:
                     self.rests_on(read, effect, calls[0])
         for each in (each for revisions in self.revisions.values() for each in revisions if each not in explained):
-            could = lambda call: call["kind"] == "cancel" and verdict(call) == UNKNOWN and seen_by(self.numbered[call["read"]]) == each.before.mark
+            could = lambda call: call["kind"] == "cancel" and verdict(call) == UNKNOWN and self.revision_seen_by(self.numbered[call["read"]]) is each.before and not self.is_outdated(call, self.log_at(each.height))
             is_asked = each.mark == "cancelled" and any(could(call) for call in self.calls if call["subject"] == each.subject)
             self.expect(is_asked, "P9/no-one-asked", f"{each.subject} at height {each.height}: {each.shown}")
+
+    def is_outdated(self, call, log):
+        """Whether it names what only a first log takes: a sequence, or a plan's version from that log, which is a height."""
+        return log > 0 and (call.get("by") == "sequence" or call["kind"] == "edit" and self.log_of(self.numbered[call["read"]]) == 0)
 
     def rests_on(self, read, effect, call):
         """A write that names what it read must replace just that."""
         detail = f"it read {seen_by(read)} of {effect.subject}, and replaced {effect.before and effect.before.mark} at height {effect.height}"
-        self.expect((effect.before and effect.before.mark) == seen_by(read), f"P7/{call['kind']}-over-an-unread-revision", detail, read, call)
+        is_as_read = (effect.before and effect.before.mark) == seen_by(read) and (read["kind"] != "look" or effect.before is self.revision_seen_by(read))
+        self.expect(is_as_read, f"P7/{call['kind']}-over-an-unread-revision", detail, read, call)
+        self.expect(not self.is_outdated(call, self.log_at(effect.height)), "P7/first-logs-number-taken", detail, read, call)
         if call["kind"] == "transact":
             self.expect(self.log_at(effect.height) == self.log_of(read), "P7/read-of-another-log-committed", detail, read, call)
+        if call["kind"] != "transact":
+            self.seen[f"{name_of(call)} saved {'after a recovery' if self.log_at(effect.height) else 'in the first log'}"] += 1
         self.seen["writes saved on a read of an earlier log"] += self.log_at(effect.height) > self.log_of(read)
 
     def answer(self, call, effects, read):
@@ -192,7 +208,7 @@ class Checker:
         self.expect(call["status"] in (None, 200, 404, 409, 503, 504), "P53/status", answer, call)
         if read and self.log_of(read) < self.log_of(call):
             is_lost = not self.is_kept(read, read["answer"]["height"]) if read["kind"] == "slot" else not self.revision_seen_by(read)
-            self.seen[f"{call['kind']} on a {'lost' if is_lost else 'kept'} read"] += 1
+            self.seen[f"{name_of(call)} on a {'lost' if is_lost else 'kept'} read"] += 1
         if verdict(call) == SAVED:
             if call["kind"] == "edit":  # Its answer has no height, and a version need not be one
                 is_there, may_be_gone = effects, self.may_be_lost(call)
@@ -207,11 +223,13 @@ class Checker:
             for effect in effects:  # A loss takes stored refusals with it
                 self.expect(self.may_be_lost(call) and self.log_at(effect.height) > self.log_of(call), "P25/refused-but-saved", f"at height {effect.height}: {answer}", call)
             if call["status"] in (404, 409) and read and read["kind"] != "slot" and not self.may_be_lost(call) and (revision := self.revision_seen_by(read)):
-                self.expect(revision.after and revision.after.time <= call["at"] + SLACK, "P76/kept-revision-refused", answer, read, call)
+                is_replaced = revision.after and revision.after.time <= call["at"] + SLACK
+                self.expect(is_replaced or call["status"] == 409 and self.is_outdated(call, self.log_of(call)), "P76/kept-revision-refused", answer, read, call)
 
     def revision_seen_by(self, read):
         """A move that was lost and then repeated has the same mark in a later log."""
-        return next((each for each in self.revisions.get(read["subject"], []) if each.mark == seen_by(read) and self.log_at(each.height) <= self.log_of(read)), None)
+        is_same = lambda each: each.mark == seen_by(read) and (read["kind"] != "look" or all(each.shown[word] == read["answer"][word] for word in ("door", "sequence", "version")))
+        return next((each for each in self.revisions.get(read["subject"], []) if is_same(each) and self.log_at(each.height) <= self.log_of(read)), None)
 
     def reads(self):
         for call in (call for call in self.calls if call["kind"] in ("slot", "plan", "look") and call["status"] in (200, 404)):
@@ -223,6 +241,15 @@ class Checker:
                 self.expect(not self.is_kept(call, answer["height"]) or answer["value"] == marks[-1], "P11/wrong-read", answer, call)
             elif not self.may_be_lost(call):
                 self.expect(self.revision_seen_by(call), "P11/wrong-read", answer, call)
+
+    def versions(self):
+        """A plan is replaced too soon for many edits to find it as it was before a recovery. So its reads must agree."""
+        first = {}
+        for call in self.calls:
+            if call["kind"] == "plan" and call["status"] == 200 and (revision := self.revision_seen_by(call)):
+                earlier = first.setdefault((revision, self.log_of(call) > 0), call)
+                self.expect(call["answer"]["version"] == earlier["answer"]["version"], "P76/kept-plan-has-another-version", call["answer"], earlier, call)
+                self.seen["reads of a plan's digest that an earlier log gave too"] += self.log_of(call) > self.log_of(earlier)
 
     # Streams
 
@@ -239,12 +266,16 @@ class Checker:
             last, changes = self.numbered.get(stream["after"]), self.changes(stream)
             height = last["data"]["height"] if last else 0
             is_lost = last and self.log_of(last) < self.log_of(stream) and not self.is_kept(last, height)
-            if last and self.log_of(last) < self.log_of(stream) and stream["status"] != 503:
+            is_across = last and self.log_of(last) < self.log_of(stream)
+            if is_across and any(event["data"].get("rows") or event["data"].get("changes") for event in events[stream["n"]]) and not is_lost:
+                self.seen["streams that went on from a kept id"] += 1
+            if is_across and stream["status"] != 503:
                 self.seen[f"streams resumed from a {'lost' if is_lost else 'kept'} id"] += 1
-            self.expect(stream["status"] != 409 or is_lost, "P41/kept-id-refused", stream["path"], stream)
+            self.expect(stream["status"] in (200, 503) or stream["status"] in (404, 409) and is_lost, "P41/kept-id-refused", stream["path"], stream)
+            self.expect(is_across or not any(map(is_doubt, events[stream["n"]])), "P41/own-id-doubted", stream["path"], stream)
             # As `from`, an id of the first log is only a height, which gets a notice before any change.
             is_height = last and "@" not in last["id"] and not stream["by_header"]
-            is_doubted = is_height and all(event["event"] == "notice" for event in events[stream["n"]][:1])
+            is_doubted = is_height and all(map(is_doubt, events[stream["n"]][:1]))
             self.expect(stream["status"] != 200 or not is_lost or is_doubted, "P41/went-on-from-a-lost-id", stream["path"], stream)
             for event in (event for event in events[stream["n"]] if event["event"] == "changes"):
                 data = event["data"]
@@ -269,7 +300,10 @@ def main(path):
     violations = checker.run()
     print(f"{len(checker.calls)} calls, and {len(checker.recoveries)} recoveries that accepted {[each['accepted'] for each in checker.recoveries]}")
     print(*(f"{count} {what}" for what, count in sorted(checker.seen.items())), sep="\n")
-    needed = ["transact on a lost read", "move on a lost read", "edit on a lost read", "streams resumed from a lost id"] * bool(checker.entries["backup"])
+    needed = [f"{name} on a lost read" for name in ("transact", "move by version", "move by sequence", "edit")] + ["streams resumed from a lost id"]
+    needed *= bool(checker.entries["backup"])
+    needed += ["streams that went on from a kept id"] * any(each["lost"] for each in checker.recoveries)
+    needed += ["move by sequence saved in the first log", "move by version saved after a recovery", "edit saved after a recovery"]
     for what in needed + ["confirmed writes that are kept"]:
         checker.expect(checker.seen[what], "the run proves nothing", f"no {what}")
     return known.report(violations)

@@ -5,7 +5,7 @@ import pickle
 import sys
 
 sys.dont_write_bytecode = True
-from check import NO, SAVED, Checker, load, verdict
+from check import NO, SAVED, Checker, is_doubt, load, verdict
 
 PLANTS = []
 
@@ -36,8 +36,14 @@ class Forgery(Checker):
     def revisions_of(self, id):
         return self.first("history", lambda entry: entry["id"] == id)["revisions"]
 
-    def saved_in(self, log, kind):
-        return self.call(kind, SAVED, lambda call: self.log_of(call) == log and not self.may_be_lost(call) and self.effects([call]))
+    def saved_in(self, log, kind, test=lambda call: True):
+        return self.call(kind, SAVED, lambda call: self.log_of(call) == log and not self.may_be_lost(call) and self.effects([call]) and test(call))
+
+    def refuse(self, call):
+        call.update(status=409, answer={"error": "it has been changed"}, at=call["began"] - 5)
+
+    def doubt_of_a_lost_height(self):
+        return self.first("event", lambda event: is_doubt(event) and self.log_of(event) == 1 and self.numbered[self.numbered[event["stream"]]["after"]]["data"]["height"] > self.kept[0])
 
     def rest_on_a_lost_read(self, kind, read_kind):
         """Has a write that was saved after a recovery name a revision that the recovery lost."""
@@ -68,7 +74,7 @@ def a_lost_read_books_a_free_slot(record):
 
 
 @plant("P7/move-over-an-unread-revision")
-def a_move_takes_a_lost_sequence(record):
+def a_move_takes_a_lost_version(record):
     record.rest_on_a_lost_read("move", "look")
 
 
@@ -105,9 +111,35 @@ def a_draft_loses_more_than_the_backups_lack(record):
 
 
 @plant("P76/kept-revision-refused")
-def a_kept_revision_has_another_sequence(record):
-    call = record.saved_in(3, "move")
-    call.update(status=409, answer={"error": "it has been moved"}, at=call["began"] - 5)
+def a_kept_revision_has_another_version(record):
+    record.refuse(record.saved_in(3, "move"))
+
+
+@plant("P76/kept-revision-refused")
+def a_plans_new_version_is_refused(record):
+    record.refuse(record.saved_in(3, "edit"))
+
+
+@plant("P76/kept-revision-refused")
+def a_first_log_refuses_a_sequence(record):
+    record.refuse(record.saved_in(0, "move", lambda call: call["by"] == "sequence"))
+
+
+@plant("P76/kept-plan-has-another-version")
+def a_second_recovery_changes_a_plans_version(record):
+    for call in record.calls:
+        if call["kind"] == "plan" and call["status"] == 200:
+            call["answer"]["version"] += record.log_of(call)
+
+
+@plant("P7/first-logs-number-taken")
+def a_later_log_takes_a_sequence(record):
+    record.saved_in(1, "move")["by"] = "sequence"
+
+
+@plant("P11/wrong-read")
+def a_read_gives_another_version(record):
+    record.call("look", SAVED, lambda call: record.log_of(call) == 3)["answer"]["version"] += 1
 
 
 @plant("P90/door-went-twice")
@@ -134,6 +166,23 @@ def a_read_gives_what_was_lost(record):
 @plant("P41/went-on-from-a-lost-id")
 def a_stream_takes_a_lost_id(record):
     record.first("stream", lambda stream: stream["status"] == 409)["status"] = 200
+
+
+@plant("P41/went-on-from-a-lost-id")
+def a_lost_height_gets_only_another_notice(record):
+    record.doubt_of_a_lost_height()["data"]["error"] = "a displacement may have been missed"
+
+
+@plant("P41/own-id-doubted")
+def a_stream_doubts_an_id_of_its_own_log(record):
+    record.doubt_of_a_lost_height()["stream"] = record.first("stream", lambda stream: stream["after"] and record.log_of(stream) == 0)["n"]
+
+
+@plant("P41/wrong-changes")
+def a_stream_skips_a_change_after_a_kept_id(record):
+    doubted = {event["stream"] for event in record.entries["event"] if is_doubt(event) and record.log_of(event) == 3}
+    data = record.first("event", lambda event: event["stream"] in doubted and (event["data"].get("rows") or event["data"].get("changes")))["data"]
+    (data.get("rows") or data["changes"]).pop()
 
 
 @plant("P41/kept-id-refused")

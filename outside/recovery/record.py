@@ -95,9 +95,9 @@ class Program:
         reads = self.office.reads[self.office.log - self.rng.choice([1, 1, 1, 2]), self.broker, kind]
         return reads and self.rng.choice(reads[-25:])
 
-    def write(self, kind, method, path, body, subject, read=None, gateway=None):
+    def write(self, kind, method, path, body, subject, read=None, gateway=None, **about):
         number = self.unique()
-        request = dict(path=path, body=body, key=self.rng.choice([number, None]), method=method, kind=kind, subject=subject, request=number, read=read and read["n"])
+        request = dict(path=path, body=body, key=self.rng.choice([number, None]), method=method, kind=kind, subject=subject, request=number, read=read and read["n"], **about)
         if request["key"]:
             self.office.keyed[self.office.log, self.broker].append(request)
         return self.office.ask(gateway or self.gateway(), **request)
@@ -159,15 +159,19 @@ class Program:
                 with contextlib.suppress(ValueError):
                     mine.remove(id)
 
+    def names_of(self, read):
+        """A write by the appointment's `version`, half of the time after one by its `sequence`."""
+        return self.rng.choice([["version"], ["sequence", "version"]]) if read else []
+
     def move(self):
-        if read := self.look():
+        for by in self.names_of(read := self.look()):
             id, start, claim = read["subject"], self.start(), object()
             if self.office.starts.setdefault((id, start), claim) is claim:
-                self.write("move", "POST", f"/v1/appointments/{id}/move", {"start": start, "replaces": read["answer"]["sequence"]}, id, read)
+                self.write("move", "POST", f"/v1/appointments/{id}/move", {"start": start, "replaces": read["answer"][by]}, id, read, by=by)
 
     def cancel(self):
-        if read := self.look():
-            self.write("cancel", "DELETE", f"/v1/appointments/{read['subject']}?replaces={read['answer']['sequence']}", None, read["subject"], read)
+        for by in self.names_of(read := self.look()):
+            self.write("cancel", "DELETE", f"/v1/appointments/{read['subject']}?replaces={read['answer'][by]}", None, read["subject"], read, by=by)
 
     def edit(self):
         for facility in (each for each in FACILITIES if self.office.owner(each) == self.broker):
@@ -176,7 +180,7 @@ class Program:
 
 
 class Follower:
-    """Follows a stream from the log's start, resumes from its last event's id, and starts again if that is refused or doubted."""
+    """Follows a stream from the log's start, resumes from its last event's id, and starts again if that is refused, or one change after it is doubted."""
 
     def __init__(self, office, broker, path, by_header):
         self.office, self.broker, self.path, self.by_header, self.last = office, broker, path, by_header, None
@@ -189,7 +193,7 @@ class Follower:
             with contextlib.suppress(OSError, http.client.HTTPException), contextlib.closing(connection):
                 header = {"Last-Event-ID": self.last["id"]} if self.last and self.by_header else {}
                 connection.request("GET", f"{self.path}?from={self.last['id'] if self.last and not header else 0}", None, {"Authorization": f"Bearer {peer.token}"} | header)
-                response, fields = connection.getresponse(), {}
+                response, fields, is_doubted = connection.getresponse(), {}, False
                 stream = record.add("stream", peer=peer.name, broker=self.broker, path=self.path, after=self.last and self.last["n"], by_header=bool(header), status=response.status)
                 if response.status == 409:
                     self.last = None
@@ -197,11 +201,11 @@ class Follower:
                     name, _, fields[name] = line.rstrip("\n").partition(": ")
                     if not line.strip() and "event" in fields:
                         event = record.add("event", stream=stream["n"], event=fields["event"], id=fields.get("id"), data=json.loads(fields["data"]))
-                        if event["event"] == "notice" and "recovery" in event["data"]["error"]:
-                            self.last = None
-                            break
+                        is_doubted |= event["event"] == "notice" and "recovery" in event["data"]["error"]
                         if event["event"] == "changes":
-                            self.last = event
+                            self.last = None if is_doubted else event
+                            if is_doubted and (event["data"].get("rows") or event["data"].get("changes")):
+                                break
                         fields = {}
 
 
