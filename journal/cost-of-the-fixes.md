@@ -7,6 +7,8 @@ The fixes before that one left a booking's wait, the rate and the CPU within noi
 
 **[Sealing a load only on fresh reads](#sealing-a-load-only-on-fresh-reads) took a freight appointment from about 125 ms to 500,** if it has a request key or names its door. One with neither took 500 already.
 
+[The last fixes](#the-last-fixes) showed no cost in three runs, which cannot rule out a few percent at the high rates.
+
 ## How it was measured
 
 Old and new ran in turn on a 32-core AMD EPYC VM with ext4, which ran nothing else. To repeat it, run this in a checkout of each commit in turn. Older commits lack the script, so call it from a newer checkout.
@@ -16,7 +18,7 @@ cargo build --release --bin harborline && scripts/booking-path
 ```
 
 Three federations run side by side on one disk. 4 peers with their load have 12 cores, and so do 16: each is offered 100 bookings a second for 10 s, and then a high rate for 10 s.
-On the other 8 cores, one gateway of 4 peers gets 100 calls of each kind, 37 ms apart. The first comparison had only two kinds, the second had no gateway, only the last two had repeats, and only the last had four kinds of appointment.
+On the other 8 cores, one gateway of 4 peers gets 100 calls of each kind, 37 ms apart. The first comparison had only two kinds, the second had no gateway, only the last three had repeats, and only the last two had four kinds of appointment.
 
 Each cell is a median, with the range of the runs. Waits are in ms, and rates are a second. "CPU" is a peer's µs for each commit, and "journal" is its µs for each commit spent writing the journal and shelf, syncs included.
 Every history passed `check`, and no operation ended as unknown. None failed, except where [the later fixes](#the-later-fixes) say so.
@@ -174,6 +176,40 @@ Three runs each. Between these commits is c293994, after which [an appointment w
 
 Three kinds of appointment wait about 375 ms more, which is two blocks, and so four times as long. All four kinds now have a p90 of about 590 ms, so they have no room under the aim of a p99 of 0.6 s at 100 a second.
 The other waits, the rates and the CPU are no worse. The rates are of plain keys, which wait for no proof.
+
+## The last fixes
+
+Three runs each, with no warm-up. Between these commits are the fixes to offers that may drop their fallbacks, a batcher's room for light keys, the wait for slow votes, the gateway's answer to an unreadable head,
+appointments' versions, the reading of numbers in JSON and the wait for a courier. Other fixes came with them, and they were measured only together.
+
+| | 84ea4f5 | 2f35df0 |
+| --- | --- | --- |
+| 4 peers at 100: p50 | 129 (129 to 129) | 127 (127 to 128) |
+| p99 | 228 (227 to 229) | 228 (228 to 229) |
+| 16 peers at 100: p50 | 134 (134 to 136) | 136 (134 to 137) |
+| p99 | 236 (233 to 238) | 236 (234 to 236) |
+| 4 peers at 38,000: committed | 35,557 (33,636 to 35,599) | 35,630 (35,580 to 35,790) |
+| p99 | 782 (692 to 1,769) | 885 (725 to 1,130) |
+| CPU | 39.9 (39.5 to 43.2) | 40.9 (39.9 to 41.0) |
+| 16 peers at 20,000: committed | 18,619 (17,224 to 18,729) | 18,234 (18,059 to 18,396) |
+| p99 | 856 (561 to 2,343) | 848 (803 to 864) |
+| CPU | 26.9 (26.2 to 29.8) | 27.1 (27.1 to 27.8) |
+| gateway: a read that names no height, p50 | 304 (301 to 304) | 304 (304 to 304) |
+| a read that names a height, p50 | 1.6 (1.5 to 1.7) | 1.7 (1.6 to 1.7) |
+| a booking of plain keys with a fallback and no request key, p50 | 505 (500 to 506) | 501 (499 to 504) |
+| a keyed appointment at one door, p50 | 503 (499 to 508) | 504 (501 to 505) |
+| the same again, p50 | 6.0 (5.9 to 6.1) | 5.9 (5.9 to 6.3) |
+| keyed, at any door, p50 | 504 (502 to 505) | 504 (504 to 507) |
+| no request key, at one door, p50 | 507 (505 to 512) | 509 (507 to 515) |
+| no request key, at any door, p50 | 507 (505 to 508) | 506 (503 to 508) |
+| the cores' wait for their host, s | 1.3 (0.3 to 6.1) | 1.8 (1.4 to 2.3) |
+
+No median here is worse than the worst old run. The waits at 100 a second and at the gateway moved by 4 ms at most.
+
+**At the high rates a loss of a few percent is neither shown nor ruled out.** The old ranges are wide because of the first run, in which the cores waited 6.1 s for their host.
+Against the other two old runs, every new run committed 1 to 4% less with 16 peers, and took up to 4% more CPU with 4 peers and up to 6% more with 16. But the cores also waited longer in every new run than in those two.
+
+The script provokes no flood, slow vote, unreadable head or recovery, so this is only what the fixes cost when nothing goes wrong. It times no edit, day's view or receipt.
 
 ## Not measured
 
