@@ -15,9 +15,15 @@
 
 **The cost.** With stripes of over 1.2 MB, a slow courier is passed over sooner, so a stripe may be sent twice. After a restart, up to 8 MiB of each new bundle is read outside the pace.
 
-**Tests.** `sim`: `a_full_block_is_archived_within_its_turn_though_no_courier_delivers` fails without the bound. No quick test shows the second cause. Seed 20022 takes minutes, and tells another story after each change.
+**Tests.** `sim`: `a_full_block_is_archived_within_its_turn_though_no_courier_delivers` fails without the bound. `a_courier_opens_the_next_full_epoch_at_once_and_the_archive_catches_up_when_the_liar_stops` fails if the opening waits for the pace.
+Seed 20022 takes minutes, and tells another story after each change.
 With the bound alone it passed, after waiting over 22 s for the archive at the end, and with both after a second.
+
+**Tried against it.** A leader that filled every payload, among four or seven simulated peers on links of 20 to 1,000 Mbit/s, with and without both changes. No booking failed, and their median and worst times were much the same.
+At 100 Mbit/s or less no full block reached the archive, so couriers on links as slow as that were not tried. With no limit on links, ten full blocks were archived after 22 s, where it took 35 s if the opening waited.
+By reading, only the opening is outside the pace. Every fetch and every parcel still waits for it, and a queue still has one large stripe in memory.
 
 **Wrong guesses.** That revoked peers had gone too soon, though looking for that found [a hole in `stop`](retired-too-soon.md#stop-did-not-count-its-seats-pieces). That parcels of over 4 MiB were dropped.
 
-**What is left.** The pace is fixed, so a leader that fills enough payloads still outruns the archive, and the seats keep those blocks meanwhile.
+**The archive can still be outrun,** since its pace is fixed. That loses nothing: no seat drops a block that the archive lacks, and none [is let go](retired-too-soon.md) meanwhile. Nothing promises how soon an epoch is safe.
+In the second test the liar outruns it, every booking is confirmed, and the archive catches up once the liar stops. The harm is the room that those blocks take, which is [an open bug](full-payloads.md) with its own expected failure.

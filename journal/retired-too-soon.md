@@ -25,4 +25,21 @@ and has 170 whole places or fewer without it. `--force` goes ahead with either.
 
 **Test.** `harborline`: `a_revoked_peer_is_not_stopped_while_the_archive_lacks_an_epoch_in_which_it_had_seats` fails with the program from before the fix.
 
-**What it does not do.** It does not wait for the open epoch. A peer that is stopped in that counts among its 66 faulty seats, like any other that is down.
+## `stop` did not count the open epoch
+
+**How it showed.** Two brokers of four replaced their peers. `stop` stopped both of the old ones, which had half of the open epoch's seats, and told their operators to delete `secrets.toml`.
+Whoever did so would have stopped the log until a recovery.
+
+**The cause.** `stop` looked only at epochs before the tip's. Nor did it look at all if the peer had no part of the archive and did not yet know that it was revoked.
+
+**The fix.** One rule: a revoked peer is needed while the archive lacks any epoch whose pool has it, be that closed, open or only drawn. `stop` asks about every running peer, and gives all of its reasons.
+A peer erases its keys by the same rule. Before, it waited for every epoch up to its last, so one lost epoch would have kept all later peers from ever erasing theirs.
+And the first fix had `stop` tell a peer that was yet to be enrolled that it was revoked, and should delete its keys. It now says so only of one that has seen its enrolment.
+
+**The cost.** A revoked member cannot be stopped without `--force` for up to three epochs, nor in a stalled log, as before a recovery. `stop` takes up to two seconds more for a peer with no part of the archive.
+
+**Tests.** `harborline`: `a_revoked_peer_is_not_stopped_while_it_has_seats_in_the_open_epoch`, `a_peer_that_is_yet_to_be_enrolled_is_stopped_and_not_told_to_delete_its_keys` and
+`an_epoch_that_the_archive_lacks_keeps_only_its_own_seats_from_erasing_their_keys`. Each fails with the program from before the fix.
+
+**What it cannot know.** A pool that is not drawn yet may have a revoked peer that no earlier pool has. That peer holds no blocks and is stopped, so `stop` says to keep its keys for two more epochs.
+If no one has the roster of a lost epoch, no one can tell who had seats in it, so `stop` refuses and the keys stay.

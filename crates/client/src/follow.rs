@@ -70,6 +70,11 @@ impl Client {
         Ok(core.ask_members(Pace::Prompt, core.deadline(), ask).await?.id())
     }
 
+    /// The pool of an epoch that has been drawn.
+    pub async fn pool(&self, epoch: Epoch) -> Result<Arc<Pool>, Error> {
+        self.core.pool(epoch, self.core.deadline()).await
+    }
+
     /// The seats whose votes `header` carries. Genesis has none.
     pub async fn committee(&self, header: &CertifiedHeader) -> Result<Committee, Error> {
         if header.epoch == Epoch(0) {

@@ -25,7 +25,7 @@ pub enum Command {
     Stop {
         #[command(flatten)]
         peer: Which,
-        /// Stop a revoked peer even if the archive still needs its pieces
+        /// Stop a revoked peer even if the log still needs its votes, or the archive its pieces
         #[arg(long)]
         force: bool,
     },

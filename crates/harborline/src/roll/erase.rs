@@ -3,6 +3,7 @@
 //! That cannot be undone, so it rests only on proofs: that the peer was enrolled, that it is not now, and that the
 //! federation needs nothing more of it.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -13,7 +14,7 @@ use proofs::registry::{Topic, Vault};
 use proofs::{BrokerId, Epoch, FederationId, Height, PeerKey, codec};
 use tokio::time::sleep;
 
-use super::retire::count_vaults;
+use super::retire::{count_vaults, unarchived_seat};
 use crate::home::{self, Home};
 
 const LOOK_GAP: Duration = Duration::from_secs(2);
@@ -28,9 +29,14 @@ struct Enrolment {
     height: Height,
 }
 
+/// It is there once the peer has seen itself in the registry.
+pub(super) fn enrolment_file(home: &Home) -> PathBuf {
+    home.dir().join("enrolled")
+}
+
 /// Returns once `peer`, which has `key`, is retired and has nothing left to hand on.
 pub async fn until_spent(home: &Home, peer: &Peer, key: PeerKey, config: client::Config) {
-    let (path, of) = (home.dir().join("enrolled"), (config.genesis.id(), key));
+    let (path, of) = (enrolment_file(home), (config.genesis.id(), key));
     let stored = home::read(&path).ok().and_then(|bytes| codec::decode::<Enrolment>(&bytes).ok());
     let (mut enrolment, mut retirement) = (stored.filter(|stored| stored.of == of), None);
     loop {
@@ -89,7 +95,10 @@ impl Retirement {
             *last = tip.epoch.next().max(*last);
         }
         let (last, archive) = (*last, own.archive());
-        if archive.archived < last || tip.height < settings.closing(last).plus(GRACE_BLOCKS) {
+        // One epoch that is lost holds `archived` back for good, and it may be none of this peer's.
+        if tip.height < settings.closing(last).plus(GRACE_BLOCKS)
+            || archive.archived < last && unarchived_seat(client, &key).await?.is_some()
+        {
             return Ok(false);
         }
         // Imported rows that have no snapshot may be on this disk alone.

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use client::{Client, Error};
 use futures::{StreamExt, TryStreamExt, stream};
 use proofs::registry::{Entry, Topic, Vault};
 use proofs::{Epoch, PeerId, PeerKey, Shard};
 use tokio::time::timeout;
 
+use super::erase::enrolment_file;
 use super::root::Root;
 use crate::desk::Remote;
 use crate::gateway::shapes::Status;
@@ -68,28 +69,38 @@ pub fn parting_words(entry: &Entry) -> Option<String> {
     })
 }
 
-/// The first closed epoch that the archive lacks, and whose pool had `key`. Only its seats have that epoch's blocks.
-async fn unarchived_seat(client: &Client, key: &PeerKey) -> Result<Option<Epoch>> {
-    let (tip, settings) = (client.latest().await?, client.genesis().federation().settings);
+/// The first epoch that the archive lacks, and whose pool has `key`. Only its seats have a closed epoch's blocks, and
+/// one that is open, or drawn already, needs their votes too.
+pub(super) async fn unarchived_seat(client: &Client, key: &PeerKey) -> Result<Option<Epoch>> {
+    let tip = client.latest().await?;
+    let drawn = if tip.next_pool.is_some() { tip.epoch.next() } else { tip.epoch };
     let registry = client.known_registry(Topic::Vault(Shard(0))).await?;
-    for epoch in registry.safe_epochs().lacking(1..tip.epoch.0).map(Epoch) {
-        let closing = client.header(settings.closing(epoch)).await?;
-        if client.committee(&closing).await?.pool().find(key).is_some() {
+    for epoch in registry.safe_epochs().lacking(1..drawn.next().0).map(Epoch) {
+        if client.pool(epoch).await?.find(key).is_some() {
             return Ok(Some(epoch));
         }
     }
     Ok(None)
 }
 
-/// Refuses if the peer has been revoked, and the archive still needs its pieces.
+/// Each reason why the peer that had `key` must stay, in words.
+async fn reasons_to_stay(client: &Client, key: &PeerKey) -> Result<Vec<String>> {
+    let (settings, seat) = (client.genesis().federation().settings, unarchived_seat(client, key).await?);
+    let seat = seat.map(|epoch| match client.tip().height < settings.closing(epoch) {
+        true => format!("the log needs its votes in epoch {epoch}, which has not closed"),
+        false => format!("the archivists still need its pieces of epoch {epoch}, in which it had seats"),
+    });
+    let count = count_vaults(client, settings.shards.all(), |vault| vault.needs(key)).await?;
+    let posts = (count > 0).then(|| format!("{count} of the archive's vaults still need its pieces"));
+    Ok(seat.into_iter().chain(posts).collect())
+}
+
+/// Refuses if the peer has been revoked, and the log or the archive still needs it.
 pub async fn check_may_stop(home: &Home) -> Result<()> {
     let remote = Remote::to(home).map(Remote::impatient);
     let status = tokio::task::spawn_blocking(|| remote?.get::<Status>("/v1/status", &[])).await?;
     // A peer that is not running, or that has failed, is handing nothing on.
-    let may_be_needed = |status: &Status| status.revoked || status.archive.bytes > 0;
-    let Some(status) = status.ok().filter(|status| may_be_needed(status) && status.trouble.is_none()) else {
-        return Ok(());
-    };
+    let Some(status) = status.ok().filter(|status| status.trouble.is_none()) else { return Ok(()) };
     let ((client, _), key) = (super::connect(home.dir())?, home.secrets()?.key());
     // The peer itself takes a few blocks to be sure.
     let is_unknown = async || {
@@ -98,23 +109,24 @@ pub async fn check_may_stop(home: &Home) -> Result<()> {
     if !(status.revoked || status.stuck.is_none() && is_unknown().await) {
         return Ok(());
     }
-    let unsure = "nothing changed: this peer is revoked, and the archive may still need it. --force stops it";
-    if let Some(epoch) = unarchived_seat(&client, &key).await.context(unsure)? {
-        bail!(
-            "nothing changed: this peer is revoked, and the archivists still need its pieces of epoch {epoch}, in \
-             which it had seats. Leave it running and try again later, or stop it with --force"
-        );
+    let reasons = reasons_to_stay(&client, &key).await;
+    // The registry cannot tell a revoked key from one that is yet to be enrolled.
+    let was_enrolled = status.archive.bytes > 0 || enrolment_file(home).exists();
+    if !was_enrolled && !reasons.as_ref().is_ok_and(|reasons| !reasons.is_empty()) {
+        return Ok(());
     }
-    let shards = client.genesis().federation().settings.shards.all();
-    let count = count_vaults(&client, shards, |vault| vault.needs(&key)).await.context(unsure)?;
+    let reasons = reasons.context(
+        "nothing changed: this peer is revoked, and the archive may still need it. --force stops it",
+    )?;
     ensure!(
-        count == 0,
-        "nothing changed: this peer is revoked, and {count} of the archive's vaults still need its pieces. Leave it \
-         running and try again later, or stop it with --force"
+        reasons.is_empty(),
+        "nothing changed: this peer is revoked, and {}. Leave it running and try again later, or stop it with --force",
+        reasons.join(", and ")
     );
     warn!(
         "this peer is revoked, and its folder still has its keys, which could help to forge the past. Delete its \
-         secrets.toml, or start it again and leave it until it erases them and stops by itself"
+         secrets.toml once two more epochs have closed, or start it again and leave it until it erases them and stops \
+         by itself"
     );
     Ok(())
 }

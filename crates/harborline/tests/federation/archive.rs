@@ -185,23 +185,24 @@ fn whoever_revokes_or_stops_a_peer_is_told_that_the_archive_still_needs_it() {
     // Nothing is handed on until the dead heir has lapsed.
     federation.join("heir", "--broker b3").stop(rustix::process::Signal::KILL);
     federation.run("revoke p3 --broker b3").says(0, "the archive's vaults");
-    federation.run("stop --dir p3").says(1, "still need its pieces");
+    federation.run("stop --dir p3").says(1, "vaults still need its pieces");
     eventually("it has handed them on", || {
         (0..8).for_each(|_| _ = peers[0].put(json!({"@b0/busy/key": "work"})));
         (federation.run("stop --dir p3").code == Some(0)).then_some(())
     });
 }
 
+fn without_room(peer: &Peer) -> Running {
+    change_settings(peer, json!({"archive_megabytes": 0}));
+    peer.kill();
+    let running = peer.restart();
+    peer.wait_until_serving();
+    running
+}
+
 #[test]
 fn a_revoked_peer_is_not_stopped_while_the_archive_lacks_an_epoch_in_which_it_had_seats() {
     let federation = Federation::start("--peers 4 --shards 1 --epoch-blocks 8");
-    let without_room = |peer: &Peer| {
-        change_settings(peer, json!({"archive_megabytes": 0}));
-        peer.kill();
-        let running = peer.restart();
-        peer.wait_until_serving();
-        running
-    };
     let (_running, ann) = (Vec::from_iter(federation.peers.iter().map(without_room)), &federation.peers[0]);
     let work = |blocks| {
         let goal = ann.height() + blocks;
@@ -215,6 +216,59 @@ fn a_revoked_peer_is_not_stopped_while_the_archive_lacks_an_epoch_in_which_it_ha
     });
     work(8);
     federation.run("stop --dir p3").says(1, "in which it had seats");
+}
+
+/// Two brokers of four replace their peers, and the log would stop without both of the old ones.
+#[test]
+fn a_revoked_peer_is_not_stopped_while_it_has_seats_in_the_open_epoch() {
+    let federation = Federation::start("--peers 4 --shards 1 --epoch-blocks 10000");
+    let _heirs = [2, 3].map(|nth| federation.join(&format!("heir{nth}"), &format!("--broker b{nth}")));
+    for nth in [2, 3] {
+        federation.out(&format!("revoke p{nth} --broker b{nth}"));
+        eventually("it knows that it is revoked", || {
+            (federation.peers[nth].get("/v1/status")["revoked"] == true).then_some(())
+        });
+        federation.run(&format!("stop --dir p{nth}")).says(1, "the log needs its votes in epoch 1");
+    }
+    federation.peers[0].put(json!({"@b0/busy/key": "work"}));
+    federation.out("stop --dir p3 --force");
+}
+
+#[test]
+fn a_peer_that_is_yet_to_be_enrolled_is_stopped_and_not_told_to_delete_its_keys() {
+    let federation = Federation::start("--peers 1 --shards 1");
+    let contacts = fs::read_to_string(federation.path("contacts")).unwrap();
+    let contact = contacts.lines().next().unwrap();
+    federation.out(&format!("apply b0 --genesis genesis --contact {contact} --dir bob --name bob"));
+    let _bob = Running::start(&mut federation.command("peer --dir bob"));
+    eventually("it knows that it is not enrolled", || {
+        let status = serde_json::from_str::<Value>(&federation.run("status --json --dir bob").out).ok()?;
+        (status["revoked"] == true).then_some(())
+    });
+    let stopped = federation.run("stop --dir bob");
+    assert!(stopped.code == Some(0) && !stopped.errors.contains("secrets.toml"), "{}", stopped.errors);
+}
+
+/// An epoch that the archive has no room for holds `archived` back as a lost one does.
+#[test]
+fn an_epoch_that_the_archive_lacks_keeps_only_its_own_seats_from_erasing_their_keys() {
+    let federation = Federation::start("--peers 4 --shards 1 --epoch-blocks 8");
+    let (_running, ann) = (Vec::from_iter(federation.peers.iter().map(without_room)), &federation.peers[0]);
+    let invitation = federation.out("invite --kiosk --broker b0");
+    let _kiosk = federation.serving(&format!("join {invitation} --dir kiosk --name kiosk"));
+    eventually("it has noted its enrolment", || federation.path("kiosk/enrolled").exists().then_some(()));
+    let secrets = |name: &str| fs::read(federation.path(name).join("secrets.toml")).unwrap();
+    let (seated, unseated) = (secrets("p3"), secrets("kiosk"));
+    federation.out("revoke p3 --broker b3");
+    federation.out("revoke kiosk --broker b0");
+    let work = || ann.put(json!({"@b0/busy/key": "work"}))["height"].as_u64().unwrap();
+    let revoked = ann.height();
+    while work() < revoked + 200 {}
+    eventually("the kiosk has erased its keys", || {
+        work();
+        (secrets("kiosk") != unseated).then_some(())
+    });
+    assert_eq!(secrets("p3"), seated);
 }
 
 #[test]
