@@ -27,8 +27,8 @@ and has 170 whole places or fewer without it. `--force` goes ahead with either.
 
 ## `stop` did not count the open epoch
 
-**How it showed.** Two brokers of four replaced their peers. `stop` stopped both of the old ones, which had half of the open epoch's seats, and told their operators to delete `secrets.toml`.
-Whoever did so would have stopped the log until a recovery.
+**How it showed.** A broker replaced its peer, and `stop` stopped the old one, which had a quarter of the open epoch's seats. If two brokers of four do so, the log stops.
+By reading, `stop` could also tell them to delete `secrets.toml`, after which only a recovery would help.
 
 **The cause.** `stop` looked only at epochs before the tip's. Nor did it look at all if the peer had no part of the archive and did not yet know that it was revoked.
 
