@@ -147,6 +147,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A release that took a rival's booking](release-of-a-rivals-booking.md)
 - [Forked workers that shared their random numbers](forked-random-numbers.md)
 - [A repeat that wrote again](repeat-that-wrote-again.md)
+- [A choice committed with no marker, and its caller panicked](choice-without-a-marker.md)
 - [Answers under a request key](answers-under-a-request-key.md)
 - [A panic when a held key was freed](panic-after-a-freed-key.md)
 - [False answers from `outcome`](false-outcomes.md)

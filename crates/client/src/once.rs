@@ -90,7 +90,7 @@ impl Request<'_> {
             let body = body(tx.clone());
             async move {
                 tx.fetch(keys.iter()).await?;
-                body.await.map(Ended::New)
+                one_for_each_choice(&tx, body.await?).map(Ended::New)
             }
         };
         let Done { value, receipt, position, .. } = match self.key {
@@ -145,7 +145,7 @@ impl Request<'_> {
                 tx.fetch(keys.iter()).await?;
                 // A body may write before it first awaits, so it is not even called until the marker is found empty.
                 let results = body.lock()(tx.clone());
-                let error = match results.await {
+                let error = match results.await.and_then(|results| one_for_each_choice(&tx, results)) {
                     Ok(results) => return marker.store(&tx, results),
                     Err(error) => error,
                 };
@@ -228,6 +228,14 @@ impl Broker {
         };
         Ok(read.rows.iter().filter_map(beside).collect())
     }
+}
+
+/// A choice with no result could commit with no marker, and with nothing to tell its caller.
+fn one_for_each_choice<T>(tx: &Tx, results: Vec<T>) -> Result<Vec<T>, Error> {
+    if results.len() != tx.choice_count().max(1) {
+        return Err(Error::BadRequest("a body that makes choices needs `offer`, and a result for each"));
+    }
+    Ok(results)
 }
 
 fn unknown(why: &str) -> Error {

@@ -4,7 +4,7 @@ use std::future::ready;
 use std::time::Duration;
 
 use futures::future::join_all;
-use harborline_client::{Booked, Booking, Broker, Client, Config, Done, Ending, Error, Tx};
+use harborline_client::{Booked, Booking, Broker, Choice, Client, Config, Done, Ending, Error, Tx};
 use proofs::codec::List;
 use proofs::registry::{Card, Order};
 use proofs::transaction::Read;
@@ -282,4 +282,24 @@ async fn a_thief_that_races_a_booking_to_its_marker_cannot_have_the_booking_diso
         saved += usize::from(first == Booked::Choice(0));
     }
     assert!((1..12).contains(&saved), "the two never met, since {saved} were saved");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_body_that_makes_more_choices_than_it_has_results_is_refused_and_books_nothing() {
+    let federation = Federation::start().await;
+    let ((broker, _), (rival, _)) = (federation.broker(0), federation.broker(1));
+    let either = |tx: Tx| {
+        let rival = &rival;
+        async move {
+            for slot in [A, B] {
+                let choice = Choice { takes: vec![key(slot)], value: value("L1"), also: Vec::new() };
+                tx.choose(choice, &[]).await?;
+            }
+            put(rival, A, "L2").await;
+            Ok(())
+        }
+    };
+    let done = broker.request().key("order 7").transact(either).await;
+    assert_eq!(done.unwrap_err().ending(), Ending::Invalid);
+    assert_eq!(get(broker.client(), B).await, None, "it is booked with no marker");
 }
