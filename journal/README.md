@@ -153,6 +153,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [False answers from `outcome`](false-outcomes.md)
 - [A command that had saved its order said that it had saved nothing](done-in-part.md)
 - [Old state served as the present](stale-reads.md)
+- [`revoke` stopped the log on the word of a peer that was behind](revoked-on-an-old-registry.md)
 - [A read that names a `min_height` can be of any age](old-reads-at-a-named-height.md)
 - [A request that could not be read was refused with no body](bare-refusals.md)
 - [Bookings that were stuck behind proofs of freshness](bookings-behind-proofs.md)

@@ -1,6 +1,6 @@
 //! Handing the broker's sealing keys to those whom no invitation reaches, and moving to a new root's sealing key.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use client::{Broker, Ending, Error};
 use freight::{Keyring, Secret};
 use proofs::registry::{Card, NewRoot, Order, Refusal, Topic};
@@ -130,6 +130,19 @@ impl Root {
         match self.client.registry(Topic::Peer(key)).await {
             Err(Error::NotHeld) => Ok(None),
             registry => Ok(registry?.find(&key).map(|(id, peer)| (id, peer.may_write))),
+        }
+    }
+
+    /// Brings the client past every change that was confirmed before this call. The proof is the refusal of an order
+    /// to revoke no one, since a flood by the keys that are to be revoked could hold up any other.
+    pub async fn see_the_present(&self) -> Result<()> {
+        match self.client.broker(self.keys.root()).order(self.broker, Order::Revoke(PeerId(u32::MAX))).await {
+            Ok(_) | Err(Error::Refused(Refusal::NoSuch)) => Ok(()),
+            Err(Error::Undecided { .. } | Error::TooOld { .. }) => bail!(
+                "nothing changed: the log has not been seen to move, so it is not known whether it can spare this \
+                 peer. Try again, or go ahead with --force"
+            ),
+            Err(trouble) => Err(trouble.into()),
         }
     }
 

@@ -154,6 +154,9 @@ pub async fn run(command: Command) -> Result<()> {
         }
         Command::Revoke { peer, force, signer } => {
             let root = signer.open().await?;
+            if !force {
+                root.see_the_present().await?;
+            }
             let id = root.peer(&peer).await?;
             let own = root.client.known_registry(Topic::Broker(root.broker)).await?;
             if !force {

@@ -86,7 +86,8 @@ fn a_revocation_that_is_saved_late_is_never_said_not_to_be() {
     let federation = Federation::start("--peers 8 --brokers 4");
     let paused = Vec::from_iter(federation.peers.iter().filter(|peer| *peer.broker > *"b1"));
     paused.iter().for_each(|peer| signal(peer.pid, Signal::STOP));
-    let revoke = federation.run("revoke p4 --broker b0");
+    // Without --force, no order is given in a stall.
+    let revoke = federation.run("revoke p4 --broker b0 --force");
     paused.iter().for_each(|peer| signal(peer.pid, Signal::CONT));
     let ticket = revoke.errors.split([' ', ',']).find(|word| word.contains('@')).unwrap();
     assert_eq!(revoke.code, Some(4), "{revoke:?}");

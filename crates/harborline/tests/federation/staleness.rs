@@ -202,6 +202,26 @@ fn an_export_that_names_no_height_leaves_out_no_booking_though_only_a_peer_that_
 }
 
 #[test]
+fn revoke_does_not_stop_the_log_on_the_word_of_a_peer_that_is_behind() {
+    let federation = Federation::start("--shards 2 --epoch-blocks 10000");
+    let (behind, others) = federation.peers.split_last().unwrap();
+    behind.kill();
+    federation.out("revoke p0 --broker b0");
+    others.iter().for_each(Peer::kill);
+    let _behind = behind.restart();
+    eventually("it is up", || behind.is_up().then_some(()));
+
+    thread::scope(|scope| {
+        let revoke = scope.spawn(|| federation.run("revoke p1 --broker b1"));
+        // The peer that is behind has this long to be believed.
+        thread::sleep(Duration::from_secs(6));
+        let _others = Vec::from_iter(others.iter().map(Peer::restart));
+        revoke.join().unwrap().says(1, "nothing changed");
+        federation.run("revoke p1 --broker b1").says(1, "would stop the log");
+    });
+}
+
+#[test]
 fn status_shows_no_height_below_one_that_its_gateway_has_confirmed() {
     let mut wired = Wired::start();
     wired.tell(json!({"Cuts": [[[LAST], OTHERS], [OTHERS, [LAST]]]}));
