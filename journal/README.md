@@ -138,6 +138,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [The archive from before a recovery was never repaired](former-epochs.md)
 - [A liar's salvage kept a draft silent](unproved-draft.md)
 - [A `join` that was cut short could not be run again, nor a peer's number be dropped twice](join-cut-short.md)
+- [A peer that joined at its second invitation could not open loads](joined-with-an-old-sealing-key.md)
 - [A webhook is silent after a recovery that lost blocks](webhook-ahead-of-the-log.md)
 - [A library's watch resumes from a height that a recovery lost](watches-from-lost-heights.md)
 - [One lost block kept a whole old epoch out of the new archive](gleaning.md)

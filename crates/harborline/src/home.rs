@@ -125,7 +125,7 @@ impl Home {
         write_toml(&self.0.join("settings.toml"), settings)
     }
 
-    fn set_secrets(&self, secrets: &Secrets) -> Result<()> {
+    pub fn set_secrets(&self, secrets: &Secrets) -> Result<()> {
         make_private(&self.0)?;
         write_toml(&self.0.join("secrets.toml"), secrets)
     }

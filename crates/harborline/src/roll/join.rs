@@ -13,7 +13,7 @@ use anyhow::{Context, Result, bail, ensure};
 use client::Client;
 use links::{Event, Lane, Links};
 use proofs::bls::VotingSecret;
-use proofs::registry::{Card, Name, Voter};
+use proofs::registry::{Card, Invitation, Name, Topic, Voter};
 use proofs::{Address, BrokerId, CertifiedHeader, Contact, FederationId, Genesis, Height, SecretKey, codec};
 use protocol::message::{Advance, Answer, AskId, Message, Question};
 use tokio::sync::mpsc;
@@ -231,7 +231,22 @@ pub async fn redeem(code: &Code, home: &Home, settings: &Settings) -> Result<()>
         home.dir().display()
     );
     let card = card(home, code.invitation.terms.may_vote)?;
-    Ok(client.broker(SecretKey::from_seed(code.seed)).join(code.invitation, card).await?)
+    client.broker(SecretKey::from_seed(code.seed)).join(code.invitation, card).await?;
+    take_sealing_key(code, home, &client)
+        .await
+        .context(Unfinished("it is enrolled, but may lack its broker's sealing key. Run this again"))
+}
+
+/// A folder that another code or `apply` made, or whose keys were erased, has an old sealing key or none. The present
+/// root key's opens all that earlier ones do, so only a code of that root key replaces it.
+async fn take_sealing_key(code: &Code, home: &Home, client: &Client) -> Result<()> {
+    let (secrets, Invitation { terms, root, .. }) = (home.secrets()?, code.invitation);
+    if secrets.sealing.is_none_or(|seed| seed.0 != code.sealing)
+        && client.registry(Topic::Brokers).await?.broker(terms.broker).is_some_and(|it| it.root == root)
+    {
+        home.set_secrets(&secrets.with_sealing(Some(code.sealing)))?;
+    }
+    Ok(())
 }
 
 /// The settings come last, and mark the work done.

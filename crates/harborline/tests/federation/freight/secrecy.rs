@@ -366,3 +366,20 @@ async fn a_request_key_books_once_through_a_program_that_missed_a_rekey_and_its_
     client.fresh_height().await.unwrap();
     assert_eq!(idle.book(&request, Some("in")).await.unwrap().value, first.value, "it was booked again");
 }
+
+#[test]
+fn a_peer_that_joins_at_its_second_invitation_has_the_sealing_key_of_that_one() {
+    let (federation, _) = before_a_rekey();
+    let early = federation.out("invite --broker b1");
+    federation.out("rekey new.root --broker b1");
+    let id = federation.peers[1].appoint(wish("F", "08:00", 30, "L1"));
+    federation.run(&format!("join {early} --dir ann --name ann")).says(1, "present root key");
+
+    let opens = |code: &str| {
+        let _ann = federation.serving(&format!("join {code} --dir ann"));
+        federation.run(&format!("appointment show {id} --dir ann")).says(0, "L1");
+    };
+    opens(&federation.out("invite --root new.root"));
+    // The peer is enrolled by now, so the first command goes through too, and must not take the key back.
+    opens(&early);
+}
