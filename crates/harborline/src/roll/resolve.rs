@@ -102,6 +102,7 @@ pub async fn run(command: Command) -> Result<()> {
                 !decrees.is_empty(),
                 "it would change nothing: give --admit, --stake, --remove or --declare"
             );
+            check_applicants(&decrees)?;
             let sequence = client.registry(Topic::Brokers).await?.resolutions();
             save(&client, &file, (Resolution { sequence, decrees: List::new(decrees)? }, List::default()))
                 .await
@@ -126,7 +127,23 @@ pub async fn run(command: Command) -> Result<()> {
 }
 
 fn load(file: &Path) -> Result<Paper> {
-    code::read(&String::from_utf8_lossy(&home::read(file)?))
+    let paper: Paper = code::read(&String::from_utf8_lossy(&home::read(file)?))?;
+    check_applicants(&paper.0.decrees).map(|()| paper)
+}
+
+/// A newcomer signs no witness key, and `keygen` makes none. One that was put in would sign landmarks with its stake.
+fn check_applicants(decrees: &[Decree]) -> Result<()> {
+    for decree in decrees {
+        if let Decree::Admit(Applicant { broker, .. }) = decree {
+            ensure!(
+                broker.witness.is_none(),
+                "nothing changed: {}'s card is forged, and lets another's key sign landmarks with its stake. Get the \
+                 card from that broker, and propose it anew",
+                broker.name.escape_debug()
+            );
+        }
+    }
+    Ok(())
 }
 
 async fn save(client: &Client, file: &Path, paper: Paper) -> Result<()> {

@@ -5,7 +5,8 @@ use std::fs;
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use proofs::bls::VotingSecret;
-use proofs::registry::Topic;
+use proofs::codec::{self, List};
+use proofs::registry::{Approval, BROKERS_MAX, Decree, Resolution, Topic, Voter};
 use proofs::{BrokerId, Genesis};
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -174,6 +175,43 @@ fn two_thirds_of_the_stake_admit_a_broker_whose_peer_needs_only_genesis_and_one_
     federation.out("rekey new.root --root acme.root");
     federation.run("revoke ann --root acme.root").says(1, "no broker's root key");
     federation.run("peers --root new.root").says(0, "ann\tpresent");
+}
+
+/// Changes the bytes of a card or a resolution, as whoever passes it on can.
+pub fn forge(code: &str, change: impl FnOnce(&mut Vec<u8>)) -> String {
+    let mut bytes = BASE64_URL_SAFE_NO_PAD.decode(&code.trim()["hl1".len()..]).unwrap();
+    bytes.truncate(bytes.len() - 4);
+    change(&mut bytes);
+    bytes.extend((proofs::Hash::of("code", &bytes[..]).number() as u32).to_le_bytes());
+    format!("hl1{}", BASE64_URL_SAFE_NO_PAD.encode(bytes))
+}
+
+type Paper = (Resolution, Vec<Approval>);
+
+fn forge_resolution(federation: &Federation, change: impl FnOnce(&mut Paper)) {
+    let file = federation.path("change");
+    let forged = forge(&fs::read_to_string(&file).unwrap(), |bytes| {
+        let (resolution, approvals): (_, List<Approval, BROKERS_MAX>) = codec::decode(bytes).unwrap();
+        let mut paper = (resolution, approvals.to_vec());
+        change(&mut paper);
+        *bytes = codec::encode(&(paper.0, List::<_, BROKERS_MAX>::new(paper.1).unwrap()));
+    });
+    fs::write(file, forged).unwrap();
+}
+
+#[test]
+fn no_broker_signs_a_resolution_that_gives_a_newcomers_stake_to_anothers_witness() {
+    let federation = Federation::start("--shards 2");
+    let card = federation.out("keygen acme.root --name acme");
+    federation.out(&format!("resolution propose change --admit {card}=9"));
+    forge_resolution(&federation, |(resolution, _)| {
+        let Decree::Admit(mut applicant) = resolution.decrees[0].clone() else { panic!() };
+        applicant.broker.witness = Some(Voter::of(&VotingSecret::from_seed([7; 32])));
+        resolution.decrees = List::first_of([Decree::Admit(applicant)]);
+    });
+    for words in ["sign change --broker b1", "show change", "submit change"] {
+        federation.run(&format!("resolution {words}")).says(1, "acme's card is forged");
+    }
 }
 
 #[test]
