@@ -1,5 +1,6 @@
 //! Resolutions, passed from broker to broker as a file until enough of the stake has signed.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -173,9 +174,19 @@ async fn show(client: &Client, (resolution, approvals): &Paper) -> Result<()> {
         say!("{words}");
     }
     let stake = |broker: &Broker| u64::from(broker.stake);
-    let signed: u64 =
-        approvals.iter().filter_map(|approval| registry.broker(approval.broker)).map(stake).sum();
+    let is_good = |approval: &&Approval| {
+        let has_root = |broker: &Broker| broker.root == approval.root;
+        registry.broker(approval.broker).is_some_and(has_root)
+            && resolution.has(client.genesis().id(), approval)
+    };
+    let signers = BTreeSet::from_iter(approvals.iter().filter(is_good).map(|approval| approval.broker));
+    let signed: u64 = signers.iter().filter_map(|id| registry.broker(*id)).map(stake).sum();
     let needed = registry.brokers().map(|(_, broker)| stake(broker)).sum::<u64>() * 2 / 3 + 1;
-    say!("signed by {} brokers, with stake {signed}. It needs {needed}", approvals.len());
+    say!("signed by {} brokers, with stake {signed}. It needs {needed}", signers.len());
+    if signers.len() < approvals.len() {
+        warn!(
+            "its other signatures do not count: they are forged, repeated, or by root keys that have been replaced"
+        );
+    }
     Ok(())
 }

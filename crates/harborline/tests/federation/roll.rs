@@ -215,6 +215,24 @@ fn no_broker_signs_a_resolution_that_gives_a_newcomers_stake_to_anothers_witness
 }
 
 #[test]
+fn a_resolution_is_not_shown_as_signed_by_brokers_that_signed_another() {
+    let federation = Federation::start("--shards 2");
+    federation.out("resolution propose change --stake b0=2");
+    for broker in ["b0", "b1"] {
+        federation.out(&format!("resolution sign change --broker {broker}"));
+    }
+    forge_resolution(&federation, |(_, approvals)| {
+        approvals.extend([approvals[0], approvals[1]]);
+        approvals[3].broker = BrokerId(3);
+    });
+    federation.run("resolution show change").says(0, "signed by 2 brokers, with stake 2.");
+    forge_resolution(&federation, |(resolution, _)| {
+        resolution.decrees = List::first_of([Decree::Stake(BrokerId(0), 20)]);
+    });
+    federation.run("resolution show change").says(0, "signed by 0 brokers, with stake 0.");
+}
+
+#[test]
 fn an_added_peer_serves_old_rows_and_is_stopped_and_resumed_with_the_rest() {
     let mut federation = Federation::start("--epoch-blocks 10");
     let booked = federation.peers[0].book(SLOT, "load L1");

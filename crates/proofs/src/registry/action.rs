@@ -229,6 +229,11 @@ impl Resolution {
         Approval { broker, root: root.peer_key(), signature: root.sign(&self.digest(federation)) }
     }
 
+    /// Whether the key that `approval` names has signed this very resolution.
+    pub fn has(&self, federation: FederationId, approval: &Approval) -> bool {
+        all_signed(&[(approval.root, self.digest(federation), approval.signature)])
+    }
+
     fn digest(&self, federation: FederationId) -> Hash {
         Hash::of("resolution", &(federation, self))
     }
