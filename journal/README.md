@@ -196,6 +196,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A thief tested guesses at loads after `rekey`](guesses-after-rekey.md)
 - [A thief outlasted its token in what it had made](made-with-a-stolen-token.md)
 - [A founder signed for another's sealing key](swapped-sealing-key.md)
+- [A founder's peer accepted a genesis in which another had its votes](swapped-voting-key.md)
 - [A resolution gave a newcomer's stake to another's witness](planted-witness.md)
 - [A resolution was shown as signed by brokers that had not signed it](unchecked-approvals.md)
 - [An open console sent its token to whoever took the port](console-sessions.md)

@@ -9,6 +9,7 @@ mod describe;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use proofs::bls::VotingSecret;
 use proofs::registry::Broker;
 use proofs::{Genesis, Hash};
 use rayon::prelude::*;
@@ -181,8 +182,14 @@ fn accept(home: &Home, genesis: &Genesis, import: Option<PathBuf>) -> Result<()>
     );
     ensure!(!genesis.federation().settings.for_tests, "nothing changed: that is a test federation's genesis");
     genesis.check_signed().context("nothing changed")?;
-    let (id, _) =
+    let (id, peer) =
         genesis.registry().find(&secrets.key()).context("nothing changed: this peer's card was left out")?;
+    // Whoever passed the card on could have put in a voting key of its own.
+    ensure!(
+        peer.voter.as_ref().is_some_and(|voter| voter.key == VotingSecret::from_seed(secrets.voting).key()),
+        "nothing changed: this peer's card in that file is forged, and has another's voting key. Tell the other \
+         founders, and run `harborline found` with your own copy of the card"
+    );
     home.make_data(genesis.id(), |data| {
         let founder = Founder { data: data.into(), shards: genesis.registry().shards_kept_by(id) };
         let roots = Source { keys: None, import }.preload(

@@ -5,7 +5,9 @@ use std::os::unix::fs::PermissionsExt;
 use std::process::{Command, Stdio};
 
 use base64::prelude::*;
+use proofs::bls::VotingSecret;
 use proofs::genesis::Settings;
+use proofs::registry::Voter;
 use serde_json::json;
 use tempfile::TempDir;
 
@@ -131,6 +133,27 @@ fn a_founder_does_not_sign_a_genesis_that_has_its_loads_sealed_to_anothers_key()
     ran("found west acme.card bolt.card --out all").says(0, "has not signed");
     ran("sign all --root bolt.root").says(0, "has signed");
     ran("sign all --root acme.root").says(1, "sealed to another's key");
+}
+
+#[test]
+fn a_founders_peer_does_not_accept_a_genesis_in_which_another_has_its_votes() {
+    let dir = tempfile::tempdir().unwrap();
+    let ran = |words: &str| run(&mut command_in(&dir, words));
+    let card = |firm| ran(&format!("card {firm} --root {firm}.root --dir {firm}")).out;
+    fs::write(dir.path().join("bolt.card"), card("bolt")).unwrap();
+    // Bolt passes the cards round. The voting key is the last on a card, before whether it relays.
+    let forged = crate::roll::forge(&card("acme"), |bytes| {
+        let voter = proofs::codec::encode(&Voter::of(&VotingSecret::from_seed([7; 32])));
+        let end = bytes.len() - 1;
+        bytes[end - voter.len()..end].copy_from_slice(&voter);
+    });
+    fs::write(dir.path().join("acme.card"), forged).unwrap();
+
+    ran("found west acme.card bolt.card --out all").says(0, "has not signed");
+    for firm in ["acme", "bolt"] {
+        ran(&format!("sign all --root {firm}.root")).says(0, "has signed");
+    }
+    ran("accept all --dir acme").says(1, "another's voting key");
 }
 
 #[test]
