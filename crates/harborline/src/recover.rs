@@ -13,8 +13,8 @@ use clap::ValueEnum;
 use proofs::committee::ONE_HONEST;
 use proofs::genesis::Founding;
 use proofs::pieces::Share;
-use proofs::registry::{Dropped, Name};
-use proofs::{Genesis, Leaf, PeerKey, SecretKey, codec};
+use proofs::registry::{Dropped, Name, Peer};
+use proofs::{Genesis, Leaf, PeerId, PeerKey, SecretKey, codec};
 use protocol::recovery::{CannotRecover, LastBlocks, Loss, Missing, Remains, Salvage};
 
 use crate::home::{self, Home};
@@ -239,14 +239,19 @@ fn explain(loss: &Loss) -> (LossKind, String) {
     }
 }
 
+/// A peer chooses its own name, which may be another's key. So a key goes first.
+fn peers_meant<'a>(peers: impl Iterator<Item = (PeerId, &'a Peer)>, name: &str) -> Vec<PeerId> {
+    let (by_key, others): (Vec<_>, Vec<_>) = peers.partition(|(_, peer)| peer.key.to_string() == name);
+    let by_name = others.iter().filter(|(_, peer)| by_key.is_empty() && *peer.name == *name);
+    by_key.iter().chain(by_name).map(|(id, _)| *id).collect()
+}
+
 impl Drops {
     fn find(&self, remains: &Remains) -> Result<Dropped> {
         let (registry, mut dropped) = (&remains.kept.registry, Dropped::default());
         for name in &self.peers {
-            let named =
-                registry.peers().filter(|(_, peer)| *peer.name == **name || peer.key.to_string() == *name);
-            match named.collect::<Vec<_>>()[..] {
-                [(id, _)] => dropped.peers.push(id),
+            match peers_meant(registry.peers(), name)[..] {
+                [id] => dropped.peers.push(id),
                 [] => bail!("there is no peer named {name}"),
                 _ => bail!(
                     "several peers are named {name}: give its key, which a draft without this flag shows"
@@ -304,4 +309,26 @@ pub fn accept(home: &Home, genesis: &Genesis, blocks: Option<&Path>, age: Age) -
     }
     _ = fs::remove_file(home.dir().join("pin"));
     crate::found::enter(home, genesis)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_peer_that_is_named_by_anothers_key_does_not_keep_that_one_from_being_dropped() {
+        let peer = |key, name: &str| Peer {
+            name: name.parse().unwrap(),
+            key: PeerKey([key; 32]),
+            broker: proofs::BrokerId(0),
+            address: None,
+            may_write: true,
+            voter: None,
+        };
+        let first = PeerKey([1; 32]).to_string();
+        let peers = [peer(1, "laptop"), peer(2, &first), peer(3, "laptop")];
+        let meant = |name: &str| peers_meant((0..).map(PeerId).zip(&peers), name);
+        assert_eq!(meant(&first), [PeerId(0)]);
+        assert_eq!(meant("laptop"), [PeerId(0), PeerId(2)]);
+    }
 }

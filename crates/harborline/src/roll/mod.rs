@@ -74,7 +74,7 @@ pub enum Command {
     /// Take away a peer's rights, from the next block on
     #[command(after_help = "Example:\n  harborline revoke ann-laptop --root acme.root")]
     Revoke {
-        /// Its name, or its number if two share the name
+        /// Its name or its number. If that could mean two peers, write id:NUMBER
         peer: String,
         /// Go ahead even if that stops the log, or may lose rows
         #[arg(long)]
@@ -269,13 +269,14 @@ impl Root {
     }
 
     pub async fn peer(&self, name: &str) -> Result<PeerId> {
+        // A peer chooses its own name, which may be another's number. So one form never means a name.
+        let is_meant = |id: PeerId, peer: &Peer| match name.strip_prefix("id:") {
+            Some(number) => id.to_string() == number,
+            None => *peer.name == *name || id.to_string() == name,
+        };
         let named = |registry: &Registry| {
-            let peers = registry.peers_of(self.broker);
-            Vec::from_iter(
-                peers
-                    .filter(|(id, entry)| *entry.peer.name == *name || id.to_string() == name)
-                    .map(|(id, _)| id),
-            )
+            let meant = registry.peers_of(self.broker).filter(|(id, entry)| is_meant(*id, &entry.peer));
+            Vec::from_iter(meant.map(|(id, _)| id))
         };
         let registry =
             self.client.registry_showing(Topic::Broker(self.broker), |it| !named(it).is_empty()).await?;
@@ -285,7 +286,7 @@ impl Root {
         };
         ensure!(
             found.next().is_none(),
-            "nothing changed: two peers are named {name}. Give the number that `harborline peers` shows"
+            "nothing changed: two peers are named {name}. Write id: and the number that `harborline peers` shows"
         );
         Ok(id)
     }

@@ -11,7 +11,7 @@ use proofs::{BrokerId, Genesis};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::{Federation, Peer, Running, SLOT, eventually, has, signal};
+use crate::harness::{Federation, Peer, Running, SLOT, eventually, has, run, signal};
 
 impl Federation {
     /// What a command printed, which must have succeeded.
@@ -230,6 +230,26 @@ fn a_resolution_is_not_shown_as_signed_by_brokers_that_signed_another() {
         resolution.decrees = List::first_of([Decree::Stake(BrokerId(0), 20)]);
     });
     federation.run("resolution show change").says(0, "signed by 0 brokers, with stake 0.");
+}
+
+#[test]
+fn peers_that_are_named_by_each_others_numbers_can_be_told_apart_and_revoked() {
+    let federation = Federation::start("--shards 2");
+    let contacts = fs::read_to_string(federation.path("contacts")).unwrap();
+    let apply = format!("apply b0 --genesis genesis --contact {}", contacts.lines().next().unwrap());
+    let enrol = |dir: &str, name: &str| {
+        let card = run(federation.command(&apply).args(["--dir", dir, "--name", name])).out;
+        federation.out(&format!("enrol {card}"));
+        federation.run("peers --json").json(0)["id"].as_u64().unwrap()
+    };
+    // Each `enrol` uses up a number for the root key too.
+    let bob = enrol("ann", "ann") + 2;
+    let cat = bob + 2;
+    assert_eq!([enrol("bob", &cat.to_string()), enrol("cat", &bob.to_string())], [bob, cat]);
+    federation.run(&format!("revoke {bob}")).says(1, "nothing changed");
+    federation.run(&format!("revoke id:{bob}")).says(0, "is revoked");
+    assert_eq!(federation.run("peers --json").json(0)["id"], cat);
+    federation.run(&format!("revoke id:{cat}")).says(0, "is revoked");
 }
 
 #[test]
