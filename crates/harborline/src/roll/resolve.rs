@@ -1,5 +1,6 @@
 //! Resolutions, passed from broker to broker as a file until enough of the stake has signed.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -102,6 +103,7 @@ pub async fn run(command: Command) -> Result<()> {
                 !decrees.is_empty(),
                 "it would change nothing: give --admit, --stake, --remove or --declare"
             );
+            check_applicants(&decrees)?;
             let sequence = client.registry(Topic::Brokers).await?.resolutions();
             save(&client, &file, (Resolution { sequence, decrees: List::new(decrees)? }, List::default()))
                 .await
@@ -126,7 +128,23 @@ pub async fn run(command: Command) -> Result<()> {
 }
 
 fn load(file: &Path) -> Result<Paper> {
-    code::read(&String::from_utf8_lossy(&home::read(file)?))
+    let paper: Paper = code::read(&String::from_utf8_lossy(&home::read(file)?))?;
+    check_applicants(&paper.0.decrees).map(|()| paper)
+}
+
+/// A newcomer signs no witness key, and `keygen` makes none. One that was put in would sign landmarks with its stake.
+fn check_applicants(decrees: &[Decree]) -> Result<()> {
+    for decree in decrees {
+        if let Decree::Admit(Applicant { broker, .. }) = decree {
+            ensure!(
+                broker.witness.is_none(),
+                "nothing changed: {}'s card is forged, and lets another's key sign landmarks with its stake. Get the \
+                 card from that broker, and propose it anew",
+                broker.name.escape_debug()
+            );
+        }
+    }
+    Ok(())
 }
 
 async fn save(client: &Client, file: &Path, paper: Paper) -> Result<()> {
@@ -156,9 +174,19 @@ async fn show(client: &Client, (resolution, approvals): &Paper) -> Result<()> {
         say!("{words}");
     }
     let stake = |broker: &Broker| u64::from(broker.stake);
-    let signed: u64 =
-        approvals.iter().filter_map(|approval| registry.broker(approval.broker)).map(stake).sum();
+    let is_good = |approval: &&Approval| {
+        let has_root = |broker: &Broker| broker.root == approval.root;
+        registry.broker(approval.broker).is_some_and(has_root)
+            && resolution.has(client.genesis().id(), approval)
+    };
+    let signers = BTreeSet::from_iter(approvals.iter().filter(is_good).map(|approval| approval.broker));
+    let signed: u64 = signers.iter().filter_map(|id| registry.broker(*id)).map(stake).sum();
     let needed = registry.brokers().map(|(_, broker)| stake(broker)).sum::<u64>() * 2 / 3 + 1;
-    say!("signed by {} brokers, with stake {signed}. It needs {needed}", approvals.len());
+    say!("signed by {} brokers, with stake {signed}. It needs {needed}", signers.len());
+    if signers.len() < approvals.len() {
+        warn!(
+            "its other signatures do not count: they are forged, repeated, or by root keys that have been replaced"
+        );
+    }
     Ok(())
 }
