@@ -181,6 +181,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A token that books could give its broker's facility away](facility-given-away.md)
 - [A rival's receipt for another broker's door](forged-receipt.md)
 - [A repeated resize showed a later size](repeated-resize.md)
+- [A run that was made again sold its pallets twice](run-made-again.md)
 - [A saved command whose time had come to mean another](times-that-move-between-tries.md)
 - [A rival kept an appointment from being cancelled, or a slot length from changing](rivals-in-the-way.md)
 - [A rival's rubbish filled memory, and ended a day's listings](rubbish-in-a-folder.md)

@@ -103,7 +103,8 @@ impl Freight {
     }
 
     /// Has `tx`, which has read `key` as free, leave a deed to `what`. Fails if another broker has ever made `what`.
-    pub(crate) async fn claim(&self, tx: &Tx, what: String, key: &Key) -> Result<(), Error> {
+    /// Returns whether this broker has.
+    pub(crate) async fn claim(&self, tx: &Tx, what: String, key: &Key) -> Result<bool, Error> {
         let height = tx.height().expect("the key has been read");
         let place = keys::deed(key);
         let read = async { Ok(tx.rows(std::slice::from_ref(&place)).await?.remove(0)) };
@@ -118,7 +119,7 @@ impl Freight {
         if deed.row.is_none() {
             tx.put(deed.key, deed_value());
         }
-        Ok(())
+        Ok(owner.is_some())
     }
 
     fn steward(&self, key: &Key) -> Option<BrokerId> {

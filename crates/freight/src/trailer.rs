@@ -140,6 +140,10 @@ impl Which {
         (1..=PALLETS_MAX).map(|position| keys::pallet(&self.key, position)).collect()
     }
 
+    fn pallets<'a>(&self, positions: impl IntoIterator<Item = &'a u16>) -> Vec<Key> {
+        positions.into_iter().map(|position| keys::pallet(&self.key, *position)).collect()
+    }
+
     fn pallets_in<'a>(&self, rows: &'a [Row]) -> impl Iterator<Item = &'a Row> {
         rows.iter().filter(|row| row.key.split().0.strip_suffix('/') == Some(self.key.as_str()))
     }
@@ -182,17 +186,19 @@ impl Freight {
                 return Err(Error::NotOwner { what: which.title(), owner: self.writer_of(row).await? });
             }
             self.check_to_come(which)?;
-            if row.is_none() {
-                Box::pin(self.claim(&tx, which.title(), &which.key)).await?;
-            }
+            let was_made = row.is_some() || Box::pin(self.claim(&tx, which.title(), &which.key)).await?;
             let old = row.as_ref().and_then(|row| Run::parse(which.day, row));
             let size = old.as_ref().map(|old| old.positions.len());
             replaces.check(row.map(|row| self.version_of(row.position.height, &size)), &which.title())?;
+            let offered = match &old {
+                Some(old) => Vec::from_iter(old.positions.iter().copied()),
+                // Bookings outlast a run that is deleted or spoilt, which may have had any position.
+                None if was_made => Vec::from_iter(1..=PALLETS_MAX),
+                None => Vec::new(),
+            };
             let mut positions = BTreeSet::new();
-            if let Some(old) = &old {
-                for (position, row) in old.positions.iter().zip(tx.rows(&old.pallets()).await?) {
-                    positions.extend(row.is_some().then_some(*position));
-                }
+            for (position, row) in offered.iter().zip(tx.rows(&which.pallets(&offered)).await?) {
+                positions.extend(row.is_some().then_some(*position));
             }
             if positions.len() > pallets.into() {
                 let (count, title) = (positions.len(), which.title());
@@ -201,14 +207,13 @@ impl Freight {
                 )));
             }
             // The positions that were read as unsold come first, and only then any that are new to the run.
-            let mut spare = old.iter().flat_map(|old| old.positions.iter().copied()).chain(1..=PALLETS_MAX);
+            let mut spare = offered.into_iter().chain(1..=PALLETS_MAX);
             while positions.len() < pallets.into() {
                 positions.insert(spare.next().expect("there are enough positions"));
             }
             let trailer = old.as_ref().map_or(&which.trailer, |old| &old.trailer).to_string();
             // A modified client may hold a position that is new to the run.
-            let places = Vec::from_iter(positions.iter().map(|position| keys::pallet(&which.key, *position)));
-            let spaces = self.spaces(&tx.rows(&places).await?).await?.into_iter();
+            let spaces = self.spaces(&tx.rows(&which.pallets(&positions)).await?).await?.into_iter();
             let bookings = Some(spaces.map(|space| (space.id, space.holder, space.pallets)).collect())
                 .filter(|bookings| request_key.is_none() || json(bookings).len() < Value::BYTES_MAX * 3 / 4);
             tx.put(which.key.clone(), to_value(&StoredRun { trailer: trailer.clone(), positions })?);

@@ -1,0 +1,28 @@
+//! A run's size stays true to what is sold.
+
+use serde_json::json;
+
+use super::{DAY, columns};
+use crate::harness::Federation;
+
+#[test]
+fn a_run_that_is_deleted_or_spoilt_and_made_again_keeps_all_that_is_sold() {
+    let federation = Federation::start("--peers 2");
+    let [owner, acme] = &federation.peers[..] else { panic!() };
+    for (trailer, left) in [("deleted", json!(null)), ("spoilt", json!("off"))] {
+        let run = format!("/v1/trailers/{trailer}/{DAY}");
+        let (put, space) = (format!("PUT {run}"), format!("{run}/space"));
+        owner.expect(200, &put, json!({"pallets": 26}));
+        let book =
+            |pallets: u16| acme.post(&space, json!({"pallets": pallets, "load": "L"}))["space"].clone();
+        let (first, second) = (book(14), book(12));
+        acme.expect(200, &format!("DELETE {space}/{}", first["id"].as_str().unwrap()), json!(null));
+        owner.put(json!({format!("space/{DAY}/{trailer}"): left}));
+
+        owner.refuses(409, &put, json!({"pallets": 10}), "12 pallets are sold");
+        for shown in [owner.expect(200, &put, json!({"pallets": 14})), acme.get(&run)] {
+            assert_eq!(columns(&shown["bookings"], &["id", "pallets"]), json!([[second["id"], 12]]));
+            assert_eq!(shown["free"], 2);
+        }
+    }
+}

@@ -1,0 +1,16 @@
+# A run that was made again sold its pallets twice
+
+**How it showed.** A run of 26 had 12 pallets sold. Its owner deleted it as a plain key, and offered it again with 10. That was saved, with no bookings and all 10 free. The 12 could not be seen or given back.
+
+**The cause.** What is sold was counted among the positions of the run that is replaced. A run that is deleted or spoilt has none, and its bookings outlast it.
+
+**The fix.** If its broker has made the run before, and no usable one is there, all 1,000 positions are read. The new run keeps those that are held, or is refused as too small.
+
+**The test.** `a_run_that_is_deleted_or_spoilt_and_made_again_keeps_all_that_is_sold`.
+
+**The cost.** Such a run depends on 1,000 keys, as a resize of the largest does. A position that a modified client has taken outside the old run then counts as sold. Pallets are given back only while there is a run, so the owner
+offers what is sold first, and shrinks it afterwards. A first run reads no more.
+
+**A wrong guess.** To read every position for a first run too would let a rival's rubbish refuse it.
+
+**What was tried beside it.** A booking of 1,000 pallets was given back though a rival had written a key for each bit of each position's name: the names are too short for that proof to outgrow a transaction.
