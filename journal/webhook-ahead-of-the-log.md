@@ -24,3 +24,14 @@ recovery may keep a notarized block at a height where another was certified.
 
 **What was tried against it.** These held: `a_webhook_from_before_two_recoveries_that_lost_nothing_hears_it_all_under_the_same_ids` and
 `a_webhook_that_stored_no_root_goes_on_in_a_first_log_and_stops_in_a_later_one`.
+
+## A webhook stopped for a recovery that had not happened
+
+**How it showed.** In a reading of the sender. After a restart or a failed read, a webhook could stop for good, and say that a recovery had left out its block.
+
+**The cause.** After a quiet minute the sender asked for the root at the feed's height, and then stored the feed's height again. The feed goes on looking meanwhile, so one block's root could be stored with a later height.
+That is likeliest while a webhook catches up on old blocks, whose headers must be fetched.
+
+**The fix.** The height and the root that are stored are those of one block. It costs nothing.
+
+**No test shows it,** since it takes a quiet minute and then a block within one look-up of a header. With that minute cut to 2 s and the look-up held for 5 s, a webhook stopped at its next restart in two runs of two. With the fix, it went on in the one run that was made.

@@ -15,6 +15,7 @@ use base64::prelude::BASE64_STANDARD;
 use freight::{AppointmentChange, ChangeKind};
 use hmac::{Hmac, KeyInit, Mac};
 use proofs::Height;
+use proofs::certificate::BlockId;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -102,8 +103,8 @@ impl Subscription {
     }
 }
 
-async fn root_at(gateway: &Gateway, height: Height) -> Result<String, Refusal> {
-    Ok(gateway.client().await?.header(height).await?.id().root.to_string())
+async fn block_at(gateway: &Gateway, height: Height) -> Result<BlockId, Refusal> {
+    Ok(gateway.client().await?.header(height).await?.id())
 }
 
 /// Stops the webhooks that were added with a token, which has just been marked as revoked.
@@ -164,8 +165,11 @@ impl Sender {
             if self.to.delivered_through == feed.height().0 {
                 continue;
             }
-            let root = root_at(&self.gateway, feed.height()).await.map_err(|Refusal(_, why)| why)?;
-            (self.to.delivered_through, self.to.root, self.pause) = (feed.height().0, Some(root), PAUSE_MIN);
+            // The feed goes on looking meanwhile, so the height that is stored is the block's own.
+            let BlockId { height, root } =
+                block_at(&self.gateway, feed.height()).await.map_err(|Refusal(_, why)| why)?;
+            (self.to.delivered_through, self.to.root, self.pause) =
+                (height.0, Some(root.to_string()), PAUSE_MIN);
             let stored = self.gateway.webhooks.change(|all| {
                 if let Some(own) = self.own(all) {
                     (own.delivered_through, own.error) = (self.to.delivered_through, None);
@@ -184,7 +188,8 @@ impl Sender {
         let (height, genesis) = (Height(self.to.delivered_through), &self.gateway.config.genesis);
         Ok(match &self.to.root {
             Some(root) => {
-                self.gateway.has_reached(height).await? && root_at(&self.gateway, height).await? == *root
+                self.gateway.has_reached(height).await?
+                    && block_at(&self.gateway, height).await?.root.to_string() == *root
             }
             None => tag(genesis, genesis.id()).is_empty(),
         })
