@@ -69,10 +69,14 @@ pub fn day_here(text: &str) -> Result<String> {
 }
 
 /// Whether `text` ends as `14:00-15:00` does, which jiff would read as 14:00 at an offset of -15:00. After a space, as
-/// people type it, it may also cross midnight.
+/// people type it, it may also cross midnight. Only seconds that its other end lacks mark a time with an offset.
 fn may_be_range(text: &str) -> bool {
-    let ends = text.rsplit([' ', 'T']).next().and_then(|time| time.split_once('-'));
-    ends.is_some_and(|(from, to)| from.len() == to.len() && (from < to || text.contains(' ')))
+    let ends = text.rsplit([' ', 'T', 't']).next().and_then(|time| time.split_once('-'));
+    ends.is_some_and(|(from, to)| {
+        let [from, to] = [from, to].map(|end| end.replace(|each: char| !each.is_ascii_digit(), ""));
+        let is_offset = from.len() > to.len().max("HHMM".len());
+        !is_offset && (from < to || text.contains(' '))
+    })
 }
 
 /// A time with an offset stands. A day and a time of day are read by the clocks of `zone`.

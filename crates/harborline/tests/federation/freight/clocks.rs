@@ -129,6 +129,21 @@ fn a_night_from_one_time_to_another_is_not_read_as_a_time_and_an_offset() {
 }
 
 #[test]
+fn a_stretch_of_time_whose_ends_are_spelled_differently_is_not_read_as_a_time_and_an_offset() {
+    let federation = Federation::start("--peers 1");
+    federation.peers[0].expect(200, "PUT /v1/facilities/F", always_open("America/Chicago", 30));
+    for stretch in [" 09:00-10", " 09-10:30", " 09:00-1030", " 23:30-01", "T09:00-10", "t14:00-15:00"] {
+        let mut book = federation.command("appointment book F --minutes 60 --load L1");
+        let ran = run(book.arg(format!("{DAY}{stretch}")));
+        assert_eq!(ran.code, Some(1), "{stretch}: {}", ran.out);
+    }
+    for time in [" 08:00-06", " 10:00:00-05", "T11:00-0500", " 12:00:00.000-05:00"] {
+        let mut book = federation.command("appointment book F --minutes 60 --load L1");
+        run(book.arg(format!("{DAY}{time}"))).says(0, "Booked");
+    }
+}
+
+#[test]
 fn the_last_day_that_can_be_booked_loses_no_appointment() {
     let federation = Federation::start("");
     let [owner, acme, ..] = &federation.peers[..] else { panic!() };
