@@ -39,7 +39,8 @@ pub async fn calendar(
 ) -> Result<impl IntoResponse, Refusal> {
     let (freight, now) = (gateway.freight_since(since).await?, Timestamp::now());
     let today = TimeZone::UTC.to_datetime(now).date();
-    let days = Vec::from_iter((-DAYS_BACK..=DAYS_AHEAD).map(|days| today + days.days()));
+    // Days are by each facility's clocks, whose date may be one before or after that of UTC.
+    let days = Vec::from_iter((-DAYS_BACK - 1..=DAYS_AHEAD + 1).map(|days| today + days.days()));
     let mut feed = ICalendar::new("2.0", "-//Harborline//Appointments//EN");
     feed.push(Property::new("X-WR-CALNAME", text(&format!("{} appointments", freight.broker_name()))));
     feed.push(Property::new("X-PUBLISHED-TTL", "PT15M"));

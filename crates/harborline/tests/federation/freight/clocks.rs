@@ -1,6 +1,6 @@
 //! An appointment is at the time that was asked for, and stays there.
 
-use jiff::Timestamp;
+use jiff::{SignedDuration, Timestamp};
 use serde_json::{Value, json};
 
 use super::{DAY, always_open, at, columns, wish, with};
@@ -141,6 +141,37 @@ fn a_stretch_of_time_whose_ends_are_spelled_differently_is_not_read_as_a_time_an
         let mut book = federation.command("appointment book F --minutes 60 --load L1");
         run(book.arg(format!("{DAY}{time}"))).says(0, "Booked");
     }
+}
+
+/// Has b0 write the rows of an appointment at door A of F, as a booking that was made in good time leaves them.
+fn plant(peer: &Peer, id: &str, start: Timestamp, offset_hours: i8, quarters: i64) {
+    let local = start.display_with_offset(jiff::tz::offset(offset_hours)).to_string();
+    let record = json!({
+        "id": id, "facility": "F", "door": "A", "start": local, "minutes": 15 * quarters, "cell_minutes": 15,
+        "state": "booked", "sequence": 0,
+    });
+    let cell = |nth| (start + SignedDuration::from_mins(15 * nth)).strftime("facility/f/%Y-%m-%dT%H:%MZ a");
+    let cells = (0..quarters).map(|nth| (cell(nth).to_string(), json!(id)));
+    let records = ["appointments".into(), format!("days/{}", &local[..10])]
+        .map(|folder| (format!("@b0/.freight/{folder}/{id}"), json!(record.to_string())));
+    peer.put(cells.chain(records).collect());
+}
+
+/// So many hours after the start of this quarter of an hour.
+fn hours_on(hours: i64) -> Timestamp {
+    Timestamp::from_second(Timestamp::now().as_second() / 900 * 900 + hours * 3600).unwrap()
+}
+
+/// At any hour of UTC, one of the two lies on another day by its facility's clocks.
+#[test]
+fn a_calendar_reaches_a_week_back_and_sixty_days_ahead_in_every_time_zone() {
+    let federation = Federation::start("--peers 1");
+    let acme = &federation.peers[0];
+    let (early, late) = ("1".repeat(20), "2".repeat(20));
+    plant(acme, &early, hours_on(-7 * 24) + SignedDuration::from_mins(30), -12, 1);
+    plant(acme, &late, hours_on(60 * 24), 14, 1);
+    let feed = acme.send("GET /v1/calendar.ics", &[], "").into_body().read_to_string().unwrap();
+    assert!(feed.contains(&early) && feed.contains(&late), "an appointment is not in {feed}");
 }
 
 #[test]
