@@ -13,3 +13,11 @@ To list inside the transaction would make the edit depend on the whole folder, a
 **What was tried against it.** The cells were read at exactly the records' height, which keepers hold for 64 blocks, and with no second try. So on a busy log a slow listing or look-up would fail, where
 it had not before. Each record is now read again with its cells, at any later height, and one that has changed meanwhile is not called lost:
 `a_list_of_appointments_outlasts_its_height_and_takes_no_move_for_a_lost_door`. The folders of a listing's days must still be read at one height.
+
+## An appointment that had begun
+
+**How it showed.** An edit closed an hour that was over, and was saved without `strand`. An appointment that had begun before that hour was then shown as stranded, and as "MUST BE MOVED" in its calendar.
+
+**The cause.** An edit is held to the cells to come, and a listing held all of an appointment to the plan.
+
+**The fix.** A listing judges what is left of an appointment, as an edit does. It costs nothing. The test is `an_appointment_that_has_begun_is_not_stranded_by_a_closure_that_is_over`.

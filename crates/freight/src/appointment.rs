@@ -312,7 +312,7 @@ impl Freight {
                     _ if lost.contains(&each.id) => {
                         Some(format!("door {} is no longer held for it", each.door))
                     }
-                    Some(published) => published.schedule.strands(&each.door, each.span),
+                    Some(published) => published.schedule.strands_rest(&each.door, each.span, now),
                     None => Some(format!("{} no longer has a usable plan", each.facility)),
                 };
             }

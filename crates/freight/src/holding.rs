@@ -258,7 +258,7 @@ impl Freight {
             id: stretch.id.map(|id| id.to_string()),
             load: None,
             details: None,
-            stranded: schedule.strands(&stretch.door, stretch.span).filter(|_| stretch.span.end > self.now()),
+            stranded: schedule.strands_rest(&stretch.door, stretch.span, self.now()),
         })
     }
 }

@@ -277,6 +277,12 @@ impl Schedule {
         }
     }
 
+    /// The same for what is left of it `now`, which is all that an edit is held to.
+    pub fn strands_rest(&self, door: &Name, span: Span, now: Minute) -> Option<String> {
+        let rest = Span { start: span.start.max(now.floor(self.cell_minutes())), ..span };
+        self.strands(door, rest).filter(|_| span.end > now)
+    }
+
     /// Whether going from `old` to this plan could strand anything.
     pub fn may_narrow(&self, old: &Self) -> bool {
         old.doors.iter().any(|door| !self.doors.contains(door))

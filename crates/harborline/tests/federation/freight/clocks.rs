@@ -162,6 +162,29 @@ fn hours_on(hours: i64) -> Timestamp {
     Timestamp::from_second(Timestamp::now().as_second() / 900 * 900 + hours * 3600).unwrap()
 }
 
+#[test]
+fn an_appointment_that_has_begun_is_not_stranded_by_a_closure_that_is_over() {
+    let federation = Federation::start("--peers 1");
+    let (owner, id, start) = (&federation.peers[0], "1".repeat(20), hours_on(-3));
+    let closed_until = |end: Timestamp| {
+        let closure = json!({"start": start.to_string(), "end": end.to_string()});
+        with(always_open("UTC", 15), json!({"closures": [closure]}))
+    };
+    let stranded = || {
+        let day = owner.get(&format!("/v1/facilities/F/day?day={}", start.strftime("%Y-%m-%d")));
+        [&owner.get(&format!("/v1/appointments/{id}")), &day["holdings"][0]]
+            .map(|shown| shown["stranded"].is_string())
+    };
+    owner.expect(200, "PUT /v1/facilities/F", always_open("UTC", 15));
+    plant(owner, &id, start, 0, 24);
+
+    owner.expect(200, "PUT /v1/facilities/F", closed_until(hours_on(-2)));
+    assert_eq!(stranded(), [false; 2], "the edit said that it stranded nothing");
+    owner.refuses(409, "PUT /v1/facilities/F", closed_until(hours_on(2)), "would strand");
+    owner.expect(200, "PUT /v1/facilities/F?strand=true", closed_until(hours_on(2)));
+    assert_eq!(stranded(), [true; 2]);
+}
+
 /// At any hour of UTC, one of the two lies on another day by its facility's clocks.
 #[test]
 fn a_calendar_reaches_a_week_back_and_sixty_days_ahead_in_every_time_zone() {
