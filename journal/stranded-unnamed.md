@@ -21,3 +21,6 @@ it had not before. Each record is now read again with its cells, at any later he
 **The cause.** An edit is held to the cells to come, and a listing held all of an appointment to the plan.
 
 **The fix.** A listing judges what is left of an appointment, as an edit does. It costs nothing. The test is `an_appointment_that_has_begun_is_not_stranded_by_a_closure_that_is_over`.
+
+**Its sibling.** An edit named such an appointment by the present quarter of an hour, and by the minutes that were left. If it strands one that has begun, it now lists the last day's cells too, and gives the true start
+and length: `an_edit_names_an_appointment_that_has_begun_by_its_own_start`.

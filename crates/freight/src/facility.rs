@@ -16,7 +16,7 @@ use crate::freight::{from_row, to_value};
 use crate::holding::{SlowScan, Stretch, stretches};
 use crate::name::Name;
 use crate::plan::{Schedule, is_title};
-use crate::time::{Minute, Span};
+use crate::time::{DAY_MINUTES, Minute, Span};
 use crate::{Closure, Error, Freight, Holding, Hours, Plan, Replaces, Saved, State, keys};
 
 /// A plan keeps every change of a cell's length, and must fit in a value.
@@ -171,7 +171,7 @@ impl Freight {
             let stranded = async {
                 let ahead = Span { start: self.now().floor(15), end: Minute::NEVER };
                 let (stretches, _) = self.scan(&checked, height, ahead, At::AtLeast(height)).await?;
-                self.stranded(&checked, stretches).await
+                self.stranded(&checked, stretches, &checked, height).await
             };
             facility.stranded =
                 stranded.await.map_err(|_| Error::unlisted("the appointments that it strands"))?;
@@ -200,7 +200,7 @@ impl Freight {
         });
         let mut stretches = Box::pin(self.stretches_as_booked(old, planned, &cells, height)).await?;
         stretches.retain(|stretch| old.strands(&stretch.door, stretch.span).is_none());
-        let stranded = self.stranded(new, stretches).await?;
+        let stranded = self.stranded(new, stretches, old, planned).await?;
         if stranded.is_empty() { Ok(()) } else { Err(Error::Strands(stranded)) }
     }
 
@@ -284,13 +284,30 @@ impl Freight {
         self.now().floor(schedule.cell_minutes())
     }
 
-    /// The appointments among `stretches` that have not ended, and that `new` does not allow.
-    async fn stranded(&self, new: &Schedule, stretches: Vec<Stretch>) -> Result<Vec<Holding>, Error> {
+    /// The appointments among `stretches` that have not ended, and that `new` does not allow. Those were read by the
+    /// `saved` plan of height `planned`, and lack the cells that are over.
+    async fn stranded(
+        &self,
+        new: &Schedule,
+        mut stretches: Vec<Stretch>,
+        saved: &Schedule,
+        planned: Height,
+    ) -> Result<Vec<Holding>, Error> {
         let (mut stranded, now) = (Vec::new(), self.now());
-        for stretch in stretches.into_iter().filter(|stretch| stretch.span.end > now) {
-            if stretch.id.is_some() && new.strands(&stretch.door, stretch.span).is_some() {
-                stranded.push(self.holding(new, &stretch).await?);
-            }
+        stretches.retain(|each| each.id.is_some() && new.strands_rest(&each.door, each.span, now).is_some());
+        let begun = if stretches.iter().any(|each| each.span.start <= now) {
+            let last_day = Span { start: now.floor(15).minus(DAY_MINUTES), end: now.plus(1) };
+            Box::pin(self.scan(saved, planned, last_day, At::AtLeast(planned))).await?.0
+        } else {
+            Vec::new()
+        };
+        for mut rest in stretches {
+            let whole = begun.iter().find(|each| {
+                (each.holder, each.id, &each.door) == (rest.holder, rest.id, &rest.door)
+                    && each.span.overlaps(rest.span)
+            });
+            rest.span.start = whole.map_or(rest.span.start, |whole| whole.span.start.min(rest.span.start));
+            stranded.push(self.holding(new, &rest).await?);
         }
         Ok(stranded)
     }

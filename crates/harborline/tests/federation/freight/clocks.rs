@@ -185,6 +185,19 @@ fn an_appointment_that_has_begun_is_not_stranded_by_a_closure_that_is_over() {
     assert_eq!(stranded(), [true; 2]);
 }
 
+#[test]
+fn an_edit_names_an_appointment_that_has_begun_by_its_own_start() {
+    let federation = Federation::start("--peers 1");
+    let (owner, id, start) = (&federation.peers[0], "1".repeat(20), hours_on(-3));
+    owner.expect(200, "PUT /v1/facilities/F", always_open("UTC", 15));
+    plant(owner, &id, start, 0, 24);
+    let start = start.display_with_offset(jiff::tz::Offset::UTC).to_string();
+    let without_a = with(always_open("UTC", 15), json!({"doors": ["B"]}));
+    owner.refuses(409, "PUT /v1/facilities/F", without_a.clone(), &format!("door A at {start}"));
+    let saved = owner.expect(200, "PUT /v1/facilities/F?strand=true", without_a);
+    assert_eq!(columns(&saved["stranded"], &["id", "start", "minutes"]), json!([[id, start, 360]]));
+}
+
 /// At any hour of UTC, one of the two lies on another day by its facility's clocks.
 #[test]
 fn a_calendar_reaches_a_week_back_and_sixty_days_ahead_in_every_time_zone() {
