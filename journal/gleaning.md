@@ -102,18 +102,33 @@ and its report only for its own places. Every order is fixed. A vault with no fo
 
 **The cause.** A peer took the end of its post for proof that others had its pieces. Of a damaged epoch the log cannot prove that.
 
-**The fix.** Until 134 places hold all of a vault's former epochs, a peer frees no volume of those for want of a post. It answers from them as from any other, also after a restart. The vault adds it to its elders, whom every search asks.
+**The fix.** Until 134 places hold a former epoch whole, a peer frees no volume of it for want of a post. It answers from them as from any other, also after a restart. The vault adds it to its elders, whom every search asks.
 Of several such volumes of one epoch, one is freed if the rest have each of its headers and pieces, they are synced, and no read has failed. A peer whose `retired-` folder cannot be opened is unsure of every old block, and disclaims none.
 
-**The cost.** No encoding changes. In a vault with a block that is lost for good, those volumes are kept for good, and count towards `archive_megabytes`: a peer that they fill takes no new pieces, and drops none.
+**The cost.** No encoding changes. Of an epoch with a block that is lost for good, or cut off, those volumes are kept for good, and count towards `archive_megabytes`: a peer that they fill takes no new pieces, and drops none.
 Each has a piece or a header that the others do not, but may repeat what a present post has. They are compared once after each start, and when there is a new one. Those of a peer with no post left in the vault
 are freed only at its first start after the epochs are taken over. A broker may have eight elders for each place that it owns, at four bytes each, and a search for a lost block waits for those that are silent.
 A peer with a `retired-` folder that can never be opened keeps its post until that folder is deleted.
 
 **Tests.** `harborline`: `a_holder_that_is_let_go_keeps_what_is_left_of_an_old_epoch_and_its_heirs_glean_that` and `a_peer_whose_retired_folder_cannot_be_opened_does_not_say_that_it_lacks_a_block`. Each fails without its rule.
-`proofs`: `a_holder_that_is_let_go_is_an_elder_until_the_former_epochs_are_taken_over`. `protocol`: `a_volume_is_freed_only_if_the_rest_are_seen_to_have_all_of_it`. No test has peers find a holder that only the elders list.
+`proofs`: `a_holder_that_is_let_go_is_an_elder_until_the_former_epochs_are_taken_over`. `protocol`: `a_volume_is_freed_only_if_the_rest_are_seen_to_have_all_of_it`.
+In `a_holder_that_only_the_elders_list_is_found_by_a_reader_and_by_its_heirs` the holder has joined since the recovery, and is in no pool.
 
 **Turned down.** Keeping a revoked peer needed until the epochs are taken over. With a block that is lost for good, none could ever erase its keys.
+
+### What was tried against keeping them
+
+Three things broke. Each test here fails without its fix.
+
+| what broke | the fix | test |
+| --- | --- | --- |
+| One lost block had each holder that was let go keep all of the vault's former epochs for good, even those that a quorum held whole | Each epoch is judged by itself | `a_former_epoch_that_a_quorum_holds_is_not_scarce_for_being_beside_a_damaged_one` |
+| A stripe has a blank for a block that the recovery gave up as lost. Its pieces were taken for a copy of that block's, which were freed | A stripe's pieces and gleaned ones do not stand in for each other, so a peer may keep both | `the_pieces_of_a_blank_do_not_stand_in_for_those_of_a_block` |
+| A recovery with over 1,600 peers to list as a vault's elders took the lowest numbers, and left out holders | Those with posts come first, then those who had seats, then the earlier elders | `a_recovery_lists_a_vaults_holders_though_others_would_fill_the_list_of_elders` |
+
+These held, by reading. A vault has one chore, which has one sweep out at a time. Only volumes whose posts are gone are compared, and each is weighed against those that are still there, which are synced before it goes.
+A piece is checked before it is written, and sealed. Each sweep marks what it compares, so the sweeps end. With no former epoch, no volume is kept and no elder listed.
+An heir outside the pool may not learn of a new elder for 256 blocks, and a keeper that restores from an old snapshot may ask elders that have none of it. Both go on asking.
 
 ### What is left
 

@@ -416,18 +416,15 @@ fn pages(old: &[Stored], post: &Post, heights: RangeInclusive<u64>) -> Vec<(Heig
     heights.map(Height).filter_map(page).collect()
 }
 
-/// The only holder of a booking's block has not reported it, and cannot find it when its heirs ask.
-#[test]
-fn a_holder_that_is_let_go_keeps_what_is_left_of_an_old_epoch_and_its_heirs_glean_that() {
+/// A recovered federation whose old disks have been taken away, with those, and the height of an old booking.
+fn recovered_without_old_disks() -> (Federation, Vec<Stored>, u64) {
     let mut federation = Federation::start("--peers 4 --shards 2 --epoch-blocks 1000");
     let peer = federation.peers[0].clone();
     hurry_until(&peer, "it has begun", |status| status["height"].as_u64() > Some(10));
     let booked = peer.book(SLOT, "load L1")["height"].as_u64().unwrap();
     hurry_until(&peer, "the booking is old", |status| status["height"].as_u64() > Some(booked + 140));
     federation.stop(Signal::TERM);
-    let [genesis_path, aside] = ["genesis", "aside"].map(|name| federation.path(name));
-    let genesis = || Genesis::from_file(&fs::read(&genesis_path).unwrap()).unwrap();
-    let before = genesis();
+    let (before, aside) = (genesis_of(&federation), federation.path("aside"));
     federation.run("dev recover").says(0, "resumes it");
     fs::create_dir(&aside).unwrap();
     let set_aside = |(nth, old): (usize, PathBuf)| {
@@ -437,6 +434,54 @@ fn a_holder_that_is_let_go_keeps_what_is_left_of_an_old_epoch_and_its_heirs_glea
     };
     let old = Vec::from_iter(federation.peers.iter().flat_map(retired_folders).enumerate().map(set_aside));
     federation.resume();
+    (federation, old, booked)
+}
+
+fn genesis_of(federation: &Federation) -> Genesis {
+    Genesis::from_file(&fs::read(federation.path("genesis")).unwrap()).unwrap()
+}
+
+/// Gives a stopped `holder` the blocks from `booked` on. Returns its index, and what that must say for it to find them.
+fn plant(genesis: &Genesis, holder: &Peer, post: &Post, old: &[Stored], booked: u64) -> (PathBuf, Vec<u8>) {
+    let is_index = |path: &PathBuf| {
+        path.to_string_lossy().contains("-former-0-") && path.extension().is_some_and(|it| it == "index")
+    };
+    let index = volumes(holder).find(is_index).unwrap();
+    let without = fs::read(&index).unwrap();
+    let disk = Volumes::open(Arc::new(Directory(holder.data.clone())), genesis.id()).unwrap();
+    let (first, last) = genesis.former_epochs().heights(0).unwrap().into_inner();
+    for (height, page) in pages(old, post, booked..=last.0) {
+        let volume = Volume { vault: Shard(0), bundle: Bundle::Former(0), post: post.since };
+        disk.write(volume, Page::Block(height.since(first) as u32), page).unwrap();
+    }
+    let with = fs::read(&index).unwrap();
+    fs::write(&index, without).unwrap();
+    (index, with)
+}
+
+fn let_go_of_b3(federation: &Federation, post: &Post) {
+    federation.out("resolution propose change --stake b3=0");
+    for broker in ["b0", "b1", "b2"] {
+        federation.out(&format!("resolution sign change --broker {broker}"));
+    }
+    federation.out("resolution submit change");
+    wait_for_vault(federation, "p0", "it is let go", |it| it.posts.iter().all(|it| it.peer != post.peer));
+}
+
+fn wait_until_all_have_the_booking(federation: &Federation, booked: u64) {
+    let first = *genesis_of(federation).former_epochs().heights(0).unwrap().start();
+    federation.run(&format!("history {SLOT}")).says(0, "load L1");
+    let lost = Missing::of((first.0..booked).map(|height| (Height(height), false))).summary();
+    wait_for_vault(federation, "p0", "the heirs have the block", |it| {
+        let has_it = |post: &Post| it.former.lacked_by(post).is_some_and(|lacks| lacks.is_within(&lost));
+        it.posts.iter().all(has_it)
+    });
+}
+
+/// The only holder of a booking's block has not reported it, and cannot find it when its heirs ask.
+#[test]
+fn a_holder_that_is_let_go_keeps_what_is_left_of_an_old_epoch_and_its_heirs_glean_that() {
+    let (federation, old, booked) = recovered_without_old_disks();
     let vault = wait_for_vault(&federation, "p0", "all have gleaned", |it| {
         it.posts.iter().filter(|post| it.former.lacked_by(post).is_some()).count() == 4
     });
@@ -444,27 +489,10 @@ fn a_holder_that_is_let_go_keeps_what_is_left_of_an_old_epoch_and_its_heirs_glea
 
     let holder = &federation.peers[3];
     holder.kill();
-    let is_index = |path: &PathBuf| {
-        path.to_string_lossy().contains("-former-0-") && path.extension().is_some_and(|it| it == "index")
-    };
-    let index = volumes(holder).find(is_index).unwrap();
-    let without = fs::read(&index).unwrap();
-    let disk = Volumes::open(Arc::new(Directory(holder.data.clone())), genesis().id()).unwrap();
-    let (first, last) = genesis().former_epochs().heights(0).unwrap().into_inner();
-    for (height, page) in pages(&old, post, booked..=last.0) {
-        let volume = Volume { vault: Shard(0), bundle: Bundle::Former(0), post: post.since };
-        disk.write(volume, Page::Block(height.since(first) as u32), page).unwrap();
-    }
-    let with = fs::read(&index).unwrap();
-    fs::write(&index, without).unwrap();
+    let (index, with) = plant(&genesis_of(&federation), holder, post, &old, booked);
     let running = holder.restart();
 
-    federation.out("resolution propose change --stake b3=0");
-    for broker in ["b0", "b1", "b2"] {
-        federation.out(&format!("resolution sign change --broker {broker}"));
-    }
-    federation.out("resolution submit change");
-    wait_for_vault(&federation, "p0", "it is let go", |it| it.posts.iter().all(|it| it.peer != post.peer));
+    let_go_of_b3(&federation, post);
     drop(running);
     let running = holder.restart();
     holder.wait_until_serving();
@@ -472,12 +500,35 @@ fn a_holder_that_is_let_go_keeps_what_is_left_of_an_old_epoch_and_its_heirs_glea
     assert!(index.exists(), "the only pieces of a block have been freed");
 
     fs::write(&index, with).unwrap();
+    wait_until_all_have_the_booking(&federation, booked);
+    drop(running);
     federation.run(&format!("history {SLOT}")).says(0, "load L1");
-    let lost = Missing::of((first.0..booked).map(|height| (Height(height), false))).summary();
-    wait_for_vault(&federation, "p0", "the heirs have the block", |it| {
-        let has_it = |post: &Post| it.former.lacked_by(post).is_some_and(|lacks| lacks.is_within(&lost));
-        it.posts.iter().all(has_it)
+}
+
+/// It has joined since the recovery, and is in no pool.
+#[test]
+fn a_holder_that_only_the_elders_list_is_found_by_a_reader_and_by_its_heirs() {
+    let (federation, old, booked) = recovered_without_old_disks();
+    let contacts = fs::read_to_string(federation.path("contacts")).unwrap();
+    let contact = contacts.lines().next().unwrap();
+    let card = federation.out(&format!("apply b3 --genesis genesis --contact {contact} --dir p4 --name p4"));
+    federation.out(&format!("enrol {card} --broker b3"));
+    let running = federation.serving("peer --dir p4 --progress");
+    federation.out("revoke p3 --broker b3 --force");
+    let is_its = |post: &&Post| post.peer > PeerId(3) && post.places.count() == 50;
+    let vault = wait_for_vault(&federation, "p0", "the newcomer has gleaned", |it| {
+        it.posts.iter().filter(is_its).any(|post| it.former.lacked_by(post).is_some())
     });
+    let post = vault.posts.iter().find(is_its).unwrap();
+
+    drop(running);
+    let holder = Peer { data: federation.path("p4/data"), ..federation.peers[3].clone() };
+    let (index, with) = plant(&genesis_of(&federation), &holder, post, &old, booked);
+    let running = federation.serving("peer --dir p4 --progress");
+    let_go_of_b3(&federation, post);
+
+    fs::write(&index, with).unwrap();
+    wait_until_all_have_the_booking(&federation, booked);
     drop(running);
     federation.run(&format!("history {SLOT}")).says(0, "load L1");
 }

@@ -12,7 +12,7 @@ use crate::codec::List;
 use crate::committee::{QUORUM, SEATS, Seats};
 use crate::pieces::PIECES_NEEDED;
 use crate::table::Table;
-use crate::{BrokerId, Epoch, Hash, Header, Height, Leaf, PeerId, Shard};
+use crate::{BrokerId, Epoch, Hash, Header, Height, Leaf, PeerId, Shard, Shards};
 
 /// What this many places say that they hold can be had, even if 66 of them lie.
 const PLACES_ENOUGH: usize = PIECES_NEEDED + SEATS - QUORUM;
@@ -45,8 +45,14 @@ impl Vault {
     }
 
     /// Whether a quorum holds all of its former epochs, if it has any.
-    pub fn has_taken_over(&self) -> bool {
+    pub(super) fn has_taken_over(&self) -> bool {
         self.former.count == 0 || self.vouching(|post| self.former.are_held_by(post)).is_quorum()
+    }
+
+    /// Whether `bundle` is a former epoch that no quorum holds.
+    pub fn is_scarce(&self, bundle: Bundle, shards: Shards) -> bool {
+        matches!(bundle, Bundle::Former(_))
+            && !self.vouching(|post| self.holds(post, bundle, shards)).is_quorum()
     }
 
     /// The places whose word counts, and is that they hold something.
@@ -453,5 +459,24 @@ impl Draft<'_> {
         self.registry.rows.head.rebuildable = rebuildable.map(|(number, _)| Shard(number as u16)).collect();
         self.registry.rows.head.safe_epochs.add(1..health.archived.next().0);
         self.registry.rows.head.archive = health;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::registry::Orders;
+
+    /// Or one lost block would have holders that are let go keep all of the vault's former epochs, for good.
+    #[test]
+    fn a_former_epoch_that_a_quorum_holds_is_not_scarce_for_being_beside_a_damaged_one() {
+        let scarce = |holding: usize| {
+            let mut post = Post::new(PeerId(0), BrokerId(0), Height(9), (0..holding).collect());
+            (post.counted, post.epochs) = (post.places, Orders::of(1..2));
+            let mut vault = Vault { posts: List::first_of([post]), ..Vault::default() };
+            vault.former.count = 2;
+            [0, 1].map(|number| vault.is_scarce(Bundle::Former(number), Shards::new(1).unwrap()))
+        };
+        assert_eq!([QUORUM - 1, QUORUM].map(scarce), [[true, true], [true, false]]);
     }
 }

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 
+use super::vault::Elders;
 use super::{Account, Decree, Entry, Former, Orders, Presence, Refusal, Registry, Vault};
 use crate::bundle::{Bundle, Contents};
 use crate::codec::List;
@@ -70,10 +71,15 @@ impl Registry {
                 sources.insert(was.vault(shards));
                 is_all_safe &= vault.is_safe(was, shards);
             }
-            let sources = sources.into_iter().filter_map(|number| old.vault(number));
-            let holders = sources.flat_map(|vault| vault.peers().chain(vault.elders.iter().copied()));
-            let elders = BTreeSet::from_iter(holders.chain(seated.iter().copied().filter(|_| !is_all_safe)));
-            let elders = List::first_of(elders.into_iter().filter(|id| self.entry(*id).is_some()));
+            // If the list has no room for all, those who hold most come first.
+            let sources = sources.iter().filter_map(|number| old.vault(*number));
+            let likeliest = (sources.clone().flat_map(Vault::peers))
+                .chain(seated.iter().copied().filter(|_| !is_all_safe))
+                .chain(sources.flat_map(|vault| vault.elders.iter().copied()));
+            let mut met = BTreeSet::new();
+            let listed: Elders =
+                List::first_of(likeliest.filter(|id| self.entry(*id).is_some() && met.insert(*id)));
+            let elders = List::first_of(BTreeSet::from_iter(listed));
             let former = digests.len() as u32;
             Vault {
                 epochs: List::first_of(digests),

@@ -35,7 +35,7 @@ pub struct Vault {
     pub former: Former,
     /// Those who had a part in those, or in the shard's old snapshot, here or before the recovery. They are listed until
     /// the vault needs neither.
-    pub elders: List<PeerId, { 2 * POSTS_MAX }>,
+    pub elders: Elders,
     /// A quorum of places has held the epoch before this, and the earlier ones that are `saved`.
     pub safe: u32,
     /// Those are all of them, unless one was passed over because it seems to be lost.
@@ -71,6 +71,8 @@ pub struct Former {
 
 /// A post's peer, and the height at which it was given.
 pub type PostId = (PeerId, Height);
+
+pub(super) type Elders = List<PeerId, { 2 * POSTS_MAX }>;
 
 /// In the order of the posts' ids.
 type ByPost<T> = List<(PostId, T), POSTS_MAX>;

@@ -560,6 +560,21 @@ fn a_holder_that_is_let_go_is_an_elder_until_the_former_epochs_are_taken_over() 
     }
 }
 
+#[test]
+fn a_recovery_lists_a_vaults_holders_though_others_would_fill_the_list_of_elders() {
+    let archive = Archive::begin(&[(1, 17); 100], true);
+    let (old, holders) = (&archive.registry, BTreeSet::from_iter(archive.vault().peers()));
+    let (last_blocks, beginnings, earlier) = Default::default();
+    let (id, last, table) = (archive.id, archive.last.clone(), Table::empty(archive.settings.shards));
+    let before =
+        Predecessor { id, last, last_blocks, table, beginnings, earlier, signers: old.clone().into() };
+    let mut new = old.clone();
+    new.inherit_archive(old, archive.settings, &before, &old.peers().map(|(id, _)| id).collect());
+    let elders = &new.vault(VAULT).unwrap().elders;
+    assert!(elders.len() < old.peers().count());
+    assert!(holders.iter().all(|id| elders.contains(id)), "a holder will not be asked");
+}
+
 /// Its heirs' word may be untrue, or out of date.
 #[test]
 #[should_panic(expected = "no search will ask it")]

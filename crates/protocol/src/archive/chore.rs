@@ -156,7 +156,7 @@ impl Chore {
         let ids = Vec::from_iter(view.ids_of(cx.me.key).chain([me]));
         spent.retain(|volume| !ids.iter().any(|id| view.needs(*id, volume)));
         let scarce = Vec::from_iter(spent.extract_if(.., |volume| view.is_scarce(volume)));
-        held.compared.retain(|volume| scarce.contains(volume));
+        held.compared.retain(|volume| scarce.binary_search(volume).is_ok());
         let is_new = |same: &&[Volume]| same.len() > 1 && same.iter().any(|it| !held.compared.contains(it));
         // One former epoch is read at a time.
         let rivals = scarce.chunk_by(|a, b| a.bundle == b.bundle).find(is_new).unwrap_or_default().to_vec();

@@ -1,7 +1,7 @@
 //! A peer's volumes of former epochs whose posts are gone.
 //!
 //! The log may let a holder go that has a block which no one else does: it has only reports, and a bounded list of posts.
-//! So until the vault has taken those epochs over, such a volume is freed only if others on the same disk have all of it.
+//! So until a quorum holds such an epoch whole, its volume is freed only if others on the same disk have all of it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -12,8 +12,9 @@ use proofs::committee::Seats;
 use super::Pieces;
 use super::disk::{Disk, Page, Volume, gleaned};
 
-/// The pieces that a volume has of each item. An item with none has its header alone.
-type Stock = BTreeMap<u32, Seats>;
+/// The pieces that a volume has of each item, and whether they are in a stripe. Those stand in for no gleaned ones, since
+/// a stripe has a blank for a block that was given up as lost. An item with none has its header alone.
+type Stock = BTreeMap<(u32, bool), Seats>;
 
 /// Frees each of `volumes` that adds nothing to the rest. All are of one former epoch, which has so many `items`.
 pub(super) fn thin(disk: &dyn Disk, volumes: &[Volume], items: u32) -> io::Result<()> {
@@ -26,7 +27,7 @@ pub(super) fn thin(disk: &dyn Disk, volumes: &[Volume], items: u32) -> io::Resul
     }
     for volume in volumes {
         let own = stocks.remove(volume).unwrap_or_default();
-        let is_held = |(item, seats): (&u32, &Seats)| {
+        let is_held = |(item, seats): (_, &Seats)| {
             let others = stocks.values().filter_map(|other| other.get(item).copied());
             let all = others.reduce(|all, each| all.iter().chain(each.iter()).collect());
             all.is_some_and(|all| all & *seats == *seats)
@@ -54,9 +55,9 @@ fn stock(disk: &dyn Disk, volume: Volume, items: u32) -> Stock {
             return Stock::new();
         }
         let stripe = stripe.and_then(|page| decode::<Pieces>(&page).ok()).into_iter().flatten();
-        let alone = gleaned(disk, volume, item).map(|(_, share)| (0, share));
-        for (nth, share) in stripe.chain(alone) {
-            *stock.entry(item + u32::from(nth)).or_default() |= share.seats();
+        let alone = gleaned(disk, volume, item).map(|(_, share)| ((item, false), share));
+        for (key, share) in stripe.map(|(nth, share)| ((item + u32::from(nth), true), share)).chain(alone) {
+            *stock.entry(key).or_default() |= share.seats();
         }
     }
     stock
@@ -69,7 +70,7 @@ mod tests {
     use std::sync::atomic::{AtomicU64, Ordering};
 
     use fixtures::{found, settings};
-    use proofs::bundle::Bundle;
+    use proofs::bundle::{BLANK, Bundle};
     use proofs::codec::encode;
     use proofs::pieces::Coded;
     use proofs::{CertifiedHeader, Height, Shard};
@@ -78,6 +79,9 @@ mod tests {
 
     /// An item, and the places whose pieces are kept.
     type Kept = (u32, Range<usize>);
+
+    /// A volume that lists this item has the contents instead, and those places' pieces of a blank for item 0.
+    const FILED: u32 = 9;
 
     /// What each volume has gleaned. Reads of item 3 fail.
     struct Gleanings(Mutex<BTreeMap<Volume, Vec<Kept>>>, AtomicU64);
@@ -97,6 +101,10 @@ mod tests {
 
         fn read(&self, volume: Volume, page: Page) -> Option<Vec<u8>> {
             let kept = self.0.lock().unwrap()[&volume].clone();
+            if let Some((_, places)) = kept.iter().find(|(item, _)| *item == FILED) {
+                let stripe = encode(&Pieces::first_of([(0, BLANK.share(places.clone().collect()))]));
+                return matches!(page, Page::Contents | Page::Stripe(0)).then_some(stripe);
+            }
             let (item, places) = kept.into_iter().find(|(item, _)| page == Page::Block(*item))?;
             self.1.fetch_add((item == 3).into(), Ordering::SeqCst);
             let header = CertifiedHeader::genesis(&found(&[(1, 1)], settings()));
@@ -138,5 +146,12 @@ mod tests {
         assert_eq!(left(&[&[(0, 0..4), (1, 0..0)], &[(0, 0..4), (2, 0..4)]]), [0, 1]);
         assert_eq!(left(&[&[], &[(0, 0..4)]]), [0, 1]);
         assert_eq!(left(&[&[(0, 0..4), (3, 0..4)], &[(0, 0..4)]]), [0, 1]);
+    }
+
+    /// A block that the recovery gave up as lost is filed as a blank, and may still be gleaned.
+    #[test]
+    fn the_pieces_of_a_blank_do_not_stand_in_for_those_of_a_block() {
+        assert_eq!(left(&[&[(0, 0..4)], &[(FILED, 0..4)]]), [0, 1]);
+        assert_eq!(left(&[&[(FILED, 0..4)], &[(FILED, 0..4)]]), [1]);
     }
 }

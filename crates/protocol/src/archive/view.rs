@@ -157,7 +157,7 @@ impl View {
 
     /// Whether `volume` may have what no post does, and so is kept though its own post is gone.
     pub(super) fn is_scarce(&self, volume: &Volume) -> bool {
-        matches!(volume.bundle, Bundle::Former(_)) && !self.vault.has_taken_over()
+        self.vault.is_scarce(volume.bundle, self.shards)
     }
 
     /// The vault's archivists, starting anywhere, with the likeliest first. Each has this many pieces of an item.
