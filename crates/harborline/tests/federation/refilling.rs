@@ -10,7 +10,7 @@ use client::{Client, Config};
 use proofs::read::Watched;
 use proofs::registry::{Post, Topic, Vault};
 use proofs::transaction::WINDOW_BLOCKS;
-use proofs::{Folder, Genesis, Height, Key, SecretKey, Shard, Shards};
+use proofs::{Folder, Genesis, Height, Key, PeerId, SecretKey, Shard, Shards};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -426,6 +426,43 @@ fn a_peer_is_mending_until_it_has_again_what_it_had_gleaned() {
     files.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
     hurry_until(peer, "it is mended", is_mended);
     hide();
+    federation.run(&format!("history {SLOT}")).says(0, "load L1");
+}
+
+/// Restarts `peer` with no room for more of the archive, so that it takes no new post's pieces.
+fn restart_with_no_room(peer: &Peer) -> impl Sized + use<> {
+    let path = peer.data.with_file_name("settings.toml");
+    let settings = fs::read_to_string(&path).unwrap().replace("archive_megabytes =", "# ");
+    fs::write(path, format!("archive_megabytes = 0\n{settings}")).unwrap();
+    restart_without_retired_folder(peer)
+}
+
+/// The others have no room, so the log goes on counting on the post of a peer whose broker has given up its stake.
+#[test]
+fn a_peer_is_mending_until_it_has_again_what_it_had_gleaned_for_a_post_that_has_been_relieved() {
+    let federation = recovered_with_a_gap(40);
+    wait_for_vault(&federation, "p0", "all have gleaned", |it| {
+        it.posts.iter().all(|post| it.former.lacked_by(post).is_some())
+    });
+    let (peer, others) = federation.peers.split_first().unwrap();
+    let mut running = Vec::from_iter(others.iter().map(restart_with_no_room));
+    federation.out("resolution propose change --stake b0=0");
+    (1..4).for_each(|nth| _ = federation.out(&format!("resolution sign change --broker b{nth}")));
+    federation.out("resolution submit change");
+    wait_for_vault(&federation, "p0", "its post is relieved", |it| {
+        it.posts.iter().any(|post| post.peer == PeerId(0) && !post.is_filling())
+    });
+
+    let is_mended = |status: &Value| status["mending"] == false;
+    let gleanings = |peer| volumes(peer).filter(|it| it.to_string_lossy().contains("-former-0-"));
+    peer.kill();
+    gleanings(peer).for_each(|volume| fs::remove_file(volume).unwrap());
+    let _again = restart_without_retired_folder(peer);
+    drop(running.remove(0));
+    let _full = restart_without_retired_folder(&others[0]);
+    hurry_until(&others[0], "a full disk that has lost nothing is mended", is_mended);
+    hurry_until(peer, "it is mended", is_mended);
+    others.iter().flat_map(gleanings).for_each(|path| fs::write(path, []).unwrap());
     federation.run(&format!("history {SLOT}")).says(0, "load L1");
 }
 

@@ -280,10 +280,8 @@ impl Chore {
             let snapshots = view.vault.snapshots().filter(|(since, _)| !held.snapshots.contains(since));
             let mut lacking = (oldest.map(|order| view.vault.epoch(self.number, order, view.shards)))
                 .chain(snapshots.map(|(since, _)| Bundle::Snapshot(self.number, since)));
-            let former = &view.vault.former;
             held.epochs.has_all(&post.epochs)
-                && (!post.is_filling()
-                    || former.lacked_by(post).is_none_or(|said| held.lacks_at_most(said, former.count)))
+                && held.doubted(view, post).is_empty()
                 && !lacking.any(may_be_claimed)
         }))
     }

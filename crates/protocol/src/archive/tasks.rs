@@ -33,7 +33,7 @@ enum Queue {
     /// Epochs that are not safe, oldest first, since they become safe in that order.
     New,
     Renewal,
-    /// Safe epochs that the log says that this peer holds. Until it has looked, that may be untrue.
+    /// Safe epochs that the log says that this peer holds, or has gleaned. Until it has looked, that may be untrue.
     Claimed,
     Snapshot,
     /// The other safe epochs, newest first, so that all that a post holds stays in one stretch.
@@ -55,20 +55,22 @@ impl Held {
     /// What it lacks of the first `count` epochs, and who has disclaimed all of that, if it has gleaned some of those
     /// and holds the others.
     pub fn lacks(&self, count: u32) -> Option<(Lacks, BTreeSet<PostId>)> {
-        let passes = self.of_damaged(&self.gleaned, count)?;
+        let passes = self.epochs.lacking(0..count).map(|order| self.gleaned.get(&order));
+        let passes: Vec<_> = passes.collect::<Option<_>>()?;
         let mut disclaimed = passes.first()?.disclaimed.clone();
         disclaimed.retain(|old| passes.iter().all(|pass| pass.disclaimed.contains(old)));
         Some((Missing::among(passes.iter().map(|pass| &pass.missing)).summary(), disclaimed))
     }
 
-    /// Whether it has been seen to lack nothing of the first `count` epochs but what it has `said`.
-    pub fn lacks_at_most(&self, said: &Lacks, count: u32) -> bool {
-        self.of_damaged(&self.seen, count).is_some_and(|each| Missing::among(each).summary().is_within(said))
-    }
-
-    /// The line for each of the first `count` epochs that it does not hold, if all have one.
-    fn of_damaged<'a, T>(&self, by_order: &'a BTreeMap<u32, T>, count: u32) -> Option<Vec<&'a T>> {
-        self.epochs.lacking(0..count).map(|order| by_order.get(&order)).collect()
+    /// The orders of the former epochs in which `post` may lack what it has said that it gleaned: those that have not been
+    /// looked at, and then all, for as long as it lacks more than it said.
+    pub fn doubted(&self, view: &View, post: &Post) -> Vec<u32> {
+        let former = &view.vault.former;
+        let Some(said) = former.lacked_by(post) else { return Vec::new() };
+        let damaged = post.epochs.lacking(0..former.count).filter(|order| !self.epochs.has(*order));
+        let (seen, unseen): (Vec<_>, Vec<_>) = damaged.partition(|order| self.seen.contains_key(order));
+        let lacks = || Missing::among(seen.iter().map(|order| &self.seen[order])).summary();
+        if seen.is_empty() || !unseen.is_empty() || lacks().is_within(said) { unseen } else { seen }
     }
 }
 
@@ -129,7 +131,10 @@ impl Queue {
         let is_owed = |bundle: &Bundle| view.owes(post, *bundle);
         match self {
             Self::New => new.filter(is_owed).take(count).collect(),
-            Self::Claimed => safe(true).take(count).collect(),
+            Self::Claimed => safe(true)
+                .take(count)
+                .chain(held.doubted(view, post).into_iter().map(epoch).take(count))
+                .collect(),
             Self::Owed if post.is_filling() => safe(false).rev().take(count).collect(),
             Self::Owed => Vec::new(),
             Self::Renewal | Self::Snapshot => snapshots
@@ -156,6 +161,19 @@ impl Holdings {
         })
     }
 
+    /// This peer's posts that may lack what they have said that they gleaned of `bundle`, and whether each has been looked at.
+    fn doubting<'a>(&self, view: &'a View, me: PeerId, bundle: Bundle) -> Vec<(&'a Post, bool)> {
+        let (Bundle::Former(_), Some(order)) = (bundle, view.vault.order(bundle, view.shards)) else {
+            return Vec::new();
+        };
+        let nothing = Held::default();
+        let doubt = |post: &'a Post| {
+            let held = self.posts.get(&post.since).unwrap_or(&nothing);
+            held.doubted(view, post).contains(&order).then(|| (post, held.seen.contains_key(&order)))
+        };
+        view.answered_by(me).filter_map(doubt).collect()
+    }
+
     /// The next job towards keeping what is left of `bundle`, if that is a former epoch which cannot be had whole.
     fn glean(
         &mut self,
@@ -166,11 +184,20 @@ impl Holdings {
     ) -> Option<Work> {
         let Bundle::Former(number) = bundle else { return None };
         self.damaged.extend(tools.fetcher.is_in_vain(bundle).then_some(bundle));
-        let heights = cx.chain.stored.former.heights(number).filter(|_| self.damaged.contains(&bundle))?;
-        let own = view.posts_of(me).filter(|post| !self.has(view, post, bundle));
+        let (doubting, is_damaged) = (self.doubting(view, me, bundle), self.damaged.contains(&bundle));
+        // A gleaning has one count for all of its posts. So each is first looked at alone, and not blamed for another's lack.
+        let unseen = doubting.iter().find(|(_, is_seen)| !is_seen);
+        let own = view.answered_by(me).filter(|post| match unseen {
+            Some((first, _)) => first.since == post.since,
+            None => {
+                doubting.iter().any(|(it, _)| it.since == post.since)
+                    || is_damaged && view.owes(post, bundle) && !self.has(view, post, bundle)
+            }
+        });
         let own = Vec::from_iter(
             own.map(|post| (Volume { vault: view.number, bundle, post: post.since }, post.places)),
         );
+        let heights = cx.chain.stored.former.heights(number).filter(|_| !own.is_empty())?;
         if self.gleanings.get(&bundle).is_none_or(|gleaning| gleaning.own != own) {
             self.gleanings.insert(bundle, Gleaning::new(own, heights));
         }
@@ -225,7 +252,8 @@ impl Tasks {
         let is_wanted = |task: &Task| {
             let mut own = task.filling.iter().flat_map(|filling| &filling.own);
             view.digest(task.bundle).is_some()
-                && view.owing(me, task.bundle).next().is_some()
+                && (view.owing(me, task.bundle).next().is_some()
+                    || !held.doubting(view, me, task.bundle).is_empty())
                 && own.all(|own| view.owing(me, task.bundle).any(|post| post.since == own.since))
         };
         self.0.retain(|task| task.is_working || is_wanted(task));
@@ -273,7 +301,11 @@ impl Tasks {
             });
             wants.sort_unstable_by(|a, b| if queue == Queue::Owed { b.cmp(a) } else { a.cmp(b) });
             wants.dedup();
-            wants.sort_by_key(|bundle| held.turns_wasted(*bundle));
+            // What has been reported comes first, or a full disk might never get round to checking that.
+            let is_claimed = |bundle| {
+                view.answered_by(me).any(|post| view.holds(post, bundle) && !held.has(view, post, bundle))
+            };
+            wants.sort_by_cached_key(|bundle| (held.turns_wasted(*bundle), !is_claimed(*bundle)));
             wants.truncate(room);
             tools.room = tools.room.min(room - wants.len());
             self.0.extend(wants.into_iter().map(|bundle| {
@@ -297,10 +329,13 @@ impl Tasks {
             let bundle = *bundle;
             if filling.is_none() {
                 let own = view.owing(me, bundle).filter(|post| !held.has(view, post, bundle)).cloned();
-                // Those that are not filling go first and alone, since the disk may have no room for the others.
-                let (open, relieved): (Vec<_>, Vec<_>) = own.partition(Post::is_filling);
-                let own = if relieved.is_empty() { open } else { relieved };
-                let catalog = tools.fetcher.catalog(cx, view, bundle);
+                // Those that have reported it go first and alone, since the disk may have no room for the others.
+                let (claiming, open): (Vec<_>, Vec<_>) = own.partition(|post| view.holds(post, bundle));
+                let own = if claiming.is_empty() { open } else { claiming };
+                // So does a look at what has been gleaned, which is all that some relieved posts owe.
+                let doubting = held.doubting(view, me, bundle);
+                let may_fill = doubting.iter().all(|(_, is_seen)| *is_seen && !own.is_empty());
+                let catalog = may_fill.then(|| tools.fetcher.catalog(cx, view, bundle)).flatten();
                 *filling = catalog.map(|catalog| Filling::new(view.clone(), catalog, own));
             }
             // Only one large bundle in a queue has a stripe in memory. To wait for it is no waste.

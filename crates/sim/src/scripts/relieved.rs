@@ -1,7 +1,7 @@
 //! A disk that is lost while its peer's places are passing to others.
 
 use proofs::codec::List;
-use proofs::registry::{Action, Decree, Resolution};
+use proofs::registry::{Action, Decree, Post, Resolution, Vault};
 use proofs::{BrokerId, PeerId, Shard};
 
 use super::*;
@@ -79,4 +79,30 @@ fn a_peer_is_mending_until_it_has_again_what_it_reported_for_a_post_that_has_bee
             });
         });
     }
+}
+
+/// It has reported more epochs that are not safe than it fills at once, and its new post lacks every one.
+#[test]
+fn a_full_disk_that_has_lost_nothing_is_mended_though_it_has_no_room_for_a_second_post() {
+    let mut plan = calm(4).with_rows(30);
+    plan.settings.epoch_blocks = 4;
+    play(plan, async |sim| {
+        let has_post = |world: &mut World, is: &dyn Fn(&Vault, &Post) -> bool| {
+            let vault = world.outside.oracle.registry().vault(Shard(0)).expect("it is there");
+            vault.posts.iter().any(|post| post.peer == PeerId(0) && !post.is_relieved && is(vault, post))
+        };
+        reach(sim, 40).await;
+        (1..4).for_each(|other| restart_with_room(sim, other, Some(0)));
+        let is_ahead = |vault: &Vault, post: &Post| post.epochs.has(vault.safe + 20);
+        assert!(within(sim, 900, |world| has_post(world, &is_ahead)).await);
+
+        restart_with_room(sim, 0, Some(0));
+        kill(sim, 3);
+        let has_two =
+            |world: &mut World| has_post(world, &is_ahead) && has_post(world, &|_, post| !post.epochs.has(0));
+        assert!(within(sim, 300, has_two).await, "it stands in for no one");
+        restart_with_room(sim, 0, Some(0));
+        within(sim, 10, |_| false).await;
+        assert!(within(sim, 300, |world| says_mended(world, 0)).await, "it is never mended");
+    });
 }
