@@ -12,9 +12,22 @@ A post that was left with a peer's former keys is another disk's, as before.
 
 **The cost.** A start reads the pages of relieved posts too, and a wiped peer fetches pieces that it may soon free. No message or format has changed, but a seed in which a peer with a relieved post restarts has a new story.
 
-**Wrong first try.** A bundle was filled for all of a peer's posts together. So a full disk, with no room for a new post, never finished checking its old one, and said `mending` for good. Relieved posts now go first and alone, and the test has that case.
+**Wrong first try.** A bundle was filled for all of a peer's posts together. So a full disk, with no room for a new post, never finished checking its old one, and said `mending` for good. The posts that have reported a bundle now go first and alone, and the test has that case.
 
-## What is left
+## What was tried against it
 
-By reading, what a relieved post has [gleaned](gleaning.md) of a damaged former epoch is still neither checked nor sought again. Gleaning keeps one count for all of a peer's posts, so a relieved post would be blamed for what an heir lacks,
-and a sound peer could say `mending` for good. It needs a count for each post, which has not been built.
+Three things broke. Each test here fails without its fix.
+
+| what broke | the fix | test |
+| --- | --- | --- |
+| What a relieved post had [gleaned](gleaning.md) was neither checked nor sought again, so a wiped peer said that it was mended | Each post that has reported gleanings is looked at alone, among the claimed bundles, and gleans while it lacks more than it said | `harborline`: `a_peer_is_mending_until_it_has_again_what_it_had_gleaned_for_a_post_that_has_been_relieved` |
+| A full disk that had lost nothing said `mending` for good if it had two posts to fill, and no room for the second. Only relieved posts were checked apart | Any post that has reported the bundle goes first and alone | `sim`: `a_full_disk_that_has_lost_nothing_is_mended_though_it_has_no_room_for_a_second_post` |
+| So it did if it had reported more unsafe epochs than it fills at once, since the oldest were tried for the second post again and again | In each queue, what has been reported comes first | the same |
+
+**The cost.** A wiped peer with two posts fetches a bundle twice if only one of them has reported it. What has been gleaned is read once more at each start.
+
+These held, by reading. A relieved post owes nothing that a sweep frees, so nothing is fetched and freed in a loop. `status --wait` does not ask about mending, and whether a revoked peer is needed is the log's word alone.
+A post that was left with former keys can never return.
+
+**When it stays `mending`.** By reading, a wiped peer that is out of room may spend some on new bundles before it has all that it reported, and then needs a larger `archive_megabytes`, as its warnings say.
+A relieved post cannot report again. So if it lacks over eight stretches, and has a block more than it said, it cannot show that it has all the rest until it is let go.
