@@ -85,7 +85,7 @@ fn a_peer_is_mending_until_it_has_again_what_it_reported_for_a_post_that_has_bee
 #[test]
 fn a_full_disk_that_has_lost_nothing_is_mended_though_it_has_no_room_for_a_second_post() {
     let mut plan = calm(4).with_rows(30);
-    plan.settings.epoch_blocks = 4;
+    (plan.settings.epoch_blocks, plan.settings.presence_epochs) = (4, 2);
     play(plan, async |sim| {
         let has_post = |world: &mut World, is: &dyn Fn(&Vault, &Post) -> bool| {
             let vault = world.outside.oracle.registry().vault(Shard(0)).expect("it is there");
