@@ -26,6 +26,8 @@ Three things broke. Each test here fails without its fix.
 
 **The cost.** A wiped peer with two posts fetches a bundle twice if only one of them has reported it. What has been gleaned is read once more at each start.
 
+**Wrong first try.** A doubted post only gleaned. But a post may be relieved after its report of gleaning, and before it has said that it has the other epochs whole. A full disk then sought those block by block for good. It now looks for them whole too.
+
 These held, by reading. A relieved post owes nothing that a sweep frees, so nothing is fetched and freed in a loop. `status --wait` does not ask about mending, and whether a revoked peer is needed is the log's word alone.
 A post that was left with former keys can never return.
 

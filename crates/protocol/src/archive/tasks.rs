@@ -251,10 +251,11 @@ impl Tasks {
         held.wasted.retain(|bundle, _| view.digest(*bundle).is_some());
         let is_wanted = |task: &Task| {
             let mut own = task.filling.iter().flat_map(|filling| &filling.own);
+            let doubting = held.doubting(view, me, task.bundle).into_iter().map(|(post, _)| post);
+            let wanting = Vec::from_iter(view.owing(me, task.bundle).chain(doubting).map(|post| post.since));
             view.digest(task.bundle).is_some()
-                && (view.owing(me, task.bundle).next().is_some()
-                    || !held.doubting(view, me, task.bundle).is_empty())
-                && own.all(|own| view.owing(me, task.bundle).any(|post| post.since == own.since))
+                && !wanting.is_empty()
+                && own.all(|own| wanting.contains(&own.since))
         };
         self.0.retain(|task| task.is_working || is_wanted(task));
         self.0.iter().all(is_wanted)
@@ -328,13 +329,19 @@ impl Tasks {
         for Task { bundle, queue, filling, is_working, .. } in &mut self.0 {
             let bundle = *bundle;
             if filling.is_none() {
-                let own = view.owing(me, bundle).filter(|post| !held.has(view, post, bundle)).cloned();
-                // Those that have reported it go first and alone, since the disk may have no room for the others.
-                let (claiming, open): (Vec<_>, Vec<_>) = own.partition(|post| view.holds(post, bundle));
-                let own = if claiming.is_empty() { open } else { claiming };
-                // So does a look at what has been gleaned, which is all that some relieved posts owe.
+                // A post's report of gleaning leaves out an epoch that it has whole, though it may not have said so.
                 let doubting = held.doubting(view, me, bundle);
-                let may_fill = doubting.iter().all(|(_, is_seen)| *is_seen && !own.is_empty());
+                let has_reported = |post: &Post| {
+                    view.holds(post, bundle) || doubting.iter().any(|(it, _)| it.since == post.since)
+                };
+                let own = view.answered_by(me).filter(|post| {
+                    (post.is_filling() || has_reported(post)) && !held.has(view, post, bundle)
+                });
+                // Those that have reported it go first and alone, since the disk may have no room for the others.
+                let (claiming, open): (Vec<_>, Vec<_>) = own.cloned().partition(has_reported);
+                let own = if claiming.is_empty() { open } else { claiming };
+                // A look at what has been gleaned comes before even that.
+                let may_fill = doubting.iter().all(|(_, is_seen)| *is_seen);
                 let catalog = may_fill.then(|| tools.fetcher.catalog(cx, view, bundle)).flatten();
                 *filling = catalog.map(|catalog| Filling::new(view.clone(), catalog, own));
             }
