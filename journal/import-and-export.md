@@ -17,7 +17,7 @@ By reading, a repeated key cannot hide in another shard or in a snapshot, since 
 
 **The fix.** `Client::export` proves its block fresh unless it is given a height. The command waits 20 s for that proof. No client can tell a stall from peers that withhold blocks, and an operator needs an export most in a stall.
 So it then goes on with the newest block that it can get, and in place of "Verified" says that the export is of that height and is not proved to be the newest.
-The test is `an_export_and_an_audit_go_on_in_a_stall_and_say_that_their_block_is_not_proved_the_newest`.
+The test is `an_export_and_an_audit_go_on_in_a_stall_and_say_that_their_block_is_not_proved_the_newest`, and the library's is `in_a_stall_an_export_fails_unless_it_names_a_height`.
 
 **Its sibling.** `audit` took the same header for the newest, and now does as `export` does. By reading, the other commands that ask for the newest header either prove it fresh or claim nothing from it.
 

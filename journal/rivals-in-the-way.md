@@ -52,5 +52,22 @@ The tests are `a_past_day_is_shown_as_it_was_booked_at_a_door_that_has_come_back
 
 **The cost.** A day reads the record of each appointment that has begun and was booked before the plan's last edit.
 
-**What a rival can do.** Who held a door is told by who holds its cells. A rival that writes to a free key within that past time is shown as its holder, as at any other past time, and the appointment around it is then read by the plan's length.
-The holder's list, history and receipt go by its record.
+## A rival's records kept a day from a slow link
+
+**How it showed.** A rival wrote 1,000 cells at doors that the plan lacks, each with an id of its own. On a link that was as slow as if each had a record of 16 KiB, `free` failed, and so by the same read would `day`.
+
+**The cause.** Both asked for all of those records at once, under one deadline, and kept them whole. The owner's day did the same with the loads.
+
+**The fix.** `free` reads only the cells to come, whose length the plan tells, and no record. `day` reads records and loads 256 at a time, and keeps only the length of each record.
+The test is `a_rival_that_gives_each_of_many_cells_a_record_does_not_keep_a_day_from_a_slow_link`. The random test now holds `free` to its list too.
+
+**The cost.** One more round trip for each 256 records or loads, in a broker's own lists too. A day still takes as long as a rival's rows take to fetch.
+
+## What is left
+
+A rival that writes to a free key within a past appointment, at a door that has come back with other cells, is shown as its holder. The appointment is then read by the plan's length, so the day shows it in pieces or not at all.
+By reading, at a door that is gone such a write splits an appointment in two. No door is given twice, and the holder's list, history and receipt go by its record.
+`a_rivals_write_within_a_past_appointment_does_not_hide_it_at_a_door_that_has_come_back` is expected to fail.
+
+**Why the rows cannot tell.** Take a cell at 00:35 whose record says 5 minutes, and a later one at 00:30 whose record says 15. The first may be true and the second a rival's, as here. Or the first may be a rival's, and the second a true booking under slots of 15,
+as in `a_rivals_false_record_does_not_show_it_at_a_door_that_another_held`. So to believe the older cell, or the newer, gives the rival one of the two. Only the plan at each cell's block tells them apart, and that block may be gone.

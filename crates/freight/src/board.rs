@@ -6,6 +6,7 @@ use client::{Place, Watched};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::holding::stretches;
 use crate::load::Load;
 use crate::name::{Id, Name};
 use crate::plan::Schedule;
@@ -51,9 +52,11 @@ impl Freight {
             let whole = Span::of_day(date, &schedule.zone);
             Span { start: whole.start.minus(DAY_MINUTES), end: whole.end.plus(DAY_MINUTES) }
         };
-        let (published, stretches, height) = self.survey(facility, |schedule| Ok(around(schedule))).await?;
+        let (published, cells, height) = self.survey(facility, |schedule| Ok(around(schedule))).await?;
         let (schedule, is_owner) = (&published.schedule, self.wrote(&published.row));
         let (whole, around) = (Span::of_day(date, &schedule.zone), around(schedule));
+        let planned = published.row.position.height;
+        let stretches = Box::pin(self.stretches_as_booked(schedule, planned, &cells, height)).await?;
 
         let (mut holdings, mut places) = (Vec::new(), Vec::new());
         for stretch in stretches.iter().filter(|stretch| stretch.span.overlaps(whole)) {
@@ -106,16 +109,17 @@ impl Freight {
         let length = |schedule: &Schedule| minutes.unwrap_or(schedule.plan.slot_minutes);
         let reach = |schedule: &Schedule| {
             let whole = Span::of_day(date, &schedule.zone);
-            let start = self.now().floor(15).clamp(whole.start, whole.end);
+            // As for a booking, only the cells to come count. The plan tells their length, so no record is read.
+            let start = self.now().plus(1).clamp(whole.start, whole.end);
             schedule
                 .check_length(length(schedule))
                 .map(|()| Span { start, end: whole.end.plus(length(schedule)) })
         };
-        let (published, stretches, height) = self.survey(facility, reach).await?;
+        let (published, cells, height) = self.survey(facility, reach).await?;
         let (schedule, now) = (&published.schedule, self.now());
         let (whole, minutes) = (Span::of_day(date, &schedule.zone), length(schedule));
         let mut held = HashMap::<_, Vec<_>>::new();
-        for stretch in stretches {
+        for stretch in stretches(schedule, &cells) {
             if moving.is_none() || stretch.id != moving || stretch.holder != self.broker_id() {
                 held.entry(stretch.door.folded().to_owned()).or_default().push(stretch.span);
             }

@@ -62,6 +62,7 @@ impl<T> Saved<T> {
 impl Freight {
     const PLANS_MAX: usize = 1024;
     const OWNERS_MAX: usize = 32_768;
+    const PART_KEYS_MAX: usize = 256;
 
     /// Checks that the federation has declared [`NAMESPACES`] as held, and finds the broker's keyring.
     pub async fn open(broker: Broker, secret: Secret) -> Result<Self, Error> {
@@ -216,6 +217,21 @@ impl Freight {
         }
         let read = self.client().get(keys, self.floor.max(since)).await?;
         Ok(read.rows.iter().map(|proven| proven.value().and(proven.row().cloned())).collect())
+    }
+
+    /// What `keep` makes of each such row, where a rival decides how many `keys` there are and how large their values.
+    /// They are read a few at a time, so that no one deadline covers them all. So they may be of several heights.
+    pub(crate) async fn rows_in_parts<T>(
+        &self,
+        keys: &[Key],
+        since: Height,
+        keep: fn(Row) -> Option<T>,
+    ) -> Result<Vec<Option<T>>, Error> {
+        let mut kept = Vec::new();
+        for part in keys.chunks(Self::PART_KEYS_MAX) {
+            kept.extend(self.rows(part, since).await?.into_iter().map(|row| row.and_then(keep)));
+        }
+        Ok(kept)
     }
 
     /// One key's row, and the height read.

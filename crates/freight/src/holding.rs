@@ -1,6 +1,7 @@
-//! Who holds which door and when, worked out from the cells' keys and writers alone.
+//! Who holds which door and when, worked out from the cells' keys and writers.
 //!
-//! A cell's value is believed only as an id. So a modified client can appear to hold no more than it does hold, and
+//! A cell's value is believed only as an id, and a record only for the length of a cell that the plan cannot tell. So at
+//! the plan's doors a modified client can appear to hold no more of the time to come than it does hold, and
 //! a key that no honest client would make is ignored.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -157,12 +158,10 @@ impl Freight {
         for (holder, id) in &appointments {
             records.push(keys::appointment(&self.client().broker_name(*holder).await?, *id));
         }
-        let length = |(appointment, row): (_, Option<Row>)| {
-            Some((appointment, Placed::parse(&row?)?.record.cell_minutes))
-        };
-        let lengths = appointments.into_iter().zip(self.rows(&records, height).await?).filter_map(length);
-        let lengths = BTreeMap::from_iter(lengths);
-        let recorded = |cell: &Cell| lengths.get(&in_doubt(cell)?).copied();
+        let length = |row| Some(Placed::parse(&row)?.record.cell_minutes);
+        let lengths = self.rows_in_parts(&records, height, length).await?;
+        let lengths = BTreeMap::from_iter(appointments.into_iter().zip(lengths));
+        let recorded = |cell: &Cell| *lengths.get(&in_doubt(cell)?)?;
 
         // A record is only its holder's word. So at the plan's doors it cannot claim time to come, or another's time.
         let claim = |cell: &Cell| {
@@ -226,23 +225,22 @@ impl Freight {
         Ok((found, height))
     }
 
-    /// A facility's plan, and all that is held within the `span` that follows from it, both of the height returned.
+    /// A facility's plan, and the cells within the `span` that follows from it, both of the height returned.
     pub(crate) async fn survey(
         &self,
         facility: &str,
         span: impl Fn(&Schedule) -> Result<Span, Error>,
-    ) -> Result<(Published, Vec<Stretch>, Height), Error> {
+    ) -> Result<(Published, Vec<Row>, Height), Error> {
         const TRIES: usize = 3;
         let (mut published, mut height) = self.look_up(facility).await?;
         for _ in 0..TRIES {
             let (schedule, planned) = (&published.schedule, published.row.position);
-            let (stretches, scanned) =
-                self.scan(schedule, planned.height, span(schedule)?, At::Exactly(height)).await?;
+            let (cells, scanned) = self.cells_in(&schedule.id, span(schedule)?, At::Exactly(height)).await?;
             if scanned > height {
                 (published, height) = self.at_least(scanned).look_up(facility).await?;
             }
             if published.row.position == planned {
-                return Ok((published, stretches, scanned));
+                return Ok((published, cells, scanned));
             }
         }
         Err(Error::Conflict(format!("the plan of {} keeps changing. Ask again", published.schedule.id)))

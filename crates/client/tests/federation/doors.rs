@@ -1,6 +1,9 @@
 //! A facility's doors while its plan is edited and its clock runs. Only in virtual time can a test see appointments end.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use freight::{
@@ -8,11 +11,13 @@ use freight::{
     Stranding,
 };
 use harborline_client::Broker;
+use protocol::message::Question;
+use protocol::{Message, keeper};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::time::sleep;
 
-use crate::harness::{Federation, key, put, root_of, value};
+use crate::harness::{Federation, broker_of, key, put, root_of, value};
 
 const DAY: &str = "1970-01-05";
 const DAY_BEGINS: u64 = 4 * 24 * 60;
@@ -160,6 +165,63 @@ async fn a_rivals_false_record_does_not_show_it_at_a_door_that_another_held() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the appointment is misread")]
+async fn a_rivals_write_within_a_past_appointment_does_not_hide_it_at_a_door_that_has_come_back() {
+    let (mut dock, booked) = (Dock::open().await, ("B".to_owned(), 35, 5));
+    dock.edit(&["A", "B"], 5, Stranding::Refuse).await.unwrap();
+    let id = dock.book(1, booked.clone()).await.unwrap().id;
+    dock.edit(&["A"], 5, Stranding::Allow).await.unwrap();
+    dock.edit(&["A"], 30, Stranding::Refuse).await.unwrap();
+    dock.wait_until(60).await;
+    dock.edit(&["A", "B"], 30, Stranding::Refuse).await.unwrap();
+    put(&dock.brokers[2], &format!("facility/f/{DAY}T00:30Z b"), &"f".repeat(20)).await;
+    let shown = dock.shown().await;
+    assert!(shown.contains(&(id, booked)), "the appointment is misread: {shown:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rival_that_gives_each_of_many_cells_a_record_does_not_keep_a_day_from_a_slow_link() {
+    const CELLS: usize = 1000;
+    let dock = Dock::open().await;
+    dock.edit(&["A"], 30, Stranding::Refuse).await.unwrap();
+    let cell = |n| (key(&format!("facility/f/{DAY}T01:00Z x{n}")), Some(value(&format!("{n:020}"))));
+    for cells in Vec::from_iter((0..CELLS).map(cell)).chunks(100) {
+        dock.brokers[2].request().put(cells).await.unwrap();
+    }
+
+    // Each of the rival's rows takes as long as one of 16 KiB does at 2.6 Mbit/s.
+    let (asked, mut delays) = (Arc::new(AtomicUsize::new(0)), BTreeMap::new());
+    let counted = asked.clone();
+    let client = dock.federation.slow_client(move |peer, message| match message {
+        Message::Ask { id, question: Question::Keeper(keeper::Question::Read { keys, .. }), .. } => {
+            let rows = keys.iter().filter(|key| key.as_str().starts_with("@b2/")).count();
+            counted.fetch_add(rows, Relaxed);
+            delays.insert((peer, *id), Duration::from_millis(50) * rows as u32);
+            Duration::ZERO
+        }
+        Message::Answer { id, .. } => delays.remove(&(peer, *id)).unwrap_or_default(),
+        _ => Duration::ZERO,
+    });
+    let secret = Secret::new(&root_of(0), Some(SealingKey::of_root(&root_of(0).seed())));
+    let owner = Freight::open(broker_of(&client, 0), secret).await.unwrap();
+    let free = owner.free("F", DAY, None).await.map(|doors| doors.free.len());
+    assert_eq!((free.ok(), asked.load(Relaxed)), (Some(47), 0), "what is free rests on no record");
+    assert_eq!(owner.day("F", DAY).await.unwrap().holdings.len(), CELLS);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_appointment_that_has_ended_holds_nothing_after_the_slots_change_there_and_back() {
+    let mut dock = Dock::open().await;
+    dock.edit(&["A"], 5, Stranding::Refuse).await.unwrap();
+    dock.book(1, ("A".into(), 30, 5)).await.unwrap();
+    dock.wait_until(36).await;
+    for slot in [15, 5] {
+        dock.edit(&["A"], slot, Stranding::Refuse).await.unwrap();
+    }
+    assert_eq!(dock.desks[2].free("F", DAY, None).await.unwrap().free[0].start, time(40));
+}
+
 /// Takes steps at random. The model is the appointments that were confirmed, each with its broker.
 async fn follow_story(seed: u64, steps: usize) {
     let (mut dock, mut dice) = (Dock::open().await, ChaCha8Rng::seed_from_u64(seed));
@@ -277,6 +339,13 @@ async fn follow_story(seed: u64, steps: usize) {
         }
         let booked = Vec::from_iter(model.iter().map(|(id, (_, place))| (id.clone(), place.clone())));
         assert_eq!(dock.shown().await, booked, "{story}");
+        if step % 4 == 0 {
+            let free = dock.desks[0].free("F", DAY, None).await.unwrap().free;
+            let starts = (dock.now / slot + 1..24 * 60 / slot).map(|number| number * slot);
+            let places = starts.flat_map(|at| doors.iter().map(move |door| (door.to_string(), at, slot)));
+            let unbooked = places.filter(|place| booked.iter().all(|(_, held)| !overlap(held, place)));
+            assert!(free.iter().map(|it| place(&it.door, &it.start, slot)).eq(unbooked), "free in {story}");
+        }
     }
 }
 

@@ -1,6 +1,7 @@
 //! Old state is not served as the present, and a client's height does not go back.
 
 use std::collections::BTreeSet;
+use std::io::{Cursor, sink};
 use std::sync::{OnceLock, mpsc};
 use std::time::Duration;
 
@@ -108,6 +109,20 @@ async fn a_read_that_names_a_min_height_is_not_answered_from_a_block_that_is_ove
         errors.iter().all(|error| matches!(error, Some(Error::Stale { .. }))),
         "an old block was read: {errors:?}"
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn in_a_stall_an_export_fails_unless_it_names_a_height() {
+    let federation = Federation::start().await;
+    let (broker, _) = federation.broker(0);
+    let height = put(&broker, A, "L1").await;
+    federation.reach(height.plus(2)).await;
+    federation.stall();
+    let export =
+        |least| broker.client().export::<Box<dyn std::error::Error>>(least, Cursor::new(Vec::new()), sink());
+    export(Some(height)).await.unwrap();
+    let error = export(None).await.expect_err("it was not proved fresh");
+    assert!(matches!(error.downcast_ref(), Some(Error::Stale { .. })), "{error}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -188,6 +188,9 @@ fn an_export_and_an_audit_go_on_in_a_stall_and_say_that_their_block_is_not_prove
     let federation = Federation::start("--shards 2");
     let (behind, others) = federation.peers.split_first().unwrap();
     behind.book("dock/a/early", "L0");
+    // Its gateway may hear of a block before the peer has stored it.
+    let later = behind.put(json!({"dock/a/early": "L0"}))["height"].as_u64().unwrap();
+    eventually("it has the block", || (behind.height() >= later).then_some(()));
     behind.kill();
     others[0].book(SLOT, "L1");
     others.iter().for_each(Peer::kill);
