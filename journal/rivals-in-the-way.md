@@ -27,7 +27,7 @@ A true appointment holds the slot length until it ends, or until its door is ren
 **The test** is `a_door_that_comes_back_with_shorter_cells_is_not_given_twice_in_an_appointments_last_quarter_of_an_hour`. It runs in virtual time, and without the fix the rival gets the door.
 
 **What was tried against it.** `no_run_of_edits_gives_a_door_twice_or_changes_what_the_day_shows` takes random steps in virtual time: edits of doors and slots, plans that are deleted and made again, bookings that race them, moves and cancellations.
-It holds each answer, each list of what is stranded and the facility's day to a list of the confirmed appointments. Without this fix, 3 seeds of 18 failed, and the test keeps two of those.
+It holds each answer, each list of what is stranded and the facility's day to a list of the confirmed appointments. Without this fix, 3 seeds of 18 failed, and the test keeps two of those. It chose among appointments by their random ids, so a seed had no one story. It now chooses by place, and seed 15 fails without the fix.
 
 ## An appointment at a door that is gone was misread
 

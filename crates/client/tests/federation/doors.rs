@@ -230,7 +230,10 @@ async fn follow_story(seed: u64, steps: usize) {
     let (mut doors, mut slot): (&[&str], u32) = (&["A", "B"], 15);
     dock.edit(doors, slot, Stranding::Refuse).await.unwrap();
     for step in 1..=steps {
-        let (now, some) = (dock.now, model.clone().into_iter().nth(below(model.len().max(1))));
+        // Ids are random, so their order would give a seed another story at each run.
+        let mut by_place = Vec::from_iter(model.clone());
+        by_place.sort_by_key(|(_, (_, place))| place.clone());
+        let (now, some) = (dock.now, by_place.into_iter().nth(below(model.len().max(1))));
         // A door that is gone is often brought back, since it alone can hold cells of another length.
         let reopens = doors.len() == 1 && below(4) == 0;
         let start = (now / slot + 1 + below(2) as u32) * slot;
@@ -351,7 +354,7 @@ async fn follow_story(seed: u64, steps: usize) {
 
 #[tokio::test(start_paused = true)]
 async fn no_run_of_edits_gives_a_door_twice_or_changes_what_the_day_shows() {
-    // About one seed in six brings a door back in an appointment's last ten minutes. These two do.
+    // About one seed in six brings a door back in an appointment's last ten minutes. Seed 15 does.
     for seed in [4, 15] {
         follow_story(seed, 120).await;
     }
