@@ -34,4 +34,7 @@ That is likeliest while a webhook catches up on old blocks, whose headers must b
 
 **The fix.** The height and the root that are stored are those of one block. It costs nothing.
 
-**No test shows it,** since it takes a quiet minute and then a block within one look-up of a header. With that minute cut to 2 s and the look-up held for 5 s, a webhook stopped at its next restart in two runs of two. With the fix, it went on in the one run that was made.
+**The test.** `a_webhook_stores_the_height_and_the_root_of_one_block_though_its_feed_moves_on` moves a stand-in for the feed during the look-up. With real peers it takes a quiet minute and then a block within one look-up of a header.
+With that minute cut to 2 s and the look-up held for 5 s, a webhook stopped at its next restart in two runs of two. With the fix, it went on in the one run that was made.
+
+**Its siblings.** By reading, a watch's and a facility's events take their height and their id from one reading of the place, and so does a feed of appointments.

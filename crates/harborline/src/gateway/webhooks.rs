@@ -101,6 +101,21 @@ impl Subscription {
         let Self { url, delivered_through, error, .. } = self.clone();
         Webhook { name: name.into(), url, delivered_through, error, secret: None }
     }
+
+    /// Moves up to the block that a feed has `reached`. Returns whether that is another.
+    async fn advance<F: Future<Output = Result<BlockId, Refusal>>>(
+        &mut self,
+        reached: impl Fn() -> Height,
+        look_up: impl FnOnce(Height) -> F,
+    ) -> Result<bool, Refusal> {
+        if self.delivered_through == reached().0 {
+            return Ok(false);
+        }
+        // The feed goes on looking meanwhile, so the height that is stored is the block's own.
+        let BlockId { height, root } = look_up(reached()).await?;
+        (self.delivered_through, self.root) = (height.0, Some(root.to_string()));
+        Ok(true)
+    }
 }
 
 async fn block_at(gateway: &Gateway, height: Height) -> Result<BlockId, Refusal> {
@@ -161,15 +176,12 @@ impl Sender {
                     self.pause = PAUSE_MIN;
                 }
             }
+            let look_up = |height| block_at(&self.gateway, height);
             // Only progress shows that an error has passed.
-            if self.to.delivered_through == feed.height().0 {
+            if !self.to.advance(|| feed.height(), look_up).await.map_err(|Refusal(_, why)| why)? {
                 continue;
             }
-            // The feed goes on looking meanwhile, so the height that is stored is the block's own.
-            let BlockId { height, root } =
-                block_at(&self.gateway, feed.height()).await.map_err(|Refusal(_, why)| why)?;
-            (self.to.delivered_through, self.to.root, self.pause) =
-                (height.0, Some(root.to_string()), PAUSE_MIN);
+            self.pause = PAUSE_MIN;
             let stored = self.gateway.webhooks.change(|all| {
                 if let Some(own) = self.own(all) {
                     (own.delivered_through, own.error) = (self.to.delivered_through, None);
@@ -301,4 +313,26 @@ pub async fn remove_webhook(
     removed.removed.cancel();
     tracing::info!(name, by = by.token.name, "removed a webhook");
     Ok(Json(removed.show(&name)))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use proofs::Hash;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_webhook_stores_the_height_and_the_root_of_one_block_though_its_feed_moves_on() {
+        let stored = serde_json::json!({"url": "", "secret": "00".repeat(32), "delivered_through": 1});
+        let mut to: Subscription = serde_json::from_value(stored).unwrap();
+        let (feed, root_at) = (&Cell::new(Height(5)), |height: Height| Hash([height.0 as u8; 32]));
+        let look_up = |height: Height| async move {
+            feed.set(height.plus(1));
+            Ok(BlockId { height, root: root_at(height) })
+        };
+        assert!(matches!(to.advance(|| feed.get(), look_up).await, Ok(true)));
+        assert_eq!((to.delivered_through, to.root), (5, Some(root_at(Height(5)).to_string())));
+    }
 }
