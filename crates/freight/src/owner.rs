@@ -103,7 +103,7 @@ impl Freight {
     }
 
     /// Has `tx`, which has read `key` as free, leave a deed to `what`. Fails if another broker has ever made `what`.
-    /// Returns whether this broker has.
+    /// Returns whether `what` may have been made before: by this broker, or by any whose name a steward has freed.
     pub(crate) async fn claim(&self, tx: &Tx, what: String, key: &Key) -> Result<bool, Error> {
         let height = tx.height().expect("the key has been read");
         let place = keys::deed(key);
@@ -119,7 +119,7 @@ impl Freight {
         if deed.row.is_none() {
             tx.put(deed.key, deed_value());
         }
-        Ok(owner.is_some())
+        Ok(owner.is_some() || self.steward(key).is_some() && !of_key.heights().is_empty())
     }
 
     fn steward(&self, key: &Key) -> Option<BrokerId> {

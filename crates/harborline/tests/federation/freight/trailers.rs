@@ -26,3 +26,22 @@ fn a_run_that_is_deleted_or_spoilt_and_made_again_keeps_all_that_is_sold() {
         }
     }
 }
+
+#[test]
+fn a_run_whose_name_the_steward_has_freed_keeps_all_that_is_sold() {
+    let federation = Federation::start("--peers 2 --steward 1");
+    let [owner, steward] = &federation.peers[..] else { panic!() };
+    let (put, key) = (format!("PUT /v1/trailers/t7/{DAY}"), format!("space/{DAY}/t7"));
+    let space = format!("/v1/trailers/t7/{DAY}/space");
+    owner.expect(200, &put, json!({"pallets": 26}));
+    let book = |pallets: u16| owner.post(&space, json!({"pallets": pallets, "load": "L"}))["space"].clone();
+    let (first, second) = (book(14), book(12));
+    owner.expect(200, &format!("DELETE {space}/{}", first["id"].as_str().unwrap()), json!(null));
+    federation.settle();
+    steward.put(json!({&key: null, format!("{key}/deed"): null}));
+    federation.settle();
+
+    owner.refuses(409, &put, json!({"pallets": 10}), "12 pallets are sold");
+    let made = owner.expect(200, &put, json!({"pallets": 14}));
+    assert_eq!(columns(&made["bookings"], &["id", "pallets"]), json!([[second["id"], 12]]));
+}
