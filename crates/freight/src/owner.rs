@@ -103,7 +103,8 @@ impl Freight {
     }
 
     /// Has `tx`, which has read `key` as free, leave a deed to `what`. Fails if another broker has ever made `what`.
-    /// Returns whether `what` may have been made before: by this broker, or by any whose name a steward has freed.
+    /// Returns whether `what` may have been made before: by this broker, by any whose name a steward has freed, or in a
+    /// log before this one, whose history may be gone.
     pub(crate) async fn claim(&self, tx: &Tx, what: String, key: &Key) -> Result<bool, Error> {
         let height = tx.height().expect("the key has been read");
         let place = keys::deed(key);
@@ -119,7 +120,8 @@ impl Freight {
         if deed.row.is_none() {
             tx.put(deed.key, deed_value());
         }
-        Ok(owner.is_some() || self.steward(key).is_some() && !of_key.heights().is_empty())
+        let was_freed = self.steward(key).is_some() && !of_key.heights().is_empty();
+        Ok(owner.is_some() || was_freed || self.client().genesis().follows_another())
     }
 
     fn steward(&self, key: &Key) -> Option<BrokerId> {

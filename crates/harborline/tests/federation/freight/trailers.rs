@@ -45,3 +45,16 @@ fn a_run_whose_name_the_steward_has_freed_keeps_all_that_is_sold() {
     let made = owner.expect(200, &put, json!({"pallets": 14}));
     assert_eq!(columns(&made["bookings"], &["id", "pallets"]), json!([[second["id"], 12]]));
 }
+
+#[test]
+fn a_run_that_was_deleted_with_its_deed_before_a_restore_keeps_all_that_is_sold() {
+    let old = Federation::start("--peers 1 --shards 2");
+    let (put, key) = (format!("PUT /v1/trailers/t7/{DAY}"), format!("space/{DAY}/t7"));
+    old.peers[0].expect(200, &put, json!({"pallets": 26}));
+    old.peers[0].post(&format!("/v1/trailers/t7/{DAY}/space"), json!({"pallets": 12, "load": "L"}));
+    old.peers[0].put(json!({&key: null, format!("{key}/deed"): null}));
+    old.out("export snapshot");
+
+    let new = Federation::start(&format!("--peers 1 --shards 2 --import {}", old.path("snapshot").display()));
+    new.peers[0].refuses(409, &put, json!({"pallets": 10}), "12 pallets are sold");
+}
