@@ -1,6 +1,6 @@
 //! A founder's card, which holds only public keys and an address, and the genesis that the cards make.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -8,6 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use proofs::bls::VotingSecret;
 use proofs::codec::List;
 use proofs::genesis::{Founding, Settings};
+use proofs::identity::Signature;
 use proofs::registry::{Broker, Name, Namespace, Peer, Registry, Sharing, Voter};
 use proofs::{BrokerId, FederationId, Genesis, Hash, Shards, Time};
 
@@ -75,6 +76,23 @@ struct Card {
     relay: bool,
 }
 
+impl Card {
+    /// What its broker's root key signs, so that whoever passes the card on cannot change it.
+    fn digest(&self) -> Hash {
+        Hash::of("founder's card", self)
+    }
+
+    fn read(path: &Path) -> Result<Self> {
+        let (signature, card): (Signature, Self) = code::read(&String::from_utf8_lossy(&home::read(path)?))?;
+        ensure!(
+            card.broker.root.signed(&card.digest(), &signature),
+            "nothing changed: {}'s card is forged. Get it from that broker",
+            card.broker.name.escape_debug()
+        );
+        Ok(card)
+    }
+}
+
 fn stake(text: &str) -> Result<(String, u32)> {
     let (broker, stake) = text.split_once('=').context("write it as BROKER=STAKE")?;
     Ok((broker.into(), stake.parse()?))
@@ -103,7 +121,8 @@ pub fn make(args: &Args) -> Result<()> {
         may_write: true,
         voter: Some(Voter::of(&VotingSecret::from_seed(secrets.voting))),
     };
-    say!("{}", code::write(&Card { broker: keys.card(args.broker.clone()), peer, relay: settings.relay }));
+    let card = Card { broker: keys.card(args.broker.clone()), peer, relay: settings.relay };
+    say!("{}", code::write(&(keys.root().sign(&card.digest()), card)));
     Ok(())
 }
 
@@ -125,10 +144,7 @@ fn check_relays(cards: &[Card]) -> Result<()> {
 
 pub fn found(args: &Found) -> Result<()> {
     home::check_absent(&args.out)?;
-    let read = |path: &PathBuf| {
-        code::read::<Card>(&String::from_utf8_lossy(&home::read(path)?))
-            .with_context(|| format!("cannot use {}", path.display()))
-    };
+    let read = |path: &PathBuf| Card::read(path).with_context(|| format!("cannot use {}", path.display()));
     let mut cards: Vec<_> = args.cards.iter().map(read).collect::<Result<_>>()?;
     check_relays(&cards)?;
     cards.sort_by_key(|card| (card.broker.name.clone(), card.peer.key));

@@ -67,7 +67,7 @@ pub fn run(command: Command) -> Result<()> {
                 .sign(&keys.root())
                 .context("nothing changed: no broker in that file has this root key")?;
             let name = crate::broker_name(genesis.registry(), id);
-            // Whoever passed the card on could have put in a sealing key of its own. A recovery's keys come from the log.
+            // Whoever made the file could have put in a sealing key of its own. A recovery's keys come from the log.
             let is_own = |broker: &Broker| broker.sealing == keys.sealing().public();
             ensure!(
                 genesis.predecessor().is_some() || genesis.registry().broker(id).is_some_and(is_own),
@@ -184,7 +184,7 @@ fn accept(home: &Home, genesis: &Genesis, import: Option<PathBuf>) -> Result<()>
     genesis.check_signed().context("nothing changed")?;
     let (id, peer) =
         genesis.registry().find(&secrets.key()).context("nothing changed: this peer's card was left out")?;
-    // Whoever passed the card on could have put in a voting key of its own.
+    // Whoever made the file could have put in a voting key of its own.
     ensure!(
         peer.voter.as_ref().is_some_and(|voter| voter.key == VotingSecret::from_seed(secrets.voting).key()),
         "nothing changed: this peer's card in that file is forged, and has another's voting key. Tell the other \

@@ -4,14 +4,15 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::process::{Command, Stdio};
 
-use base64::prelude::*;
 use proofs::bls::VotingSecret;
 use proofs::genesis::Settings;
 use proofs::registry::Voter;
+use proofs::{Hash, SecretKey};
 use serde_json::json;
 use tempfile::TempDir;
 
 use crate::harness::{Running, SLOT, eventually, harborline, run};
+use crate::roll::forge;
 
 const FIRMS: [&str; 3] = ["acme", "bolt", "cargo"];
 
@@ -109,6 +110,25 @@ fn a_founder_that_has_lost_its_genesis_file_keeps_its_data_when_it_does_as_it_is
     accept_and(format!("get {SLOT} --dir acme"), "L1");
 }
 
+/// The voting key is the last on a card, before whether it relays.
+fn swap_voter(card: &mut Vec<u8>) {
+    let voter = proofs::codec::encode(&Voter::of(&VotingSecret::from_seed([7; 32])));
+    let end = card.len() - 1;
+    card.splice(end - voter.len()..end, voter);
+}
+
+/// Changes acme's card and signs it again, so that `found` makes the genesis that a forger's own program would.
+fn past_found(dir: &TempDir, card: &str, change: impl FnOnce(&mut Vec<u8>)) -> String {
+    let root = fs::read_to_string(dir.path().join("acme.root")).unwrap();
+    let root = <[u8; 32] as hex::FromHex>::from_hex(root.trim()).unwrap();
+    let root = SecretKey::from_seed(Hash::of("root", &root).0);
+    forge(card, |bytes| {
+        change(bytes);
+        let signature = root.sign(&Hash::of_bytes("founder's card", &[&bytes[64..]]));
+        bytes[..64].copy_from_slice(&proofs::codec::encode(&signature));
+    })
+}
+
 #[test]
 fn a_founder_does_not_sign_a_genesis_that_has_its_loads_sealed_to_anothers_key() {
     let dir = tempfile::tempdir().unwrap();
@@ -117,18 +137,17 @@ fn a_founder_does_not_sign_a_genesis_that_has_its_loads_sealed_to_anothers_key()
         let card = ran(&format!("card {firm} --root {firm}.root --dir {firm}")).out;
         fs::write(path(&format!("{firm}.card")), card).unwrap();
     }
-    // Bolt passes the cards round, and nothing that `inspect` shows of acme's is changed.
+    // Bolt makes the genesis, and nothing that `inspect` shows of acme's is changed.
     let [own, rivals] = ["acme.root", "bolt.root"].map(|file| {
         let root = <[u8; 32] as hex::FromHex>::from_hex(fs::read_to_string(path(file)).unwrap().trim());
         freight::SealingKey::of_root(&root.unwrap()).public().0
     });
     let card = fs::read_to_string(path("acme.card")).unwrap();
-    let mut bytes = BASE64_URL_SAFE_NO_PAD.decode(&card.trim()["hl1".len()..]).unwrap();
-    bytes.truncate(bytes.len() - 4);
-    let at = bytes.windows(32).position(|each| each == own).unwrap();
-    bytes[at..at + 32].copy_from_slice(&rivals);
-    bytes.extend((proofs::Hash::of("code", &bytes[..]).number() as u32).to_le_bytes());
-    fs::write(path("acme.card"), format!("hl1{}", BASE64_URL_SAFE_NO_PAD.encode(bytes))).unwrap();
+    let forged = past_found(&dir, &card, |bytes| {
+        let at = bytes.windows(32).position(|each| each == own).unwrap();
+        bytes[at..at + 32].copy_from_slice(&rivals);
+    });
+    fs::write(path("acme.card"), forged).unwrap();
 
     ran("found west acme.card bolt.card --out all").says(0, "has not signed");
     ran("sign all --root bolt.root").says(0, "has signed");
@@ -141,12 +160,7 @@ fn a_founders_peer_does_not_accept_a_genesis_in_which_another_has_its_votes() {
     let ran = |words: &str| run(&mut command_in(&dir, words));
     let card = |firm| ran(&format!("card {firm} --root {firm}.root --dir {firm}")).out;
     fs::write(dir.path().join("bolt.card"), card("bolt")).unwrap();
-    // Bolt passes the cards round. The voting key is the last on a card, before whether it relays.
-    let forged = crate::roll::forge(&card("acme"), |bytes| {
-        let voter = proofs::codec::encode(&Voter::of(&VotingSecret::from_seed([7; 32])));
-        let end = bytes.len() - 1;
-        bytes[end - voter.len()..end].copy_from_slice(&voter);
-    });
+    let forged = past_found(&dir, &card("acme"), swap_voter);
     fs::write(dir.path().join("acme.card"), forged).unwrap();
 
     ran("found west acme.card bolt.card --out all").says(0, "has not signed");
@@ -154,6 +168,15 @@ fn a_founders_peer_does_not_accept_a_genesis_in_which_another_has_its_votes() {
         ran(&format!("sign all --root {firm}.root")).says(0, "has signed");
     }
     ran("accept all --dir acme").says(1, "another's voting key");
+}
+
+#[test]
+fn no_founder_makes_a_genesis_from_a_card_that_was_changed_on_its_way() {
+    let dir = tempfile::tempdir().unwrap();
+    let ran = |words: &str| run(&mut command_in(&dir, words));
+    let card = ran("card acme --root acme.root --dir acme").out;
+    fs::write(dir.path().join("acme.card"), forge(&card, swap_voter)).unwrap();
+    ran("found west acme.card --out all").says(1, "acme's card is forged");
 }
 
 #[test]
