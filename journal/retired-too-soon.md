@@ -43,3 +43,17 @@ And the first fix had `stop` tell a peer that was yet to be enrolled that it was
 
 **What it cannot know.** A pool that is not drawn yet may have a revoked peer that no earlier pool has. That peer holds no blocks and is stopped, so `stop` says to keep its keys for two more epochs.
 If no one has the roster of a lost epoch, no one can tell who had seats in it, so `stop` refuses and the keys stay.
+
+## `stop` took a member's word that a peer was revoked
+
+**How it showed.** A kiosk was stopped as a stall began, while the only member that answered had not seen it join. `stop` called it revoked, and told its operator to delete its keys.
+
+**The cause.** That a member cannot show a key is no proof. It had mattered only to peers with a part of the archive, until `stop` asked about every peer.
+
+**The fix.** `stop` checks that word against the broker's list of peers, at a height after the peer's enrolment, as the erasing of keys does. Only on that proof does it say to delete keys.
+
+**The cost.** Up to five seconds, if a member cannot show the key. A revoked peer that does not know it yet is stopped if no proof comes in that time.
+
+**The test.** `a_peer_is_not_called_revoked_by_stop_on_the_word_of_a_member_that_is_behind`.
+
+By reading, a peer that was revoked and then enrolled again can still be called revoked, if the only member that answers stopped in between.

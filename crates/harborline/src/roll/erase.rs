@@ -3,7 +3,6 @@
 //! That cannot be undone, so it rests only on proofs: that the peer was enrolled, that it is not now, and that the
 //! federation needs nothing more of it.
 
-use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -23,22 +22,32 @@ const GRACE_BLOCKS: u64 = 128;
 
 /// That a key was one of a broker's at some height. The registry cannot tell a revoked key from one that is yet to be enrolled.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-struct Enrolment {
+pub(super) struct Enrolment {
     of: (FederationId, PeerKey),
     broker: BrokerId,
     height: Height,
 }
 
-/// It is there once the peer has seen itself in the registry.
-pub(super) fn enrolment_file(home: &Home) -> PathBuf {
-    home.dir().join("enrolled")
+impl Enrolment {
+    const FILE: &str = "enrolled";
+
+    /// There is one once the peer has seen itself in the registry.
+    pub(super) fn stored(home: &Home, of: (FederationId, PeerKey)) -> Option<Self> {
+        let bytes = home::read(&home.dir().join(Self::FILE)).ok()?;
+        codec::decode::<Self>(&bytes).ok().filter(|stored| stored.of == of)
+    }
+
+    /// Whether a later registry is proved to lack the key.
+    pub(super) async fn has_ended(self, client: &Client) -> Result<bool> {
+        Ok(client.latest().await?.height >= self.height
+            && client.known_registry(Topic::Broker(self.broker)).await?.find(&self.of.1).is_none())
+    }
 }
 
 /// Returns once `peer`, which has `key`, is retired and has nothing left to hand on.
 pub async fn until_spent(home: &Home, peer: &Peer, key: PeerKey, config: client::Config) {
-    let (path, of) = (enrolment_file(home), (config.genesis.id(), key));
-    let stored = home::read(&path).ok().and_then(|bytes| codec::decode::<Enrolment>(&bytes).ok());
-    let (mut enrolment, mut retirement) = (stored.filter(|stored| stored.of == of), None);
+    let (path, of) = (home.dir().join(Enrolment::FILE), (config.genesis.id(), key));
+    let (mut enrolment, mut retirement) = (Enrolment::stored(home, of), None);
     loop {
         let node = peer.status().node;
         if let Some(own) = node.enrolled {

@@ -9,7 +9,8 @@ use proofs::registry::{Entry, Topic, Vault};
 use proofs::{Epoch, PeerId, PeerKey, Shard};
 use tokio::time::timeout;
 
-use super::erase::enrolment_file;
+use super::PROOF_TIME_MAX;
+use super::erase::Enrolment;
 use super::root::Root;
 use crate::desk::Remote;
 use crate::gateway::shapes::Status;
@@ -109,9 +110,17 @@ pub async fn check_may_stop(home: &Home) -> Result<()> {
     if !(status.revoked || status.stuck.is_none() && is_unknown().await) {
         return Ok(());
     }
+    // That a member cannot show the key is only its word, and it may be behind, or lie.
+    let (enrolment, mut is_proved) = (Enrolment::stored(home, (client.genesis().id(), key)), false);
+    if let Some(enrolment) = enrolment {
+        is_proved = matches!(timeout(PROOF_TIME_MAX, enrolment.has_ended(&client)).await, Ok(Ok(true)));
+        if !is_proved && !status.revoked {
+            return Ok(());
+        }
+    }
     let reasons = reasons_to_stay(&client, &key).await;
     // The registry cannot tell a revoked key from one that is yet to be enrolled.
-    let was_enrolled = status.archive.bytes > 0 || enrolment_file(home).exists();
+    let was_enrolled = status.archive.bytes > 0 || enrolment.is_some();
     if !was_enrolled && !reasons.as_ref().is_ok_and(|reasons| !reasons.is_empty()) {
         return Ok(());
     }
@@ -123,10 +132,12 @@ pub async fn check_may_stop(home: &Home) -> Result<()> {
         "nothing changed: this peer is revoked, and {}. Leave it running and try again later, or stop it with --force",
         reasons.join(", and ")
     );
-    warn!(
-        "this peer is revoked, and its folder still has its keys, which could help to forge the past. Delete its \
-         secrets.toml once two more epochs have closed, or start it again and leave it until it erases them and stops \
-         by itself"
-    );
+    if is_proved {
+        warn!(
+            "this peer is revoked, and its folder still has its keys, which could help to forge the past. Delete its \
+             secrets.toml once two more epochs have closed, or start it again and leave it until it erases them and \
+             stops by itself"
+        );
+    }
     Ok(())
 }

@@ -238,6 +238,22 @@ fn revoke_does_not_stop_the_log_on_the_word_of_a_peer_that_is_behind() {
 }
 
 #[test]
+fn a_peer_is_not_called_revoked_by_stop_on_the_word_of_a_member_that_is_behind() {
+    let federation = Federation::start("--shards 2 --epoch-blocks 10000");
+    let (behind, others) = federation.peers.split_last().unwrap();
+    behind.kill();
+    let invitation = federation.out("invite --kiosk --broker b0");
+    let _kiosk = federation.serving(&format!("join {invitation} --dir kiosk --name kiosk"));
+    eventually("it has noted its enrolment", || federation.path("kiosk/enrolled").exists().then_some(()));
+    others.iter().for_each(Peer::kill);
+    let _behind = behind.restart();
+    eventually("it is up", || behind.is_up().then_some(()));
+
+    let stopped = federation.run("stop --dir kiosk");
+    assert!(stopped.code == Some(0) && !stopped.errors.contains("revoked"), "{stopped:?}");
+}
+
+#[test]
 fn status_shows_no_height_below_one_that_its_gateway_has_confirmed() {
     let mut wired = Wired::start();
     wired.tell(json!({"Cuts": [[[LAST], OTHERS], [OTHERS, [LAST]]]}));
