@@ -14,4 +14,8 @@ by the keys that are to be revoked could hold it up.
 
 **A test that was changed.** `a_revocation_that_is_saved_late_is_never_said_not_to_be` gives `--force` now, since only that leaves an order undecided in a stall. It asserts what it did.
 
-The log itself refuses no revocation, so the checks speak only of what was confirmed before the command began.
+## What is left
+
+The log itself refuses no revocation, so the checks speak only of what was confirmed before the command began. Two brokers that revoke their last voters at the same moment both pass them:
+`two_brokers_that_revoke_their_last_voters_at_once_do_not_stop_the_log` is expected to fail. The cure is an order that the log refuses if it cannot spare the peer, beside the one that `--force` needs.
+That changes what the seats decide, and has not been tried.
