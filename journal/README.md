@@ -140,6 +140,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [The archive from before a recovery was never repaired](former-epochs.md)
 - [A liar's salvage kept a draft silent](unproved-draft.md)
 - [A `join` that was cut short could not be run again, nor a peer's number be dropped twice](join-cut-short.md)
+- [A peer that joined at its second invitation could not open loads](joined-with-an-old-sealing-key.md)
 - [A webhook is silent after a recovery that lost blocks](webhook-ahead-of-the-log.md)
 - [A library's watch resumes from a height that a recovery lost](watches-from-lost-heights.md)
 - [One lost block kept a whole old epoch out of the new archive](gleaning.md)
@@ -149,11 +150,13 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A release that took a rival's booking](release-of-a-rivals-booking.md)
 - [Forked workers that shared their random numbers](forked-random-numbers.md)
 - [A repeat that wrote again](repeat-that-wrote-again.md)
+- [A choice committed with no marker, and its caller panicked](choice-without-a-marker.md)
 - [Answers under a request key](answers-under-a-request-key.md)
 - [A panic when a held key was freed](panic-after-a-freed-key.md)
 - [False answers from `outcome`](false-outcomes.md)
 - [A command that had saved its order said that it had saved nothing](done-in-part.md)
 - [Old state served as the present](stale-reads.md)
+- [`revoke` stopped the log on the word of a peer that was behind](revoked-on-an-old-registry.md)
 - [A read that names a `min_height` can be of any age](old-reads-at-a-named-height.md)
 - [A request that could not be read was refused with no body](bare-refusals.md)
 - [Bookings that were stuck behind proofs of freshness](bookings-behind-proofs.md)
@@ -181,6 +184,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A token that books could give its broker's facility away](facility-given-away.md)
 - [A rival's receipt for another broker's door](forged-receipt.md)
 - [A repeated resize showed a later size](repeated-resize.md)
+- [A run that was made again sold its pallets twice](run-made-again.md)
 - [A saved command whose time had come to mean another](times-that-move-between-tries.md)
 - [A rival kept an appointment from being cancelled, or a slot length from changing](rivals-in-the-way.md)
 - [A rival's rubbish filled memory, and ended a day's listings](rubbish-in-a-folder.md)
@@ -194,7 +198,11 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [`enrol` gave the sealing keys to a card that it refused](granted-before-enrolled.md)
 - [A thief tested guesses at loads after `rekey`](guesses-after-rekey.md)
 - [A thief outlasted its token in what it had made](made-with-a-stolen-token.md)
+- [Peers that were named by each other's numbers could not be revoked](peers-named-by-numbers.md)
 - [A founder signed for another's sealing key](swapped-sealing-key.md)
+- [A founder's peer accepted a genesis in which another had its votes](swapped-voting-key.md)
+- [A resolution gave a newcomer's stake to another's witness](planted-witness.md)
+- [A resolution was shown as signed by brokers that had not signed it](unchecked-approvals.md)
 - [An open console sent its token to whoever took the port](console-sessions.md)
 - [A rival's key commanded a terminal](keys-that-command-a-terminal.md)
 - [A revoked key went on reading for an epoch](revoked-readers.md)

@@ -96,14 +96,51 @@ A broker may have as many relieved posts as it could before by having a peer for
 These held, by reading. A report is under 400 bytes, and a vault's lines under 180 KB. An heir with over 16 disclaimers gives the rest in its next report, and stops when none is unsettled. A liar's answer counts only for itself,
 and its report only for its own places. Every order is fixed. A vault with no former epoch takes no such report and ranks its posts as it did, and heirs that get those epochs whole ask no one.
 
+## A holder that was let go too soon deleted the last pieces
+
+**How it showed.** The log can still let a holder go that has a block which no heir does, in the ways [below](#what-is-left). The holder then freed its volumes, and one outside the pools was no longer asked.
+
+**The cause.** A peer took the end of its post for proof that others had its pieces. Of a damaged epoch the log cannot prove that.
+
+**The fix.** Until 134 places hold a former epoch whole, a peer frees no volume of it for want of a post. It answers from them as from any other, also after a restart. The vault adds it to its elders, whom every search asks.
+Of several such volumes of one epoch, one is freed if the rest have each of its headers and pieces, they are synced, and no read has failed. A peer whose `retired-` folder cannot be opened is unsure of every old block, and disclaims none.
+
+**The cost.** No encoding changes. Of an epoch with a block that is lost for good, or cut off, those volumes are kept for good, and count towards `archive_megabytes`: a peer that they fill takes no new pieces, and drops none.
+Each has a piece or a header that the others do not, but may repeat what a present post has. They are compared once after each start, and when there is a new one. Those of a peer with no post left in the vault
+are freed only at its first start after the epochs are taken over. A broker may have eight elders for each place that it owns, at four bytes each, and a search for a lost block waits for those that are silent.
+A peer with a `retired-` folder that can never be opened keeps its post until that folder is deleted.
+
+**Tests.** `harborline`: `a_holder_that_is_let_go_keeps_what_is_left_of_an_old_epoch_and_its_heirs_glean_that` and `a_peer_whose_retired_folder_cannot_be_opened_does_not_say_that_it_lacks_a_block`. Each fails without its rule.
+`proofs`: `a_holder_that_is_let_go_is_an_elder_until_the_former_epochs_are_taken_over`. `protocol`: `a_volume_is_freed_only_if_the_rest_are_seen_to_have_all_of_it`.
+In `a_holder_that_only_the_elders_list_is_found_by_a_reader_and_by_its_heirs` the holder has joined since the recovery, and is in no pool.
+
+**Turned down.** Keeping a revoked peer needed until the epochs are taken over. With a block that is lost for good, none could ever erase its keys.
+
+### What was tried against keeping them
+
+Three things broke. Each test here fails without its fix.
+
+| what broke | the fix | test |
+| --- | --- | --- |
+| One lost block had each holder that was let go keep all of the vault's former epochs for good, even those that a quorum held whole | Each epoch is judged by itself | `a_former_epoch_that_a_quorum_holds_is_not_scarce_for_being_beside_a_damaged_one` |
+| A stripe has a blank for a block that the recovery gave up as lost. Its pieces were taken for a copy of that block's, which were freed | A stripe's pieces and gleaned ones do not stand in for each other, so a peer may keep both | `the_pieces_of_a_blank_do_not_stand_in_for_those_of_a_block` |
+| A recovery with over 1,600 peers to list as a vault's elders took the lowest numbers, and left out holders | Those with posts come first, then those who had seats, then the earlier elders | `a_recovery_lists_a_vaults_holders_though_others_would_fill_the_list_of_elders` |
+
+These held, by reading. A vault has one chore, which has one sweep out at a time. Only volumes whose posts are gone are compared, and each is weighed against those that are still there, which are synced before it goes.
+A piece is checked before it is written, and sealed. Each sweep marks what it compares, so the sweeps end. With no former epoch, no volume is kept and no elder listed.
+An heir outside the pool may not learn of a new elder for 256 blocks, and a keeper that restores from an old snapshot may ask elders that have none of it. Both go on asking.
+
 ### What is left
+
+A holder that loses its post in one of the first three ways here keeps its pieces, and is asked for them while it is enrolled. They are lost if it is then revoked, or its keys move to another disk, since the old peer erases its keys and stops.
+They are also lost with its disk, and out of reach if it is outside the pools and its broker has no room among the elders, or that list of 1,600 is full. A page that is garbled just when its volume is compared with others is taken for lost.
 
 - The list of posts has a bound, and a change of keys cannot be refused, so some relieved post must give way. Of a broker's for one place, the oldest, the one that lacks least and the three that hold most are kept,
   and other gleaners while it has room. One that gives way may have a block that they do not. Reports cannot show which may go, since a silent holder may have more than it has said. And if a broker with no room
   got no new post, no heir would ask its holders, so none would ever go, and the place would hold no new epoch.
 - A block is not waited for if it is unreported and its holder gets it only after it has answered. Its source has then outlasted the heir's pass, and the heir goes on seeking it. Nor is it if the holder's files are missing or garbled
-  when it is asked, or its `retired-` folder could not be opened when it started: those are taken for lost.
-- The log has a disclaimer on the heir's word. So liars can let go of those whose places they inherit, which loses an unreported block that fewer than 116 honest places have.
+  when it is asked: those are taken for lost.
+- The log has a disclaimer on the heir's word. So liars can let go of those whose places they inherit, which puts at risk an unreported block that fewer than 116 honest places have.
 - No holder can disclaim a block that a lost header of another epoch cuts off, since a block is asked for by its id. That it lacks the header is not enough: it may have the block from before the header was lost.
   So all are kept. A question by height would free only those that have none of those blocks.
 - An heir is not weak for failing to glean, so it is not replaced. Its holder keeps its post, and liars with 30 places can keep a revoked peer needed.

@@ -24,7 +24,10 @@ A true appointment holds the slot length until it ends, or until its door is ren
 
 **The fix.** The check begins with the quarter of an hour, and passes over the appointments that have ended. It costs nothing.
 
-**The test** is `a_door_that_comes_back_with_shorter_cells_is_not_given_twice_in_an_appointments_last_quarter_of_an_hour`. It cannot set the log's clock, so without the fix it fails only in the last ten minutes of each quarter of an hour.
+**The test** is `a_door_that_comes_back_with_shorter_cells_is_not_given_twice_in_an_appointments_last_quarter_of_an_hour`. It runs in virtual time, and without the fix the rival gets the door.
+
+**What was tried against it.** `no_run_of_edits_gives_a_door_twice_or_changes_what_the_day_shows` takes random steps in virtual time: edits of doors and slots, plans that are deleted and made again, bookings that race them, moves and cancellations.
+It holds each answer, each list of what is stranded and the facility's day to a list of the confirmed appointments. Without this fix, 3 seeds of 18 failed, and the test keeps two of those. It chose among appointments by their random ids, so a seed had no one story. It now chooses by place, and seed 15 fails without the fix.
 
 ## An appointment at a door that is gone was misread
 
@@ -32,9 +35,39 @@ A true appointment holds the slot length until it ends, or until its door is ren
 
 **The cause.** Cells were read by the plan's length, which may change while appointments are to come at a door that the plan lacks.
 
-**The fix.** At such a door, an appointment's record says how long its cells are. At the plan's own doors no record is believed, so a rival still seems to hold no more than it keeps from others.
+**The fix.** At such a door, an appointment's record says how long its cells are.
 The test is `an_appointment_at_a_door_that_is_gone_is_shown_as_it_was_booked_after_the_slot_length_changes`.
 
 **The cost.** One more read, for a day that has cells at a door that is gone.
 
-**What it does not do.** If that door comes back once the appointment is over, its past day is read by the plan's length again. The holder's own list and history go by the record, and are right.
+## A past day was misread at a door that came back
+
+**How it showed.** That door came back once its appointment was over. One of 30 minutes was then shown as two of 5, and one of 5 not at all. A plan that was deleted and made again with other cells had the same cause.
+
+**The cause.** At its own doors, the plan said how long every cell was.
+
+**The fix.** The record also gives the length of a cell that has begun and is no newer than the plan. A record is only its holder's word, so at the plan's doors it is not believed if it would overlap another cell, or claim time to come that the cell does not keep from others.
+An edit reads the present cells in the same way, and names no appointment as stranded that has ended.
+The tests are `a_past_day_is_shown_as_it_was_booked_at_a_door_that_has_come_back_with_other_cells`, `a_rivals_false_record_does_not_show_it_at_a_door_that_another_held` and the random one above.
+
+**The cost.** A day reads the record of each appointment that has begun and was booked before the plan's last edit.
+
+## A rival's records kept a day from a slow link
+
+**How it showed.** A rival wrote 1,000 cells at doors that the plan lacks, each with an id of its own. On a link that was as slow as if each had a record of 16 KiB, `free` failed, and so by the same read would `day`.
+
+**The cause.** Both asked for all of those records at once, under one deadline, and kept them whole. The owner's day did the same with the loads.
+
+**The fix.** `free` reads only the cells to come, whose length the plan tells, and no record. `day` reads records and loads 256 at a time, and keeps only the length of each record.
+The test is `a_rival_that_gives_each_of_many_cells_a_record_does_not_keep_a_day_from_a_slow_link`. The random test now holds `free` to its list too.
+
+**The cost.** One more round trip for each 256 records or loads, in a broker's own lists too. A day still takes as long as a rival's rows take to fetch.
+
+## What is left
+
+A rival that writes to a free key within a past appointment, at a door that has come back with other cells, is shown as its holder. The appointment is then read by the plan's length, so the day shows it in pieces or not at all.
+By reading, at a door that is gone such a write splits an appointment in two. No door is given twice, and the holder's list, history and receipt go by its record.
+`a_rivals_write_within_a_past_appointment_does_not_hide_it_at_a_door_that_has_come_back` is expected to fail.
+
+**Why the rows cannot tell.** Take a cell at 00:35 whose record says 5 minutes, and a later one at 00:30 whose record says 15. The first may be true and the second a rival's, as here. Or the first may be a rival's, and the second a true booking under slots of 15,
+as in `a_rivals_false_record_does_not_show_it_at_a_door_that_another_held`. So to believe the older cell, or the newer, gives the rival one of the two. Only the plan at each cell's block tells them apart, and that block may be gone.

@@ -13,7 +13,7 @@ use proofs::registry::{Topic, Vault};
 use proofs::{BrokerId, Epoch, FederationId, Height, PeerKey, codec};
 use tokio::time::sleep;
 
-use super::retire::count_vaults;
+use super::retire::{count_vaults, unarchived_seat};
 use crate::home::{self, Home};
 
 const LOOK_GAP: Duration = Duration::from_secs(2);
@@ -22,17 +22,32 @@ const GRACE_BLOCKS: u64 = 128;
 
 /// That a key was one of a broker's at some height. The registry cannot tell a revoked key from one that is yet to be enrolled.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-struct Enrolment {
+pub(super) struct Enrolment {
     of: (FederationId, PeerKey),
     broker: BrokerId,
     height: Height,
 }
 
+impl Enrolment {
+    const FILE: &str = "enrolled";
+
+    /// There is one once the peer has seen itself in the registry.
+    pub(super) fn stored(home: &Home, of: (FederationId, PeerKey)) -> Option<Self> {
+        let bytes = home::read(&home.dir().join(Self::FILE)).ok()?;
+        codec::decode::<Self>(&bytes).ok().filter(|stored| stored.of == of)
+    }
+
+    /// Whether a later registry is proved to lack the key.
+    pub(super) async fn has_ended(self, client: &Client) -> Result<bool> {
+        Ok(client.latest().await?.height >= self.height
+            && client.known_registry(Topic::Broker(self.broker)).await?.find(&self.of.1).is_none())
+    }
+}
+
 /// Returns once `peer`, which has `key`, is retired and has nothing left to hand on.
 pub async fn until_spent(home: &Home, peer: &Peer, key: PeerKey, config: client::Config) {
-    let (path, of) = (home.dir().join("enrolled"), (config.genesis.id(), key));
-    let stored = home::read(&path).ok().and_then(|bytes| codec::decode::<Enrolment>(&bytes).ok());
-    let (mut enrolment, mut retirement) = (stored.filter(|stored| stored.of == of), None);
+    let (path, of) = (home.dir().join(Enrolment::FILE), (config.genesis.id(), key));
+    let (mut enrolment, mut retirement) = (Enrolment::stored(home, of), None);
     loop {
         let node = peer.status().node;
         if let Some(own) = node.enrolled {
@@ -89,7 +104,10 @@ impl Retirement {
             *last = tip.epoch.next().max(*last);
         }
         let (last, archive) = (*last, own.archive());
-        if archive.archived < last || tip.height < settings.closing(last).plus(GRACE_BLOCKS) {
+        // One epoch that is lost holds `archived` back for good, and it may be none of this peer's.
+        if tip.height < settings.closing(last).plus(GRACE_BLOCKS)
+            || archive.archived < last && unarchived_seat(client, &key).await?.is_some()
+        {
             return Ok(false);
         }
         // Imported rows that have no snapshot may be on this disk alone.

@@ -20,7 +20,7 @@ use anyhow::{Context, Result, bail, ensure};
 use client::Client;
 use futures::{StreamExt, TryStreamExt, stream};
 use proofs::registry::{Applicant, Card, Order, Peer, Registry, Stake, Topic};
-use proofs::{BrokerId, Contact, PeerId, SecretKey};
+use proofs::{BrokerId, Contact, Height, PeerId, SecretKey};
 use tokio::time::timeout;
 
 use self::code::Rights;
@@ -74,7 +74,7 @@ pub enum Command {
     /// Take away a peer's rights, from the next block on
     #[command(after_help = "Example:\n  harborline revoke ann-laptop --root acme.root")]
     Revoke {
-        /// Its name, or its number if two share the name
+        /// Its name or its number. If that could mean two peers, write id:NUMBER
         peer: String,
         /// Go ahead even if that stops the log, or may lose rows
         #[arg(long)]
@@ -154,6 +154,9 @@ pub async fn run(command: Command) -> Result<()> {
         }
         Command::Revoke { peer, force, signer } => {
             let root = signer.open().await?;
+            if !force {
+                root.see_the_present().await?;
+            }
             let id = root.peer(&peer).await?;
             let own = root.client.known_registry(Topic::Broker(root.broker)).await?;
             if !force {
@@ -166,16 +169,12 @@ pub async fn run(command: Command) -> Result<()> {
         }
         Command::Peers { json, signer } => {
             let root = signer.open().await?;
-            let height = match timeout(PROOF_TIME_MAX, root.client.fresh_height()).await {
-                Ok(Ok(height)) => height,
-                _ => {
-                    let height = root.client.latest().await?.height;
-                    warn!(
-                        "the log has not been seen to move. This list is of height {height}, and may be out of date"
-                    );
-                    height
-                }
-            };
+            let Newest { height, is_proved } = newest(&root.client, PROOF_TIME_MAX).await?;
+            if !is_proved {
+                warn!(
+                    "the log has not been seen to move. This list is of height {height}, and may be out of date"
+                );
+            }
             for (id, entry) in
                 root.client.known_registry(Topic::Broker(root.broker)).await?.peers_of(root.broker)
             {
@@ -232,6 +231,21 @@ pub async fn caught_up(dir: &Path) -> Result<(Client, Vec<Contact>)> {
     Ok((client, contacts))
 }
 
+/// The newest block that a command could get.
+pub struct Newest {
+    pub height: Height,
+    /// Whether it is proved to come after every write that had been confirmed. If not, the command must say so.
+    pub is_proved: bool,
+}
+
+/// For a command that must go on in a stall, which no client can tell from peers that withhold their newer blocks.
+pub async fn newest(client: &Client, patience: Duration) -> Result<Newest> {
+    Ok(match timeout(patience, client.fresh_height()).await {
+        Ok(Ok(height)) => Newest { height, is_proved: true },
+        _ => Newest { height: client.latest().await?.height, is_proved: false },
+    })
+}
+
 async fn broker_named(client: &Client, name: &str) -> Result<BrokerId> {
     let registry = client.registry(Topic::Brokers).await?;
     let found = registry.brokers().find(|(_, broker)| *broker.name == *name);
@@ -266,13 +280,14 @@ impl Root {
     }
 
     pub async fn peer(&self, name: &str) -> Result<PeerId> {
+        // A peer chooses its own name, which may be another's number. So one form never means a name.
+        let is_meant = |id: PeerId, peer: &Peer| match name.strip_prefix("id:") {
+            Some(number) => id.to_string() == number,
+            None => *peer.name == *name || id.to_string() == name,
+        };
         let named = |registry: &Registry| {
-            let peers = registry.peers_of(self.broker);
-            Vec::from_iter(
-                peers
-                    .filter(|(id, entry)| *entry.peer.name == *name || id.to_string() == name)
-                    .map(|(id, _)| id),
-            )
+            let meant = registry.peers_of(self.broker).filter(|(id, entry)| is_meant(*id, &entry.peer));
+            Vec::from_iter(meant.map(|(id, _)| id))
         };
         let registry =
             self.client.registry_showing(Topic::Broker(self.broker), |it| !named(it).is_empty()).await?;
@@ -282,7 +297,7 @@ impl Root {
         };
         ensure!(
             found.next().is_none(),
-            "nothing changed: two peers are named {name}. Give the number that `harborline peers` shows"
+            "nothing changed: two peers are named {name}. Write id: and the number that `harborline peers` shows"
         );
         Ok(id)
     }

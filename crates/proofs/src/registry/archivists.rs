@@ -12,7 +12,7 @@ use crate::codec::List;
 use crate::committee::{QUORUM, SEATS, Seats};
 use crate::pieces::PIECES_NEEDED;
 use crate::table::Table;
-use crate::{BrokerId, Epoch, Hash, Header, Height, Leaf, PeerId, Shard};
+use crate::{BrokerId, Epoch, Hash, Header, Height, Leaf, PeerId, Shard, Shards};
 
 /// What this many places say that they hold can be had, even if 66 of them lie.
 const PLACES_ENOUGH: usize = PIECES_NEEDED + SEATS - QUORUM;
@@ -26,6 +26,8 @@ const RENEWAL_EPOCHS_MIN: u64 = 32;
 const LIGHT_LOAD_BYTES: u32 = 16 << 10;
 /// A snapshot keeps other shards' waiting for no longer than this, since its keeper may be withholding it.
 const TURN_BLOCKS: u64 = 256;
+/// How many elders a broker may have in a vault for each place that it owns, so that none can fill the list.
+const ELDERS_A_PLACE: usize = 8;
 
 impl Renewal {
     fn new(keeper: PeerId, since: Height) -> Self {
@@ -45,6 +47,12 @@ impl Vault {
     /// Whether a quorum holds all of its former epochs, if it has any.
     pub(super) fn has_taken_over(&self) -> bool {
         self.former.count == 0 || self.vouching(|post| self.former.are_held_by(post)).is_quorum()
+    }
+
+    /// Whether `bundle` is a former epoch that no quorum holds.
+    pub fn is_scarce(&self, bundle: Bundle, shards: Shards) -> bool {
+        matches!(bundle, Bundle::Former(_))
+            && !self.vouching(|post| self.holds(post, bundle, shards)).is_quorum()
     }
 
     /// The places whose word counts, and is that they hold something.
@@ -229,6 +237,7 @@ impl Draft<'_> {
         let has_post = |(id, _): &&(PeerId, _)| vault.posts.iter().any(|post| post.peer == *id);
         vault.revoked = List::first_of(vault.revoked.iter().filter(has_post).cloned());
         vault.former.forget_all_but(&vault.posts);
+        self.list_elders(was, &mut vault);
         if !vault.elders.is_empty() && vault.snapshot.is_some() && vault.has_taken_over() {
             vault.elders = List::default();
         }
@@ -253,6 +262,23 @@ impl Draft<'_> {
         }
         self.file(number, vault, called);
         Some(())
+    }
+
+    /// A holder keeps its pieces of the former epochs until those are taken over, so it is still asked when its post is gone.
+    fn list_elders(&self, was: &Vault, vault: &mut Vault) {
+        if vault.has_taken_over() {
+            return;
+        }
+        let posted = BTreeSet::from_iter(vault.posts.iter().map(|post| post.peer));
+        let broker_of = |id: &PeerId| self.registry.peer(*id).map(|peer| peer.broker);
+        for gone in was.posts.iter().filter(|post| !posted.contains(&post.peer)) {
+            let places = vault.owners.iter().filter(|owner| **owner == gone.broker).count();
+            let listed = vault.elders.iter().filter(|id| broker_of(id) == Some(gone.broker)).count();
+            if listed < ELDERS_A_PLACE * places.max(1) && !vault.elders.contains(&gone.peer) {
+                let all = vault.elders.iter().copied().chain([gone.peer]);
+                vault.elders = List::first_of(all.filter(|id| broker_of(id).is_some()));
+            }
+        }
     }
 
     pub(super) fn is_present(&self, id: PeerId) -> bool {
@@ -433,5 +459,24 @@ impl Draft<'_> {
         self.registry.rows.head.rebuildable = rebuildable.map(|(number, _)| Shard(number as u16)).collect();
         self.registry.rows.head.safe_epochs.add(1..health.archived.next().0);
         self.registry.rows.head.archive = health;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::registry::Orders;
+
+    /// Or one lost block would have holders that are let go keep all of the vault's former epochs, for good.
+    #[test]
+    fn a_former_epoch_that_a_quorum_holds_is_not_scarce_for_being_beside_a_damaged_one() {
+        let scarce = |holding: usize| {
+            let mut post = Post::new(PeerId(0), BrokerId(0), Height(9), (0..holding).collect());
+            (post.counted, post.epochs) = (post.places, Orders::of(1..2));
+            let mut vault = Vault { posts: List::first_of([post]), ..Vault::default() };
+            vault.former.count = 2;
+            [0, 1].map(|number| vault.is_scarce(Bundle::Former(number), Shards::new(1).unwrap()))
+        };
+        assert_eq!([QUORUM - 1, QUORUM].map(scarce), [[true, true], [true, false]]);
     }
 }

@@ -232,6 +232,20 @@ fn a_revoked_peer_is_replaced_at_once_but_an_absent_one_is_waited_for() {
 }
 
 #[test]
+fn a_broker_that_returns_has_its_places_back_at_once_among_20_archivists_and_no_more() {
+    for (others, has_them_back) in [(20, true), (21, false)] {
+        let mut archive = Archive::new(&vec![(1, 1); others + 4]);
+        archive.work(2);
+        archive.dead = (0..4).map(PeerId).collect();
+        archive.work(80);
+        assert_eq!(archive.places_of(|id| id.0 < 4), 0);
+        archive.dead.remove(&PeerId(0));
+        archive.work(20);
+        assert_eq!(archive.places_of(|id| id.0 == 0) > 0, has_them_back);
+    }
+}
+
+#[test]
 fn a_revoked_peers_places_get_heirs_among_40_archivists() {
     let mut archive = Archive::new(&[(1, 1); 40]);
     archive.work(2);
@@ -462,7 +476,7 @@ fn are_kept_among_later_ones(nth: usize, brokers: u32, sets: u64) -> bool {
 
 #[test]
 fn the_first_holder_of_a_damaged_epoch_is_not_crowded_out_by_its_brokers_later_ones() {
-    assert!(are_kept_among_later_ones(0, 4, 8));
+    assert!(are_kept_among_later_ones(0, 4, 8) && are_kept_among_later_ones(0, 100, 8));
 }
 
 #[test]
@@ -529,6 +543,52 @@ fn a_holder_is_not_let_go_for_a_disclaimer_that_its_heir_has_made_up() {
     assert_eq!(left(&archive), 50);
     archive.glean_but(&[1], |old| old.id() == first.id());
     assert_eq!(left(&archive), 50, "too few holders of a block are left");
+}
+
+/// It keeps its pieces, and a search asks the elders.
+#[test]
+fn a_holder_that_is_let_go_is_an_elder_until_the_former_epochs_are_taken_over() {
+    for is_damaged in [true, false] {
+        let mut archive = Archive::begin(&[(1, 1); 4], is_damaged);
+        archive.work(2);
+        archive.dead.insert(PeerId(0));
+        archive.work(100);
+        archive.glean(5);
+        let vault = archive.vault();
+        assert!(vault.posts.iter().all(|post| post.peer != PeerId(0)));
+        assert_eq!(vault.elders[..], Vec::from_iter(is_damaged.then_some(PeerId(0))));
+    }
+}
+
+#[test]
+fn a_recovery_lists_a_vaults_holders_though_others_would_fill_the_list_of_elders() {
+    let archive = Archive::begin(&[(1, 17); 100], true);
+    let (old, holders) = (&archive.registry, BTreeSet::from_iter(archive.vault().peers()));
+    let (last_blocks, beginnings, earlier) = Default::default();
+    let (id, last, table) = (archive.id, archive.last.clone(), Table::empty(archive.settings.shards));
+    let before =
+        Predecessor { id, last, last_blocks, table, beginnings, earlier, signers: old.clone().into() };
+    let mut new = old.clone();
+    new.inherit_archive(old, archive.settings, &before, &old.peers().map(|(id, _)| id).collect());
+    let elders = &new.vault(VAULT).unwrap().elders;
+    assert!(elders.len() < old.peers().count());
+    assert!(holders.iter().all(|id| elders.contains(id)), "a holder will not be asked");
+}
+
+/// Its heirs' word may be untrue, or out of date.
+#[test]
+#[should_panic(expected = "no search will ask it")]
+fn a_revoked_holder_of_a_damaged_epoch_is_still_asked_once_it_has_been_let_go() {
+    let mut archive = Archive::begin(&[(1, 1); 4], true);
+    archive.work(2);
+    archive.revoke(PeerId(0));
+    archive.work(40);
+    let is_listed = |vault: Vault| {
+        vault.revoked.iter().any(|(id, _)| *id == PeerId(0)) || vault.elders.contains(&PeerId(0))
+    };
+    assert!(is_listed(archive.vault()));
+    archive.glean(5);
+    assert!(is_listed(archive.vault()), "no search will ask it");
 }
 
 #[test]

@@ -155,6 +155,11 @@ impl View {
         }
     }
 
+    /// Whether `volume` may have what no post does, and so is kept though its own post is gone.
+    pub(super) fn is_scarce(&self, volume: &Volume) -> bool {
+        self.vault.is_scarce(volume.bundle, self.shards)
+    }
+
     /// The vault's archivists, starting anywhere, with the likeliest first. Each has this many pieces of an item.
     pub fn archivists(&self, bundle: Bundle, start: usize) -> Vec<Source> {
         let mut peers = BTreeMap::<PeerId, (bool, usize)>::new();

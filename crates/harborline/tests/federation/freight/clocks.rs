@@ -1,6 +1,6 @@
 //! An appointment is at the time that was asked for, and stays there.
 
-use jiff::Timestamp;
+use jiff::{SignedDuration, Timestamp};
 use serde_json::{Value, json};
 
 use super::{DAY, always_open, at, columns, wish, with};
@@ -102,36 +102,6 @@ fn edit(owner: &Peer, id: &str, doors: &[&str], slot_minutes: u32) -> (u16, Valu
     owner.ask(&format!("PUT /v1/facilities/{id}?strand=true"), &[], &plan.to_string())
 }
 
-/// Only in the last ten minutes of a quarter of an hour is that quarter's cell behind the present one of five minutes.
-#[test]
-fn a_door_that_comes_back_with_shorter_cells_is_not_given_twice_in_an_appointments_last_quarter_of_an_hour() {
-    let federation = Federation::start("--peers 1");
-    let owner = &federation.peers[0];
-    let quarter = || {
-        let height = owner.put(json!({"@b0/clock/tick": "tock"}))["height"].clone();
-        owner.get(&format!("/v1/blocks/{height}"))["time"].as_i64().unwrap() / 900_000
-    };
-    for facility in ["f", "g"] {
-        for slot_minutes in [30, 5] {
-            assert_eq!(edit(owner, facility, &["A"], slot_minutes).0, 200);
-        }
-        // These are the rows of an appointment that was booked at door B when that was in the plan, and has begun.
-        let (began, id) = (quarter(), facility.replace('g', "e").repeat(20));
-        let start = Timestamp::from_second(began * 900).unwrap();
-        let record = json!({
-            "id": id, "facility": facility, "door": "B", "start": start.to_string(), "minutes": 15, "cell_minutes": 15,
-            "state": "booked", "sequence": 0,
-        });
-        let cell = format!("facility/{facility}/{} b", start.strftime("%Y-%m-%dT%H:%MZ"));
-        owner.put(json!({cell: id, format!("@b0/.freight/appointments/{id}"): record.to_string()}));
-        let (status, answer) = edit(owner, facility, &["A", "B"], 5);
-        if quarter() == began {
-            assert_eq!(status, 409, "the rest of its time can be booked again: {answer}");
-            break;
-        }
-    }
-}
-
 #[test]
 fn an_appointment_at_a_door_that_is_gone_is_shown_as_it_was_booked_after_the_slot_length_changes() {
     let federation = Federation::start("--peers 2");
@@ -156,6 +126,88 @@ fn a_night_from_one_time_to_another_is_not_read_as_a_time_and_an_offset() {
     let mut book = federation.command("appointment book F --minutes 120 --load L1");
     let ran = run(book.arg(format!("{DAY} 23:00-01:00")));
     assert_eq!(ran.code, Some(1), "{}", ran.out);
+}
+
+#[test]
+fn a_stretch_of_time_whose_ends_are_spelled_differently_is_not_read_as_a_time_and_an_offset() {
+    let federation = Federation::start("--peers 1");
+    federation.peers[0].expect(200, "PUT /v1/facilities/F", always_open("America/Chicago", 30));
+    for stretch in [" 09:00-10", " 09-10:30", " 09:00-1030", " 23:30-01", "T09:00-10", "t14:00-15:00"] {
+        let mut book = federation.command("appointment book F --minutes 60 --load L1");
+        let ran = run(book.arg(format!("{DAY}{stretch}")));
+        assert_eq!(ran.code, Some(1), "{stretch}: {}", ran.out);
+    }
+    for time in [" 08:00-06", " 10:00:00-05", "T11:00-0500", " 12:00:00.000-05:00"] {
+        let mut book = federation.command("appointment book F --minutes 60 --load L1");
+        run(book.arg(format!("{DAY}{time}"))).says(0, "Booked");
+    }
+}
+
+/// Has b0 write the rows of an appointment at door A of F, as a booking that was made in good time leaves them.
+fn plant(peer: &Peer, id: &str, start: Timestamp, offset_hours: i8, quarters: i64) {
+    let local = start.display_with_offset(jiff::tz::offset(offset_hours)).to_string();
+    let record = json!({
+        "id": id, "facility": "F", "door": "A", "start": local, "minutes": 15 * quarters, "cell_minutes": 15,
+        "state": "booked", "sequence": 0,
+    });
+    let cell = |nth| (start + SignedDuration::from_mins(15 * nth)).strftime("facility/f/%Y-%m-%dT%H:%MZ a");
+    let cells = (0..quarters).map(|nth| (cell(nth).to_string(), json!(id)));
+    let records = ["appointments".into(), format!("days/{}", &local[..10])]
+        .map(|folder| (format!("@b0/.freight/{folder}/{id}"), json!(record.to_string())));
+    peer.put(cells.chain(records).collect());
+}
+
+/// So many hours after the start of this quarter of an hour.
+fn hours_on(hours: i64) -> Timestamp {
+    Timestamp::from_second(Timestamp::now().as_second() / 900 * 900 + hours * 3600).unwrap()
+}
+
+#[test]
+fn an_appointment_that_has_begun_is_not_stranded_by_a_closure_that_is_over() {
+    let federation = Federation::start("--peers 1");
+    let (owner, id, start) = (&federation.peers[0], "1".repeat(20), hours_on(-3));
+    let closed_until = |end: Timestamp| {
+        let closure = json!({"start": start.to_string(), "end": end.to_string()});
+        with(always_open("UTC", 15), json!({"closures": [closure]}))
+    };
+    let stranded = || {
+        let day = owner.get(&format!("/v1/facilities/F/day?day={}", start.strftime("%Y-%m-%d")));
+        [&owner.get(&format!("/v1/appointments/{id}")), &day["holdings"][0]]
+            .map(|shown| shown["stranded"].is_string())
+    };
+    owner.expect(200, "PUT /v1/facilities/F", always_open("UTC", 15));
+    plant(owner, &id, start, 0, 24);
+
+    owner.expect(200, "PUT /v1/facilities/F", closed_until(hours_on(-2)));
+    assert_eq!(stranded(), [false; 2], "the edit said that it stranded nothing");
+    owner.refuses(409, "PUT /v1/facilities/F", closed_until(hours_on(2)), "would strand");
+    owner.expect(200, "PUT /v1/facilities/F?strand=true", closed_until(hours_on(2)));
+    assert_eq!(stranded(), [true; 2]);
+}
+
+#[test]
+fn an_edit_names_an_appointment_that_has_begun_by_its_own_start() {
+    let federation = Federation::start("--peers 1");
+    let (owner, id, start) = (&federation.peers[0], "1".repeat(20), hours_on(-3));
+    owner.expect(200, "PUT /v1/facilities/F", always_open("UTC", 15));
+    plant(owner, &id, start, 0, 24);
+    let start = start.display_with_offset(jiff::tz::Offset::UTC).to_string();
+    let without_a = with(always_open("UTC", 15), json!({"doors": ["B"]}));
+    owner.refuses(409, "PUT /v1/facilities/F", without_a.clone(), &format!("door A at {start}"));
+    let saved = owner.expect(200, "PUT /v1/facilities/F?strand=true", without_a);
+    assert_eq!(columns(&saved["stranded"], &["id", "start", "minutes"]), json!([[id, start, 360]]));
+}
+
+/// At any hour of UTC, one of the two lies on another day by its facility's clocks.
+#[test]
+fn a_calendar_reaches_a_week_back_and_sixty_days_ahead_in_every_time_zone() {
+    let federation = Federation::start("--peers 1");
+    let acme = &federation.peers[0];
+    let (early, late) = ("1".repeat(20), "2".repeat(20));
+    plant(acme, &early, hours_on(-7 * 24) + SignedDuration::from_mins(30), -12, 1);
+    plant(acme, &late, hours_on(60 * 24), 14, 1);
+    let feed = acme.send("GET /v1/calendar.ics", &[], "").into_body().read_to_string().unwrap();
+    assert!(feed.contains(&early) && feed.contains(&late), "an appointment is not in {feed}");
 }
 
 #[test]
