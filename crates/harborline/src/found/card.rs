@@ -83,7 +83,9 @@ impl Card {
     }
 
     fn read(path: &Path) -> Result<Self> {
-        let (signature, card): (Signature, Self) = code::read(&String::from_utf8_lossy(&home::read(path)?))?;
+        let (signature, card): (Signature, Self) =
+            code::read(&String::from_utf8_lossy(&home::read(path)?))
+                .context("that is no signed card. If an earlier version printed it, print it again")?;
         ensure!(
             card.broker.root.signed(&card.digest(), &signature),
             "nothing changed: {}'s card is forged. Get it from that broker",

@@ -177,6 +177,8 @@ fn no_founder_makes_a_genesis_from_a_card_that_was_changed_on_its_way() {
     let card = ran("card acme --root acme.root --dir acme").out;
     fs::write(dir.path().join("acme.card"), forge(&card, swap_voter)).unwrap();
     ran("found west acme.card --out all").says(1, "acme's card is forged");
+    fs::write(dir.path().join("acme.card"), forge(&card, |bytes| drop(bytes.drain(..64)))).unwrap();
+    ran("found west acme.card --out all").says(1, "print it again");
 }
 
 #[test]
