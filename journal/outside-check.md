@@ -26,3 +26,9 @@ The checker allows 30 s from when the gateway gave the height, which here was be
 
 A watch that ends in a 503, at a gateway that has given no new height since its start, now has that patience and one second for the refusal to arrive. It was first given 45 s, which nothing called for.
 Any other watch still has 30 s, and every watch has 10 s in a calm. The plants are `a_gateway_that_serves_others_is_slow_to_refuse_a_watch` and `a_restarted_gateway_refuses_a_watch_later_than_its_patience`.
+
+## A wrong version that passed for a lost read
+
+When `recovery-edits` learned of versions, it took an appointment's read for one of a kept revision only if its door, sequence and version agreed too. So a read that was made after the backups, and had a wrong version,
+counted as lost, and a refusal of it passed. A second reading found that with a plant. A read is again matched by its start and its log alone, and any that is matched must have that revision's fields.
+The plant is `a_kept_revision_is_read_with_another_version_after_the_backups`. The saved record still has no violation.

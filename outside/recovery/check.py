@@ -228,10 +228,12 @@ class Checker:
 
     def revision_seen_by(self, read):
         """A move that was lost and then repeated has the same mark in a later log."""
-        is_same = lambda each: each.mark == seen_by(read) and (read["kind"] != "look" or all(each.shown[word] == read["answer"][word] for word in ("door", "sequence", "version")))
-        return next((each for each in self.revisions.get(read["subject"], []) if is_same(each) and self.log_at(each.height) <= self.log_of(read)), None)
+        return next((each for each in self.revisions.get(read["subject"], []) if each.mark == seen_by(read) and self.log_at(each.height) <= self.log_of(read)), None)
 
     def reads(self):
+        for call in self.calls:
+            if call["kind"] == "look" and call["status"] == 200 and (revision := self.revision_seen_by(call)):
+                self.expect(all(revision.shown[word] == call["answer"][word] for word in ("door", "sequence", "version")), "P11/wrong-read", call["answer"], call)
         for call in (call for call in self.calls if call["kind"] in ("slot", "plan", "look") and call["status"] in (200, 404)):
             revisions, answer = self.revisions.get(call["subject"], []), call["answer"]
             if call["status"] == 404:

@@ -173,6 +173,12 @@ def a_lost_height_gets_only_another_notice(record):
     record.doubt_of_a_lost_height()["data"]["error"] = "a displacement may have been missed"
 
 
+@plant("P11/wrong-read")
+def a_kept_revision_is_read_with_another_version_after_the_backups(record):
+    is_kept_look = lambda call: call["kind"] == "look" and call["status"] == 200 and record.may_be_lost(call) and record.revision_seen_by(call)
+    next(filter(is_kept_look, record.calls))["answer"]["version"] += 1
+
+
 @plant("P41/own-id-doubted")
 def a_stream_doubts_an_id_of_its_own_log(record):
     record.doubt_of_a_lost_height()["stream"] = record.first("stream", lambda stream: stream["after"] and record.log_of(stream) == 0)["n"]
