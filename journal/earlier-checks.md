@@ -5,6 +5,44 @@ A violation that is called a known issue here may have been fixed since.
 
 ## The runs
 
+[The outside check](../outside/README.md) was run on **84ea4f5**, once for each seed, with a debug build, on eight cores that other tests shared. It found no lost data and no wrong answer. `keys-40` and `power-cuts-16` were not run.
+
+| part | seed | what it covered | what it found |
+| --- | --- | --- | --- |
+| `keys-4` | 2180 | 15,943 calls, 2,419 booked, 25 faults | nothing |
+| `keys-16` | 2557 | 57,945 calls, 4,303 booked, 30 faults | nothing |
+| `freight-4` | 9839 | 5,451 calls, 2,167 confirmed writes, 11 faults | nothing |
+| `freight-16` | 6427 | 7,512 calls, 2,711 confirmed writes, 19 faults | nothing |
+| `recovery` | 1086 | 3,705 calls, 506 booked and 3 faults, and then a recovery | nothing |
+| `recovery-edits` | 4102, 4104 | 17,489 calls and six recoveries. 2,889 calls asked to write on the word of a lost read | nothing. With three of the program's guards taken out, seed 4103 found 62 slots booked twice, edits over unread revisions, and streams that went on from lost ids |
+| `old-disks` | 7567 | 3,503 calls, 570 booked, and two returns of over a third of the seats with old disks | nothing |
+| `power-cuts-4` | 2572 | 42,291 operations, 24,417 booked. All 185 undecided writes were settled | nothing |
+| `torture-churn` | 8652 | 64,277 operations, 38,248 booked. All 409 were settled | nothing |
+| `torture-gateways` | 9093 | 58,220 operations, 27,382 booked. All 687 were settled | no violation, but 11,740 failed, and bookings resumed 20 s after a kill of all, at a load of about 100 on 32 cores. With a release build the same seed had 571, and 3.3 s |
+| `torture-destroy` | 3158 | 115,897 operations, 66,419 booked. All 381 were settled | nothing |
+| `cases` | | 27 cases | `refused_after_overload` **failed**, which is a [known issue](../README.md#known-issues). One run with a release build passed, and refused nothing from 2 s after the overload |
+| `scripts/destroy 30 --keys 200000`, with a release build | | 13,704 commits, and 19,643 with `--liars 17` | nothing |
+
+Before that it was run on **457296c**, once for each seed, with a debug build. Three parts at a time shared 16 cores with other tests, and the machine's load was 25 to 91 on 32 cores.
+So it says nothing of speed. It found no lost data, no wrong answer and no new bug in the system. `power-cuts-16` and `torture-destroy` were not run.
+
+The parts marked † **failed on a false alarm.** The checker of keys allowed a read no other field than a row's and `height`, so it took every read for wrong, now that each [names its `federation`](watches-from-lost-heights.md#a-read-height-over-http).
+The checker now asks that all reads before a recovery name the same one, compares every other field as before, and catches its 50 planted faults. The table has what it found in the same records with that field set aside. Every read of a run named the same federation, and after the recovery the new one.
+
+| part | seed | what it covered | what it found |
+| --- | --- | --- | --- |
+| `keys-4` † | 7192 | 18,010 calls, 2,514 booked, 12 faults | nothing |
+| `keys-16` † | 2006 | 48,688 calls, 4,609 booked, 32 faults | nothing |
+| `keys-40` † | 205 | 108,493 calls, 11,148 booked, 75 faults | nothing |
+| `freight-4` | 1914 | 5,284 calls, 2,257 confirmed writes, 11 faults | nothing |
+| `freight-16` | 2145 | 7,937 calls, 2,984 confirmed writes, 20 faults | nothing |
+| `recovery` † | 183 | 3,173 calls, 430 booked and 6 faults, and then a recovery. It sends no `read_height` and no freight after that | nothing |
+| `old-disks` † | 2748 | 4,072 calls, 546 booked, and two returns of over a third of the seats with old disks | nothing |
+| `power-cuts-4` | 9572 | 42,370 operations, 24,288 booked, 13 cuts. All 243 undecided writes were settled | nothing |
+| `torture-churn` | 696 | 60,134 operations, 35,808 booked, 27 faults. All 548 were settled | nothing |
+| `torture-gateways` | 949 | 59,560 operations, 35,477 booked, 26 faults, and 108 of gateways. All 509 were settled | nothing. A booking waited 27 s, through a mute, an old disk, four full disks and a kill of all |
+| `cases` | | 27 cases | all kept their promise |
+
 [The outside check](../outside/README.md) was run on **b6f621c**, once for each seed, with a debug build. Two parts at a time shared ten cores, at times with a compiler, and the machine's load was 15 to 119 on 32 cores.
 So it says nothing of speed. It found no lost data, no wrong answer and one new bug, since fixed. `keys-40` was not run.
 

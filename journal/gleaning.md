@@ -144,6 +144,7 @@ They are also lost with its disk, and out of reach if it is outside the pools an
 - No holder can disclaim a block that a lost header of another epoch cuts off, since a block is asked for by its id. That it lacks the header is not enough: it may have the block from before the header was lost.
   So all are kept. A question by height would free only those that have none of those blocks.
 - An heir is not weak for failing to glean, so it is not replaced. Its holder keeps its post, and liars with 30 places can keep a revoked peer needed.
+- By reading, a holder that is let go frees what it gleaned of a block that the recovery gave up as lost, once a quorum holds that epoch with its blank. And a piece that is being written as its post ends may be freed, though those whom it came from still have theirs.
 - Gleaned pieces are not audited, and a count is never raised, even after a lost disk.
 - A lost header cuts off the earlier blocks that only it leads to, with or without the old disks.
 

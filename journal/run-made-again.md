@@ -16,6 +16,7 @@ offers what is sold first, and shrinks it afterwards. A first run reads no more.
 **What was tried against it.** A steward deleted the run with its deed. That frees the name, so the next offer counted as a first, and the 12 were lost from sight again. Where there is a steward, any run whose key has been
 written before now reads all positions, whoever offers it: `a_run_whose_name_the_steward_has_freed_keeps_all_that_is_sold`. So a steward that wants an empty run deletes the pallets too. An export has no history, so
 after a restore the next offer counted as a first too. In a log that follows another, every new run now reads all 1,000 positions: `a_run_that_was_deleted_with_its_deed_before_a_restore_keeps_all_that_is_sold`.
+So there, a rival that first writes more positions than are offered has a first offer refused. It could already take the run's name.
 
 These held: bookings that raced the deletion and the new offer, repeats under request keys, a run that was made again with 1,000 and then shrunk, and a rival's 900 positions of 16,000 bytes each.
 
