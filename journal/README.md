@@ -176,6 +176,8 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [An edit that undid a colleague's](edit-over-a-colleagues.md)
 - [A second tab booked a load again](second-tab.md)
 - [The console showed what was not so](console-showed-what-was-not-so.md)
+- [Python and the console misreported a write](clients-at-their-edges.md)
+- [Python's watch lost a change to a signal](change-lost-to-a-signal.md)
 - [An offset that was dropped](dropped-offset.md)
 - [Rows that `book-csv` dropped](dropped-rows.md)
 - [Freight's input at its edges](freight-at-its-edges.md)

@@ -51,10 +51,11 @@ class Federation:
         environment = ENVIRONMENT | {"HARBORLINE_DIR": str(self.folder)} | environment
         return subprocess.check_output([PROGRAM, *words], text=True, env=environment).strip()
 
-    def ask(self, broker, request, body=None):
+    def ask(self, broker, request, body=None, headers=()):
         """The answer of that broker's gateway, which must have status 200."""
         peer, (method, path) = next(peer for peer in self.peers if peer["broker"] == broker), request.split()
-        sent = Request(peer["http"] + path, json.dumps(body).encode(), {"Authorization": f"Bearer {peer['token']}"}, method=method)
+        headers = {"Authorization": f"Bearer {peer['token']}", **dict(headers)}
+        sent = Request(peer["http"] + path, json.dumps(body).encode(), headers, method=method)
         return json.load(fetch(sent))
 
     def add_facility(self, owner, facility, doors=("1", "2", "3"), name="Cross-dock", **more):

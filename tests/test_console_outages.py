@@ -41,6 +41,18 @@ def test_a_refusal_is_told_though_a_try_was_lost(federation, desk, facility):
     expect(result(page)).to_contain_text("closed", timeout=2 * LAG_MS)
 
 
+def test_another_programs_cookies_do_not_make_a_saved_write_a_failure(desk):
+    page = desk("b0")
+    request = hold(page, "**/v1/appointments")
+    book(page, "08:00", "1", "L1")
+    request().fetch(timeout=PATIENCE_MS)
+    # Every port of a machine shares its cookies.
+    page.context.add_cookies([{"name": f"crumb{nth}", "value": "x" * 4000, "url": "http://127.0.0.1:1"} for nth in range(40)])
+    request().abort()
+    expect(result(page).locator(".good, .bad")).to_be_visible()
+    assert "Booked L1" in result(page).inner_text()
+
+
 def test_one_days_doors_are_not_shown_under_another(federation, desk, facility):
     federation.book("b0", facility, at("08:00", "2100-01-05"), "L1", door="1")
     page = desk("b0")

@@ -202,6 +202,19 @@ def test_a_body_that_raises_saves_nothing(brokers, day):
     assert [row.key for row in brokers[0].list(day)] == [*later.keys, day + "note"]
 
 
+@pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
+def test_a_body_that_would_never_run_is_not_called_done(brokers, day):
+    async def later(tx):
+        tx.put(day + "0800", "L1")
+
+    def lazily(tx):
+        yield tx.put(day + "0800", "L1")
+
+    for body in [later, lambda tx: later(tx), lazily]:
+        with pytest.raises(TypeError, match="async or yield"):
+            brokers[0].transact(body)
+
+
 def test_what_a_body_raises_under_a_key_is_final(brokers, day):
     ann, bob, *_ = brokers
     booking = bob.book(day + "0800", "L2")
@@ -269,6 +282,56 @@ def test_a_watch_times_out_is_interrupted_and_resumes_without_a_gap(brokers, day
     assert [row.text for row in next(watch)] == ["L1"]
     ann.release(booking)
     assert [(row.writer, row.value) for row in next(ann.watch(day, after=watch.height))] == [("b0", None)]
+
+
+@pytest.mark.parametrize("kind", ["watch", "feed", "stored feed"])
+def test_a_signal_that_comes_with_a_change_does_not_lose_it(federation, brokers, kind):
+    ann, facility, ended = brokers[0], f"signalled {kind}".replace(" ", "-"), threading.Event()
+    federation.add_facility("b1", facility)
+    place, heard = ann.place(), []
+    follower = ann.watch("@b0/.freight/appointments/", after=place) if kind == "watch" else ann.freight.changes(after=place)
+
+    def interrupt(_, frame):
+        if frame.f_code is type(follower).next.__code__:
+            raise InterruptedError
+
+    def keep_signalling():
+        while not ended.wait(0.002):
+            signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
+
+    def hear(timeout):
+        changes = follower.next(timeout)
+        heard.extend(each.key.split("/")[-1] if kind == "watch" else each.appointment.id for each in changes)
+
+    def book(load):
+        return federation.book("b0", facility, "2100-01-04T08:00:00-06:00", load)
+
+    signal.signal(signal.SIGUSR1, interrupt)
+    with ThreadPoolExecutor() as threads:
+        threads.submit(keep_signalling)
+        first = threads.submit(book, "L1")
+        first.add_done_callback(lambda _: threading.Timer(1, ended.set).start())
+        while not ended.is_set():
+            with suppress(InterruptedError, TimeoutError):
+                hear(1)
+    signal.signal(signal.SIGUSR1, signal.SIG_IGN)
+    if kind == "stored feed":
+        follower = ann.freight.changes(after=follower.place)
+    second = book("L2")
+    while second not in heard:
+        hear(60)
+    assert heard.count(first.result()) == 1
+
+
+def test_a_repeat_is_known_whatever_the_order_of_what_it_also_writes(federation, brokers, day):
+    also = {day + "seal": "7", day + "driver": "Sam"}
+    first = brokers[0].book(day + "0800", "L1", also=also, request_key=day)
+    again = brokers[0].book(day + "0800", "L1", also=dict(reversed(also.items())), request_key=day)
+    assert (again.receipt.height, again.receipt.repeat) == (first.receipt.height, True)
+    body = {"any_of": [[day + "0800"]], "value": "L1", "also": also}
+    assert federation.ask("b0", "POST /v1/bookings", body, {"Idempotency-Key": day})["repeat"]
+    with pytest.raises(harborline.Invalid, match="different request"):
+        brokers[0].book(day + "0800", "L2", also=also, request_key=day)
 
 
 def test_refusals_have_their_own_classes(brokers, day):

@@ -1,5 +1,6 @@
 """One broker's connection to a federation. Any number of threads may share it."""
 
+import inspect
 import json
 import tomllib
 from collections.abc import Callable, Iterable, Mapping, Sequence
@@ -84,11 +85,13 @@ class Watch:
 
         It raises a `HarborlineError` if the log has been stalled or out of reach for the connection's patience.
         """
-        changes = self._core.next(None if timeout is None else timedelta(seconds=timeout))
+        changes = self._core.next(self.place, None if timeout is None else timedelta(seconds=timeout))
         if changes is None:
             raise TimeoutError(f"no change was heard of in {timeout} s")
-        self.place = changes[1]
-        return _rows(changes)
+        rows = _rows(changes)
+        # This comes last, since a signal's handler may raise at any call.
+        self.place = rows.place
+        return rows
 
     def __iter__(self) -> Self:
         return self
@@ -198,6 +201,8 @@ class Broker:
         def attempt(core: _core.Transaction) -> bytes:
             nonlocal value
             value = body(Transaction(core))
+            if inspect.iscoroutine(value) or inspect.isgeneratorfunction(body) or inspect.isasyncgenfunction(body):
+                raise TypeError("a transaction's function must not be async or yield, since it would never be run")
             return b"" if request_key is None else json.dumps(value).encode()
 
         stored, saved = self._core.transact(attempt, request_key)

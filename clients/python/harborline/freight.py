@@ -112,25 +112,29 @@ class TrailerRun(TrailerEntry):
 class ChangeFeed:
     """Every change to this broker's appointments, in order. An exception loses none."""
 
-    def __init__(self, core: _core.ChangeFeed) -> None:
+    def __init__(self, core: _core.ChangeFeed, place: str) -> None:
         self._core = core
+        self._place = place
 
     @property
     def place(self) -> str:
-        """What to store: a new feed after this place misses nothing and repeats nothing."""
-        return self._core.place()
+        """What to store: a new feed after this place misses nothing and repeats nothing. A timeout moves it on too."""
+        return self._place
 
     @property
     def height(self) -> int:
         """The height of `place`."""
-        return self._core.height()
+        return int(self._place.partition("@")[0])
 
     def next(self, timeout: float | None = None) -> list[Revision]:
         """Waits for at least one change, and raises `TimeoutError` after `timeout` seconds without one."""
-        changes = self._core.next(None if timeout is None else timedelta(seconds=timeout))
-        if changes is None:
+        place, changes = self._core.next(self._place, None if timeout is None else timedelta(seconds=timeout))
+        revisions = None if changes is None else _all(Revision, changes, "changes")
+        # This comes after every call, since a signal's handler may raise at any.
+        self._place = place
+        if revisions is None:
             raise TimeoutError(f"no change was heard of in {timeout} s")
-        return _all(Revision, changes, "changes")
+        return revisions
 
     def __iter__(self) -> Self:
         return self
@@ -243,7 +247,7 @@ class Freight:
 
         It refuses the places and heights that `Broker.watch` does.
         """
-        return ChangeFeed(self._core.changes(str(after)))
+        return ChangeFeed(self._core.changes(str(after)), str(after))
 
     def put_trailer(
         self, trailer: str, day: Day, pallets: int, *, replaces: Replaces = "any", request_key: str | None = None

@@ -29,7 +29,12 @@ pub struct Freight {
 pub struct ChangeFeed {
     waiter: Waiter,
     feed: freight::ChangeFeed,
+    /// What the last call returned. A signal's handler may have raised before its caller got that.
+    given: Option<Step>,
 }
+
+/// A feed's place, and the changes that lead up to it, if there are any.
+type Step = (String, Option<String>);
 
 fn parse<T: DeserializeOwned>(json: &str) -> PyResult<T> {
     serde_json::from_str(json).map_err(invalid)
@@ -143,7 +148,8 @@ impl Freight {
     }
 
     fn changes(&self, py: Python, after: &str) -> PyResult<ChangeFeed> {
-        Ok(ChangeFeed { waiter: self.waiter, feed: self.open(py, None)?.changes(parse_place(after)?) })
+        let feed = self.open(py, None)?.changes(parse_place(after)?);
+        Ok(ChangeFeed { waiter: self.waiter, feed, given: None })
     }
 
     fn put_trailer(
@@ -208,18 +214,15 @@ impl Freight {
 
 #[pymethods]
 impl ChangeFeed {
-    fn height(&self) -> u64 {
-        self.feed.height().0
-    }
-
-    fn place(&self) -> String {
-        self.feed.place().to_string()
-    }
-
-    /// Returns nothing if `timeout` passes first.
-    fn next(&mut self, py: Python, timeout: Option<Duration>) -> PyResult<Option<String>> {
+    /// Returns no changes if `timeout` passes first. Changes are given again until their place is the one `reached`.
+    fn next(&mut self, py: Python, reached: &str, timeout: Option<Duration>) -> PyResult<Step> {
+        self.given.take_if(|(place, changes)| place == reached || changes.is_none());
+        if let Some(given) = &self.given {
+            return Ok(given.clone());
+        }
         let next =
             async { tokio::time::timeout(timeout.unwrap_or(Duration::MAX), self.feed.next()).await.ok() };
-        self.waiter.wait(py, next)?.map(|changes| changes.map(json).map_err(raise_freight)).transpose()
+        let changes = self.waiter.wait(py, next)?.transpose().map_err(raise_freight)?;
+        Ok(self.given.insert((self.feed.place().to_string(), changes.map(json))).clone())
     }
 }

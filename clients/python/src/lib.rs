@@ -50,6 +50,8 @@ struct Watch {
     /// Changes that the watch has passed, and whose writers are not named yet.
     pending: Option<client::Changes>,
     naming: client::Errand<Result<Rows, Error>>,
+    /// What the last call returned. A signal's handler may have raised before its caller got that.
+    given: Option<Rows>,
 }
 
 #[pymethods]
@@ -128,7 +130,14 @@ impl Connection {
         };
         let client = self.broker.client().clone();
         let watch = client.watch(watched, parse_place(after)?);
-        Ok(Watch { waiter: self.waiter, watch, client, pending: None, naming: Default::default() })
+        Ok(Watch {
+            waiter: self.waiter,
+            watch,
+            client,
+            pending: None,
+            naming: Default::default(),
+            given: None,
+        })
     }
 
     /// Which choice was booked, if any; where that was saved; and the height that the choices were last read at.
@@ -144,14 +153,24 @@ impl Connection {
         let write = |(key, value): (String, Option<Vec<u8>>)| {
             Ok((parse_key(&key)?, value.as_deref().map(parse_value).transpose()?))
         };
-        let booking = Booking {
+        let as_given = Booking {
             any_of: any_of.iter().map(|keys| parse_keys(keys)).collect::<PyResult<_>>()?,
             value: parse_value(value)?,
             also: also.into_iter().map(write).collect::<PyResult<_>>()?,
             replaces: replaces.map(|(keys, value)| won(&keys, &value)).transpose()?,
         };
-        let mut attempts = Vec::new();
-        let done = self.waiter.call(py, self.request(request_key).record(&mut attempts).book(&booking))?;
+        // Equal mappings are one request, here as at a gateway.
+        let (mut booking, mut attempts) = (as_given.clone(), Vec::new());
+        booking.also.sort_by(|(one, _), (other, _)| one.as_str().cmp(other.as_str()));
+        let done = self.waiter.call(py, async {
+            match self.request(request_key).record(&mut attempts).book(&booking).await {
+                // An earlier version digested `also` in its caller's order. A key that is in use books nothing more.
+                Err(Error::KeyReused { .. }) if booking.also != as_given.also => {
+                    self.request(request_key).record(&mut attempts).book(&as_given).await
+                }
+                done => done,
+            }
+        })?;
         let choice = match done.value {
             Booked::Choice(choice) => Some(choice),
             Booked::Taken => None,
@@ -209,9 +228,13 @@ impl Connection {
 
 #[pymethods]
 impl Watch {
-    /// Returns nothing if `timeout` passes first. A call that ends early loses no change.
-    fn next(&mut self, py: Python, timeout: Option<Duration>) -> PyResult<Option<Rows>> {
-        let Self { waiter, client, watch, pending, naming } = self;
+    /// Returns nothing if `timeout` passes first. Changes are given again until their place is the one `reached`.
+    fn next(&mut self, py: Python, reached: &str, timeout: Option<Duration>) -> PyResult<Option<Rows>> {
+        let Self { waiter, client, watch, pending, naming, given } = self;
+        given.take_if(|(_, place, _)| place == reached);
+        if given.is_some() {
+            return Ok(given.clone());
+        }
         let next = async {
             let client::Changes { rows, to } = match pending {
                 Some(changes) => changes.clone(),
@@ -224,7 +247,8 @@ impl Watch {
         };
         let next =
             async { tokio::time::timeout(timeout.unwrap_or(Duration::MAX), next).await.ok().transpose() };
-        waiter.call(py, next)
+        *given = waiter.call(py, next)?;
+        Ok(given.clone())
     }
 }
 

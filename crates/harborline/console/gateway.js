@@ -24,7 +24,8 @@ export class Refusal extends Error {
 
 export async function send(path, { headers, bearer = token.get(), signal = AbortSignal.timeout(ANSWER_MS_MAX), ...options } = {}) {
   headers = { ...headers, authorization: `Bearer ${bearer}` };
-  const response = await fetch(path, { ...options, headers, signal, cache: "no-store" });
+  // Any program on the gateway's machine can set its cookies, and enough of them would have a write's next try refused unread.
+  const response = await fetch(path, { ...options, headers, signal, cache: "no-store", credentials: "omit" });
   if (!response.ok) throw new Refusal(response.status, await response.json());
   return response;
 }
