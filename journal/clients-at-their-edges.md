@@ -10,4 +10,4 @@
 A booking that an earlier version saved is known only in the order that it had then.
 
 **What was tried against it.** A booking that the earlier package had saved with `also` out of order was known as a repeat by this one. No test holds that, since this package cannot make such a record.
-A load's details and a plan's hours are sorted before they are digested, and the command line has no `also`. With so many cookies the console's page itself cannot be loaded again until they are cleared, and its unconfirmed write waits.
+A load's details and a plan's hours have one order when they are digested, and the command line has no `also`. With so many cookies the console's page itself cannot be loaded again until they are cleared, and its unconfirmed write waits.
