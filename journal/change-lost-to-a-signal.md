@@ -14,4 +14,4 @@ the Python half did not have them yet.
 
 **The cost.** One batch is kept until the next call. A feed's place now moves only when `next` returns or times out, so a program that waits with no timeout has more to catch up on after a restart.
 
-**What was tried against it.** The test sends a signal every 2 ms. A handler that itself reads, in the middle of 75 bookings, met no lock. A handler that raises in the caller's own code, once `next` has returned, is the caller's to deal with.
+**What was tried against it.** The test sends a signal every 2 ms. A handler that itself reads, in the middle of 75 bookings, met no lock. An exception raised at each call inside `next` in turn, from a place and from a bare height, lost and repeated nothing, and nor did an outage's error. A handler that raises in the caller's own code, once `next` has returned, is the caller's to deal with.

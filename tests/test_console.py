@@ -403,7 +403,11 @@ def test_a_lost_answer_is_not_called_a_failure_and_books_once(desk):
 def test_a_second_try_says_why_it_is_not_confirmed_and_ends_with_the_requests_own_refusal(desk):
     page = desk("b0")
     answers = [(401, {"result": "unknown", "error": "Not confirmed: the token is revoked."})]
-    page.route("**/v1/appointments", lambda route: route.fulfill(status=answers[-1][0], json=answers[-1][1]))
+
+    def answer(route):
+        route.fulfill(status=answers[-1][0], json=answers[-1][1], headers={"idempotency-key": route.request.headers["idempotency-key"]})
+
+    page.route("**/v1/appointments", answer)
     book(page, "08:00", "1", "L1")
     expect(result(page)).to_contain_text("The reason: the token is revoked")
     answers.append((422, {"error": "Nothing changed: door 1 is closed."}))

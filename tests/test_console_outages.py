@@ -53,6 +53,28 @@ def test_another_programs_cookies_do_not_make_a_saved_write_a_failure(desk):
     assert "Booked L1" in result(page).inner_text()
 
 
+def test_an_answer_that_is_not_the_gateways_own_settles_no_write(federation, desk, facility):
+    """As a proxy gives, or another program that has the port. The last is the gateway's, to a head that it did not read."""
+    page, keys = desk("b0"), set()
+    answers = [(504, {"message": "timed out"}), (403, {"error": "blocked"}), (429, {"error": "slow down"}), (200, {}), None]
+
+    def answer(route):
+        keys.add(route.request.headers["idempotency-key"])
+        if not answers:
+            return route.continue_()
+        route.fetch(timeout=PATIENCE_MS)
+        if other := answers.pop(0):
+            route.fulfill(status=other[0], json=other[1])
+        else:
+            route.continue_(headers=route.request.headers | {"via": "x" * 100_000})
+
+    page.route("**/v1/appointments", answer)
+    book(page, "08:00", "1", "L1")
+    expect(result(page).locator(".good, .bad")).to_be_visible()
+    assert "Booked L1 for 08:00" in result(page).inner_text()
+    assert (answers, len(keys)) == ([], 1)
+
+
 def test_one_days_doors_are_not_shown_under_another(federation, desk, facility):
     federation.book("b0", facility, at("08:00", "2100-01-05"), "L1", door="1")
     page = desk("b0")

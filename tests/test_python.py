@@ -10,6 +10,7 @@ import threading
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 
 import harborline
@@ -210,7 +211,12 @@ def test_a_body_that_would_never_run_is_not_called_done(brokers, day):
     def lazily(tx):
         yield tx.put(day + "0800", "L1")
 
-    for body in [later, lambda tx: later(tx), lazily]:
+    async def later_and_lazily(tx):
+        yield tx.put(day + "0800", "L1")
+
+    bodies = [later, lazily, later_and_lazily]
+    wrapped = [lambda tx, body=body: body(tx) for body in bodies]
+    for body in [*bodies, *wrapped, lambda tx: (tx.put(day + hour, "L1") for hour in ["0800"])]:
         with pytest.raises(TypeError, match="async or yield"):
             brokers[0].transact(body)
 
@@ -285,7 +291,7 @@ def test_a_watch_times_out_is_interrupted_and_resumes_without_a_gap(brokers, day
 
 
 @pytest.mark.parametrize("kind", ["watch", "feed", "stored feed"])
-def test_a_signal_that_comes_with_a_change_does_not_lose_it(federation, brokers, kind):
+def test_a_signal_that_comes_with_a_change_does_not_lose_it(request, federation, brokers, kind):
     ann, facility, ended = brokers[0], f"signalled {kind}".replace(" ", "-"), threading.Event()
     federation.add_facility("b1", facility)
     place, heard = ann.place(), []
@@ -306,7 +312,7 @@ def test_a_signal_that_comes_with_a_change_does_not_lose_it(federation, brokers,
     def book(load):
         return federation.book("b0", facility, "2100-01-04T08:00:00-06:00", load)
 
-    signal.signal(signal.SIGUSR1, interrupt)
+    request.addfinalizer(partial(signal.signal, signal.SIGUSR1, signal.signal(signal.SIGUSR1, interrupt)))
     with ThreadPoolExecutor() as threads:
         threads.submit(keep_signalling)
         first = threads.submit(book, "L1")
@@ -314,7 +320,6 @@ def test_a_signal_that_comes_with_a_change_does_not_lose_it(federation, brokers,
         while not ended.is_set():
             with suppress(InterruptedError, TimeoutError):
                 hear(1)
-    signal.signal(signal.SIGUSR1, signal.SIG_IGN)
     if kind == "stored feed":
         follower = ann.freight.changes(after=follower.place)
     second = book("L2")

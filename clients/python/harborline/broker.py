@@ -201,8 +201,8 @@ class Broker:
         def attempt(core: _core.Transaction) -> bytes:
             nonlocal value
             value = body(Transaction(core))
-            if inspect.iscoroutine(value) or inspect.isgeneratorfunction(body) or inspect.isasyncgenfunction(body):
-                raise TypeError("a transaction's function must not be async or yield, since it would never be run")
+            if inspect.isawaitable(value) or inspect.isgenerator(value) or inspect.isasyncgen(value):
+                raise TypeError("a transaction's function must not be async or yield, or return a generator: that runs too late")
             return b"" if request_key is None else json.dumps(value).encode()
 
         stored, saved = self._core.transact(attempt, request_key)

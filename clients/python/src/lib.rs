@@ -153,24 +153,14 @@ impl Connection {
         let write = |(key, value): (String, Option<Vec<u8>>)| {
             Ok((parse_key(&key)?, value.as_deref().map(parse_value).transpose()?))
         };
-        let as_given = Booking {
+        let booking = Booking {
             any_of: any_of.iter().map(|keys| parse_keys(keys)).collect::<PyResult<_>>()?,
             value: parse_value(value)?,
             also: also.into_iter().map(write).collect::<PyResult<_>>()?,
             replaces: replaces.map(|(keys, value)| won(&keys, &value)).transpose()?,
         };
-        // Equal mappings are one request, here as at a gateway.
-        let (mut booking, mut attempts) = (as_given.clone(), Vec::new());
-        booking.also.sort_by(|(one, _), (other, _)| one.as_str().cmp(other.as_str()));
-        let done = self.waiter.call(py, async {
-            match self.request(request_key).record(&mut attempts).book(&booking).await {
-                // An earlier version digested `also` in its caller's order. A key that is in use books nothing more.
-                Err(Error::KeyReused { .. }) if booking.also != as_given.also => {
-                    self.request(request_key).record(&mut attempts).book(&as_given).await
-                }
-                done => done,
-            }
-        })?;
+        let mut attempts = Vec::new();
+        let done = self.waiter.call(py, self.request(request_key).record(&mut attempts).book(&booking))?;
         let choice = match done.value {
             Booked::Choice(choice) => Some(choice),
             Booked::Taken => None,

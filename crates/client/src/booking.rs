@@ -179,9 +179,11 @@ impl Request<'_> {
             places: &|found| booking.places(found),
             is_borne_out: &|found, rows| booking.is_borne_out(found, rows),
         };
-        let request_key = self.key;
+        // The order of `also` is no part of the request, but an earlier version digested its caller's.
+        let (request_key, mut sorted) = (self.key, booking.clone());
+        sorted.also.sort_by(|(one, _), (other, _)| one.cmp(other));
         let Done { value, receipt, position, is_repeat } =
-            self.once(&("book", booking), &keys, &evidence, offer).await?;
+            self.once(&[("book", &sorted), ("book", booking)], &keys, &evidence, offer).await?;
         let (value, position, is_repeat) = match value {
             // Only a marker that was planted can say so.
             Found::Free(choice) | Found::Own(choice, _) if choice >= any_of.len() => {
@@ -220,7 +222,7 @@ impl Request<'_> {
             Some(!was_held || is_left(None) && !is_left(Some(&won.value)))
         };
         let evidence = Evidence { places: &|_| won.keys.clone(), is_borne_out: &is_borne_out };
-        self.once(&("release", won), &won.keys, &evidence, release).await
+        self.once(&[("release", won)], &won.keys, &evidence, release).await
     }
 
     /// Adds to decimal counters, where an absent one is 0. The result is their new values, or nothing if one
@@ -255,7 +257,7 @@ impl Request<'_> {
             )
         };
         let evidence = Evidence { places: &|_| Vec::new(), is_borne_out: &is_borne_out };
-        self.once(&("add", deltas), keys, &evidence, add).await
+        self.once(&[("add", deltas)], keys, &evidence, add).await
     }
 
     /// Writes without reading. `None` deletes. Any number of brokers can put to one open key in the same block.
@@ -268,7 +270,7 @@ impl Request<'_> {
         };
         let evidence =
             Evidence { places: &|()| keys_of(writes), is_borne_out: &|(), rows| Some(has_all(rows, writes)) };
-        self.once(&("put", writes), &[], &evidence, put).await
+        self.once(&[("put", writes)], &[], &evidence, put).await
     }
 
     /// Sends a transaction whose reads the caller has made, at `read_at`. It is not tried again if it aborts.
@@ -296,7 +298,7 @@ impl Request<'_> {
         };
         let evidence =
             Evidence { places: &|()| keys_of(writes), is_borne_out: &|(), rows| Some(has_all(rows, writes)) };
-        self.once(&("submit", reads, writes), &[], &evidence, submit).await
+        self.once(&[("submit", reads, writes)], &[], &evidence, submit).await
     }
 
     /// Brings the client up to the place that the caller has read at.

@@ -86,6 +86,6 @@ impl Request<'_> {
         T: BorshSerialize + BorshDeserialize,
         F: Future<Output = Result<Vec<T>, Error>>,
     {
-        self.once(&("offer", request), prefetch, evidence, body).await
+        self.once(&[("offer", request)], prefetch, evidence, body).await
     }
 }

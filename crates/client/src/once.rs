@@ -46,6 +46,11 @@ pub struct Evidence<'a, T> {
 struct Marker<'a> {
     name: &'a str,
     key: Key,
+    /// For each form of the request. There is at least one.
+    digests: Vec<Digests>,
+}
+
+struct Digests {
     done: [u8; DIGEST_BYTES],
     refused: [u8; DIGEST_BYTES],
 }
@@ -73,11 +78,12 @@ enum Refusal {
 }
 
 impl Request<'_> {
-    /// Runs `body`, which gives a result for each choice that it makes, unless `request` has ended already.
+    /// Runs `body`, which gives a result for each choice that it makes, unless the request has ended already.
+    /// A marker is known in any of the request's `forms`, and is stored in the first.
     /// `keys` are those that it will read, so that they and the marker take one round trip.
     pub(crate) async fn once<T, F>(
         mut self,
-        request: &(impl BorshSerialize + Sync),
+        forms: &[impl BorshSerialize + Sync],
         keys: &[Key],
         evidence: &Evidence<'_, T>,
         mut body: impl FnMut(Tx) -> F,
@@ -94,7 +100,7 @@ impl Request<'_> {
             }
         };
         let Done { value, receipt, position, .. } = match self.key {
-            Some(name) => Box::pin(self.settle(name, request, keys, evidence, body))
+            Some(name) => Box::pin(self.settle(name, forms, keys, evidence, body))
                 .await
                 .map_err(|error| error.under_key(Some(name)))?,
             None => self.run(unnamed).await?,
@@ -112,7 +118,7 @@ impl Request<'_> {
     async fn settle<T, F>(
         &mut self,
         name: &str,
-        request: &(impl BorshSerialize + Sync),
+        forms: &[impl BorshSerialize + Sync],
         keys: &[Key],
         evidence: &Evidence<'_, T>,
         body: impl FnMut(Tx) -> F,
@@ -122,7 +128,7 @@ impl Request<'_> {
         F: Future<Output = Result<Vec<T>, Error>>,
     {
         let (broker, is_abort_final, body) = (self.broker, !self.retries, &Mutex::new(body));
-        let marker = &Marker::new(&broker.client.broker_name(broker.id().await?).await?, name, request)?;
+        let marker = &Marker::new(&broker.client.broker_name(broker.id().await?).await?, name, forms)?;
         let (guard, mut refused, mut refusals) = (self.guard, None::<Refusal>, 0);
         loop {
             let last = refused.as_ref();
@@ -169,8 +175,13 @@ impl Request<'_> {
         F: Future<Output = Result<T, Error>>,
     {
         let single = |tx| futures::TryFutureExt::map_ok(body(tx), |result| vec![result]);
-        self.once(&"transact", &[], &Evidence { places: &|_| Vec::new(), is_borne_out: &|_, _| None }, single)
-            .await
+        self.once(
+            &["transact"],
+            &[],
+            &Evidence { places: &|_| Vec::new(), is_borne_out: &|_, _| None },
+            single,
+        )
+        .await
     }
 }
 
@@ -292,12 +303,14 @@ pub fn marker_key(broker: &str, name: &str) -> Result<Key, Error> {
 }
 
 impl<'a> Marker<'a> {
-    fn new(broker: &str, name: &'a str, request: &impl BorshSerialize) -> Result<Self, Error> {
-        let key = marker_key(broker, name)?;
-        let done = Hash::of("request", request);
-        let [done, refused] =
-            [done, Hash::of("refused request", &done)].map(|digest| std::array::from_fn(|i| digest.0[i]));
-        Ok(Self { name, key, done, refused })
+    fn new(broker: &str, name: &'a str, forms: &[impl BorshSerialize]) -> Result<Self, Error> {
+        let digests = |form| {
+            let done = Hash::of("request", form);
+            let [done, refused] =
+                [done, Hash::of("refused request", &done)].map(|digest| std::array::from_fn(|i| digest.0[i]));
+            Digests { done, refused }
+        };
+        Ok(Self { name, key: marker_key(broker, name)?, digests: forms.iter().map(digests).collect() })
     }
 
     /// The request's ending, if it has had one. `newest` is the marker's row.
@@ -359,7 +372,9 @@ impl<'a> Marker<'a> {
 
     fn stored_in<T: BorshDeserialize>(&self, row: &Row) -> Ended<T> {
         let after = |digest: &[u8]| row.value.as_ref()?.as_bytes().strip_prefix(digest);
-        match (after(&self.done).map(codec::decode), after(&self.refused).map(codec::decode::<Refusal>)) {
+        let done = self.digests.iter().find_map(|digests| after(&digests.done));
+        let refused = self.digests.iter().find_map(|digests| after(&digests.refused));
+        match (done.map(codec::decode), refused.map(codec::decode::<Refusal>)) {
             (Some(Ok(result)), _) => Ended::Earlier(result, row.position),
             (_, Some(Ok(refusal))) => Ended::Refused(refusal.into()),
             _ => self.reused(),
@@ -372,7 +387,11 @@ impl<'a> Marker<'a> {
 
     fn store<T: BorshSerialize>(&self, tx: &Tx, results: Vec<T>) -> Result<Ended<T>, Error> {
         for (choice, result) in results.iter().enumerate() {
-            tx.write_with(choice, self.key.clone(), Some(Value::new(codec::encode(&(self.done, result)))?));
+            tx.write_with(
+                choice,
+                self.key.clone(),
+                Some(Value::new(codec::encode(&(self.digests[0].done, result)))?),
+            );
         }
         Ok(Ended::New(results))
     }
@@ -380,7 +399,7 @@ impl<'a> Marker<'a> {
     /// The transaction still depends on all that it has read, so the refusal is true where it commits.
     fn refuse<T>(&self, tx: &Tx, refusal: Refusal) -> Result<Ended<T>, Error> {
         tx.withdraw_writes();
-        tx.put(self.key.clone(), Value::new(codec::encode(&(self.refused, &refusal)))?);
+        tx.put(self.key.clone(), Value::new(codec::encode(&(self.digests[0].refused, &refusal)))?);
         Ok(Ended::Refused(refusal.into()))
     }
 }

@@ -14,7 +14,7 @@ export const token = {
   forget: () => localStorage.removeItem("token"),
 };
 
-/** The gateway answered, and not with 200. Unless its body's `result` is "unknown", nothing changed. */
+/** An answer that is no success. Unless its body's `result` is "unknown", nothing changed. */
 export class Refusal extends Error {
   constructor(status, body) {
     super(body.error);
@@ -24,8 +24,13 @@ export class Refusal extends Error {
 
 export async function send(path, { headers, bearer = token.get(), signal = AbortSignal.timeout(ANSWER_MS_MAX), ...options } = {}) {
   headers = { ...headers, authorization: `Bearer ${bearer}` };
-  // Any program on the gateway's machine can set its cookies, and enough of them would have a write's next try refused unread.
+  // Any program on the gateway's machine can set its cookies, and enough of them would have every request refused unread.
   const response = await fetch(path, { ...options, headers, signal, cache: "no-store", credentials: "omit" });
+  // A proxy or another program may answer, and knows nothing of a write. The gateway repeats the name that it has read.
+  const name = headers["idempotency-key"];
+  if (name && response.headers.get("idempotency-key") !== name) {
+    throw new Refusal(response.status, { result: "unknown", error: `The answer, with status ${response.status}, was not your peer's word on it.` });
+  }
   if (!response.ok) throw new Refusal(response.status, await response.json());
   return response;
 }

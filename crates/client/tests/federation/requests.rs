@@ -221,6 +221,36 @@ async fn a_request_key_books_once_however_it_is_asked() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_repeat_is_known_in_any_order_of_also_that_writes_the_same() {
+    let federation = Federation::start().await;
+    let ask = async |also: [(&str, &str); 3]| {
+        let also = also.map(|(name, text)| (key(name), Some(value(text)))).into();
+        let booking = Booking { also, ..booking(&["dock/a/0800"], "L1") };
+        federation.broker(0).0.request().key("L1").book(&booking).await
+    };
+    let (draft, seal, driver) = (("dock/a/seal", "6"), ("dock/a/seal", "7"), ("dock/a/driver", "Sam"));
+    let first = ask([draft, seal, driver]).await.unwrap();
+    let again = ask([driver, draft, seal]).await.unwrap();
+    assert_eq!((again.position, again.is_repeat), (first.position, true));
+    // The last write to a key is the one that stands.
+    assert_eq!(ask([driver, seal, draft]).await.unwrap_err(), Error::KeyReused { key: "L1".into() });
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_booking_that_an_earlier_version_digested_in_its_callers_order_is_known() {
+    let federation = Federation::start().await;
+    let (broker, _) = federation.broker(0);
+    let also = vec![(key("dock/a/seal"), None), (key("dock/a/driver"), None)];
+    let booking = Booking { also, ..booking(&["dock/a/0800"], "L1") };
+    // The digest, and then the result that says that every choice was taken.
+    let stored = [&proofs::Hash::of("request", &("book", &booking)).0[..16], &[1]].concat();
+    let marker = harborline_client::marker_key("b0", "L1").unwrap();
+    broker.request().put(&[(marker, Some(proofs::Value::new(stored).unwrap()))]).await.unwrap();
+    let again = broker.request().key("L1").book(&booking).await.unwrap();
+    assert_eq!((again.value, again.is_repeat), (Booked::Taken, true));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_submission_that_loses_to_its_own_request_key_is_saved() {
     let federation = Federation::start().await;
     let writes = [(key("dock/a/0800"), Some(value("L1")))];

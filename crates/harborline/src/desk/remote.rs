@@ -213,7 +213,7 @@ fn refusal(response: Response<Body>, request_key: Option<&str>) -> anyhow::Error
     }
     let status = response.status();
     match serde_json::from_reader(response.into_body().into_reader()) {
-        Ok(Said { error, result: Some(Ending::Unknown) }) => Unsettled(error).into(),
+        Ok(Said { error, result: Some(Ending::Unknown) }) if request_key.is_some() => Unsettled(error).into(),
         Ok(Said { error, .. }) => anyhow::Error::msg(Refused { status, words: error }),
         Err(why) => under_key(anyhow!("the peer said {status}: {why}"), request_key),
     }

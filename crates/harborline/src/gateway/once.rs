@@ -22,7 +22,8 @@ const HEADER: &str = "idempotency-key";
 pub struct Once {
     /// Names the request. Sent again with the same body, to any of this broker's peers and at any time, it does
     /// nothing more and gives the first result or refusal. With another body it is refused. A gateway that cannot learn
-    /// how the request ends says `unknown`, with no ticket: send it again with the same key.
+    /// how the request ends says `unknown`, with no ticket: send it again with the same key. The gateway's answer
+    /// repeats this header. One that lacks it, as a proxy's does, says nothing of the request.
     #[param(rename = "Idempotency-Key")]
     pub key: Option<String>,
 }
@@ -41,14 +42,16 @@ impl Once {
 pub async fn admit(gateway: Shared, caller: Extension<Caller>, request: Request, next: Next) -> Response {
     // Tokens and webhooks are not in the log, and take no key.
     let writes_log = Scope::needed_for(request.method(), request.uri().path()) == Scope::Book;
-    let has_key = writes_log && request.headers().contains_key(HEADER);
+    let key = request.headers().get(HEADER).filter(|_| writes_log).cloned();
     // A `PUT` answers with what it saved, and so has no `result` to look at.
     let status = if request.method() == Method::PUT { StatusCode::GATEWAY_TIMEOUT } else { StatusCode::OK };
     let admitted = guard::admit(gateway, caller, request, next).await;
     let refuses_token = |response: &Response| response.extensions().get().is_some_and(Refusal::is_of_token);
     let was_admitted = admitted.as_ref().is_ok_and(|response| !refuses_token(response));
     let mut response = admitted.into_response();
-    let words = match response.extensions_mut().remove::<Refusal>().filter(|_| has_key) {
+    let Some(key) = key else { return response };
+    response.headers_mut().insert(HEADER, key);
+    let words = match response.extensions_mut().remove::<Refusal>() {
         Some(Refusal(StatusCode::GATEWAY_TIMEOUT, words)) => words,
         Some(Refusal(status, why)) if status.is_server_error() || !was_admitted => {
             client::Error::unsettled(why).to_string()

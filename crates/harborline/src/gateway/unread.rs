@@ -38,15 +38,15 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Explaining<S> {
     /// Sends the refusal, if hyper has made one.
     pub async fn finish(mut self) -> Option<()> {
         let status = self.refused?;
-        let error = match status {
+        let advice = match status {
             StatusCode::BAD_REQUEST => {
-                "Nothing changed: that is not a request in HTTP/1.1. Percent-encode the path, and check the headers."
+                "that is not a request in HTTP/1.1. Percent-encode the path, and check the headers"
             }
-            _ => {
-                "Nothing changed: the path and headers must be under 64 KiB in all, with at most 100 headers."
-            }
+            _ => "the path and headers must be under 64 KiB in all, with at most 100 headers",
         };
-        let body = serde_json::json!({ "error": error }).to_string();
+        // The head may have held a request key, under which another call was saved.
+        let error = format!("This call was not read: {advice}.");
+        let body = serde_json::json!({ "error": error, "result": "unknown" }).to_string();
         let fields =
             format!("connection: close\r\ncontent-type: application/json\r\ncontent-length: {}", body.len());
         let refuse = async {

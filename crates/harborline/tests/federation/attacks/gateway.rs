@@ -115,6 +115,8 @@ fn a_request_whose_head_cannot_be_read_is_told_in_json_what_to_change() {
         let body: serde_json::Value = serde_json::from_str(body).expect("the refusal is JSON");
         assert!(heads.rsplit_once("HTTP/1.1 ").unwrap().1.starts_with('4'), "{heads}");
         assert!(body["error"].as_str().unwrap().contains(advice), "{body}");
+        // It may have been the second try under a request key.
+        assert_eq!(body["result"], "unknown", "{body}");
     }
 }
 
