@@ -50,6 +50,8 @@ struct Watch {
     /// Changes that the watch has passed, and whose writers are not named yet.
     pending: Option<client::Changes>,
     naming: client::Errand<Result<Rows, Error>>,
+    /// What the last call returned. A signal's handler may have raised before its caller got that.
+    given: Option<Rows>,
 }
 
 #[pymethods]
@@ -128,7 +130,14 @@ impl Connection {
         };
         let client = self.broker.client().clone();
         let watch = client.watch(watched, parse_place(after)?);
-        Ok(Watch { waiter: self.waiter, watch, client, pending: None, naming: Default::default() })
+        Ok(Watch {
+            waiter: self.waiter,
+            watch,
+            client,
+            pending: None,
+            naming: Default::default(),
+            given: None,
+        })
     }
 
     /// Which choice was booked, if any; where that was saved; and the height that the choices were last read at.
@@ -209,9 +218,13 @@ impl Connection {
 
 #[pymethods]
 impl Watch {
-    /// Returns nothing if `timeout` passes first. A call that ends early loses no change.
-    fn next(&mut self, py: Python, timeout: Option<Duration>) -> PyResult<Option<Rows>> {
-        let Self { waiter, client, watch, pending, naming } = self;
+    /// Returns nothing if `timeout` passes first. Changes are given again until their place is the one `reached`.
+    fn next(&mut self, py: Python, reached: &str, timeout: Option<Duration>) -> PyResult<Option<Rows>> {
+        let Self { waiter, client, watch, pending, naming, given } = self;
+        given.take_if(|(_, place, _)| place == reached);
+        if given.is_some() {
+            return Ok(given.clone());
+        }
         let next = async {
             let client::Changes { rows, to } = match pending {
                 Some(changes) => changes.clone(),
@@ -224,7 +237,8 @@ impl Watch {
         };
         let next =
             async { tokio::time::timeout(timeout.unwrap_or(Duration::MAX), next).await.ok().transpose() };
-        waiter.call(py, next)
+        *given = waiter.call(py, next)?;
+        Ok(given.clone())
     }
 }
 
