@@ -170,6 +170,8 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A watch that no longer told of displacements](untold-displacements.md)
 - [Reads that failed with an honest keeper in reach](hindered-reads.md)
 - [A liar that named peers without end](endless-referrals.md)
+- [A watch and a history took 32 old blocks at once, or none](whole-steps-of-old-blocks.md)
+- [A page that was too long, choices that were mixed up, and a height that was not kept](small-wrong-answers-of-reads.md)
 
 **Freight and the console**
 

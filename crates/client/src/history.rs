@@ -51,20 +51,38 @@ impl Client {
     pub async fn history(&self, key: &Key, min_height: Height) -> Result<ProvenHistory, Error> {
         let (core, deadline) = (&self.core, self.core.deadline());
         let at = At::AtLeast(core.floor(min_height, deadline).await?);
-        persist(deadline, || core.history(key, at, deadline)).await
+        let (header, (history, _)) = persist(deadline, || core.history_proof(key, at, deadline)).await?;
+        core.report(header).await.map(|_| history)
     }
 
     /// What the blocks at `heights` wrote to `key`, in order.
     pub async fn writes(&self, key: &Key, heights: Vec<Height>) -> Result<Vec<Written>, Error> {
+        self.first_writes(key, heights, usize::MAX).await
+    }
+
+    /// The same, but it ends with the block that takes the rows past `bytes_max`. One block can have megabytes of them.
+    pub async fn first_writes(
+        &self,
+        key: &Key,
+        heights: Vec<Height>,
+        bytes_max: usize,
+    ) -> Result<Vec<Written>, Error> {
         let mut blocks = stream::iter(heights).map(|height| self.block(height)).buffered(BLOCKS_AT_ONCE);
-        let mut writes = Vec::new();
-        while let Some((header, body)) = blocks.try_next().await? {
-            writes.extend(body.rows(header.height).filter(|row| row.key == *key).map(|row| {
-                let id = body.transactions[row.position.index as usize]
-                    .transaction
-                    .id(self.genesis().id_at(header.height));
-                Written { row, time: header.time, id }
-            }));
+        let (mut writes, mut bytes) = (Vec::<Written>::new(), 0);
+        while bytes <= bytes_max
+            && let Some((header, body)) = blocks.try_next().await?
+        {
+            for row in body.rows(header.height).filter(|row| row.key == *key) {
+                // A transaction may write one key a thousand times, and its id is a hash of all of it.
+                let id = match writes.last() {
+                    Some(last) if last.row.position == row.position => last.id,
+                    _ => body.transactions[row.position.index as usize]
+                        .transaction
+                        .id(self.genesis().id_at(header.height)),
+                };
+                bytes += row.bytes();
+                writes.push(Written { row, time: header.time, id });
+            }
         }
         Ok(writes)
     }
@@ -105,7 +123,7 @@ impl Client {
             let read = core.read_shard(shard, keys, At::AtLeast(block.height), deadline).await?;
             let history = match read.rows[0].unchanged_since(before) {
                 Some(_) => None,
-                None => Some(core.history_proof(&key, At::Exactly(read.header.height), deadline).await?),
+                None => Some(core.history_proof(&key, At::Exactly(read.header.height), deadline).await?.1),
             };
             Ok((read, history))
         };
@@ -208,7 +226,8 @@ impl Client {
 
 impl crate::client::Core {
     pub async fn history(&self, key: &Key, at: At, deadline: Instant) -> Result<ProvenHistory, Error> {
-        Ok(self.history_proof(key, at, deadline).await?.0)
+        let (_, (history, _)) = self.history_proof(key, at, deadline).await?;
+        Ok(history)
     }
 
     async fn history_proof(
@@ -216,15 +235,12 @@ impl crate::client::Core {
         key: &Key,
         at: At,
         deadline: Instant,
-    ) -> Result<(ProvenHistory, HistoryProof), Error> {
+    ) -> Result<(CertifiedHeader, (ProvenHistory, HistoryProof)), Error> {
         let question = |at| keeper::Question::History { key: key.clone(), at };
         let check = |answer, table| match answer {
             keeper::Answer::History(proof) => Ok((proof.check(table, key)?, *proof)),
             _ => Err(Trouble::OFF_THE_POINT),
         };
-        Ok(self
-            .ask_keepers(self.shard(&key.folder_hash()), at, Pace::Slow, deadline, question, check)
-            .await?
-            .1)
+        self.ask_keepers(self.shard(&key.folder_hash()), at, Pace::Slow, deadline, question, check).await
     }
 }

@@ -54,6 +54,7 @@ impl Tx {
     }
 
     /// Adds the next best choice. The transaction's other writes commit together with one choice, or not at all.
+    /// Await each choice before making the next.
     ///
     /// If a key that the choice takes holds a value, and is not among those `vacated`, nothing is added. That key
     /// is then returned, and the transaction commits only while that key holds a value, unless it
@@ -61,6 +62,9 @@ impl Tx {
     pub async fn choose(&self, choice: Choice, vacated: &[Key]) -> Result<Option<Key>, Error> {
         let (Choice { takes, value, also }, place) = (choice, self.choice_count());
         self.fetch(takes.iter()).await?;
+        if self.choice_count() != place {
+            return Err(Error::BadRequest("choices are ranked as they are made: await each before the next"));
+        }
         if let Err(row) = self.choice(&takes, &value, vacated) {
             return Ok(Some(row.key));
         }

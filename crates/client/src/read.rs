@@ -224,6 +224,7 @@ impl Core {
         let question = |at| Question::List { folder: folder.clone(), after: after.cloned(), limit, at };
         let check = |answer, table| match answer {
             Answer::List(proof) => match proof.check(table, folder, after)? {
+                page if !page.is_within(limit.into()) => Err(BadProof("the page is too long").into()),
                 page if page.is_ample(limit.into()) => Ok(page),
                 _ => Err(BadProof("the page is cut short").into()),
             },

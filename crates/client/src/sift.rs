@@ -81,6 +81,8 @@ impl Client {
         };
         let (shard, pace) = (core.shard(&folder.hash()), Pace::Parked(WATCH_PATIENCE));
         let deadline = core.deadline() + WATCH_PATIENCE;
-        Ok(core.ask_keepers(shard, At::AtLeast(core.height()), pace, deadline, question, check).await?.1)
+        let (header, changes) =
+            core.ask_keepers(shard, At::AtLeast(core.height()), pace, deadline, question, check).await?;
+        core.report(header).await.map(|_| changes)
     }
 }

@@ -22,6 +22,8 @@ use crate::{At, Broker, Client, Errand, Error, Place, Trouble};
 
 /// How many old blocks are rebuilt in one step.
 const REBUILT_MAX: u64 = 32;
+/// Such a step ends sooner, with the block that takes its rows past this.
+const REBUILT_ROW_BYTES: usize = 4 << 20;
 /// Liars make a turn round the keepers slow. So once those have refused, a watch that is over a step behind
 /// rebuilds blocks for this long before it asks them again.
 const REFUSAL_LASTS: Duration = Duration::from_secs(60);
@@ -223,9 +225,21 @@ impl Core {
         if to <= from {
             return Err(Error::Stale { height: newest.height });
         }
-        let bodies = self.bodies(unchanged_to, to, deadline);
-        let writes = bodies.map_ok(|(header, body)| writes_in(watched, &header, &body)).try_concat().await?;
-        Ok((writes, to, newest))
+        let mut bodies = Box::pin(self.bodies(unchanged_to, to, deadline));
+        let (mut writes, mut bytes, mut reached) = (Vec::new(), 0, unchanged_to);
+        while bytes <= REBUILT_ROW_BYTES {
+            let (header, body) = match bodies.try_next().await {
+                Ok(Some(block)) => block,
+                Err(error) if reached == unchanged_to => return Err(error),
+                // What has been rebuilt is kept, or blocks that come slowly would be asked for again without end.
+                Ok(None) | Err(_) => break,
+            };
+            let more = writes_in(watched, &header, &body);
+            bytes += more.iter().map(|write| write.row.bytes()).sum::<usize>();
+            writes.extend(more);
+            reached = header.height;
+        }
+        Ok((writes, reached, newest))
     }
 
     /// How far `key` is proved to have gone unwritten after `from`, which saves rebuilding the blocks between,

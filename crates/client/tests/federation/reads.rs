@@ -6,11 +6,11 @@ use std::time::Duration;
 use harborline_client::{At, Client, Config, Error};
 use parking_lot::Mutex;
 use proofs::{Height, codec};
-use protocol::Message;
 use protocol::message::{Answer, Question};
+use protocol::{Message, keeper};
 use tokio::time::sleep;
 
-use crate::harness::{Federation, PEERS, Wire, broker_of, get, key, put, value};
+use crate::harness::{Federation, PEERS, Wire, broker_of, get, key, put, spoil, value};
 
 /// Has every peer but `honest` answer each read with the next that passes now.
 async fn replay_a_read(client: &Client, wire: &Wire, name: &str) -> impl Fn(Option<u32>) + use<> {
@@ -239,4 +239,37 @@ async fn two_certified_logs_stop_the_client() {
         wire.move_to(&ours);
         assert!(matches!(broker.client().latest().await, Err(Error::Fork { .. })));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_keeper_cannot_make_a_page_longer_than_was_asked_for() {
+    let federation = Federation::start().await;
+    let rows = Vec::from_iter((0..5).map(|nth| (key(&format!("dock/a/{nth}")), Some(value("x")))));
+    let height = federation.broker(0).0.request().put(&rows).await.unwrap().position.unwrap().height;
+    let ((client, wire), mut lies) = (federation.client(), 0..3);
+    wire.tamper(move |_, mut message| {
+        if let Message::Ask { question: Question::Keeper(keeper::Question::List { limit, .. }), .. } =
+            &mut message
+            && lies.next().is_some()
+        {
+            *limit = 5;
+        }
+        vec![message]
+    });
+    let page = client.page(&"dock/a/".parse().unwrap(), None, At::AtLeast(height), 2).await.unwrap();
+    assert_eq!((page.rows.len(), page.next), (2, Some(key("dock/a/1"))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_history_is_of_no_height_that_a_restart_could_take_back() {
+    let (federation, dir) = (Federation::start().await, tempfile::tempdir().unwrap());
+    let header_file = dir.path().join("header");
+    let config = Config { header_file: Some(header_file.clone()), ..Config::new(federation.genesis.clone()) };
+    let (client, _) = federation.client_with(config);
+    spoil(&header_file);
+    let height = put(&federation.broker(0).0, "dock/a/0800", "L1").await;
+    let history = client.history(&key("dock/a/0800"), height).await;
+    assert!(matches!(history, Err(Error::HeaderFile { .. })), "{history:?}");
+    let changes = client.changes(&"dock/a/".parse().unwrap(), height.previous()).await;
+    assert!(matches!(changes, Err(Error::HeaderFile { .. })), "{changes:?}");
 }

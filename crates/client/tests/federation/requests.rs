@@ -612,3 +612,22 @@ async fn what_waits_in_vain_for_a_proof_of_freshness_is_not_sent_and_is_unknown_
     wire.tamper(|_, message| vec![message]);
     assert!(!broker.request().key("L1").transact(body).await.unwrap().is_repeat);
 }
+
+#[tokio::test(start_paused = true)]
+async fn choices_that_are_made_at_once_do_not_commit_each_others_writes() {
+    let federation = Federation::start().await;
+    let (broker, _) = federation.broker(0);
+    let choice = |slot: &str| Choice {
+        takes: vec![key(&format!("dock/a/{slot}"))],
+        value: value("L1"),
+        also: vec![(key(&format!("dock/notes/{slot}")), Some(value("booked")))],
+    };
+    let body = |tx: Tx| async move {
+        futures::try_join!(tx.choose(choice("0800"), &[]), tx.choose(choice("0900"), &[]))?;
+        Ok(vec![8u8, 9])
+    };
+    let evidence = Evidence { places: &|_| Vec::new(), is_borne_out: &|_, _| None };
+    let done = broker.request().offer(&(), &[], &evidence, body).await;
+    assert_eq!(get(broker.client(), "dock/notes/0900").await, get(broker.client(), "dock/a/0900").await);
+    assert!(matches!(done, Err(Error::BadRequest(_))), "{done:?}");
+}

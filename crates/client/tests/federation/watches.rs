@@ -5,12 +5,12 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::FutureExt;
-use harborline_client::{Error, Watch, Witness};
-use proofs::Height;
+use harborline_client::{Client, Error, Watch, Witness};
 use proofs::read::Watched;
+use proofs::{Height, Value};
 use protocol::Message;
 use protocol::keeper::Question::Changes;
-use protocol::message::Question;
+use protocol::message::{Answer, Cannot, Question};
 use tokio::time::{sleep, timeout};
 
 use crate::harness::{Federation, key, put, value};
@@ -160,4 +160,47 @@ async fn an_open_watch_sends_no_stream_of_transactions_while_dates_crawl() {
     });
     assert!(timeout(Duration::from_secs(400), watch.next()).await.is_err());
     assert!(sent.load(Relaxed) <= 4, "{sent:?} in 400 s");
+}
+
+/// A client that no keeper tells of changes, and that gets a block's pieces `delay` after it asks for them.
+fn rebuilding_client(federation: &Federation, delay: Duration) -> Client {
+    federation.slow_client(move |_, message| match message {
+        Message::Answer { answer: answer @ Answer::Keeper(_), .. } => {
+            *answer = Answer::Cannot(Cannot::NotHeld);
+            Duration::ZERO
+        }
+        Message::Answer { answer: Answer::Share(_), .. } => delay,
+        _ => Duration::ZERO,
+    })
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_watch_gets_through_old_blocks_that_come_too_slowly_for_a_whole_step() {
+    let federation = Federation::start().await;
+    let (broker, _) = federation.broker(0);
+    let (from, written) =
+        (put(&broker, "dock/b/0800", "x").await, Vec::from_iter((0..32).map(|nth| nth.to_string())));
+    for text in &written {
+        put(&broker, "dock/a/0800", text).await;
+    }
+    let mut watch = rebuilding_client(&federation, Duration::from_secs(35)).watch(folder(), from);
+    assert_eq!(take(&mut watch, written.len()).await, written);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_watch_takes_a_rivals_old_rubbish_a_few_megabytes_at_a_time() {
+    let federation = Federation::start().await;
+    let (rival, _) = federation.broker(1);
+    let (from, rubbish) = (put(&rival, "dock/b/0800", "x").await, value(&"x".repeat(Value::BYTES_MAX)));
+    let rows = Vec::from_iter((0..40).map(|nth| (key(&format!("dock/a/{nth}")), Some(rubbish.clone()))));
+    for _ in 0..9 {
+        rival.request().put(&rows).await.unwrap();
+    }
+    let (mut watch, mut left) =
+        (rebuilding_client(&federation, Duration::ZERO).watch(folder(), from), 9 * 40);
+    while left > 0 {
+        let count = watch.next().await.unwrap().rows.len();
+        assert!(count * Value::BYTES_MAX < 5 << 20, "{count} rows came at once");
+        left -= count;
+    }
 }

@@ -16,6 +16,8 @@ use super::{Reply, Shared};
 
 /// Each block is rebuilt whole, so a page has only a few.
 const PAGE_BLOCKS: usize = 32;
+/// A page ends sooner, with the block that takes its rows past this.
+const PAGE_BYTES: usize = 1 << 20;
 
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct History {
@@ -75,7 +77,8 @@ pub async fn history(
     let proven = client.history(&key, gateway.least(page.min_height).await?).await?;
     let after = Height(page.after.unwrap_or(0));
     let later = &proven.heights()[proven.heights().partition_point(|height| *height <= after)..];
-    let writes = client.writes(&key, later.iter().copied().take(PAGE_BLOCKS).collect()).await?;
+    let writes =
+        client.first_writes(&key, later.iter().copied().take(PAGE_BLOCKS).collect(), PAGE_BYTES).await?;
     gateway.meet_writers(Vec::from_iter(writes.iter().map(|write| &write.row))).await?;
     let shown = writes.iter().map(|client::Written { row, time, id }| Written {
         height: row.position.height.0,
@@ -85,13 +88,14 @@ pub async fn history(
         value: row.value.as_ref().map(Into::into),
         id: id.to_string(),
     });
+    let reached = writes.last().map(|write| write.row.position.height);
     Ok(Json(History {
         key: key.to_string(),
         height: proven.height().0,
         complete: proven.is_whole(),
         imported: proven.heights().first() == Some(&Height(0)),
         writes: shown.collect(),
-        next: (later.len() > PAGE_BLOCKS).then(|| later[PAGE_BLOCKS - 1].0),
+        next: reached.filter(|reached| later.last() != Some(reached)).map(|reached| reached.0),
     }))
 }
 

@@ -123,3 +123,26 @@ fn a_watch_resumes_without_a_gap_and_says_when_a_booking_is_displaced() {
         assert_eq!(watch.next().unwrap().2["rows"], json!([displaced["now"]]));
     }
 }
+
+#[test]
+fn a_history_that_a_rival_has_filled_comes_a_megabyte_at_a_time() {
+    let federation = Federation::start("");
+    let (rival, reader, rubbish) =
+        (&federation.peers[0], &federation.peers[1], "x".repeat(proofs::Value::BYTES_MAX));
+    // Twelve at once share a block, so that all of them fit in the blocks of one page.
+    for _ in 0..8 {
+        std::thread::scope(|scope| {
+            for _ in 0..12 {
+                scope.spawn(|| rival.put(json!({ "dock/a/0800": rubbish })));
+            }
+        });
+    }
+    let (mut after, mut counts) = (json!(0), Vec::new());
+    while !after.is_null() {
+        let page = reader.get(&format!("/v1/history/dock/a/0800?after={after}"));
+        counts.push(page["writes"].as_array().unwrap().len());
+        after = page["next"].clone();
+    }
+    assert_eq!(counts.iter().sum::<usize>(), 8 * 12);
+    assert!(counts.iter().all(|count| *count < 64 + 12), "{counts:?}");
+}

@@ -45,6 +45,11 @@ impl ProvenPage {
         self.height
     }
 
+    /// Whether it has no more rows than an honest keeper gives when it is asked for `limit`.
+    pub fn is_within(&self, limit: usize) -> bool {
+        self.size.0 <= limit.max(1)
+    }
+
     /// Whether it is as large as an honest keeper makes a page of up to `limit` rows. Small ones could draw a listing out.
     pub fn is_ample(&self, limit: usize) -> bool {
         let (rows, bytes) = self.size;
