@@ -39,7 +39,8 @@ pub struct Written {
 }
 
 impl Client {
-    /// A block with all that it holds, from its seats or from the archive.
+    /// A block with all that it holds, from its seats or from the archive. A genesis holds nothing: imported rows are
+    /// in no block.
     pub async fn block(&self, height: Height) -> Result<(CertifiedHeader, Body), Error> {
         let (core, deadline) = (&self.core, self.core.deadline());
         let header = persist(deadline, || core.header(height, deadline)).await?;

@@ -252,7 +252,10 @@ pub(crate) fn restored(row: Row, was_rewritten: bool) -> Row {
 impl Client {
     /// Rebuilds the block for [`changed_anything`].
     pub async fn changed_anything(&self, position: Position) -> Result<bool, Error> {
-        Ok(changed_anything(&self.any_body(position.height).await?, position))
+        let body = self.any_body(position.height).await?;
+        // An imported row's position is of no transaction, and what wrote that row is not known.
+        body.transactions.get(position.index as usize).ok_or(Error::NotHeld)?;
+        Ok(changed_anything(&body, position))
     }
 
     /// The block at `height`, which may be from before a recovery.

@@ -13,7 +13,7 @@ use proofs::pieces::Gathered;
 use proofs::pool::{MemberId, Pool};
 use proofs::succession::Handed;
 use proofs::transaction::WINDOW_BLOCKS;
-use proofs::{BadProof, CertifiedHeader, FederationId, Height, codec};
+use proofs::{BadProof, CertifiedHeader, Epoch, FederationId, Height, codec};
 use protocol::archive::Part;
 use protocol::message::{Answer, Question};
 use protocol::recovery::open_inherited;
@@ -72,6 +72,10 @@ impl Core {
     }
 
     pub async fn body_of(&self, header: &CertifiedHeader, deadline: Instant) -> Result<Body, Error> {
+        // A genesis has no body, so no one has pieces of one.
+        if header.epoch == Epoch(0) {
+            return Ok(Body::default());
+        }
         let from_seats = |deadline| async move {
             self.gather(header, &self.pool(header.epoch, deadline).await?, deadline)
                 .await

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use harborline_client::{At, Client, Config, Error};
 use parking_lot::Mutex;
-use proofs::{Height, codec};
+use proofs::{Height, Position, codec};
 use protocol::message::{Answer, Question};
 use protocol::{Message, keeper};
 use tokio::time::sleep;
@@ -272,4 +272,15 @@ async fn a_history_is_of_no_height_that_a_restart_could_take_back() {
     assert!(matches!(history, Err(Error::HeaderFile { .. })), "{history:?}");
     let changes = client.changes(&"dock/a/".parse().unwrap(), height.previous()).await;
     assert!(matches!(changes, Err(Error::HeaderFile { .. })), "{changes:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn genesis_is_a_block_that_holds_nothing() {
+    let federation = Federation::start().await;
+    let (client, _) = federation.client();
+    let (header, body) = client.block(Height(0)).await.unwrap();
+    assert_eq!((header.height, body.transactions.len()), (Height(0), 0));
+    assert!(client.receipt(&key("dock/a/0800"), Height(0)).await.unwrap().is_none());
+    let imported = Position { height: Height(0), index: 0 };
+    assert_eq!(client.changed_anything(imported).await, Err(Error::NotHeld));
 }

@@ -214,8 +214,7 @@ fn whole_history(gateway: &Remote, key: &Key) -> Result<History> {
     let path = format!("/v1/history/{key}");
     let mut all: History = gateway.get(&path, &[])?;
     while let Some(after) = all.next {
-        let page: History = gateway.get(&path, &[("after", Some(after.to_string()))])?;
-        all = History { writes: all.writes.into_iter().chain(page.writes).collect(), ..page };
+        all = all.followed_by(gateway.get(&path, &[("after", Some(after.to_string()))])?);
     }
     Ok(all)
 }

@@ -26,12 +26,31 @@ pub struct History {
     pub height: u64,
     /// False only for a key that has been written in over 10,000 blocks. Its oldest writes are then left out.
     pub complete: bool,
+    /// Whether writes that followed `after` may be left out before the first of these, which is so only if it is not
+    /// `complete`. Such a key's oldest writes can be forgotten between two pages, and the pages then do not join.
+    pub gap: bool,
     /// Whether the federation was founded with a value for this key.
     pub imported: bool,
     /// Oldest first.
     pub writes: Vec<Written>,
     /// Null on the last page. Otherwise ask again with this as `after`.
     pub next: Option<u64>,
+}
+
+impl History {
+    /// Both as one page with nothing left out in between. If they do not join, that is `page` alone.
+    pub fn followed_by(self, page: Self) -> Self {
+        if page.gap {
+            return page;
+        }
+        Self { gap: self.gap, writes: self.writes.into_iter().chain(page.writes).collect(), ..page }
+    }
+}
+
+/// Those of a history's `heights` that follow `after`, and whether it may have forgotten some that did.
+fn following(heights: &[Height], is_whole: bool, after: Height) -> (&[Height], bool) {
+    let passed = heights.partition_point(|height| *height <= after);
+    (&heights[passed..], passed == 0 && !is_whole)
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -75,8 +94,7 @@ pub async fn history(
 ) -> Reply<History> {
     let (key, client) = (shapes::key(&key)?, gateway.client().await?);
     let proven = client.history(&key, gateway.least(page.min_height).await?).await?;
-    let after = Height(page.after.unwrap_or(0));
-    let later = &proven.heights()[proven.heights().partition_point(|height| *height <= after)..];
+    let (later, gap) = following(proven.heights(), proven.is_whole(), Height(page.after.unwrap_or(0)));
     let writes =
         client.first_writes(&key, later.iter().copied().take(PAGE_BLOCKS).collect(), PAGE_BYTES).await?;
     gateway.meet_writers(Vec::from_iter(writes.iter().map(|write| &write.row))).await?;
@@ -93,6 +111,7 @@ pub async fn history(
         key: key.to_string(),
         height: proven.height().0,
         complete: proven.is_whole(),
+        gap,
         imported: proven.heights().first() == Some(&Height(0)),
         writes: shown.collect(),
         next: reached.filter(|reached| later.last() != Some(reached)).map(|reached| reached.0),
@@ -175,4 +194,44 @@ pub async fn proofs(
         inclusion: inclusion.0.iter().map(ToString::to_string).collect(),
         consistency: consistency.0.iter().map(ToString::to_string).collect(),
     }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Two of the writes to a key that has been written in every block, whose keepers remember those from `first` to 9.
+    fn page(first: u64, after: u64) -> History {
+        let heights = Vec::from_iter((first..=9).map(Height));
+        let (later, gap) = following(&heights, first == 1, Height(after));
+        let write = |height: &Height| Written {
+            height: height.0,
+            index: 0,
+            time: 0,
+            writer: String::new(),
+            value: None,
+            id: String::new(),
+        };
+        let writes = later.iter().take(2).map(write).collect();
+        History {
+            key: String::new(),
+            height: 9,
+            complete: first == 1,
+            gap,
+            imported: false,
+            writes,
+            next: None,
+        }
+    }
+
+    #[test]
+    fn pages_of_a_history_are_not_joined_across_writes_that_were_forgotten_between_them() {
+        let joined = |first| {
+            let all = page(1, 0).followed_by(page(first, 2));
+            (Vec::from_iter(all.writes.iter().map(|write| write.height)), all.gap)
+        };
+        assert_eq!(joined(1), (vec![1, 2, 3, 4], false));
+        assert_eq!(joined(2), (vec![1, 2, 3, 4], false));
+        assert_eq!(joined(5), (vec![5, 6], true));
+    }
 }

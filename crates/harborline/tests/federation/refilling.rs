@@ -135,6 +135,22 @@ fn a_booking_from_before_a_recovery_keeps_its_history_and_its_receipt() {
     federation.run(&format!("receipt {SLOT} receipt")).says(0, "Saved");
 }
 
+#[test]
+fn no_write_is_found_at_the_height_where_any_recovery_began() {
+    let mut federation = Federation::start("--peers 4 --shards 2");
+    federation.peers[0].book(SLOT, "load L1");
+    federation.stop(Signal::TERM);
+    let origins = [(); 2].map(|()| {
+        federation.run("dev recover").says(0, "resumes it");
+        let genesis = Genesis::from_file(&fs::read(federation.path("genesis")).unwrap()).unwrap();
+        genesis.federation().settings.origin
+    });
+    federation.resume();
+    for origin in origins {
+        federation.run(&format!("receipt {SLOT} receipt --height {origin}")).says(1, "no such write");
+    }
+}
+
 /// The booking is in none of the blocks that either recovery hands on, and only the first federation's disks have it.
 #[test]
 fn an_old_booking_keeps_its_shard_its_history_and_its_receipt_through_two_recoveries() {
