@@ -172,6 +172,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A liar that named peers without end](endless-referrals.md)
 - [A watch and a history took 32 old blocks at once, or none](whole-steps-of-old-blocks.md)
 - [A page that was too long, choices that were mixed up, and a height that was not kept](small-wrong-answers-of-reads.md)
+- [A genesis that was waited for, and pages of a history that did not join](genesis-and-forgotten-pages.md)
 
 **Freight and the console**
 

@@ -8,6 +8,6 @@ All three were found by reading, and each test failed before its fix.
 | A keeper that was asked for two rows gave five, and the caller got them all, though `limit` is the most | The proof was true, and only a page that was too short counted as a lie | So does one that is too long | `a_keeper_cannot_make_a_page_longer_than_was_asked_for` |
 | `Client::history` and `Client::changes` told of a height that the header file lacked, so a restart could take the client below it | They did not wait for the file, as reads and watches do | They do | `a_history_is_of_no_height_that_a_restart_could_take_back` |
 
-**The cost.** A history may wait for one write of the header file, and fails while that cannot be written.
+**The cost.** A history may wait for one write of the header file, and fails while that cannot be written. So does the making of a facility or a run, which asks for its history.
 
 **Tried against them,** by reading. A choice that is ruled out takes no rank, so it overtakes none. A page that the client rewinds by itself was already cut to its limit.

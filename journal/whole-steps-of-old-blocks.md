@@ -15,3 +15,4 @@ The last two check the bounds with a few megabytes. No peer was run out of memor
 
 **Tried against it,** by reading. A step ends only between blocks, so its place leaves nothing out. A fork is sticky, so the next step gives the error that this one kept back. A search for a ticket already keeps the blocks that it has rebuilt.
 An appointment's history is not paged, but only its own broker can write that key.
+`a_new_watch_from_the_end_of_a_step_that_was_cut_short_misses_nothing_and_repeats_nothing` tests the place. A page of a history takes its `next` from its last row, and every height that is listed has one, but for 0, which is on no page.

@@ -204,3 +204,22 @@ async fn a_watch_takes_a_rivals_old_rubbish_a_few_megabytes_at_a_time() {
         left -= count;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_new_watch_from_the_end_of_a_step_that_was_cut_short_misses_nothing_and_repeats_nothing() {
+    let federation = Federation::start().await;
+    let (broker, _) = federation.broker(0);
+    let (from, mut written) = (put(&broker, "dock/b/0800", "x").await, Vec::new());
+    for nth in 0..32 {
+        written.push(put(&broker, "dock/a/0800", &nth.to_string()).await);
+    }
+    let client = rebuilding_client(&federation, Duration::from_secs(35));
+    let (mut place, mut heights, mut steps) = (client.vouched_place(from), Vec::new(), 0);
+    while heights.len() < written.len() {
+        let changes = client.watch(folder(), place).next().await.unwrap();
+        heights.extend(changes.rows.iter().map(|row| row.position.height));
+        (place, steps) = (changes.to, steps + 1);
+        assert_eq!(heights, written[..written.partition_point(|height| *height <= place.height())]);
+    }
+    assert!(steps > 1);
+}
