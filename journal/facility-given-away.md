@@ -72,12 +72,21 @@ Now a deed that is no later than its plan decides, clearing away a squatter free
 **One deletion too many.** A rival deleted a free plan's key, or its deed's, in exactly 32 blocks. The facility could then be made, and never booked, since the search for its owner ended one block short of the write that made it.
 A name is now free only if the search would reach that write too, so the maker is told at once to choose another, as it was after 33: `no_facility_is_made_that_a_rivals_earlier_deletions_would_keep_from_being_booked`. It costs nothing, since a rival can take any free name.
 
+## A steward could not free its own name
+
+**How it showed.** A steward deleted every key of a facility that it had made itself, and another broker still got 403 for the name.
+
+**The cause.** A steward's deletion of its own name was taken for a thief's.
+
+**The fix.** A steward's deletion of a deed frees the name, whoever made it, as the documents say. The test is `a_steward_frees_a_name_that_it_made_itself`.
+
+**The cost.** The thief of a steward's peer can give away the steward's own names, as it already could every other broker's.
+
 ## What a steward cannot free
 
 `found` always declares freight's namespaces with no steward, and no resolution can declare them again. So only a test federation meets these.
 
-- A name that the steward made itself, since its deletion looks like a thief's: `a_steward_frees_a_name_that_it_made_itself` is expected to fail.
-- A name whose deed was written over 32 times, since the search ends before the deletion: so is `a_steward_frees_a_name_whose_deed_was_written_over_32_times`. The name stays its maker's, and freight makes it for no one else.
+- A name whose deed was written over 32 times, since the search ends before the deletion: `a_steward_frees_a_name_whose_deed_was_written_over_32_times` is expected to fail. The name stays its maker's, and freight makes it for no one else.
   To refuse everyone instead would let a rival that holds a deleted deed's key end the name for good.
 - By reading, a freed name needs its deed's old blocks, as any deleted deed does. Without them it is refused.
 

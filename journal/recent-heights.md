@@ -16,4 +16,8 @@ For a page, the blocks since show which keys were deleted. So HTTP, watches and 
 **What is left.** An imported row is in no block, so it is refused if its first write came since: `an_imported_row_that_was_written_over_reads_as_it_was_after_all_keepers_have_restarted`.
 A transaction's own reads need a keeper's proof, so it runs again at a later height.
 
+**Why the imported row is open.** Once its first write is folded and stored, the row is on no keeper's disk, and its leaf keeps only the heights of earlier writes. Only the root of an earlier tree commits to its value, and no proof against that root outlives a restart.
+So a client has nothing to work from, and to believe a keeper's word would let one liar forge the row. A cure has each keeper store the row with such a proof before it stores the first write, and hand both to a keeper that copies the shard.
+That takes a new kind of record on disk and a new question on the links. It has not been written. The read is refused, and is never answered wrongly.
+
 **Not taken.** Storing those trees and proofs. A keeper writes every five seconds, so after a kill it would still lack the newest heights, and no seat keeps an old shard table to prove them by.

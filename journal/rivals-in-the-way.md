@@ -9,12 +9,27 @@
 
 **The cost.** Cancelling over 16 cells takes one more read. A change of slot length that strands is refused for that too.
 
-**What it does not do.** A rival can still make a *move* of such an appointment too large, as it can refuse it by booking the new time. It can then be cancelled, and booked in parts.
-`a_rival_cannot_keep_a_long_appointment_from_being_moved` shows that, if the shard has been folded by then. A move must be whole, so it cannot give up its cells in parts as a cancellation does.
-A true appointment holds the slot length until it ends, or until its door is renamed.
+**What it does not do.** A true appointment holds the slot length until it ends, or until its door is renamed.
 
 **What was tried against it.** A cancellation was cut short, and its broker and a rival booked the cells that were free by then. The repeat freed the rest and no others:
 `a_cancellation_that_was_cut_short_goes_on_and_frees_no_cell_that_has_been_booked_since`. Until someone cancels again, under any key or none, the rest stay held.
+
+## A rival kept a long appointment from being moved
+
+**How it showed.** With the same crowd of keys, a move to a free time was "larger than 768 KiB".
+
+**The cause.** The move must prove who holds the old cells, and once the crowd is folded into the shard's tree, that proof passes all of it.
+
+**The fix.** A key that is in an unfolded run is proved by that run alone. So a move that finds its old cells crowded first writes them again as they are, 16 at a time, and is then made whole, in one transaction.
+If a fold comes between, it writes them again, up to three times. Each of those writes reads its cells, so it brings back none that was given up.
+The tests are `a_rival_cannot_keep_a_long_appointment_from_being_moved` and `a_rival_cannot_keep_a_long_appointment_from_being_moved_over_its_old_time_under_a_request_key`.
+
+**Not taken.** To give up the old cells afterwards, as a cancellation does. The appointment would hold both times meanwhile, and a move is promised to be whole.
+
+**The cost.** Moving over 16 cells takes one more read. If they are crowded, it takes a transaction for each 16, all at once, and a watch of the facility sees those writes even if the move then fails.
+
+**What is left.** A rival can crowd the free cells of the new time, as it can book them. A long booking or move there is too large: `a_rival_cannot_keep_a_long_appointment_from_a_free_time_by_crowding_that` is expected to fail.
+By reading, a rival can also put its crowd in the very runs that have the cells, by writing it again in each block. And cells that have begun are not written again, since a day would then read them by the present plan.
 
 ## A door that came back was given twice
 
@@ -46,7 +61,7 @@ The test is `an_appointment_at_a_door_that_is_gone_is_shown_as_it_was_booked_aft
 
 **The cause.** At its own doors, the plan said how long every cell was.
 
-**The fix.** The record also gives the length of a cell that has begun and is no newer than the plan. A record is only its holder's word, so at the plan's doors it is not believed if it would overlap another cell, or claim time to come that the cell does not keep from others.
+**The fix.** The record also gives the length of a cell that has begun and is no newer than the plan. A record is only its holder's word, so at the plan's doors it is not believed if it would claim time to come that the cell does not keep from others. For cells that overlap, see [below](#a-rivals-write-hid-a-past-appointment).
 An edit reads the present cells in the same way, and names no appointment as stranded that has ended.
 The tests are `a_past_day_is_shown_as_it_was_booked_at_a_door_that_has_come_back_with_other_cells`, `a_rivals_false_record_does_not_show_it_at_a_door_that_another_held` and the random one above.
 
@@ -63,11 +78,22 @@ The test is `a_rival_that_gives_each_of_many_cells_a_record_does_not_keep_a_day_
 
 **The cost.** One more round trip for each 256 records or loads, in a broker's own lists too. A day still takes as long as a rival's rows take to fetch.
 
-## What is left
+## A rival's write hid a past appointment
 
-A rival that writes to a free key within a past appointment, at a door that has come back with other cells, is shown as its holder. The appointment is then read by the plan's length, so the day shows it in pieces or not at all.
-By reading, at a door that is gone such a write splits an appointment in two. No door is given twice, and the holder's list, history and receipt go by its record.
-`a_rivals_write_within_a_past_appointment_does_not_hide_it_at_a_door_that_has_come_back` is expected to fail.
+**How it showed.** A rival wrote to a free key within a past appointment, at a door that had come back with other cells. The day showed the rival as the holder, and the appointment in pieces or not at all. At a door that was gone, such a write split an appointment.
 
-**Why the rows cannot tell.** Take a cell at 00:35 whose record says 5 minutes, and a later one at 00:30 whose record says 15. The first may be true and the second a rival's, as here. Or the first may be a rival's, and the second a true booking under slots of 15,
-as in `a_rivals_false_record_does_not_show_it_at_a_door_that_another_held`. So to believe the older cell, or the newer, gives the rival one of the two. Only the plan at each cell's block tells them apart, and that block may be gone.
+**The cause.** Where two cells overlapped, both were read by the present plan's length.
+
+**Wrong guesses.** To believe the older cell, or the newer. Take a cell at 00:35 whose record says 5 minutes, and a later one at 00:30 whose record says 15. The first may be true and the second a rival's. Or the first may be a rival's, and the second a true booking under slots of 15.
+To refuse the day where the truth cannot be had would let a rival end every day of a restored facility.
+
+**The fix.** The plan's proved history names the block of the plan under which the later cell was written. An honest cell's plan has its door and its length, and was saved before the cell began.
+No plan gives a door other cells until its appointments have ended, so a cell that was written across a true appointment fails that check. So the later cell is true just if it passes.
+A false short cell is left out, and a false long one is shown for the five minutes that its key names.
+
+If that plan was imported, or its block cannot be had, or the listing has fetched 32 such blocks already, both holdings are shown whole and marked `disputed`.
+
+**Tests.** `a_rivals_write_within_a_past_appointment_does_not_hide_it_at_a_door_that_has_come_back`. Against it: `a_rivals_cell_of_the_other_length_hides_no_appointment_whenever_it_is_written`,
+`a_rivals_write_hides_no_appointment_after_the_plan_is_made_anew_or_changed_there_and_back`, `cells_that_overlap_are_both_shown_as_disputed_if_their_plan_is_not_had`. The last meets the bound. None stages an import or a lost block.
+
+**The cost.** None unless cells overlap, which honest ones never do. Then a history, and a block for each plan in question. A holding has one more field. Where the plan cannot be had, a rival's false record makes a true appointment show as disputed.

@@ -30,6 +30,8 @@ class Holding:
     details: Details | None
     stranded: str | None
     """Why the facility's present plan no longer allows it."""
+    disputed: bool = False
+    """Whether another holding claims some of this time, and it cannot be told which is true."""
 
 
 @dataclass(frozen=True)
@@ -290,6 +292,8 @@ def _make(kind: type[T], found: Mapping[str, Any]) -> T:
     made = dict(found)
     if "start" in made:
         made["start"] = datetime.fromisoformat(made["start"])
+    if kind is Holding:
+        made.setdefault("disputed", False)
     if kind is Facility:
         made["stranded"] = [_make(Holding, each) for each in made.get("stranded", ())]
     if kind is TrailerRun:

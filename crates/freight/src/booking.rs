@@ -1,11 +1,15 @@
 //! Booking, moving and cancelling. Each is one transaction over an appointment's cells and its record.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use client::{Choice, Tx};
-use proofs::Key;
+use futures::future::try_join_all;
+use parking_lot::Mutex;
 use proofs::row::Row;
 use proofs::transaction::{NAMES_MAX, TRANSACTION_BYTES_MAX};
+use proofs::{Height, Key};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -27,6 +31,8 @@ pub const KEYS_OFFERED_MAX: usize = 256;
 const CELLS_READ_MAX: usize = NAMES_MAX - 300;
 /// So many cells are proved in one transaction, however many keys a rival has put beside them in their shard's tree.
 const CELLS_SURE_TO_FIT: usize = 16;
+/// How often one move writes its old cells again. A fold may put them back in the tree before the move reads them.
+const REWRITES_MAX: usize = 3;
 
 /// What a broker asks for.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -115,6 +121,11 @@ fn is_placed(result: &Result<Record, Taken>, start: Minute, writes: &[Row]) -> b
     Placed::new(record.clone()).is_some_and(|placed| placed.span.start == start && placed.is_held_by(writes))
 }
 
+/// Whether the proof of who holds `cells` may be too large for one transaction.
+async fn are_crowded(tx: &Tx, cells: &[Key]) -> Result<bool, Error> {
+    Ok(cells.len() > CELLS_SURE_TO_FIT && tx.holders_bytes(cells).await? > TRANSACTION_BYTES_MAX * 3 / 4)
+}
+
 impl<'a> Candidates<'a> {
     fn new(schedule: &'a Schedule, wish: &Wish, now: Minute) -> Result<Self, Error> {
         let mut doors = match &wish.door {
@@ -199,6 +210,7 @@ impl Freight {
             Err(Error::NotFound(_)) if request_key.is_some() => None,
             found => Some(found.map_err(|trouble| trouble.under_key(request_key))?),
         };
+        let (crowded, rewrites_left) = (&Mutex::new(None), &AtomicUsize::new(REWRITES_MAX));
         let body = |tx: Tx| async move {
             let old = self.read_record(&tx, id).await?;
             if old.record.state == State::Cancelled {
@@ -213,12 +225,29 @@ impl Freight {
             let mut candidates = Candidates::new(&published.schedule, &wish, self.now())?;
             candidates.doors.sort_by_key(|door| **door != old.door);
             self.prefetch_at(&tx, &published, &candidates.cells()).await?;
-            Self::settle(self.offer_doors(&tx, &candidates, old.id, Some(&old)).await, request_key)
+            let offered = self.offer_doors(&tx, &candidates, old.id, Some(&old)).await;
+            if offered.is_ok()
+                && rewrites_left.load(Relaxed) > 0
+                && are_crowded(&tx, &self.own_cells(&tx, &old).await?).await?
+            {
+                *crowded.lock() = Some(old);
+                return Err(client::Error::unsettled("a rival has crowded the appointment's cells").into());
+            }
+            Self::settle(offered, request_key)
         };
         let (request, is_moved) =
             (("move", key.as_str(), to), |result: &_, writes: &[Row]| is_placed(result, start, writes));
-        let saved =
-            self.write(&request, request_key, std::slice::from_ref(&key), cells_of, is_moved, body).await?;
+        let (prefetch, mut since) = (std::slice::from_ref(&key), self.clone());
+        let saved = loop {
+            let saved = since.write(&request, request_key, prefetch, cells_of, is_moved, body).await;
+            let Some(old) = crowded.lock().take().filter(|_| saved.is_err()) else { break saved? };
+            rewrites_left.fetch_sub(1, Relaxed);
+            match Box::pin(self.rewrite_cells(&old)).await {
+                Ok(Some(height)) => since = self.at_least(height),
+                // The move's own ending will say what is wrong.
+                _ => rewrites_left.store(0, Relaxed),
+            }
+        };
         let record = saved.value.clone().map_err(Error::Taken)?;
         let Appointment { load, details, .. } = match before {
             Some(before) => before,
@@ -228,6 +257,24 @@ impl Freight {
             }
         };
         Ok(saved.with(Appointment { load, details, ..record.show(None) }))
+    }
+
+    /// Writes the cells to come that `placed` holds again as they are, a few at a time, and returns the height of the
+    /// last. Until the shard's next fold, their proof then passes none of the keys in its tree.
+    async fn rewrite_cells(&self, placed: &Placed) -> Result<Option<Height>, Error> {
+        let to_come = keys::before_cells(&placed.facility, self.now().plus(1));
+        let cells = Vec::from_iter(placed.cells().into_iter().filter(|cell| *cell > to_come));
+        let rewrite = |cells| {
+            let body = move |tx: Tx| async move {
+                let own =
+                    tx.rows(cells).await?.into_iter().flatten().filter(|row| self.holds(row, placed.id));
+                own.for_each(|row| tx.put(row.key, placed.id.to_value()));
+                Ok(vec![()])
+            };
+            self.write(&(), None, &[], |()| Vec::new(), |(), _| true, body)
+        };
+        let saved = try_join_all(Vec::from_iter(cells.chunks(CELLS_SURE_TO_FIT).map(rewrite))).await?;
+        Ok(saved.into_iter().filter_map(|saved| saved.height).max())
     }
 
     async fn with_load(&self, id: &str) -> Result<Appointment, Error> {
@@ -251,8 +298,7 @@ impl Freight {
         let body = |tx: Tx| async move {
             let old = self.read_record(&tx, id).await?;
             let cells = self.own_cells(&tx, &old).await?;
-            let leaves_cells = cells.len() > CELLS_SURE_TO_FIT
-                && tx.holders_bytes(&cells).await? > TRANSACTION_BYTES_MAX * 3 / 4;
+            let leaves_cells = are_crowded(&tx, &cells).await?;
             if !leaves_cells {
                 cells.into_iter().for_each(|cell| tx.delete(cell));
             }

@@ -2,7 +2,7 @@
 //!
 //! A cell's value is believed only as an id, and a record only for the length of a cell that the plan cannot tell. So at
 //! the plan's doors a modified client can appear to hold no more of the time to come than it does hold, and
-//! a key that no honest client would make is ignored.
+//! a key that no honest client would make is ignored. Of cells that overlap, [`crate::overlaps`] finds the true one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicBool;
@@ -38,6 +38,10 @@ pub struct Holding {
     pub details: Option<Details>,
     /// Why the facility's present plan no longer allows the appointment.
     pub stranded: Option<String>,
+    /// Present, as true, if another holding claims some of this time, and the old plan that would tell which of them is
+    /// true cannot be had.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub disputed: bool,
 }
 
 /// Consecutive cells of one door, with one holder and one id.
@@ -46,16 +50,18 @@ pub struct Stretch {
     pub span: Span,
     pub holder: BrokerId,
     pub id: Option<Id>,
+    pub is_disputed: bool,
 }
 
 /// A row whose key is spelled as a cell's.
-struct Cell {
-    door: Name,
-    start: Minute,
-    minutes: u32,
+pub struct Cell {
+    pub door: Name,
+    pub start: Minute,
+    pub minutes: u32,
     holder: BrokerId,
     id: Option<Id>,
-    written: Height,
+    pub written: Height,
+    pub is_disputed: bool,
 }
 
 /// The cells among `rows`, each as long as `schedule` says.
@@ -70,6 +76,7 @@ fn cells<'a>(schedule: &Schedule, rows: impl IntoIterator<Item = &'a Row>) -> Ve
             holder,
             id,
             written: row.position.height,
+            is_disputed: false,
         })
     };
     rows.into_iter().filter_map(cell).collect()
@@ -81,24 +88,21 @@ pub fn stretches<'a>(schedule: &Schedule, rows: impl IntoIterator<Item = &'a Row
 }
 
 fn join(schedule: &Schedule, cells: Vec<Cell>) -> Vec<Stretch> {
-    let (mut stretches, mut last_at_door) = (Vec::<Stretch>::new(), std::collections::HashMap::new());
-    for Cell { door, start, minutes: cell_minutes, holder, id, .. } in cells {
-        if start.floor(cell_minutes) != start {
+    let (mut stretches, mut latest) = (Vec::<Stretch>::new(), BTreeMap::new());
+    for Cell { door, start, minutes, holder, id, is_disputed, .. } in cells {
+        if start.floor(minutes) != start {
             continue;
         }
-        let (span, last) = (Span::new(start, cell_minutes), last_at_door.get(door.folded()));
-        match last.and_then(|last: &usize| stretches.get_mut(*last)) {
-            Some(last) if (last.span.end, last.holder, last.id) == (start, holder, id) => {
-                last.span.end = span.end
+        let (span, whose) = (Span::new(start, minutes), (door.folded().to_owned(), holder, id));
+        match latest.get(&whose).and_then(|last: &usize| stretches.get_mut(*last)) {
+            Some(last) if last.span.end == start => {
+                last.span.end = span.end;
+                last.is_disputed |= is_disputed;
             }
             _ => {
-                last_at_door.insert(door.folded().to_owned(), stretches.len());
-                stretches.push(Stretch {
-                    door: schedule.door(&door).cloned().unwrap_or(door),
-                    span,
-                    holder,
-                    id,
-                });
+                latest.insert(whose, stretches.len());
+                let door = schedule.door(&door).cloned().unwrap_or(door);
+                stretches.push(Stretch { door, span, holder, id, is_disputed });
             }
         }
     }
@@ -158,28 +162,21 @@ impl Freight {
         for (holder, id) in &appointments {
             records.push(keys::appointment(&self.client().broker_name(*holder).await?, *id));
         }
-        let length = |row| Some(Placed::parse(&row)?.record.cell_minutes);
-        let lengths = self.rows_in_parts(&records, height, length).await?;
-        let lengths = BTreeMap::from_iter(appointments.into_iter().zip(lengths));
-        let recorded = |cell: &Cell| *lengths.get(&in_doubt(cell)?)?;
-
-        // A record is only its holder's word. So at the plan's doors it cannot claim time to come, or another's time.
-        let claim = |cell: &Cell| {
-            let minutes = recorded(cell).unwrap_or(cell.minutes);
-            let place = (cell.door.folded().to_owned(), cell.start);
-            (cell.start.floor(minutes) == cell.start).then_some((place, Span::new(cell.start, minutes)))
-        };
-        let claims = BTreeMap::from_iter(cells.iter().filter_map(claim));
+        let booking = |row| Placed::parse(&row).map(|placed| (placed.record.cell_minutes, placed.written));
+        let bookings = self.rows_in_parts(&records, height, booking).await?;
+        let bookings = BTreeMap::from_iter(appointments.into_iter().zip(bookings));
         for cell in &mut cells {
-            let Some(minutes) = recorded(cell) else { continue };
-            let (span, place) = (Span::new(cell.start, minutes), |at| (cell.door.folded().to_owned(), at));
-            let mut near = claims.range(place(span.start.floor(15))..place(span.end));
-            let is_alone = near.all(|(_, other)| other.start == span.start || !other.overlaps(span));
-            let is_harmless = is_alone && (span.end <= now || minutes == schedule.cell_minutes());
+            let Some((minutes, booked)) = in_doubt(cell).and_then(|its| bookings[&its]) else { continue };
+            // A move that fails may have written the cell again.
+            cell.written = cell.written.min(booked);
+            // A record is only its holder's word. So at the plan's doors it cannot claim time to come.
+            let is_harmless = cell.start.plus(minutes) <= now || minutes == schedule.cell_minutes();
             if is_harmless || !schedule.doors.contains(&cell.door) {
                 cell.minutes = minutes;
             }
         }
+        cells.retain(|cell| cell.start.floor(cell.minutes) == cell.start);
+        self.settle_overlaps(&schedule.id, &mut cells, height).await;
         Ok(join(schedule, cells))
     }
 
@@ -257,6 +254,7 @@ impl Freight {
             load: None,
             details: None,
             stranded: schedule.strands_rest(&stretch.door, stretch.span, self.now()),
+            disputed: stretch.is_disputed,
         })
     }
 }

@@ -35,6 +35,7 @@ mod keys;
 mod load;
 mod name;
 mod number;
+mod overlaps;
 mod owner;
 mod plan;
 mod receipt;

@@ -43,7 +43,7 @@ impl Tenure {
         }
         // A steward that clears away a squatter's row takes nothing from the owner.
         let is_squatted = self.holder.take().is_some_and(|holder| Some(holder) != self.owner);
-        if writer == steward && self.owner != steward && !is_squatted {
+        if writer == steward && !is_squatted {
             self.owner = None;
         }
     }

@@ -110,9 +110,9 @@ function holdingButton(facility, holding) {
   const isOwn = holding.holder === session.broker && holding.id;
   const onclick = () => (isOwn ? openAppointment({ ...holding, facility: facility.id, state: "booked", sequence: -1 }) : openHolding(facility, holding));
   const [title, whose] = [holding.load ?? holding.holder, isOwn ? "Yours" : holding.load ? holding.holder : ""];
-  const label = `${clock(holding.start)}, door ${holding.door}, ${[title, whose, holding.stranded && "stranded"].filter(Boolean).join(", ")}`;
+  const label = `${clock(holding.start)}, door ${holding.door}, ${[title, whose, holding.stranded && "stranded", holding.disputed && "disputed"].filter(Boolean).join(", ")}`;
   const kind = `button.${isOwn ? "own" : "rival"}.${holding.stranded ? "stranded" : ""}`;
-  return h(kind, { onclick, tabindex: -1, "aria-label": label }, h("b", holding.stranded && "⚠ ", title), h("span", [whose, length(holding.minutes)].filter(Boolean).join(" · ")));
+  return h(kind, { onclick, tabindex: -1, "aria-label": label }, h("b", (holding.stranded || holding.disputed) && "⚠ ", title), h("span", [whose, length(holding.minutes)].filter(Boolean).join(" · ")));
 }
 
 /** Another broker's hold on a door. Only the facility's owner can read its load. */
@@ -125,6 +125,7 @@ function openHolding(facility, first) {
           heading(`Held by ${holding.holder}`, `${where({ ...holding, facility: facility.id })}, for ${length(holding.minutes)}`),
           holding.load ? [h("p", h("b", holding.load)), detailsOf(holding)] : h("p.quiet", "Its load is sealed to its holder and the facility's owner."),
           holding.stranded && h("p.note.bad", `The facility's plan no longer allows this: ${holding.stranded}.`),
+          holding.disputed && h("p.note.bad", "Another holding claims some of this time, and it is unknown which is true."),
         )
       : fill(box, heading("No longer held", `${first.holder} has moved or cancelled it.`));
   const isSame = (each) => each.holder === first.holder && (first.id ? each.id === first.id : each.door === first.door && each.start === first.start);

@@ -102,6 +102,20 @@ impl Dock {
         Ok(self.desks[broker].book(&AppointmentRequest { door: Some(door), ..request }, None).await?.value)
     }
 
+    /// Broker 2 writes a cell at door B, with a record that gives its length and that holds up no edit.
+    async fn forge(&self, start: u32, minutes: u32) {
+        let (id, start) = (format!("{start:020}"), time(start));
+        let record = format!(
+            r#"{{"id":"{id}","facility":"F","door":"B","start":"{start}","minutes":{minutes},
+            "cell_minutes":{minutes},"state":"cancelled","sequence":0}}"#
+        );
+        let writes = [
+            (key(&format!("facility/f/{}Z b", &start[..16])), Some(value(&id))),
+            (key(&format!("@b2/.freight/appointments/{id}")), Some(value(&record))),
+        ];
+        self.brokers[2].request().put(&writes).await.unwrap();
+    }
+
     /// The day's holdings. An id that is shown twice is an appointment in pieces.
     async fn shown(&self) -> Vec<(String, Place)> {
         let holdings = self.desks[0].day("F", DAY).await.unwrap().holdings.into_iter();
@@ -166,7 +180,6 @@ async fn a_rivals_false_record_does_not_show_it_at_a_door_that_another_held() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the appointment is misread")]
 async fn a_rivals_write_within_a_past_appointment_does_not_hide_it_at_a_door_that_has_come_back() {
     let (mut dock, booked) = (Dock::open().await, ("B".to_owned(), 35, 5));
     dock.edit(&["A", "B"], 5, Stranding::Refuse).await.unwrap();
@@ -178,6 +191,82 @@ async fn a_rivals_write_within_a_past_appointment_does_not_hide_it_at_a_door_tha
     put(&dock.brokers[2], &format!("facility/f/{DAY}T00:30Z b"), &"f".repeat(20)).await;
     let shown = dock.shown().await;
     assert!(shown.contains(&(id, booked)), "the appointment is misread: {shown:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rivals_cell_of_the_other_length_hides_no_appointment_whenever_it_is_written() {
+    let cases = [(5, 35, 30, 30, 15), (30, 30, 5, 35, 5)];
+    for ((slot, start, other_slot, false_start, false_length), turn) in
+        cases.into_iter().flat_map(|case| (0..6).map(move |turn| (case, turn)))
+    {
+        let (mut dock, booked, mut id) = (Dock::open().await, ("B".to_owned(), start, slot), String::new());
+        for step in 0..6 {
+            match step {
+                0 => _ = dock.edit(&["A", "B"], other_slot, Stranding::Refuse).await.unwrap(),
+                1 => _ = dock.edit(&["A", "B"], slot, Stranding::Refuse).await.unwrap(),
+                2 => id = dock.book(1, booked.clone()).await.unwrap().id,
+                3 => _ = dock.edit(&["A"], slot, Stranding::Allow).await.unwrap(),
+                4 => {
+                    dock.wait_until(15).await;
+                    dock.edit(&["A"], other_slot, Stranding::Refuse).await.unwrap();
+                    // As a move does if its cells are crowded, and then it may fail.
+                    put(&dock.brokers[1], &format!("facility/f/{}Z b", &time(start)[..16]), &id).await;
+                }
+                _ => {
+                    dock.wait_until(60).await;
+                    dock.edit(&["A", "B"], other_slot, Stranding::Refuse).await.unwrap();
+                }
+            }
+            if step == turn {
+                dock.forge(false_start, false_length).await;
+            }
+            if step >= 2 {
+                let holdings = dock.desks[0].day("F", DAY).await.unwrap().holdings;
+                assert!(holdings.iter().all(|holding| !holding.disputed));
+                let mut shown = dock.shown().await;
+                shown.retain(|(_, place)| overlap(place, &booked));
+                assert_eq!(shown, [(id.clone(), booked.clone())], "forged at step {turn}, read at {step}");
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rivals_write_hides_no_appointment_after_the_plan_is_made_anew_or_changed_there_and_back() {
+    for (is_deleted, slots) in [(true, &[15][..]), (false, &[15, 5])] {
+        let (mut dock, booked) = (Dock::open().await, ("B".to_owned(), 35, 5));
+        dock.edit(&["B"], 5, Stranding::Refuse).await.unwrap();
+        let id = dock.book(1, booked.clone()).await.unwrap().id;
+        dock.wait_until(41).await;
+        if is_deleted {
+            dock.brokers[0].request().put(&[(key("facility/f/plan"), None)]).await.unwrap();
+        }
+        for slot in slots {
+            dock.edit(&["B"], *slot, Stranding::Refuse).await.unwrap();
+        }
+        put(&dock.brokers[2], &format!("facility/f/{DAY}T00:30Z b"), &"f".repeat(20)).await;
+        let mut shown = dock.shown().await;
+        shown.retain(|(_, place)| overlap(place, &booked));
+        assert_eq!(shown, [(id, booked)]);
+    }
+}
+
+/// A listing fetches 32 earlier plans, and here each quarter of an hour has its own.
+#[tokio::test(start_paused = true)]
+async fn cells_that_overlap_are_both_shown_as_disputed_if_their_plan_is_not_had() {
+    let dock = Dock::open().await;
+    for quarter in 1..=33 {
+        dock.edit(&["A", "B"], 5, Stranding::Allow).await.unwrap();
+        dock.book(1, ("B".into(), quarter * 15 + 5, 5)).await.unwrap();
+        dock.forge(quarter * 15, 15).await;
+    }
+    dock.edit(&["A"], 5, Stranding::Allow).await.unwrap();
+    let mut holdings = dock.desks[0].day("F", DAY).await.unwrap().holdings;
+    assert_eq!(holdings.len(), 66);
+    holdings.retain(|holding| holding.disputed || holding.minutes != 5);
+    let shown =
+        Vec::from_iter(holdings.iter().map(|it| (it.disputed, place(&it.door, &it.start, it.minutes))));
+    assert_eq!(shown, [(true, ("B".into(), 495, 15)), (true, ("B".into(), 500, 5))]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -152,10 +152,12 @@ pub fn run(command: Command) -> ExitCode {
 }
 
 fn holding_in_words(holding: &Holding) -> String {
-    let Holding { door, start, minutes, holder, load, details, stranded, .. } = holding;
+    let Holding { door, start, minutes, holder, load, details, stranded, disputed, .. } = holding;
     let stranded = stranded.as_ref().map(|why| format!("  STRANDED: {why}")).unwrap_or_default();
+    let disputed =
+        if *disputed { "  DISPUTED: another claims this time, and it is unknown which is true" } else { "" };
     let load = load_in_words(load.as_deref(), details.as_ref());
-    format!("{start}  {minutes} minutes  door {door}  {holder}{load}{stranded}")
+    format!("{start}  {minutes} minutes  door {door}  {holder}{load}{stranded}{disputed}")
 }
 
 fn in_words(facility: &Facility) -> String {

@@ -833,7 +833,6 @@ fn the_steward_frees_the_name(federation: &Federation) {
 }
 
 #[test]
-#[should_panic(expected = "the name is not free")]
 fn a_steward_frees_a_name_that_it_made_itself() {
     let federation = Federation::start("--peers 3 --steward 2");
     add_facility_and_run(&federation.peers[2]);

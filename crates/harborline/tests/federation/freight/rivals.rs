@@ -271,10 +271,35 @@ fn a_rival_cannot_keep_a_long_appointment_from_being_cancelled_under_a_request_k
 
 #[test]
 fn a_rival_cannot_keep_a_long_appointment_from_being_moved() {
+    let (federation, id) = with_a_crowded_appointment();
+    let start = json!({"start": "2100-02-01T00:00:00Z"}).to_string();
+    let (_, moved) = federation.peers[1].ask(&format!("POST /v1/appointments/{id}/move"), &[], &start);
+    assert_eq!(moved["result"], "booked", "{moved}");
+}
+
+#[test]
+fn a_rival_cannot_keep_a_long_appointment_from_being_moved_over_its_old_time_under_a_request_key() {
+    let (federation, id) = with_a_crowded_appointment();
+    let (acme, start) = (&federation.peers[1], json!({"start": format!("{DAY}T01:00:00Z")}).to_string());
+    let ask =
+        || acme.ask(&format!("POST /v1/appointments/{id}/move"), &[("idempotency-key", "on")], &start).1;
+    has(&ask(), json!({"result": "booked"}));
+    has(&ask(), json!({"result": "booked", "repeat": true}));
+    has(&acme.get(&format!("/v1/appointments/{id}")), json!({"sequence": 1, "stranded": null}));
+    assert_eq!(acme.get(&format!("/v1/facilities/F/free?day={DAY}"))["free"].as_array().unwrap().len(), 2);
+}
+
+#[test]
+fn a_rival_cannot_keep_a_long_appointment_from_a_free_time_by_crowding_that() {
     may_fail("larger than 768 KiB", || {
         let (federation, id) = with_a_crowded_appointment();
-        let start = json!({"start": "2100-02-01T00:00:00Z"}).to_string();
-        let (_, moved) = federation.peers[1].ask(&format!("POST /v1/appointments/{id}/move"), &[], &start);
+        let move_to = |start: &str| {
+            let start = json!({"start": start}).to_string();
+            federation.peers[1].ask(&format!("POST /v1/appointments/{id}/move"), &[], &start).1
+        };
+        has(&move_to("2100-02-01T00:00:00Z"), json!({"result": "booked"}));
+        (0..100).for_each(|_| _ = federation.peers[2].put(json!({"facility/f/tick": "tock"})));
+        let moved = move_to(&format!("{DAY}T00:00:00Z"));
         assert_eq!(moved["result"], "booked", "{moved}");
     });
 }
