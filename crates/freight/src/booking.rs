@@ -212,6 +212,8 @@ impl Freight {
         };
         let (crowded, rewrites_left) = (&Mutex::new(None), &AtomicUsize::new(REWRITES_MAX));
         let body = |tx: Tx| async move {
+            // Only an attempt that sent nothing may be followed by another request.
+            *crowded.lock() = None;
             let old = self.read_record(&tx, id).await?;
             if old.record.state == State::Cancelled {
                 return Err(Error::Conflict(format!("appointment {id} has been cancelled. Book a new one")));

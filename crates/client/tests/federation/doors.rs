@@ -237,7 +237,7 @@ async fn a_rivals_write_hides_no_appointment_after_the_plan_is_made_anew_or_chan
         let (mut dock, booked) = (Dock::open().await, ("B".to_owned(), 35, 5));
         dock.edit(&["B"], 5, Stranding::Refuse).await.unwrap();
         let id = dock.book(1, booked.clone()).await.unwrap().id;
-        dock.wait_until(41).await;
+        dock.wait_until(if is_deleted { 46 } else { 41 }).await;
         if is_deleted {
             dock.brokers[0].request().put(&[(key("facility/f/plan"), None)]).await.unwrap();
         }
