@@ -91,9 +91,12 @@ To refuse the day where the truth cannot be had would let a rival end every day 
 No plan gives a door other cells until its appointments have ended, so a cell that was written across a true appointment fails that check. So the later cell is true just if it passes.
 A false short cell is left out, and a false long one is shown for the five minutes that its key names.
 
-If that plan was imported, or its block cannot be had, or the listing has fetched 32 such blocks already, both holdings are shown whole and marked `disputed`.
+If that plan was imported, or its block cannot be had, or the listing has spent 5 seconds on such blocks or fetched 32, both holdings are shown whole and marked `disputed`.
 
 **Tests.** `a_rivals_write_within_a_past_appointment_does_not_hide_it_at_a_door_that_has_come_back`. Against it: `a_rivals_cell_of_the_other_length_hides_no_appointment_whenever_it_is_written`,
-`a_rivals_write_hides_no_appointment_after_the_plan_is_made_anew_or_changed_there_and_back`, `cells_that_overlap_are_both_shown_as_disputed_if_their_plan_is_not_had`. The last meets the bound. None stages an import or a lost block.
+`a_rivals_write_hides_no_appointment_after_the_plan_is_made_anew_or_changed_there_and_back`, `cells_that_overlap_are_both_shown_as_disputed_if_their_plan_is_not_had`. The last meets the bound. None stages an import.
 
-**The cost.** None unless cells overlap, which honest ones never do. Then a history, and a block for each plan in question. A holding has one more field. Where the plan cannot be had, a rival's false record makes a true appointment show as disputed.
+**What that broke at first.** A block that is gone takes a client's whole patience to give up on. So where an old plan's block was lost, one planted overlap held up every listing of that day for up to a minute.
+Hence the 5 seconds: `a_rivals_overlap_does_not_hold_up_a_day_whose_old_plan_is_in_a_block_that_no_one_gives`.
+
+**The cost.** None unless cells overlap, which honest ones never do. Then a history, and a block for each plan in question, which a rival can make each listing of a day wait up to 5 seconds for if it is gone. A holding has one more field. Where the plan cannot be had, a rival's false record makes a true appointment show as disputed.

@@ -6,10 +6,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use client::Client;
 use proofs::Height;
 use proofs::read::ProvenHistory;
+use tokio::time::{Instant, timeout_at};
 
 use crate::facility::Published;
 use crate::holding::Cell;
@@ -20,6 +22,8 @@ use crate::{Freight, keys};
 
 /// How many blocks one listing fetches for their plans.
 const BLOCKS_MAX: usize = 32;
+/// How long one listing waits for them all. A rival can plant an overlap, and no one can prove that a block is gone.
+const WAIT_MAX: Duration = Duration::from_secs(5);
 
 /// What one block left under a plan's key.
 enum Saved {
@@ -34,6 +38,7 @@ struct Plans<'a> {
     facility: &'a Name,
     history: Option<ProvenHistory>,
     fetched: BTreeMap<Height, Saved>,
+    deadline: Instant,
 }
 
 impl Plans<'_> {
@@ -43,7 +48,8 @@ impl Plans<'_> {
         let Some(planned) = history.last_up_to(cell.written.previous()) else {
             return history.is_whole().then_some(false);
         };
-        if planned > Height(0) && !self.fetched.contains_key(&planned) && self.fetched.len() < BLOCKS_MAX {
+        let may_fetch = self.fetched.len() < BLOCKS_MAX && Instant::now() < self.deadline;
+        if may_fetch && planned > Height(0) && !self.fetched.contains_key(&planned) {
             let saved = self.fetch(planned).await;
             self.fetched.insert(planned, saved);
         }
@@ -56,13 +62,10 @@ impl Plans<'_> {
         }
     }
 
-    async fn fetch(&mut self, planned: Height) -> Saved {
-        let writes = self.client.writes(&keys::plan(self.facility), vec![planned]).await;
-        let Some(write) = writes.ok().and_then(|mut writes| writes.pop()) else {
-            // That may have taken all of the client's patience, and so might each of the others.
-            self.history = None;
-            return Saved::Unknown;
-        };
+    async fn fetch(&self, planned: Height) -> Saved {
+        let key = keys::plan(self.facility);
+        let writes = timeout_at(self.deadline, self.client.writes(&key, vec![planned])).await;
+        let Some(write) = writes.ok().and_then(|writes| writes.ok()?.pop()) else { return Saved::Unknown };
         Published::parse(self.facility, write.row)
             .map_or(Saved::NoPlan, |plan| Saved::Plan(plan.schedule, Minute::of_block(write.time)))
     }
@@ -92,7 +95,8 @@ impl Freight {
         }
         let (client, mut false_ones) = (self.client(), BTreeSet::new());
         let history = client.history(&keys::plan(facility), height).await.ok();
-        let mut plans = Plans { client, facility, history, fetched: BTreeMap::new() };
+        let deadline = Instant::now() + WAIT_MAX;
+        let mut plans = Plans { client, facility, history, fetched: BTreeMap::new(), deadline };
         for (long, shorts) in overlaps {
             let mut is_cut = Vec::new();
             for short in &shorts {

@@ -15,7 +15,8 @@ use protocol::message::Question;
 use protocol::{Message, keeper};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tokio::time::sleep;
+use tokio::runtime::Builder;
+use tokio::time::{sleep, timeout};
 
 use crate::harness::{Federation, broker_of, key, put, root_of, value};
 
@@ -193,40 +194,49 @@ async fn a_rivals_write_within_a_past_appointment_does_not_hide_it_at_a_door_tha
     assert!(shown.contains(&(id, booked)), "the appointment is misread: {shown:?}");
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_rivals_cell_of_the_other_length_hides_no_appointment_whenever_it_is_written() {
-    let cases = [(5, 35, 30, 30, 15), (30, 30, 5, 35, 5)];
-    for ((slot, start, other_slot, false_start, false_length), turn) in
-        cases.into_iter().flat_map(|case| (0..6).map(move |turn| (case, turn)))
-    {
-        let (mut dock, booked, mut id) = (Dock::open().await, ("B".to_owned(), start, slot), String::new());
-        for step in 0..6 {
-            match step {
-                0 => _ = dock.edit(&["A", "B"], other_slot, Stranding::Refuse).await.unwrap(),
-                1 => _ = dock.edit(&["A", "B"], slot, Stranding::Refuse).await.unwrap(),
-                2 => id = dock.book(1, booked.clone()).await.unwrap().id,
-                3 => _ = dock.edit(&["A"], slot, Stranding::Allow).await.unwrap(),
-                4 => {
-                    dock.wait_until(15).await;
-                    dock.edit(&["A"], other_slot, Stranding::Refuse).await.unwrap();
-                    // As a move does if its cells are crowded, and then it may fail.
-                    put(&dock.brokers[1], &format!("facility/f/{}Z b", &time(start)[..16]), &id).await;
-                }
-                _ => {
-                    dock.wait_until(60).await;
-                    dock.edit(&["A", "B"], other_slot, Stranding::Refuse).await.unwrap();
-                }
+/// An appointment of one `slot` is booked, and its door goes and comes back. A rival forges a cell after step `turn`.
+async fn forge_at(
+    turn: u32,
+    (slot, start, other_slot, false_start, false_length): (u32, u32, u32, u32, u32),
+) {
+    let (mut dock, booked, mut id) = (Dock::open().await, ("B".to_owned(), start, slot), String::new());
+    for step in 0..6 {
+        match step {
+            0 => _ = dock.edit(&["A", "B"], other_slot, Stranding::Refuse).await.unwrap(),
+            1 => _ = dock.edit(&["A", "B"], slot, Stranding::Refuse).await.unwrap(),
+            2 => id = dock.book(1, booked.clone()).await.unwrap().id,
+            3 => _ = dock.edit(&["A"], slot, Stranding::Allow).await.unwrap(),
+            4 => {
+                dock.wait_until(15).await;
+                dock.edit(&["A"], other_slot, Stranding::Refuse).await.unwrap();
+                // As a move does if its cells are crowded, and then it may fail.
+                put(&dock.brokers[1], &format!("facility/f/{}Z b", &time(start)[..16]), &id).await;
             }
-            if step == turn {
-                dock.forge(false_start, false_length).await;
+            _ => {
+                dock.wait_until(60).await;
+                dock.edit(&["A", "B"], other_slot, Stranding::Refuse).await.unwrap();
             }
-            if step >= 2 {
-                let holdings = dock.desks[0].day("F", DAY).await.unwrap().holdings;
-                assert!(holdings.iter().all(|holding| !holding.disputed));
-                let mut shown = dock.shown().await;
-                shown.retain(|(_, place)| overlap(place, &booked));
-                assert_eq!(shown, [(id.clone(), booked.clone())], "forged at step {turn}, read at {step}");
-            }
+        }
+        if step == turn {
+            dock.forge(false_start, false_length).await;
+        }
+        if step >= 2 {
+            let holdings = dock.desks[0].day("F", DAY).await.unwrap().holdings;
+            assert!(holdings.iter().all(|holding| !holding.disputed));
+            let mut shown = dock.shown().await;
+            shown.retain(|(_, place)| overlap(place, &booked));
+            assert_eq!(shown, [(id.clone(), booked.clone())], "forged at step {turn}, read at {step}");
+        }
+    }
+}
+
+#[test]
+fn a_rivals_cell_of_the_other_length_hides_no_appointment_whenever_it_is_written() {
+    for case in [(5, 35, 30, 30, 15), (30, 30, 5, 35, 5)] {
+        for turn in 0..6 {
+            // A federation runs for as long as its runtime, and would slow all that follow it.
+            let runtime = Builder::new_current_thread().enable_all().start_paused(true).build().unwrap();
+            runtime.block_on(forge_at(turn, case));
         }
     }
 }
@@ -267,6 +277,25 @@ async fn cells_that_overlap_are_both_shown_as_disputed_if_their_plan_is_not_had(
     let shown =
         Vec::from_iter(holdings.iter().map(|it| (it.disputed, place(&it.door, &it.start, it.minutes))));
     assert_eq!(shown, [(true, ("B".into(), 495, 15)), (true, ("B".into(), 500, 5))]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rivals_overlap_does_not_hold_up_a_day_whose_old_plan_is_in_a_block_that_no_one_gives() {
+    let dock = Dock::open().await;
+    dock.edit(&["A", "B"], 5, Stranding::Refuse).await.unwrap();
+    dock.book(1, ("B".into(), 35, 5)).await.unwrap();
+    dock.edit(&["A"], 5, Stranding::Allow).await.unwrap();
+    dock.forge(30, 15).await;
+
+    let (client, wire) = dock.federation.client();
+    wire.tamper(|_, message| match message {
+        Message::Ask { question: Question::Share(_) | Question::Archive(_), .. } => Vec::new(),
+        message => vec![message],
+    });
+    let secret = Secret::new(&root_of(0), Some(SealingKey::of_root(&root_of(0).seed())));
+    let owner = Freight::open(broker_of(&client, 0), secret).await.unwrap();
+    let day = timeout(Duration::from_secs(10), owner.day("F", DAY)).await.expect("the day is held up");
+    assert_eq!(Vec::from_iter(day.unwrap().holdings.iter().map(|it| it.disputed)), [true, true]);
 }
 
 #[tokio::test(start_paused = true)]
