@@ -42,7 +42,6 @@ And the first fix had `stop` tell a peer that was yet to be enrolled that it was
 `an_epoch_that_the_archive_lacks_keeps_only_its_own_seats_from_erasing_their_keys`. Each fails with the program from before the fix.
 
 **What it cannot know.** A pool that is not drawn yet may have a revoked peer that no earlier pool has. That peer holds no blocks and is stopped, so `stop` says to keep its keys for two more epochs.
-If no one has the roster of a lost epoch, no one can tell who had seats in it, so `stop` refuses and the keys stay.
 
 ## `stop` took a member's word that a peer was revoked
 
@@ -56,4 +55,27 @@ If no one has the roster of a lost epoch, no one can tell who had seats in it, s
 
 **The test.** `a_peer_is_not_called_revoked_by_stop_on_the_word_of_a_member_that_is_behind`.
 
-By reading, a peer that was revoked and then enrolled again can still be called revoked, if the only member that answers stopped in between.
+## `stop` called a peer revoked that had been enrolled again
+
+**How it showed.** A revoked peer was enrolled again while it was paused, and the only member that answered had stopped in between. `stop` told its operator to delete its keys.
+
+**The cause.** The broker's list was proved, and later than the peer's first enrolment, but was not fresh.
+
+**The fix.** `stop` says that a peer is revoked, and advises deleting keys, only if the list lacks it after a [proof of freshness](stale-reads.md). Without that proof it still refuses for a peer that seems revoked and is needed, and says that the peer may have been revoked.
+
+**The cost.** Stopping a revoked peer takes a block more, or five seconds in a stall. In a stall no one is advised to delete keys.
+
+**The test.** `a_peer_that_was_enrolled_again_is_not_told_to_delete_its_keys_on_the_word_of_a_member_that_is_behind` fails with the program from before the fix.
+
+## One lost roster kept every revoked peer's keys
+
+**How it showed.** The archive lacked some epochs, and no shelf had their rosters. A revoked kiosk, which never had a seat, never erased its keys or stopped.
+
+**The cause.** Only an epoch's roster was taken to show who had no seat in it.
+
+**The fix.** If a closed epoch's roster cannot be had, the peer looks at its own shelf. It stays if that has a roster of the epoch which names it, or a piece of one of its blocks, or if a read fails. Otherwise it has nothing of that epoch to give.
+`stop` cannot read a running peer's shelf. So it still says that it cannot tell, and advises leaving the peer until it stops by itself, which it now does.
+
+**The cost.** A piece is found by its block's header. So a peer that has lost both the roster and those headers, but not the pieces, stops too, if no one gives it the roster just then. Its `data` is left as it is.
+
+**The test.** `a_revoked_peer_with_no_part_in_an_epoch_whose_roster_is_lost_erases_its_keys` fails with the program from before the fix. No test has a peer that stays for its own shelf's sake alone.

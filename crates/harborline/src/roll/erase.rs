@@ -3,6 +3,7 @@
 //! That cannot be undone, so it rests only on proofs: that the peer was enrolled, that it is not now, and that the
 //! federation needs nothing more of it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -11,6 +12,7 @@ use client::Client;
 use peer::Peer;
 use proofs::registry::{Topic, Vault};
 use proofs::{BrokerId, Epoch, FederationId, Height, PeerKey, codec};
+use protocol::record::Shelf;
 use tokio::time::sleep;
 
 use super::retire::{count_vaults, unarchived_seat};
@@ -37,7 +39,8 @@ impl Enrolment {
         codec::decode::<Self>(&bytes).ok().filter(|stored| stored.of == of)
     }
 
-    /// Whether a later registry is proved to lack the key.
+    /// Whether a later registry is proved to lack the key. It may be from before the key was enrolled again, unless
+    /// `client` has had a proof of freshness.
     pub(super) async fn has_ended(self, client: &Client) -> Result<bool> {
         Ok(client.latest().await?.height >= self.height
             && client.known_registry(Topic::Broker(self.broker)).await?.find(&self.of.1).is_none())
@@ -61,6 +64,7 @@ pub async fn until_spent(home: &Home, peer: &Peer, key: PeerKey, config: client:
             Some(enrolment) => retirement.or_else(|| {
                 Some(Retirement {
                     client: Client::connect(config.clone()).ok()?,
+                    shelf: peer.shelf(),
                     enrolment,
                     last_seated: None,
                 })
@@ -78,6 +82,7 @@ pub async fn until_spent(home: &Home, peer: &Peer, key: PeerKey, config: client:
 
 struct Retirement {
     client: Client,
+    shelf: Arc<dyn Shelf>,
     enrolment: Enrolment,
     /// The last epoch that may have a seat for it, once it is proved to be out of the registry.
     last_seated: Option<Epoch>,
@@ -106,7 +111,7 @@ impl Retirement {
         let (last, archive) = (*last, own.archive());
         // One epoch that is lost holds `archived` back for good, and it may be none of this peer's.
         if tip.height < settings.closing(last).plus(GRACE_BLOCKS)
-            || archive.archived < last && unarchived_seat(client, &key).await?.is_some()
+            || archive.archived < last && unarchived_seat(client, &key, Some(&self.shelf)).await?.is_some()
         {
             return Ok(false);
         }

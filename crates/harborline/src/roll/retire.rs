@@ -1,12 +1,16 @@
 //! What the federation still needs of a peer that is being retired.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use client::{Client, Error};
 use futures::{StreamExt, TryStreamExt, stream};
+use proofs::genesis::Settings;
 use proofs::registry::{Entry, Topic, Vault};
 use proofs::{Epoch, PeerId, PeerKey, Shard};
+use protocol::record::Shelf;
+use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use super::PROOF_TIME_MAX;
@@ -71,22 +75,44 @@ pub fn parting_words(entry: &Entry) -> Option<String> {
 }
 
 /// The first epoch that the archive lacks, and whose pool has `key`. Only its seats have a closed epoch's blocks, and
-/// one that is open, or drawn already, needs their votes too.
-pub(super) async fn unarchived_seat(client: &Client, key: &PeerKey) -> Result<Option<Epoch>> {
-    let tip = client.latest().await?;
+/// one that is open, or drawn already, needs their votes too. If a closed epoch's roster cannot be had, only the
+/// peer's `own` shelf can show that it has no part in that epoch.
+pub(super) async fn unarchived_seat(
+    client: &Client,
+    key: &PeerKey,
+    own: Option<&Arc<dyn Shelf>>,
+) -> Result<Option<Epoch>> {
+    let (tip, settings) = (client.latest().await?, client.genesis().federation().settings);
     let drawn = if tip.next_pool.is_some() { tip.epoch.next() } else { tip.epoch };
     let registry = client.known_registry(Topic::Vault(Shard(0))).await?;
     for epoch in registry.safe_epochs().lacking(1..drawn.next().0).map(Epoch) {
-        if client.pool(epoch).await?.find(key).is_some() {
+        let is_seated = match client.pool(epoch).await {
+            Ok(pool) => pool.find(key).is_some(),
+            Err(lost) => {
+                let (shelf, key) = (own.filter(|_| epoch < tip.epoch).ok_or(lost)?.clone(), *key);
+                spawn_blocking(move || may_have_part(&*shelf, settings, &key, epoch)).await?
+            }
+        };
+        if is_seated {
             return Ok(Some(epoch));
         }
     }
     Ok(None)
 }
 
+/// Whether `shelf` has a roster of `epoch` that names `key`, or a piece of one of its blocks, or cannot be read.
+fn may_have_part(shelf: &dyn Shelf, settings: Settings, key: &PeerKey, epoch: Epoch) -> bool {
+    let failed_before = shelf.archive().failed_reads();
+    let mut heights = settings.closing(epoch.previous()).next().through(settings.closing(epoch));
+    shelf.roster(epoch).is_some_and(|roster| roster.members.iter().any(|it| it.contact.key == *key))
+        || heights.any(|height| shelf.header(height).and_then(|it| shelf.share(it.leaf.id())).is_some())
+        || shelf.archive().failed_reads() != failed_before
+}
+
 /// Each reason why the peer that had `key` must stay, in words.
 async fn reasons_to_stay(client: &Client, key: &PeerKey) -> Result<Vec<String>> {
-    let (settings, seat) = (client.genesis().federation().settings, unarchived_seat(client, key).await?);
+    let (settings, seat) =
+        (client.genesis().federation().settings, unarchived_seat(client, key, None).await?);
     let seat = seat.map(|epoch| match client.tip().height < settings.closing(epoch) {
         true => format!("the log needs its votes in epoch {epoch}, which has not closed"),
         false => format!("the archivists still need its pieces of epoch {epoch}, in which it had seats"),
@@ -99,7 +125,7 @@ async fn reasons_to_stay(client: &Client, key: &PeerKey) -> Result<Vec<String>> 
 /// Refuses if the peer has been revoked, and the log or the archive still needs it.
 pub async fn check_may_stop(home: &Home) -> Result<()> {
     let remote = Remote::to(home).map(Remote::impatient);
-    let status = tokio::task::spawn_blocking(|| remote?.get::<Status>("/v1/status", &[])).await?;
+    let status = spawn_blocking(|| remote?.get::<Status>("/v1/status", &[])).await?;
     // A peer that is not running, or that has failed, is handing nothing on.
     let Some(status) = status.ok().filter(|status| status.trouble.is_none()) else { return Ok(()) };
     let ((client, _), key) = (super::connect(home.dir())?, home.secrets()?.key());
@@ -113,23 +139,33 @@ pub async fn check_may_stop(home: &Home) -> Result<()> {
     // That a member cannot show the key is only its word, and it may be behind, or lie.
     let (enrolment, mut is_proved) = (Enrolment::stored(home, (client.genesis().id(), key)), false);
     if let Some(enrolment) = enrolment {
-        is_proved = matches!(timeout(PROOF_TIME_MAX, enrolment.has_ended(&client)).await, Ok(Ok(true)));
-        if !is_proved && !status.revoked {
+        let has_ended = async || timeout(PROOF_TIME_MAX, enrolment.has_ended(&client)).await.ok()?.ok();
+        if has_ended().await != Some(true) && !status.revoked {
             return Ok(());
         }
+        if matches!(timeout(PROOF_TIME_MAX, client.fresh_height()).await, Ok(Ok(_))) {
+            match has_ended().await {
+                Some(false) => return Ok(()),
+                answer => is_proved = answer.is_some(),
+            }
+        }
     }
+    let standing = if is_proved { "is revoked" } else { "may have been revoked" };
     let reasons = reasons_to_stay(&client, &key).await;
     // The registry cannot tell a revoked key from one that is yet to be enrolled.
     let was_enrolled = status.archive.bytes > 0 || enrolment.is_some();
     if !was_enrolled && !reasons.as_ref().is_ok_and(|reasons| !reasons.is_empty()) {
         return Ok(());
     }
-    let reasons = reasons.context(
-        "nothing changed: this peer is revoked, and the archive may still need it. --force stops it",
-    )?;
+    let reasons = reasons.with_context(|| {
+        format!(
+            "nothing changed: this peer {standing}, and the archive may still need it. Leave it running until it stops \
+             by itself, or stop it with --force"
+        )
+    })?;
     ensure!(
         reasons.is_empty(),
-        "nothing changed: this peer is revoked, and {}. Leave it running and try again later, or stop it with --force",
+        "nothing changed: this peer {standing}, and {}. Leave it running and try again later, or stop it with --force",
         reasons.join(", and ")
     );
     if is_proved {

@@ -271,6 +271,31 @@ fn an_epoch_that_the_archive_lacks_keeps_only_its_own_seats_from_erasing_their_k
     assert_eq!(secrets("p3"), seated);
 }
 
+/// The archive has no room, so only the shelves had the rosters.
+#[test]
+fn a_revoked_peer_with_no_part_in_an_epoch_whose_roster_is_lost_erases_its_keys() {
+    let federation = Federation::start("--peers 4 --shards 1 --epoch-blocks 4");
+    let (_running, ann) = (Vec::from_iter(federation.peers.iter().map(without_room)), &federation.peers[0]);
+    let invitation = federation.out("invite --kiosk --broker b0");
+    let _kiosk = federation.serving(&format!("join {invitation} --dir kiosk --name kiosk"));
+    eventually("it has noted its enrolment", || federation.path("kiosk/enrolled").exists().then_some(()));
+    let secrets = || fs::read(federation.path("kiosk/secrets.toml")).unwrap();
+    let (keys, work) = (secrets(), || ann.put(json!({"@b0/busy/key": "work"}))["height"].as_u64().unwrap());
+    federation.out("revoke kiosk --broker b0");
+    let revoked = work();
+    while work() < revoked + 100 {}
+
+    // It leads to the rosters of the first 16 epochs.
+    for name in ["p0", "p1", "p2", "p3", "kiosk"] {
+        fs::write(federation.path(name).join("data/rosters-0.index"), []).unwrap();
+    }
+    while work() < revoked + 160 {}
+    eventually("the kiosk has erased its keys", || {
+        work();
+        (secrets() != keys).then_some(())
+    });
+}
+
 #[test]
 fn revoking_a_brokers_only_copy_of_imported_rows_takes_a_flag() {
     let federation = Federation::start("--peers 5 --shards 2 --keys 32");

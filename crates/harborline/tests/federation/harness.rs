@@ -144,9 +144,15 @@ impl Running {
         }
     }
 
+    pub fn signal(&self, with: Signal) {
+        signal(self.child.id(), with);
+    }
+
     pub fn stop(&mut self, with: Signal) -> ExitStatus {
         if self.child.try_wait().unwrap().is_none() {
-            signal(self.child.id(), with);
+            self.signal(with);
+            // A test may have failed while it was paused.
+            self.signal(Signal::CONT);
         }
         self.child.wait().unwrap()
     }

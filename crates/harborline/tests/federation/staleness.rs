@@ -257,6 +257,43 @@ fn a_peer_is_not_called_revoked_by_stop_on_the_word_of_a_member_that_is_behind()
 }
 
 #[test]
+fn a_peer_that_was_enrolled_again_is_not_told_to_delete_its_keys_on_the_word_of_a_member_that_is_behind() {
+    let federation = Federation::start("--shards 2 --epoch-blocks 10000");
+    let (behind, others) = federation.peers.split_last().unwrap();
+    let contacts = fs::read_to_string(federation.path("contacts")).unwrap();
+    let contact = contacts.lines().next().unwrap();
+    let card =
+        federation.out(&format!("apply b0 --genesis genesis --contact {contact} --dir bob --name bob"));
+    federation.out(&format!("enrol {card} --broker b0"));
+    let bob = federation.serving("peer --progress --dir bob");
+    eventually("it has noted its enrolment", || federation.path("bob/enrolled").exists().then_some(()));
+    federation.out("revoke bob --broker b0 --force");
+    eventually("it knows that it is revoked", || {
+        others[0].put(json!({"@b0/busy/key": "work"}));
+        let status = serde_json::from_str::<Value>(&federation.run("status --json --dir bob").out).ok()?;
+        (status["revoked"] == true).then_some(())
+    });
+
+    bob.signal(Signal::STOP);
+    // A peer may show a block before it has stored it, but not the one before.
+    let later =
+        (0..3).map(|_| others[0].put(json!({"@b0/busy/key": "work"}))["height"].as_u64().unwrap()).max();
+    eventually("it is past the paused peer", || (Some(behind.height()) >= later).then_some(()));
+    behind.kill();
+    federation.out(&format!("enrol {card} --broker b0"));
+    others.iter().for_each(Peer::kill);
+    let _behind = behind.restart();
+    eventually("it is up", || behind.is_up().then_some(()));
+    bob.signal(Signal::CONT);
+
+    let stopped = federation.run("stop --dir bob");
+    assert!(
+        !stopped.errors.contains("is revoked") && !stopped.errors.contains("secrets.toml"),
+        "{stopped:?}"
+    );
+}
+
+#[test]
 fn status_shows_no_height_below_one_that_its_gateway_has_confirmed() {
     let mut wired = Wired::start();
     wired.tell(json!({"Cuts": [[[LAST], OTHERS], [OTHERS, [LAST]]]}));
