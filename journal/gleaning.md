@@ -66,7 +66,7 @@ and gleans from the retired disks. A liar's answer counts only for itself, and o
 
 A revoked peer that has not been heard to disclaim is needed while 30 places are weak or await a disclaimer. Until the former epochs are taken over, a broker's oldest relieved post for a place is never crowded out.
 
-**The cost.** Genesis is of version 7, the links of 8 and recovery files of 4, and older ones are refused. Only a recovered federation's vaults and reports are encoded otherwise: about 50 to 185 bytes for each post that has gleaned, where it was 16,
+**The cost.** This took genesis to version 7, the links to 8 and recovery files to 4, and older ones are refused. Only a recovered federation's vaults and reports are encoded otherwise: about 50 to 185 bytes for each post that has gleaned, where it was 16,
 and 37 for each that has disclaimed. In a vault with a block that is lost for good, a holder that is dead, or whose old keys no longer run, keeps its post.
 A peer that has had new keys on the same disk then keeps its old pieces beside the new. Every holder keeps its post if a lost header of another epoch cuts off some of the vault's blocks. So may one that lacks over eight stretches,
 when a block comes to light. A live holder that is kept so may be needed for good, and then stops only with `--force`.

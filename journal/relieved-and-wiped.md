@@ -31,5 +31,25 @@ Three things broke. Each test here fails without its fix.
 These held, by reading. A relieved post owes nothing that a sweep frees, so nothing is fetched and freed in a loop. `status --wait` does not ask about mending, and whether a revoked peer is needed is the log's word alone.
 A post that was left with former keys can never return.
 
-**When it stays `mending`.** By reading, a wiped peer that is out of room may spend some on new bundles before it has all that it reported, and then needs a larger `archive_megabytes`, as its warnings say.
-A relieved post cannot report again. So if it lacks over eight stretches, and has a block more than it said, it cannot show that it has all the rest until it is let go.
+## A relieved post could not show that it had more than it said
+
+**How it showed.** A relieved post lacked over eight stretches of old blocks, and had a block more than it had reported. After a restart its peer was `mending` until the post was let go.
+
+**The cause.** The log has only a report's first eight stretches, and a digest of all. So a longer list can be seen to equal it, but not to be within it. A post that is filling reports again, and a relieved one could not.
+
+**The fix.** A relieved post that has reported gleanings may amend that report, on the same terms as any other: it must lack less. It does so only while it is in doubt. Its heirs then wait for the further block too.
+A post that was left with former keys may not.
+
+**Test.** `protocol`: `a_relieved_post_that_lacks_over_eight_stretches_is_mended_though_it_has_a_block_more_than_it_said`. It fails if the post does not report.
+
+**The cost.** The log decides otherwise, which is part of genesis 8. A liar can overstate what it has gleaned after it is relieved, as it could before. A revoked peer can report nothing, so its status may still say `mending` until its post is let go.
+
+## What is left
+
+A wiped peer takes bundles that it never reported while it refills those that it did. If it was out of room, some of those no longer fit. It then says `mending`, truly, until it has a larger `archive_megabytes`, as its warnings say.
+`a_wiped_peer_that_is_out_of_room_spends_it_first_on_what_it_has_reported` is expected to fail. It has 1% more room than it had used. With 10% more it is mended.
+
+It cannot set that room aside, since the log does not say how large a bundle is. Two rules were tried, in one vault. Each passes that test, and neither was kept.
+
+- All else waits for what has been reported. But then new epochs wait for the whole refill on every wiped peer, full or not, and for good if one reported bundle is lost.
+- Only the backlog waits. That leaves new epochs and other vaults free to take the room, so it only makes the fault rarer, and one lost bundle would hold up the rest of the backlog.

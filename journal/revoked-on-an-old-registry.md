@@ -14,8 +14,21 @@ by the keys that are to be revoked could hold it up.
 
 **A test that was changed.** `a_revocation_that_is_saved_late_is_never_said_not_to_be` gives `--force` now, since only that leaves an order undecided in a stall. It asserts what it did.
 
-## What is left
+## Two brokers revoked their last voters at once
 
-The log itself refuses no revocation, so the checks speak only of what was confirmed before the command began. Two brokers that revoke their last voters at the same moment both pass them:
-`two_brokers_that_revoke_their_last_voters_at_once_do_not_stop_the_log` is expected to fail. The cure is an order that the log refuses if it cannot spare the peer, beside the one that `--force` needs.
-That changes what the seats decide, and has not been tried.
+**How it showed.** Two brokers of four ran `revoke` on their last voters within a block or two of each other. Both were obeyed, so the log was bound to stop.
+
+**The cause.** The log refused no revocation, so the check spoke only of what was confirmed before the command began.
+
+**The fix.** The check has moved from the command into the log. Without `--force`, `revoke` gives a new order, `Retire`, which the seats refuse if the peer is its broker's last voter and the log cannot spare that broker.
+They count as absent the brokers whose orders earlier in the same block left them with no voter present. After a resolution in the same block the order is out of turn, and the client gives it again.
+`--force` gives `Revoke`, as before, which nothing that another broker does can have refused. Both orders have the same assured room in a flood.
+
+**Tests.** `two_brokers_that_revoke_their_last_voters_at_once_do_not_stop_the_log` fails with the program from before the fix, and now also asks that one of the two is obeyed. `protocol` has the rule:
+`of_the_last_voters_that_retire_in_one_block_only_those_go_that_the_log_can_spare`, `a_last_voter_that_retires_is_judged_by_what_came_before_it_in_its_block` and `a_peer_that_is_not_a_last_voter_retires_though_the_log_can_spare_no_broker`.
+
+**The cost.** The seats decide otherwise, so genesis is of version 8, and an older one is refused. Nothing that could be encoded before is encoded otherwise.
+A block in which a last voter is to retire has the seats look at every enrolled peer once, however many such orders it has. That was not timed. The command no longer fetches every broker's peers.
+
+**What was weighed, and dropped.** A command could announce its intention in the registry, and then look for others', which needs no new rule. But an announcement that was left behind would hold up every other broker.
+So would a limit of one such order in a block, which a liar could use up. And the stakes cannot be taken from the block as it stands at the first such order: that order may be refused, and those who replay a block see only what it committed.

@@ -18,17 +18,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use client::Client;
-use futures::{StreamExt, TryStreamExt, stream};
-use proofs::registry::{Applicant, Card, Order, Peer, Registry, Stake, Topic};
+use proofs::registry::{Applicant, Card, Order, Peer, Registry, Topic};
 use proofs::{BrokerId, Contact, Height, PeerId, SecretKey};
 use tokio::time::timeout;
 
 use self::code::Rights;
 use self::root::{Root, Signer};
 use crate::home::{self, Home};
-
-/// How many brokers' rows are asked for at once.
-const ASKED_AT_ONCE: usize = 16;
 
 /// How long `peers` waits for the log to prove its list fresh.
 const PROOF_TIME_MAX: Duration = Duration::from_secs(5);
@@ -159,11 +155,7 @@ pub async fn run(command: Command) -> Result<()> {
             }
             let id = root.peer(&peer).await?;
             let own = root.client.known_registry(Topic::Broker(root.broker)).await?;
-            if !force {
-                root.check_log_outlives(id).await?;
-                root.check_rows_outlive(id).await?;
-            }
-            let height = root.order(Order::Revoke(id)).await?;
+            let height = if force { root.order(Order::Revoke(id)).await? } else { root.retire(id).await? };
             say!("{peer} is revoked: nothing that it signs is saved after height {height}");
             own.entry(id).and_then(retire::parting_words).inspect(|words| warn!("{words}"));
         }
@@ -253,32 +245,6 @@ async fn broker_named(client: &Client, name: &str) -> Result<BrokerId> {
 }
 
 impl Root {
-    /// A broker keeps its seats when its last voter is revoked, and no one can fill them.
-    async fn check_log_outlives(&self, peer: PeerId) -> Result<()> {
-        let own = self.client.known_registry(Topic::Broker(self.broker)).await?;
-        let voters = own.stake_of(self.broker).map_or_else(Vec::new, |stake| stake.voters);
-        if !matches!(voters[..], [last] if own.peer(peer) == Some(last)) {
-            return Ok(());
-        }
-        // A pool tells only who was present an epoch or two ago, and others may have been revoked since.
-        let brokers = self.client.known_registry(Topic::Brokers).await?;
-        let ask = async |id| anyhow::Ok((id, self.client.known_registry(Topic::Broker(id)).await?));
-        let staked = Vec::from_iter(brokers.brokers().filter(|(_, it)| it.stake > 0).map(|(id, _)| id));
-        let rows: Vec<_> = (stream::iter(staked).map(ask).buffered(ASKED_AT_ONCE).try_collect().await)
-            .context(
-                "nothing changed: cannot tell whether the log can spare this peer. --force goes ahead",
-            )?;
-        ensure!(
-            !Stake::stop_the_log_without(
-                rows.iter().filter_map(|(id, rows)| rows.stake_of(*id)),
-                self.broker
-            ),
-            "nothing changed: that is this broker's last voter, and its empty seats would stop the log within two \
-             epochs, until the federation is recovered. Invite its successor first, or go ahead with --force"
-        );
-        Ok(())
-    }
-
     pub async fn peer(&self, name: &str) -> Result<PeerId> {
         // A peer chooses its own name, which may be another's number. So one form never means a name.
         let is_meant = |id: PeerId, peer: &Peer| match name.strip_prefix("id:") {

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use client::{Client, Error};
 use futures::{StreamExt, TryStreamExt, stream};
 use proofs::genesis::Settings;
-use proofs::registry::{Entry, Topic, Vault};
-use proofs::{Epoch, PeerId, PeerKey, Shard};
+use proofs::registry::{Entry, Order, Refusal, Topic, Vault};
+use proofs::{Epoch, Height, PeerId, PeerKey, Shard};
 use protocol::record::Shelf;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -38,6 +38,18 @@ pub(super) async fn count_vaults(
 }
 
 impl Root {
+    /// Revokes `peer` if it can be spared. Only the log can tell that of its seats, since other brokers may be leaving too.
+    pub async fn retire(&self, peer: PeerId) -> Result<Height> {
+        self.check_rows_outlive(peer).await?;
+        match self.client.broker(self.keys.root()).order(self.broker, Order::Retire(peer)).await {
+            Err(Error::Refused(why @ Refusal::LastVoter)) => bail!(
+                "nothing changed: {why}, until the federation is recovered. Invite its successor first, or go ahead \
+                 with --force"
+            ),
+            ordered => Ok(ordered?.position().height),
+        }
+    }
+
     /// No one copies rows from a revoked or replaced peer, and another broker's word that it has them may be a lie.
     pub async fn check_rows_outlive(&self, peer: PeerId) -> Result<()> {
         let own = self.client.known_registry(Topic::Broker(self.broker)).await?;

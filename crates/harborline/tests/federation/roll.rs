@@ -340,14 +340,15 @@ fn the_log_goes_on_beside_empty_seats_and_revoke_refuses_to_leave_too_many() {
 
 #[test]
 fn two_brokers_that_revoke_their_last_voters_at_once_do_not_stop_the_log() {
-    fixtures::may_fail("both were revoked", || {
-        let federation = &Federation::start("--shards 2 --epoch-blocks 10000");
-        let revoked = std::thread::scope(|scope| {
-            let revoke = |nth| scope.spawn(move || federation.run(&format!("revoke p{nth} --broker b{nth}")));
-            [0, 1].map(revoke).map(|revoke| revoke.join().unwrap().code == Some(0))
-        });
-        assert!(revoked != [true; 2], "both were revoked, and the log cannot spare both");
+    let federation = &Federation::start("--shards 2 --epoch-blocks 10000");
+    let mut runs = std::thread::scope(|scope| {
+        let revoke = |nth| scope.spawn(move || federation.run(&format!("revoke p{nth} --broker b{nth}")));
+        [0, 1].map(revoke).map(|revoke| revoke.join().unwrap())
     });
+    runs.sort_by_key(|run| run.code);
+    let [first, second] = runs;
+    first.says(0, "is revoked");
+    second.says(1, "would stop the log");
 }
 
 /// Whether any file under `dir` has `seed` in it, as it is or in hex.

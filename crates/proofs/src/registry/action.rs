@@ -48,6 +48,7 @@ pub enum Order {
         card: Card,
         may_write: bool,
     },
+    /// No one else can have this refused.
     Revoke(PeerId),
     /// Gives a peer new keys. It keeps its number and its shards, but must say anew that it holds them.
     Rotate(PeerId, Card),
@@ -58,6 +59,8 @@ pub enum Order {
         /// If none is named, the peer that signs its landmarks goes on doing so. Any other key is withdrawn.
         witness: Option<Voter>,
     },
+    /// Revokes a peer, unless it is its broker's last voter and the log cannot spare that broker's seats.
+    Retire(PeerId),
 }
 
 /// A key that has agreed to be one broker's root key.
@@ -164,6 +167,8 @@ pub enum Refusal {
     BadCosignature,
     #[error("the broker has changed its keys too often: wait for some hours, and try again")]
     TooOften,
+    #[error("that is this broker's last voter, and its empty seats would stop the log within two epochs")]
+    LastVoter,
 }
 
 impl Card {

@@ -85,7 +85,9 @@ impl Draft<'_> {
                 }
             }),
             Report::Gleaned { post: since, ref lacks, ref disclaimed } => {
-                for post in own.filter(|post| post.since == since && post.is_filling()) {
+                // A relieved post may amend its word, since it cannot always show that it has more than it said.
+                let may_amend = |post: &Post| post.former.is_none() && was.former.lacked_by(post).is_some();
+                for post in own.filter(|post| post.since == since && (post.is_filling() || may_amend(post))) {
                     vault.former.hear(post, lacks);
                     let asked = was.posts.iter().filter(|old| disclaimed.contains(&old.id()));
                     asked.for_each(|old| vault.former.settle(post, old));

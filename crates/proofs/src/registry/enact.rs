@@ -3,12 +3,13 @@
 //! The right to act comes from the parent block's registry, so a revocation bites in the next block and no
 //! sooner. An action that is refused changes nothing.
 
+use std::cell::OnceCell;
 use std::collections::BTreeSet;
 
 use super::rows::{has_room, is_plain};
 use super::{
     Account, Action, Applicant, Approval, BROKERS_MAX, Broker, Card, Decree, Deed, Entry, Invitation, Order,
-    Peer, Presence, Refusal, Registry, Resolution, Voter,
+    Peer, Presence, Refusal, Registry, Resolution, Stake, Voter,
 };
 use crate::codec::List;
 use crate::genesis::Settings;
@@ -27,6 +28,10 @@ pub struct Draft<'a> {
     time: Time,
     /// The peers that have become present in this block.
     pub(super) arrivals: Vec<PeerId>,
+    /// The brokers whose orders in this block have left them with no voter present.
+    pub(super) departures: BTreeSet<BrokerId>,
+    /// The parent's stakes, without their voters. To find those takes a look at every peer, so a block does it once at most.
+    pub(super) stakes: OnceCell<Vec<Stake<'static>>>,
     /// The vaults that have had reports in this block.
     pub(super) reported: BTreeSet<Shard>,
     /// Whether a vault may have changed in this block.
@@ -58,6 +63,8 @@ impl Registry {
             height: height.next(),
             time,
             arrivals: Vec::new(),
+            departures: BTreeSet::new(),
+            stakes: OnceCell::new(),
             touched: Vec::new(),
             reported: BTreeSet::new(),
             has_filed: false,
@@ -143,7 +150,9 @@ impl Draft<'_> {
                 let account = self.account(*broker)?;
                 unless(account.sequence == *sequence, Refusal::OutOfTurn)?;
                 self.put_account(*broker, Account { sequence: sequence + 1, ..account });
-                self.obey(*broker, order)
+                self.obey(*broker, order)?;
+                self.note_departure(*broker);
+                Ok(())
             }
             Action::Join(invitation, card) => self.admit(signer, invitation, card),
             Action::Resolve(resolution, approvals) => self.resolve(resolution, approvals),
@@ -205,6 +214,11 @@ impl Draft<'_> {
             Order::Enrol { card, may_write } => self.enrol(broker, card, *may_write),
             Order::Revoke(id) => {
                 own(id)?;
+                self.revoke(*id);
+                Ok(())
+            }
+            Order::Retire(id) => {
+                self.check_log_outlives(own(id)?)?;
                 self.revoke(*id);
                 Ok(())
             }

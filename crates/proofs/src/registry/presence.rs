@@ -80,15 +80,6 @@ impl Stake<'_> {
     pub fn is_present(&self) -> bool {
         self.last.is_present()
     }
-
-    /// Whether the draw from `stakes` would give the absent more seats than the log can spare, once `broker` is absent too.
-    pub fn stop_the_log_without(stakes: impl IntoIterator<Item = Self>, broker: BrokerId) -> bool {
-        let gone = Presence::Gone(Height(u64::MAX));
-        let after = |each: Self| if each.broker == broker { Self { last: gone, ..each } } else { each };
-        let (line, attendance) = line_up(stakes.into_iter().map(after));
-        let drawn: u64 = line.iter().map(|each| u64::from(each.stake)).sum();
-        attendance.present * (SEATS as u64) < drawn * QUORUM as u64
-    }
 }
 
 /// A broker with no one present is left out of the draw. But those who went last stay, as many as it takes for
@@ -111,6 +102,44 @@ fn line_up<'a>(stakes: impl Iterator<Item = Stake<'a>>) -> (Vec<Stake<'a>>, Atte
 }
 
 impl Draft<'_> {
+    /// Refuses if `peer` is its broker's last voter, and without that broker the draw would give the absent more seats
+    /// than the log can spare. Other brokers stand as in the parent block, but for those that have departed in this one.
+    pub(super) fn check_log_outlives(&self, peer: &Peer) -> Result<(), Refusal> {
+        if self.registry.stake_of(peer.broker).is_none_or(|own| own.voters != [peer]) {
+            return Ok(());
+        }
+        // A resolution in this block may have changed the stakes.
+        if self.registry.resolutions() != self.parent.resolutions() {
+            return Err(Refusal::OutOfTurn);
+        }
+        let stakes = self.stakes.get_or_init(|| {
+            let stakes = self.parent.brokers().filter_map(|(broker, _)| self.parent.stake_of(broker));
+            stakes
+                .map(|Stake { broker, stake, last, .. }| Stake { broker, stake, voters: Vec::new(), last })
+                .collect()
+        });
+        let after = |each: &Stake| {
+            let is_gone = each.broker == peer.broker || self.departures.contains(&each.broker);
+            let last = if is_gone { each.last.min(Presence::Gone(self.height)) } else { each.last };
+            Stake { broker: each.broker, stake: each.stake, voters: Vec::new(), last }
+        };
+        let (line, attendance) = line_up(stakes.iter().map(after));
+        let drawn: u64 = line.iter().map(|each| u64::from(each.stake)).sum();
+        if attendance.present * (SEATS as u64) < drawn * QUORUM as u64 {
+            Err(Refusal::LastVoter)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// An order of `broker`'s has been obeyed.
+    pub(super) fn note_departure(&mut self, broker: BrokerId) {
+        let has_vacated = self.registry.account(broker).is_some_and(|it| it.vacated == Some(self.height));
+        if has_vacated && !self.registry.stake_of(broker).is_some_and(|own| own.is_present()) {
+            self.departures.insert(broker);
+        }
+    }
+
     /// Notes that the peer is about to lose its vote. Its broker is then as absent as if the peer had died, and does
     /// not simply vanish from the draw, which would hand its seats to the others.
     pub(super) fn vacate(&mut self, id: PeerId) -> Option<()> {

@@ -228,7 +228,7 @@ impl Chore {
     }
 
     /// What this peer has done that `view` does not show.
-    fn reports(&self, view: &View, me: PeerId, held: &Holdings) -> Vec<Report> {
+    pub(super) fn reports(&self, view: &View, me: PeerId, held: &Holdings) -> Vec<Report> {
         let holding = |post: &Post| {
             let held = held.posts.get(&post.since)?;
             let current =
@@ -241,7 +241,10 @@ impl Chore {
         };
         let gleaning = |post: &Post| {
             let former = &view.vault.former;
-            let (lacks, disclaimed) = held.posts.get(&post.since)?.lacks(former.count)?;
+            let held = held.posts.get(&post.since)?;
+            // A relieved post speaks only if it cannot show that it has all that it said.
+            (post.is_filling() || !held.doubted(view, post).is_empty()).then_some(())?;
+            let (lacks, disclaimed) = held.lacks(former.count)?;
             let asked = view.vault.posts.iter().filter(|old| disclaimed.contains(&old.id()));
             let disclaimed =
                 List::first_of(asked.filter(|old| former.unsettled(post, old).count() > 0).map(Post::id));
@@ -263,7 +266,7 @@ impl Chore {
         let faults = self.faults.filter(|(since, _)| Self::open_audit(view, me) == Some(*since));
         view.posts_of(me)
             .filter_map(holding)
-            .chain(view.posts_of(me).filter_map(gleaning))
+            .chain(view.answered_by(me).filter_map(gleaning))
             .chain(made)
             .chain(missed.map(|renewal| Report::Missed(renewal.since)))
             .chain(faults.map(|(since, places)| Report::Faults(since, places)))

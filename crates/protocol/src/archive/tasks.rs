@@ -417,3 +417,76 @@ impl Tasks {
         is_progress.then_some(filled.is_some())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use fixtures::{found, secret};
+    use proofs::codec::List;
+    use proofs::genesis::Settings;
+    use proofs::registry::{Action, Decree, Deed, Report, Resolution};
+    use proofs::succession::Predecessor;
+    use proofs::table::Table;
+    use proofs::{BrokerId, CertifiedHeader, Shard, Shards};
+
+    use super::super::chore::Chore;
+    use super::*;
+
+    /// A post reports that it lacks every other block of the first 24, and is relieved. Returns whether it stays in
+    /// doubt once it has found that it lacks `blocks`, and the log has had all that it has to say.
+    fn stays_in_doubt(blocks: impl Iterator<Item = u64>) -> bool {
+        let (me, number, shards) = (PeerId(0), Shard(0), Shards::new(1).unwrap());
+        let settings = Settings { shards, presence_epochs: u8::MAX, ..fixtures::settings() };
+        let genesis = found(&[(1, 1); 4], settings);
+        let (id, mut last) = (genesis.id(), CertifiedHeader::genesis(&genesis).leaf().clone());
+        let (last_blocks, beginnings, earlier) = Default::default();
+        let (table, signers) = (Table::empty(shards), genesis.registry().clone());
+        let old = Predecessor { id, last: last.clone(), last_blocks, table, beginnings, earlier, signers };
+        let mut registry = (**genesis.registry()).clone();
+        registry.inherit_archive(genesis.registry(), settings, &old, &BTreeSet::new());
+        let mut after = |actions: Vec<Action>| {
+            let (signer, read_height) = (secret("b0.0").peer_key(), last.header.height);
+            let deeds =
+                Vec::from_iter(actions.into_iter().map(|it| Deed { signer, read_height, action: it.into() }));
+            for nth in 0..40 {
+                registry = registry.next(
+                    settings,
+                    &last,
+                    last.header.time,
+                    if nth == 0 { &deeds } else { &[] },
+                    &[],
+                );
+                last.before = last.after();
+                last.header.height = last.header.height.next();
+                last.header.epoch = settings.epoch_of(last.header.height);
+            }
+            View::of(&registry, last.header.height, number, shards).unwrap()
+        };
+        let own = |view: &View| view.answered_by(me).next().unwrap().clone();
+        let lacking = |blocks: Vec<u64>| Missing::of(blocks.into_iter().map(|height| (Height(height), true)));
+
+        let (post, lacks) = (own(&after(Vec::new())).since, lacking((0..24).step_by(2).collect()).summary());
+        let resolution = Resolution { sequence: 0, decrees: List::first_of([Decree::Stake(BrokerId(0), 0)]) };
+        let approve = |by| resolution.approve(id, BrokerId(by), &secret(&format!("b{by}")));
+        let view = after(vec![
+            Action::Archive(number, Report::Gleaned { post, lacks, disclaimed: List::default() }),
+            Action::Resolve(resolution.clone(), List::first_of((0..4).map(approve))),
+        ]);
+        assert!(!own(&view).is_filling());
+
+        let (missing, mut holdings) = (lacking(blocks.collect()), Holdings::default());
+        let held = holdings.posts.entry(post).or_default();
+        held.seen.insert(0, missing.clone());
+        held.gleaned.insert(0, Pass { missing, disclaimed: BTreeSet::new() });
+        let reports = Chore::new(number, view.height, Tick::default(), true).reports(&view, me, &holdings);
+        let view = after(reports.into_iter().map(|report| Action::Archive(number, report)).collect());
+        !holdings.posts[&post].doubted(&view, &own(&view)).is_empty()
+    }
+
+    #[test]
+    fn a_relieved_post_that_lacks_over_eight_stretches_is_mended_though_it_has_a_block_more_than_it_said() {
+        assert!(!stays_in_doubt((0..24).step_by(2)));
+        assert!(stays_in_doubt((0..26).step_by(2)), "it has lost a block");
+        assert!(stays_in_doubt((0..22).step_by(2).chain([30])), "it has one block for another");
+        assert!(!stays_in_doubt((0..22).step_by(2)), "it is never mended");
+    }
+}

@@ -103,7 +103,7 @@ impl Ingress {
         let bytes = proofs::codec::encoded_len(&submission);
         let weight = match submission.transaction.action().map(AsRef::as_ref) {
             // It is heavy only to carry out, and must fit a link's assured room, since it may be what ends a flood.
-            Some(Action::Order { order: Order::Revoke(_), .. }) => bytes,
+            Some(Action::Order { order: Order::Revoke(_) | Order::Retire(_), .. }) => bytes,
             _ => bytes.max(checking_weight(&submission.transaction)),
         };
         let host = self.hosts.get(&client.key).copied();

@@ -7,7 +7,7 @@ use harborline_protocol::ledger::{FoldCertificate, Opening, Payload};
 use proofs::codec::List;
 use proofs::fold::FoldResult;
 use proofs::genesis::Settings;
-use proofs::registry::{Action, Card, Deed, Order, Peer, Presence, Refusal, Registry};
+use proofs::registry::{Action, Card, Decree, Deed, Order, Peer, Presence, Refusal, Registry};
 use proofs::transaction::SignedTransaction;
 use proofs::{BrokerId, Epoch, PeerId, Round, Shard, Shards, trie};
 
@@ -281,6 +281,55 @@ fn empty_seats_are_kept_only_where_an_absent_brokers_would_be() {
     assert_eq!(log.submit(log.order(1, Order::Revoke(PeerId(1)))), COMMITTED);
     live(&mut log, 24, |_| true);
     assert_eq!(seats(&log, 6), [0, 50, 50, 50, 50, 0]);
+}
+
+#[test]
+fn of_the_last_voters_that_retire_in_one_block_only_those_go_that_the_log_can_spare() {
+    for (brokers, spared) in [(1, 0), (3, 0), (4, 1), (7, 3), (10, 5)] {
+        let mut log = Log::new(found(&vec![(1, 1); brokers], settings()));
+        let retire = |log: &Log, nth: usize| log.order(nth as u32, Order::Retire(PeerId(nth as u32)));
+        let verdicts = log.add(&Vec::from_iter((0..brokers).map(|nth| retire(&log, nth))));
+        let kept = Vec::from_iter((0..brokers).filter(|nth| verdicts[*nth] == refused(Refusal::LastVoter)));
+        assert_eq!((kept.len(), log.tip.registry.peers().count()), (brokers - spared, brokers - spared));
+        assert_eq!(log.submit(retire(&log, kept[0])), refused(Refusal::LastVoter));
+        let stolen = kept[0] as u32;
+        assert_eq!(log.submit(log.order(stolen, Order::Revoke(PeerId(stolen)))), COMMITTED);
+    }
+}
+
+/// What `Retire` of broker 1's only voter comes to, after `earlier` in the same block.
+fn retire_after(log: &Log, earlier: &[SignedTransaction]) -> Result<(), Refusal> {
+    let deed = |each: &SignedTransaction| Deed {
+        signer: each.signer(),
+        read_height: each.read_height(),
+        action: each.action().unwrap().clone(),
+    };
+    let (last, registry) = (&log.tip.leaf, &log.tip.registry);
+    let mut draft = registry.draft(settings(), last, last.header.time);
+    earlier.iter().for_each(|each| draft.enact(&deed(each)).unwrap());
+    draft.enact(&deed(&log.order(1, Order::Retire(registry.find(&secret("b1.0").peer_key()).unwrap().0))))
+}
+
+#[test]
+fn a_last_voter_that_retires_is_judged_by_what_came_before_it_in_its_block() {
+    let log = Log::new(found(&[(1, 2), (1, 1), (1, 1), (1, 1)], settings()));
+    assert_eq!(retire_after(&log, &[log.order(0, Order::Retire(PeerId(0)))]), Ok(()));
+    assert_eq!(retire_after(&log, &[log.order(2, Order::Revoke(PeerId(3)))]), Err(Refusal::LastVoter));
+    let rotate = Order::Rotate(
+        PeerId(3),
+        Card::sign((log.genesis.id(), BrokerId(2)), &secret("mute"), "mute".parse().unwrap(), None, None),
+    );
+    assert_eq!(retire_after(&log, &[log.order(2, rotate)]), Err(Refusal::LastVoter));
+    let heavier = log.resolve(&[0, 1, 2], &[Decree::Stake(BrokerId(1), 9)]);
+    assert_eq!(retire_after(&log, &[heavier]), Err(Refusal::OutOfTurn));
+}
+
+#[test]
+fn a_peer_that_is_not_a_last_voter_retires_though_the_log_can_spare_no_broker() {
+    let mut log = Log::new(found(&[(1, 2), (1, 1)], settings()));
+    assert_eq!(log.submit(log.order(1, Order::Retire(PeerId(0)))), refused(Refusal::NoSuch));
+    assert_eq!(log.submit(log.order(0, Order::Retire(PeerId(0)))), COMMITTED);
+    assert_eq!(log.submit(log.order(0, Order::Retire(PeerId(1)))), refused(Refusal::LastVoter));
 }
 
 fn presence(log: &Log, name: &str) -> Presence {

@@ -106,3 +106,29 @@ fn a_full_disk_that_has_lost_nothing_is_mended_though_it_has_no_room_for_a_secon
         assert!(within(sim, 300, |world| says_mended(world, 0)).await, "it is never mended");
     });
 }
+
+/// It ran out of room long ago, so there are as many epochs that it has yet to take as it has reported.
+#[test]
+#[should_panic(expected = "it has no room left for what it reported")]
+fn a_wiped_peer_that_is_out_of_room_spends_it_first_on_what_it_has_reported() {
+    let mut plan = calm(4).with_rows(30);
+    (plan.settings.epoch_blocks, plan.settings.presence_epochs) = (4, u8::MAX);
+    play(plan, async |sim| {
+        reach(sim, 200).await;
+        restart_with_room(sim, 0, Some(0));
+        reach(sim, 400).await;
+        kill(sim, 0);
+        sim.with(|World { hosts, outside, .. }| {
+            let held = hosts[0].disks.archive(outside.genesis.id()).bytes();
+            hosts[0].disks.restore(Disks::default(), Restore::Data);
+            hosts[0].options.archive_bytes_max = Some(held + held / 100);
+            outside.oracle.damage(0, true);
+        });
+        start(sim, 0);
+        within(sim, 10, |_| false).await;
+        assert!(
+            within(sim, 100, |world| says_mended(world, 0)).await,
+            "it has no room left for what it reported"
+        );
+    });
+}
