@@ -78,4 +78,4 @@ And the first fix had `stop` tell a peer that was yet to be enrolled that it was
 
 **The cost.** A piece is found by its block's header. So a peer that has lost both the roster and those headers, but not the pieces, stops too, if no one gives it the roster just then. Its `data` is left as it is.
 
-**The test.** `a_revoked_peer_with_no_part_in_an_epoch_whose_roster_is_lost_erases_its_keys` fails with the program from before the fix. No test has a peer that stays for its own shelf's sake alone.
+**The test.** `a_revoked_peer_with_no_part_in_an_epoch_whose_roster_is_lost_erases_its_keys` fails with the program from before the fix. `a_peer_stays_for_an_epoch_if_its_shelf_names_it_or_has_a_piece_or_cannot_be_read` has each reason to stay.

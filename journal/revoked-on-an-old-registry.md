@@ -32,3 +32,9 @@ A block in which a last voter is to retire has the seats look at every enrolled 
 
 **What was weighed, and dropped.** A command could announce its intention in the registry, and then look for others', which needs no new rule. But an announcement that was left behind would hold up every other broker.
 So would a limit of one such order in a block, which a liar could use up. And the stakes cannot be taken from the block as it stands at the first such order: that order may be refused, and those who replay a block see only what it committed.
+
+**What was tried against it.** At first the rule took every broker's presence from the parent block. So it missed a broker whose first heartbeat was in the very block that retired its voter, and whose stake
+counts from then on. A broker that goes in a block now counts as having gone in it. `a_last_voter_that_arrives_in_the_block_that_retires_it_is_counted` fails without that.
+
+These held, by reading. A broker with no stake has no seats to spare, so it cannot cause the look at every peer. A refused order leaves nothing behind that a later one is judged by.
+No other broker bears on the retiring of a peer that is not a last voter.

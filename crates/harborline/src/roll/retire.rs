@@ -189,3 +189,44 @@ pub async fn check_may_stop(home: &Home) -> Result<()> {
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use fixtures::{Log, secret};
+    use proofs::pieces::Share;
+    use protocol::effect::Disk;
+    use protocol::record::Shelved;
+    use store::{Directory, Store};
+
+    use super::*;
+
+    #[test]
+    fn a_peer_stays_for_an_epoch_if_its_shelf_names_it_or_has_a_piece_or_cannot_be_read() {
+        let (mut log, dir) = (Log::default(), tempfile::tempdir().unwrap());
+        log.idle(32);
+        let (settings, data) = (log.genesis.federation().settings, dir.path().join("data"));
+        std::fs::create_dir(&data).unwrap();
+        let (mut store, _) = Store::open(Arc::new(Directory(data.clone())), log.genesis.id()).unwrap();
+        let shelf = store.shelf();
+        let mut shelve = |item| store.apply(Disk::Shelve(item)).unwrap();
+        let has_part = |name| {
+            [1, 2, 3, 4].map(|it| may_have_part(&*shelf, settings, &secret(name).peer_key(), Epoch(it)))
+        };
+        (1..=32).for_each(|height| shelve(Shelved::from(&log.certified(height))));
+        assert_eq!(has_part("b0.0"), [false; 4]);
+
+        shelve(Shelved::Roster(log.pool(1).roster().clone().into()));
+        assert_eq!((has_part("b0.0"), has_part("kiosk")), ([true, false, false, false], [false; 4]));
+
+        // One epoch's first block, and another's last.
+        for height in [9, 32] {
+            shelve(Shelved::Share(log.certified(height).leaf().clone().into(), Share::default()));
+        }
+        assert_eq!(has_part("kiosk"), [false, true, false, true]);
+
+        let index = data.join("rosters-0.index");
+        std::fs::remove_file(&index).unwrap();
+        std::os::unix::fs::symlink(&index, &index).unwrap();
+        assert_eq!(has_part("kiosk"), [true; 4]);
+    }
+}

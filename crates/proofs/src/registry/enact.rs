@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use super::rows::{has_room, is_plain};
 use super::{
     Account, Action, Applicant, Approval, BROKERS_MAX, Broker, Card, Decree, Deed, Entry, Invitation, Order,
-    Peer, Presence, Refusal, Registry, Resolution, Stake, Voter,
+    Peer, Presence, Refusal, Registry, Resolution, Voter,
 };
 use crate::codec::List;
 use crate::genesis::Settings;
@@ -30,8 +30,9 @@ pub struct Draft<'a> {
     pub(super) arrivals: Vec<PeerId>,
     /// The brokers whose orders in this block have left them with no voter present.
     pub(super) departures: BTreeSet<BrokerId>,
-    /// The parent's stakes, without their voters. To find those takes a look at every peer, so a block does it once at most.
-    pub(super) stakes: OnceCell<Vec<Stake<'static>>>,
+    /// The parent's stakes, each with its broker's latest presence. To find that takes a look at every peer, so a block
+    /// does it once at most.
+    pub(super) stakes: OnceCell<Vec<(BrokerId, u32, Presence)>>,
     /// The vaults that have had reports in this block.
     pub(super) reported: BTreeSet<Shard>,
     /// Whether a vault may have changed in this block.

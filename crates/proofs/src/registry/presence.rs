@@ -105,25 +105,28 @@ impl Draft<'_> {
     /// Refuses if `peer` is its broker's last voter, and without that broker the draw would give the absent more seats
     /// than the log can spare. Other brokers stand as in the parent block, but for those that have departed in this one.
     pub(super) fn check_log_outlives(&self, peer: &Peer) -> Result<(), Refusal> {
-        if self.registry.stake_of(peer.broker).is_none_or(|own| own.voters != [peer]) {
+        let Some(own) = self.registry.stake_of(peer.broker).filter(|own| own.voters == [peer]) else {
             return Ok(());
-        }
+        };
         // A resolution in this block may have changed the stakes.
         if self.registry.resolutions() != self.parent.resolutions() {
             return Err(Refusal::OutOfTurn);
         }
         let stakes = self.stakes.get_or_init(|| {
-            let stakes = self.parent.brokers().filter_map(|(broker, _)| self.parent.stake_of(broker));
-            stakes
-                .map(|Stake { broker, stake, last, .. }| Stake { broker, stake, voters: Vec::new(), last })
-                .collect()
+            let last = |id| self.parent.stake_of(id).map_or(Presence::Never, |each| each.last);
+            let staked = self.parent.brokers().filter(|(_, broker)| broker.stake > 0);
+            staked.map(|(id, broker)| (id, broker.stake, last(id))).collect()
         });
-        let after = |each: &Stake| {
-            let is_gone = each.broker == peer.broker || self.departures.contains(&each.broker);
-            let last = if is_gone { each.last.min(Presence::Gone(self.height)) } else { each.last };
-            Stake { broker: each.broker, stake: each.stake, voters: Vec::new(), last }
+        // A broker that goes in this block may have arrived in it too.
+        let after = |&(broker, stake, before): &(BrokerId, u32, Presence)| {
+            let last = match Presence::Gone(self.height) {
+                gone if broker == peer.broker => own.last.min(gone),
+                gone if self.departures.contains(&broker) => gone,
+                _ => before,
+            };
+            (last != Presence::Never).then_some(Stake { broker, stake, voters: Vec::new(), last })
         };
-        let (line, attendance) = line_up(stakes.iter().map(after));
+        let (line, attendance) = line_up(stakes.iter().filter_map(after));
         let drawn: u64 = line.iter().map(|each| u64::from(each.stake)).sum();
         if attendance.present * (SEATS as u64) < drawn * QUORUM as u64 {
             Err(Refusal::LastVoter)

@@ -324,6 +324,28 @@ fn a_last_voter_that_retires_is_judged_by_what_came_before_it_in_its_block() {
     assert_eq!(retire_after(&log, &[heavier]), Err(Refusal::OutOfTurn));
 }
 
+/// Its broker counts from its first heartbeat, and is then the last to have gone.
+#[test]
+fn a_last_voter_that_arrives_in_the_block_that_retires_it_is_counted() {
+    let arriving = |brokers: &[(u32, u32)], broker: u32| {
+        let (mut log, name) = (Log::new(found(brokers, settings())), format!("b{broker}.0"));
+        let card = card(&log.genesis, broker, &name);
+        assert_eq!(log.submit(log.order(broker, Order::Enrol { card, may_write: true })), COMMITTED);
+        let arrival = log.act(&name, Action::Present(log.opening().0.epoch()));
+        (log, arrival)
+    };
+    let (log, arrival) = arriving(&[(1, 1), (3, 0), (1, 1), (1, 1), (1, 1)], 1);
+    assert_eq!(retire_after(&log, &[]), Ok(()));
+    assert_eq!(retire_after(&log, &[arrival]), Err(Refusal::LastVoter));
+
+    let (log, arrival) = arriving(&[(1, 1), (1, 1), (1, 1), (1, 1), (2, 0)], 4);
+    assert_eq!(retire_after(&log, &[]), Ok(()));
+    assert_eq!(
+        retire_after(&log, &[arrival, log.order(4, Order::Retire(PeerId(4)))]),
+        Err(Refusal::LastVoter)
+    );
+}
+
 #[test]
 fn a_peer_that_is_not_a_last_voter_retires_though_the_log_can_spare_no_broker() {
     let mut log = Log::new(found(&[(1, 2), (1, 1)], settings()));
