@@ -3,8 +3,8 @@
 //! Secrets are readable only by their owner, and no error repeats one. One folder runs one process at a time.
 
 use std::fs::{self, DirBuilder, File, OpenOptions};
-use std::io::Write;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -21,6 +21,9 @@ pub const DIR_DEFAULT: &str = ".harborline";
 /// The mark of a folder whose peer has voted in no federation after the one that its secrets name, which is none for
 /// a founder. The file holds its own birth, so one that comes from a backup counts for nothing.
 const NEVER_VOTED: &str = "never-voted";
+
+/// How the name of a folder begins that has what is left of an earlier federation.
+const RETIRED: &str = "retired-";
 
 #[derive(Clone, Debug)]
 pub struct Home(PathBuf);
@@ -190,7 +193,7 @@ impl Home {
     }
 
     fn retired_from(&self, federation: FederationId) -> PathBuf {
-        self.0.join(format!("retired-{}", hex::encode(&federation.0.0[..4])))
+        self.0.join(format!("{RETIRED}{}", hex::encode(&federation.0.0[..4])))
     }
 
     /// What it has left of the federations that `genesis` was recovered from.
@@ -244,6 +247,34 @@ impl Home {
         }
         let unmarked = fs::remove_file(&mark).and_then(|()| File::open(&data)?.sync_all());
         filled.and(unmarked.with_context(|| format!("cannot remove {}", mark.display())))
+    }
+
+    /// Makes what is in `data` the `data` of the folder `retired`. If that is cut short, it can be run again.
+    ///
+    /// A `data` that is a disk of its own, or a link, stays where it is. Its files then go to a folder in it, to which
+    /// `retired` gets a link.
+    pub fn set_data_aside(&self, retired: &Path) -> Result<()> {
+        let (data, aside) = (self.data(), retired.join("data"));
+        let sync = |dir: &Path| Directory(dir.into()).sync_names();
+        // It may have been lost since the salvage was given.
+        make_private(&data)?;
+        let is_linked_to = Directory(data.clone()).names()?.iter().any(|name| name.starts_with(RETIRED));
+        if !data.is_symlink() && !is_linked_to {
+            match fs::rename(&data, &aside) {
+                Err(error) if matches!(error.kind(), ErrorKind::ResourceBusy | ErrorKind::CrossesDevices) => {
+                }
+                moved => return Ok(moved.and_then(|()| sync(retired)).and_then(|()| sync(&self.0))?),
+            }
+        }
+        let name = retired.file_name().context("it has no name")?;
+        let within = data.join(name);
+        make_private(&within)?;
+        for file in stored_in(&data)? {
+            fs::rename(&file, within.join(file.strip_prefix(&data)?))?;
+        }
+        sync(&within).and_then(|()| sync(&data))?;
+        symlink(Path::new("../data").join(name), aside)?;
+        Ok(sync(retired)?)
     }
 
     /// Only for a peer whose keys are new, or whose journal is sound as it retires.
@@ -421,8 +452,9 @@ impl Settings {
 fn stored_in(data: &Path) -> Result<Vec<PathBuf>> {
     let files = fs::read_dir(data).and_then(Iterator::collect::<Result<Vec<_>, _>>);
     let files = files.with_context(|| format!("cannot read {}", data.display()))?;
-    let is_other =
-        |name: &str| name == "lost+found" || name.starts_with('.') || name.starts_with("unfinished");
+    let is_other = |name: &str| {
+        name == "lost+found" || [".", "unfinished", RETIRED].iter().any(|it| name.starts_with(it))
+    };
     Ok(files.iter().filter(|it| !it.file_name().to_str().is_some_and(is_other)).map(|it| it.path()).collect())
 }
 

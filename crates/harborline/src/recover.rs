@@ -294,9 +294,9 @@ pub fn accept(home: &Home, genesis: &Genesis, blocks: Option<&Path>, age: Age) -
     let retired = home.retired()?;
     fs::create_dir_all(&retired)?;
     salvage(home)?;
-    if !retired.join("data").exists() {
+    if retired.join("data").symlink_metadata().is_err() {
         home::write_private(&retired.join("genesis"), &home::read(&home.dir().join("genesis"))?)?;
-        fs::rename(home.data(), retired.join("data"))?;
+        home.set_data_aside(&retired).with_context(|| format!("cannot move {}", home.data().display()))?;
     }
     home.make_data(genesis.id(), |data| {
         let has_never_voted = age == Age::JustMade || crate::found::has_never_voted(home, genesis)?;

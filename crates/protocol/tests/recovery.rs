@@ -449,3 +449,21 @@ fn a_recovery_files_every_old_epoch_and_a_lost_block_spoils_none() {
     assert_eq!([blanks(0, 1, 8, lost(0)), blanks(0, 0, 7, lost(0)), blanks(0, 0, 8, lost(1))], [None; 3]);
     assert_eq!(genesis.registry().vault(Shard(1)).unwrap().elders[..], [PeerId(0), PeerId(1)]);
 }
+
+/// The peer voted for nine blocks, and its journal is sound, but its shelf now ends at the sixth.
+#[test]
+fn a_survivor_whose_last_headers_are_damaged_does_not_vouch_for_the_end_of_the_log() {
+    let old = Stopped::new();
+    let (genesis, headers) = (&old.log.genesis, (1..=6).map(|height| old.log.sealed(height)).collect());
+    let stored = Stored::new(genesis, Arc::new(Disk { headers, rosters: Vec::new(), shares: Vec::new() }));
+    let steps = (1..=6).map(|height| Record::Step(old.log.block(height).step.clone()));
+    let has_every_vote = |replaced: Record| {
+        let journal = [Record::Complete, replaced].into_iter().chain(steps.clone()).collect();
+        Salvage::gather(genesis, &secret("b1.0"), &stored, journal, &MemoryDisk::default()).has_every_vote
+    };
+    let snapshot = |height| Record::Snapshot(Box::new(old.log.block(height).state.snapshot()));
+    assert_eq!([6, 7, 9].map(snapshot).map(has_every_vote), [true, false, false]);
+    // A peer that has left the pool has no snapshot.
+    let floor = |height| Record::floor(&proofs::CertifiedHeader::trust(old.log.sealed(height)));
+    assert_eq!([6, 7, 9].map(floor).map(has_every_vote), [true, false, false]);
+}

@@ -1,12 +1,13 @@
 //! Recovering a test federation, by the same steps that brokers take. One person holds every root key here.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use proofs::Genesis;
 
 use super::{homes, list, process};
-use crate::home;
+use crate::home::{self, Home};
 use crate::recover::{self, Age, Drops};
 use crate::roll::root::{Keys, ROOTS};
 
@@ -31,34 +32,27 @@ pub async fn run(Args { dir, drops }: &Args) -> Result<()> {
         };
         if home.settings().map_or(true, is_dropped) { lost.push((number, home)) } else { left.push(home) }
     }
+    let (old, path) = (home::read_genesis(&dir)?, dir.join("recovered.genesis"));
+    // Peers may have accepted the signed draft of a run that was cut short, and can then take no other.
+    let is_next = |new: &Genesis| new.predecessor().is_some_and(|it| it.id == old.id());
+    let begun = home::read_draft(&path).ok().filter(|new| is_next(new) && new.check_signed().is_ok());
     // To give a salvage is to retire for good.
-    let old = home::read_genesis(&dir)?;
-    let files = [old.to_file(), old.to_front()];
+    let files = Vec::from_iter(begun.iter().chain([&old]).flat_map(|it| [it.to_file(), it.to_front()]));
     left.iter().try_for_each(|home| home.check_genesis(&files))?;
     process::stop_strays(
         left.iter().chain(lost.iter().map(|(_, home)| home)).map(|home| home.dir()).collect(),
     )
     .await;
-    let salvages: Vec<_> =
-        left.iter().map(|home| recover::salvage(home).and_then(|_| home.salvage())).collect::<Result<_>>()?;
-
-    let draft = dir.join("recovered.genesis");
-    // These salvages were read from the disks here, and only a peer that was started to lie has anything to hide.
-    let listed = list::read(&dir)?;
-    let honest =
-        left.iter().filter(|home| !listed.iter().any(|peer| peer.liar && home.dir().ends_with(&peer.name)));
-    let trusted: Vec<_> = honest.map(|home| Ok(home.secrets()?.key())).collect::<Result<_>>()?;
-    let drafter = left.first().context("no peer would be left")?;
-    // No one else has to draft the same. With a name that is new, no peer has voted in it, whatever its folder has lost.
-    let name = format!("dev-{:016x}", rand::random::<u64>()).parse()?;
-    let mut genesis = recover::draft(drafter, &salvages, &trusted, Some(name), drops, &draft)?;
-    for keys in Keys::read_lines(&dir.join(ROOTS))? {
-        genesis.sign(&keys.root());
+    let (genesis, age) = match begun {
+        Some(genesis) => (genesis, Age::Unknown),
+        None => (draft(&dir, &left, drops, &path)?, Age::JustMade),
+    };
+    for home in &left {
+        match home.secrets()?.federation == genesis.id().0.0 {
+            true => crate::found::enter(home, &genesis)?,
+            false => recover::accept(home, &genesis, Some(&path.with_extension("blocks")), age)?,
+        }
     }
-    // A peer that has accepted cannot draft again, so from here the steps can be finished by hand.
-    home::write_private(&draft, &genesis.to_file())?;
-    let blocks = draft.with_extension("blocks");
-    left.iter().try_for_each(|home| recover::accept(home, &genesis, Some(&blocks), Age::JustMade))?;
     // The number of a peer that was dropped can be given out again, but only in another federation.
     let dropped = dir.join(format!("dropped-by-{}", hex::encode(&genesis.id().0.0[..4])));
     for (number, home) in &lost {
@@ -66,7 +60,26 @@ pub async fn run(Args { dir, drops }: &Args) -> Result<()> {
         fs::rename(home.dir(), dropped.join(format!("p{number}")))?;
     }
     list::change(&dir, |peers| peers.retain(|peer| peer.home().exists()))?;
-    fs::rename(&draft, dir.join("genesis"))?;
+    fs::rename(&path, dir.join("genesis"))?;
     say!("{} peers are now in federation {}. `harborline dev` resumes it.", left.len(), genesis.id());
     Ok(())
+}
+
+/// Retires the peers that are `left`, and writes the signed genesis to `path`.
+fn draft(dir: &Path, left: &[Home], drops: &Drops, path: &Path) -> Result<Genesis> {
+    let salvages: Vec<_> =
+        left.iter().map(|home| recover::salvage(home).and_then(|_| home.salvage())).collect::<Result<_>>()?;
+    // These salvages were read from the disks here, and only a peer that was started to lie has anything to hide.
+    let listed = list::read(dir)?;
+    let honest =
+        left.iter().filter(|home| !listed.iter().any(|peer| peer.liar && home.dir().ends_with(&peer.name)));
+    let trusted: Vec<_> = honest.map(|home| Ok(home.secrets()?.key())).collect::<Result<_>>()?;
+    let drafter = left.first().context("no peer would be left")?;
+    // No one else has to draft the same. With a name that is new, no peer has voted in it, whatever its folder has lost.
+    let name = format!("dev-{:016x}", rand::random::<u64>()).parse()?;
+    let mut genesis = recover::draft(drafter, &salvages, &trusted, Some(name), drops, path)?;
+    for keys in Keys::read_lines(&dir.join(ROOTS))? {
+        genesis.sign(&keys.root());
+    }
+    home::write_private(path, &genesis.to_file()).map(|()| genesis)
 }

@@ -409,3 +409,57 @@ fn a_peer_that_is_restored_from_just_after_it_retired_is_not_told_that_it_never_
     salvage(&federation, &federation.peers[0]);
     federation.run("recover draft --drop-peer p1,p2 --dir p0 --out new").says(1, "only 0 seats");
 }
+
+/// The sound journal has dropped the votes of the rounds that the damaged headers showed to be over.
+#[test]
+fn a_peer_whose_headers_are_damaged_does_not_begin_the_log_again_on_the_word_of_its_journal() {
+    let mut federation = Federation::start("--peers 1 --shards 1 --epoch-blocks 8");
+    let peer = federation.peers[0].clone();
+    has(&peer.book(SLOT, "load L1"), json!({"result": "booked"}));
+    // By then the journal has been replaced in a later epoch.
+    while peer.put(json!({"dock/busy/key": "work"}))["height"].as_u64().unwrap() <= 140 {}
+    federation.stop(Signal::TERM);
+    // These lines say where the first few headers are.
+    let mut index = fs::read(peer.data.join("blocks-0.index")).unwrap();
+    index[..128].fill(0);
+    fs::write(peer.data.join("blocks-0.index"), index).unwrap();
+
+    let _running = peer.restart();
+    let status = eventually("it abstains, or makes a block", || {
+        let status = peer.is_up().then(|| peer.get("/v1/status"))?;
+        (status["stuck"]["abstaining"] == json!(["p0"]) || status["height"] != 0).then_some(status)
+    });
+    assert_eq!(status["height"], 0, "the log has begun again");
+}
+
+#[test]
+fn a_peer_whose_data_is_a_link_or_is_lost_after_its_salvage_accepts_two_recoveries_with_all_that_it_has() {
+    let mut federation = Federation::start("--peers 4 --shards 1 --keys 32");
+    let booked = federation.peers[0].book(SLOT, "load L1");
+    federation.stop(Signal::TERM);
+    fs::rename(federation.path("p0/data"), federation.path("disk")).unwrap();
+    std::os::unix::fs::symlink("../disk", federation.path("p0/data")).unwrap();
+    salvage(&federation, &federation.peers[2]);
+    fs::remove_dir_all(federation.path("p2/data")).unwrap();
+
+    for dropped in ["p3", "p2"] {
+        let old = proofs::Genesis::from_file(&fs::read(federation.path("genesis")).unwrap()).unwrap();
+        federation.run(&format!("dev recover --drop-peer {dropped}")).says(0, "resumes it");
+        let retired = federation.path(&format!("p0/retired-{}/data", hex::encode(&old.id().0.0[..4])));
+        assert!(federation.path("p0/data/rows").exists(), "its rows were left behind");
+        assert!(retired.join("blocks-0").exists(), "its old blocks cannot be found");
+        assert!(federation.path("p0/data").is_symlink(), "its data has left its disk");
+    }
+    find_the_booking(federation.list(), &booked);
+}
+
+#[test]
+fn a_recovery_of_a_test_federation_that_was_cut_short_is_finished_by_a_second_run() {
+    let (mut federation, booked) = crashed_after_a_booking();
+    // p0 accepts, p1 fails at its last step, and p2 does not begin.
+    fs::create_dir(federation.path("p1/genesis.draft")).unwrap();
+    federation.run("dev recover --drop-peer p3,p4").says(1, "cannot write");
+    fs::remove_dir(federation.path("p1/genesis.draft")).unwrap();
+    federation.run("dev recover --drop-peer p3,p4").says(0, "resumes it");
+    find_the_booking(federation.list(), &booked);
+}

@@ -40,6 +40,7 @@ use crate::keeper;
 use crate::mempool::Client;
 use crate::message::{Advance, Answer, AskId, Cannot, Message};
 use crate::record::{Record, Shelf, Shelved};
+use crate::resume::{Doubt, has_lost_headers};
 use crate::seat::{self, Seat, SeatStatus};
 use crate::time::{Now, Tick, ms};
 
@@ -165,7 +166,7 @@ impl Node {
     pub fn start(
         now: Now,
         config: Config,
-        journal: Vec<Record>,
+        mut journal: Vec<Record>,
         shelf: Arc<dyn Shelf>,
         out: &mut Effects,
     ) -> Self {
@@ -174,6 +175,11 @@ impl Node {
         let mut chain = Chain::start(now.tick, key, Stored::new(&genesis, shelf), out);
         chain.floor = options.pin.as_ref().map_or(Height(0), |pin| pin.height);
         chain.contacts = options.contacts.iter().map(|contact| contact.key).collect();
+        if has_lost_headers(&journal, chain.tip().height) {
+            tracing::warn!("this peer's stored headers are damaged, so it may have forgotten a vote");
+            journal.push(Record::Doubted(Doubt::Lost));
+            out.disk(Disk::Append(Record::Doubted(Doubt::Lost)));
+        }
         let seat = Seat::start(&genesis, journal, chain.tip(), trust_disk);
         let mut node = Self {
             me: Me {

@@ -16,6 +16,7 @@ use proofs::{
 use crate::archive::Inventory;
 use crate::ledger::{Snapshot, State, Step};
 use crate::record::Record;
+use crate::resume::{Doubt, has_lost_headers};
 use crate::{Stored, keeper};
 
 /// Decoding one allocates no more than its file holds.
@@ -51,7 +52,8 @@ impl Salvage {
         journal: Vec<Record>,
         rows: &dyn keeper::Disk,
     ) -> Self {
-        let mut has_every_vote = false;
+        let (tip, settings) = (stored.tip(), stored.federation.settings);
+        let has_every_vote = Doubt::of(&journal).is_none() && !has_lost_headers(&journal, tip.height);
         let held = |shard| Some((shard, rows.marked(shard).ok()??.0.whole_through()?));
         let (mut state, mut steps, mut certificates) = (State::genesis(genesis), BTreeMap::new(), Vec::new());
         for record in journal {
@@ -62,10 +64,8 @@ impl Salvage {
                     state = found.unwrap_or(state);
                 }
                 Record::Step(step) => _ = steps.insert(step.leaf.id(), step),
-                Record::Certificate(votes) => certificates.push(votes),
-                Record::Complete => has_every_vote = true,
-                Record::Doubted(_) => has_every_vote = false,
-                Record::Vote(_) | Record::Evidence(_) => {}
+                Record::Certificate(votes) if record.rests_on().is_none() => certificates.push(votes),
+                _ => {}
             }
         }
         let next = |state: &State| {
@@ -76,7 +76,6 @@ impl Salvage {
             std::iter::successors(Some(Arc::new(state)), |state| next(state)).last().expect("not empty");
         steps.retain(|id, _| id.height > state.id.height);
 
-        let (tip, settings) = (stored.tip(), stored.federation.settings);
         let epochs = tip.epoch.previous().through(tip.epoch.next());
         let openings = epochs.clone().map(|epoch| settings.closing(epoch.previous()));
         let oldest = tip.height.minus(LAST_BLOCKS_MAX as u64);

@@ -34,7 +34,7 @@ impl Journal {
     /// Takes in what was read back at start, with the shelf's `tip`.
     pub fn recover(records: Vec<Record>, tip: &CertifiedHeader) -> Self {
         let mut journal = Self { doubt: Doubt::of(&records), ..Self::default() };
-        for record in records {
+        for record in records.into_iter().filter(|record| record.rests_on().is_none()) {
             match record {
                 Record::Vote(statement) => _ = journal.votes.insert(statement),
                 Record::Certificate(aggregate) => journal.recovered.push(aggregate),
@@ -77,8 +77,9 @@ impl Journal {
         }
     }
 
-    pub fn complete(&mut self, out: &mut Effects) {
+    pub fn complete(&mut self, tip: &CertifiedHeader, out: &mut Effects) {
         if self.doubt.take().is_some() {
+            out.disk(Disk::Append(Record::floor(tip)));
             out.disk(Disk::Append(Record::Complete));
         }
     }
@@ -140,8 +141,8 @@ impl Journal {
         self.unsynced.retain(|(_, statement)| matters(statement));
     }
 
-    /// Swaps the journal for a short one: what still matters here, and `state`.
-    pub fn replace(&self, state: Vec<Record>, out: &mut Effects) {
+    /// Swaps the journal for a short one: what still matters here as of `tip`, and `state`.
+    pub fn replace(&self, tip: &CertifiedHeader, state: Vec<Record>, out: &mut Effects) {
         let certificates =
             self.certificates.values().map(|each| **each).chain(self.recovered.iter().copied());
         let records = ((self.doubt != Some(Doubt::Lost)).then_some(Record::Complete).into_iter())
@@ -149,6 +150,7 @@ impl Journal {
             .chain(self.votes.iter().copied().map(Record::Vote))
             .chain(certificates.map(Record::Certificate))
             .chain(self.evidence.iter().map(|evidence| Record::Evidence(Box::new(*evidence))))
+            .chain([Record::floor(tip)])
             .chain(state);
         out.disk(Disk::Replace(records.collect()));
     }

@@ -440,7 +440,7 @@ impl Seat {
             let lap = |height: Height| (height.0 + u64::from(cx.me.key.0[0])) / CHECKPOINT_BLOCKS;
             if has_jumped || lap(tip.id.height) > lap(self.checkpoint) && tip.id == cx.chain.tip().id() {
                 self.checkpoint = tip.id.height;
-                held.journal.replace(held.blocks.records(), cx.out);
+                held.journal.replace(cx.chain.tip(), held.blocks.records(), cx.out);
             }
         }
     }
@@ -476,7 +476,7 @@ impl Seat {
         if !should_follow && self.is_following {
             (self.held.blocks, self.held.outcomes) =
                 (Blocks::new(self.genesis.clone()), RecentOutcomes::default());
-            self.held.journal.replace(Vec::new(), cx.out);
+            self.held.journal.replace(cx.chain.tip(), Vec::new(), cx.out);
         }
         self.is_following = should_follow;
     }
@@ -500,7 +500,7 @@ impl Seat {
             self.held.journal.stop_comparing();
             let certified = cx.chain.tip().certified_by().statement;
             if (certified.epoch, certified.round.next()) >= (epoch, first) {
-                self.held.journal.complete(cx.out);
+                self.held.journal.complete(cx.chain.tip(), cx.out);
             }
         }
     }
