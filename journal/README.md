@@ -75,6 +75,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A proof of freshness hides the age of its broker's queue](proof-hides-an-old-queue.md)
 - [One broker's flood had the others' bookings refused](refused-beside-a-flood.md)
 - [A restored peer was told that it never voted](never-voted.md)
+- [A peer whose headers were damaged voted again in old rounds](damaged-headers.md)
 - [The note trusted the clock to go forward](clock-and-the-note.md)
 - [`dev` goes on from an old backup of its folder](dev-vouched-for-a-backup.md)
 - [A member that lacked 600 deltas asked for them ever more slowly](ever-slower-questions.md)
@@ -133,6 +134,7 @@ Each file says how a bug showed, what caused it, how it was fixed, what that cos
 - [A peer that had given its salvage could vote again](retired-peer-voted-again.md)
 - [`accept` erased the data of a peer that had lost its genesis file](accept-erased-data.md)
 - [A shard that was quiet across a recovery could not be refilled from its snapshot](quiet-across-a-recovery.md)
+- [A recovery could not be finished](recovery-that-could-not-finish.md)
 - [A recovery abandoned the old archive](abandoned-archive.md)
 - [A recovered federation with short epochs never archived its first](old-vaults.md)
 - [A restore under a new root key](restored-under-a-new-root.md)

@@ -1,0 +1,24 @@
+# A recovery could not be finished
+
+Each of these struck after the peer had retired for good.
+
+## `data` on a disk of its own
+
+**How it showed.** If `data` was a mount point, `accept` said only "Device or resource busy", each time. If it was a relative link, `accept` succeeded, but the peer began with no rows and no old blocks, and had left its disk.
+A `data` that was lost after the salvage failed too.
+
+**The cause.** `accept` renamed `data` into the `retired-` folder. A mount point cannot be renamed, and a relative link leads nowhere from there. By reading, a link to another file system failed later, when the rows were renamed back.
+
+**The fix.** Such a `data` stays where it is. Its files move to a `retired-` folder within it, and then the outer `retired-` folder gets a link to that. A missing `data` is taken for an empty one.
+The test is `a_peer_whose_data_is_a_link_or_is_lost_after_its_salvage_accepts_two_recoveries_with_all_that_it_has`. A tmpfs and a bind mount were tried by hand, since a test may not mount.
+
+**The cost.** To remove such a `data` removes the peer's pieces of the old blocks too, as the loss of that disk would.
+
+## `dev recover`, cut short
+
+**How it showed.** Once one peer had accepted, both `dev` and a second `dev recover` refused it as a peer of another federation.
+
+**The cause.** Each run drafted anew, under a new random name.
+
+**The fix.** A run that finds a signed draft of this federation's successor finishes that one. It cannot know that no peer has voted there, so it goes by [their marks](never-voted.md).
+The test is `a_recovery_of_a_test_federation_that_was_cut_short_is_finished_by_a_second_run`.
