@@ -24,3 +24,8 @@ The test is `an_export_and_an_audit_go_on_in_a_stall_and_say_that_their_block_is
 **Tried, and undone.** A first fix failed in a stall unless a flag named a height.
 
 **The cost.** One more block, and 20 s more in a stall. An export that is not proved the newest still ends with 0, so a script must read its line.
+
+## An import could not come through a pipe
+
+`--import /dev/stdin` called its first line malformed, and a named pipe hung. The file was opened once to see whether it was a snapshot, which used up its first bytes. Only a regular file is now looked at so, also by `verify`.
+A snapshot is read twice, and so must still be a file. The test is `rows_that_come_through_a_pipe_are_imported_whole`.

@@ -22,3 +22,12 @@ The test is `a_peer_whose_data_is_a_link_or_is_lost_after_its_salvage_accepts_tw
 
 **The fix.** A run that finds a signed draft of this federation's successor finishes that one. It cannot know that no peer has voted there, so it goes by [their marks](never-voted.md).
 The test is `a_recovery_of_a_test_federation_that_was_cut_short_is_finished_by_a_second_run`.
+
+## What is left
+
+The same salvages can make two drafts, whose signatures do not add up. A draft lists, as holders of the old blocks, the members of each pool whose epoch the archive lacks, and it knows only the pools
+that its own peer can prove. A peer that leapt over such an epoch proves one fewer, and one that is an epoch behind may prove one more. That matters only where a pool is a sample of the voters. `accept` refuses the mixed copies, so nothing is lost.
+The expected failure is `a_peer_that_leapt_over_an_unarchived_epoch_drafts_the_same_genesis`.
+
+Two fixes were turned down on paper. To list only the last pool would leave out the holders of the epoch before. To believe any salvage's rosters would let a liar choose who is listed.
+A salvage would have to prove its older rosters from the tip, which is a new version of its format.

@@ -467,3 +467,27 @@ fn a_survivor_whose_last_headers_are_damaged_does_not_vouch_for_the_end_of_the_l
     let floor = |height| Record::floor(&proofs::CertifiedHeader::trust(old.log.sealed(height)));
     assert_eq!([6, 7, 9].map(floor).map(has_every_vote), [true, false, false]);
 }
+
+/// Both are at the tip, in the third epoch. One has leapt over the second, which the archive does not have yet.
+#[test]
+#[should_panic(expected = "the same salvages make two drafts")]
+fn a_peer_that_leapt_over_an_unarchived_epoch_drafts_the_same_genesis() {
+    let mut log = Log::new(found(&[(1, 40); 8], proofs::genesis::Settings { crew: 1, ..settings() }));
+    log.idle(18);
+    let salvage = |peer: &str, first: u64| {
+        let headers = (1..=18).map(|height: u64| log.sealed(height.max(first))).collect();
+        let rosters = [9, 17].map(|height| log.pool(height).roster().clone()).into();
+        let stored = Stored::new(&log.genesis, Arc::new(Disk { headers, rosters, shares: Vec::new() }));
+        let journal = vec![Record::Complete, Record::Snapshot(Box::new(log.tip.snapshot()))];
+        Salvage::gather(&log.genesis, &secret(peer), &stored, journal, &MemoryDisk::default())
+    };
+    let salvages = [salvage("b0.0", 1), salvage("b1.0", 16)];
+    let [ann, bob] = salvages.each_ref().map(|own| {
+        let remains = Remains::of(&log.genesis, own, &salvages).unwrap();
+        remains
+            .successor(&log.genesis, &Dropped { brokers: (2..8).map(BrokerId).collect(), peers: Vec::new() })
+            .unwrap()
+            .id()
+    });
+    assert_eq!(ann, bob, "the same salvages make two drafts");
+}

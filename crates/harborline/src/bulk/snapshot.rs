@@ -51,9 +51,10 @@ pub fn brokers(path: &Path) -> Result<Registry> {
     Ok(export::read_front::<anyhow::Error>(&mut open(path)?)?.1)
 }
 
-/// Whether the file claims to be a snapshot, of any version.
+/// Whether the file claims to be a snapshot, of any version. A pipe is taken for none, since it can be read only once.
 pub fn is_one(path: &Path) -> bool {
-    File::open(path)
-        .and_then(|mut file| <[u8; MAGIC.len()]>::deserialize_reader(&mut file))
-        .is_ok_and(|start| start[..MAGIC.len() - 1] == MAGIC[..MAGIC.len() - 1])
+    path.is_file()
+        && File::open(path)
+            .and_then(|mut file| <[u8; MAGIC.len()]>::deserialize_reader(&mut file))
+            .is_ok_and(|start| start[..MAGIC.len() - 1] == MAGIC[..MAGIC.len() - 1])
 }

@@ -195,6 +195,15 @@ fn an_import_that_gives_one_held_key_to_two_brokers_is_refused() {
         .says(1, &format!("{SLOT} is in the import twice"));
 }
 
+#[test]
+fn rows_that_come_through_a_pipe_are_imported_whole() {
+    let dir = founder_with_an_import();
+    let (reader, mut writer) = std::io::pipe().unwrap();
+    std::io::copy(&mut fs::File::open(dir.path().join("rows")).unwrap(), &mut writer).unwrap();
+    drop(writer);
+    run(command_in(&dir, "accept west --import /dev/stdin --dir acme").stdin(reader)).says(0, "Accepted");
+}
+
 /// A lone founder whose genesis imports a row.
 fn founder_with_an_import() -> TempDir {
     let dir = tempfile::tempdir().unwrap();
